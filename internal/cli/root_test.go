@@ -7,7 +7,7 @@ import (
 
 func TestCommandsReportVersionAndMistakes(t *testing.T) {
 	for _, test := range []struct{ arguments, expectedOutput, expectedError string }{
-		{"version", "protocol fedledger/1, data format 1", ""},
+		{"version", "protocol fedledger/2, data format 1", ""},
 		{"validator", "Available Commands", ""},
 		{"validator start", "", `unknown command "start" for "fedledger validator"; expected one of backup, restore, run, status`},
 		{"model inspect", "", "received 0; usage: fedledger model inspect FILE"},

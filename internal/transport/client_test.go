@@ -82,7 +82,7 @@ func TestHandshakeRefusals(t *testing.T) {
 		t.Errorf("unknown client key: %v", err)
 	}
 	for expected, alter := range map[string]func(*http.Request){
-		`status 426: "protocol is \"fedledger/2\", expected \"fedledger/1\""`: func(request *http.Request) { request.Header.Set("Upgrade", "fedledger/2") },
+		`status 426: "protocol is \"fedledger/1\", expected \"fedledger/2\""`: func(request *http.Request) { request.Header.Set("Upgrade", "fedledger/1") },
 		"status 403": func(request *http.Request) { request.URL.Path = "/peer/0" },
 		"status 404": func(request *http.Request) { request.URL.Path = "/peer/3" },
 	} {

@@ -53,7 +53,10 @@ type Domain struct {
 	Round  uint64
 }
 
-// Hash returns SHA-256 over the CBOR array [Version, purpose, domain, values...]. Each use has its own purpose.
+// hashDomain starts each hashed array. It never changes: the ledger ID and the signatures in the log depend on it.
+const hashDomain = 1
+
+// Hash returns SHA-256 over the CBOR array [hashDomain, purpose, domain, values...]. Each use has its own purpose.
 func (domain Domain) Hash(purpose string, values ...any) Digest {
-	return HashBytes(Encode(append([]any{Version, "fedledger/" + purpose, domain}, values...)))
+	return HashBytes(Encode(append([]any{hashDomain, "fedledger/" + purpose, domain}, values...)))
 }

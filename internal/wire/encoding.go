@@ -9,8 +9,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Version is the version of every wire format. It is part of each hash and signature and of the connection handshake.
-const Version = 1
+// Version is the protocol version: that of the messages and of the execution rules. Both ends of a connection must
+// have the same. Stored hashes and signatures do not depend on it.
+const Version = 2
 
 // Decoder limits. Message sizes are limited by the transport.
 const (
