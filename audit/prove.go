@@ -29,7 +29,7 @@ type CreditProof struct {
 	Workstation string `json:"workstation"`
 	Hospital    string `json:"hospital"`
 	SampleCount uint32 `json:"sample_count"`
-	// Outcome is "published" or "aborted", or empty while the round is in progress.
+	// Outcome is "published", "aborted" or "failed", or empty while the round is in progress.
 	Outcome string `json:"outcome,omitempty"`
 	// FirstIndex and Index are the log indexes, from 0, of the round's first entry and of ProvenEntry.
 	FirstIndex int64      `json:"first_index"`

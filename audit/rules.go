@@ -181,13 +181,14 @@ func (state *ledgerState) creditContribution(contribution *auditlog.Contribution
 }
 
 func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
+	outcomes := []string{auditlog.OutcomePublished, auditlog.OutcomeAborted, auditlog.OutcomeFailed}
 	dropoutCount := state.rosterCount - state.creditCount
 	switch {
 	case result.ContributionCount != state.creditCount || result.SampleCount != state.sampleCount || result.DropoutCount != dropoutCount || dropoutCount < 0:
 		return fmt.Errorf("round %d states %d contributions, %d samples and %d dropouts, but has %d contributions, %d samples and a roster of %d",
 			result.Round, result.ContributionCount, result.SampleCount, result.DropoutCount, state.creditCount, state.sampleCount, state.rosterCount)
-	case result.Outcome != auditlog.OutcomePublished && result.Outcome != auditlog.OutcomeAborted:
-		return fmt.Errorf("outcome is %q, expected %q or %q", result.Outcome, auditlog.OutcomePublished, auditlog.OutcomeAborted)
+	case !slices.Contains(outcomes, result.Outcome):
+		return fmt.Errorf("outcome is %q, expected one of %q", result.Outcome, outcomes)
 	case result.Time.Before(state.time):
 		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.time)
 	}

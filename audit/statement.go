@@ -28,6 +28,8 @@ type Credit struct {
 	AbortedContributions   uint64 `json:"aborted_contributions"`
 	PublishedSamples       uint64 `json:"published_samples"`
 	AbortedSamples         uint64 `json:"aborted_samples"`
+	FailedContributions    uint64 `json:"failed_contributions"`
+	FailedSamples          uint64 `json:"failed_samples"`
 }
 
 // Statement is the credit of each hospital that is or was a member, sorted by name.
@@ -77,7 +79,7 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 	case *auditlog.RoundResult:
 		period := builder.statement.Period
 		if builder.isPeriodOver = !period.To.IsZero() && !body.Time.Before(period.To); !builder.isPeriodOver && !body.Time.Before(period.From) {
-			builder.creditRound(body.Outcome == auditlog.OutcomePublished)
+			builder.creditRound(body.Outcome)
 		}
 		builder.pending = builder.pending[:0]
 	case *auditlog.RoundOpen:
@@ -88,13 +90,17 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 	}
 }
 
-func (builder *statementBuilder) creditRound(isPublished bool) {
+func (builder *statementBuilder) creditRound(outcome string) {
 	for _, contribution := range builder.pending {
 		credit := builder.credits[contribution.Hospital]
-		if isPublished {
+		switch outcome {
+		case auditlog.OutcomePublished:
 			credit.PublishedContributions++
 			credit.PublishedSamples += uint64(contribution.SampleCount)
-		} else {
+		case auditlog.OutcomeFailed:
+			credit.FailedContributions++
+			credit.FailedSamples += uint64(contribution.SampleCount)
+		default:
 			credit.AbortedContributions++
 			credit.AbortedSamples += uint64(contribution.SampleCount)
 		}
@@ -114,11 +120,13 @@ func (builder *statementBuilder) completeStatement(replay *replay) {
 // WriteCSV writes a header and one row for each hospital.
 func (statement *Statement) WriteCSV(output io.Writer) error {
 	writer := bufio.NewWriter(output)
-	fmt.Fprintln(writer, "hospital,published_contributions,aborted_contributions,published_samples,aborted_samples,from,to,final,checkpoint")
+	fmt.Fprintln(writer, "hospital,published_contributions,aborted_contributions,published_samples,aborted_samples,"+
+		"from,to,final,checkpoint,failed_contributions,failed_samples")
 	for _, credit := range statement.Credits {
-		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%s,%t,%s\n", formatTextCell(credit.Hospital),
+		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%s,%t,%s,%d,%d\n", formatTextCell(credit.Hospital),
 			credit.PublishedContributions, credit.AbortedContributions, credit.PublishedSamples, credit.AbortedSamples,
-			formatTime(statement.From), formatTime(statement.To), statement.IsFinal, statement.Checkpoint)
+			formatTime(statement.From), formatTime(statement.To), statement.IsFinal, statement.Checkpoint,
+			credit.FailedContributions, credit.FailedSamples)
 	}
 	return writer.Flush()
 }

@@ -52,7 +52,7 @@ func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
 	if actual := formatStatement(t, longLog, Period{To: end.In(time.FixedZone("", 3600))}); actual != expected {
 		t.Errorf("statement is\n%s\nexpected\n%s", actual, expected)
 	}
-	if citation := strings.Join(strings.Split(shortLog.signCheckpoint(), "\n")[:3], " "); !strings.HasSuffix(expected, ","+citation+"\n") {
+	if citation := strings.Join(strings.Split(shortLog.signCheckpoint(), "\n")[:3], " "); !strings.HasSuffix(expected, ","+citation+",0,0\n") {
 		t.Errorf("statement is\n%s\nexpected it to cite %s", expected, citation)
 	}
 }
@@ -65,5 +65,18 @@ func TestNamesStayTextInSpreadsheet(t *testing.T) {
 		if actual := formatTextCell(name); actual != expected {
 			t.Errorf("the cell of %q is %q, expected %q", name, actual, expected)
 		}
+	}
+}
+
+func TestFailedRoundKeepsItsCredits(t *testing.T) {
+	log := newTestLog(newTestGenesis(8)).sealRoster(0, 1).endRound(auditlog.OutcomeFailed).openRound()
+	report, err := Verify(t.Context(), log.genesis, log.writeDirectory(t))
+	requireSuccess(t, err)
+	if report.FailedRoundCount != 1 || report.AbortedRoundCount != 0 || report.ContributionCount != 2 {
+		t.Errorf("report is %+v, expected 1 failed round with 2 contributions", report)
+	}
+	row := strings.Split(formatStatement(t, log, Period{}), "\n")[1]
+	if !strings.HasPrefix(row, "hospital-0,0,0,0,0,") || !strings.HasSuffix(row, ",1,100") {
+		t.Errorf("row is %q, expected only failed_contributions=1 and failed_samples=100", row)
 	}
 }

@@ -13,6 +13,7 @@ type Report struct {
 	Epoch               uint64 `json:"epoch"`
 	PublishedRoundCount int64  `json:"published_rounds"`
 	AbortedRoundCount   int64  `json:"aborted_rounds"`
+	FailedRoundCount    int64  `json:"failed_rounds"`
 	// ContributionCount includes those of a round in progress.
 	ContributionCount int64 `json:"contributions"`
 }
@@ -27,9 +28,12 @@ func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, e
 		case *auditlog.Contribution:
 			report.ContributionCount++
 		case *auditlog.RoundResult:
-			if body.Outcome == auditlog.OutcomePublished {
+			switch body.Outcome {
+			case auditlog.OutcomePublished:
 				report.PublishedRoundCount++
-			} else {
+			case auditlog.OutcomeFailed:
+				report.FailedRoundCount++
+			default:
 				report.AbortedRoundCount++
 			}
 		}

@@ -232,6 +232,7 @@ func (client *Client) fetchResult(ctx context.Context, attempt *attempt, round u
 		Round: round, IsPublished: entry.Outcome == auditlog.OutcomePublished, AbortReason: entry.AbortReason,
 		ContributionCount: entry.ContributionCount, DropoutCount: entry.DropoutCount, SampleCount: entry.SampleCount,
 		ModelDigest: entry.ModelDigest.String(), IsModelApplied: entry.IsModelApplied,
+		IsFailed: entry.Outcome == auditlog.OutcomeFailed,
 	}
 	if result.IsPublished {
 		result.AggregateDigest = entry.AggregateDigest.String()

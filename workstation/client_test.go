@@ -118,6 +118,7 @@ func TestRepeatedUpdate(t *testing.T) {
 	}{
 		"summed":       {isSubmitted: true, outcome: auditlog.OutcomePublished, isRefused: true},
 		"aborted":      {isSubmitted: true, outcome: auditlog.OutcomeAborted},
+		"failed":       {isSubmitted: true, outcome: auditlog.OutcomeFailed, isRefused: true},
 		"not credited": {outcome: auditlog.OutcomePublished},
 		"unknown":      {outcome: auditlog.OutcomePublished, isLedgerMute: true, isRefused: true},
 	} {

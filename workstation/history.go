@@ -119,7 +119,7 @@ func (client *Client) resolveHistory(ctx context.Context, opening *submission.Op
 		if err != nil {
 			continue
 		}
-		if !result.IsPublished {
+		if result.IsAborted() {
 			client.history.resolveRound(round, false)
 			continue
 		}

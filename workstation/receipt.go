@@ -10,8 +10,11 @@ import (
 // Result is the certified end of a round. Digests are hexadecimal SHA-256 hashes of files.
 type Result struct {
 	Round uint64 `json:"round"`
-	// IsPublished is false if the round aborted, in which case no share of any secret was released.
-	IsPublished       bool   `json:"published"`
+	// IsPublished is false if the round aborted or failed. Credits stand in either case.
+	IsPublished bool `json:"published"`
+	// IsFailed reports a round that could not finish. Unlike after an abort, its aggregate may be known.
+	IsFailed bool `json:"failed,omitempty"`
+	// AbortReason explains an abort or a failure.
 	AbortReason       string `json:"abort_reason,omitempty"`
 	ContributionCount int    `json:"contribution_count"`
 	DropoutCount      int    `json:"dropout_count"`
@@ -21,6 +24,9 @@ type Result struct {
 	ModelDigest    string `json:"model_digest"`
 	IsModelApplied bool   `json:"model_applied"`
 }
+
+// IsAborted reports that the round ended without the release of any share of any secret.
+func (result *Result) IsAborted() bool { return !result.IsPublished && !result.IsFailed }
 
 // ProvenEntry is an entry of the audit log with the evidence that it is there.
 type ProvenEntry struct {

@@ -45,7 +45,7 @@ func (round *Round) proveEnd(ctx context.Context, attempt *attempt) error {
 	switch {
 	case err != nil:
 		return err
-	case result.IsPublished:
+	case !result.IsAborted():
 		return newOutcomeError(OutcomeLate, result.Round, errors.New("the round has ended"))
 	}
 	return &OutcomeError{Outcome: OutcomeRoundAborted, Round: result.Round, Reason: result.AbortReason}

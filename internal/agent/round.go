@@ -54,7 +54,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round) erro
 		return err
 	case isFinal:
 		record.Outcome, record.Reason = failure.Outcome, failure.Reason
-	case errors.Is(err, errRoundEnded) && result.IsPublished:
+	case errors.Is(err, errRoundEnded) && !result.IsAborted():
 		record.Outcome, record.Reason = workstation.OutcomeLate, err.Error()
 	case errors.Is(err, errRoundEnded):
 		record.Outcome, record.Reason = workstation.OutcomeRoundAborted, fmt.Sprintf("%v: %s", err, result.AbortReason)

@@ -28,7 +28,11 @@ const (
 // Values of RoundResult.Outcome.
 const (
 	OutcomePublished = "published"
-	OutcomeAborted   = "aborted"
+	// OutcomeAborted guarantees that no honest validator has released a share of the round.
+	OutcomeAborted = "aborted"
+	// OutcomeFailed ends a round that could not finish. Its credits stand and the model is unchanged, but shares may
+	// have been released, so its aggregate may be known.
+	OutcomeFailed = "failed"
 )
 
 // Header starts every entry. A round's entries are contiguous and begin with its RoundOpen.
@@ -87,8 +91,9 @@ type RoundResult struct {
 	// ModelDigest is that of the model after this round.
 	ModelDigest    wire.Digest `json:"model_digest"`
 	IsModelApplied bool        `json:"model_applied"`
-	AbortReason    string      `json:"abort_reason,omitempty"`
-	Time           time.Time   `json:"time"`
+	// AbortReason explains OutcomeAborted or OutcomeFailed.
+	AbortReason string    `json:"abort_reason,omitempty"`
+	Time        time.Time `json:"time"`
 }
 
 // Equivocation records that a validator signed two conflicting proposals or votes in View.

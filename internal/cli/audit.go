@@ -100,9 +100,18 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 1 any other error.`,
 			*audit.Report
 		}{"valid", report}
 		return result, func() error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "valid: %d published rounds, %d aborted rounds, %d contributions; signed in epoch %d\ncheckpoint: %s\n",
-				report.PublishedRoundCount, report.AbortedRoundCount, report.ContributionCount, report.Epoch, report.Checkpoint)
+			_, err := fmt.Fprintf(command.OutOrStdout(),
+				"valid: %s, %d contributions; signed in epoch %d\ncheckpoint: %s\n",
+				describeRoundCounts(report), report.ContributionCount, report.Epoch, report.Checkpoint)
 			return err
 		}, err
 	})
+}
+
+func describeRoundCounts(report *audit.Report) string {
+	text := fmt.Sprintf("%d published rounds, %d aborted rounds", report.PublishedRoundCount, report.AbortedRoundCount)
+	if report.FailedRoundCount > 0 {
+		text += fmt.Sprintf(", %d failed rounds", report.FailedRoundCount)
+	}
+	return text
 }

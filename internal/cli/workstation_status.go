@@ -78,6 +78,8 @@ func describeRoundResult(result *workstation.Result) string {
 	switch {
 	case result == nil:
 		return "-"
+	case result.IsFailed:
+		return "failed"
 	case !result.IsPublished:
 		return "aborted"
 	case !result.IsModelApplied:

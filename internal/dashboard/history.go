@@ -34,6 +34,7 @@ type hospitalCredit struct {
 	Hospital       string `json:"hospital"`
 	PublishedCount int    `json:"published_contributions"`
 	AbortedCount   int    `json:"aborted_contributions"`
+	FailedCount    int    `json:"failed_contributions"`
 }
 
 type roundSummary struct {
@@ -63,9 +64,13 @@ func (history *history) summarize(inspection *node.Inspection) ([]roundResult, [
 	for _, summary := range slices.Backward(history.loadSummaries(inspection.Log, inspection.Status.Round-1)) {
 		results = append(results, summary.result)
 		for _, hospital := range slices.Sorted(maps.Keys(summary.countsByHospital)) {
-			if credit := getCredit(hospital); summary.result.Outcome == auditlog.OutcomePublished {
+			credit := getCredit(hospital)
+			switch summary.result.Outcome {
+			case auditlog.OutcomePublished:
 				credit.PublishedCount += summary.countsByHospital[hospital]
-			} else {
+			case auditlog.OutcomeFailed:
+				credit.FailedCount += summary.countsByHospital[hospital]
+			default:
 				credit.AbortedCount += summary.countsByHospital[hospital]
 			}
 		}

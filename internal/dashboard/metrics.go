@@ -111,7 +111,10 @@ func (sink metricSink) addLastRoundMetrics(rounds []protocol.RoundStatistics) {
 		return
 	}
 	last := rounds[len(rounds)-2]
-	sink.addGauge("last_round_published", "1 if the last round was published, 0 if it aborted.", convertBool(last.Outcome == auditlog.OutcomePublished))
+	sink.addGauge("last_round_published", "1 if the last round was published, 0 if it aborted or failed.",
+		convertBool(last.Outcome == auditlog.OutcomePublished))
+	sink.addGauge("last_round_failed", "1 if the last round could not finish, otherwise 0.",
+		convertBool(last.Outcome == auditlog.OutcomeFailed))
 	sink.addGauge("last_round_eligible_workstations", "Workstations that could take part in the last round.", float64(last.EligibleCount))
 	sink.addGauge("last_round_credited_workstations", "Workstations credited in the last round.", float64(last.CreditedCount))
 	sink.addGauge("last_round_dropouts", "Workstations that checked in for the last round and were not credited.", float64(last.RosterCount-last.CreditedCount))

@@ -60,6 +60,9 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 			return fmt.Errorf("round %d: %w", round+1, err)
 		}
 		comment := "aborted: " + record.result.AbortReason
+		if record.result.IsFailed {
+			comment = "failed: " + record.result.AbortReason
+		}
 		if record.result.IsPublished {
 			deviation, err := record.compareWithAverage()
 			if err != nil {

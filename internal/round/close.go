@@ -72,6 +72,13 @@ func (state *State) abortRound(reason error) {
 	state.endRound(auditlog.RoundResult{Outcome: auditlog.OutcomeAborted, AbortReason: reason.Error(), ModelDigest: state.Snapshot.Model})
 }
 
+// failRound ends a round that cannot finish. Its credits stand and the model is unchanged.
+func (state *State) failRound(reason error) {
+	state.endRound(auditlog.RoundResult{
+		Outcome: auditlog.OutcomeFailed, AbortReason: reason.Error(), ModelDigest: state.Snapshot.Model,
+	})
+}
+
 func (state *State) endRound(result auditlog.RoundResult) {
 	result.Header = state.newHeader(auditlog.TypeRoundResult)
 	result.ContributionCount = state.CountCredits()

@@ -96,15 +96,16 @@ export function renderCredits({ status, results, credits }) {
   setContent("credit-period", first
     ? `Contributions in rounds ${first.round} to ${last.round}, closed ${formatTime(first.time)} to ${formatTime(last.time)} UTC`
     : "No ended round yet");
-  const maximum = Math.max(...credits.map((credit) => credit.published_contributions + credit.aborted_contributions));
-  const formatCredit = (credit) => formatCount(credit.published_contributions) + (credit.aborted_contributions ? ` + ${formatCount(credit.aborted_contributions)}` : "");
+  const countUnpublished = (credit) => credit.aborted_contributions + credit.failed_contributions;
+  const maximum = Math.max(...credits.map((credit) => credit.published_contributions + countUnpublished(credit)));
+  const formatCredit = (credit) => formatCount(credit.published_contributions) + (countUnpublished(credit) ? ` + ${formatCount(countUnpublished(credit))}` : "");
   getElement("credits").style.setProperty("--count-width", `${Math.max(...credits.map((credit) => formatCredit(credit).length))}ch`);
   setContent("credits", ...credits.map((credit, index) => {
-    const { hospital, published_contributions: publishedCount, aborted_contributions: abortedCount } = credit;
+    const { hospital, published_contributions: publishedCount, aborted_contributions: abortedCount, failed_contributions: failedCount } = credit;
     const state = index < status.peers.length ? classifyPeer(status.peers[index], status) : "former";
-    return createElement("li", { title: `${hospital} (${state} validator): ${publishedCount} in published rounds, ${abortedCount} in aborted rounds` },
+    return createElement("li", { title: `${hospital} (${state} validator): ${publishedCount} in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
       createElement("span", { className: `marker ${state}` }), createElement("bdi", { className: "name" }, hospital),
-      createBar(["published", publishedCount / maximum], ["aborted", abortedCount / maximum]),
+      createBar(["published", publishedCount / maximum], ["aborted", abortedCount / maximum], ["failed", failedCount / maximum]),
       createElement("span", { className: "count" }, formatCredit(credit)));
   }));
 }
