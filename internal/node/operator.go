@@ -61,23 +61,26 @@ func (node *Node) newOperatorTask(change *governance.Change) *operatorTask {
 	return task
 }
 
-// advanceOperatorRequest serves a request that only the validator's own hospital may make.
-func (session *Session) advanceOperatorRequest() {
+func (session *Session) answerGovernance() {
+	node, state := session.node, session.node.state
+	var hospital string
+	if self := state.Committee.FindIndex(node.self); self >= 0 {
+		if node.isEpochUnproven() {
+			// An operator who sees a change as applied may stop the departed validator, whose signature is still needed.
+			return
+		}
+		hospital = state.Membership.Hospitals[self].Name
+	}
+	overview := state.Governance.GetOverview(hospital, session.pending.Proposal)
+	overview.Epoch, overview.Model = state.Domain.Epoch, state.Snapshot.Model
+	session.respond(&protocol.Response{Overview: overview})
+}
+
+// advanceOperatorTask serves a request of the operator that waits for a model or for the ledger.
+func (session *Session) advanceOperatorTask() {
 	node, request, state := session.node, session.pending, session.node.state
 	self := state.Committee.FindIndex(node.self)
 	switch {
-	case session.key != node.self:
-		session.refuse(protocol.RefusalInvalid, "operation %d needs the validator's own key", request.Operation)
-	case request.Operation == protocol.GetGovernance && self >= 0 && node.isEpochUnproven():
-		// An operator who sees a change as applied may stop the departed validator, whose signature is still needed.
-	case request.Operation == protocol.GetGovernance:
-		var hospital string
-		if self >= 0 {
-			hospital = state.Membership.Hospitals[self].Name
-		}
-		overview := state.Governance.GetOverview(hospital, request.Proposal)
-		overview.Epoch, overview.Model = state.Domain.Epoch, state.Snapshot.Model
-		session.respond(&protocol.Response{Overview: overview})
 	case request.task != nil && request.task.outcome != nil:
 		session.respond(&protocol.Response{Outcome: request.task.outcome})
 	case self < 0:

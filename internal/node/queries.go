@@ -7,32 +7,31 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// advanceQuery answers a request that any enrolled key may make.
-func (session *Session) advanceQuery() {
+func (session *Session) answerOpening() {
+	if state := session.node.state; state.Domain.Round >= session.pending.Round {
+		response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase}
+		response.Enrollment = session.findEnrollment()
+		session.respondWithProof(state.GetOpeningIndex(), response)
+	}
+}
+
+func (session *Session) answerCheckpoint() {
+	node := session.node
+	_, size := node.certifier.GetLatest()
+	if node.isCertified(session.pending.logSize-1) && node.log.GetCompleteSize() >= size {
+		session.respondFromWorker(func(checkpoint string) *protocol.Response {
+			return &protocol.Response{Checkpoint: checkpoint}
+		})
+	}
+}
+
+// answerStatus answers for round 0 at once, even while the validator catches up.
+func (session *Session) answerStatus() {
 	node, request, state := session.node, session.pending, session.node.state
-	switch request.Operation {
-	case protocol.GetOpening:
-		if state.Domain.Round >= request.Round {
-			session.respondWithProof(state.GetOpeningIndex(), protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase, Enrollment: session.findEnrollment()})
-		}
-	case protocol.GetRoster:
-		session.answerRoster()
-	case protocol.GetResult:
-		session.answerResult()
-	case protocol.GetArtifact:
-		session.answerArtifact()
-	case protocol.GetCheckpoint:
-		if _, size := node.certifier.GetLatest(); node.isCertified(request.logSize-1) && node.log.GetCompleteSize() >= size {
-			session.respondFromWorker(func(checkpoint string) *protocol.Response { return &protocol.Response{Checkpoint: checkpoint} })
-		}
-	case protocol.GetEntries:
-		session.answerEntries()
-	case protocol.GetStatus:
-		if state.Domain.Round > request.Round || state.Domain.Round == request.Round && state.Phase >= request.Phase {
-			session.respond(&protocol.Response{Status: node.GetStatus()})
-		}
-	default:
-		session.refuse(protocol.RefusalInvalid, "operation %d is unknown", request.Operation)
+	if refusal := node.checkReadiness(needsRoles); refusal != nil && request.Round != 0 {
+		session.respond(refusal)
+	} else if state.Domain.Round > request.Round || state.Domain.Round == request.Round && state.Phase >= request.Phase {
+		session.respond(&protocol.Response{Status: node.GetStatus()})
 	}
 }
 

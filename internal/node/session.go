@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -28,6 +29,7 @@ type Session struct {
 
 type pendingRequest struct {
 	*protocol.Request
+	route route
 	reply func(*protocol.Response)
 	// logSize is the size of the log when the request arrived.
 	logSize int64
@@ -51,6 +53,7 @@ func (session *Session) HandleRequest(request *protocol.Request, reply func(*pro
 	}
 	session.pending, session.upload = &pendingRequest{Request: request, reply: reply, logSize: session.node.state.Frontier.Size}, nil
 	session.takeModelUpload()
+	session.pending.route = routes[session.pending.Operation]
 	session.advance()
 	if session.pending != nil && !slices.Contains(session.node.waiting, session) {
 		session.node.waiting = append(session.node.waiting, session)
@@ -87,21 +90,14 @@ func (session *Session) advance() {
 		return
 	}
 	node.enterPhase()
+	refusal := cmp.Or(session.checkCaller(request.route.caller), node.checkReadiness(request.route.readiness))
 	switch {
-	case !node.access.IsClient(session.key):
-		session.refuse(protocol.RefusalInvalid, "key %v is not enrolled", session.key)
-	case request.Operation == protocol.GetStatus && request.Round == 0:
-		session.respond(&protocol.Response{Status: node.GetStatus()})
-	case request.Operation >= protocol.GetGovernance && request.Operation <= protocol.GetProposedModel && node.ledger.IsReady():
-		session.advanceOperatorRequest()
-	case !node.isReady() && node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
-		session.refuse(protocol.RefusalUnavailable, "the validator is not in the committee of epoch %d", node.state.Domain.Epoch)
-	case !node.isReady():
-		session.refuse(protocol.RefusalUnavailable, "the validator is catching up")
-	case request.Operation >= protocol.SubmitCheckIn && request.Operation <= protocol.GetReceipt && request.Operation != protocol.GetRoster:
-		session.advanceSubmission()
+	case refusal != nil:
+		session.respond(refusal)
+	case request.route.handle == nil:
+		session.refuse(protocol.RefusalInvalid, "operation %d is unknown", request.Operation)
 	default:
-		session.advanceQuery()
+		request.route.handle(session)
 	}
 }
 

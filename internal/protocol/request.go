@@ -46,7 +46,7 @@ const (
 	// GetStatus waits until the validator has reached Phase of Round, and returns Status. Round 0 never waits, and
 	// is the only request that a validator answers while it catches up.
 	GetStatus
-	// GetGovernance returns Overview, with the manifest of Proposal. Like the operations after it, it needs the validator's own key.
+	// GetGovernance returns Overview, with the manifest of Proposal.
 	GetGovernance
 	// SubmitAction carries Action, and waits until the ledger has executed it: Outcome. Closing the connection stops
 	// the validator from submitting it again.
@@ -61,7 +61,8 @@ const (
 // MaxEntriesPerResponse bounds the answer to GetEntries.
 const MaxEntriesPerResponse = 4096
 
-// Request is the header of a client's frame.
+// Request is the decoded header of a client's frame. Each operation has its own wire type, which requestTypes lists,
+// so only that operation's fields can be set.
 type Request struct {
 	Operation Operation
 	// KnownEpoch is the latest epoch whose validators the client has verified.

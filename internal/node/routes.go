@@ -1,0 +1,80 @@
+package node
+
+import "tavora.example/fedledger/internal/protocol"
+
+// callerRole says which keys may request an operation.
+type callerRole uint8
+
+const (
+	// roleMember is any enrolled workstation, auditor or hospital.
+	roleMember callerRole = iota
+	roleWorkstation
+	// roleOperator is the validator's own key.
+	roleOperator
+)
+
+// readiness says how far the validator must have caught up to serve an operation.
+type readiness uint8
+
+const (
+	// needsRoles is a validator that has caught up and is in the committee.
+	needsRoles readiness = iota
+	// needsLedger is a validator that has caught up, in the committee or not.
+	needsLedger
+	needsNothing
+)
+
+// route says who may request an operation, and when and how it is served.
+type route struct {
+	caller    callerRole
+	readiness readiness
+	// handle answers session.pending, or returns without an answer and is called again at each update of the node.
+	handle func(*Session)
+}
+
+var routes = map[protocol.Operation]route{
+	protocol.GetOpening:       {roleMember, needsRoles, (*Session).answerOpening},
+	protocol.SubmitCheckIn:    {roleWorkstation, needsRoles, (*Session).advanceSubmission},
+	protocol.GetRoster:        {roleMember, needsRoles, (*Session).answerRoster},
+	protocol.BeginUpload:      {roleWorkstation, needsRoles, (*Session).advanceSubmission},
+	protocol.FinishUpload:     {roleWorkstation, needsRoles, (*Session).advanceSubmission},
+	protocol.Countersign:      {roleWorkstation, needsRoles, (*Session).advanceSubmission},
+	protocol.GetReceipt:       {roleWorkstation, needsRoles, (*Session).advanceSubmission},
+	protocol.GetResult:        {roleMember, needsRoles, (*Session).answerResult},
+	protocol.GetArtifact:      {roleMember, needsRoles, (*Session).answerArtifact},
+	protocol.GetCheckpoint:    {roleMember, needsRoles, (*Session).answerCheckpoint},
+	protocol.GetEntries:       {roleMember, needsRoles, (*Session).answerEntries},
+	protocol.GetStatus:        {roleMember, needsNothing, (*Session).answerStatus},
+	protocol.GetGovernance:    {roleOperator, needsLedger, (*Session).answerGovernance},
+	protocol.SubmitAction:     {roleOperator, needsLedger, (*Session).advanceOperatorTask},
+	protocol.BeginModelUpload: {roleOperator, needsLedger, (*Session).advanceOperatorTask},
+	protocol.GetProposedModel: {roleOperator, needsLedger, (*Session).advanceOperatorTask},
+}
+
+// checkCaller returns a refusal unless the session's key has role now. A key may lose it while its request waits.
+func (session *Session) checkCaller(role callerRole) *protocol.Response {
+	node := session.node
+	_, isWorkstation := node.state.Directory.FindWorkstation(session.key)
+	switch {
+	case !isWorkstation && !node.access.IsClient(session.key):
+		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not enrolled", session.key)
+	case role == roleWorkstation && !isWorkstation:
+		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
+	case role == roleOperator && session.key != node.self:
+		operation := session.pending.Operation
+		return protocol.Refuse(protocol.RefusalInvalid, "operation %d needs the validator's own key", operation)
+	}
+	return nil
+}
+
+// checkReadiness returns a refusal unless the validator has caught up as far as required.
+func (node *Node) checkReadiness(required readiness) *protocol.Response {
+	switch {
+	case node.isReady(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
+		return nil
+	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
+		epoch := node.state.Domain.Epoch
+		return protocol.Refuse(protocol.RefusalUnavailable, "the validator is not in the committee of epoch %d", epoch)
+	}
+	return protocol.Refuse(protocol.RefusalUnavailable, "the validator is catching up")
+}
