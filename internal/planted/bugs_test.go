@@ -38,7 +38,7 @@ var bugs = []bug{{
 	original: "if state.Phase != protocol.PhaseRecovery {", replacement: "if state.Phase != protocol.PhaseRecovery && (state.Roster == nil || len(state.noticeTimes) == 0) {",
 	detectors: []string{"privacy.TestBothSecretsOfOneWorkstation", "privacy.TestSharesInAnAbortedRound"},
 }, {
-	name: "no neighbor rule", file: "round/close.go",
+	name: "no neighbor rule", file: "round/abort_rule.go",
 	original: "FindIsolated(isSurvivor, expected)", replacement: "FindIsolated(isSurvivor, 0)",
 	detectors: []string{"privacy.TestChosenDropoutsAroundAVictim"},
 }, {
