@@ -31,6 +31,15 @@ type Genesis struct {
 	Charter
 	// Signatures holds each founding hospital's signature of the ledger ID, by hospital name.
 	Signatures map[string]identity.Signature `json:"signatures"`
+	// Epochs proves the changes of validators up to the export of this copy. The ledger ID does not cover it, and
+	// auditlog.NewGenesisVerifier verifies it.
+	Epochs []EpochProof `json:"epochs,omitempty"`
+}
+
+// EpochProof is an auditlog.Proof of an epoch entry.
+type EpochProof struct {
+	Entry string `json:"entry"`
+	Text  string `json:"proof"`
 }
 
 // ComputeLedgerID returns the fingerprint of charter, which every later signature is bound to.

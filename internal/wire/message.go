@@ -33,6 +33,7 @@ const (
 	KindEntriesRequest
 	KindArtifactRequest
 	KindStripeDigest
+	KindHistoryRequest
 )
 
 // Kinds on LanePayload.
@@ -51,6 +52,7 @@ const (
 	KindEntries
 	KindArtifact
 	KindStripe
+	KindHistory
 )
 
 // GetLane returns the lane that carries messages of kind.
