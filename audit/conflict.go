@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -45,7 +45,7 @@ func (directory *logDirectory) saveConflict(kind error, accepted, refused *sourc
 	cause := fmt.Errorf("%w: the checkpoint of %s has %d entries and that of %s has %d; %s",
 		kind, accepted.name, accepted.head.Size, refused.name, refused.head.Size, explanation)
 	if err := errors.Join(
-		os.MkdirAll(directory.getPath(name), 0o755),
+		durable.CreateDirectory(directory.getPath(name), 0o755),
 		directory.writeFile(filepath.Join(name, "accepted"), []byte(accepted.checkpoint)),
 		directory.writeFile(filepath.Join(name, "refused"), []byte(refused.checkpoint)),
 	); err != nil {

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/durable"
 )
 
 // syncer appends to entries.jsonl. The tail is the part of that file after the entries of the local checkpoint.
@@ -134,5 +135,5 @@ func (syncer *syncer) commitCheckpoint(source *source, epochs []auditlog.Proof) 
 	if err := syncer.writeFile(checkpointFileName, []byte(source.checkpoint)); err != nil {
 		return err
 	}
-	return os.Remove(syncer.getPath(markerFileName))
+	return durable.RemoveFile(syncer.getPath(markerFileName))
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/submission"
 )
@@ -37,7 +38,7 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := durable.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
 	local, err := openDirectory(genesis, directory, syscall.LOCK_EX)

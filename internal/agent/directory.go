@@ -131,7 +131,9 @@ func (directory Directory) acquire() (release func(), err error) {
 		_ = syscall.Flock(int(handle.Fd()), syscall.LOCK_UN)
 		_ = handle.Close()
 	}
-	if err := errors.Join(os.RemoveAll(exchangePath), os.Mkdir(exchangePath, 0o700), os.MkdirAll(directory.getRoundsPath(), 0o700), handle.Sync()); err != nil {
+	err = errors.Join(os.RemoveAll(exchangePath), durable.CreateDirectory(exchangePath, 0o700),
+		durable.CreateDirectory(directory.getRoundsPath(), 0o700))
+	if err != nil {
 		release()
 		return nil, err
 	}

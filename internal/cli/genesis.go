@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/founding"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -93,7 +93,7 @@ func parseAssignments(assignments []string) (map[string]string, error) {
 func writeGenesis(path string, genesis *membership.Genesis) (*report, error) {
 	content, err := genesis.Format()
 	if err == nil {
-		err = os.WriteFile(path, content, 0o644)
+		err = durable.WriteOutputFile(path, content)
 	}
 	if err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/operator"
 )
@@ -65,7 +65,7 @@ func newGovernanceShowCommand() *cobra.Command {
 		if *modelPath != "" {
 			file, err := client.GetProposedModel(ctx, id)
 			if err == nil {
-				err = os.WriteFile(*modelPath, file, 0o644)
+				err = durable.WriteOutputFile(*modelPath, file)
 			}
 			if err != nil {
 				return nil, err

@@ -114,7 +114,7 @@ func Write(directory string, config Config) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory, 0o700); err != nil {
 		return err
 	}
 	return durable.ReplaceFile(path, content, 0o644)

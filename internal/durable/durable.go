@@ -1,5 +1,5 @@
 // Package durable writes files that survive a power loss. Each function syncs the file and its directory before it
-// returns. The directory must exist.
+// returns. CreateDirectory creates that directory.
 package durable
 
 import (
@@ -19,6 +19,15 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// WriteOutputFile is ReplaceFile for a path that a user gave. It writes through a symbolic link, device or pipe, such
+// as /dev/stdout, without a sync.
+func WriteOutputFile(path string, content []byte) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, content, 0o644)
+	}
+	return ReplaceFile(path, content, 0o644)
 }
 
 // CreateFile creates path, which must not exist, and removes it if write fails. A crash may leave a prefix of it.

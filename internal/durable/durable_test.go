@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -27,5 +28,29 @@ func TestFailedCreationLeavesThePreviousState(t *testing.T) {
 	entries, _ := os.ReadDir(directory)
 	if content, err := os.ReadFile(path); string(content) != "next" || len(entries) != 1 {
 		t.Errorf("content is %q (%v) in a directory of %d files, expected \"next\" and 1", content, err, len(entries))
+	}
+}
+
+func TestCreateDirectorySyncsTheParentOfEachNewDirectory(t *testing.T) {
+	root := t.TempDir()
+	for _, expected := range [][]string{{filepath.Join(root, "a"), root}, nil} {
+		var actual []string
+		err := createDirectory(root+"/a/b/", 0o700, func(directory string) error {
+			actual = append(actual, directory)
+			return SyncDirectory(directory)
+		})
+		if err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("synced %q with error %v, expected %q", actual, err, expected)
+		}
+	}
+}
+
+func TestWriteOutputFileKeepsASymbolicLink(t *testing.T) {
+	targetPath := filepath.Join(t.TempDir(), "target")
+	linkPath := filepath.Join(t.TempDir(), "link")
+	err := errors.Join(WriteOutputFile(targetPath, []byte("first")), os.Symlink(targetPath, linkPath),
+		WriteOutputFile(linkPath, []byte("next")))
+	if content, _ := os.ReadFile(targetPath); err != nil || string(content) != "next" {
+		t.Errorf("the link's target has content %q after error %v, expected \"next\"", content, err)
 	}
 }

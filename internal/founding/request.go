@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
@@ -79,7 +80,7 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 	if err != nil {
 		return nil, err
 	}
-	return request, os.WriteFile(filepath.Join(directory, RequestFileName), append(data, '\n'), 0o644)
+	return request, durable.ReplaceFile(filepath.Join(directory, RequestFileName), append(data, '\n'), 0o644)
 }
 
 // LoadRequest reads and verifies a request file.

@@ -113,7 +113,7 @@ func createFile(path, keyType string, seed [32]byte, publicKey fmt.Stringer) (er
 		}
 	}()
 	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory, 0o700); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(directory, ".key-*.tmp")
@@ -127,7 +127,7 @@ func createFile(path, keyType string, seed [32]byte, publicKey fmt.Stringer) (er
 	if errors.Is(err, fs.ErrExist) {
 		err = fs.ErrExist
 	}
-	return errors.Join(err, os.Remove(file.Name()), durable.SyncDirectory(directory), durable.SyncDirectory(filepath.Dir(directory)))
+	return errors.Join(err, os.Remove(file.Name()), durable.SyncDirectory(directory))
 }
 
 func loadFile[Public fmt.Stringer, Private interface{ GetPublicKey() Public }](path, keyType string, derive func([32]byte) Private) (Private, error) {

@@ -164,7 +164,7 @@ func copyFromArchive(destination io.Writer, archive *zip.Reader, name string) er
 
 // createFile writes and syncs the new private file path, and removes it if write fails.
 func createFile(path string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	return durable.CreateFile(path, 0o600, write)
