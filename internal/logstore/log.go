@@ -122,8 +122,10 @@ func (log *Log) readWhile(start, end int64, isIncluded func(position int, entry 
 		return nil
 	}
 	var entries [][]byte
-	log.store.Scan(store.NewKey(entryTable, uint64(start)), store.NewKey(entryTable, uint64(end)), func(_, entry []byte) bool {
-		if !isIncluded(len(entries), entry) {
+	getKey := func(index int64) []byte { return store.NewKey(entryTable, uint64(index)) }
+	log.store.Scan(getKey(start), getKey(end), func(key, entry []byte) bool {
+		// After a lost record, each later entry would otherwise be returned under a wrong index.
+		if !bytes.Equal(key, getKey(start+int64(len(entries)))) || !isIncluded(len(entries), entry) {
 			return false
 		}
 		entries = append(entries, entry)

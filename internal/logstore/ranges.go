@@ -36,3 +36,17 @@ func (ranges rangeSet) findEnd(start int64) int64 {
 	}
 	return start
 }
+
+// remove returns ranges without index.
+func (ranges rangeSet) remove(index int64) rangeSet {
+	var remaining rangeSet
+	for _, existing := range ranges {
+		if existing.Start < index {
+			remaining = append(remaining, indexRange{Start: existing.Start, End: min(existing.End, index)})
+		}
+		if existing.End > index+1 {
+			remaining = append(remaining, indexRange{Start: max(existing.Start, index+1), End: existing.End})
+		}
+	}
+	return remaining
+}

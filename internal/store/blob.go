@@ -89,8 +89,12 @@ func (disk *Disk) readBlobFile(name string) ([]byte, error) {
 
 // ListBlobs implements Store.
 func (disk *Disk) ListBlobs(directory string) []string {
+	return selectBlobNames(disk.listBlobNames(), directory)
+}
+
+func (disk *Disk) listBlobNames() []string {
 	fileNames, err := disk.files.List(disk.blobDirectory)
-	disk.requireSuccess("list blobs in "+directory, err)
+	disk.requireSuccess("list blobs", err)
 	var names []string
 	for _, fileName := range fileNames {
 		escapedName, isBlob := strings.CutSuffix(fileName, blobSuffix)
@@ -98,7 +102,7 @@ func (disk *Disk) ListBlobs(directory string) []string {
 			names = append(names, name)
 		}
 	}
-	return selectBlobNames(names, directory)
+	return names
 }
 
 // DeleteBlob implements Store.

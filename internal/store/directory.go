@@ -19,11 +19,17 @@ func (disk *Disk) prepareDirectory(directory string) error {
 	if err := disk.createDirectory(disk.blobDirectory); err != nil {
 		return err
 	}
-	formatPath := disk.files.PathJoin(directory, "FORMAT")
-	file, err := disk.files.Open(formatPath)
+	err := checkFormatVersion(disk.files, directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return disk.replaceFile(formatPath, []byte(FormatVersion+"\n"))
+		return disk.replaceFile(disk.files.PathJoin(directory, formatFileName), []byte(FormatVersion+"\n"))
 	}
+	return err
+}
+
+// checkFormatVersion requires that this program can read the store in directory.
+func checkFormatVersion(files vfs.FS, directory string) error {
+	formatPath := files.PathJoin(directory, formatFileName)
+	file, err := files.Open(formatPath)
 	if err != nil {
 		return err
 	}

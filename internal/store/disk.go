@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +14,14 @@ import (
 
 // FormatVersion is the version of the data directory's layout.
 const FormatVersion = "1"
+
+// Names in a data directory. lockFileName is inside recordDirectoryName.
+const (
+	formatFileName      = "FORMAT"
+	recordDirectoryName = "records"
+	blobDirectoryName   = "blobs"
+	lockFileName        = "LOCK"
+)
 
 const (
 	cacheSizeBytes    = 8 << 20
@@ -25,8 +34,14 @@ const (
 // one file for each blob in blobs/. After its first Failure, every method panics with that Failure.
 type Disk struct {
 	*failureLatch
-	files    vfs.FS
-	database *pebble.DB
+	files     vfs.FS
+	directory string
+	database  *pebble.DB
+
+	// batchMutex makes batches commit in the order of their numbers. batchCount is the latest committed number.
+	batchMutex sync.Mutex
+	batchCount atomic.Uint64
+	rollback   error
 
 	blobDirectory string
 	// blobWriters is a semaphore of maxBlobWriterCount.
@@ -35,24 +50,27 @@ type Disk struct {
 	renameMutex sync.Mutex
 }
 
-// Open opens or creates the store in directory. It fails if another process has it open.
+// Open opens or creates the store in directory. It fails if another process has it open, and with
+// ErrCorrupt if batches are missing.
 func Open(directory string) (*Disk, error) { return openDisk(vfs.Default, directory) }
 
-func openDisk(files vfs.FS, directory string) (*Disk, error) {
-	disk := &Disk{
-		failureLatch: newFailureLatch(), files: files,
-		blobDirectory: files.PathJoin(directory, "blobs"), blobWriters: make(chan struct{}, maxBlobWriterCount),
+func newDisk(files vfs.FS, directory string) *Disk {
+	return &Disk{
+		failureLatch: newFailureLatch(), files: files, directory: directory,
+		blobDirectory: files.PathJoin(directory, blobDirectoryName),
+		blobWriters:   make(chan struct{}, maxBlobWriterCount),
 	}
+}
+
+func openDisk(files vfs.FS, directory string) (*Disk, error) {
+	disk := newDisk(files, directory)
 	if failure := disk.runGuarded("open "+directory, func() error { return disk.open(directory) }); failure != nil {
 		return nil, failure
 	}
 	return disk, nil
 }
 
-func (disk *Disk) open(directory string) (err error) {
-	if err := disk.prepareDirectory(directory); err != nil {
-		return err
-	}
+func (disk *Disk) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:           disk.files,
 		CacheSize:    cacheSizeBytes,
@@ -63,31 +81,75 @@ func (disk *Disk) open(directory string) (err error) {
 		Logger:             pebbleLogger{disk.failureLatch},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { disk.recordFailure("flush or compact records", err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { disk.recordFailure("read "+info.Path, info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				disk.recordFailure("read "+info.Path, fmt.Errorf("%w: %w", ErrCorrupt, info.Details))
+			},
 		},
 	}
 	// The default scheduler polls every 100 ms for a change of the concurrency limit, which is constant here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	if disk.database, err = pebble.Open(disk.files.PathJoin(directory, "records"), options); errors.Is(err, syscall.EAGAIN) {
+	return options
+}
+
+// checkRecords precedes the opening for writing, in which Pebble deletes the tables that a damaged MANIFEST omits.
+func (disk *Disk) checkRecords() error {
+	view, err := openView(disk.files, disk.directory)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	batchCount, err := view.verifyBatches()
+	disk.batchCount.Store(batchCount)
+	if errors.Is(err, ErrRolledBack) {
+		disk.rollback = err
+		return nil
+	}
+	return err
+}
+
+// GetRollback returns an ErrRolledBack if Open found the records in an earlier state than they had reached, or nil.
+func (disk *Disk) GetRollback() error { return disk.rollback }
+
+func (disk *Disk) open(directory string) (err error) {
+	if err := disk.prepareDirectory(directory); err != nil {
+		return err
+	}
+	if err := disk.checkRecords(); err != nil {
+		return err
+	}
+	disk.database, err = pebble.Open(disk.files.PathJoin(directory, recordDirectoryName), disk.newPebbleOptions())
+	if errors.Is(err, syscall.EAGAIN) {
 		return errors.New("another process holds the directory; is the validator running already?")
 	} else if err != nil {
 		return fmt.Errorf("records are corrupt, unwritable or in use: %w", err)
 	}
 	// Pebble starts the first log of a new database in its oldest format. Flush replaces that log.
 	// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as durable.
-	if err := errors.Join(disk.database.Flush(), disk.removeTemporaryFiles(), disk.syncDirectory(disk.blobDirectory)); err != nil {
+	err = errors.Join(disk.startNumbering(), disk.database.Flush(), disk.saveBatchCount(),
+		disk.removeTemporaryFiles(), disk.syncDirectory(disk.blobDirectory))
+	if err != nil {
 		return errors.Join(err, disk.database.Close())
 	}
 	return nil
 }
 
 // Close syncs the records and releases the directory. No other call may be in progress or follow.
-// After a Failure it only returns that Failure, because Pebble may never release its locks.
+// After a Failure it returns that Failure and leaves Pebble open, because Pebble may never release its locks.
 func (disk *Disk) Close() error {
-	if failure := disk.runGuarded("close records", func() error { return disk.database.Close() }); failure != nil {
-		return failure
+	failure := disk.runGuarded("close records", func() error {
+		return errors.Join(disk.saveBatchCount(), disk.database.Close())
+	})
+	if failure == nil {
+		return nil
 	}
-	return nil
+	if errors.Is(failure, ErrCorrupt) {
+		err := disk.replaceFile(disk.files.PathJoin(disk.directory, corruptionMarkerName), []byte(failure.Error()))
+		if err != nil {
+			// This error is no ErrCorrupt, because a restart would not quarantine the records.
+			return &Failure{Operation: fmt.Sprintf("mark the records after %q", failure.Error()), Cause: err}
+		}
+	}
+	return failure
 }
 
 // Get implements Store.
@@ -135,8 +197,7 @@ func (disk *Disk) write(batch *Batch, options *pebble.WriteOptions) {
 
 func (disk *Disk) commit(batch *Batch, options *pebble.WriteOptions) error {
 	changes := disk.database.NewBatch()
-	// Pebble skips an empty batch, and with it the sync of earlier ones.
-	err := changes.LogData(nil, nil)
+	var err error
 	for _, change := range batch.operations {
 		if change.end == nil {
 			err = errors.Join(err, changes.Set(change.key, change.value, nil))
@@ -147,5 +208,10 @@ func (disk *Disk) commit(batch *Batch, options *pebble.WriteOptions) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(changes.Commit(options), changes.Close())
+	err = errors.Join(disk.applyNumbered(changes), changes.Close())
+	if err != nil || !options.Sync {
+		return err
+	}
+	// The sync is a step of its own, so that no other batch waits for it under batchMutex.
+	return disk.syncRecords()
 }

@@ -1,9 +1,22 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 )
+
+// RecoverFailure, when deferred, turns a panic with a *Failure into the result *err.
+func RecoverFailure(err *error) {
+	value := recover()
+	if failure, isFailure := value.(*Failure); isFailure {
+		*err = failure
+	} else if value != nil {
+		panic(value)
+	}
+}
 
 // failureLatch keeps the first Failure of a Disk, which may come from one of Pebble's own goroutines.
 type failureLatch struct {
@@ -28,6 +41,9 @@ func (latch *failureLatch) GetFailure() *Failure {
 }
 
 func (latch *failureLatch) recordFailure(operation string, cause error) {
+	if pebble.IsCorruptionError(cause) && !errors.Is(cause, ErrCorrupt) {
+		cause = fmt.Errorf("%w: %w", ErrCorrupt, cause)
+	}
 	latch.once.Do(func() {
 		latch.failure = &Failure{Operation: operation, Cause: cause}
 		close(latch.failed)

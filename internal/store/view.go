@@ -1,0 +1,134 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A running validator can change the MANIFEST during an attempt to open a View, or extend a write-ahead log so that
+// its copy looks corrupt. Real corruption is the same in each attempt.
+const (
+	maxChangedAttemptCount = 100
+	maxCorruptAttemptCount = 3
+)
+
+// ErrRolledBack reports records that are consistent, but lack their latest synced batches.
+var ErrRolledBack = errors.New("the latest records are lost")
+
+// View is the content of a data directory at one time, as a Store for reading. A validator may be running in that
+// directory: a View takes no lock and changes no file.
+type View struct {
+	Store
+	disk   *Disk
+	pinned *pinnedFiles
+	// minBatchCount is the content of the file batchCountFileName.
+	minBatchCount uint64
+}
+
+// OpenView opens the store in directory. An absent directory is an empty store. It returns ErrCorrupt only if the
+// records cannot be read at all; VerifyBatches tells whether they are complete.
+func OpenView(directory string) (*View, error) { return openView(vfs.Default, directory) }
+
+func openView(files vfs.FS, directory string) (view *View, err error) {
+	corruptCount := 0
+	for range maxChangedAttemptCount {
+		view, err = openViewOnce(files, directory)
+		if errors.Is(err, ErrCorrupt) {
+			corruptCount++
+		} else if !errors.Is(err, errChanged) {
+			break
+		}
+		if corruptCount == maxCorruptAttemptCount {
+			break
+		}
+	}
+	return view, err
+}
+
+func openViewOnce(files vfs.FS, directory string) (*View, error) {
+	// The bound is read first, because a running validator may raise it.
+	minBatchCount, err := loadBatchCount(files, directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := ignoreAbsence(checkFormatVersion(files, directory)); err != nil {
+		return nil, err
+	}
+	pinned, err := pinFiles(files, directory)
+	if err != nil {
+		return nil, err
+	}
+	disk := newDisk(pinned, pinnedRoot)
+	options := disk.newPebbleOptions()
+	// Without a table or a write-ahead log there are no records, and Pebble creates an empty database in memory.
+	options.ReadOnly = slices.ContainsFunc(pinned.names, func(name string) bool {
+		return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log")
+	})
+	disk.database, err = pebble.Open(pinnedRoot+recordDirectoryName, options)
+	if err != nil {
+		pinned.close()
+		if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return &View{Store: disk, disk: disk, pinned: pinned, minBatchCount: minBatchCount}, nil
+}
+
+// Close releases the files. No other call may be in progress or follow.
+func (view *View) Close() {
+	_ = view.disk.database.Close() // Nothing was written.
+	view.pinned.close()
+}
+
+// VerifyBatches returns ErrCorrupt if batches are missing or the validator has reported corruption, and otherwise
+// ErrRolledBack if the latest ones are missing. Its time does not depend on the size of the store.
+func (view *View) VerifyBatches() error {
+	_, err := view.verifyBatches()
+	return err
+}
+
+func (view *View) verifyBatches() (batchCount uint64, err error) {
+	defer RecoverFailure(&err)
+	if cause, err := readFile(view.pinned, pinnedRoot+corruptionMarkerName); err == nil {
+		return 0, fmt.Errorf("%w: the validator stopped after %q", ErrCorrupt, cause)
+	}
+	batchCount, err = view.disk.countBatches()
+	if err == nil && batchCount < view.minBatchCount {
+		err = fmt.Errorf("%w: the batch count is %d, expected at least %d",
+			ErrRolledBack, batchCount, view.minBatchCount)
+	}
+	return batchCount, err
+}
+
+// CopyFiles passes visit each file of a copy of the store, by its slash-separated path in the store. It omits the
+// blobs of excludedBlobDirectory.
+func (view *View) CopyFiles(excludedBlobDirectory string, visit func(name string, content io.Reader) error) error {
+	for _, name := range slices.Sorted(slices.Values(view.pinned.names)) {
+		if strings.HasPrefix(name, blobDirectoryName+"/"+url.PathEscape(excludedBlobDirectory+"/")) {
+			continue
+		}
+		file, err := view.pinned.Open(pinnedRoot + name)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(visit(name, file), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListAllBlobs returns the sorted names of the blobs in all directories.
+func (view *View) ListAllBlobs() []string {
+	return slices.Sorted(slices.Values(view.disk.listBlobNames()))
+}

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// The writers fill the memtable many times, so views coincide with flushes, compactions and reused write-ahead logs.
+func TestViewOfARunningStoreHoldsAllConfirmedRecords(t *testing.T) {
+	t.Parallel()
+	const recordCount, valueLength = 600, 50_000
+	directory := t.TempDir()
+	disk, err := Open(directory)
+	requireNoError(t, err)
+	defer closeTestDisk(t, disk)
+	var confirmedCounts [2]atomic.Uint64
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	for index := range uint64(len(confirmedCounts)) {
+		writers.Go(func() {
+			for number := range uint64(recordCount) {
+				disk.WriteSynced(new(Batch).Set(NewKey("table", index, number), makeRandomBytes(valueLength)))
+				confirmedCounts[index].Add(1)
+			}
+		})
+	}
+	for minCount := uint64(0); minCount < recordCount; {
+		minCount = confirmedCounts[0].Load()
+		disk.SaveBatchCount()
+		view, err := OpenView(directory)
+		requireNoError(t, err)
+		var count uint64
+		view.Scan(NewKey("table", 0), NewKey("table", 1), func(key, _ []byte) bool {
+			if string(key) != string(NewKey("table", 0, count)) {
+				t.Errorf("record %d has key %x", count, key)
+			}
+			count++
+			return !t.Failed()
+		})
+		err = view.VerifyBatches()
+		view.Close()
+		if err != nil || count < minCount {
+			t.Fatalf("the view has %d records and error %v, expected at least %d records", count, err, minCount)
+		}
+	}
+	if _, err := Quarantine(directory); err == nil {
+		t.Error("Quarantine moved the records of an open store")
+	}
+}
+
+func TestViewKeepsDeletedFilesAndDeletesNone(t *testing.T) {
+	directory := t.TempDir()
+	disk, err := Open(directory)
+	requireNoError(t, err)
+	defer closeTestDisk(t, disk)
+	for _, name := range []string{"deleted", "damaged", "secret/share"} {
+		disk.WriteBlob(name, []byte(name))
+	}
+	requireNoError(t, os.Truncate(disk.getBlobPath("damaged"), blobHeaderSize))
+	view, err := OpenView(directory)
+	requireNoError(t, err)
+	defer view.Close()
+	disk.DeleteBlob("deleted")
+	if data, _ := view.ReadBlob("deleted"); string(data) != "deleted" {
+		t.Errorf("the deleted blob is %q in the view, expected its content", data)
+	}
+	if _, isFound := view.ReadBlob("damaged"); isFound || len(disk.ListBlobs("")) != 1 {
+		t.Errorf("isFound = %v and blobs are %q, expected false and the damaged blob", isFound, disk.ListBlobs(""))
+	}
+	requireNoError(t, view.CopyFiles("secret", func(name string, _ io.Reader) error {
+		if filepath.Join(directory, name) == disk.getBlobPath("secret/share") {
+			t.Errorf("the copy holds the excluded file %s", name)
+		}
+		return nil
+	}))
+}
