@@ -31,6 +31,8 @@ type attempt struct {
 	stallDoublings int
 	// hasFailedCall is set once connection is unusable.
 	hasFailedCall bool
+	// followsRefusal reports that target has refused the operation before.
+	followsRefusal bool
 }
 
 // exchange talks to one validator. Its error is an *OutcomeError if final, a *protocol.Refusal if that is the
@@ -41,7 +43,7 @@ type exchange[T any] func(context.Context, *attempt) (T, error)
 func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (value T, err error) {
 	pool := attempt.client.pool
 	if attempt.connection, _, err = pool.acquireConnection(ctx, attempt.target); errors.Is(err, transport.ErrKeyRejected) {
-		return value, &protocol.Refusal{Code: protocol.RefusalInvalid, Reason: fmt.Sprintf("key %s is not enrolled", attempt.client.key.GetPublicKey())}
+		return value, attempt.client.newEnrollmentRefusal()
 	} else if err == nil {
 		value, err = run(ctx, attempt)
 		switch {
@@ -81,7 +83,7 @@ func (attempt *attempt) call(ctx context.Context, request protocol.Request) (*pr
 	return attempt.callWithBody(ctx, request, 0, nil)
 }
 
-// callWithBody follows the epochs of the response, and returns a refusal as an error.
+// callWithBody follows the epochs of the response, and returns a refusal as an error beside its response.
 func (attempt *attempt) callWithBody(ctx context.Context, request protocol.Request, bodyLength int, body io.WriterTo) (*protocol.Response, error) {
 	request.KnownEpoch = attempt.client.trust.GetEpoch()
 	attempt.connection.SetMaxResponseBodyBytes(attempt.maxBodyBytes)
@@ -94,7 +96,7 @@ func (attempt *attempt) callWithBody(ctx context.Context, request protocol.Reque
 		return nil, err
 	}
 	if refusal := response.Refusal; refusal != nil {
-		return nil, &protocol.Refusal{Code: refusal.Code, Reason: fmt.Sprintf("%.*s", maxReasonLength, refusal.Reason)}
+		return response, &protocol.Refusal{Code: refusal.Code, Reason: fmt.Sprintf("%.*s", maxReasonLength, refusal.Reason)}
 	}
 	return response, nil
 }

@@ -65,6 +65,8 @@ type Client struct {
 	pool          *pool
 	history       *history
 	bootstrapPeer *validator
+	ownAddress    string
+	diagnosis     diagnosisLog
 	// ownBatchNanoseconds is the latest time from countersignature to receipt at the own gateway.
 	ownBatchNanoseconds atomic.Int64
 
@@ -110,6 +112,8 @@ func NewClient(config Config) (*Client, error) {
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		trust:  config.Genesis.newTrust(),
 		pool:   newPool(dial, hospital, dialer.SilenceTimeout),
+
+		ownAddress: config.Address,
 	}, nil
 }
 
@@ -197,7 +201,10 @@ func (client *Client) getRoundTimeout() time.Duration {
 // It needs no secret of the round, so it works after a restart. If the validators refuse the question itself, as after
 // the workstation's revocation, the error is ErrReceiptDenied and the outcome is unknown.
 func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, error) {
-	options := operation{name: "get the receipt", round: round, stallTimeout: client.getRoundTimeout()}
+	options := operation{
+		name: "get the receipt", round: round, stallTimeout: client.getRoundTimeout(),
+		proveRefusal: func(ctx context.Context, attempt *attempt) error { return attempt.proveNoCredit(ctx, round) },
+	}
 	receipt, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Receipt, error) {
 		response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetReceipt, Round: round})
 		if err != nil {
@@ -224,6 +231,10 @@ func (client *Client) fetchResult(ctx context.Context, attempt *attempt, round u
 	if err != nil {
 		return nil, err
 	}
+	return client.verifyResult(response, round)
+}
+
+func (client *Client) verifyResult(response *protocol.Response, round uint64) (*Result, error) {
 	entry, err := client.trust.VerifyResult(response, round)
 	if err != nil {
 		return nil, err

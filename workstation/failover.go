@@ -1,6 +1,7 @@
 package workstation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,8 @@ type failover struct {
 	client *Client
 
 	mutex sync.Mutex
-	// open, refused and failed validators are not selected. failed is cleared when no other is healthy.
+	// open, failed and refused validators are not selected, as isExcluded states. failed is cleared when no other is
+	// healthy.
 	open, refused, failed map[identity.PublicKey]bool
 	refusals              []protocol.Refusal
 	// reserved holds the first candidate of each worker that is selecting, so that workers probe distinct validators.
@@ -159,17 +161,26 @@ func (state *failover) startAttempt(ctx context.Context, reportStall func()) *at
 func (state *failover) openAttempt(target validator, reportStall func()) *attempt {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if state.open[target.Key] || state.refused[target.Key] {
+	if state.isExcluded(target) {
 		return nil
 	}
 	doublings := min(max(0, len(state.open)-state.workerCount+1), maxStallDoublings)
 	state.open[target.Key] = true
 	opened := &attempt{client: state.client, target: target, failover: state, reportStall: reportStall, expired: make(chan struct{}), stallDoublings: doublings}
+	opened.followsRefusal = state.refused[target.Key]
 	opened.stallTimer = time.AfterFunc(state.stallTimeout<<doublings, sync.OnceFunc(func() {
 		close(opened.expired)
 		reportStall()
 	}))
 	return opened
+}
+
+// isExcluded needs the mutex. A validator that has refused is not asked again, unless it may be the only one that a
+// firewall admits: its answer can change, as after an enrollment, or become provable.
+func (state *failover) isExcluded(target validator) bool {
+	client := state.client
+	isLocal := target.Hospital == client.hospital || client.bootstrapPeer != nil && target == *client.bootstrapPeer
+	return state.open[target.Key] || state.refused[target.Key] && !isLocal
 }
 
 func (state *failover) waitForValidator(ctx context.Context) (target validator, isFound bool) {
@@ -189,7 +200,9 @@ func (state *failover) waitForValidator(ctx context.Context) (target validator, 
 		for !isFound && ctx.Err() == nil {
 			sleepWithJitter(ctx, backoff)
 			backoff = min(2*backoff, maxBackoff)
+			ownFailure := state.client.recoverOwnValidator(ctx)
 			state.mutex.Lock()
+			state.lastFailure = cmp.Or(ownFailure, state.lastFailure)
 			clear(state.failed)
 			state.mutex.Unlock()
 			if candidates, _ = state.listCandidates(); len(candidates) > 2 {
@@ -218,7 +231,7 @@ func (state *failover) listCandidates() (candidates []validator, isStrict bool) 
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	candidates = slices.DeleteFunc(order, func(candidate validator) bool {
-		return state.open[candidate.Key] || state.refused[candidate.Key] || state.failed[candidate.Key] ||
+		return state.isExcluded(candidate) || state.failed[candidate.Key] ||
 			candidate.Hospital == client.hospital && time.Now().Before(state.ownRetryAt)
 	})
 	// After two refusals the rest will most likely refuse too, and their order does not matter.
@@ -240,8 +253,14 @@ func (state *failover) finishAttempt(ctx context.Context, attempt *attempt, err 
 	defer state.mutex.Unlock()
 	delete(state.open, target.Key)
 	state.lastFailure = fmt.Errorf("last failure: hospital %q: %w", target.Hospital, err)
-	if refusal := asFinalRefusal(err); refusal != nil {
-		state.refused[target.Key], state.refusals = true, append(state.refusals, *refusal)
+	refusal := asFinalRefusal(err)
+	if refusal != nil {
+		state.failed[target.Key] = true
+	}
+	// A repeated refusal counts as a failure, so that one validator never supplies two of the f+1.
+	if refusal != nil && !state.refused[target.Key] {
+		state.refused[target.Key] = true
+		state.refusals = append(state.refusals, *refusal)
 		agreed := findAgreedRefusal(state.refusals, identity.GetThreshold(len(state.client.trust.GetValidators())))
 		if agreed == nil {
 			return false, nil

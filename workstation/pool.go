@@ -48,7 +48,9 @@ func classifyFailure(err error) health {
 
 // link is the pool's state of one validator.
 type link struct {
-	health    health
+	health health
+	// failure is nil while health is healthGood.
+	failure   error
 	idle      connection
 	idleTimer *time.Timer
 	probe     *probe
@@ -149,7 +151,8 @@ func (pool *pool) acquireConnection(ctx context.Context, target validator) (acqu
 func (pool *pool) releaseConnection(target validator, released connection) {
 	pool.withLink(target, func(state *link) {
 		state.closeIdle()
-		state.health, state.idle = healthGood, released
+		state.health, state.failure = healthGood, nil
+		state.idle = released
 		if pool.ctx.Err() != nil {
 			state.closeIdle()
 		} else if target.Hospital != pool.ownHospital {
@@ -182,7 +185,12 @@ func (pool *pool) closeUnusedConnection(target validator) {
 }
 
 func (pool *pool) recordFailure(target validator, err error) {
-	pool.withLink(target, func(link *link) { link.health = classifyFailure(err) })
+	pool.withLink(target, func(link *link) { link.health, link.failure = classifyFailure(err), err })
+}
+
+func (pool *pool) getFailure(target validator) (failure error) {
+	pool.withLink(target, func(link *link) { failure = link.failure })
+	return failure
 }
 
 func (pool *pool) getHealth(target validator) (current health) {

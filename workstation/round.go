@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/submission"
 )
@@ -60,6 +62,9 @@ func (round *Round) WasCheckInOpen() bool { return round.phase <= protocol.Phase
 // CheckIn makes the secrets of the round, shares them among the validators and waits until that is finalized.
 // sampleCount weights the update and is public. Call it before training; a second call resends the same check-in.
 func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
+	if err := round.checkEligibility(); err != nil {
+		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
+	}
 	request, err := round.session.MakeCheckIn(rand.Reader, sampleCount)
 	if err != nil {
 		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
@@ -72,6 +77,19 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 		return attempt.call(ctx, request)
 	})
 	return err
+}
+
+// checkEligibility returns the reason, if the certified opening states one, for which validators refuse a check-in.
+func (round *Round) checkEligibility() error {
+	// NewSession has found the hospital.
+	hospital := round.opening.Hospitals[membership.FindHospital(round.opening.Hospitals, round.enrollment.Hospital)]
+	switch {
+	case round.opening.IsPaused:
+		return errors.New("training is paused")
+	case hospital.IsSuspended:
+		return fmt.Errorf("hospital %q is suspended", hospital.Name)
+	}
+	return nil
 }
 
 // GetModel returns the global model as a safetensors file, which the caller must not modify. It downloads the

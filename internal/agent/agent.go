@@ -15,8 +15,12 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"os"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
@@ -35,6 +39,8 @@ type Options struct {
 	LastRound uint64
 	// Stdout receives the command's output. Stderr receives its errors and the agent's log, concurrently.
 	Stdout, Stderr io.Writer
+	// WrapRoundTripper is that of workstation.Config.
+	WrapRoundTripper func(http.RoundTripper) http.RoundTripper
 }
 
 type agent struct {
@@ -43,6 +49,7 @@ type agent struct {
 	client   *workstation.Client
 	trainer  trainer
 	ledgerID string
+	backlog  backlog
 	// configuredSampleCount applies until reportedSampleCount is not 0.
 	configuredSampleCount, reportedSampleCount uint32
 }
@@ -113,6 +120,8 @@ func newAgent(options Options) (*agent, error) {
 	}
 	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
 	client, err := workstation.NewClient(workstation.Config{
+		WrapRoundTripper: options.WrapRoundTripper,
+
 		Genesis: genesis, Key: key, Hospital: configuration.Hospital, Address: configuration.ValidatorAddress, BootstrapPeer: configuration.BootstrapPeer, Logger: logger,
 		History: history, SaveHistory: func(history []byte) error { return durable.ReplaceFile(directory.getHistoryPath(), history, 0o600) },
 	})
@@ -122,12 +131,32 @@ func newAgent(options Options) (*agent, error) {
 	return &agent{Options: options, logger: logger, client: client, ledgerID: genesis.GetLedgerID(), configuredSampleCount: configuration.SampleCount}, nil
 }
 
+// runRounds takes part in rounds, and beside that completes the records of earlier ones.
 func (agent *agent) runRounds(ctx context.Context) error {
-	previousRound, err := agent.resumeLastRecord(ctx)
+	agent.backlog.added = make(chan struct{}, 1)
+	previousRound, err := agent.loadLastRecord()
 	if err != nil {
 		return err
 	}
+	group, ctx := errgroup.WithContext(ctx)
+	finished := make(chan struct{})
+	group.Go(func() error { return agent.runBacklog(ctx, finished) })
+	group.Go(func() error {
+		if err := agent.runRoundsAfter(ctx, previousRound); err != nil {
+			return err
+		}
+		close(finished)
+		return nil
+	})
+	return group.Wait()
+}
+
+func (agent *agent) runRoundsAfter(ctx context.Context, previousRound uint64) error {
 	lastRound := cmp.Or(agent.LastRound, ^uint64(0))
+	if previousRound == lastRound && slices.Contains(agent.backlog.listRounds(), lastRound) {
+		_, err := agent.waitForResult(ctx, lastRound)
+		return err
+	}
 	for previousRound < lastRound {
 		round, err := retryRefused(ctx, agent.logger, func() (*workstation.Round, error) { return agent.client.WaitForRound(ctx, previousRound+1) })
 		if err != nil {
@@ -142,9 +171,8 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	return nil
 }
 
-// resumeLastRecord completes the record of an earlier process and returns its round, or 0. Only the last record can
-// be incomplete, because a round starts after the previous record is complete.
-func (agent *agent) resumeLastRecord(ctx context.Context) (uint64, error) {
+// loadLastRecord returns the last round of an earlier process, or 0, and adds its incomplete records to the backlog.
+func (agent *agent) loadLastRecord() (uint64, error) {
 	_, record, err := agent.Directory.findRecordRange()
 	if record == nil {
 		return 0, err
@@ -154,42 +182,16 @@ func (agent *agent) resumeLastRecord(ctx context.Context) (uint64, error) {
 			agent.Directory.getRoundsPath(), record.LedgerID, agent.ledgerID)
 	}
 	agent.reportedSampleCount = record.ReportedSampleCount
-	if record.Result != nil {
-		return record.Round, nil
+	agent.backlog.addRounds(record.PendingRounds...)
+	if record.Result == nil {
+		agent.logger.Info("waiting for the end of the round that the restart interrupted", "round", record.Round)
+		agent.backlog.addRounds(record.Round)
 	}
-	agent.logger.Info("waiting for the end of the round that the restart interrupted", "round", record.Round)
-	if record.Result, err = agent.waitForResult(ctx, record.Round); err != nil {
-		return 0, err
-	}
-	return record.Round, agent.completeRecord(ctx, record)
+	return record.Round, nil
 }
 
 func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstation.Result, error) {
 	return retryRefused(ctx, agent.logger, func() (*workstation.Result, error) { return agent.client.WaitForResult(ctx, round) })
-}
-
-// completeRecord saves record, which has its result. It first asks the ledger for an outcome that is unknown.
-func (agent *agent) completeRecord(ctx context.Context, record *Record) error {
-	if record.Outcome == workstation.OutcomeUnknown {
-		_, err := retryRefused(ctx, agent.logger, func() (*workstation.Receipt, error) {
-			receipt, err := agent.client.GetReceipt(ctx, record.Round)
-			// A refusal of the request says nothing about the credit.
-			if outcome := workstation.GetOutcome(err); outcome == workstation.OutcomeUnknown || outcome == workstation.OutcomeRefused {
-				return nil, err
-			}
-			record.Outcome, record.Receipt, record.Reason = workstation.GetOutcome(err), receipt, ""
-			if receipt == nil {
-				record.Reason = "the agent was interrupted before its update was finalized"
-			}
-			return receipt, nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	agent.logger.Info("round ended", "round", record.Round, "outcome", record.Outcome, "published", record.Result.IsPublished,
-		"contribution_count", record.Result.ContributionCount, "dropout_count", record.Result.DropoutCount)
-	return agent.Directory.saveRecord(record)
 }
 
 // retryRefused repeats call until it succeeds or ctx ends. The client itself retries everything but refusals.

@@ -65,6 +65,7 @@ func TestRestartDuringTrainingCostsOneRound(t *testing.T) {
 func TestValidatorOutagesDuringTraining(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+	cluster.firewalls[0].AllowedAddresses = cluster.addresses // Only this workstation fails over.
 	client, _ := startSocketTest(cluster)
 	client.requireTask(t, 1)
 	for _, stop := range cluster.stopValidators {

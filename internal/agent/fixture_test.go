@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/bench/partition"
 	"tavora.example/fedledger/internal/localcluster"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
@@ -58,7 +60,10 @@ func encodeModel(sampleCount string, values ...float64) []byte {
 type testCluster struct {
 	t              *testing.T
 	layout         localcluster.Layout
-	stopValidators [hospitalCount]func()
+	stopValidators map[int]func()
+	// firewalls holds the firewall of each workstation. Those with an even index drop packets, and the others refuse.
+	firewalls []partition.Firewall
+	addresses []string
 }
 
 func newTestCluster(t *testing.T, workstationsPerHospital int, checkInTimeout, submitTimeout time.Duration) *testCluster {
@@ -77,7 +82,8 @@ func newTestCluster(t *testing.T, workstationsPerHospital int, checkInTimeout, s
 	for _, address := range ports.Addresses {
 		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{Address: address, WorkstationCount: workstationsPerHospital})
 	}
-	cluster := &testCluster{t: t, layout: localcluster.Layout{Directory: directory}}
+	cluster := &testCluster{t: t, layout: localcluster.Layout{Directory: directory}, addresses: ports.Addresses}
+	cluster.stopValidators = map[int]func(){}
 	_, err = localcluster.Found(cluster.layout, consortium)
 	requireNoError(t, err)
 	for index := range hospitalCount * workstationsPerHospital {
@@ -85,6 +91,9 @@ func newTestCluster(t *testing.T, workstationsPerHospital int, checkInTimeout, s
 		configuration.GenesisPath, configuration.SampleCount = cluster.layout.GetGenesisPath(), testSampleCount
 		_, _, err := cluster.getDirectory(index).Initialize(configuration)
 		requireNoError(t, err)
+		cluster.firewalls = append(cluster.firewalls, partition.Firewall{
+			AllowedAddresses: []string{ports.Addresses[index/workstationsPerHospital]}, DropsPackets: index%2 == 0,
+		})
 	}
 	for index := range hospitalCount {
 		cluster.startValidator(index)
@@ -121,14 +130,37 @@ func (cluster *testCluster) getDirectory(index int) Directory {
 }
 
 func (cluster *testCluster) startAgent(index int, command ...string) (stop func()) {
+	logFile, err := os.Create(cluster.getLogPath(index))
+	requireNoError(cluster.t, err)
+	options := Options{
+		Directory: cluster.getDirectory(index), Command: command, Stdout: io.Discard, Stderr: logFile,
+		WrapRoundTripper: cluster.firewalls[index].WrapRoundTripper,
+	}
 	return cluster.startInBackground(func(ctx context.Context) error {
-		return Run(ctx, Options{Directory: cluster.getDirectory(index), Command: command, Stdout: io.Discard, Stderr: io.Discard})
+		return errors.Join(Run(ctx, options), logFile.Close())
 	})
 }
 
-// startTrainingAgent starts an agent whose socket trainer returns the values (round, index) in each round.
+func (cluster *testCluster) getLogPath(index int) string {
+	return cluster.getDirectory(index).joinPath("agent.log")
+}
+
+// waitForLog waits until the log of the latest agent of workstation index contains expected.
+func (cluster *testCluster) waitForLog(index int, expected string) {
+	cluster.t.Helper()
+	waitUntil(cluster.t, fmt.Sprintf("workstation %d logs %q", index, expected), func() bool {
+		content, err := os.ReadFile(cluster.getLogPath(index))
+		return err == nil && strings.Contains(string(content), expected)
+	})
+}
+
 func (cluster *testCluster) startTrainingAgent(index int) {
 	cluster.startAgent(index)
+	cluster.startTrainer(index)
+}
+
+// startTrainer starts a socket trainer that returns the values (round, index) in each round.
+func (cluster *testCluster) startTrainer(index int) {
 	client := cluster.newSocketClient(index)
 	cluster.startInBackground(func(ctx context.Context) (err error) {
 		for round := uint64(0); err == nil; {

@@ -38,8 +38,10 @@ type Record struct {
 	ReportedSampleCount uint32               `json:"reported_sample_count,omitempty"`
 	UpdatedAt           time.Time            `json:"updated_at,omitzero"`
 	Receipt             *workstation.Receipt `json:"receipt,omitempty"`
-	// Result is nil until the agent has seen the end of the round.
+	// Result is nil until the round has ended and Outcome is final.
 	Result *workstation.Result `json:"result,omitempty"`
+	// PendingRounds lists the earlier rounds whose records had no Result when this round started.
+	PendingRounds []uint64 `json:"pending_rounds,omitempty"`
 }
 
 func (directory Directory) getRecordPath(round uint64) string {

@@ -18,7 +18,11 @@ import (
 // SampleCountKey is the metadata key under which a trained file may report its number of training samples.
 const SampleCountKey = "fedledger.sample_count"
 
-var errRoundEnded = errors.New("the round ended")
+var (
+	errRoundEnded = errors.New("the round ended")
+	// errOutcomeUnknown reports a round that ended during the submission, which it may or may not have credited.
+	errOutcomeUnknown = errors.New("the round ended before the receipt arrived")
+)
 
 // participation is the agent's work in one round.
 type participation struct {
@@ -29,7 +33,7 @@ type participation struct {
 	roundContext context.Context
 }
 
-// runRound returns once the record of round is complete.
+// runRound returns once round has ended, and its record is complete or in the backlog.
 func (agent *agent) runRound(ctx context.Context, round *workstation.Round) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -44,14 +48,17 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round) erro
 	record := &Record{
 		Version: recordVersion, LedgerID: agent.ledgerID, Round: round.GetNumber(),
 		Outcome: workstation.OutcomeUnknown, ReportedSampleCount: agent.reportedSampleCount,
+		PendingRounds: agent.backlog.listRounds(),
 	}
-	err := (&participation{agent: agent, round: round, record: record, roundContext: roundContext}).contribute(ctx)
+	err := (&participation{agent: agent, round: round, record: record, roundContext: roundContext}).contribute()
 	failure, isFinal := errors.AsType[*workstation.OutcomeError](err)
 	switch {
 	case err == nil:
 		record.Outcome = workstation.OutcomeFinalized
 	case ctx.Err() != nil:
 		return err
+	case errors.Is(err, errOutcomeUnknown):
+		return agent.finishRound(ctx, record, result)
 	case isFinal:
 		record.Outcome, record.Reason = failure.Outcome, failure.Reason
 	case errors.Is(err, errRoundEnded) && !result.IsAborted():
@@ -69,15 +76,26 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round) erro
 	}
 	agent.trainer.reportOutcome(record.Round)
 	workers.Wait()
-	if record.Result = result; result == nil {
+	if result == nil {
 		return context.Cause(ctx)
 	}
-	return agent.completeRecord(ctx, record)
+	return agent.finishRound(ctx, record, result)
 }
 
-// contribute sets the record's receipt. Its error is an *OutcomeError or wraps errRoundEnded, unless ctx has ended
-// or the disk has failed.
-func (work *participation) contribute(ctx context.Context) error {
+// finishRound completes record, which is on the disk, or leaves that to the backlog.
+func (agent *agent) finishRound(ctx context.Context, record *Record, result *workstation.Result) error {
+	record.Result = result
+	isComplete, err := agent.completeRecord(ctx, record, receiptTimeout)
+	if !isComplete {
+		agent.backlog.addRounds(record.Round)
+	}
+	agent.trainer.reportOutcome(record.Round)
+	return err
+}
+
+// contribute sets the record's receipt. Its error is an *OutcomeError or errOutcomeUnknown or wraps errRoundEnded,
+// unless the agent is stopping or the disk has failed.
+func (work *participation) contribute() error {
 	switch {
 	case work.round.IsPaused():
 		return work.newFailure(OutcomeAbsent, "the consortium has paused training")
@@ -91,8 +109,10 @@ func (work *participation) contribute(ctx context.Context) error {
 		return err
 	}
 	defer update.Release()
-	// The receipt may arrive after the result, so roundContext does not apply.
-	work.record.Receipt, err = update.Submit(ctx)
+	work.record.Receipt, err = update.Submit(work.roundContext)
+	if errors.Is(err, errRoundEnded) {
+		return errOutcomeUnknown
+	}
 	return err
 }
 

@@ -28,7 +28,7 @@ func (session *Session) answerCheckpoint() {
 // answerStatus answers for round 0 at once, even while the validator catches up.
 func (session *Session) answerStatus() {
 	node, request, state := session.node, session.pending, session.node.state
-	if refusal := node.checkReadiness(needsRoles); refusal != nil && request.Round != 0 {
+	if refusal := session.checkReadiness(needsRoles); refusal != nil && request.Round != 0 {
 		session.respond(refusal)
 	} else if state.Domain.Round > request.Round || state.Domain.Round == request.Round && state.Phase >= request.Phase {
 		session.respond(&protocol.Response{Status: node.GetStatus()})

@@ -68,13 +68,17 @@ func (session *Session) checkCaller(role callerRole) *protocol.Response {
 }
 
 // checkReadiness returns a refusal unless the validator has caught up as far as required.
-func (node *Node) checkReadiness(required readiness) *protocol.Response {
+func (session *Session) checkReadiness(required readiness) *protocol.Response {
+	node := session.node
 	switch {
 	case node.isReady(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
 		return nil
 	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
 		epoch := node.state.Domain.Epoch
-		return protocol.Refuse(protocol.RefusalUnavailable, "the validator is not in the committee of epoch %d", epoch)
+		answer := protocol.Refuse(protocol.RefusalUnavailable, "the validator is not in the committee of epoch %d", epoch)
+		// The epochs name the successor of a replaced validator to workstations that reach no other hospital.
+		answer.Epochs = node.certifier.ListEpochs(session.pending.KnownEpoch)
+		return answer
 	}
 	return protocol.Refuse(protocol.RefusalUnavailable, "the validator is catching up")
 }

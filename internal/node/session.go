@@ -90,7 +90,7 @@ func (session *Session) advance() {
 		return
 	}
 	node.enterPhase()
-	refusal := cmp.Or(session.checkCaller(request.route.caller), node.checkReadiness(request.route.readiness))
+	refusal := cmp.Or(session.checkCaller(request.route.caller), session.checkReadiness(request.route.readiness))
 	switch {
 	case refusal != nil:
 		session.respond(refusal)

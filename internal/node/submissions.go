@@ -78,6 +78,10 @@ func (session *Session) answerFromEndedRound(name string) {
 		if offset := auditlog.FindContribution(entries, name); offset >= 0 && request.Operation != protocol.SubmitCheckIn {
 			return node.addProof(protocol.Response{}, start+int64(offset), checkpoint)
 		}
+		if request.Operation == protocol.GetReceipt {
+			// The round's first entry lets the workstation verify the refusal without another validator.
+			return node.addProof(*refuseAfterResult(result), start, checkpoint)
+		}
 		return refuseAfterResult(result)
 	})
 }

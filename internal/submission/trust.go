@@ -185,9 +185,14 @@ func (trust *Trust) VerifyReceipt(response *protocol.Response, round uint64, key
 	// The entry omits the round's epoch, which a restarted workstation does not know. It is nearly always the latest.
 	domain := trust.GetVerifier().GetCommittee().GetDomain(round)
 	for ; domain.Epoch >= membership.FirstEpoch; domain.Epoch-- {
-		if key.Verify(protocol.ComputeContributionDigest(domain, entry.SampleCount, entry.UpdateDigest, entry.BatchBinding), entry.Signature) {
+		if isSignedBy(entry, domain, key) {
 			return entry, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: it credits %q", ErrForeignReceipt, entry.Workstation)
+}
+
+func isSignedBy(entry *auditlog.Contribution, domain wire.Domain, key identity.PublicKey) bool {
+	digest := protocol.ComputeContributionDigest(domain, entry.SampleCount, entry.UpdateDigest, entry.BatchBinding)
+	return key.Verify(digest, entry.Signature)
 }

@@ -98,9 +98,18 @@ func (upgrader *upgrader) RoundTrip(request *http.Request) (*http.Response, erro
 	return response, nil
 }
 
+// WrongServerKeyError is ErrWrongServerKey with the key of the server's certificate, which is not authenticated.
+type WrongServerKeyError struct{ Actual, Expected identity.PublicKey }
+
+func (mismatch *WrongServerKeyError) Error() string {
+	return fmt.Sprintf("%v: %v, expected %v", ErrWrongServerKey, mismatch.Actual, mismatch.Expected)
+}
+
+func (*WrongServerKeyError) Unwrap() error { return ErrWrongServerKey }
+
 func (upgrader *upgrader) verifyServerKey(key identity.PublicKey) error {
 	if key != upgrader.serverKey {
-		return fmt.Errorf("%w: %v, expected %v", ErrWrongServerKey, key, upgrader.serverKey)
+		return &WrongServerKeyError{Actual: key, Expected: upgrader.serverKey}
 	}
 	return nil
 }

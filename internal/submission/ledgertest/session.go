@@ -127,7 +127,11 @@ func (session *Session) answerUpload(round *roundState, request *protocol.Reques
 	if index := round.receiptIndexes[id]; index != 0 {
 		return &protocol.Response{Proof: ledger.proveEntry(index)}
 	}
-	if refusal := ledger.refuseIfEnded(round); refusal != nil || request.Operation == protocol.GetReceipt {
+	refusal := ledger.refuseIfEnded(round)
+	if refusal != nil && request.Operation == protocol.GetReceipt {
+		refusal.Proof = ledger.proveEntry(round.openIndex)
+	}
+	if refusal != nil || request.Operation == protocol.GetReceipt {
 		return refusal
 	}
 	switch request.Operation {

@@ -1,0 +1,122 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"tavora.example/fedledger/workstation"
+)
+
+const (
+	// receiptTimeout is the longest that the outcome of an ended round delays the next round.
+	receiptTimeout = 2 * time.Second
+	// backlogTimeout is the longest that one record of the backlog delays the others.
+	backlogTimeout = 20 * time.Second
+)
+
+// backlog holds the rounds whose records are incomplete. They are completed in the background, so that no old record
+// blocks a new round.
+type backlog struct {
+	mutex  sync.Mutex
+	rounds []uint64
+	// added has a buffer of one, and wakes runBacklog.
+	added chan struct{}
+}
+
+func (pending *backlog) addRounds(rounds ...uint64) {
+	pending.mutex.Lock()
+	defer pending.mutex.Unlock()
+	pending.rounds = append(pending.rounds, rounds...)
+	select {
+	case pending.added <- struct{}{}:
+	default:
+	}
+}
+
+func (pending *backlog) removeRound(round uint64) {
+	pending.mutex.Lock()
+	defer pending.mutex.Unlock()
+	pending.rounds = slices.DeleteFunc(pending.rounds, func(other uint64) bool { return other == round })
+}
+
+func (pending *backlog) listRounds() []uint64 {
+	pending.mutex.Lock()
+	defer pending.mutex.Unlock()
+	return slices.Clone(pending.rounds)
+}
+
+// runBacklog completes records until ctx ends or the disk fails. Once finished is closed, it tries each once more.
+func (agent *agent) runBacklog(ctx context.Context, finished <-chan struct{}) error {
+	for {
+		select {
+		case <-agent.backlog.added:
+		case <-time.After(refusalRetryDelay):
+		case <-finished:
+			return agent.completeBacklog(ctx)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if err := agent.completeBacklog(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (agent *agent) completeBacklog(ctx context.Context) error {
+	for _, round := range slices.Backward(agent.backlog.listRounds()) {
+		record, err := agent.Directory.LoadRecord(round)
+		// An operator may delete old records.
+		isComplete := errors.Is(err, fs.ErrNotExist) || err == nil && record.Result != nil
+		if err == nil && !isComplete {
+			isComplete, err = agent.completeRecord(ctx, record, backlogTimeout)
+		}
+		if isComplete {
+			agent.backlog.removeRound(round)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeRecord saves record if the ledger gives its result and outcome within timeout. Its error is that of the disk.
+func (agent *agent) completeRecord(ctx context.Context, record *Record, timeout time.Duration) (bool, error) {
+	requestContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := agent.resolveRecord(requestContext, record); err != nil {
+		if ctx.Err() == nil {
+			agent.logger.Info("the record is incomplete, and will be retried", "round", record.Round, "error", err)
+		}
+		return false, nil
+	}
+	result := record.Result
+	agent.logger.Info("round ended", "round", record.Round, "outcome", record.Outcome, "published", result.IsPublished,
+		"contribution_count", result.ContributionCount, "dropout_count", result.DropoutCount)
+	err := agent.Directory.saveRecord(record)
+	return err == nil, err
+}
+
+// resolveRecord asks the ledger for the result and the outcome, as far as record lacks them.
+func (agent *agent) resolveRecord(ctx context.Context, record *Record) (err error) {
+	if record.Result == nil {
+		record.Result, err = agent.client.WaitForResult(ctx, record.Round)
+	}
+	if err != nil || record.Outcome != workstation.OutcomeUnknown {
+		return err
+	}
+	receipt, err := agent.client.GetReceipt(ctx, record.Round)
+	record.Outcome = workstation.GetOutcome(err)
+	switch record.Outcome {
+	case workstation.OutcomeUnknown:
+		return err
+	case workstation.OutcomeFinalized:
+		record.Receipt = receipt
+	default:
+		record.Reason = "the submission was interrupted before the update was finalized"
+	}
+	return nil
+}

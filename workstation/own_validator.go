@@ -1,0 +1,109 @@
+package workstation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
+)
+
+// diagnosisInterval separates log records that state the same failure of the own validator.
+const diagnosisInterval = time.Minute
+
+var errUnknownHospital = errors.New("the hospital is not among the validators that this workstation knows")
+
+// diagnosisLog holds the latest failure of the own validator that the client has logged.
+type diagnosisLog struct {
+	mutex    sync.Mutex
+	text     string
+	loggedAt time.Time
+}
+
+// recordIfNew reports whether text must be logged.
+func (log *diagnosisLog) recordIfNew(text string) bool {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if text == log.text && time.Since(log.loggedAt) < diagnosisInterval {
+		return false
+	}
+	log.text = text
+	log.loggedAt = time.Now()
+	return true
+}
+
+// findOwnValidator returns the latest known validator of the client's hospital. If there is none, only Hospital is set.
+func (client *Client) findOwnValidator() (own validator, isKnown bool) {
+	validators := client.trust.GetValidators()
+	index := slices.IndexFunc(validators, func(candidate validator) bool { return candidate.Hospital == client.hospital })
+	if index < 0 {
+		return validator{Hospital: client.hospital}, false
+	}
+	return validators[index], true
+}
+
+// recoverOwnValidator runs when no validator is usable. Behind a firewall, nobody else can report that the own one has
+// been replaced or added, so it asks the server at that address. It logs and returns a failure that remains.
+func (client *Client) recoverOwnValidator(ctx context.Context) error {
+	own, isKnown := client.findOwnValidator()
+	cause := errUnknownHospital
+	if isKnown {
+		cause = client.pool.getFailure(own)
+	}
+	mayHaveChanged := errors.Is(cause, transport.ErrWrongServerKey) || errors.Is(cause, errNotReady)
+	if mayHaveChanged || !isKnown && client.ownAddress != "" {
+		cause = client.refreshValidators(ctx, own)
+	}
+	if current, _ := client.findOwnValidator(); cause == nil || current != own || ctx.Err() != nil {
+		return nil
+	}
+	if errors.Is(cause, transport.ErrKeyRejected) {
+		return nil // The next attempt reports it as a refusal.
+	}
+	err := fmt.Errorf("cannot use the own hospital's validator, that of %q, or any other: %w; if it is new or has moved, "+
+		"set validator_address (Config.Address) to its HOST:PORT", client.hospital, cause)
+	if client.diagnosis.recordIfNew(err.Error()) {
+		client.logger.Error("no validator is usable", "error", err)
+	}
+	return err
+}
+
+// refreshValidators gets the latest epochs and opening from the server at the address of own, whatever its key. That
+// server is not authenticated: it receives only this request, and only what a quorum has signed is kept. It returns nil
+// if the server has proved that it is the hospital's validator.
+func (client *Client) refreshValidators(ctx context.Context, own validator) error {
+	ctx, cancel := context.WithTimeout(ctx, client.pool.silenceTimeout)
+	defer cancel()
+	opened, err := client.pool.dial(ctx, own)
+	if mismatch, isMismatch := errors.AsType[*transport.WrongServerKeyError](err); isMismatch {
+		own.Key = mismatch.Actual
+		opened, err = client.pool.dial(ctx, own)
+	}
+	if errors.Is(err, transport.ErrKeyRejected) {
+		return client.newEnrollmentRefusal()
+	} else if err != nil {
+		return err
+	}
+	defer opened.Close()
+	lone := &attempt{client: client, target: own, connection: opened}
+	response, err := lone.call(ctx, protocol.Request{Operation: protocol.GetOpening})
+	if err != nil {
+		return err
+	}
+	if _, err := client.trust.VerifyOpening(response, 0); err != nil {
+		return err
+	}
+	if certified, _ := client.findOwnValidator(); certified.Key != own.Key {
+		return &transport.WrongServerKeyError{Actual: own.Key, Expected: certified.Key}
+	}
+	return nil
+}
+
+func (client *Client) newEnrollmentRefusal() *protocol.Refusal {
+	reason := fmt.Sprintf("key %s is not enrolled", client.key.GetPublicKey())
+	return &protocol.Refusal{Code: protocol.RefusalInvalid, Reason: reason}
+}
