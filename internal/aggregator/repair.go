@@ -104,9 +104,7 @@ func (aggregator *Aggregator) HandleShardResponse(from int, response *protocol.S
 			work.isChecking[from] = false
 			if err != nil {
 				// An honest validator may lack a shard that it did not acknowledge, and must stay ahead of the faulty validators.
-				if len(body) > 0 || slices.ContainsFunc(missing.batch.Certificate.Acknowledgements, func(acknowledgement protocol.Acknowledgement) bool {
-					return int(acknowledgement.Attestation.Signer) == from
-				}) {
+				if len(body) > 0 || hasAcknowledged(missing.batch, from) {
 					aggregator.ownSum.failureCounts[from]++
 				}
 				return

@@ -73,7 +73,7 @@ func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
 		now.Sub(summer.lastBatchAt) < aggregator.TimeoutFactor.Scale(minRetryDelay) || deadline.Sub(now) > aggregator.computeRetryDelay(len(state.Committee.Keys)) {
 		return
 	}
-	if _, isAnyBusy := aggregator.Peers.Summarize(state.Committee, state.Domain.Round, state.Phase); !isAnyBusy {
+	if !aggregator.Peers.IsAnyBusy(state.Committee, state.Domain.Round, state.Phase) {
 		aggregator.broadcastShardSum(slices.Clone(summer.sum))
 	}
 }

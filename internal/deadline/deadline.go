@@ -1,11 +1,10 @@
-// Package deadline decides when this validator ends the check-in or submit phase of a round.
+// Package deadline decides when this validator ends a phase of a round.
 //
 // A validator signs its notice only after every certificate that it knew at its deadline is finalized. A quorum of
 // notices includes honest ones, so a leader cannot close a phase over a hospital that it censors.
 package deadline
 
 import (
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -18,11 +17,11 @@ import (
 // Ledger is the part of the ledger that a Timer uses.
 type Ledger interface {
 	Submit(kind protocol.PayloadKind, body []byte) wire.Digest
-	ListPending(kind protocol.PayloadKind) []wire.Digest
+	WatchPending(kind protocol.PayloadKind) (isAnyPending func() bool)
 	IsPending(digest wire.Digest) bool
 }
 
-// Timer is the local deadline of one phase. It is not stored, so it starts again after a crash.
+// Timer is the local deadline of one phase. It is not stored: after a restart, the peers' heartbeats restore it.
 type Timer struct {
 	host   host.Host
 	ledger Ledger
@@ -30,18 +29,20 @@ type Timer struct {
 	state  *round.State
 	phase  protocol.Phase
 
+	createdAt time.Time
 	// startedAt and deadline are zero until the timer starts. Both move later while there is no quorum.
 	startedAt, deadline time.Time
 	updatedAt, dueAt    time.Time
 	isPaused            bool
-	// awaited lists the certificates that the notice waits for, once isGraceOver.
-	awaited                   []wire.Digest
-	isGraceOver, isNoticeSent bool
+	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
+	isCertificatePending func() bool
+	// submittedKind is the kind of the last notice that was submitted, or 0.
+	submittedKind protocol.PayloadKind
 }
 
-// NewTimer returns the timer of the current phase of state, which is PhaseCheckIn or PhaseSubmit.
+// NewTimer returns the timer of the current phase of state.
 func NewTimer(host host.Host, ledger Ledger, table *peers.Table, state *round.State) *Timer {
-	return &Timer{host: host, ledger: ledger, peers: table, state: state, phase: state.Phase}
+	return &Timer{host: host, ledger: ledger, peers: table, state: state, phase: state.Phase, createdAt: host.Now()}
 }
 
 // GetDueTime returns when the deadline passed, or zero.
@@ -59,6 +60,9 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 	if timer.phase == protocol.PhaseCheckIn {
 		return now, now.Add(time.Duration(settings.CheckInTimeout))
 	}
+	if timer.phase == protocol.PhaseRecovery {
+		return now, now.Add(computeRecoveryTimeout(timer.state))
+	}
 	deadline = now.Add(time.Duration(settings.SubmitTimeout))
 	if period := time.Duration(settings.RoundPeriod).Milliseconds(); period > 0 {
 		// The roster's agreed time selects the multiple, so that all validators select the same one.
@@ -75,7 +79,7 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 	if timer.IsDue() {
 		return
 	}
-	now, committee := timer.host.Now(), timer.state.Committee
+	now := timer.host.Now()
 	if timer.startedAt.IsZero() && canStart {
 		timer.startedAt, timer.deadline = timer.GetWindow()
 		timer.updatedAt = now
@@ -83,20 +87,40 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 	if !timer.startedAt.IsZero() {
 		timer.pauseWithoutQuorum(now)
 	}
-	// f+1 expired timers include an honest one. Joining it keeps a restarted gateway from holding its last batch
-	// while the others close.
-	dueCount, _ := timer.peers.Summarize(committee, timer.state.Domain.Round, timer.phase)
-	isExpired := !timer.startedAt.IsZero() && !timer.isPaused && !now.Before(timer.deadline)
-	if isExpired || dueCount >= committee.GetThreshold() || timer.canEndEarly() {
+	timer.adoptPeerDeadline(now)
+	if !timer.IsDue() && (timer.isRunning() && !now.Before(timer.deadline) || timer.canEndEarly()) {
 		timer.dueAt = now
 	}
 }
 
-// Expire makes the deadline pass now.
-func (timer *Timer) Expire() {
-	if !timer.IsDue() {
-		timer.dueAt = timer.host.Now()
+// adoptPeerDeadline moves the deadline forward to that of f+1 peers. A restart therefore moves no deadline, and a
+// restarted gateway does not hold its last batch while the others close.
+func (timer *Timer) adoptPeerDeadline(now time.Time) {
+	deadline, isFound := timer.peers.FindDeadline(timer.state.Committee, timer.state.Domain.Round, timer.phase)
+	switch {
+	case !isFound:
+	case deadline.Before(timer.createdAt):
+		// The grace period began before this validator restarted, and does not begin again.
+		timer.dueAt = deadline
+	case !deadline.After(now):
+		timer.dueAt = now
+	case timer.isRunning() && deadline.Before(timer.deadline):
+		timer.startedAt = timer.startedAt.Add(deadline.Sub(timer.deadline))
+		timer.deadline = deadline
 	}
+}
+
+func (timer *Timer) isRunning() bool { return !timer.startedAt.IsZero() && !timer.isPaused }
+
+// GetRemaining returns the value of peers.Status.Remaining.
+func (timer *Timer) GetRemaining() time.Duration {
+	switch {
+	case timer.IsDue():
+		return timer.dueAt.Sub(timer.host.Now())
+	case timer.isRunning():
+		return timer.deadline.Sub(timer.host.Now())
+	}
+	return 0
 }
 
 func (timer *Timer) pauseWithoutQuorum(now time.Time) {
@@ -114,32 +138,6 @@ func (timer *Timer) pauseWithoutQuorum(now time.Time) {
 }
 
 func (timer *Timer) canEndEarly() bool {
-	return (timer.phase == protocol.PhaseCheckIn || timer.state.Membership.Settings.RoundPeriod == 0) && timer.state.IsNobodyMissing()
-}
-
-// UpdateNotice submits the notice once the deadline has passed, no gateway has work in progress or the grace period
-// is over, and the certificates known at that moment are finalized. isBusy describes the local gateway.
-func (timer *Timer) UpdateNotice(isBusy bool) {
-	if !timer.IsDue() || timer.isNoticeSent {
-		return
-	}
-	certificateKind, noticeKind := protocol.PayloadCheckIns, protocol.PayloadRosterNotice
-	if timer.phase == protocol.PhaseSubmit {
-		certificateKind, noticeKind = protocol.PayloadBatch, protocol.PayloadDropoutNotice
-	}
-	now := timer.host.Now()
-	if !timer.state.IsNobodyMissing() {
-		if !timer.isGraceOver {
-			_, isPeerBusy := timer.peers.Summarize(timer.state.Committee, timer.state.Domain.Round, timer.phase)
-			if (isBusy || isPeerBusy) && now.Sub(timer.dueAt) < time.Duration(timer.state.Membership.Settings.GracePeriod) {
-				return
-			}
-			timer.isGraceOver, timer.awaited = true, timer.ledger.ListPending(certificateKind)
-		}
-		if slices.ContainsFunc(timer.awaited, timer.ledger.IsPending) {
-			return
-		}
-	}
-	timer.isNoticeSent = true
-	timer.ledger.Submit(noticeKind, wire.Encode(protocol.Notice{UnixMillis: now.UnixMilli()}))
+	isUnaligned := timer.phase == protocol.PhaseSubmit && timer.state.Membership.Settings.RoundPeriod == 0
+	return (timer.phase == protocol.PhaseCheckIn || isUnaligned) && timer.state.IsNobodyMissing()
 }

@@ -12,10 +12,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// countersignTimeout is how long a draft waits without any new countersignature before it drops the silent members.
-const countersignTimeout = 3 * time.Second
-
-// draft is a committed batch that waits for its members' countersignatures. Only progressAt changes.
+// draft is a committed batch that waits for its members' countersignatures. Only its times change.
 type draft struct {
 	commitment protocol.BatchCommitment
 	challenge  wire.Digest
@@ -23,7 +20,10 @@ type draft struct {
 	sum        []uint32
 	shards     [][]uint32
 	tree       *merkle.Tree
+	// progressAt is the time of the latest countersignature or of the commitment.
 	progressAt time.Time
+	// firstSignedAt is zero before the first countersignature.
+	firstSignedAt time.Time
 }
 
 // draftBatch sums and encodes the updates of sealed, then sends the commitment to its members.
@@ -59,6 +59,9 @@ func (gateway *Gateway) Countersign(member *Member, challenge wire.Digest, count
 	if sealed := member.bundle; sealed != nil && sealed.draft != nil && member.countersignature == nil {
 		if sealed.draft.challenge == challenge {
 			member.countersignature, sealed.draft.progressAt = countersignature, gateway.Host.Now()
+			if sealed.draft.firstSignedAt.IsZero() {
+				sealed.draft.firstSignedAt = sealed.draft.progressAt
+			}
 		}
 	}
 	gateway.RequestUpdate(0)
@@ -67,11 +70,13 @@ func (gateway *Gateway) Countersign(member *Member, challenge wire.Digest, count
 // updateDraft asks for the missing countersignatures, and rebuilds the batch without any member that has left.
 func (gateway *Gateway) updateDraft(sealed *bundle) {
 	batch, isComplete := sealed.draft, true
-	timeout := gateway.TimeoutFactor.Scale(countersignTimeout)
-	isExpired := gateway.Host.Now().Sub(batch.progressAt) > timeout
+	expiresAt := gateway.computeDraftExpiry(sealed)
+	remaining := expiresAt.Sub(gateway.Host.Now())
 	for _, member := range sealed.members {
-		// Leaving counts like silence, or a workstation could dissolve every draft of its hospital.
-		if member.countersignature == nil && (isExpired || member.refusal != nil) {
+		// A member that disconnects is charged one failure, like one that times out, so it cannot rebuild batches
+		// without limit.
+		if member.countersignature == nil && (remaining <= 0 || member.refusal != nil) {
+			timeout := expiresAt.Sub(sealed.committedAt).Round(time.Millisecond)
 			gateway.blameMember(member, protocol.Refuse(protocol.RefusalUnavailable, "no countersignature arrived within %v", timeout))
 		}
 		if member.refusal != nil && (member.countersignature == nil || gateway.isFinalized(member)) {
@@ -90,10 +95,12 @@ func (gateway *Gateway) updateDraft(sealed *bundle) {
 			manifest.Countersignatures = append(manifest.Countersignatures, *member.countersignature)
 		}
 	}
-	if len(manifest.Countersignatures) == len(sealed.members) {
-		sealed.draft = nil
-		gateway.deliverBatch(sealed, batch, manifest)
+	if len(manifest.Countersignatures) < len(sealed.members) {
+		gateway.RequestUpdate(remaining)
+		return
 	}
+	sealed.draft = nil
+	gateway.deliverBatch(sealed, batch, manifest)
 }
 
 func (gateway *Gateway) deliverBatch(sealed *bundle, batch *draft, manifest *protocol.BatchManifest) {

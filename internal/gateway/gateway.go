@@ -68,6 +68,8 @@ type Member struct {
 	offeredAt time.Time
 	// bundle is nil until the member is sealed into one.
 	bundle *bundle
+	// isRebuilding is set once another member has spoiled a bundle of this one.
+	isRebuilding bool
 	// refusal is set once the gateway has dropped the member.
 	refusal *protocol.Response
 
@@ -210,6 +212,9 @@ func (gateway *Gateway) dropMember(member *Member, refusal *protocol.Response) {
 // blameMember drops a member that has spoiled a group or a batch.
 func (gateway *Gateway) blameMember(member *Member, refusal *protocol.Response) {
 	gateway.failureCounts[member.workstation]++
+	for _, other := range member.bundle.members {
+		other.isRebuilding = true
+	}
 	gateway.dropMember(member, refusal)
 	if gateway.failureCounts[member.workstation] >= maxFailureCount {
 		gateway.dropWorkstation(member.workstation, refusal) // It may have come back already.

@@ -46,7 +46,9 @@ type backlog struct {
 	maxSize        int
 	freeSlotCount  int
 	isGuest        bool
-	timeoutFactor  timescale.Factor
+	// isRebuilding reports a ready member that was sealed before, and so does not wait for others again.
+	isRebuilding  bool
+	timeoutFactor timescale.Factor
 }
 
 // window is the span of a phase.
@@ -69,7 +71,9 @@ func computeSealTime(waiting backlog, phase window) (sealTime time.Time, isSched
 	}
 	maxWait := phase.deadline.Sub(phase.start) / maxWaitDivisor
 	sealTime = waiting.oldest.Add(maxWait)
-	if waiting.activeCount == 0 {
+	if waiting.isRebuilding {
+		sealTime = time.Time{}
+	} else if waiting.activeCount == 0 {
 		burstLength := waiting.newest.Sub(waiting.firstArrival)
 		meanGap := burstLength / time.Duration(max(1, waiting.arrivalCount-1))
 		// The more workstations are missing, the likelier it is that a pause is not the end.

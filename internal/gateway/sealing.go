@@ -127,6 +127,7 @@ func (gateway *Gateway) describeBacklog(hospital int) (ready []*Member, waiting 
 			if member.offeredAt.After(waiting.newest) {
 				waiting.newest = member.offeredAt
 			}
+			waiting.isRebuilding = waiting.isRebuilding || member.isRebuilding
 			ready = append(ready, member)
 		case member.upload == nil || !member.upload.isStalled(now):
 			waiting.activeCount++

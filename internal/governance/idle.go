@@ -29,3 +29,10 @@ func (session *Session) GetIdleTimeout() time.Duration {
 	}
 	return min(timeout, time.Duration(session.current.Settings.CheckInTimeout))
 }
+
+// IsPauseApproved reports whether a quorum has approved a pause of the training, which waits for the end of the round.
+func (session *Session) IsPauseApproved() bool {
+	return slices.ContainsFunc(session.state.Open, func(proposal Proposal) bool {
+		return proposal.Change.Kind == PauseTraining && proposal.Outcome == "" && session.isApproved(proposal)
+	})
+}

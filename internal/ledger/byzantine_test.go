@@ -306,3 +306,46 @@ func TestFloodIsBoundedAndDrains(t *testing.T) {
 		}
 	}
 }
+
+// A faulty leader can make a validator fetch payloads of the next round from an honest one. They cannot be finalized
+// in this round, so they must not use up that sender's quota.
+func TestRelayedPayloadsOfTheNextRoundDoNotBlockTheirSender(t *testing.T) {
+	cluster := startCluster(t, 4, Options{})
+	order := cluster.listNextLeaders(4)
+	var payloads []protocol.Payload
+	for index := range mempool.QuotaPayloadCount {
+		payloads = append(payloads, order[3].signPayload(2, fmt.Sprint("early-", index)))
+	}
+	crashNodes(order[3:])
+	for _, target := range order[:2] {
+		order[2].process.Send(target.key.GetPublicKey(), consensus.NewMessage(KindPayloads, 0, payloads))
+	}
+	cluster.runFor(time.Second)
+	cluster.requireCommit(order[2], 3*time.Second)
+}
+
+// An honest validator may relay a wrong signature, which it need not verify, but never an invalid body.
+func TestOnlyAFaultySenderOfAnInvalidPayloadIsBanned(t *testing.T) {
+	for _, test := range []struct {
+		body                string
+		isRelayed, isBanned bool
+	}{{bodyInvalid, false, true}, {bodyInvalid, true, true}, {"forged", false, true}, {"forged", true, false}} {
+		cluster := startCluster(t, 4, Options{})
+		target := cluster.nodes[1]
+		sender := cluster.nodes[2]
+		payload := sender.signPayload(1, test.body)
+		if test.body != bodyInvalid {
+			payload.Signature[0] ^= 1
+		}
+		if test.isRelayed {
+			sender = cluster.nodes[3]
+		}
+		sender.sendValue(target, KindPayloads, []protocol.Payload{payload})
+		cluster.runFor(banDuration / 2)
+		sender.sendValue(target, KindPayloads, []protocol.Payload{sender.signPayload(1, "valid")})
+		cluster.runFor(2 * time.Second)
+		if _, isFinalized := cluster.finalizedHeights["valid"]; isFinalized == test.isBanned {
+			t.Errorf("%+v: the sender's next payload has isFinalized=%t", test, isFinalized)
+		}
+	}
+}

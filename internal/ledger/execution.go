@@ -82,7 +82,9 @@ func (session *session) loadPayloads(block *trackedBlock) bool {
 	return true
 }
 
-// restoreFinalizedPayloads tells the pool which payloads of the current round the application has executed already.
+// restoreFinalizedPayloads tells the pool which own payloads of the current round the application has executed
+// already. Another author's may have been ordered before their round, and validators that kept running have not
+// charged those.
 func (session *session) restoreFinalizedPayloads() {
 	for height := session.chain.executed.Height; height > session.chain.executed.RootHeight; height-- {
 		record := session.archive.readFinalized(height)
@@ -92,7 +94,9 @@ func (session *session) restoreFinalizedPayloads() {
 		block, hasCurrentRound := &trackedBlock{Block: &record.Block}, false
 		session.loadPayloads(block)
 		for index, payload := range block.payloads {
-			session.markFinalized(payload, block.References[index].Digest, height)
+			if int(payload.Author) == session.self {
+				session.markFinalized(payload, block.References[index].Digest, height)
+			}
 			hasCurrentRound = hasCurrentRound || payload.Round >= session.round
 		}
 		if len(block.References) > 0 && !hasCurrentRound {

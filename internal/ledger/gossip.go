@@ -131,9 +131,19 @@ func (session *session) handleFinalized(sender int, inventory *Inventory) error 
 	return nil
 }
 
+// isPayloadKnown ignores a copy with an unverified signature. A stream of forged copies would otherwise keep this
+// validator from fetching a payload for which an honest peer's notice waits.
 func (session *session) isPayloadKnown(digest wire.Digest) bool {
 	_, isFinalized := session.pool.GetFinalizedHeight(digest)
-	return isFinalized || session.pool.GetEntry(digest) != nil
+	entry := session.pool.GetEntry(digest)
+	return isFinalized || entry != nil && entry.IsSigned
+}
+
+// isAuthorCopyUnverified reports whether the pool holds an unverified copy of digest from its author. No other copy is
+// needed before the verdict, because a wrong signature gets the author banned.
+func (session *session) isAuthorCopyUnverified(digest wire.Digest) bool {
+	entry := session.pool.GetEntry(digest)
+	return entry != nil && !entry.IsSigned && entry.GetSender() == int(entry.Payload.Author)
 }
 
 func (gossip *gossip) hasOffers() bool {
@@ -153,6 +163,10 @@ func (session *session) requestOffers(now time.Time) {
 		isFirst := len(isRequested) == 0
 		gossip.offers[peer] = slices.DeleteFunc(gossip.offers[peer], func(digest wire.Digest) bool {
 			if isRequested[digest] {
+				return false
+			}
+			if session.isAuthorCopyUnverified(digest) {
+				gossip.requestedAt = now // The offer is examined again after one interval.
 				return false
 			}
 			if !session.isPayloadKnown(digest) {

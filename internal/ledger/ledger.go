@@ -9,11 +9,13 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/mempool"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -133,6 +135,21 @@ func (ledger *Ledger) ListPending(kind protocol.PayloadKind) []wire.Digest {
 		}
 	}
 	return digests
+}
+
+// WatchPending returns a function that reports whether any payload of kind that is pending now has stayed pending.
+// A payload that is rejected and received again does not count, so its sender cannot renew the wait.
+func (ledger *Ledger) WatchPending(kind protocol.PayloadKind) (isAnyPending func() bool) {
+	var entries []*mempool.Entry
+	for _, digest := range ledger.ListPending(kind) {
+		entries = append(entries, ledger.session.pool.GetEntry(digest))
+	}
+	return func() bool {
+		entries = slices.DeleteFunc(entries, func(entry *mempool.Entry) bool {
+			return !ledger.IsPending(entry.Digest) || !ledger.session.isHeld(entry)
+		})
+		return len(entries) > 0
+	}
 }
 
 // IsPending reports whether digest is a received payload of the current round that is neither finalized nor found

@@ -169,10 +169,25 @@ func (session *session) finishValidation(tasks []validationTask) {
 		case task.verdict == nil:
 			session.pool.AcceptEntry(entry, task.isSigned)
 			queue.isLeaderCurrent = queue.isLeaderCurrent && task.isSigned
-		case session.pool.RejectEntry(entry, errors.Is(task.verdict, errInvalidSignature)):
-			queue.addEntry(entry)
 		default:
-			session.logger.Warn("invalid payload", "author", entry.Payload.Author, "kind", entry.Payload.Kind, "error", task.verdict)
+			session.rejectPayload(entry, task.verdict)
 		}
 	}
+}
+
+// rejectPayload drops an invalid copy of entry, and bans its sender if that proves it faulty. An honest validator
+// relays only valid bodies, but may relay a signature whose verification it has deferred.
+func (session *session) rejectPayload(entry *mempool.Entry, verdict error) {
+	sender := entry.GetSender()
+	payload := entry.Payload
+	isSignatureInvalid := errors.Is(verdict, errInvalidSignature)
+	if sender != mempool.NoSender && sender != session.self && (!isSignatureInvalid || sender == int(payload.Author)) {
+		session.ledger.peers.byKey[session.committee.Keys[sender]].bannedUntil = session.host.Now().Add(banDuration)
+	}
+	if session.pool.RejectEntry(entry, isSignatureInvalid) {
+		session.validation.addEntry(entry)
+		return
+	}
+	session.logger.Warn("invalid payload",
+		"sender", sender, "author", payload.Author, "kind", payload.Kind, "error", verdict)
 }

@@ -83,13 +83,14 @@ func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Refere
 
 // MarkFinalized records that the block at height holds payload. It returns false if a leader with an up-to-date pool
 // would not have ordered it: a repeat, one beyond its author's quota, or one of a future or long past round.
-// SetRound then removes the entry.
+// SetRound then removes the entry. A payload of a future round is not recorded, so that the usage of a round depends
+// only on that round's blocks, which every validator executes again after a restart.
 func (pool *Pool) MarkFinalized(payload *protocol.Payload, digest wire.Digest, height uint64) bool {
-	if _, isRepeated := pool.finalized[digest]; isRepeated || payload.Round+1 < pool.round || payload.Round > pool.round+1 {
+	if _, isRepeated := pool.finalized[digest]; isRepeated || payload.Round+1 < pool.round || payload.Round > pool.round {
 		return false
 	}
 	used := pool.authorUsage[getAuthorRound(payload)]
-	isExpected := !used.isExhausted() && payload.Round <= pool.round
+	isExpected := !used.isExhausted()
 	used.addPayload(payload, 1)
 	pool.authorUsage[getAuthorRound(payload)], pool.finalized[digest] = used, finalization{payload.Round, height}
 	return isExpected

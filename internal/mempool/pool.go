@@ -51,9 +51,12 @@ type Entry struct {
 
 	// chargedSender is NoSender while the entry is held only for a block.
 	chargedSender int
-	// deliveries lists the copies that await validation. The digest excludes the signature,
+	// deliveries lists the copies until one is verified. The digest excludes the signature,
 	// so a copy with a forged signature must not displace the others.
 	deliveries []delivery
+	// rejectedCount is the length of the prefix of deliveries whose signatures are wrong. They stay listed, so that
+	// each sender has one attempt and faulty senders cannot take turns to keep the entry pending.
+	rejectedCount int
 	// finalizedClaims lists the peers that reported the payload as finalized.
 	finalizedClaims []int
 }
@@ -64,7 +67,7 @@ type delivery struct {
 }
 
 // GetSender returns the validator that delivered the signature in Payload. The entry must not be IsSigned.
-func (entry *Entry) GetSender() int { return entry.deliveries[0].sender }
+func (entry *Entry) GetSender() int { return entry.deliveries[entry.rejectedCount].sender }
 
 // Pool is the set of payloads that one validator holds.
 type Pool struct {
@@ -89,7 +92,7 @@ func NewPool(validatorCount, self int, round uint64) *Pool {
 // AddPayload admits a payload that a block requires, or one of the current or next round that fits the quotas.
 // It returns the entry if it is new. The caller then validates it and calls AcceptEntry or RejectEntry.
 func (pool *Pool) AddPayload(payload *protocol.Payload, digest wire.Digest, sender int, now time.Time) *Entry {
-	canCharge := sender != NoSender && (sender == pool.self || !pool.senderUsage[sender].isExhausted()) && pool.isAdmissible(payload, digest)
+	canCharge := pool.canChargeSender(payload, sender) && pool.isAdmissible(payload, digest)
 	entry, isKnown := pool.entries[digest]
 	if !isKnown {
 		if !canCharge && !pool.isRequired(payload, digest) {
@@ -112,6 +115,15 @@ func (pool *Pool) AddPayload(payload *protocol.Payload, digest wire.Digest, send
 	return entry
 }
 
+func (pool *Pool) canChargeSender(payload *protocol.Payload, sender int) bool {
+	// A payload of the next round stays until this round ends. If an honest relay were charged for it, a faulty
+	// author could fill that relay's quota and so block its notices.
+	if sender == NoSender || payload.Round > pool.round && sender != int(payload.Author) {
+		return false
+	}
+	return sender == pool.self || !pool.senderUsage[sender].isExhausted()
+}
+
 // AcceptEntry records that entry is valid, and whether its signature is known to be.
 func (pool *Pool) AcceptEntry(entry *Entry, isSigned bool) {
 	if entry.IsValid, entry.IsSigned = true, isSigned; isSigned {
@@ -122,10 +134,10 @@ func (pool *Pool) AcceptEntry(entry *Entry, isSigned bool) {
 // RejectEntry removes an invalid entry. If only its signature was wrong and another copy has arrived,
 // it keeps the entry with that copy's signature and returns true; the caller then validates it again.
 func (pool *Pool) RejectEntry(entry *Entry, isSignatureInvalid bool) bool {
-	if isSignatureInvalid && len(entry.deliveries) > 1 {
-		entry.deliveries = entry.deliveries[1:]
+	if isSignatureInvalid && len(entry.deliveries) > entry.rejectedCount+1 {
+		entry.rejectedCount++
 		payload := *entry.Payload
-		payload.Signature = entry.deliveries[0].signature
+		payload.Signature = entry.deliveries[entry.rejectedCount].signature
 		entry.Payload = &payload
 		return true
 	}

@@ -27,7 +27,7 @@ func TestRounds(t *testing.T) {
 	pool := NewPool(4, 0, 5)
 	digests := make(map[uint64]wire.Digest)
 	for round := uint64(4); round <= 7; round++ {
-		digest, isHeld := addValid(pool, int(round), protocol.Payload{Round: round}, 1)
+		digest, isHeld := addValid(pool, int(round), protocol.Payload{Round: round, Author: 1}, 1)
 		if digests[round] = digest; isHeld != (round == 5 || round == 6) || pool.IsPending(digest) != (round == 5) {
 			t.Errorf("round %d: isHeld=%t, IsPending=%t", round, isHeld, pool.IsPending(digest))
 		}

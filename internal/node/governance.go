@@ -46,7 +46,7 @@ func (node *Node) iterateOperatorTasks(yield func(*operatorTask) bool) {
 	}
 }
 
-// updateIdleRound ends the check-in phase early if nobody checks in and a change is waiting. It reports whether the
+// updateIdleRound asks to end the round if nobody checks in and a change is waiting. It reports whether the
 // phase's timer may run.
 func (node *Node) updateIdleRound() (canStartTimer bool) {
 	state, roles := node.state, node.roles
@@ -57,10 +57,10 @@ func (node *Node) updateIdleRound() (canStartTimer bool) {
 	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() {
 		return len(state.CheckIns) > 0
 	}
-	_, isPeerBusy := node.peers.Summarize(state.Committee, state.Domain.Round, state.Phase)
+	isPeerBusy := node.peers.IsAnyBusy(state.Committee, state.Domain.Round, state.Phase)
 	isCheckInPending := isPeerBusy || roles.gateway.IsBusy() || len(node.ledger.ListPending(protocol.PayloadCheckIns)) > 0
 	if !isCheckInPending && node.Host.Now().Sub(node.getCurrentRecord().OpenedAt) >= state.Governance.GetIdleTimeout() {
-		roles.timer.Expire()
+		roles.timer.SubmitIdleNotice()
 	}
 	return true
 }

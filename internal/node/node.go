@@ -22,7 +22,6 @@ import (
 	"tavora.example/fedledger/internal/logstore"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/peers"
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/timescale"
@@ -184,8 +183,14 @@ func (node *Node) isReady() bool { return node.roles != nil }
 
 func (node *Node) getPeerStatus() peers.Status {
 	status := peers.Status{Epoch: node.state.Domain.Epoch, Height: node.state.Height, Round: node.state.Domain.Round, Phase: node.state.Phase, BatchTime: node.lastBatchTime}
-	if roles := node.roles; roles != nil && roles.phase == status.Phase && roles.phase != protocol.PhaseRecovery {
-		status.IsDue, status.IsBusy = roles.timer.IsDue(), roles.gateway.IsBusy()
+	roles := node.roles
+	if roles == nil || roles.phase != status.Phase {
+		return status
+	}
+	status.IsDue = roles.timer.IsDue()
+	status.Remaining = roles.timer.GetRemaining()
+	if roles.gateway != nil {
+		status.IsBusy = roles.gateway.IsBusy()
 		_, pendingTime := roles.gateway.GetBatchTimes()
 		status.BatchTime = max(status.BatchTime, pendingTime)
 	}

@@ -54,7 +54,7 @@ func (session *Session) answerRoster() {
 		})
 	case roundNumber == state.Domain.Round && state.Roster != nil:
 		response := protocol.Response{Roster: state.Roster.Bytes}
-		if timer := node.roles.timer; timer != nil && !timer.IsDue() {
+		if timer := node.roles.timer; node.roles.gateway != nil && !timer.IsDue() {
 			_, deadline := timer.GetWindow()
 			response.Remaining = max(0, deadline.Sub(node.Host.Now()))
 		}

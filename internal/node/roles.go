@@ -14,7 +14,7 @@ type roles struct {
 	self       int
 	custodian  *custody.Custodian
 	aggregator *aggregator.Aggregator
-	// timer and gateway serve phase. They are nil in PhaseRecovery.
+	// timer and gateway serve phase. gateway is nil in PhaseRecovery.
 	phase   protocol.Phase
 	timer   *deadline.Timer
 	gateway *gateway.Gateway
@@ -64,8 +64,9 @@ func (node *Node) enterPhase() {
 		return
 	}
 	roles.close()
-	if roles.phase = state.Phase; state.Phase != protocol.PhaseRecovery {
-		roles.timer = deadline.NewTimer(node.Host, node.ledger, node.peers, state)
+	roles.phase = state.Phase
+	roles.timer = deadline.NewTimer(node.Host, node.ledger, node.peers, state)
+	if state.Phase != protocol.PhaseRecovery {
 		roles.gateway = gateway.New(gateway.Config{
 			Host: node.Host, Ledger: node.ledger, Peers: node.peers, Timer: roles.timer, Custodian: roles.custodian,
 			State: state, Self: roles.self, RequestUpdate: node.requestUpdate,
@@ -98,6 +99,9 @@ func (node *Node) updateRoles() {
 		if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(node.Host.Now()) {
 			node.requestUpdate(deadline.Sub(node.Host.Now()))
 		}
+	} else {
+		roles.timer.UpdateDeadline(true)
+		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss)
 	}
 	roles.aggregator.Update()
 	if roles.phase == protocol.PhaseSubmit && !roles.gateway.IsBusy() {

@@ -23,15 +23,9 @@ func (validator *Validator) SubmitAction(action *governance.Action) *governance.
 // AddHospital has the first quorum of running validators approve one more hospital, and waits until all running
 // validators are ready in the next epoch.
 func (cluster *Cluster) AddHospital() *Validator {
-	var running []*Validator
-	for _, validator := range cluster.Validators {
-		if validator.Node != nil {
-			running = append(running, validator)
-		}
-	}
 	index := len(cluster.Validators)
 	name := fmt.Sprint("hospital-", index)
-	nextEpoch := running[0].Node.GetStatus().Epoch + 1
+	nextEpoch := cluster.listRunning()[0].Node.GetStatus().Epoch + 1
 	added := &Validator{
 		Index: index, Key: identity.NewKeyFromSeed(deriveSeed(name)),
 		ShareKey: escrow.DeriveShareKey(deriveSeed(name, "shares")), Disk: store.NewMemory(), cluster: cluster,
@@ -42,15 +36,31 @@ func (cluster *Cluster) AddHospital() *Validator {
 		Kind: governance.AddHospital, Name: name, Address: name + ":1", Key: added.Key.GetPublicKey(),
 		ShareKey: added.ShareKey.GetPublicKey(), Quota: 1,
 	}
-	motion := &governance.Motion{Change: change, ExpiresUnixMillis: cluster.now.Add(time.Hour).UnixMilli()}
-	proposal := running[0].SubmitAction(&governance.Action{Propose: motion}).Proposal
-	cluster.RunFor(time.Second)
-	for _, approver := range running[1:identity.GetQuorum(index)] {
-		approver.SubmitAction(&governance.Action{Approve: proposal})
-	}
+	cluster.ApproveChange(change)
 	cluster.WaitForAll("the next epoch", func(validator *Validator) bool {
 		status := validator.Node.GetStatus()
 		return status.IsReady && status.Epoch == nextEpoch && status.CheckpointSize == status.LogSize
 	})
 	return added
+}
+
+func (cluster *Cluster) listRunning() []*Validator {
+	var running []*Validator
+	for _, validator := range cluster.Validators {
+		if validator.Node != nil {
+			running = append(running, validator)
+		}
+	}
+	return running
+}
+
+// ApproveChange has the first quorum of running validators propose and approve change.
+func (cluster *Cluster) ApproveChange(change governance.Change) {
+	running := cluster.listRunning()
+	motion := &governance.Motion{Change: change, ExpiresUnixMillis: cluster.now.Add(time.Hour).UnixMilli()}
+	proposal := running[0].SubmitAction(&governance.Action{Propose: motion}).Proposal
+	cluster.RunFor(time.Second)
+	for _, approver := range running[1:running[0].Node.GetStatus().Quorum] {
+		approver.SubmitAction(&governance.Action{Approve: proposal})
+	}
 }

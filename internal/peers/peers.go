@@ -38,6 +38,9 @@ type Status struct {
 	// BatchTime is the time from commitment to finalization of the sender's latest batch, in any round, or the age of
 	// a pending one if that is more. It is 0 before the first.
 	BatchTime time.Duration
+	// Remaining is the time until the sender's deadline for Phase, which is 0 or less if IsDue. Otherwise 0 means that
+	// its timer is not running.
+	Remaining time.Duration
 }
 
 type record struct {
@@ -115,17 +118,33 @@ func (table *Table) GetMedianBatchTime(committee *identity.Committee, ownBatchTi
 	return 0
 }
 
-// Summarize returns how many validators of committee are past their deadline for phase of round, and whether one
-// has announced work in progress for it.
-func (table *Table) Summarize(committee *identity.Committee, round uint64, phase protocol.Phase) (dueCount int, isAnyBusy bool) {
-	now := table.host.Now()
+// FindDeadline returns, on the local clock, the earliest time by which the deadlines of f+1 peers for phase of round
+// pass. One of those is honest, so the result is not before the earliest honest deadline.
+func (table *Table) FindDeadline(
+	committee *identity.Committee, round uint64, phase protocol.Phase,
+) (deadline time.Time, isFound bool) {
+	var deadlines []time.Time
 	for _, key := range committee.Keys {
-		if peer := table.records[key]; peer.status.Round == round && peer.status.Phase == phase {
-			if peer.status.IsDue {
-				dueCount++
-			}
-			isAnyBusy = isAnyBusy || peer.status.IsBusy && now.Sub(peer.receivedAt) < table.timeoutFactor.Scale(busyTimeout)
+		peer := table.records[key]
+		// The timer of a disconnected peer may have paused since its heartbeat.
+		isRunning := peer.status.Remaining > 0 && table.IsConnected(key)
+		if peer.status.Round == round && peer.status.Phase == phase && (peer.status.IsDue || isRunning) {
+			deadlines = append(deadlines, peer.receivedAt.Add(peer.status.Remaining))
 		}
 	}
-	return dueCount, isAnyBusy
+	if len(deadlines) < committee.GetThreshold() {
+		return time.Time{}, false
+	}
+	slices.SortFunc(deadlines, time.Time.Compare)
+	return deadlines[committee.GetThreshold()-1], true
+}
+
+// IsAnyBusy reports whether a validator of committee has announced work in progress for phase of round.
+func (table *Table) IsAnyBusy(committee *identity.Committee, round uint64, phase protocol.Phase) bool {
+	now := table.host.Now()
+	return slices.ContainsFunc(committee.Keys, func(key identity.PublicKey) bool {
+		peer := table.records[key]
+		return peer.status.Round == round && peer.status.Phase == phase && peer.status.IsBusy &&
+			now.Sub(peer.receivedAt) < table.timeoutFactor.Scale(busyTimeout)
+	})
 }

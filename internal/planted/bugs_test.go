@@ -54,7 +54,7 @@ var bugs = []bug{{
 	original: "*session.secrets = escrow.Secrets{}\n\tsession.secrets, session.roster.members = nil, nil", replacement: "",
 	detectors: []string{"privacy.TestSecondUpdateUnderTheSameMasks"},
 }, {
-	name: "notice does not wait for known certificates", file: "deadline/deadline.go",
-	original: "if slices.ContainsFunc(timer.awaited,", replacement: "if false && slices.ContainsFunc(timer.awaited,",
+	name: "notice does not wait for known certificates", file: "deadline/notice.go",
+	original: "if timer.isCertificatePending() {", replacement: "if false {",
 	detectors: []string{"deadline.TestLeaderCannotCloseOverACertificateThatItLacks"},
 }}

@@ -18,6 +18,8 @@ const (
 	PayloadResult                               // Result
 	PayloadEquivocation                         // Equivocation
 	PayloadGovernance                           // governance.Submission
+	PayloadIdleNotice                           // Notice
+	PayloadFailureNotice                        // Notice
 )
 
 // MaxPayloadBodyBytes holds a Recovery for the largest enrollment.
@@ -53,6 +55,8 @@ type FinalizedBlock struct {
 }
 
 // Notice states that its author's deadline has passed and that every certificate it knew then is finalized.
+// An idle notice states instead that a change has waited for the idle timeout with nobody checked in, and a failure
+// notice that the recovery phase is overdue and that there is a reason to end it.
 type Notice struct {
 	UnixMillis int64
 }

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,9 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
+
+var errRecoveryOverdue = errors.New(
+	"the recovery phase timed out, and a validator reported lost shards or shares or the hospitals approved a pause")
 
 // ExecuteBlock applies block and returns the entries that it appends to the log. If the block ends the round,
 // next is the state from which Open starts the following one, and state no longer changes.
@@ -35,6 +39,11 @@ func (state *State) executePayload(payload *protocol.Payload) {
 		if state.countNotice(payload) {
 			state.sealRoster()
 		}
+	case payload.Kind == protocol.PayloadIdleNotice && len(state.CheckIns) == 0:
+		// The first check-in voids these notices, so a round that has a roster had its whole check_in_timeout.
+		if state.countNotice(payload) {
+			state.abortRound(ErrEndedForChange)
+		}
 	case payload.Kind == protocol.PayloadBatch && phase == protocol.PhaseSubmit:
 		state.creditBatch(decodeValidated[protocol.BatchCertificate](payload))
 	case payload.Kind == protocol.PayloadDropoutNotice && phase == protocol.PhaseSubmit:
@@ -45,6 +54,10 @@ func (state *State) executePayload(payload *protocol.Payload) {
 		state.recordRecovery(payload.Author, decodeValidated[protocol.Recovery](payload))
 	case payload.Kind == protocol.PayloadResult && phase == protocol.PhaseRecovery:
 		state.countResultVote(payload.Author, *decodeValidated[protocol.Result](payload))
+	case payload.Kind == protocol.PayloadFailureNotice && phase == protocol.PhaseRecovery:
+		if state.countNotice(payload) {
+			state.failRound(errRecoveryOverdue)
+		}
 	case payload.Kind == protocol.PayloadGovernance:
 		state.executeGovernance(payload)
 	case payload.Kind == protocol.PayloadEquivocation:
@@ -64,15 +77,24 @@ func decodeValidated[T any](payload *protocol.Payload) *T {
 // countNotice reports whether payload completes a quorum of notices. Their median, which f false clocks cannot
 // move outside the honest range, then becomes the agreed time.
 func (state *State) countNotice(payload *protocol.Payload) bool {
-	if _, isCounted := state.noticeTimes[payload.Author]; !isCounted {
-		state.noticeTimes[payload.Author] = decodeValidated[protocol.Notice](payload).UnixMillis
+	if state.noticeTimes[payload.Kind] == nil {
+		state.noticeTimes[payload.Kind] = map[uint16]int64{}
 	}
-	if len(state.noticeTimes) < state.Committee.GetQuorum() {
+	timesByAuthor := state.noticeTimes[payload.Kind]
+	if _, isCounted := timesByAuthor[payload.Author]; !isCounted {
+		timesByAuthor[payload.Author] = decodeValidated[protocol.Notice](payload).UnixMillis
+	}
+	if len(timesByAuthor) < state.Committee.GetQuorum() {
 		return false
 	}
-	times := slices.Sorted(maps.Values(state.noticeTimes))
+	times := slices.Sorted(maps.Values(timesByAuthor))
 	state.UnixMillis = max(state.UnixMillis, times[len(times)/2])
 	return true
+}
+
+// HasFailureNotice reports whether any validator has asked to end the round as failed.
+func (state *State) HasFailureNotice() bool {
+	return len(state.noticeTimes[protocol.PayloadFailureNotice]) > 0
 }
 
 // recordEquivocation logs at most one proof for each offender and round, which bounds the log.

@@ -59,7 +59,7 @@ type State struct {
 	// completedCounts counts, by hospital, the workstations that have finished the current phase.
 	completedCounts []int
 	verdicts        map[wire.Digest]Verdict
-	noticeTimes     map[uint16]int64
+	noticeTimes     map[protocol.PayloadKind]map[uint16]int64
 	resultVotes     map[uint16]protocol.Result
 	equivocators    map[uint16]bool
 	newEntries      [][]byte
@@ -180,7 +180,7 @@ func (state *State) GetTime() time.Time { return time.UnixMilli(state.UnixMillis
 
 func (state *State) enterPhase(phase protocol.Phase) {
 	state.Phase = phase
-	state.noticeTimes = map[uint16]int64{}
+	state.noticeTimes = map[protocol.PayloadKind]map[uint16]int64{}
 	state.completedCounts = make([]int, len(state.Committee.Keys))
 }
 

@@ -31,7 +31,8 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 		return validateBody(payload, func(certificate *protocol.BatchCertificate) error {
 			return protocol.VerifyAcknowledgements(committee, payload.Round, certificate.Manifest.ComputeDigest(domain), certificate.Acknowledgements)
 		})
-	case protocol.PayloadRosterNotice, protocol.PayloadDropoutNotice:
+	case protocol.PayloadRosterNotice, protocol.PayloadDropoutNotice,
+		protocol.PayloadIdleNotice, protocol.PayloadFailureNotice:
 		return validateBody(payload, func(notice *protocol.Notice) error {
 			if notice.UnixMillis < 0 || notice.UnixMillis > auditlog.MaxUnixMillis {
 				return fmt.Errorf("notice time is %d ms, expected 0 to %d", notice.UnixMillis, int64(auditlog.MaxUnixMillis))
