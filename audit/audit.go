@@ -1,4 +1,5 @@
-// Package audit copies the log of a ledger and verifies it offline. It trusts only the genesis file.
+// Package audit copies the log of a ledger and verifies it offline. It trusts the validators of the latest epoch
+// that the genesis file or the copy proves.
 //
 // Sync fills a directory from the validators. Verify, ComputeStatement and ProveCredit need no network and no key.
 // Each of them checks the whole directory, on all cores and in memory that does not grow with the log.
@@ -34,7 +35,22 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, err = auditlog.NewGenesisVerifier(parsed)
+	if err != nil {
+		return nil, err
+	}
 	return &Genesis{parsed}, nil
+}
+
+// Epoch identifies a set of validators together with all changes that led to it.
+type Epoch struct {
+	Number uint64 `json:"number"`
+	// Fingerprint is the one that `fedledger genesis export` and `fedledger doctor` print during the epoch.
+	Fingerprint string `json:"fingerprint"`
+}
+
+func describeEpoch(verifier *auditlog.Verifier) Epoch {
+	return Epoch{Number: verifier.GetEpoch(), Fingerprint: verifier.ComputeFingerprint().String()}
 }
 
 // Checkpoint identifies the first Size entries of a log. Unlike the file, whose signers vary, it is the same on every

@@ -35,6 +35,8 @@ type logDirectory struct {
 	epochs     []auditlog.Proof
 	// epochEnds holds the last checkpoint of each ended epoch.
 	epochEnds []auditlog.Head
+	// trusted has followed epochs and those of the genesis file.
+	trusted   *auditlog.Verifier
 	hasMarker bool
 }
 
@@ -87,38 +89,65 @@ func (directory *logDirectory) loadCheckpoint() error {
 	directory.checkpoint, directory.hasMarker = string(checkpoint), marker != nil
 	verifier := auditlog.NewVerifier(directory.genesis.parsed.GetCommittee())
 	for line := range bytes.Lines(epochsFile) {
-		if err := directory.followEpoch(verifier, line); err != nil {
+		var err error
+		verifier, err = directory.followEpoch(verifier, line)
+		if err != nil {
 			return fmt.Errorf("%w: %s, line %d: %w", ErrTampered, epochsFileName, len(directory.epochs)+1, err)
 		}
+	}
+	trusted, err := auditlog.NewGenesisVerifier(directory.genesis.parsed)
+	if err != nil {
+		return err
+	}
+	directory.trusted, err = trusted.Extend(directory.epochs)
+	if err != nil {
+		return fmt.Errorf("%w: %s contradicts the genesis file: %w", ErrTampered, epochsFileName, err)
 	}
 	if checkpoint == nil {
 		return nil
 	}
-	if head, err := auditlog.ParseHead(directory.checkpoint); err == nil && head.Ledger == verifier.GetCommittee().Ledger && head.Epoch > verifier.GetEpoch() {
+	head, err := auditlog.ParseHead(directory.checkpoint)
+	if err == nil && head.Ledger == verifier.GetCommittee().Ledger && head.Epoch > verifier.GetEpoch() {
 		return fmt.Errorf("%w: the validators of epoch %d signed the checkpoint, but %s proves only those up to epoch %d",
 			ErrIncomplete, head.Epoch, epochsFileName, verifier.GetEpoch())
 	}
-	var err error
-	if directory.head, err = verifier.VerifyCheckpoint(directory.checkpoint); err != nil {
+	// Sync continues from a checkpoint of an ended epoch, because it compares that with the log of the latest one.
+	directory.head, err = verifier.Rewind(head.Epoch).VerifyCheckpoint(directory.checkpoint)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrTampered, err)
+	}
+	if end, _ := directory.trusted.Rewind(head.Epoch + 1).GetEpochStart(); end.Epoch == head.Epoch && head.Size > end.Size {
+		return fmt.Errorf("%w: the checkpoint's size is %d, but epoch %d ended at size %d",
+			ErrTampered, head.Size, head.Epoch, end.Size)
 	}
 	return nil
 }
 
-func (directory *logDirectory) followEpoch(verifier *auditlog.Verifier, line []byte) error {
+// requireCurrentCheckpoint refuses a copy for which only the keys of an ended epoch vouch.
+func (directory *logDirectory) requireCurrentCheckpoint() error {
+	_, err := directory.trusted.VerifyCheckpoint(directory.checkpoint)
+	if err != nil {
+		return fmt.Errorf("%w: %w; run 'fedledger audit sync' for a current one", ErrIncomplete, err)
+	}
+	return nil
+}
+
+func (directory *logDirectory) followEpoch(verifier *auditlog.Verifier, line []byte) (*auditlog.Verifier, error) {
 	var proof auditlog.Proof
 	if err := json.Unmarshal(line, &proof); err != nil {
-		return err
+		return nil, err
 	}
-	_, head, err := verifier.VerifyProof(proof)
+	next, err := verifier.Extend([]auditlog.Proof{proof})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if _, err := verifier.AdvanceEpoch(proof); err != nil {
-		return err
+	if next == verifier {
+		return nil, fmt.Errorf("it repeats a known epoch, expected epoch %d", verifier.GetEpoch()+1)
 	}
-	directory.epochs, directory.epochEnds = append(directory.epochs, proof), append(directory.epochEnds, head)
-	return nil
+	end, _ := next.GetEpochStart()
+	directory.epochs = append(directory.epochs, proof)
+	directory.epochEnds = append(directory.epochEnds, end)
+	return next, nil
 }
 
 func formatRoot(root wire.Digest) string { return tlog.Hash(root).String() }

@@ -22,7 +22,7 @@ func TestProveCredit(t *testing.T) {
 		proof, err := ProveCredit(t.Context(), log.genesis, directory, test.workstation, test.round)
 		requireSuccess(t, err)
 		verifier := auditlog.NewVerifier(log.genesis.parsed.GetCommittee())
-		_, err = verifier.AdvanceEpoch(auditlog.Proof{Entry: proof.Epochs[0].Entry, Text: proof.Epochs[0].Proof})
+		verifier, err = verifier.Extend([]auditlog.Proof{{Entry: proof.Epochs[0].Entry, Text: proof.Epochs[0].Proof}})
 		requireSuccess(t, err)
 		index, _, err := verifier.VerifyProof(auditlog.Proof{Entry: proof.Entry, Text: proof.Proof})
 		requireSuccess(t, err)

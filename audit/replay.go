@@ -154,7 +154,7 @@ func (replay *replay) checkSigningEpoch() error {
 		return fmt.Errorf("%w: the validators of epoch %d signed %d entries, but epoch %d ended at %d entries",
 			ErrTampered, replay.head.Epoch, replay.head.Size, remaining[0].Epoch, remaining[0].Size)
 	}
-	return nil
+	return replay.requireCurrentCheckpoint()
 }
 
 func verifySignatures(contributions []signedContribution) error {

@@ -36,7 +36,9 @@ type source struct {
 
 // pollSources asks the selected validators for their checkpoints, and advances trust through all epochs that any of
 // them proves. It returns the sources with the largest checkpoint first, in random order among equals.
-func pollSources(ctx context.Context, genesis *Genesis, trust *submission.Trust, key *identity.PrivateKey, selectors []string) ([]*source, error) {
+func (directory *logDirectory) pollSources(
+	ctx context.Context, trust *submission.Trust, key *identity.PrivateKey, selectors []string,
+) ([]*source, error) {
 	validators, err := selectValidators(trust.GetValidators(), selectors)
 	if err != nil {
 		return nil, err
@@ -45,21 +47,38 @@ func pollSources(ctx context.Context, genesis *Genesis, trust *submission.Trust,
 	var group sync.WaitGroup
 	for position, index := range rand.Perm(len(validators)) {
 		validator := validators[index]
-		source := &source{name: validator.Hospital, client: apiclient.New(genesis.parsed, transport.Dialer{Key: key}, validator.Address, validator.Key)}
+		client := apiclient.New(directory.genesis.parsed, transport.Dialer{Key: key}, validator.Address, validator.Key)
+		source := &source{name: validator.Hospital, client: client}
 		sources[position] = source
-		group.Go(func() { source.err = source.fetchCheckpoint(ctx, trust.ListEpochProofs()) })
+		// Each source proves the epochs after the trusted one by itself, so a forged chain cannot displace the true one.
+		group.Go(func() { source.err = source.fetchCheckpoint(ctx, directory.trusted.ListEpochProofs(0)) })
 	}
 	group.Wait()
 	for _, source := range sources {
-		source.err = cmp.Or(source.err, trust.FollowEpochs(source.client.GetTrust().ListEpochProofs()))
+		err := trust.FollowEpochs(source.client.GetTrust().ListEpochProofs())
+		if branch, isBranch := errors.AsType[*auditlog.BranchError](err); isBranch {
+			closeSources(sources)
+			return nil, directory.saveConflict(ErrFork,
+				newEpochSource("another validator", branch.Known), newEpochSource(source.name, branch.Other))
+		}
+		source.err = cmp.Or(source.err, err)
+		if source.err == nil {
+			source.head, source.err = trust.GetVerifier().VerifyCheckpoint(source.checkpoint)
+		}
 	}
 	if trust.GetEpoch() > knownEpoch {
 		// The new epoch may have other validators, and it limits what those of earlier epochs can sign.
 		closeSources(sources)
-		return pollSources(ctx, genesis, trust, key, selectors)
+		return directory.pollSources(ctx, trust, key, selectors)
 	}
 	slices.SortStableFunc(sources, func(left, right *source) int { return cmp.Compare(right.head.Size, left.head.Size) })
 	return sources, nil
+}
+
+// newEpochSource returns a source with the checkpoint of a verified epoch proof.
+func newEpochSource(name string, proof auditlog.Proof) *source {
+	head, _ := auditlog.ParseHead(proof.GetCheckpoint())
+	return &source{name: name, checkpoint: proof.GetCheckpoint(), head: head}
 }
 
 func closeSources(sources []*source) {

@@ -24,6 +24,10 @@ type SyncResult struct {
 	// Validator served the checkpoint.
 	Validator     string `json:"validator"`
 	NewEntryCount int64  `json:"new_entries"`
+	// TrustedEpoch is the latest that the genesis file or the directory proved before. The result holds unless a quorum
+	// of that epoch or of a later one is faulty. LatestEpoch is the one that they have led to.
+	TrustedEpoch Epoch `json:"trusted_epoch"`
+	LatestEpoch  Epoch `json:"latest_epoch"`
 	// Failures holds the error of each validator that did not answer or whose answer was invalid.
 	Failures map[string]string `json:"failures,omitempty"`
 }
@@ -46,11 +50,8 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 		return nil, err
 	}
 	defer local.close()
-	trust := submission.NewTrust(genesis.parsed.GetCommittee(), genesis.parsed.Membership.Hospitals)
-	if err := trust.FollowEpochs(local.epochs); err != nil {
-		return nil, err
-	}
-	sources, err := pollSources(ctx, genesis, trust, key, options.Validators)
+	trust := submission.NewTrustFromVerifier(local.trusted, genesis.parsed.Membership.Hospitals)
+	sources, err := local.pollSources(ctx, trust, key, options.Validators)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +72,8 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 		return nil, err
 	}
 	result := &SyncResult{Checkpoint: newCheckpoint(chosen.head), Validator: chosen.name, NewEntryCount: chosen.head.Size - local.head.Size, Failures: map[string]string{}}
+	result.TrustedEpoch = describeEpoch(local.trusted)
+	result.LatestEpoch = describeEpoch(trust.GetVerifier())
 	for _, source := range sources {
 		if source.err != nil {
 			result.Failures[source.name] = source.err.Error()

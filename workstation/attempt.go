@@ -46,6 +46,7 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 		return value, attempt.client.newEnrollmentRefusal()
 	} else if err == nil {
 		value, err = run(ctx, attempt)
+		_ = attempt.client.saveTrust() // WaitForRound tries again, and reports a failure before the next check-in.
 		switch {
 		case GetOutcome(err) != OutcomeUnknown:
 			pool.keepConnection(attempt.target, attempt.connection)

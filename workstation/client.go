@@ -3,8 +3,8 @@
 // In each round a workstation checks in, trains on the global model, waits for the roster, masks its update and
 // submits it for a receipt. The update never leaves the process unmasked.
 //
-// The client trusts only the genesis file. It verifies openings, rosters, models, receipts and results against
-// checkpoints that a quorum of validators has signed. It uses the validator of its own hospital, and fails over to
+// The client starts from the genesis file. It verifies openings, rosters, models, receipts and results against
+// checkpoints that a quorum of the latest epoch has signed. It uses the validator of its own hospital, and fails over to
 // others when that one is unreachable, unavailable, slow or wrong. A call that takes a context keeps trying until
 // it succeeds, its outcome is final (*OutcomeError) or the context ends.
 //
@@ -53,6 +53,13 @@ type Config struct {
 	// SaveHistory durably stores the digests with which the client refuses a repeated update (ErrRepeatedUpdate).
 	// If it fails, the update is not masked. Without it the client forgets them when the process ends.
 	SaveHistory func(history []byte) error
+	// Trust is the latest argument of SaveTrust in an earlier process.
+	Trust []byte
+	// SaveTrust durably stores the verified epochs, the validators' addresses and the checkpoint of the last receipt. If
+	// it fails, so does WaitForRound. Without it a restarted client trusts the validators in Genesis again.
+	SaveTrust func(trust []byte) error
+	// LastReceipt, if not nil, is the latest receipt of an earlier process that had no SaveTrust.
+	LastReceipt *Receipt
 }
 
 // Client is one workstation's access to a ledger.
@@ -62,6 +69,7 @@ type Client struct {
 	hospital      string
 	logger        *slog.Logger
 	trust         *submission.Trust
+	trustSaver    trustSaver
 	pool          *pool
 	history       *history
 	bootstrapPeer *validator
@@ -93,6 +101,10 @@ func NewClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	trust, err := loadTrust(config)
+	if err != nil {
+		return nil, err
+	}
 	bootstrapPeer, err := auditlog.ParseValidator(config.BootstrapPeer)
 	if err != nil {
 		return nil, fmt.Errorf("bootstrap peer: %w", err)
@@ -110,8 +122,8 @@ func NewClient(config Config) (*Client, error) {
 	return &Client{
 		genesis: config.Genesis, key: config.Key.private, hospital: hospital, history: history, bootstrapPeer: bootstrapPeer,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		trust:  config.Genesis.newTrust(),
-		pool:   newPool(dial, hospital, dialer.SilenceTimeout),
+		trust:  trust, trustSaver: trustSaver{save: config.SaveTrust},
+		pool: newPool(dial, hospital, dialer.SilenceTimeout),
 
 		ownAddress: config.Address,
 	}, nil
@@ -137,11 +149,14 @@ func (client *Client) Close() { client.pool.close() }
 
 // WaitForRound waits until a round of at least minRound is open and returns the latest one. Its check-in phase may
 // be over. Rounds are numbered from 1 and never go back, and calls that see the same round return the same value.
+// The error is a *ConflictError if the log of that round has lost one of the workstation's receipts.
 func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round, error) {
 	minRound = max(1, minRound, client.trust.GetLatestRound())
 	options := operation{name: "get the opening", round: minRound, stallTimeout: client.getRoundTimeout()}
-	return runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Round, error) {
-		response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetOpening, Round: minRound})
+	round, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Round, error) {
+		request := protocol.Request{Operation: protocol.GetOpening, Round: minRound}
+		request.KnownSize = client.trust.GetPinnedSize()
+		response, err := attempt.call(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -149,11 +164,19 @@ func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round
 		if err != nil {
 			return nil, err
 		}
+		if conflict := client.trust.FindConflict(response, opening.Domain.Round); conflict != nil {
+			return nil, &ConflictError{Reason: conflict.Reason, Evidence: auditlog.FormatEntry(conflict)}
+		}
 		if err := client.checkEnrollment(response.Enrollment); err != nil {
 			return nil, err
 		}
 		return client.enterRound(opening, response)
 	})
+	err = cmp.Or(err, client.saveTrust())
+	if err != nil {
+		return nil, err
+	}
+	return round, nil
 }
 
 // checkEnrollment compares a validator's statement with all that the client knows by itself.

@@ -241,7 +241,7 @@ func (state *failover) listCandidates() (candidates []validator, isStrict bool) 
 // finishAttempt records err, the end of attempt, and returns the operation's error if the answer is final.
 func (state *failover) finishAttempt(ctx context.Context, attempt *attempt, err error) (isFinal bool, finalErr error) {
 	attempt.stallTimer.Stop()
-	if GetOutcome(err) != OutcomeUnknown {
+	if _, isConflict := errors.AsType[*ConflictError](err); isConflict || GetOutcome(err) != OutcomeUnknown {
 		return true, err
 	}
 	if ctx.Err() != nil {

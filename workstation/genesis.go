@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
@@ -15,22 +16,32 @@ type Genesis struct {
 	membership *membership.Membership
 	directory  *membership.Directory
 	committee  *identity.Committee
+	// verifier has followed the epochs that the file proves.
+	verifier *auditlog.Verifier
 }
 
-// ParseGenesis parses a genesis file and verifies the signatures of all founding hospitals.
+// ParseGenesis parses a genesis file and verifies the signatures of all founding hospitals. A file from
+// `fedledger genesis export` also proves the changes of validators up to its export.
 func ParseGenesis(data []byte) (*Genesis, error) {
 	parsed, err := membership.ParseGenesis(data)
 	if err != nil {
 		return nil, err
 	}
-	return &Genesis{membership: &parsed.Membership, directory: membership.NewDirectory(&parsed.Membership), committee: parsed.GetCommittee()}, nil
+	verifier, err := auditlog.NewGenesisVerifier(parsed)
+	if err != nil {
+		return nil, err
+	}
+	return &Genesis{
+		membership: &parsed.Membership, directory: membership.NewDirectory(&parsed.Membership),
+		committee: parsed.GetCommittee(), verifier: verifier,
+	}, nil
 }
 
 // GetLedgerID returns the hexadecimal fingerprint of the ledger.
 func (genesis *Genesis) GetLedgerID() string { return genesis.committee.Ledger.String() }
 
 func (genesis *Genesis) newTrust() *submission.Trust {
-	return submission.NewTrust(genesis.committee, genesis.membership.Hospitals)
+	return submission.NewTrustFromVerifier(genesis.verifier, genesis.membership.Hospitals)
 }
 
 // Key is the Ed25519 identity key of a workstation.

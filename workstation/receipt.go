@@ -53,23 +53,41 @@ func (client *Client) verifyReceipt(response *protocol.Response, round uint64) (
 	if err != nil {
 		return nil, err
 	}
+	canonical, err := client.trust.GetVerifier().CanonicalizeProof(*response.Proof)
+	if err != nil {
+		return nil, err
+	}
+	client.trust.PinReceipt(round, canonical.GetCheckpoint())
 	receipt := &Receipt{
 		Round: entry.Round, Workstation: entry.Workstation, Hospital: entry.Hospital, SampleCount: entry.SampleCount,
-		ProvenEntry: ProvenEntry{Entry: response.Proof.Entry, Proof: response.Proof.Text},
+		ProvenEntry: ProvenEntry{Entry: canonical.Entry, Proof: canonical.Text},
 	}
-	for _, proof := range client.trust.ListEpochProofs() {
+	// A concurrent call may have followed a later epoch, whose proof would outdate the receipt.
+	head, _ := auditlog.ParseHead(canonical.GetCheckpoint())
+	for _, proof := range client.trust.GetVerifier().Rewind(head.Epoch).ListEpochProofs(0) {
 		receipt.Epochs = append(receipt.Epochs, ProvenEntry{Entry: proof.Entry, Proof: proof.Text})
 	}
 	return receipt, nil
 }
 
-// VerifyReceipt checks, without a network, that the ledger of genesis records what receipt states.
-func VerifyReceipt(genesis *Genesis, receipt *Receipt) error {
-	verifier := auditlog.NewVerifier(genesis.committee)
+func (receipt *Receipt) listEpochProofs() (proofs []auditlog.Proof) {
 	for _, epoch := range receipt.Epochs {
-		if _, err := verifier.AdvanceEpoch(auditlog.Proof{Entry: epoch.Entry, Text: epoch.Proof}); err != nil {
-			return fmt.Errorf("verify the validators of epoch %d: %w", verifier.GetEpoch()+1, err)
-		}
+		proofs = append(proofs, auditlog.Proof{Entry: epoch.Entry, Text: epoch.Proof})
+	}
+	return proofs
+}
+
+// ErrEndedEpoch reports a receipt whose signers are known to have been replaced since. Their keys could sign anything
+// today, so it proves nothing, even if it is true. Client.GetReceipt, the dashboard and `fedledger audit prove` give the
+// same entry under a current checkpoint.
+var ErrEndedEpoch = auditlog.ErrEndedEpoch
+
+// VerifyReceipt checks, without a network, that the ledger of genesis records what receipt states. It trusts the
+// validators of the latest epoch in genesis, so use a recent file from `fedledger genesis export`.
+func VerifyReceipt(genesis *Genesis, receipt *Receipt) error {
+	verifier, err := genesis.verifier.Extend(receipt.listEpochProofs())
+	if err != nil {
+		return fmt.Errorf("verify the receipt's validators: %w", err)
 	}
 	entry, err := auditlog.VerifyEntry[auditlog.Contribution](verifier, auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}, auditlog.TypeContribution)
 	if err != nil {

@@ -10,6 +10,13 @@ groups:
           summary: The validator at {{ $labels.instance }} does not answer.
           fix: Read 'journalctl -u fedledger-validator', then run 'fedledger doctor'.
 
+      - alert: FedledgerHistoryConflict
+        expr: fedledger_history_conflict == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A quorum has certified a log that contradicts this validator's, so it has stopped voting.
+          fix: Keep the data directory and conflict.json. Run 'fedledger doctor', and contact the other hospitals.
+
       - alert: FedledgerQuorumLost
         expr: fedledger_connected_validators < fedledger_quorum_validators
         for: 1m

@@ -45,11 +45,14 @@ tests:
       - {series: 'fedledger_last_round_eligible_workstations{instance="dropouts"}', values: 2400x40}
       - {series: 'fedledger_disk_available_bytes{instance="healthy"}', values: 11000000000x40}
       - {series: 'fedledger_disk_available_bytes{instance="full"}', values: 9000000000x40}
+      - {series: 'fedledger_history_conflict{instance="healthy"}', values: 0x40}
+      - {series: 'fedledger_history_conflict{instance="halted"}', values: 1x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="FedledgerValidatorDown", instance="down"}', value: 1}
+          - {labels: '{alertname="FedledgerHistoryConflict", instance="halted"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumLost", instance="no-quorum"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumAtRisk", instance="at-risk"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorNotReady", instance="not-ready"}', value: 1}

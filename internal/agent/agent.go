@@ -41,6 +41,9 @@ type Options struct {
 	Stdout, Stderr io.Writer
 	// WrapRoundTripper is that of workstation.Config.
 	WrapRoundTripper func(http.RoundTripper) http.RoundTripper
+
+	// isDirectoryOwner is set by Run, which locks Directory.
+	isDirectoryOwner bool
 }
 
 type agent struct {
@@ -56,6 +59,7 @@ type agent struct {
 
 // Run takes part in rounds until ctx ends or options.LastRound has ended, and then returns nil.
 func Run(ctx context.Context, options Options) error {
+	options.isDirectoryOwner = true
 	agent, err := newAgent(options)
 	if err != nil {
 		return err
@@ -77,7 +81,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer agent.trainer.close()
 	if err := agent.runRounds(ctx); ctx.Err() == nil {
-		return err
+		return options.Directory.saveConflict(err)
 	}
 	return nil
 }
@@ -118,11 +122,16 @@ func newAgent(options Options) (*agent, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	trust, lastReceipt, err := directory.loadTrust()
+	if err != nil {
+		return nil, err
+	}
 	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
 	client, err := workstation.NewClient(workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
 		Genesis: genesis, Key: key, Hospital: configuration.Hospital, Address: configuration.ValidatorAddress, BootstrapPeer: configuration.BootstrapPeer, Logger: logger,
+		Trust: trust, SaveTrust: options.saveTrust, LastReceipt: lastReceipt,
 		History: history, SaveHistory: func(history []byte) error { return durable.ReplaceFile(directory.getHistoryPath(), history, 0o600) },
 	})
 	if err != nil {
@@ -198,7 +207,7 @@ func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstati
 func retryRefused[T any](ctx context.Context, logger *slog.Logger, call func() (T, error)) (T, error) {
 	for {
 		value, err := call()
-		if err == nil || ctx.Err() != nil {
+		if _, isConflict := errors.AsType[*workstation.ConflictError](err); err == nil || isConflict || ctx.Err() != nil {
 			return value, err
 		}
 		logger.Error("validators refuse this workstation", "error", err, "retry_delay", refusalRetryDelay)

@@ -25,6 +25,8 @@ const configVersion = 1
 //
 //	config.toml, identity.key, genesis.json
 //	history.json       digests with which a repeated update is refused
+//	trust.json         the verified epochs, the validators' addresses and the checkpoint of the last receipt
+//	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	rounds/ROUND.json  a Record, with the receipt
 //	exchange/          mode 0700: the trainer's socket or files, deleted when the agent starts and stops
 type Directory string

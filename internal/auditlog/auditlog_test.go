@@ -204,23 +204,31 @@ func TestVerifierFollowsEpochs(t *testing.T) {
 
 	verifier := NewVerifier(first.Committee)
 	for name, proof := range map[string]Proof{"contribution": early, "skipping": skipping, "self-signed": selfSigned} {
-		if _, err := verifier.AdvanceEpoch(proof); err == nil || verifier.GetEpoch() != 1 {
-			t.Fatalf("%s: the verifier advanced to epoch %d", name, verifier.GetEpoch())
+		if _, err := verifier.Extend([]Proof{proof}); err == nil {
+			t.Fatalf("%s: the verifier advanced", name)
 		}
 	}
-	clone := verifier.Clone()
-	if _, err := verifier.AdvanceEpoch(handover); err != nil || verifier.GetEpoch() != 2 || clone.GetEpoch() != 1 {
-		t.Fatalf("epochs are %d and %d with error %v, expected 2 and 1", verifier.GetEpoch(), clone.GetEpoch(), err)
+	clone := verifier
+	verifier, err := verifier.Extend([]Proof{handover})
+	if err != nil || verifier.GetEpoch() != 2 || clone.GetEpoch() != 1 {
+		t.Fatalf("the error is %v and the original is in epoch %d, expected epochs 2 and 1", err, clone.GetEpoch())
 	}
-	for _, proof := range []Proof{early, current} {
-		if entry, err := VerifyEntry[Contribution](verifier, proof, TypeContribution); err != nil || *entry != contribution {
-			t.Errorf("entry is %v, %v; expected %v", entry, err, contribution)
-		}
+	entry, err := VerifyEntry[Contribution](verifier, current, TypeContribution)
+	if err != nil || *entry != contribution {
+		t.Errorf("entry is %v, %v; expected %v", entry, err, contribution)
 	}
-	for name, proof := range map[string]Proof{"replayed": handover, "signed by the ended epoch": skipping} {
-		if _, err := verifier.AdvanceEpoch(proof); err == nil {
-			t.Errorf("%s epoch entry is accepted", name)
-		}
+	if _, _, err := verifier.VerifyProof(early); !errors.Is(err, ErrEndedEpoch) {
+		t.Errorf("an earlier checkpoint of an ended epoch gives %v, expected %v", err, ErrEndedEpoch)
+	}
+	if replayed, err := verifier.Extend([]Proof{handover}); replayed != verifier {
+		t.Errorf("a replayed epoch entry changes the verifier or fails: %v", err)
+	}
+	if _, err := verifier.Extend([]Proof{skipping}); err == nil {
+		t.Error("an epoch entry that the ended epoch signed is accepted")
+	}
+	_, err = verifier.Extend([]Proof{log.addAndProve(first, newEpochEntry(newTestCommittee(2, 4)))})
+	if branch, isBranch := errors.AsType[*BranchError](err); !isBranch || branch.Known != handover {
+		t.Errorf("a second end of epoch 1 gives %v, expected a *BranchError", err)
 	}
 	if _, _, err := verifier.VerifyProof(afterEnd); !errors.Is(err, ErrInvalidCheckpoint) {
 		t.Errorf("an ended epoch certified a later entry: %v", err)

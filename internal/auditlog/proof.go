@@ -34,6 +34,12 @@ func NewProof(entry []byte, index int64, path tlog.RecordProof, checkpoint strin
 	return &Proof{Entry: string(entry), Text: strings.Join(append(lines, "", checkpoint), "\n")}
 }
 
+// GetCheckpoint returns the checkpoint with which proof ends.
+func (proof Proof) GetCheckpoint() string {
+	_, checkpoint, _ := strings.Cut(proof.Text, "\n\n")
+	return checkpoint
+}
+
 // VerifyInclusion checks that proof leads to the root of its checkpoint, and returns the entry's index and that
 // checkpoint. It does not verify the checkpoint's signatures; Verifier.VerifyProof does both.
 func (proof Proof) VerifyInclusion() (index int64, checkpoint string, err error) {

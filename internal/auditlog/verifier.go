@@ -2,19 +2,23 @@ package auditlog
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
-	"slices"
+	"strings"
 
 	"tavora.example/fedledger/internal/identity"
 )
 
-// Verifier checks checkpoints and proofs against the validators of every epoch that it has followed.
-// AdvanceEpoch must not run concurrently with another method; all others may.
+// ErrEndedEpoch reports a checkpoint whose signers have since been replaced. The fault limit no longer covers their
+// keys, so it proves nothing, even if it is true.
+var ErrEndedEpoch = errors.New("its epoch has ended")
+
+// Verifier checks checkpoints and proofs against the validators of the latest epoch that it has followed. It is
+// immutable.
 type Verifier struct {
-	// committees holds consecutive epochs, the current one last.
+	// committees holds consecutive epochs, the current one last, and changes holds the end of each of the others.
 	committees []signingCommittee
-	// lastSizes holds the size of the last checkpoint of each epoch before the current one.
-	lastSizes []int64
+	changes    []epochChange
 }
 
 // NewVerifier returns a verifier that trusts genesisCommittee.
@@ -30,37 +34,8 @@ func (verifier *Verifier) GetCommittee() *identity.Committee {
 // GetEpoch returns the latest epoch that verifier knows.
 func (verifier *Verifier) GetEpoch() uint64 { return verifier.GetCommittee().Epoch }
 
-// Clone returns a verifier that advances independently.
-func (verifier *Verifier) Clone() *Verifier {
-	return &Verifier{committees: slices.Clone(verifier.committees), lastSizes: slices.Clone(verifier.lastSizes)}
-}
-
-// AdvanceEpoch moves to the next epoch, whose entry proof must show under a checkpoint of the current one.
-// On an error verifier is unchanged.
-func (verifier *Verifier) AdvanceEpoch(proof Proof) (*Epoch, error) {
-	_, head, err := verifier.VerifyProof(proof)
-	if err != nil {
-		return nil, err
-	}
-	entry, err := ParseEntry[Epoch]([]byte(proof.Entry), TypeEpoch)
-	if err != nil {
-		return nil, err
-	}
-	if current := verifier.GetEpoch(); head.Epoch != current || entry.Epoch != current+1 || len(entry.Validators) == 0 {
-		return nil, fmt.Errorf("the entry of epoch %d has %d validators and is signed in epoch %d, expected the validators of epoch %d signed in epoch %d",
-			entry.Epoch, len(entry.Validators), head.Epoch, current+1, current)
-	}
-	committee := &identity.Committee{Ledger: head.Ledger, Epoch: entry.Epoch}
-	for _, validator := range entry.Validators {
-		committee.Keys = append(committee.Keys, validator.Key)
-	}
-	verifier.committees = append(verifier.committees, newSigningCommittee(committee))
-	verifier.lastSizes = append(verifier.lastSizes, head.Size)
-	return entry, nil
-}
-
-// VerifyCheckpoint returns the head of checkpoint if a quorum of the head's own epoch has signed it. The
-// validators of an ended epoch cannot certify any entry after their last checkpoint.
+// VerifyCheckpoint returns the head of checkpoint if a quorum of the latest epoch has signed it. Of an ended epoch it
+// accepts only the last head, which the verifier already knows.
 func (verifier *Verifier) VerifyCheckpoint(checkpoint string) (Head, error) {
 	head, err := ParseHead(checkpoint)
 	if err != nil {
@@ -71,8 +46,9 @@ func (verifier *Verifier) VerifyCheckpoint(checkpoint string) (Head, error) {
 		return Head{}, fmt.Errorf("%w: epoch is %d, expected %d to %d", ErrInvalidCheckpoint, head.Epoch, firstEpoch, verifier.GetEpoch())
 	}
 	position := int(head.Epoch - firstEpoch)
-	if position < len(verifier.lastSizes) && head.Size > verifier.lastSizes[position] {
-		return Head{}, fmt.Errorf("%w: size is %d, but epoch %d ended at size %d", ErrInvalidCheckpoint, head.Size, head.Epoch, verifier.lastSizes[position])
+	if position < len(verifier.changes) && head != verifier.changes[position].lastHead {
+		return Head{}, fmt.Errorf("%w: %w: epoch is %d, expected %d",
+			ErrInvalidCheckpoint, ErrEndedEpoch, head.Epoch, verifier.GetEpoch())
 	}
 	return verifier.committees[position].openCheckpoint(checkpoint)
 }
@@ -87,6 +63,35 @@ func (verifier *Verifier) VerifyProof(proof Proof) (index int64, head Head, err 
 		return 0, Head{}, err
 	}
 	return index, head, nil
+}
+
+// CanonicalizeProof returns a verified proof without what its sender could add freely: the extra line, the signatures
+// of other keys, and those beyond a quorum.
+func (verifier *Verifier) CanonicalizeProof(proof Proof) (Proof, error) {
+	header, checkpoint, _ := strings.Cut(proof.Text, "\n\n")
+	index, path, err := parseProofHeader(header)
+	if err != nil {
+		return Proof{}, err
+	}
+	checkpoint, err = verifier.CanonicalizeCheckpoint(checkpoint)
+	if err != nil {
+		return Proof{}, err
+	}
+	return *NewProof([]byte(proof.Entry), index, path, checkpoint), nil
+}
+
+// CanonicalizeCheckpoint is CanonicalizeProof for a verified checkpoint.
+func (verifier *Verifier) CanonicalizeCheckpoint(checkpoint string) (string, error) {
+	head, err := ParseHead(checkpoint)
+	if err != nil {
+		return "", err
+	}
+	committee := verifier.committees[verifier.countChanges(head.Epoch)]
+	_, attestations, err := committee.parseCheckpoint(checkpoint)
+	if err != nil {
+		return "", err
+	}
+	return head.FormatCheckpoint(committee.Committee, attestations), nil
 }
 
 // VerifyEntry verifies proof and returns its entry, which must be of entryType.

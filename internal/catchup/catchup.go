@@ -2,9 +2,11 @@
 // behind, the audit log before that snapshot, and the models and aggregates that it did not compute itself.
 //
 // Every answer is verified against a checkpoint or the local state, so a Byzantine peer only costs a timeout.
+// The service also compares the local log with those of the peers, and reports a certified one that contradicts it.
 package catchup
 
 import (
+	"log/slog"
 	"time"
 
 	"tavora.example/fedledger/internal/artifact"
@@ -31,7 +33,7 @@ const (
 type Config struct {
 	Host      host.Host
 	Self      identity.PublicKey
-	Founders  *identity.Committee
+	Logger    *slog.Logger
 	Peers     *peers.Table
 	Log       *logstore.Log
 	Certifier *checkpoint.Certifier
@@ -42,8 +44,10 @@ type Config struct {
 	ListSources func() []identity.PublicKey
 	// ListArtifacts returns the digests of the artifacts to hold, most urgent first, and a bound on their sizes.
 	ListArtifacts func() (digests []wire.Digest, maxSizeBytes int)
-	// InstallSnapshot replaces the state with a verified later one. epochs proves all epochs after the first.
-	InstallSnapshot func(snapshot *round.Snapshot, epochs []auditlog.Proof)
+	// InstallSnapshot replaces the state with a verified later one. verifier has reached its epoch.
+	InstallSnapshot func(snapshot *round.Snapshot, verifier *auditlog.Verifier)
+	// Halt receives the evidence that the ledger has two certified histories.
+	Halt func(conflict *auditlog.Conflict)
 	// RequestUpdate asks the owner to call Update after delay.
 	RequestUpdate func(delay time.Duration)
 }
@@ -61,6 +65,14 @@ type Service struct {
 	artifactAttemptCount int
 	isWriting            map[wire.Digest]bool
 	served               map[servedKey]*servedRequest
+
+	// reported holds the epochs that peers have proven, and those of mergedTrust, the certifier's last known verifier.
+	reported, mergedTrust *auditlog.Verifier
+	exchanges             map[identity.PublicKey]historyExchange
+	// historyCursor selects the peer that was asked for its history in the interval that starts at historyPeriod.
+	historyCursor int
+	historyPeriod time.Time
+	startedAt     time.Time
 }
 
 // fetcher has one request outstanding, and moves to the next peer when that fails.
@@ -86,6 +98,10 @@ type servedRequest struct {
 // New returns a service that does nothing before Update.
 func New(config Config) *Service {
 	service := &Service{Config: config, served: map[servedKey]*servedRequest{}, isWriting: map[wire.Digest]bool{}, heightAt: config.Host.Now()}
+	service.reported = config.Certifier.GetVerifier()
+	service.exchanges = map[identity.PublicKey]historyExchange{}
+	service.historyCursor = int(config.Self[0])
+	service.startedAt = config.Host.Now()
 	for _, source := range []*fetcher{&service.snapshots, &service.entries, &service.artifacts} {
 		// The key selects the first peer, which spreads the requests of different validators.
 		*source = fetcher{cursor: int(config.Self[0]), checking: map[identity.PublicKey]bool{}}
@@ -95,6 +111,7 @@ func New(config Config) *Service {
 
 // Update sends the requests that are due. It does not ask for computedDigests, which may yet be computed locally.
 func (service *Service) Update(computedDigests []wire.Digest) {
+	service.requestHistories()
 	service.fetchSnapshot()
 	service.fetchEntries()
 	service.fetchArtifact(computedDigests)

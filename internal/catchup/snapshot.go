@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -15,13 +16,17 @@ import (
 const stallTimeout = 3 * time.Second
 
 // SnapshotRequest is the header of wire.KindSnapshotRequest. It asks for the snapshot of a round after Round.
-type SnapshotRequest struct{ Round uint64 }
+type SnapshotRequest struct {
+	Round   uint64
+	History HistoryRequest
+}
 
 // SnapshotHeader is the header of wire.KindSnapshot, whose body is the encoded snapshot.
 type SnapshotHeader struct {
-	// Epochs proves all epochs after the first, and Opening the round_open entry that names the snapshot.
-	Epochs  []auditlog.Proof
+	// Opening proves the round_open entry that names the snapshot. Its checkpoint, Epochs and Prefix form a History.
 	Opening auditlog.Proof
+	Epochs  []auditlog.Proof
+	Prefix  *auditlog.Prefix
 }
 
 func (service *Service) fetchSnapshot() {
@@ -30,39 +35,62 @@ func (service *Service) fetchSnapshot() {
 		service.height, service.heightAt = state.Height, now
 	}
 	minRound := state.Domain.Round + 2
-	if now.Sub(service.heightAt) > stallTimeout {
+	if now.Sub(service.heightAt) > stallTimeout || state.Domain.Epoch < service.Certifier.GetProvenEpoch() {
 		minRound--
 	}
-	service.request(&service.snapshots, wire.NewMessage(wire.KindSnapshotRequest, SnapshotRequest{state.Domain.Round}), len(state.SnapshotBytes),
-		func(status peers.Status) bool { return status.Round >= minRound })
+	isCandidate := func(status peers.Status) bool {
+		return status.Round >= minRound && status.Epoch >= service.reported.GetEpoch()
+	}
+	isAhead := func(key identity.PublicKey) bool { return isCandidate(service.Peers.GetStatus(key)) }
+	if !slices.ContainsFunc(service.ListSources(), isAhead) || service.isHistoryAwaited() {
+		return
+	}
+	request := SnapshotRequest{Round: state.Domain.Round, History: service.getLocalHistory().makeRequest()}
+	message := wire.NewMessage(wire.KindSnapshotRequest, request)
+	service.request(&service.snapshots, message, len(state.SnapshotBytes), isCandidate)
 }
 
 // HandleSnapshotRequest serves the snapshot of the current round once a checkpoint covers it.
 func (service *Service) HandleSnapshotRequest(from identity.PublicKey, message wire.Message, request *SnapshotRequest) {
-	context, epochs := service.GetState().Context, service.Certifier.ListEpochs(0)
-	text, size := service.Certifier.GetLatest()
-	if context.Domain.Round <= request.Round || size <= context.GetOpeningIndex() {
+	context := service.GetState().Context
+	local := service.getLocalHistory()
+	if context.Domain.Round <= request.Round || local.certifiedHead.Size <= context.GetOpeningIndex() {
 		return
 	}
 	service.serveFromWorker(from, message, func() *wire.Message {
-		opening := service.Log.RequireProof(context.GetOpeningIndex(), text)
-		return new(wire.NewMessage(wire.KindSnapshot, SnapshotHeader{Epochs: epochs, Opening: *opening}).WithBody(context.SnapshotBytes))
+		opening := service.Log.RequireProof(context.GetOpeningIndex(), local.checkpoint)
+		history := local.answerRequest(request.History)
+		header := SnapshotHeader{Opening: *opening, Epochs: history.Epochs, Prefix: history.Prefix}
+		return new(wire.NewMessage(wire.KindSnapshot, header).WithBody(context.SnapshotBytes))
 	})
 }
 
-// HandleSnapshot installs a requested snapshot that a checkpoint certifies.
+// HandleSnapshot installs a requested snapshot if the latest known epoch certifies it and its log extends the own one.
 func (service *Service) HandleSnapshot(from identity.PublicKey, header *SnapshotHeader, body []byte) {
 	if service.snapshots.expiresAt.IsZero() {
 		return
 	}
+	local := service.getLocalHistory()
+	history := &History{Epochs: header.Epochs, Checkpoint: header.Opening.GetCheckpoint(), Prefix: header.Prefix}
 	service.checkAnswer(&service.snapshots, from, func() func() {
-		snapshot, err := verifySnapshot(service.Founders, header, body)
+		result := local.compareHistory(history)
+		if result.conflict != nil {
+			return func() { service.Halt(result.conflict) }
+		}
+		if result.err != nil {
+			return nil
+		}
+		snapshot, err := verifySnapshot(result.verifier, header.Opening, body)
 		if err != nil {
 			return nil
 		}
 		return func() {
-			if snapshot.Domain.Round > service.GetState().Domain.Round {
-				service.InstallSnapshot(snapshot, header.Epochs[:snapshot.Domain.Epoch-service.Founders.Epoch])
+			// The verdict holds only for the history that the snapshot was compared with.
+			current := service.getLocalHistory()
+			isUnchanged := current.head.Size == local.head.Size && current.trusted == local.trusted &&
+				current.reported == local.reported
+			if isUnchanged && !service.isHistoryAwaited() && snapshot.Domain.Round > service.GetState().Domain.Round {
+				service.InstallSnapshot(snapshot, result.verifier)
 			} else {
 				service.snapshots.cursor++
 			}
@@ -70,19 +98,14 @@ func (service *Service) HandleSnapshot(from identity.PublicKey, header *Snapshot
 	})
 }
 
-func verifySnapshot(founders *identity.Committee, header *SnapshotHeader, body []byte) (*round.Snapshot, error) {
-	verifier := auditlog.NewVerifier(founders)
-	for _, proof := range header.Epochs {
-		if _, err := verifier.AdvanceEpoch(proof); err != nil {
-			return nil, err
-		}
-	}
-	opening, err := auditlog.VerifyEntry[auditlog.RoundOpen](verifier, header.Opening, auditlog.TypeRoundOpen)
+func verifySnapshot(verifier *auditlog.Verifier, proof auditlog.Proof, body []byte) (*round.Snapshot, error) {
+	opening, err := auditlog.VerifyEntry[auditlog.RoundOpen](verifier, proof, auditlog.TypeRoundOpen)
 	if err != nil {
 		return nil, err
 	}
-	if digest := wire.HashBytes(body); digest != opening.SnapshotDigest || opening.Epoch > verifier.GetEpoch() {
-		return nil, fmt.Errorf("snapshot has digest %v in epoch %d, expected %v in at most epoch %d", digest, opening.Epoch, opening.SnapshotDigest, verifier.GetEpoch())
+	if digest := wire.HashBytes(body); digest != opening.SnapshotDigest || opening.Epoch != verifier.GetEpoch() {
+		return nil, fmt.Errorf("snapshot has digest %v in epoch %d, expected %v in epoch %d",
+			digest, opening.Epoch, opening.SnapshotDigest, verifier.GetEpoch())
 	}
 	return round.DecodeSnapshot(body)
 }

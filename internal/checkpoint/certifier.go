@@ -34,6 +34,8 @@ type Config struct {
 	Key   *identity.PrivateKey
 	// OnCertified is called on the event loop when the latest checkpoint has changed.
 	OnCertified func()
+	// OnEpochProven is called on the event loop when ListEpochs has grown, before anything depends on the new epoch.
+	OnEpochProven func()
 }
 
 // Signature is the header of wire.KindCheckpointSignature.
@@ -53,6 +55,8 @@ type Certifier struct {
 	latestSize int64
 	// epochs holds the proof of each epoch entry, from epoch 2 on.
 	epochs []auditlog.Proof
+	// verifier has followed epochs. It is nil before Start.
+	verifier *auditlog.Verifier
 	// pending lists the uncertified heads by increasing size.
 	pending []*pendingHead
 	// signatures holds each peer's latest signatures, which may be ahead of the local log. None is verified yet.
@@ -228,7 +232,7 @@ func (certifier *Certifier) adopt(entry *pendingHead, text string) {
 	}
 	certifier.pending = slices.Delete(certifier.pending, 0, index+1)
 	if entry.epochIndex != 0 {
-		certifier.appendEpochs([]auditlog.Proof{*certifier.Log.RequireProof(entry.epochIndex, text)})
+		certifier.appendEpoch(*certifier.Log.RequireProof(entry.epochIndex, text))
 	}
 	certifier.latest, certifier.latestSize, certifier.retriedAt = text, entry.head.Size, certifier.Host.Now()
 	certifier.Store.Write(new(store.Batch).Set(latestKey, []byte(text)))

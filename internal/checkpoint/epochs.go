@@ -3,7 +3,6 @@ package checkpoint
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
@@ -36,24 +35,53 @@ func (certifier *Certifier) ListEpochs(knownEpoch uint64) []auditlog.Proof {
 	return slices.Clip(certifier.epochs[start:])
 }
 
-// JumpToSnapshot forgets the uncertified heads and stores epochs, the verified proofs of all epochs after the first.
-func (certifier *Certifier) JumpToSnapshot(epochs []auditlog.Proof) {
-	certifier.pending = nil
-	certifier.appendEpochs(epochs[min(len(certifier.epochs), len(epochs)):])
+// Start verifies the stored epochs against those of trusted, and stores the later ones that trusted has.
+func (certifier *Certifier) Start(trusted *auditlog.Verifier) error {
+	verifier, err := trusted.Extend(certifier.epochs)
+	if err != nil {
+		return err
+	}
+	certifier.storeEpochs(verifier)
+	return nil
 }
 
-func (certifier *Certifier) appendEpochs(proofs []auditlog.Proof) {
-	for _, proof := range proofs {
-		certifier.epochs = append(certifier.epochs, proof)
-		certifier.Store.Write(new(store.Batch).Set(store.NewKey(epochTable, certifier.GetProvenEpoch()), wire.Encode(proof)))
+// GetVerifier returns the verifier of the proven epochs.
+func (certifier *Certifier) GetVerifier() *auditlog.Verifier { return certifier.verifier }
+
+// JumpToSnapshot forgets the uncertified heads and accepts the epochs of verifier, which extends GetVerifier.
+func (certifier *Certifier) JumpToSnapshot(verifier *auditlog.Verifier) {
+	certifier.pending = nil
+	if verifier.GetEpoch() > certifier.GetProvenEpoch() {
+		certifier.storeEpochs(verifier)
+		certifier.OnEpochProven()
 	}
+}
+
+// appendEpoch accepts the next epoch from a proof that this validator has made from its own log.
+func (certifier *Certifier) appendEpoch(proof auditlog.Proof) {
+	verifier, err := certifier.verifier.Extend([]auditlog.Proof{proof})
+	if err != nil {
+		panic(&store.Failure{Operation: "prove an epoch", Cause: err})
+	}
+	certifier.storeEpochs(verifier)
+	certifier.OnEpochProven()
+}
+
+func (certifier *Certifier) storeEpochs(verifier *auditlog.Verifier) {
+	epoch := certifier.GetProvenEpoch()
+	for _, proof := range verifier.ListEpochProofs(epoch) {
+		epoch++
+		certifier.Store.Write(new(store.Batch).Set(store.NewKey(epochTable, epoch), wire.Encode(proof)))
+	}
+	certifier.verifier = verifier
+	certifier.epochs = verifier.ListEpochProofs(0)
 }
 
 // sendCheckpoint answers a retried signature: with the last checkpoint of its epoch if that has ended, or with the latest.
 func (certifier *Certifier) sendCheckpoint(to identity.PublicKey, signature *Signature) {
 	text := certifier.latest
 	if ended := certifier.ListEpochs(signature.Epoch); len(ended) > 0 {
-		_, text, _ = strings.Cut(ended[0].Text, "\n\n")
+		text = ended[0].GetCheckpoint()
 	} else if certifier.latestSize < signature.Size {
 		return
 	}

@@ -78,6 +78,9 @@ forward: a rollback (exit code 5) or a fork (6) is refused, and both checkpoints
 			for _, name := range slices.Sorted(maps.Keys(result.Failures)) {
 				command.PrintErrf("warning: %s: %q\n", name, result.Failures[name])
 			}
+			command.PrintErrf("trusting the validators of epoch %d and later; ", result.TrustedEpoch.Number)
+			command.PrintErrf("compare the fingerprint of epoch %d with a hospital's: %s\n",
+				result.LatestEpoch.Number, result.LatestEpoch.Fingerprint)
 			_, err := fmt.Fprintf(command.OutOrStdout(), "%d new entries from %s\ncheckpoint: %s\n", result.NewEntryCount, result.Validator, result.Checkpoint)
 			return err
 		}, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +20,7 @@ import (
 func newGenesisCommand() *cobra.Command {
 	return newGroupCommand("genesis", "Assemble, check and sign the file that founds a consortium",
 		newGenesisAssembleCommand(), newGenesisShowCommand(), newGenesisFingerprintCommand(), newGenesisSignCommand(),
-		newGenesisCombineCommand(), newGenesisInstallCommand())
+		newGenesisCombineCommand(), newGenesisInstallCommand(), newGenesisExportCommand())
 }
 
 func newGenesisAssembleCommand() *cobra.Command {
@@ -90,6 +91,15 @@ func parseAssignments(assignments []string) (map[string]string, error) {
 	return values, nil
 }
 
+// replaceGenesis is writeGenesis that overwrites only a genesis file of the same ledger.
+func replaceGenesis(path string, genesis *membership.Genesis) (*report, error) {
+	existing, err := founding.LoadDraft(path)
+	if !os.IsNotExist(err) && (err != nil || existing.ComputeLedgerID() != genesis.ComputeLedgerID()) {
+		return nil, fmt.Errorf("%s exists and is not this ledger's genesis file; choose another path", path)
+	}
+	return writeGenesis(path, genesis)
+}
+
 func writeGenesis(path string, genesis *membership.Genesis) (*report, error) {
 	content, err := genesis.Format()
 	if err == nil {
@@ -98,7 +108,10 @@ func writeGenesis(path string, genesis *membership.Genesis) (*report, error) {
 	if err != nil {
 		return nil, err
 	}
-	fingerprint := genesis.ComputeLedgerID()
+	fingerprint, err := founding.ComputeFingerprint(genesis)
+	if err != nil {
+		return nil, err
+	}
 	return &report{map[string]any{"path": path, "fingerprint": fingerprint}, func(table io.Writer) {
 		fmt.Fprintf(table, "wrote %s with fingerprint %v\n", path, fingerprint)
 	}}, nil
@@ -111,7 +124,12 @@ func newGenesisShowCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		fingerprint, isSigned, members := genesis.ComputeLedgerID(), genesis.VerifySignatures() == nil, &genesis.Membership
+		fingerprint, err := founding.ComputeFingerprint(genesis)
+		if err != nil {
+			return nil, err
+		}
+		isSigned := genesis.VerifySignatures() == nil
+		members := &genesis.Membership
 		return &report{map[string]any{"fingerprint": fingerprint, "signed": isSigned, "charter": genesis.Charter}, func(table io.Writer) {
 			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of %d\nworkstations\t%d\nmodel\t%v, %d averaged parameters\n",
 				genesis.Name, fingerprint, isSigned, identity.GetQuorum(len(members.Hospitals)), len(members.Hospitals), len(members.Workstations),
@@ -140,13 +158,16 @@ func writeMembers(table io.Writer, hospitals []membership.Hospital, auditors []m
 }
 
 func newGenesisFingerprintCommand() *cobra.Command {
-	command := &cobra.Command{Use: "fingerprint FILE", Short: "Print the fingerprint of a genesis file or its draft, which is the ledger's ID", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "fingerprint FILE", Short: "Print the fingerprint of a genesis file or its draft", Args: cobra.ExactArgs(1)}
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
 		genesis, err := founding.LoadDraft(arguments[0])
 		if err != nil {
 			return nil, err
 		}
-		fingerprint := genesis.ComputeLedgerID()
+		fingerprint, err := founding.ComputeFingerprint(genesis)
+		if err != nil {
+			return nil, err
+		}
 		return &report{map[string]any{"fingerprint": fingerprint}, func(table io.Writer) { fmt.Fprintln(table, fingerprint) }}, nil
 	})
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,7 +20,11 @@ func addFingerprintFlag(command *cobra.Command) (load func(path string) (*member
 		if err != nil {
 			return nil, err
 		}
-		if actual := genesis.ComputeLedgerID(); !strings.EqualFold(actual.String(), strings.TrimSpace(*expected)) {
+		actual, err := founding.ComputeFingerprint(genesis)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if !strings.EqualFold(actual.String(), strings.TrimSpace(*expected)) {
 			return nil, fmt.Errorf("%s has fingerprint %v, expected %s", path, actual, *expected)
 		}
 		return genesis, nil
@@ -86,10 +89,7 @@ func newGenesisCombineCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		if existing, err := founding.LoadDraft(*outputPath); !os.IsNotExist(err) && (err != nil || existing.ComputeLedgerID() != genesis.ComputeLedgerID()) {
-			return nil, fmt.Errorf("%s exists and is not this ledger's genesis file; choose another --output", *outputPath)
-		}
-		return writeGenesis(*outputPath, genesis)
+		return replaceGenesis(*outputPath, genesis)
 	})
 }
 

@@ -74,6 +74,8 @@ func convertBool(value bool) float64 {
 
 func (sink metricSink) addLedgerMetrics(status *protocol.Status) {
 	sink.addGauge("ready", "1 if the validator has caught up and a quorum is connected.", convertBool(CheckReadiness(status) == nil))
+	sink.addGauge("history_conflict", "1 if the validator has halted because the ledger has two certified histories.",
+		convertBool(status.Conflict != ""))
 	sink.addGauge("committee_validators", "Validators of the current epoch.", float64(len(status.Peers)))
 	sink.addGauge("quorum_validators", "Validators that finality needs.", float64(status.Quorum))
 	sink.addGauge("connected_validators", "Validators with a recent heartbeat, this one included.", float64(countConnected(status)))

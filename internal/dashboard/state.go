@@ -59,6 +59,8 @@ func countConnected(status *protocol.Status) (count int) {
 // CheckReadiness returns why the validator with status cannot get a contribution finalized now, or nil.
 func CheckReadiness(status *protocol.Status) error {
 	switch count := countConnected(status); {
+	case status.Conflict != "":
+		return fmt.Errorf("the ledger has two certified histories, so the validator has halted: %s", status.Conflict)
 	case status.Hospital == "":
 		return fmt.Errorf("the validator's key is not in the committee of epoch %d", status.Epoch)
 	case count < status.Quorum:

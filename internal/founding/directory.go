@@ -75,6 +75,9 @@ func PrepareValidator(directory string, genesis *membership.Genesis, firstModel 
 			return err
 		}
 	}
+	if err := installEpochs(directory, genesis); err != nil {
+		return err
+	}
 	if firstModel != nil {
 		configuration.InitialModelPath = firstModelFileName
 		if err := durable.ReplaceFile(filepath.Join(directory, firstModelFileName), firstModel, 0o644); err != nil {

@@ -52,6 +52,12 @@ func (node *Node) updateAccess() {
 	if access.bootstrapPriority == 2 {
 		access.addPeer(node.BootstrapPeer.Key, node.BootstrapPeer.Address)
 	}
+	if node.isEpochEnded() {
+		_, validators := node.certifier.GetVerifier().GetEpochStart()
+		for _, validator := range validators {
+			access.addPeer(validator.Key, validator.Address)
+		}
+	}
 	for _, hospital := range context.Membership.Hospitals {
 		access.addPeer(hospital.Key, hospital.Address)
 	}

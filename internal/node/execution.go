@@ -73,12 +73,15 @@ func (node *Node) loadSnapshot() (*round.Snapshot, error) {
 	return snapshot, nil
 }
 
-func (node *Node) installSnapshot(snapshot *round.Snapshot, epochs []auditlog.Proof) {
+func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.Verifier) {
+	if node.conflict != nil {
+		return
+	}
 	node.Logger.Info("joining from a snapshot", "from_round", node.state.Domain.Round, "round", snapshot.Domain.Round)
 	if node.roles != nil {
 		node.roles.aggregator.Abandon()
 	}
-	node.certifier.JumpToSnapshot(epochs)
+	node.certifier.JumpToSnapshot(verifier)
 	skipped := node.getCurrentRecord() // That round never ends here, so it has no statistics.
 	node.openRound(snapshot)
 	node.statistics = slices.DeleteFunc(node.statistics, func(record *roundRecord) bool { return record == skipped })

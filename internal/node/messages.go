@@ -25,7 +25,7 @@ type deferredMessage struct {
 
 // HandleMessage applies a message from the validator with key from.
 func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
-	if _, isPeer := node.access.Peers[from]; !isPeer && from != node.self {
+	if _, isPeer := node.access.Peers[from]; !isPeer && from != node.self || node.isKindBlocked(message.Kind) {
 		return
 	}
 	switch err := node.routeMessage(from, message); {
@@ -92,6 +92,12 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 		return decodeAndApply(message, func(request *catchup.SnapshotRequest) { node.catchup.HandleSnapshotRequest(from, message, request) })
 	case wire.KindSnapshot:
 		return decodeAndApply(message, func(header *catchup.SnapshotHeader) { node.catchup.HandleSnapshot(from, header, message.Body) })
+	case wire.KindHistoryRequest:
+		return decodeAndApply(message, func(request *catchup.HistoryRequest) {
+			node.catchup.HandleHistoryRequest(from, message, request)
+		})
+	case wire.KindHistory:
+		return decodeAndApply(message, func(history *catchup.History) { node.catchup.HandleHistory(from, history) })
 	case wire.KindEntriesRequest:
 		return decodeAndApply(message, func(request *catchup.EntriesRequest) { node.catchup.HandleEntriesRequest(from, message, request) })
 	case wire.KindEntries:

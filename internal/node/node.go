@@ -41,6 +41,8 @@ type Config struct {
 	Store   store.Store
 	Key     *identity.PrivateKey
 	Genesis *membership.Genesis
+	// TrustStore outlives Store. Without it, a wiped validator knows only the epochs in Genesis.
+	TrustStore TrustStore
 	// ShareKeys holds the private share keys, oldest first.
 	ShareKeys []*escrow.PrivateShareKey
 	// ShareKeyStore makes and deletes share keys. Without it they do not rotate.
@@ -71,6 +73,9 @@ type Node struct {
 	catchup   *catchup.Service
 	peers     *peers.Table
 	access    *Access
+
+	// conflict is nil unless the validator has halted because the ledger has two certified histories.
+	conflict *auditlog.Conflict
 
 	state *round.State
 	// roles is nil while the validator catches up, and outside the committee.
@@ -114,15 +119,20 @@ func (node *Node) Start() error {
 	scaledHost := node.TimeoutFactor.WrapHost(node.Host)
 	node.certifier = checkpoint.New(checkpoint.Config{
 		Host: scaledHost, Store: node.Store, Log: node.log, Key: node.Key, OnCertified: func() { node.requestUpdate(0) },
+		OnEpochProven: node.saveEpochs,
 	})
+	err := node.loadTrust()
+	if err != nil {
+		return err
+	}
 	node.ledger = ledger.New(ledger.Config{
 		Host: scaledHost, Store: node.Store, Key: node.Key, Application: application{node}, Logger: node.Logger, Options: node.LedgerOptions,
 	})
 	node.catchup = catchup.New(catchup.Config{
-		Host: scaledHost, Self: node.self, Founders: node.founders, Peers: node.peers, Log: node.log, Certifier: node.certifier,
+		Host: scaledHost, Self: node.self, Logger: node.Logger, Peers: node.peers, Log: node.log, Certifier: node.certifier,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
-		InstallSnapshot: node.installSnapshot, RequestUpdate: node.requestUpdate,
+		InstallSnapshot: node.installSnapshot, Halt: node.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})
 	if digest := wire.HashBytes(node.InitialModel); node.InitialModel != nil && digest != node.Genesis.Model {
 		return fmt.Errorf("the initial model has digest %v, expected %v from the genesis file", digest, node.Genesis.Model)
@@ -226,6 +236,9 @@ type loopbackHost struct {
 }
 
 func (loopback loopbackHost) Send(to identity.PublicKey, message wire.Message) {
+	if loopback.node.isKindBlocked(message.Kind) {
+		return
+	}
 	if to == loopback.node.self {
 		loopback.After(0, func() { loopback.node.HandleMessage(to, message) })
 		return

@@ -8,11 +8,18 @@ import (
 )
 
 func (session *Session) answerOpening() {
-	if state := session.node.state; state.Domain.Round >= session.pending.Round {
-		response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase}
-		response.Enrollment = session.findEnrollment()
-		session.respondWithProof(state.GetOpeningIndex(), response)
+	node, request, state := session.node, session.pending, session.node.state
+	index := state.GetOpeningIndex()
+	if state.Domain.Round < request.Round || !node.isCertified(index) {
+		return
 	}
+	response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase, Enrollment: session.findEnrollment()}
+	session.respondFromWorker(func(checkpoint string) *protocol.Response {
+		// The certifier has parsed the checkpoint, and the client does without a prefix that lies in a gap.
+		head, _ := auditlog.ParseHead(checkpoint)
+		response.Prefix, _ = node.log.ProvePrefix(request.KnownSize, head)
+		return node.addProof(response, index, checkpoint)
+	})
 }
 
 func (session *Session) answerCheckpoint() {

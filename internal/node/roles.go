@@ -77,7 +77,7 @@ func (node *Node) enterPhase() {
 }
 
 func (node *Node) updateRoles() {
-	if node.roles == nil && node.ledger.IsReady() {
+	if node.roles == nil && node.isHistoryCurrent() && node.ledger.IsReady() {
 		node.startRoles()
 	}
 	node.enterPhase()
@@ -110,8 +110,9 @@ func (node *Node) updateRoles() {
 	}
 }
 
-// isCertified reports whether the latest checkpoint covers the log entry at index.
+// isCertified reports whether the latest checkpoint covers the log entry at index, and is not of an ended epoch.
 func (node *Node) isCertified(index int64) bool {
 	_, size := node.certifier.GetLatest()
-	return index < size && size <= node.state.Frontier.Size
+	epochStart, _ := node.certifier.GetVerifier().GetEpochStart()
+	return index < size && size >= epochStart.Size && size <= node.state.Frontier.Size
 }

@@ -71,6 +71,8 @@ func (session *Session) checkCaller(role callerRole) *protocol.Response {
 func (session *Session) checkReadiness(required readiness) *protocol.Response {
 	node := session.node
 	switch {
+	case node.conflict != nil && required != needsNothing:
+		return protocol.Refuse(protocol.RefusalUnavailable, "the validator has halted: %s", node.conflict.Reason)
 	case node.isReady(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
 		return nil
 	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:

@@ -125,8 +125,13 @@ func (session *Session) respondFromWorker(build func(checkpoint string) *protoco
 	session.pending.isAnswering = true
 	checkpoint, _ := certifier.GetLatest()
 	epochs := certifier.ListEpochs(session.pending.KnownEpoch)
+	isBehindClient := session.pending.KnownEpoch > certifier.GetProvenEpoch()
 	session.node.Host.Go(func() func() {
 		response := build(checkpoint)
+		if isBehindClient && response.Proof != nil {
+			// The client would refuse the proof, because it knows that the signers' epoch has ended.
+			response = protocol.Refuse(protocol.RefusalUnavailable, "the validator has not reached the client's epoch")
+		}
 		response.Epochs = epochs
 		return func() { reply(response) }
 	})

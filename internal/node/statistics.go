@@ -80,6 +80,9 @@ func (node *Node) GetStatus() *protocol.Status {
 		Round: state.Domain.Round, Phase: state.Phase, LogSize: state.Frontier.Size, CheckpointSize: checkpointSize,
 		MedianBatchTime: node.peers.GetMedianBatchTime(state.Committee, node.getPeerStatus().BatchTime),
 	}
+	if node.conflict != nil {
+		status.Conflict = node.conflict.Reason
+	}
 	for _, hospital := range state.Membership.Hospitals {
 		peer := node.peers.GetStatus(hospital.Key)
 		if hospital.Key == node.self {

@@ -77,6 +77,8 @@ type Request struct {
 	Countersignature *Countersignature  `cbor:",omitempty"`
 	Action           *governance.Action `cbor:",omitempty"`
 	Proposal         uint64             `cbor:",omitempty"`
+	// KnownSize asks GetOpening for the Prefix of that size, with which the client checks that its receipts still hold.
+	KnownSize int64 `cbor:",omitempty"`
 	// QueuedFor is the time that earlier BeginUpload requests for the same update have waited at other hospitals.
 	QueuedFor time.Duration `cbor:",omitempty"`
 }
@@ -87,6 +89,8 @@ type Response struct {
 	// Epochs proves the epoch entries after Request.KnownEpoch, in order.
 	Epochs []auditlog.Proof `cbor:",omitempty"`
 	Proof  *auditlog.Proof  `cbor:",omitempty"`
+	// Prefix is that of the log of Proof at Request.KnownSize, if the validator holds it.
+	Prefix *auditlog.Prefix `cbor:",omitempty"`
 	// Opening and Roster are the encodings whose digests the entry of Proof holds.
 	Opening    []byte      `cbor:",omitempty"`
 	Roster     []byte      `cbor:",omitempty"`

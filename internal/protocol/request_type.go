@@ -25,7 +25,7 @@ type requestType struct {
 }
 
 var requestTypes = map[Operation]requestType{
-	GetOpening:       {scalarLimits, listRound},
+	GetOpening:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.KnownSize} }},
 	SubmitCheckIn:    {checkInLimits, func(r *Request) []any { return []any{&r.Round, &r.CheckIn, &r.Ciphertexts} }},
 	GetRoster:        {scalarLimits, listRound},
 	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.QueuedFor} }},

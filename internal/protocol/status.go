@@ -39,6 +39,8 @@ type Status struct {
 	LogSize        int64        `json:"log_size"`
 	CheckpointSize int64        `json:"checkpoint_size"`
 	Peers          []PeerHealth `json:"peers"`
+	// Conflict is empty unless the validator has halted because the ledger has two certified histories.
+	Conflict string `json:"conflict,omitempty"`
 	// MedianBatchTime is the median over all gateways of the time from a batch's commitment to its finalization, or 0
 	// if that is unknown. By it a workstation tells a stalled gateway from a slow ledger.
 	MedianBatchTime time.Duration `json:"median_batch_time_ns"`

@@ -28,6 +28,8 @@ type validator struct {
 	shareKeys     []*escrow.PrivateShareKey
 	firstShareKey *escrow.PrivateShareKey
 	disk          *store.Memory
+	// trustStore also survives the loss of disk.
+	trustStore node.MemoryTrustStore
 	// backups holds a copy of disk from the start of each phase.
 	backups []*store.Memory
 	// syncedBlobs holds the content of each blob that any process of this validator has written.
@@ -69,7 +71,8 @@ func (validator *validator) start() {
 	config := node.Config{
 		Host: validator.addBehaviors(started), Store: observedStore{validator.disk, started}, Key: validator.key, Genesis: world.genesis,
 		ShareKeys: slices.Clone(validator.shareKeys), Logger: slog.New(logHandler{started}),
-		SetAccess: func(access *node.Access) { started.access = access },
+		TrustStore: &validator.trustStore,
+		SetAccess:  func(access *node.Access) { started.access = access },
 	}
 	// Twins would replace each other's share keys without end.
 	if !validator.hospital.IsTwin {
@@ -129,6 +132,9 @@ func (process *process) runEvent(handle func()) {
 		return
 	}
 	handle()
+	if conflict := process.trustStore.Conflict; conflict != nil {
+		process.world.fail("validator %d has halted: %s", process.index, conflict.Reason)
+	}
 	if process.hasWritten {
 		process.hasWritten = false
 		process.checkLog()

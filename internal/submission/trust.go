@@ -22,16 +22,26 @@ import (
 type Trust struct {
 	mutex       sync.RWMutex
 	verifier    *auditlog.Verifier
-	epochProofs []auditlog.Proof
 	latestRound uint64
-	// validators belong to validatorEpoch, which an opening can raise before the epoch's proof arrives.
-	validators     []auditlog.EpochValidator
-	validatorEpoch uint64
+	// validators are those of the verifier's epoch, with the addresses of the latest opening.
+	validators []auditlog.EpochValidator
+	receipt    pinnedReceipt
+	// revision counts the changes of what MarshalState returns.
+	revision uint64
 }
 
 // NewTrust starts from the committee and the hospitals of a genesis file.
 func NewTrust(committee *identity.Committee, hospitals []membership.Hospital) *Trust {
-	return &Trust{verifier: auditlog.NewVerifier(committee), validators: listValidators(hospitals), validatorEpoch: committee.Epoch}
+	return NewTrustFromVerifier(auditlog.NewVerifier(committee), hospitals)
+}
+
+// NewTrustFromVerifier starts from the latest epoch of verifier. founders are the hospitals of the genesis file.
+func NewTrustFromVerifier(verifier *auditlog.Verifier, founders []membership.Hospital) *Trust {
+	_, validators := verifier.GetEpochStart()
+	if validators == nil {
+		validators = listValidators(founders)
+	}
+	return &Trust{verifier: verifier, validators: validators, revision: 1}
 }
 
 func listValidators(hospitals []membership.Hospital) []auditlog.EpochValidator {
@@ -45,7 +55,7 @@ func listValidators(hospitals []membership.Hospital) []auditlog.EpochValidator {
 // GetEpoch returns the value of protocol.Request.KnownEpoch.
 func (trust *Trust) GetEpoch() uint64 { return trust.GetVerifier().GetEpoch() }
 
-// GetVerifier returns the verifier of all epochs followed so far. The caller must not advance it.
+// GetVerifier returns the verifier of all epochs followed so far.
 func (trust *Trust) GetVerifier() *auditlog.Verifier {
 	trust.mutex.RLock()
 	defer trust.mutex.RUnlock()
@@ -67,34 +77,19 @@ func (trust *Trust) GetLatestRound() uint64 {
 }
 
 // ListEpochProofs returns the proofs that lead from the genesis to the latest epoch.
-func (trust *Trust) ListEpochProofs() []auditlog.Proof {
-	trust.mutex.RLock()
-	defer trust.mutex.RUnlock()
-	return slices.Clone(trust.epochProofs)
-}
+func (trust *Trust) ListEpochProofs() []auditlog.Proof { return trust.GetVerifier().ListEpochProofs(0) }
 
-// FollowEpochs advances through the epoch entries of proofs, and skips those of known epochs.
+// FollowEpochs advances through the epoch entries of proofs, as auditlog.Verifier.Extend does.
 func (trust *Trust) FollowEpochs(proofs []auditlog.Proof) error {
 	trust.mutex.Lock()
 	defer trust.mutex.Unlock()
-	for _, proof := range proofs {
-		stated, err := auditlog.ParseEntry[auditlog.Epoch]([]byte(proof.Entry), auditlog.TypeEpoch)
-		if err != nil {
-			return err
-		}
-		if stated.Epoch <= trust.verifier.GetEpoch() {
-			continue
-		}
-		verifier := trust.verifier.Clone()
-		entry, err := verifier.AdvanceEpoch(proof)
-		if err != nil {
-			return fmt.Errorf("follow epoch %d: %w", stated.Epoch, err)
-		}
-		trust.verifier, trust.epochProofs = verifier, append(trust.epochProofs, proof)
-		if entry.Epoch > trust.validatorEpoch {
-			trust.validators, trust.validatorEpoch = entry.Validators, entry.Epoch
-		}
+	verifier, err := trust.verifier.Extend(proofs)
+	if err != nil || verifier == trust.verifier {
+		return err
 	}
+	trust.verifier = verifier
+	_, trust.validators = verifier.GetEpochStart()
+	trust.revision++
 	return nil
 }
 
@@ -151,9 +146,15 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 	if minRound = max(minRound, trust.latestRound); entry.Round < minRound {
 		return nil, fmt.Errorf("the opening is of round %d, expected at least %d", entry.Round, minRound)
 	}
+	// The last checkpoint of an epoch covers the first opening of the next. If that came without the epoch's proof,
+	// the ended epoch's keys could still sign the roster.
+	if entry.Epoch != trust.verifier.GetEpoch() {
+		return nil, fmt.Errorf("the opening is of epoch %d, expected %d", entry.Epoch, trust.verifier.GetEpoch())
+	}
 	trust.latestRound = entry.Round
-	if entry.Epoch >= trust.validatorEpoch {
-		trust.validators, trust.validatorEpoch = listValidators(opening.Hospitals), entry.Epoch
+	if validators := listValidators(opening.Hospitals); !slices.Equal(validators, trust.validators) {
+		trust.validators = validators
+		trust.revision++
 	}
 	return &Opening{Opening: *opening, Digest: entry.OpeningDigest}, nil
 }

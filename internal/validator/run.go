@@ -22,6 +22,7 @@ import (
 	"tavora.example/fedledger/internal/server"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/trustfile"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -100,6 +101,7 @@ func LoadNodeConfig(directory string, settings config.Config) (loaded node.Confi
 		return loaded, err
 	}
 	loaded.TimeoutFactor = settings.TimeoutFactor
+	loaded.TrustStore = trustfile.Directory(directory)
 	genesisPath := config.ResolvePath(directory, settings.GenesisPath)
 	genesisFile, err := os.ReadFile(genesisPath)
 	if err != nil {

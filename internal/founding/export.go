@@ -1,0 +1,70 @@
+package founding
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/trustfile"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// ComputeFingerprint returns the digest that hospitals compare. It covers the charter and the epochs of genesis.
+func ComputeFingerprint(genesis *membership.Genesis) (wire.Digest, error) {
+	verifier, err := auditlog.NewGenesisVerifier(genesis)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	return verifier.ComputeFingerprint(), nil
+}
+
+// ExportGenesis returns the genesis file of the validator in directory, with all epochs that the validator has
+// accepted. The validator may be running.
+func ExportGenesis(directory string) (*membership.Genesis, error) {
+	configuration, err := config.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := LoadDraft(config.ResolvePath(directory, configuration.GenesisPath))
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := mergeTrustedEpochs(directory, genesis)
+	if err != nil {
+		return nil, err
+	}
+	genesis.Epochs = nil
+	for _, proof := range proofs {
+		genesis.Epochs = append(genesis.Epochs, membership.EpochProof(proof))
+	}
+	return genesis, nil
+}
+
+// installEpochs makes the validator in directory trust the epochs of genesis from its next start.
+func installEpochs(directory string, genesis *membership.Genesis) error {
+	proofs, err := mergeTrustedEpochs(directory, genesis)
+	if err != nil || len(proofs) == 0 || len(proofs) > len(genesis.Epochs) {
+		return err
+	}
+	return trustfile.Directory(directory).SaveEpochs(proofs)
+}
+
+// mergeTrustedEpochs returns the epoch proofs of genesis or those of directory, whichever reach further.
+func mergeTrustedEpochs(directory string, genesis *membership.Genesis) ([]auditlog.Proof, error) {
+	verifier, err := auditlog.NewGenesisVerifier(genesis)
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := trustfile.Directory(directory).LoadEpochs()
+	if err != nil {
+		return nil, err
+	}
+	verifier, err = verifier.Extend(proofs)
+	if err != nil {
+		path := filepath.Join(directory, trustfile.EpochsFileName)
+		return nil, fmt.Errorf("%s contradicts the genesis file: %w", path, err)
+	}
+	return verifier.ListEpochProofs(0), nil
+}

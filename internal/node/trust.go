@@ -1,0 +1,130 @@
+package node
+
+import (
+	"fmt"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// TrustStore keeps what a validator must not forget when its Store is wiped or rolled back. What a Save method was
+// given is durable when it returns.
+type TrustStore interface {
+	// LoadEpochs returns the last argument of SaveEpochs: the proofs of all accepted epochs after the first.
+	LoadEpochs() ([]auditlog.Proof, error)
+	SaveEpochs(proofs []auditlog.Proof) error
+	// LoadConflict returns the argument of SaveConflict until the operator removes it, and otherwise nil.
+	LoadConflict() (*auditlog.Conflict, error)
+	SaveConflict(conflict *auditlog.Conflict) error
+}
+
+// MemoryTrustStore is a TrustStore without a disk.
+type MemoryTrustStore struct {
+	Epochs   []auditlog.Proof
+	Conflict *auditlog.Conflict
+}
+
+// LoadEpochs implements TrustStore.
+func (memory *MemoryTrustStore) LoadEpochs() ([]auditlog.Proof, error) { return memory.Epochs, nil }
+
+// SaveEpochs implements TrustStore.
+func (memory *MemoryTrustStore) SaveEpochs(proofs []auditlog.Proof) error {
+	memory.Epochs = proofs
+	return nil
+}
+
+// LoadConflict implements TrustStore.
+func (memory *MemoryTrustStore) LoadConflict() (*auditlog.Conflict, error) {
+	return memory.Conflict, nil
+}
+
+// SaveConflict implements TrustStore.
+func (memory *MemoryTrustStore) SaveConflict(conflict *auditlog.Conflict) error {
+	memory.Conflict = conflict
+	return nil
+}
+
+// loadTrust accepts the latest epoch that the genesis file, the trust store or the store proves.
+func (node *Node) loadTrust() error {
+	if node.TrustStore == nil {
+		node.TrustStore = new(MemoryTrustStore)
+	}
+	proofs, err := node.TrustStore.LoadEpochs()
+	if err != nil {
+		return err
+	}
+	verifier, err := auditlog.NewGenesisVerifier(node.Genesis)
+	if err != nil {
+		return err
+	}
+	verifier, err = verifier.Extend(proofs)
+	if err != nil {
+		return fmt.Errorf("the trust file contradicts the genesis file: %w", err)
+	}
+	err = node.certifier.Start(verifier)
+	if err != nil {
+		return fmt.Errorf("the data directory contradicts the genesis file or the trust file: %w", err)
+	}
+	if len(node.certifier.ListEpochs(0)) > len(proofs) {
+		node.saveEpochs()
+	}
+	node.conflict, err = node.TrustStore.LoadConflict()
+	if node.conflict != nil {
+		node.logConflict()
+	}
+	return err
+}
+
+func (node *Node) saveEpochs() {
+	err := node.TrustStore.SaveEpochs(node.certifier.ListEpochs(0))
+	if err != nil {
+		panic(&store.Failure{Operation: "save the trusted epochs", Cause: err})
+	}
+}
+
+// haltOnConflict stops voting and serving until the operator has removed the evidence and restarted the validator.
+func (node *Node) haltOnConflict(conflict *auditlog.Conflict) {
+	if node.conflict != nil {
+		return
+	}
+	node.conflict = conflict
+	node.logConflict()
+	if node.roles != nil {
+		node.roles.aggregator.Abandon()
+		node.roles.close()
+		node.roles.custodian.Close()
+		node.roles = nil
+	}
+	err := node.TrustStore.SaveConflict(conflict)
+	if err != nil {
+		panic(&store.Failure{Operation: "save the evidence of a conflict", Cause: err})
+	}
+	node.requestUpdate(0)
+}
+
+func (node *Node) logConflict() {
+	node.Logger.Error("the ledger has two certified histories, so this validator has stopped voting; "+
+		"run 'fedledger doctor'", "reason", node.conflict.Reason)
+}
+
+// isEpochEnded reports whether the state is of an epoch before the trusted one, as after a wipe or a rollback. Only
+// that epoch's keys could vouch for its blocks, so the validator needs a snapshot.
+func (node *Node) isEpochEnded() bool {
+	return node.state.Domain.Epoch < node.certifier.GetProvenEpoch()
+}
+
+// isHistoryCurrent reports that no conflict is known, and that no peer has proven an epoch after that of the state.
+func (node *Node) isHistoryCurrent() bool {
+	return node.conflict == nil && node.state.Domain.Epoch >= node.catchup.GetReportedEpoch()
+}
+
+// isKindBlocked reports whether messages of kind are neither sent nor handled now.
+func (node *Node) isKindBlocked(kind wire.Kind) bool {
+	if node.conflict != nil {
+		return kind != wire.KindHistoryRequest && kind != wire.KindHistory
+	}
+	// Consecutive epochs differ in one key, so the fault limit of the reported epoch still covers the quorums of the one
+	// before it. A validator that lags by one change may therefore go on with its blocks.
+	return kind.IsLedger() && (node.isEpochEnded() || node.state.Domain.Epoch+1 < node.catchup.GetReportedEpoch())
+}

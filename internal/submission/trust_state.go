@@ -1,0 +1,128 @@
+package submission
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const trustStateVersion = 1
+
+// trustState is the part of a Trust that outlives the process.
+type trustState struct {
+	Version        int                       `json:"version"`
+	Ledger         wire.Digest               `json:"ledger_id"`
+	Epochs         []auditlog.Proof          `json:"epochs"`
+	Validators     []auditlog.EpochValidator `json:"validators"`
+	ValidatorEpoch uint64                    `json:"validator_epoch"`
+	Receipt        pinnedReceipt             `json:"receipt,omitzero"`
+}
+
+// pinnedReceipt is the checkpoint of a receipt, which every later checkpoint must extend.
+type pinnedReceipt struct {
+	Round      uint64 `json:"round"`
+	Checkpoint string `json:"checkpoint"`
+	// IsExtended is set once the log of a later round is known to extend Checkpoint. Only then does a later receipt
+	// replace this one, so the latest pinned receipt covers the earlier ones.
+	IsExtended bool `json:"-"`
+}
+
+// getHead returns the empty head if no receipt is pinned.
+func (receipt pinnedReceipt) getHead() auditlog.Head {
+	head, _ := auditlog.ParseHead(receipt.Checkpoint)
+	return head
+}
+
+// MarshalState returns the argument of RestoreState and its revision, or nil if that is still knownRevision.
+func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision uint64) {
+	trust.mutex.RLock()
+	defer trust.mutex.RUnlock()
+	if trust.revision == knownRevision {
+		return nil, knownRevision
+	}
+	return auditlog.FormatEntry(trustState{
+		Version: trustStateVersion, Ledger: trust.verifier.GetCommittee().Ledger,
+		Epochs:     trust.verifier.ListEpochProofs(0),
+		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), Receipt: trust.receipt,
+	}), trust.revision
+}
+
+// RestoreState continues from a result of MarshalState. It keeps the later epochs that trust already has.
+func (trust *Trust) RestoreState(data []byte) error {
+	var state trustState
+	err := json.Unmarshal(data, &state)
+	if err != nil {
+		return err
+	}
+	founders := trust.GetVerifier().Rewind(0).GetCommittee()
+	if state.Version != trustStateVersion || state.Ledger != founders.Ledger {
+		return fmt.Errorf("it has version %d and ledger %s, expected %d and %s",
+			state.Version, state.Ledger, trustStateVersion, founders.Ledger)
+	}
+	provenEpoch := founders.Epoch + uint64(len(state.Epochs))
+	if state.ValidatorEpoch != provenEpoch || len(state.Validators) == 0 {
+		return fmt.Errorf("it has %d validators of epoch %d, expected those of epoch %d",
+			len(state.Validators), state.ValidatorEpoch, provenEpoch)
+	}
+	err = trust.FollowEpochs(state.Epochs)
+	if err != nil {
+		return err
+	}
+	trust.mutex.Lock()
+	defer trust.mutex.Unlock()
+	trust.receipt = state.Receipt
+	if state.ValidatorEpoch == trust.verifier.GetEpoch() {
+		trust.validators = state.Validators
+	}
+	return nil
+}
+
+// PinReceipt notes the canonical checkpoint of a verified receipt of round, for FindConflict.
+func (trust *Trust) PinReceipt(round uint64, checkpoint string) {
+	trust.mutex.Lock()
+	defer trust.mutex.Unlock()
+	if trust.receipt.Round == 0 || trust.receipt.IsExtended && round > trust.receipt.Round {
+		trust.receipt = pinnedReceipt{Round: round, Checkpoint: checkpoint}
+		trust.revision++
+	}
+}
+
+// GetPinnedSize returns the value of protocol.Request.KnownSize.
+func (trust *Trust) GetPinnedSize() int64 {
+	trust.mutex.RLock()
+	defer trust.mutex.RUnlock()
+	return trust.receipt.getHead().Size
+}
+
+// FindConflict returns the evidence if response, the verified opening of round, is of a log that has lost the pinned
+// receipt. A response that proves nothing leaves the question to the next one, since its validator may still be
+// fetching the log.
+func (trust *Trust) FindConflict(response *protocol.Response, round uint64) *auditlog.Conflict {
+	trust.mutex.Lock()
+	defer trust.mutex.Unlock()
+	if trust.receipt.Round == 0 || round <= trust.receipt.Round {
+		return nil
+	}
+	pinned := trust.receipt.getHead()
+	head, _ := auditlog.ParseHead(response.Proof.GetCheckpoint()) // VerifyOpening has parsed it.
+	// A later round in a log that is no longer than the receipt's is a contradiction by itself.
+	var prefix *auditlog.Prefix
+	if head.Size > pinned.Size {
+		prefix = response.Prefix
+		isExtension, err := auditlog.IsExtension(head, pinned, prefix)
+		if isExtension || err != nil {
+			trust.receipt.IsExtended = trust.receipt.IsExtended || isExtension
+			return nil
+		}
+	}
+	epochs := trust.verifier.ListEpochProofs(0)
+	return &auditlog.Conflict{
+		Reason: fmt.Sprintf("the certified log of round %d contradicts the receipt of round %d",
+			round, trust.receipt.Round),
+		OwnCheckpoint: trust.receipt.Checkpoint, OtherCheckpoint: response.Proof.GetCheckpoint(), Prefix: prefix,
+		OwnEpochs: epochs, OtherEpochs: epochs,
+	}
+}

@@ -1,0 +1,66 @@
+package workstation
+
+import (
+	"fmt"
+	"sync"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/submission"
+)
+
+// ConflictError reports that a quorum has certified a log that has lost one of this workstation's receipts. The client
+// takes part in no round of such a log.
+type ConflictError struct {
+	Reason string
+	// Evidence is JSON with both checkpoints and the proof that they contradict each other.
+	Evidence []byte
+}
+
+func (conflict *ConflictError) Error() string {
+	return "the ledger has been rewritten: " + conflict.Reason
+}
+
+// loadTrust returns all that the genesis file, the saved state and the last receipt of config prove.
+func loadTrust(config Config) (*submission.Trust, error) {
+	trust := config.Genesis.newTrust()
+	if config.Trust != nil {
+		err := trust.RestoreState(config.Trust)
+		if err != nil {
+			return nil, fmt.Errorf("restore the saved trust (trust.json of an agent): %w", err)
+		}
+	}
+	if receipt := config.LastReceipt; receipt != nil {
+		err := trust.FollowEpochs(receipt.listEpochProofs())
+		if err != nil {
+			return nil, fmt.Errorf("restore the trust of the receipt of round %d: %w", receipt.Round, err)
+		}
+		trust.PinReceipt(receipt.Round, auditlog.Proof{Text: receipt.Proof}.GetCheckpoint())
+	}
+	return trust, nil
+}
+
+// trustSaver passes each change of a client's trust to Config.SaveTrust, in order.
+type trustSaver struct {
+	mutex         sync.Mutex
+	save          func([]byte) error
+	savedRevision uint64
+}
+
+func (client *Client) saveTrust() error {
+	saver := &client.trustSaver
+	if saver.save == nil {
+		return nil
+	}
+	saver.mutex.Lock()
+	defer saver.mutex.Unlock()
+	state, revision := client.trust.MarshalState(saver.savedRevision)
+	if state == nil {
+		return nil
+	}
+	err := saver.save(state)
+	if err != nil {
+		return fmt.Errorf("save the verified epochs: %w", err)
+	}
+	saver.savedRevision = revision
+	return nil
+}
