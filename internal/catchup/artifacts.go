@@ -17,13 +17,21 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 		return service.Artifacts.Has(digest) || service.isWriting[digest] || slices.Contains(computedDigests, digest)
 	})
 	if len(missing) == 0 {
+		clear(service.artifactAttemptCounts)
 		return
 	}
-	// An artifact that no peer has must not block the others.
-	digest := missing[service.artifactAttemptCount/len(state.Committee.Keys)%len(missing)]
+	// An artifact that no peer has can stay missing for good. Each pass over all peers therefore moves it behind the
+	// other artifacts, and after the first pass its requests are spaced.
+	countPasses := func(digest wire.Digest) int { return service.artifactAttemptCounts[digest] / len(state.Committee.Keys) }
+	digest := slices.MinFunc(missing, func(left, right wire.Digest) int { return countPasses(left) - countPasses(right) })
+	now := service.Host.Now()
+	if countPasses(digest) > 0 && now.Sub(service.artifactRequestedAt) < minRepeatInterval {
+		return
+	}
 	if service.request(&service.artifacts, wire.NewMessage(wire.KindArtifactRequest, digest), sizeBytes,
 		func(status peers.Status) bool { return status.Round+1 >= state.Domain.Round }) {
-		service.artifactAttemptCount++
+		service.artifactRequestedAt = now
+		service.artifactAttemptCounts[digest]++
 	}
 }
 
@@ -44,7 +52,8 @@ func (service *Service) HandleArtifact(from identity.PublicKey, digest wire.Dige
 			return nil
 		}
 		return func() {
-			service.isWriting[digest], service.artifactAttemptCount = true, 0
+			service.isWriting[digest] = true
+			delete(service.artifactAttemptCounts, digest)
 			service.Artifacts.Write(digest, body, func() {
 				delete(service.isWriting, digest)
 				service.RequestUpdate(0)

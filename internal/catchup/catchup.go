@@ -61,10 +61,11 @@ type Service struct {
 	heightAt time.Time
 	// backfillHead is the head that the outstanding request for entries names.
 	backfillHead auditlog.Head
-	// artifactAttemptCount counts the requests since the last artifact arrived.
-	artifactAttemptCount int
-	isWriting            map[wire.Digest]bool
-	served               map[servedKey]*servedRequest
+	// artifactAttemptCounts counts the requests for each missing artifact.
+	artifactAttemptCounts map[wire.Digest]int
+	artifactRequestedAt   time.Time
+	isWriting             map[wire.Digest]bool
+	served                map[servedKey]*servedRequest
 
 	// reported holds the epochs that peers have proven, and those of mergedTrust, the certifier's last known verifier.
 	reported, mergedTrust *auditlog.Verifier
@@ -102,6 +103,7 @@ func New(config Config) *Service {
 	service.exchanges = map[identity.PublicKey]historyExchange{}
 	service.historyCursor = int(config.Self[0])
 	service.startedAt = config.Host.Now()
+	service.artifactAttemptCounts = map[wire.Digest]int{}
 	for _, source := range []*fetcher{&service.snapshots, &service.entries, &service.artifacts} {
 		// The key selects the first peer, which spreads the requests of different validators.
 		*source = fetcher{cursor: int(config.Self[0]), checking: map[identity.PublicKey]bool{}}

@@ -217,8 +217,8 @@ func TestLostArtifactIsFetchedAgain(t *testing.T) {
 	result, target := cluster.RunRound(cluster.Workstations...), cluster.Validators[2]
 	// The store deletes a blob that fails its checksum.
 	names := target.Disk.ListBlobs("artifacts-v1")
-	if len(names) != 2 {
-		t.Fatalf("the artifacts are %v, expected a model and an aggregate", names)
+	if len(names) != 4 {
+		t.Fatalf("the artifacts are %v, expected two models, their manifest and an aggregate", names)
 	}
 	for _, name := range names {
 		target.Disk.DeleteBlob("artifacts-v1/" + name)

@@ -38,6 +38,8 @@ func newProposeCommand() *cobra.Command {
 		newChangeCommand("quota NAME COUNT", "Change a hospital's quota of workstations", governance.SetQuota, parseNamedChange),
 		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseSettingsChange),
 		modelCommand,
+		newChangeCommand("pin-model DIGEST", "Keep a retained model whatever its age", governance.PinModel, parsePinChange),
+		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parsePinChange),
 		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseNamedChange),
 		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseNamedChange),
 		newChangeCommand("add-auditor NAME KEY", "Let an auditor read the log, the models and the aggregates", governance.AddAuditor, parseNamedChange),

@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
 
 func newModelCommand() *cobra.Command {
-	return newGroupCommand("model", "Examine safetensors models and updates", newModelInspectCommand(), newModelCheckCommand())
+	return newGroupCommand("model", "Export global models, and examine safetensors models and updates",
+		newModelListCommand(), newModelExportCommand(), newModelInspectCommand(), newModelCheckCommand())
 }
 
 // modelDescription is the output of "model inspect".
@@ -114,13 +114,9 @@ func loadCanonicalModel(path string, manifest *model.Manifest) (_ *model.Manifes
 func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model.Weight) ([]model.TensorReport, error) {
 	var manifest *model.Manifest
 	if genesisPath != "" {
-		genesisFile, err := os.ReadFile(genesisPath)
+		genesis, err := loadGenesisFile(genesisPath)
 		if err != nil {
 			return nil, err
-		}
-		genesis, err := membership.ParseGenesis(genesisFile)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", genesisPath, err)
 		}
 		manifest = &genesis.Membership.Manifest
 	}

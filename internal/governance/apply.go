@@ -47,6 +47,8 @@ func (change *Change) applyTo(members *membership.Membership) error {
 		return change.applySettings(members)
 	case SetModel:
 		members.Manifest = *change.Manifest
+	case PinModel, UnpinModel:
+		return change.applyPin(members)
 	case PauseTraining, ResumeTraining:
 		members.IsPaused = change.Kind == PauseTraining
 	default:

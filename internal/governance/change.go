@@ -32,6 +32,8 @@ const (
 	ResumeTraining  Kind = "resume_training"
 	AddAuditor      Kind = "add_auditor"    // Name, Key
 	RemoveAuditor   Kind = "remove_auditor" // Name
+	PinModel        Kind = "pin_model"      // Model
+	UnpinModel      Kind = "unpin_model"    // Model
 )
 
 const (
@@ -98,6 +100,9 @@ func (change *Change) describe() (text string, stated Change) {
 		return fmt.Sprintf("%s %q", strings.ReplaceAll(string(change.Kind), "_", " "), change.Name), stated
 	case PauseTraining, ResumeTraining:
 		return strings.ReplaceAll(string(change.Kind), "_", " "), Change{Kind: change.Kind}
+	case PinModel, UnpinModel:
+		text = fmt.Sprintf("%s %v", strings.ReplaceAll(string(change.Kind), "_", " "), change.Model)
+		return text, Change{Kind: change.Kind, Model: change.Model}
 	case SetSettings:
 		text = "set"
 		for _, name := range slices.Sorted(maps.Keys(change.Settings)) {

@@ -19,6 +19,8 @@ type Session struct {
 	state         State
 	actionCounts  []int
 	outcomes      map[outcomeKey]Outcome
+	// retainedModels holds the digests that a proposal may pin.
+	retainedModels []wire.Digest
 }
 
 type outcomeKey struct {
@@ -119,6 +121,9 @@ func (session *Session) openProposal(proposer string, motion *Motion) (id uint64
 		return 0, nil, fmt.Errorf("hospital %q has %d open proposals, the most that it may have", proposer, openCount)
 	}
 	if _, err := editMembership(session.next, motion.Change.applyTo); err != nil {
+		return 0, nil, err
+	}
+	if err := session.checkPinProposal(proposer, &motion.Change); err != nil {
 		return 0, nil, err
 	}
 	session.state.ProposalCount++

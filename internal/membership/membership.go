@@ -51,6 +51,8 @@ type Membership struct {
 	Manifest     model.Manifest `json:"manifest"`
 	// IsPaused makes validators refuse check-ins.
 	IsPaused bool `json:"paused,omitempty"`
+	// PinnedModels holds the digests of the models that validators keep whatever their age.
+	PinnedModels []wire.Digest `json:"pinned_models,omitempty"`
 }
 
 // NewCommittee returns the validator set of hospitals in an epoch of ledger.

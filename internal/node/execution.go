@@ -108,6 +108,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 		retained, _ := node.listArtifacts()
 		node.artifacts.Retain(retained)
 	}
+	node.storeManifest()
 	node.storeSnapshot()
 	node.Host.Go(func() func() {
 		custody.DeleteEndedRounds(node.Store, snapshot.Domain.Round)

@@ -44,6 +44,7 @@ var routes = map[protocol.Operation]route{
 	protocol.GetArtifact:      {roleMember, needsRoles, (*Session).answerArtifact},
 	protocol.GetCheckpoint:    {roleMember, needsRoles, (*Session).answerCheckpoint},
 	protocol.GetEntries:       {roleMember, needsRoles, (*Session).answerEntries},
+	protocol.ListModels:       {roleMember, needsRoles, (*Session).answerModelList},
 	protocol.GetStatus:        {roleMember, needsNothing, (*Session).answerStatus},
 	protocol.GetGovernance:    {roleOperator, needsLedger, (*Session).answerGovernance},
 	protocol.SubmitAction:     {roleOperator, needsLedger, (*Session).advanceOperatorTask},

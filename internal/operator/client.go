@@ -52,6 +52,11 @@ func NewClient(directory, address string) (*Client, error) {
 	return &Client{key: key, address: cmp.Or(address, net.JoinHostPort(host, port))}, nil
 }
 
+// FormatValidator returns the client's validator as KEY@HOST:PORT.
+func (client *Client) FormatValidator() string {
+	return client.key.GetPublicKey().String() + "@" + client.address
+}
+
 // Close closes the connection.
 func (client *Client) Close() {
 	if client.connection != nil {

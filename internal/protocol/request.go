@@ -56,6 +56,8 @@ const (
 	BeginModelUpload
 	// GetProposedModel returns the file of the open proposal with ID Proposal as the response's body.
 	GetProposedModel
+	// ListModels returns Models, oldest first.
+	ListModels
 )
 
 // MaxEntriesPerResponse bounds the answer to GetEntries.
@@ -106,6 +108,7 @@ type Response struct {
 	Status        *Status              `cbor:",omitempty"`
 	Overview      *governance.Overview `cbor:",omitempty"`
 	Outcome       *governance.Outcome  `cbor:",omitempty"`
+	Models        []ListedModel        `cbor:",omitempty"`
 	// Body travels after the header, as the frame's raw bytes.
 	Body []byte `cbor:"-"`
 }

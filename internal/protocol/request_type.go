@@ -41,6 +41,7 @@ var requestTypes = map[Operation]requestType{
 	SubmitAction:     {actionLimits, func(r *Request) []any { return []any{&r.Action} }},
 	BeginModelUpload: {actionLimits, func(r *Request) []any { return []any{&r.Action} }},
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
+	ListModels:       {scalarLimits, listNoArguments},
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }

@@ -121,13 +121,9 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock) *Snapshot 
 		Certifier:  *state.Committee,
 		Model:      state.Result.ModelDigest,
 		UnixMillis: state.UnixMillis,
-		Published:  slices.Clone(state.Snapshot.Published),
 	}
-	if state.Result.Outcome == auditlog.OutcomePublished {
-		next.Published = append(next.Published, PublishedRound{state.Domain.Round, state.Result.AggregateDigest, state.Result.ModelDigest, getMaxArtifactBytes(&state.Membership.Manifest)})
-	}
-	state.applyGovernance(next)
-	next.Published = next.Published[max(0, len(next.Published)-next.Membership.Settings.RetainedRounds):]
+	isModelReplaced := state.applyGovernance(next)
+	state.retainArtifacts(next, isModelReplaced)
 	next.Frontier = state.Frontier.Clone()
 	return next
 }

@@ -23,6 +23,9 @@ func (snapshot *Snapshot) getMaxArtifactBytes() int {
 	for _, published := range snapshot.Published {
 		sizeBytes = max(sizeBytes, published.MaxSizeBytes)
 	}
+	for _, retained := range snapshot.ListModels() {
+		sizeBytes = max(sizeBytes, retained.MaxSizeBytes)
+	}
 	return sizeBytes
 }
 
@@ -33,7 +36,7 @@ func (state *State) executeGovernance(payload *protocol.Payload) {
 }
 
 // applyGovernance gives next the membership that follows the ended round, and logs the changes.
-func (state *State) applyGovernance(next *Snapshot) {
+func (state *State) applyGovernance(next *Snapshot) (isModelReplaced bool) {
 	transition := state.Governance.Finish(state.UnixMillis, len(state.CheckIns) == 0)
 	next.Membership, next.Governance = *transition.Membership, transition.State
 	if transition.Model != nil {
@@ -42,9 +45,13 @@ func (state *State) applyGovernance(next *Snapshot) {
 	for _, entry := range transition.Entries {
 		state.appendEntry(entry)
 	}
-	if !transition.StartsEpoch {
-		return
+	if transition.StartsEpoch {
+		state.startEpoch(next)
 	}
+	return transition.Model != nil
+}
+
+func (state *State) startEpoch(next *Snapshot) {
 	next.Domain.Epoch++
 	epoch := auditlog.Epoch{Header: state.newHeader(auditlog.TypeEpoch), Epoch: next.Domain.Epoch}
 	for _, hospital := range next.Membership.Hospitals {

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -36,6 +37,8 @@ type Snapshot struct {
 	Governance governance.State
 	// Departed lists the validators of Certifier that are not in Membership. The epoch's proof may need their signatures.
 	Departed []auditlog.EpochValidator
+	// Models is read through ListModels.
+	Models []protocol.RetainedModel `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

@@ -5,7 +5,6 @@
 package round
 
 import (
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -29,6 +28,8 @@ type Context struct {
 	OpeningBytes  []byte
 	// MaxArtifactBytes bounds the size of each of ListArtifacts.
 	MaxArtifactBytes int
+	// Models is the result of Snapshot.ListModels.
+	Models []protocol.RetainedModel
 }
 
 // State is one round in progress. Only ExecuteBlock changes it.
@@ -93,6 +94,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 			Layout:           opening.GetLayout(),
 			OpeningBytes:     wire.Encode(opening),
 			MaxArtifactBytes: snapshot.getMaxArtifactBytes(),
+			Models:           snapshot.ListModels(),
 		},
 		Height:           snapshot.Height,
 		Frontier:         snapshot.Frontier.Clone(),
@@ -105,6 +107,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		resultVotes:      map[uint16]protocol.Result{},
 		equivocators:     map[uint16]bool{},
 	}
+	state.Governance.SetRetainedModels(listModelDigests(state.Models))
 	state.enterPhase(protocol.PhaseCheckIn)
 	entry = auditlog.FormatEntry(auditlog.RoundOpen{
 		Header:         state.newHeader(auditlog.TypeRoundOpen),
@@ -119,15 +122,6 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 
 // GetOpeningIndex returns the log index of the round_open entry.
 func (context *Context) GetOpeningIndex() int64 { return context.Snapshot.Frontier.Size }
-
-// ListArtifacts returns the digests of the models and aggregates that a validator keeps, most urgent first.
-func (state *State) ListArtifacts() []wire.Digest {
-	digests := []wire.Digest{state.Snapshot.Model}
-	for _, published := range slices.Backward(state.Snapshot.Published) {
-		digests = append(digests, published.Aggregate, published.Model)
-	}
-	return digests
-}
 
 // GetVerdict returns the decision on the batch or check-in group with digest subject.
 func (state *State) GetVerdict(subject wire.Digest) Verdict { return state.verdicts[subject] }

@@ -1,0 +1,57 @@
+apply_change settings retained_rounds=2
+for name in north-mri {north,south,east,west}-ct; do start_workstation $name; done
+
+get_current_digest() { get_field model_digest fedledger governance show --directory north; }
+
+# expect_export DIGEST FLAG... requires that the command saves the model with DIGEST.
+expect_export() {
+  rm -f exported.safetensors
+  fedledger model export exported.safetensors "${@:2}"
+  [ "$(get_field model_digest fedledger model inspect exported.safetensors)" = "$1" ]
+}
+
+# train_and_pause COUNT leaves the consortium paused after at least COUNT published rounds.
+train_and_pause() {
+  fedledger validator status --directory north --wait-rounds "$1"
+  apply_change pause
+}
+
+# A hospital, an auditor and a workstation export the model of a paused consortium.
+train_and_pause 1
+pinned=$(get_current_digest)
+pinned_round=$(($(get_field round fedledger governance show --directory north) - 1))
+expect_export "$pinned" --directory north
+expect_export "$pinned" --key-directory auditor
+expect_export "$pinned" --key-directory west-ct
+apply_change pin-model "$pinned"
+
+apply_change resume
+train_and_pause 1
+replaced=$(get_current_digest)
+apply_change model model.safetensors --tensor '*=3'
+apply_change resume
+train_and_pause 3
+
+# A validator that has lost its disk gets all retained models and their manifests from the others.
+stop_process west
+rm -r west/data
+start_validator west
+wait_until_ready west
+expect_export "$pinned" --directory west --round "$pinned_round"
+expect_export "$replaced" --directory west --digest "$replaced"
+expect_export "$(get_field model_digest fedledger model inspect model.safetensors)" --directory west --round 0
+expect_output "$pinned +trained, pinned" fedledger model list --directory west
+expect_output "$replaced +trained, replaced" fedledger model list --key-directory auditor
+manifests=$(fedledger model list --directory west --json | sed -n -E 's/.*"manifest_digest": "(.*)".*/\1/p' | sort -u)
+[ "$(wc -l <<< "$manifests")" -eq 2 ]
+holds_artifact() { test -e "$1"/data/blobs/*"$2"*; }
+for manifest in $manifests; do wait_until holds_artifact west "$manifest"; done
+
+unknown=$(printf '%064d' 1)
+expect_failure 'is not retained' fedledger model export other.safetensors --directory north --digest "$unknown"
+expect_failure 'is not retained' fedledger governance propose pin-model "$unknown" --directory north
+expect_failure 'expected an ended round' fedledger model export other.safetensors --directory north --round 1000000
+expect_failure 'no such file' fedledger model export missing/other.safetensors --directory north
+[ ! -e other.safetensors ]
+apply_change unpin-model "$pinned"
+expect_failure 'is not pinned' fedledger governance propose unpin-model "$pinned" --directory north

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/apiclient"
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/operator"
+	"tavora.example/fedledger/internal/submission"
+	"tavora.example/fedledger/internal/transport"
+)
+
+// openingTimeout is how long a validator has to state its latest round.
+const openingTimeout = 10 * time.Second
+
+// modelSourceFlags selects the validators from which a command reads models, and the key that it proves to them.
+type modelSourceFlags struct {
+	directory                            *string
+	keyDirectory, genesisPath, validator string
+	timeout                              time.Duration
+}
+
+// modelSource is one validator with its latest certified opening.
+type modelSource struct {
+	*apiclient.Client
+	name    string
+	genesis *membership.Genesis
+	opening *submission.Opening
+}
+
+// configureModelCommand makes command print the report of read, which it tries on one validator after another.
+func configureModelCommand(
+	command *cobra.Command, read func(ctx context.Context, source *modelSource, arguments []string) (*report, error),
+) *cobra.Command {
+	options := modelSourceFlags{directory: addValidatorDirectoryFlag(command)}
+	flags := command.Flags()
+	flags.StringVar(&options.keyDirectory, "key-directory", "",
+		"instead of --directory: the directory with the identity.key of an auditor or a workstation")
+	flags.StringVar(&options.genesisPath, "genesis", "genesis.json", "with --key-directory: the ledger's genesis file")
+	flags.StringVar(&options.validator, "validator", "", "ask only the validator `KEY@HOST:PORT`")
+	flags.DurationVar(&options.timeout, "timeout", 5*time.Minute, "give up on a validator after this time")
+	command.MarkFlagsMutuallyExclusive("directory", "key-directory")
+	command.MarkFlagsMutuallyExclusive("directory", "genesis")
+	return configureReportCommand(command, func(arguments []string) (*report, error) {
+		sources, err := options.listSources()
+		if err != nil {
+			return nil, err
+		}
+		failures := make([]error, len(sources))
+		var requests sync.WaitGroup
+		for index, source := range sources {
+			defer source.Close()
+			requests.Go(func() { failures[index] = source.fetchOpening(command.Context()) })
+		}
+		requests.Wait()
+		for _, source := range sortByLatestOpening(sources) {
+			cause := fmt.Errorf("--timeout of %v has passed", options.timeout)
+			ctx, cancel := context.WithTimeoutCause(command.Context(), options.timeout, cause)
+			result, err := read(ctx, source, arguments)
+			cancel()
+			if _, isLocal := errors.AsType[outputError](err); err == nil || isLocal {
+				return result, err
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", source.name, err))
+		}
+		return nil, errors.Join(failures...)
+	})
+}
+
+// outputError is a failure that no other validator can remedy.
+type outputError struct{ error }
+
+func (source *modelSource) fetchOpening(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, openingTimeout)
+	defer cancel()
+	source.opening, err = source.GetOpening(ctx, 0)
+	if err != nil {
+		return fmt.Errorf("%s: %w", source.name, err)
+	}
+	return nil
+}
+
+// sortByLatestOpening returns the sources that have answered, so that none can present an old model as the current one.
+func sortByLatestOpening(sources []*modelSource) []*modelSource {
+	sources = slices.DeleteFunc(sources, func(source *modelSource) bool { return source.opening == nil })
+	slices.SortStableFunc(sources, func(left, right *modelSource) int {
+		first, second := left.opening.Domain, right.opening.Domain
+		return cmp.Or(cmp.Compare(second.Epoch, first.Epoch), cmp.Compare(second.Round, first.Round))
+	})
+	return sources
+}
+
+func (options modelSourceFlags) listSources() (sources []*modelSource, err error) {
+	if options.keyDirectory == "" {
+		if err := options.selectOwnValidator(); err != nil {
+			return nil, err
+		}
+	}
+	key, keyErr := keyfile.LoadIdentity(options.keyDirectory)
+	selected, selectionErr := auditlog.ParseValidator(options.validator)
+	genesis, genesisErr := loadGenesisFile(options.genesisPath)
+	if err := errors.Join(keyErr, selectionErr, genesisErr); err != nil {
+		return nil, err
+	}
+	validators := submission.NewTrust(genesis.GetCommittee(), genesis.Membership.Hospitals).GetValidators()
+	if selected != nil {
+		validators = []auditlog.EpochValidator{*selected}
+	}
+	for _, validator := range validators {
+		client := apiclient.New(genesis, transport.Dialer{Key: key}, validator.Address, validator.Key)
+		sources = append(sources, &modelSource{Client: client, name: validator.Hospital, genesis: genesis})
+	}
+	return sources, nil
+}
+
+// selectOwnValidator takes the key, the genesis file and the address from the validator directory.
+func (options *modelSourceFlags) selectOwnValidator() error {
+	directory := *options.directory
+	configuration, err := config.Load(directory)
+	if err != nil {
+		return err
+	}
+	client, err := operator.NewClient(directory, "")
+	if err != nil {
+		return err
+	}
+	options.keyDirectory = config.GetKeyDirectory(directory)
+	options.genesisPath = config.ResolvePath(directory, configuration.GenesisPath)
+	options.validator = cmp.Or(options.validator, client.FormatValidator())
+	return nil
+}
+
+func loadGenesisFile(path string) (*membership.Genesis, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := membership.ParseGenesis(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}

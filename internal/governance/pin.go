@@ -1,0 +1,53 @@
+package governance
+
+import (
+	"fmt"
+	"slices"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// SetRetainedModels states the digests of the models that a proposal of this round may pin.
+func (session *Session) SetRetainedModels(digests []wire.Digest) { session.retainedModels = digests }
+
+// ListProposedPins returns the models that open proposals would pin. They must be retained until the decision.
+func (state *State) ListProposedPins() (digests []wire.Digest) {
+	for _, proposal := range state.Open {
+		if proposal.Change.Kind == PinModel {
+			digests = append(digests, proposal.Change.Model)
+		}
+	}
+	return digests
+}
+
+// checkPinProposal allows each hospital one open proposal of a pin, because that alone makes all validators keep a file.
+func (session *Session) checkPinProposal(proposer string, change *Change) error {
+	if change.Kind != PinModel {
+		return nil
+	}
+	if !slices.Contains(session.retainedModels, change.Model) {
+		return fmt.Errorf("model %v is not retained; 'fedledger model list' shows those that are", change.Model)
+	}
+	for _, other := range session.state.Open {
+		if other.Proposer == proposer && other.Change.Kind == PinModel {
+			return fmt.Errorf("hospital %q has the open proposal %d for a pin, and may have only one", proposer, other.ID)
+		}
+	}
+	return nil
+}
+
+func (change *Change) applyPin(members *membership.Membership) error {
+	pinned := members.PinnedModels
+	switch index := slices.Index(pinned, change.Model); {
+	case change.Kind == PinModel && index >= 0:
+		return fmt.Errorf("model %v is already pinned", change.Model)
+	case change.Kind == PinModel:
+		members.PinnedModels = append(slices.Clip(pinned), change.Model)
+	case index < 0:
+		return fmt.Errorf("model %v is not pinned", change.Model)
+	default:
+		members.PinnedModels = slices.Concat(pinned[:index], pinned[index+1:])
+	}
+	return nil
+}

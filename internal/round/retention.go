@@ -1,0 +1,151 @@
+package round
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// retentionTiers keep the first model of each of the latest periodCount periods that have one. Periods without a
+// model do not count, so a pause deletes nothing. Each period is a multiple of the one before it.
+var retentionTiers = []struct {
+	period      time.Duration
+	periodCount int
+}{{time.Hour, 24}, {24 * time.Hour, 30}, {30 * 24 * time.Hour, math.MaxInt}}
+
+func newRetainedModel(
+	round uint64, digest wire.Digest, manifest *model.Manifest, unixMillis int64,
+) protocol.RetainedModel {
+	encoding := wire.Encode(manifest)
+	return protocol.RetainedModel{
+		Round: round, Digest: digest, Manifest: wire.HashBytes(encoding), UnixMillis: unixMillis,
+		MaxSizeBytes: max(manifest.GetFileSize(), len(encoding)),
+	}
+}
+
+// retainArtifacts sets the retained rounds and models of next, which already has the decisions of the ended round.
+func (state *State) retainArtifacts(next *Snapshot, isModelReplaced bool) {
+	round, result, manifest := state.Domain.Round, state.Result, &state.Membership.Manifest
+	next.Published = slices.Clone(state.Snapshot.Published)
+	if result.Outcome == auditlog.OutcomePublished {
+		published := PublishedRound{round, result.AggregateDigest, result.ModelDigest, getMaxArtifactBytes(manifest)}
+		next.Published = append(next.Published, published)
+	}
+	next.Published = next.Published[max(0, len(next.Published)-next.Membership.Settings.RetainedRounds):]
+
+	models := slices.Clone(state.Models)
+	if result.ModelDigest != state.Snapshot.Model {
+		trained := newRetainedModel(round, result.ModelDigest, manifest, state.UnixMillis)
+		trained.IsTrained = true
+		models = append(models, trained)
+	}
+	if isModelReplaced {
+		models[len(models)-1].IsReplaced = true
+		models = append(models, newRetainedModel(round, next.Model, &next.Membership.Manifest, state.UnixMillis))
+	}
+	next.Models = next.selectRetainedModels(models)
+}
+
+// hasReplacedModel reports that a recently closed proposal replaced the model after a round in [startRound, endRound).
+func (snapshot *Snapshot) hasReplacedModel(startRound, endRound uint64) bool {
+	return slices.ContainsFunc(snapshot.Governance.Closed, func(proposal governance.Proposal) bool {
+		return proposal.Change.Kind == governance.SetModel && proposal.Outcome == auditlog.OutcomeApplied &&
+			proposal.Round >= startRound && proposal.Round < endRound
+	})
+}
+
+// selectRetainedModels returns the elements of models, which is in order of time, that snapshot must keep.
+func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) (retained []protocol.RetainedModel) {
+	isRequired := map[wire.Digest]bool{snapshot.Model: true}
+	for _, published := range snapshot.Published {
+		isRequired[published.Model] = true
+	}
+	for _, digest := range slices.Concat(snapshot.Membership.PinnedModels, snapshot.Governance.ListProposedPins()) {
+		isRequired[digest] = true
+	}
+	startsPeriod := make([]bool, len(models))
+	for _, tier := range retentionTiers {
+		periodMillis := tier.period.Milliseconds()
+		remainingCount := tier.periodCount
+		for index := len(models) - 1; index >= 0 && remainingCount > 0; index-- {
+			if index == 0 || models[index-1].UnixMillis/periodMillis != models[index].UnixMillis/periodMillis {
+				startsPeriod[index] = true
+				remainingCount--
+			}
+		}
+	}
+	for index, candidate := range slices.Backward(models) {
+		if candidate.IsReplaced || startsPeriod[index] || isRequired[candidate.Digest] {
+			retained = append(retained, candidate)
+			// Training can return to a digest again and again, which must not make the list grow.
+			delete(isRequired, candidate.Digest)
+		}
+	}
+	slices.Reverse(retained)
+	return retained
+}
+
+// ListModels returns the retained models, oldest first; the last is the current one. It derives them for a snapshot
+// of the genesis or of format version 1, which has none. The caller must not modify the result.
+func (snapshot *Snapshot) ListModels() (models []protocol.RetainedModel) {
+	if len(snapshot.Models) > 0 {
+		return snapshot.Models
+	}
+	round := snapshot.Domain.Round
+	current := newRetainedModel(round-1, snapshot.Model, &snapshot.Membership.Manifest, snapshot.UnixMillis)
+	votes := &snapshot.Governance
+	for index, published := range snapshot.Published {
+		trained := current
+		trained.Round, trained.Digest = published.Round, published.Model
+		trained.MaxSizeBytes = max(trained.MaxSizeBytes, published.MaxSizeBytes)
+		trained.IsTrained = true
+		endRound := round
+		if index+1 < len(snapshot.Published) {
+			endRound = snapshot.Published[index+1].Round
+		}
+		// A decision that is no longer in the snapshot may have been a replacement.
+		lacksDecisions := votes.ProposalCount > uint64(len(votes.Open)+len(votes.Closed)) &&
+			published.Round <= votes.Closed[0].Round
+		trained.IsReplaced = lacksDecisions || snapshot.hasReplacedModel(published.Round, endRound)
+		if lacksDecisions || snapshot.hasReplacedModel(published.Round, round) {
+			trained.Manifest = wire.Digest{}
+		}
+		models = append(models, trained)
+	}
+	if len(models) == 0 || models[len(models)-1].IsReplaced {
+		models = append(models, current)
+	}
+	return models
+}
+
+// ListArtifacts returns the digests of the models, aggregates and manifests that a validator keeps, most urgent first.
+// A digest may occur more than once.
+func (state *State) ListArtifacts() []wire.Digest {
+	digests := []wire.Digest{state.Snapshot.Model}
+	for _, published := range slices.Backward(state.Snapshot.Published) {
+		digests = append(digests, published.Aggregate, published.Model)
+	}
+	var laterManifest wire.Digest
+	for _, retained := range slices.Backward(state.Models) {
+		digests = append(digests, retained.Digest)
+		if retained.Manifest != laterManifest && retained.Manifest != (wire.Digest{}) {
+			digests = append(digests, retained.Manifest)
+		}
+		laterManifest = retained.Manifest
+	}
+	return digests
+}
+
+func listModelDigests(models []protocol.RetainedModel) []wire.Digest {
+	digests := make([]wire.Digest, len(models))
+	for index, retained := range models {
+		digests[index] = retained.Digest
+	}
+	return digests
+}
