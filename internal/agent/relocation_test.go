@@ -47,6 +47,29 @@ func TestDepartedValidatorProvesItsSuccessor(t *testing.T) {
 	cluster.trainUntilCredited(0)
 }
 
+func TestRestartedAgentKeepsANewAddress(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
+	stopAgent := cluster.startAgent(0)
+	address := cluster.allowNewAddress(0)
+	round := cluster.applyChange(newAddressChange(address))
+	cluster.moveValidatorAfterOpening(address, round+1)
+	stopAgent()
+	cluster.startAgent(0)
+	cluster.trainUntilCredited(0)
+}
+
+// moveValidatorAfterOpening moves validator 0 once agent 0 has seen round open.
+func (cluster *testCluster) moveValidatorAfterOpening(address string, round uint64) {
+	client := cluster.newSocketClient(0)
+	go func() { _, _, _ = client.fetchTask(cluster.t.Context(), 0) }() // A waiting trainer makes the agent save a record.
+	waitUntil(cluster.t, "workstation 0 checks in", func() bool {
+		_, err := cluster.getDirectory(0).LoadRecord(round)
+		return err == nil
+	})
+	cluster.moveValidator(address)
+}
+
 func TestAgentThatMissedAnAddressNamesTheFix(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 1, longTimeout, longTimeout)

@@ -114,12 +114,20 @@ func (options modelSourceFlags) listSources() (sources []*modelSource, err error
 	if err := errors.Join(keyErr, selectionErr, genesisErr); err != nil {
 		return nil, err
 	}
-	validators := submission.NewTrust(genesis.GetCommittee(), genesis.Membership.Hospitals).GetValidators()
+	verifier, err := auditlog.NewGenesisVerifier(genesis)
+	if err != nil {
+		return nil, err
+	}
+	trust := submission.NewTrustFromVerifier(verifier, genesis.Membership.Hospitals)
+	validators := trust.GetValidators()
 	if selected != nil {
 		validators = []auditlog.EpochValidator{*selected}
 	}
 	for _, validator := range validators {
 		client := apiclient.New(genesis, transport.Dialer{Key: key}, validator.Address, validator.Key)
+		if err := client.GetTrust().FollowEpochs(trust.ListEpochProofs()); err != nil {
+			return nil, err
+		}
 		sources = append(sources, &modelSource{Client: client, name: validator.Hospital, genesis: genesis})
 	}
 	return sources, nil
