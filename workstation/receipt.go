@@ -53,18 +53,25 @@ func (client *Client) verifyReceipt(response *protocol.Response, round uint64) (
 	if err != nil {
 		return nil, err
 	}
-	canonical, err := client.trust.GetVerifier().CanonicalizeProof(*response.Proof)
+	verifier := client.trust.GetVerifier()
+	canonical, err := verifier.CanonicalizeProof(*response.Proof)
 	if err != nil {
 		return nil, err
 	}
-	client.trust.PinReceipt(round, canonical.GetCheckpoint())
+	err = client.trust.PinReceipt(round, canonical)
+	if err != nil {
+		return nil, err
+	}
 	receipt := &Receipt{
 		Round: entry.Round, Workstation: entry.Workstation, Hospital: entry.Hospital, SampleCount: entry.SampleCount,
 		ProvenEntry: ProvenEntry{Entry: canonical.Entry, Proof: canonical.Text},
 	}
 	// A concurrent call may have followed a later epoch, whose proof would outdate the receipt.
 	head, _ := auditlog.ParseHead(canonical.GetCheckpoint())
-	for _, proof := range client.trust.GetVerifier().Rewind(head.Epoch).ListEpochProofs(0) {
+	if start, _ := verifier.GetEpochStart(); head != start {
+		verifier = verifier.Rewind(head.Epoch)
+	}
+	for _, proof := range verifier.ListEpochProofs(0) {
 		receipt.Epochs = append(receipt.Epochs, ProvenEntry{Entry: proof.Entry, Proof: proof.Text})
 	}
 	return receipt, nil

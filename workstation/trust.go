@@ -1,6 +1,7 @@
 package workstation
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -30,11 +31,13 @@ func loadTrust(config Config) (*submission.Trust, error) {
 		}
 	}
 	if receipt := config.LastReceipt; receipt != nil {
-		err := trust.FollowEpochs(receipt.listEpochProofs())
+		err := errors.Join(
+			trust.FollowEpochs(receipt.listEpochProofs()),
+			trust.PinReceipt(receipt.Round, auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}),
+		)
 		if err != nil {
 			return nil, fmt.Errorf("restore the trust of the receipt of round %d: %w", receipt.Round, err)
 		}
-		trust.PinReceipt(receipt.Round, auditlog.Proof{Text: receipt.Proof}.GetCheckpoint())
 	}
 	return trust, nil
 }

@@ -24,6 +24,7 @@ type trustState struct {
 // pinnedReceipt is the checkpoint of a receipt, which every later checkpoint must extend.
 type pinnedReceipt struct {
 	Round      uint64 `json:"round"`
+	Index      int64  `json:"index"`
 	Checkpoint string `json:"checkpoint"`
 	// IsExtended is set once the log of a later round is known to extend Checkpoint. Only then does a later receipt
 	// replace this one, so the latest pinned receipt covers the earlier ones.
@@ -80,14 +81,19 @@ func (trust *Trust) RestoreState(data []byte) error {
 	return nil
 }
 
-// PinReceipt notes the canonical checkpoint of a verified receipt of round, for FindConflict.
-func (trust *Trust) PinReceipt(round uint64, checkpoint string) {
+// PinReceipt notes the canonical proof of a verified receipt of round, for FindConflict.
+func (trust *Trust) PinReceipt(round uint64, proof auditlog.Proof) error {
+	index, checkpoint, err := proof.VerifyInclusion()
+	if err != nil {
+		return err
+	}
 	trust.mutex.Lock()
 	defer trust.mutex.Unlock()
 	if trust.receipt.Round == 0 || trust.receipt.IsExtended && round > trust.receipt.Round {
-		trust.receipt = pinnedReceipt{Round: round, Checkpoint: checkpoint}
+		trust.receipt = pinnedReceipt{Round: round, Index: index, Checkpoint: checkpoint}
 		trust.revision++
 	}
+	return nil
 }
 
 // GetPinnedSize returns the value of protocol.Request.KnownSize.
@@ -108,9 +114,9 @@ func (trust *Trust) FindConflict(response *protocol.Response, round uint64) *aud
 	}
 	pinned := trust.receipt.getHead()
 	head, _ := auditlog.ParseHead(response.Proof.GetCheckpoint()) // VerifyOpening has parsed it.
-	// A later round in a log that is no longer than the receipt's is a contradiction by itself.
+	// A later round in a log that ends with the receipt's index or earlier is a contradiction by itself.
 	var prefix *auditlog.Prefix
-	if head.Size > pinned.Size {
+	if head.Size > trust.receipt.Index+1 {
 		prefix = response.Prefix
 		isExtension, err := auditlog.IsExtension(head, pinned, prefix)
 		if isExtension || err != nil {
