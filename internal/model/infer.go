@@ -57,7 +57,7 @@ func InferManifest(file []byte, options InferOptions) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	margins := manifest.setDefaults()
+	margins := manifest.setDefaults(tensors)
 	for index := range specs {
 		if err := specs[index].applyOverride(overrides[specs[index].getSourceName()], tensors[index], margins[index]); err != nil {
 			return nil, err
@@ -103,7 +103,7 @@ func (manifest *Manifest) resolveOverrides(overrides []Override) (map[string]Ove
 }
 
 // setDefaults returns, for each tensor, the multiple of its initial values that its default bound must cover.
-func (manifest *Manifest) setDefaults() (margins []float64) {
+func (manifest *Manifest) setDefaults(tensors [][]byte) (margins []float64) {
 	margins = slices.Repeat([]float64{1}, len(manifest.Tensors))
 	elementCount := 0
 	for _, spec := range manifest.Tensors {
@@ -112,12 +112,13 @@ func (manifest *Manifest) setDefaults() (margins []float64) {
 	for index := range manifest.Tensors {
 		spec := &manifest.Tensors[index]
 		spec.Rule = Averaged
+		_, hasVarianceName := findMeanName(spec.Name)
 		switch {
 		case !spec.DType.IsFloat():
 			spec.Rule = Kept
-		case hasAnySuffix(spec.Name, "running_var", "moving_variance") || manifest.isUnnamedBatchNorm(index-1):
+		case hasVarianceName || manifest.isUnnamedBatchNorm(index-1, tensors):
 			spec.Bound, spec.RoundsTowardZero, margins[index] = runningVarianceBound, true, statisticMargin
-		case hasAnySuffix(spec.Name, "running_mean", "moving_mean") || manifest.isUnnamedBatchNorm(index):
+		case isMeanName(spec.Name) || manifest.isUnnamedBatchNorm(index, tensors):
 			spec.Bound, margins[index] = runningMeanBound, statisticMargin
 		case elementCount <= maxSmallModelElementCount:
 			spec.Bound = smallModelBound
@@ -126,22 +127,6 @@ func (manifest *Manifest) setDefaults() (margins []float64) {
 		}
 	}
 	return margins
-}
-
-func hasAnySuffix(name string, suffixes ...string) bool {
-	return slices.ContainsFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) })
-}
-
-// isUnnamedBatchNorm reports whether the tensors from meanIndex have the form of PyTorch's running_mean, running_var
-// and num_batches_tracked in a positional model, whose names are only numbered.
-func (manifest *Manifest) isUnnamedBatchNorm(meanIndex int) bool {
-	if meanIndex < 0 || meanIndex+2 >= len(manifest.Tensors) {
-		return false
-	}
-	mean, variance, counter := manifest.Tensors[meanIndex], manifest.Tensors[meanIndex+1], manifest.Tensors[meanIndex+2]
-	return counter.DType == safetensors.I64 && counter.CountElements() == 1 &&
-		mean.DType.IsFloat() && len(mean.Shape) == 1 && slices.Equal(mean.Shape, variance.Shape) &&
-		digitRun.ReplaceAllString(mean.Name, "") == digitRun.ReplaceAllString(counter.Name, "")
 }
 
 // applyOverride finalizes the rule and bound. A default bound doubles until it covers margin times the values in data.

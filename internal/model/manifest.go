@@ -45,8 +45,8 @@ type TensorSpec struct {
 	// Bound limits |trained - global| for each coordinate. It is 0 for a kept tensor.
 	Bound float64 `json:"bound"`
 	Rule  Rule    `json:"rule"`
-	// RoundsTowardZero truncates differences instead of rounding them to nearest. The mean then stays between the
-	// global and trained values, so a variance cannot become negative.
+	// RoundsTowardZero marks a variance. Its differences are truncated instead of rounded to nearest, so that the
+	// mean stays between the global and trained values.
 	RoundsTowardZero bool `json:"rounds_toward_zero,omitempty"`
 	// TiedTo names the tensor whose values this one shares. A tied tensor adds no coordinate to an update.
 	TiedTo string `json:"tied_to,omitempty"`

@@ -33,6 +33,13 @@ func (dtype DType) GetSpacing(magnitude float64) float64 {
 	return math.Ldexp(1, max(math.Ilogb(magnitude), 1-format.exponentBias)-format.fractionBits)
 }
 
+// GetPositiveRange returns the smallest positive and the largest finite value of dtype.
+func (dtype DType) GetPositiveRange() (smallest, largest float64) {
+	format := floatFormats[dtype]
+	smallest = math.Ldexp(1, 1-format.exponentBias-format.fractionBits)
+	return smallest, math.Ldexp(2-math.Ldexp(1, -format.fractionBits), format.exponentBias)
+}
+
 // SplitElements views the start of data as count elements. Loops over the view need no bounds checks, and byte
 // arrays have no alignment or byte order. It panics if data is too short.
 func SplitElements[Element [2]byte | [4]byte | [8]byte](data []byte, count int) []Element {

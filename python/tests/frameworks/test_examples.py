@@ -56,6 +56,8 @@ def check_round(round_number: int, specs: list[Any]) -> None:
             np.testing.assert_array_equal(actual, previous[name], strict=True)
             continue
         expected = np.average([update[name].astype(np.float64) for update in updates], axis=0, weights=counts)
+        if spec.get("rounds_toward_zero"):
+            expected = np.maximum(expected, previous[name] / 2)
         bound = WORKSTATION_COUNT * spec["bound"] / 2**29 + np.spacing(np.abs(actual)).astype(np.float64) / 2
         bound += 2**-48 * (spec["bound"] + np.abs(expected))
         distance = np.abs(actual - expected)

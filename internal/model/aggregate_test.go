@@ -1,0 +1,88 @@
+package model
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"tavora.example/fedledger/internal/safetensors"
+)
+
+// applyTrained returns the next model of a round whose only workstation sends trained.
+func applyTrained(t *testing.T, manifest *Manifest, global, trained []byte) []byte {
+	t.Helper()
+	weight := Weight{1, 1}
+	update := requireValue(encodeUpdate(manifest, global, trained, weight))
+	next, isApplied := manifest.ApplyAggregate(global, update, weight)
+	if !isApplied {
+		t.Fatal("isApplied=false for an update within the bounds")
+	}
+	return next
+}
+
+func TestVarianceAtMostHalvesAndStaysPositive(t *testing.T) {
+	for dtype, smallest := range map[safetensors.DType]float64{
+		safetensors.F16: 0x1p-24, safetensors.BF16: 0x1p-133, safetensors.F32: 0x1p-149, safetensors.F64: 0x1p-1074,
+	} {
+		manifest, global := inferModel(buildFile(nil, newTensor("bn.running_var", dtype, 0, -2, smallest, 1, 1, 1)))
+		trained := buildFile(nil, newTensor("bn.running_var", dtype, -1, -2, -1, -1, 0.75, 3))
+		actual := readValues(applyTrained(t, manifest, global, trained), "bn.running_var")
+		if expected := []float64{smallest, smallest, smallest, 0.5, 0.75, 3}; !slices.Equal(actual, expected) {
+			t.Errorf("%s: variances=%g, expected %g", dtype, actual, expected)
+		}
+	}
+}
+
+func TestVarianceThatIsTiedToAnotherTensorStaysPositive(t *testing.T) {
+	ties := map[string]string{TiedKey: `{"bn.running_var": "shared"}`}
+	manifest, global := inferModel(buildFile(ties, newF32("shared", 1)))
+	next := applyTrained(t, manifest, global, buildFile(nil, newF32("shared", -1)))
+	if actual := readValues(next, "bn.running_var")[0]; actual != 0.5 {
+		t.Errorf("variance=%g, expected 0.5", actual)
+	}
+}
+
+// LayerNorm's weight and bias before a step counter have the shapes of BatchNorm's statistics.
+func TestNumberedBiasIsNotTakenForAVariance(t *testing.T) {
+	for _, bias := range [][]float64{{0, 0}, {0.5, -0.5}} {
+		manifest, global := inferModel(buildFile(nil, newF32("0", 1, 1), newF32("1", bias...), newCounter("2", 0)))
+		trained := buildFile(nil, newF32("0", 1, 1), newF32("1", -1, -1), newCounter("2", 0))
+		if actual := readValues(applyTrained(t, manifest, global, trained), "1"); actual[0] != -1 || actual[1] != -1 {
+			t.Errorf("initial bias %g: next bias=%g, expected -1", bias, actual)
+		}
+	}
+}
+
+func TestOverflowSaturates(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newTensor("a", safetensors.F16, 0, 65504, 1)))
+	next, isApplied := manifest.ApplyAggregate(global, []int32{-1 << 28, 1 << 26, 1 << 12}, Weight{1, 2})
+	actual := readValues(next, "a")
+	if expected := []float64{-65504, 65504, 2}; !isApplied || !slices.Equal(actual, expected) {
+		t.Errorf("isApplied=%t, values=%g, expected %g", isApplied, actual, expected)
+	}
+}
+
+func TestAnyReachableAggregateGivesAFiniteModelWithPositiveVariances(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		dtype := rapid.SampledFrom(floatTypes).Draw(t, "dtype")
+		drawTensor := func(name string) safetensors.Tensor {
+			data := rapid.SliceOfN(rapid.Byte(), dtype.GetSize(), dtype.GetSize()).Filter(func(data []byte) bool {
+				return isFinite(new(tile).load(dtype, data, 0, 1)[0])
+			}).Draw(t, name)
+			return safetensors.Tensor{Name: name, DType: dtype, Shape: []int{1}, Data: data}
+		}
+		override := Override{Pattern: "*", Bound: math.Ldexp(1, rapid.IntRange(-99, 99).Draw(t, "boundExponent"))}
+		manifest, global := inferModel(buildFile(nil, drawTensor("weight"), drawTensor("running_var")), override)
+		credited := Weight{1, rapid.Uint64Range(1, 2400).Draw(t, "totalSampleCount")}
+		limit := credited.GetEncodedLimit()
+		aggregate := rapid.SliceOfN(rapid.Int32Range(-limit, limit), 2, 2).Draw(t, "aggregate")
+		next, isApplied := manifest.ApplyAggregate(global, aggregate, credited)
+		weight := readValues(next, "weight")[0]
+		variance := readValues(next, "running_var")[0]
+		if !isApplied || !isFinite(weight) || !isFinite(variance) || variance <= 0 {
+			t.Fatalf("isApplied=%t, weight=%g, variance=%g", isApplied, weight, variance)
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package model
+
+import (
+	"slices"
+	"strings"
+
+	"tavora.example/fedledger/internal/safetensors"
+)
+
+// statisticSuffixes holds the name endings of BatchNorm's statistics in PyTorch and Keras.
+var statisticSuffixes = []struct{ mean, variance string }{
+	{"running_mean", "running_var"},
+	{"moving_mean", "moving_variance"},
+}
+
+// Statistics identifies the running statistics of one normalization layer by their indexes in Manifest.Tensors.
+// Both tensors are averaged, not tied, and of equal shape.
+type Statistics struct {
+	VarianceIndex int
+	// MeanIndex is -1 if updates hold no mean for this variance.
+	MeanIndex int
+}
+
+// ListStatistics returns each variance that updates hold, in manifest order. A tensor is a variance if it, or a tensor
+// that is tied to it, has the name of one or RoundsTowardZero. No tensor occurs twice in the result.
+func (manifest *Manifest) ListStatistics() []Statistics {
+	indexes := manifest.indexByName()
+	// meanCandidates has an element for each name of a variance, which is -1 if that name leads to no mean.
+	meanCandidates := make([][]int, len(manifest.Tensors))
+	for index, spec := range manifest.Tensors {
+		meanName, isNamed := findMeanName(spec.Name)
+		if spec.Rule != Averaged || !isNamed && !spec.RoundsTowardZero {
+			continue
+		}
+		if !isNamed && manifest.hasBatchNormShapes(index-1) {
+			meanName = manifest.Tensors[index-1].Name
+		}
+		candidate := -1
+		if meanIndex, exists := indexes[meanName]; exists {
+			candidate = indexes[manifest.Tensors[meanIndex].getSourceName()]
+		}
+		sourceIndex := indexes[spec.getSourceName()]
+		meanCandidates[sourceIndex] = append(meanCandidates[sourceIndex], candidate)
+	}
+	var layers []Statistics
+	isPaired := make([]bool, len(manifest.Tensors))
+	for varianceIndex, candidates := range meanCandidates {
+		if candidates == nil {
+			continue
+		}
+		layer := Statistics{VarianceIndex: varianceIndex, MeanIndex: -1}
+		for _, index := range candidates {
+			if index >= 0 && meanCandidates[index] == nil && !isPaired[index] && manifest.Tensors[index].isEncoded() &&
+				slices.Equal(manifest.Tensors[index].Shape, manifest.Tensors[varianceIndex].Shape) {
+				layer.MeanIndex = index
+				isPaired[index] = true
+				break
+			}
+		}
+		layers = append(layers, layer)
+	}
+	return layers
+}
+
+// findMeanName reports whether name is that of a variance, and returns the name that its mean would have.
+func findMeanName(name string) (meanName string, isVariance bool) {
+	for _, suffixes := range statisticSuffixes {
+		if prefix, hasSuffix := strings.CutSuffix(name, suffixes.variance); hasSuffix {
+			return prefix + suffixes.mean, true
+		}
+	}
+	return "", false
+}
+
+func isMeanName(name string) bool {
+	for _, suffixes := range statisticSuffixes {
+		if strings.HasSuffix(name, suffixes.mean) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasBatchNormShapes reports whether the tensors from meanIndex have the form of PyTorch's running_mean, running_var
+// and num_batches_tracked in a positional model, whose names are only numbered.
+func (manifest *Manifest) hasBatchNormShapes(meanIndex int) bool {
+	if meanIndex < 0 || meanIndex+2 >= len(manifest.Tensors) {
+		return false
+	}
+	tensors := manifest.Tensors[meanIndex:]
+	mean, variance, counter := tensors[0], tensors[1], tensors[2]
+	return counter.DType == safetensors.I64 && counter.CountElements() == 1 &&
+		mean.DType.IsFloat() && variance.DType.IsFloat() &&
+		len(mean.Shape) == 1 && slices.Equal(mean.Shape, variance.Shape) &&
+		digitRun.ReplaceAllString(mean.Name, "") == digitRun.ReplaceAllString(counter.Name, "")
+}
+
+// isUnnamedBatchNorm adds a check of the initial values to hasBatchNormShapes. A bias of the same shape starts at zero
+// or has both signs, and would stop learning if it were kept positive like a variance.
+func (manifest *Manifest) isUnnamedBatchNorm(meanIndex int, tensors [][]byte) bool {
+	if !manifest.hasBatchNormShapes(meanIndex) {
+		return false
+	}
+	variance := manifest.Tensors[meanIndex+1]
+	values := make([]float64, variance.CountElements())
+	variance.DType.DecodeFloats(values, tensors[meanIndex+1])
+	return len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0
+}
