@@ -14,6 +14,12 @@ linters:
     - revive
     - unconvert
     - usestdlibvars
+  exclusions:
+    rules:
+      # Go 1.27 deprecates conversions of simd/archsimd whose replacements Go 1.26 lacks.
+      - linters: [staticcheck]
+        path: (kernel|workload)_\w+\.go
+        text: SA1019
   settings:
     errcheck:
       exclude-functions:

@@ -1,6 +1,7 @@
 # `make help` lists the targets. The double-colon rules are extended by python/python.mk.
 
-export GOEXPERIMENT := simd
+# Go applies the list in order, so GOEXPERIMENT=nosimd in the environment selects the portable kernels.
+export GOEXPERIMENT := simd$(GOEXPERIMENT:%=,%)
 export CGO_ENABLED := 0
 
 PREFIX ?= $(HOME)/.local
@@ -33,6 +34,7 @@ test:: test-go ## Run the tests
 test-go: ## Run the Go tests, and those of the kernels again without GOEXPERIMENT=simd
 	go test ./...
 	$(WITHOUT_SIMD) go test $(KERNEL_PACKAGES)
+	$(WITHOUT_SIMD) go test ./internal/doctor -run SIMD
 
 test-planted: ## Plant known bugs one at a time, and require that the tests detect each
 	go test ./internal/planted -count 1 -v -parallel 3 -timeout 30m -planted

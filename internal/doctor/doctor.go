@@ -50,6 +50,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 				"and the genesis file or the first model with 'fedledger genesis install'."})
 	}
 	findings = append(findings, newSuccess("configuration", "%s, the keys and the genesis file of %q are valid", configPath, nodeConfig.Genesis.Name))
+	findings = append(findings, CheckKernels())
 
 	findings = append(findings, checkHistory(directory))
 	local := queryLocalValidator(ctx, directory, nodeConfig.Genesis)

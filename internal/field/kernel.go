@@ -20,3 +20,6 @@ var (
 	kernels  = append(listSIMDKernels(), portableKernel)
 	selected = kernels[0]
 )
+
+// GetKernelName returns the instruction set of the vector functions: "avx512", "avx2" or "portable".
+func GetKernelName() string { return selected.name }

@@ -2,7 +2,11 @@
 
 package field
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+
+	"tavora.example/fedledger/internal/lanes"
+)
 
 // blockLengthAVX2 is the number of elements in one unrolled iteration. The portable kernel handles the remainder.
 const blockLengthAVX2 = 32
@@ -11,21 +15,25 @@ func reduceOnceAVX2(value, modulus archsimd.Uint32x8) archsimd.Uint32x8 {
 	return value.Min(value.Sub(modulus))
 }
 
+func addRegisterAVX2(dst, src []uint32, modulus archsimd.Uint32x8) {
+	*lanes.ViewUint32x8(dst) = reduceOnceAVX2(lanes.ViewUint32x8(dst).Add(*lanes.ViewUint32x8(src)), modulus)
+}
+
 func addAVX2(dst, src []uint32) {
 	modulus := archsimd.BroadcastUint32x8(Modulus)
 	for ; len(dst) >= blockLengthAVX2 && len(src) >= blockLengthAVX2; dst, src = dst[blockLengthAVX2:], src[blockLengthAVX2:] {
-		reduceOnceAVX2(archsimd.LoadUint32x8Slice(dst).Add(archsimd.LoadUint32x8Slice(src)), modulus).StoreSlice(dst)
-		reduceOnceAVX2(archsimd.LoadUint32x8Slice(dst[8:]).Add(archsimd.LoadUint32x8Slice(src[8:])), modulus).StoreSlice(dst[8:])
-		reduceOnceAVX2(archsimd.LoadUint32x8Slice(dst[16:]).Add(archsimd.LoadUint32x8Slice(src[16:])), modulus).StoreSlice(dst[16:])
-		reduceOnceAVX2(archsimd.LoadUint32x8Slice(dst[24:]).Add(archsimd.LoadUint32x8Slice(src[24:])), modulus).StoreSlice(dst[24:])
+		addRegisterAVX2(dst, src, modulus)
+		addRegisterAVX2(dst[8:], src[8:], modulus)
+		addRegisterAVX2(dst[16:], src[16:], modulus)
+		addRegisterAVX2(dst[24:], src[24:], modulus)
 	}
 	archsimd.ClearAVXUpperBits()
 	addPortable(dst, src)
 }
 
 func subtractRegisterAVX2(dst, src []uint32, modulus archsimd.Uint32x8) {
-	difference := archsimd.LoadUint32x8Slice(dst).Sub(archsimd.LoadUint32x8Slice(src))
-	difference.Min(difference.Add(modulus)).StoreSlice(dst)
+	difference := lanes.ViewUint32x8(dst).Sub(*lanes.ViewUint32x8(src))
+	*lanes.ViewUint32x8(dst) = difference.Min(difference.Add(modulus))
 }
 
 func subtractAVX2(dst, src []uint32) {
@@ -48,10 +56,10 @@ func reduceSignedRegisterAVX2(value archsimd.Int32x8, modulus archsimd.Uint32x8)
 func reduceSignedAVX2(dst []uint32, src []int32) {
 	modulus := archsimd.BroadcastUint32x8(Modulus)
 	for ; len(dst) >= blockLengthAVX2 && len(src) >= blockLengthAVX2; dst, src = dst[blockLengthAVX2:], src[blockLengthAVX2:] {
-		reduceSignedRegisterAVX2(archsimd.LoadInt32x8Slice(src), modulus).StoreSlice(dst)
-		reduceSignedRegisterAVX2(archsimd.LoadInt32x8Slice(src[8:]), modulus).StoreSlice(dst[8:])
-		reduceSignedRegisterAVX2(archsimd.LoadInt32x8Slice(src[16:]), modulus).StoreSlice(dst[16:])
-		reduceSignedRegisterAVX2(archsimd.LoadInt32x8Slice(src[24:]), modulus).StoreSlice(dst[24:])
+		*lanes.ViewUint32x8(dst) = reduceSignedRegisterAVX2(*lanes.ViewInt32x8(src), modulus)
+		*lanes.ViewUint32x8(dst[8:]) = reduceSignedRegisterAVX2(*lanes.ViewInt32x8(src[8:]), modulus)
+		*lanes.ViewUint32x8(dst[16:]) = reduceSignedRegisterAVX2(*lanes.ViewInt32x8(src[16:]), modulus)
+		*lanes.ViewUint32x8(dst[24:]) = reduceSignedRegisterAVX2(*lanes.ViewInt32x8(src[24:]), modulus)
 	}
 	archsimd.ClearAVXUpperBits()
 	reduceSignedPortable(dst, src)
@@ -60,30 +68,30 @@ func reduceSignedAVX2(dst []uint32, src []int32) {
 func isCanonicalAVX2(vector []uint32) bool {
 	var maximum archsimd.Uint32x8
 	for ; len(vector) >= blockLengthAVX2; vector = vector[blockLengthAVX2:] {
-		low := archsimd.LoadUint32x8Slice(vector).Max(archsimd.LoadUint32x8Slice(vector[8:]))
-		high := archsimd.LoadUint32x8Slice(vector[16:]).Max(archsimd.LoadUint32x8Slice(vector[24:]))
+		low := lanes.ViewUint32x8(vector).Max(*lanes.ViewUint32x8(vector[8:]))
+		high := lanes.ViewUint32x8(vector[16:]).Max(*lanes.ViewUint32x8(vector[24:]))
 		maximum = maximum.Max(low.Max(high))
 	}
-	var lanes [8]uint32
-	maximum.Store(&lanes)
+	var values [8]uint32
+	*lanes.ViewUint32x8(values[:]) = maximum
 	archsimd.ClearAVXUpperBits()
-	return isCanonicalPortable(lanes[:]) && isCanonicalPortable(vector)
+	return isCanonicalPortable(values[:]) && isCanonicalPortable(vector)
 }
 
 func isBoundedAVX2(vector []int32, limit int32) bool {
 	var maximum archsimd.Uint32x8 // As an unsigned number, the magnitude of the smallest int32 is exact too.
 	for ; len(vector) >= blockLengthAVX2; vector = vector[blockLengthAVX2:] {
-		low := archsimd.LoadInt32x8Slice(vector).Abs().AsUint32x8().Max(archsimd.LoadInt32x8Slice(vector[8:]).Abs().AsUint32x8())
-		high := archsimd.LoadInt32x8Slice(vector[16:]).Abs().AsUint32x8().Max(archsimd.LoadInt32x8Slice(vector[24:]).Abs().AsUint32x8())
+		low := lanes.ViewInt32x8(vector).Abs().AsUint32x8().Max(lanes.ViewInt32x8(vector[8:]).Abs().AsUint32x8())
+		high := lanes.ViewInt32x8(vector[16:]).Abs().AsUint32x8().Max(lanes.ViewInt32x8(vector[24:]).Abs().AsUint32x8())
 		maximum = maximum.Max(low.Max(high))
 	}
-	var lanes [8]int32
-	maximum.AsInt32x8().Store(&lanes)
+	var values [8]int32
+	*lanes.ViewInt32x8(values[:]) = maximum.AsInt32x8()
 	archsimd.ClearAVXUpperBits()
-	return isBoundedPortable(lanes[:], limit) && isBoundedPortable(vector, limit)
+	return isBoundedPortable(values[:], limit) && isBoundedPortable(vector, limit)
 }
 
-// moveOddLanes returns value with its odd lanes in the even ones, which are those that MulEvenWiden reads.
+// moveOddLanes returns value with its odd lanes in the even ones, which are those that MultiplyEven reads.
 func moveOddLanes(value archsimd.Uint32x8) archsimd.Uint32x8 {
 	return value.PermuteScalarsGrouped(1, 1, 3, 3)
 }
@@ -92,12 +100,13 @@ func multiplyAddAVX2(dst, src []uint32, factor uint32) {
 	// With a doubled factor, the high half of a product holds product>>31 and the low half 2·(product mod 2³¹).
 	modulus, doubled, one := archsimd.BroadcastUint32x8(Modulus), archsimd.BroadcastUint32x8(2*factor), archsimd.BroadcastUint32x8(1)
 	for ; len(dst) >= 8 && len(src) >= 8; dst, src = dst[8:], src[8:] {
-		value := archsimd.LoadUint32x8Slice(src)
-		even, odd := value.MulEvenWiden(doubled).AsUint32x8(), moveOddLanes(value).MulEvenWiden(doubled).AsUint32x8()
+		value := *lanes.ViewUint32x8(src)
+		even := lanes.MultiplyEven(value, doubled).AsUint32x8()
+		odd := lanes.MultiplyEven(moveOddLanes(value), doubled).AsUint32x8()
 		first, second := even.InterleaveLoGrouped(odd).AsUint64x4(), even.InterleaveHiGrouped(odd).AsUint64x4()
 		low, high := first.InterleaveLoGrouped(second).AsUint32x8(), first.InterleaveHiGrouped(second).AsUint32x8()
 		product := reduceOnceAVX2(low.ShiftRight(one).Add(high), modulus)
-		reduceOnceAVX2(product.Add(archsimd.LoadUint32x8Slice(dst)), modulus).StoreSlice(dst)
+		*lanes.ViewUint32x8(dst) = reduceOnceAVX2(product.Add(*lanes.ViewUint32x8(dst)), modulus)
 	}
 	archsimd.ClearAVXUpperBits()
 	multiplyAddPortable(dst, src, factor)
@@ -105,7 +114,7 @@ func multiplyAddAVX2(dst, src []uint32, factor uint32) {
 
 // multiplyPairsAVX2 returns, in each lane, the sum of the products of two adjacent elements.
 func multiplyPairsAVX2(left, right archsimd.Uint32x8) archsimd.Uint64x4 {
-	return left.MulEvenWiden(right).Add(moveOddLanes(left).MulEvenWiden(moveOddLanes(right)))
+	return lanes.MultiplyEven(left, right).Add(lanes.MultiplyEven(moveOddLanes(left), moveOddLanes(right)))
 }
 
 func computeDotProductAVX2(left, right []uint32) uint32 {
@@ -113,14 +122,14 @@ func computeDotProductAVX2(left, right []uint32) uint32 {
 	var sum archsimd.Uint64x4
 	for ; len(left) >= blockLengthAVX2 && len(right) >= blockLengthAVX2; left, right = left[blockLengthAVX2:], right[blockLengthAVX2:] {
 		// Four products fit in 64 bits.
-		first := multiplyPairsAVX2(archsimd.LoadUint32x8Slice(left), archsimd.LoadUint32x8Slice(right))
-		first = first.Add(multiplyPairsAVX2(archsimd.LoadUint32x8Slice(left[8:]), archsimd.LoadUint32x8Slice(right[8:])))
-		second := multiplyPairsAVX2(archsimd.LoadUint32x8Slice(left[16:]), archsimd.LoadUint32x8Slice(right[16:]))
-		second = second.Add(multiplyPairsAVX2(archsimd.LoadUint32x8Slice(left[24:]), archsimd.LoadUint32x8Slice(right[24:])))
+		first := multiplyPairsAVX2(*lanes.ViewUint32x8(left), *lanes.ViewUint32x8(right))
+		first = first.Add(multiplyPairsAVX2(*lanes.ViewUint32x8(left[8:]), *lanes.ViewUint32x8(right[8:])))
+		second := multiplyPairsAVX2(*lanes.ViewUint32x8(left[16:]), *lanes.ViewUint32x8(right[16:]))
+		second = second.Add(multiplyPairsAVX2(*lanes.ViewUint32x8(left[24:]), *lanes.ViewUint32x8(right[24:])))
 		sum = sum.Add(first.And(modulus).Add(first.ShiftRight(elementBits)).Add(second.And(modulus).Add(second.ShiftRight(elementBits))))
 	}
-	var lanes [4]uint64
-	sum.Store(&lanes)
+	var values [4]uint64
+	*lanes.ViewUint64x4(values[:]) = sum
 	archsimd.ClearAVXUpperBits()
-	return AddElements(sumWide(lanes[:]), computeDotProductPortable(left, right))
+	return AddElements(sumWide(values[:]), computeDotProductPortable(left, right))
 }

@@ -2,7 +2,11 @@
 
 package field
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+
+	"tavora.example/fedledger/internal/lanes"
+)
 
 // blockLengthAVX512 is the number of elements in one unrolled iteration. The portable kernel handles the remainder.
 const blockLengthAVX512 = 64
@@ -11,21 +15,25 @@ func reduceOnceAVX512(value, modulus archsimd.Uint32x16) archsimd.Uint32x16 {
 	return value.Min(value.Sub(modulus))
 }
 
+func addRegisterAVX512(dst, src []uint32, modulus archsimd.Uint32x16) {
+	*lanes.ViewUint32x16(dst) = reduceOnceAVX512(lanes.ViewUint32x16(dst).Add(*lanes.ViewUint32x16(src)), modulus)
+}
+
 func addAVX512(dst, src []uint32) {
 	modulus := archsimd.BroadcastUint32x16(Modulus)
 	for ; len(dst) >= blockLengthAVX512 && len(src) >= blockLengthAVX512; dst, src = dst[blockLengthAVX512:], src[blockLengthAVX512:] {
-		reduceOnceAVX512(archsimd.LoadUint32x16Slice(dst).Add(archsimd.LoadUint32x16Slice(src)), modulus).StoreSlice(dst)
-		reduceOnceAVX512(archsimd.LoadUint32x16Slice(dst[16:]).Add(archsimd.LoadUint32x16Slice(src[16:])), modulus).StoreSlice(dst[16:])
-		reduceOnceAVX512(archsimd.LoadUint32x16Slice(dst[32:]).Add(archsimd.LoadUint32x16Slice(src[32:])), modulus).StoreSlice(dst[32:])
-		reduceOnceAVX512(archsimd.LoadUint32x16Slice(dst[48:]).Add(archsimd.LoadUint32x16Slice(src[48:])), modulus).StoreSlice(dst[48:])
+		addRegisterAVX512(dst, src, modulus)
+		addRegisterAVX512(dst[16:], src[16:], modulus)
+		addRegisterAVX512(dst[32:], src[32:], modulus)
+		addRegisterAVX512(dst[48:], src[48:], modulus)
 	}
 	archsimd.ClearAVXUpperBits()
 	addPortable(dst, src)
 }
 
 func subtractRegisterAVX512(dst, src []uint32, modulus archsimd.Uint32x16) {
-	difference := archsimd.LoadUint32x16Slice(dst).Sub(archsimd.LoadUint32x16Slice(src))
-	difference.Min(difference.Add(modulus)).StoreSlice(dst)
+	difference := lanes.ViewUint32x16(dst).Sub(*lanes.ViewUint32x16(src))
+	*lanes.ViewUint32x16(dst) = difference.Min(difference.Add(modulus))
 }
 
 func subtractAVX512(dst, src []uint32) {
@@ -43,17 +51,19 @@ func subtractAVX512(dst, src []uint32) {
 func reduceSignedAVX512(dst []uint32, src []int32) {
 	modulus := archsimd.BroadcastUint32x16(Modulus)
 	for ; len(dst) >= 16 && len(src) >= 16; dst, src = dst[16:], src[16:] {
-		value := archsimd.LoadInt32x16Slice(src)
+		value := *lanes.ViewInt32x16(src)
 		sign := value.ShiftAllRight(31)
-		reduceOnceAVX512(value.Add(sign).Add(sign).AsUint32x16(), modulus).StoreSlice(dst)
+		*lanes.ViewUint32x16(dst) = reduceOnceAVX512(value.Add(sign).Add(sign).AsUint32x16(), modulus)
 	}
 	archsimd.ClearAVXUpperBits()
 	reduceSignedPortable(dst, src)
 }
 
 // multiplyPairsAVX512 returns, in each lane, the sum of the products of two adjacent elements.
-// archsimd has no 512-bit MulEvenWiden, so the operands are widened first.
-func multiplyPairsAVX512(left, right, modulus, halfBits archsimd.Uint64x8) archsimd.Uint64x8 {
+// archsimd has no 512-bit widening multiplication, so the operands are widened first.
+func multiplyPairsAVX512(leftElements, rightElements []uint32, modulus, halfBits archsimd.Uint64x8) archsimd.Uint64x8 {
+	left := lanes.ViewUint32x16(leftElements).AsUint64x8()
+	right := lanes.ViewUint32x16(rightElements).AsUint64x8()
 	return left.And(modulus).Mul(right.And(modulus)).Add(left.ShiftRight(halfBits).Mul(right.ShiftRight(halfBits)))
 }
 
@@ -62,14 +72,14 @@ func computeDotProductAVX512(left, right []uint32) uint32 {
 	var sum archsimd.Uint64x8
 	for ; len(left) >= blockLengthAVX512 && len(right) >= blockLengthAVX512; left, right = left[blockLengthAVX512:], right[blockLengthAVX512:] {
 		// Four products fit in 64 bits.
-		first := multiplyPairsAVX512(archsimd.LoadUint32x16Slice(left).AsUint64x8(), archsimd.LoadUint32x16Slice(right).AsUint64x8(), modulus, halfBits)
-		first = first.Add(multiplyPairsAVX512(archsimd.LoadUint32x16Slice(left[16:]).AsUint64x8(), archsimd.LoadUint32x16Slice(right[16:]).AsUint64x8(), modulus, halfBits))
-		second := multiplyPairsAVX512(archsimd.LoadUint32x16Slice(left[32:]).AsUint64x8(), archsimd.LoadUint32x16Slice(right[32:]).AsUint64x8(), modulus, halfBits)
-		second = second.Add(multiplyPairsAVX512(archsimd.LoadUint32x16Slice(left[48:]).AsUint64x8(), archsimd.LoadUint32x16Slice(right[48:]).AsUint64x8(), modulus, halfBits))
+		first := multiplyPairsAVX512(left, right, modulus, halfBits)
+		first = first.Add(multiplyPairsAVX512(left[16:], right[16:], modulus, halfBits))
+		second := multiplyPairsAVX512(left[32:], right[32:], modulus, halfBits)
+		second = second.Add(multiplyPairsAVX512(left[48:], right[48:], modulus, halfBits))
 		sum = sum.Add(first.And(modulus).Add(first.ShiftRight(elementBits)).Add(second.And(modulus).Add(second.ShiftRight(elementBits))))
 	}
-	var lanes [8]uint64
-	sum.Store(&lanes)
+	var values [8]uint64
+	*lanes.ViewUint64x8(values[:]) = sum
 	archsimd.ClearAVXUpperBits()
-	return AddElements(sumWide(lanes[:]), computeDotProductPortable(left, right))
+	return AddElements(sumWide(values[:]), computeDotProductPortable(left, right))
 }

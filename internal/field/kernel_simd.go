@@ -7,6 +7,9 @@ import "simd/archsimd"
 // No vector kernel may call ShiftAllRight on an unsigned vector: Go 1.26 loads its count with a legacy SSE instruction
 // inside the loop, and some CPUs stall on each switch between SSE and AVX (journal/sse-transitions.md).
 
+// HasSIMD reports whether this build contains the vector kernels.
+const HasSIMD = true
+
 func listSIMDKernels() []kernel {
 	if !archsimd.X86.AVX2() {
 		return nil

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"tavora.example/fedledger/internal/field"
+	"tavora.example/fedledger/internal/lanes"
 )
 
 // The VAES kernels compute 8 of the 10 AES rounds for each block (counter-mode caching). A page is 256 blocks whose
@@ -93,7 +94,7 @@ func fillCounters(counters []uint32, offset int) {
 func expandKey(seed Seed) (schedule keySchedule) {
 	copy(field.AsBytes(schedule[0][:]), seed[:keySize])
 	for round, constant := range [...]uint32{0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36} {
-		word := archsimd.LoadUint32x4(&schedule[round]).AESRoundKeyGenAssist(0).GetElem(3) ^ constant
+		word := lanes.ViewUint32x4(schedule[round][:]).AESRoundKeyGenAssist(0).GetElem(3) ^ constant
 		for column, previous := range schedule[round] {
 			word ^= previous
 			schedule[round+1][column] = word
@@ -108,10 +109,10 @@ func expandKey(seed Seed) (schedule keySchedule) {
 
 func (workspace *workspace) setRoundKeys(schedule *keySchedule) {
 	for round := range schedule {
-		key := archsimd.LoadUint32x4(&schedule[round])
+		key := *lanes.ViewUint32x4(schedule[round][:])
 		pair := archsimd.Uint32x8{}.SetLo(key).SetHi(key)
-		pair.StoreSlice(workspace.roundKeys[round][:])
-		pair.StoreSlice(workspace.roundKeys[round][registerLength/2:])
+		*lanes.ViewUint32x8(workspace.roundKeys[round][:]) = pair
+		*lanes.ViewUint32x8(workspace.roundKeys[round][registerLength/2:]) = pair
 	}
 }
 

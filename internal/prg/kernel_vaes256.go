@@ -2,7 +2,11 @@
 
 package prg
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+
+	"tavora.example/fedledger/internal/lanes"
+)
 
 // encryptTwoRounds256 returns the state of counters after the second round.
 func encryptTwoRounds256(counters, key0, key1, key2 archsimd.Uint32x8) archsimd.Uint32x8 {
@@ -32,7 +36,7 @@ func addWords256(workspace *workspace, sums []int32) {
 		states[4], states[5] = encryptTwoRounds256(counters[4], key0, key1, key2), encryptTwoRounds256(counters[5], key0, key1, key2)
 		states[6], states[7] = encryptTwoRounds256(counters[6], key0, key1, key2), encryptTwoRounds256(counters[7], key0, key1, key2)
 	}
-	maximum := archsimd.LoadUint32x8Slice(workspace.maximum[:])
+	maximum := *lanes.ViewUint32x8(workspace.maximum[:])
 	for page := range len(sums) / pageLength {
 		pageSums := viewAs[sumPage]((*[pageLength]int32)(sums[page*pageLength:]))
 		difference := encryptTwoRounds256(pageCounters[page][0], keys[0][0], keys[1][0], keys[2][0]).Xor(firstStates[0][0])
@@ -79,5 +83,5 @@ func addWords256(workspace *workspace, sums []int32) {
 			output[7] = accumulate256(output[7], words7)
 		}
 	}
-	maximum.StoreSlice(workspace.maximum[:])
+	*lanes.ViewUint32x8(workspace.maximum[:]) = maximum
 }

@@ -2,7 +2,11 @@
 
 package prg
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+
+	"tavora.example/fedledger/internal/lanes"
+)
 
 // encryptTwoRounds512 returns the state of counters after the second round.
 func encryptTwoRounds512(counters, key0, key1, key2 archsimd.Uint32x16) archsimd.Uint32x16 {
@@ -31,7 +35,8 @@ func addWords512(workspace *workspace, sums []int32) {
 		states[4], states[5] = encryptTwoRounds512(counters[4], key0, key1, key2), encryptTwoRounds512(counters[5], key0, key1, key2)
 		states[6], states[7] = encryptTwoRounds512(counters[6], key0, key1, key2), encryptTwoRounds512(counters[7], key0, key1, key2)
 	}
-	maximum, two := archsimd.LoadUint32x16Slice(workspace.maximum[:]), archsimd.BroadcastInt32x16(2)
+	maximum := *lanes.ViewUint32x16(workspace.maximum[:])
+	two := archsimd.BroadcastInt32x16(2)
 	for page := range len(sums) / pageLength {
 		pageSums := viewAs[sumPage]((*[pageLength]int32)(sums[page*pageLength:]))
 		difference := encryptTwoRounds512(pageCounters[page][0], keys[0][0], keys[1][0], keys[2][0]).Xor(firstStates[0][0])
@@ -78,5 +83,5 @@ func addWords512(workspace *workspace, sums []int32) {
 			output[7] = accumulate512(output[7], words7, two)
 		}
 	}
-	maximum.StoreSlice(workspace.maximum[:])
+	*lanes.ViewUint32x16(workspace.maximum[:]) = maximum
 }

@@ -54,6 +54,9 @@ type kernel struct {
 // kernels lists the kernels that this build and CPU support, fastest first.
 var kernels = append(listSIMDKernels(), kernel{"portable", newPortableSumFunction})
 
+// GetKernelName returns the instruction set of mask expansion: "vaes512", "vaes256" or "portable".
+func GetKernelName() string { return kernels[0].name }
+
 // group is up to maxGroupSize terms of one sign.
 type group struct {
 	sumMasks sumFunction

@@ -2,7 +2,11 @@
 
 package scenario
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+
+	"tavora.example/fedledger/internal/lanes"
+)
 
 // fillSequence equals fillSequencePortable, with eight coordinates for each step where the CPU has AVX2.
 func fillSequence(destination []int32, word, step uint32) {
@@ -13,11 +17,12 @@ func fillSequence(destination []int32, word, step uint32) {
 			first[lane] = word + uint32(lane)*step
 		}
 		word += step * uint32(len(destination)/laneCount*laneCount)
-		words := archsimd.LoadUint32x8(&first)
+		words := *lanes.ViewUint32x8(first[:])
 		steps, multiplier := archsimd.BroadcastUint32x8(laneCount*step), archsimd.BroadcastUint32x8(updateMultiplier)
 		shift := archsimd.BroadcastUint32x8(15)
 		for ; len(destination) >= laneCount; destination = destination[laneCount:] {
-			words.ShiftRight(shift).Xor(words).Mul(multiplier).AsInt32x8().ShiftAllRight(21).StoreSlice(destination)
+			mixed := words.ShiftRight(shift).Xor(words).Mul(multiplier)
+			*lanes.ViewInt32x8(destination) = mixed.AsInt32x8().ShiftAllRight(21)
 			words = words.Add(steps)
 		}
 		archsimd.ClearAVXUpperBits()
