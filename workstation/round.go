@@ -29,6 +29,9 @@ type Roster struct {
 	Deadline time.Time
 	// EncodedLimit is the largest absolute value that Round.MaskEncoded accepts.
 	EncodedLimit int32
+	// Weight is the workstation's sample count, at most the roster's weight cap. Its share of the aggregate is
+	// Weight/TotalWeight.
+	Weight, TotalWeight uint64
 }
 
 // GetNumber returns the number of the round.
@@ -156,7 +159,10 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 	} else if err != nil {
 		return nil, err
 	}
-	return &Roster{entry.WorkstationCount, weight.TotalSampleCount, deadline, weight.GetEncodedLimit()}, nil
+	return &Roster{
+		WorkstationCount: entry.WorkstationCount, TotalSampleCount: entry.SampleCount, Deadline: deadline,
+		EncodedLimit: weight.GetEncodedLimit(), Weight: weight.SampleCount, TotalWeight: weight.TotalSampleCount,
+	}, nil
 }
 
 // Submit masks trained, a safetensors file, and submits it. It first gets the model and waits for the roster if the

@@ -67,6 +67,9 @@ type Roster struct {
 	WorkstationCount int         `json:"workstation_count"`
 	SampleCount      uint64      `json:"sample_count"`
 	Time             time.Time   `json:"time"`
+	// A member's weight is its sample count, at most WeightCap. Entries of format version 1 have neither field.
+	WeightCap   uint32 `json:"weight_cap,omitempty"`
+	TotalWeight uint64 `json:"total_weight,omitempty"`
 }
 
 // Contribution credits one workstation. Signature is the workstation's own, of protocol.ComputeContributionDigest.

@@ -4,7 +4,6 @@
 package membership
 
 import (
-	"math"
 	"slices"
 
 	"tavora.example/fedledger/internal/escrow"
@@ -119,14 +118,3 @@ func (directory *Directory) GetEligibleHospital(id uint32) int {
 
 // GetEligibleCounts returns how many workstations of each hospital can take part. The caller must not modify it.
 func (directory *Directory) GetEligibleCounts() []int { return directory.eligibleCounts }
-
-// ComputeMinSurvivorCount returns how many workstations must be credited for a round to be unmasked.
-// The f largest hospitals do not count, or they could force an abort by staying away.
-func (directory *Directory) ComputeMinSurvivorCount() int {
-	counts := slices.Sorted(slices.Values(directory.eligibleCounts))
-	total := 0
-	for _, count := range counts[:len(counts)-identity.GetFaultLimit(len(counts))] {
-		total += count
-	}
-	return max(1, int(math.Ceil(directory.membership.Settings.MinSurvivorFraction*float64(total))))
-}

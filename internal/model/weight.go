@@ -11,7 +11,8 @@ import (
 // MaxEncodedSum is the largest absolute coordinate of any honest sum of updates.
 const MaxEncodedSum = 1 << 29
 
-// Weight is the share of a workstation, or of a set of workstations, in the samples of a roster.
+// Weight is the share of a workstation, or of a set of workstations, in the samples of a roster. Both counts take
+// each workstation's samples only up to the roster's weight cap.
 type Weight struct {
 	SampleCount, TotalSampleCount uint64
 }

@@ -33,9 +33,17 @@ func (opening *Opening) GetLayout() dispersal.Layout {
 // Roster lists the workstations that checked in, by increasing ID. The roster entry holds the wire.HashBytes of
 // its encoding.
 type Roster struct {
-	Domain           wire.Domain
-	Members          MemberList
-	TotalSampleCount uint64
+	Domain  wire.Domain
+	Members MemberList
+	// WeightCap limits the weight of each member, which is otherwise its sample count.
+	WeightCap uint32
+	// TotalWeight is the sum of the members' weights.
+	TotalWeight uint64
+}
+
+// GetWeight returns the capped weight of a member that checked in with sampleCount, and the roster's total.
+func (roster *Roster) GetWeight(sampleCount uint32) model.Weight {
+	return model.Weight{SampleCount: uint64(min(sampleCount, roster.WeightCap)), TotalSampleCount: roster.TotalWeight}
 }
 
 // MemberList has a fixed-width binary form, because every workstation decodes the whole roster.

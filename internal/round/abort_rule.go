@@ -1,17 +1,41 @@
 package round
 
-import "fmt"
+import (
+	"fmt"
 
-// checkUnmaskingIsSafe applies the abort rule: enough survivors, and none that f hospitals could isolate.
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// maxCoverRatio is the factor by which a survivor's weight may be below the largest and still help to hide that
+// update. It exceeds weightCapRatio, so that ordinary dropouts among unequal workstations do not abort a round.
+const maxCoverRatio = 32
+
+// checkUnmaskingIsSafe applies the abort rule. f hospitals can subtract their own updates from the aggregate, so what
+// remains without any f must have enough survivors, enough of comparable weight, and none that they could isolate.
 func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, action string) error {
-	survivorCount := 0
-	for _, hasSurvived := range isSurvivor {
+	faultLimit := identity.GetFaultLimit(len(state.Committee.Keys))
+	minSurvivorCount := state.Directory.ComputeMinSurvivorCount()
+	survivorCount := roster.countOutsideLargestHospitals(func(position int) bool { return isSurvivor[position] })
+	if survivorCount < minSurvivorCount {
+		return fmt.Errorf("%d workstations %s outside the %d hospitals with the most, expected at least %d",
+			survivorCount, action, faultLimit, minSurvivorCount)
+	}
+	var maxWeight uint64
+	for position, hasSurvived := range isSurvivor {
 		if hasSurvived {
-			survivorCount++
+			maxWeight = max(maxWeight, roster.GetMemberWeight(position).SampleCount)
 		}
 	}
-	if expected := state.Directory.ComputeMinSurvivorCount(); survivorCount < expected {
-		return fmt.Errorf("%d workstations %s, expected at least %d", survivorCount, action, expected)
+	coverCount := roster.countOutsideLargestHospitals(func(position int) bool {
+		return isSurvivor[position] && maxCoverRatio*roster.GetMemberWeight(position).SampleCount >= maxWeight
+	})
+	// The weight cap leaves minSurvivorCount such members on the roster, and half of them may drop out.
+	minCoverCount := max(membership.MinSurvivorCount, (minSurvivorCount+1)/2)
+	if coverCount < minCoverCount {
+		return fmt.Errorf("%d workstations with at least 1/%d of the largest weight (%d) %s outside the %d hospitals "+
+			"with the most, expected at least %d",
+			coverCount, maxCoverRatio, maxWeight, action, faultLimit, minCoverCount)
 	}
 	expected := state.Membership.Settings.GetMinNeighborHospitals(len(state.Committee.Keys))
 	if position, hospitalCount, isFound := roster.Graph.FindIsolated(isSurvivor, expected); isFound {
@@ -19,4 +43,15 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 			state.Membership.Workstations[roster.Members[position].Workstation].Name, action, hospitalCount, expected)
 	}
 	return nil
+}
+
+// countOutsideLargestHospitals returns a lower bound on the number of honest members that isSelected accepts.
+func (roster *Roster) countOutsideLargestHospitals(isSelected func(position int) bool) int {
+	counts := make([]int, len(roster.hospitalCounts))
+	for position, member := range roster.Members {
+		if isSelected(position) {
+			counts[member.Hospital]++
+		}
+	}
+	return membership.SumWithoutLargest(counts, identity.GetFaultLimit(len(counts)))
 }

@@ -20,10 +20,11 @@ func (state *State) GetClosure() *Closure {
 	if state.Phase != protocol.PhaseRecovery {
 		return nil
 	}
+	isCredited := state.listCredited()
 	return &Closure{
 		Roster:     state.Roster,
-		IsCredited: state.listCredited(),
-		Weight:     model.Weight{SampleCount: state.creditedSampleCount, TotalSampleCount: state.Roster.TotalSampleCount},
+		IsCredited: isCredited,
+		Weight:     state.Roster.sumWeights(isCredited),
 	}
 }
 

@@ -52,17 +52,19 @@ func (state *State) sealRoster() {
 	}
 	roster := &Roster{positions: map[uint32]int{}, hospitalCounts: state.completedCounts}
 	roster.Domain = state.Domain
+	var sampleCount uint64
 	for position, workstation := range slices.Sorted(maps.Keys(state.CheckIns)) {
 		checkIn := state.CheckIns[workstation]
 		roster.positions[workstation] = position
 		roster.CheckIns = append(roster.CheckIns, checkIn)
-		roster.TotalSampleCount += uint64(checkIn.SampleCount)
+		sampleCount += uint64(checkIn.SampleCount)
 		roster.Members = append(roster.Members, mask.Member{
 			Workstation:   workstation,
 			Hospital:      uint16(state.Directory.GetEligibleHospital(workstation)),
 			MaskPublicKey: checkIn.Commitments.GetMaskPublicKey(),
 		})
 	}
+	roster.capWeights(state.Directory.ComputeMinSurvivorCount())
 	roster.Bytes = wire.Encode(roster.Roster)
 	digest := wire.HashBytes(roster.Bytes)
 	roster.Graph = mask.NewGraph(state.Domain, digest, state.Snapshot.Model, roster.Members)
@@ -75,7 +77,9 @@ func (state *State) sealRoster() {
 		RosterDigest:     digest,
 		OpeningDigest:    wire.HashBytes(state.OpeningBytes),
 		WorkstationCount: len(roster.Members),
-		SampleCount:      roster.TotalSampleCount,
+		SampleCount:      sampleCount,
+		WeightCap:        roster.WeightCap,
+		TotalWeight:      roster.TotalWeight,
 		Time:             state.GetTime(),
 	})
 	state.Roster = roster

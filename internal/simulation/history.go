@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -157,7 +158,11 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 		}
 		return
 	}
-	aggregate, weight := round.encodeSum(), model.Weight{SampleCount: round.sampleCount, TotalSampleCount: round.roster.SampleCount}
+	aggregate := round.encodeSum()
+	weight := model.Weight{TotalSampleCount: round.roster.TotalWeight}
+	for workstation := range round.credits {
+		weight.SampleCount += uint64(min(workstation.sampleCount, round.roster.WeightCap))
+	}
 	nextModel, isApplied := world.genesis.Membership.Manifest.ApplyAggregate(history.artifacts[round.opening.ModelDigest], round.sum, weight)
 	if result.AggregateDigest != wire.HashBytes(aggregate) || result.ModelDigest != wire.HashBytes(nextModel) || result.IsModelApplied != isApplied {
 		world.fail("the aggregate or the model of round %d differs from that of the %d credited plaintexts", result.Round, len(round.credits))
@@ -178,10 +183,19 @@ func (history *history) checkAccusation(equivocation *auditlog.Equivocation) {
 func (round *roundHistory) encodeSum() []byte { return field.AsBytes(round.sum) }
 
 // checkAbortRule requires credits in more than m hospitals, without which some update has too few neighbors.
+// It also requires that another honest update of comparable weight hides the heaviest honest one.
 func (history *history) checkAbortRule(round *roundHistory) {
 	hospitals := map[string]bool{}
+	var honestWeights []uint32
 	for workstation := range round.credits {
 		hospitals[workstation.home.name] = true
+		if workstation.home.hospital.isHonest() {
+			honestWeights = append(honestWeights, min(workstation.sampleCount, round.roster.WeightCap))
+		}
+	}
+	slices.Sort(honestWeights)
+	if count := len(honestWeights); count < 2 || honestWeights[count-1] > 32*honestWeights[count-2] {
+		history.world.fail("shares of round %d are released with honest weights %v", round.opening.Round, honestWeights)
 	}
 	if expected := history.world.schedule.Settings.GetMinNeighborHospitals(round.hospitalCount) + 1; len(hospitals) < expected {
 		history.world.fail("shares of round %d are released with credits in %d hospitals, expected at least %d", round.opening.Round, len(hospitals), expected)

@@ -126,7 +126,7 @@ func (session *Session) VerifyRoster(response *protocol.Response) (*auditlog.Ros
 	if position < 0 {
 		return nil, model.Weight{}, ErrNotOnRoster
 	}
-	weight := model.Weight{SampleCount: uint64(session.checkIn.CheckIn.SampleCount), TotalSampleCount: roster.TotalSampleCount}
+	weight := roster.GetWeight(session.checkIn.CheckIn.SampleCount)
 	session.roster = &verifiedRoster{entry.RosterDigest, roster.Members, position, weight}
 	return entry, weight, nil
 }
@@ -199,5 +199,5 @@ func (session *Session) Mask(encoded []int32, approve func() error) (*Update, er
 	}
 	*session.secrets = escrow.Secrets{}
 	session.secrets, session.roster.members = nil, nil
-	return newUpdate(session, uint32(weight.SampleCount), encoded, terms), nil
+	return newUpdate(session, session.checkIn.CheckIn.SampleCount, encoded, terms), nil
 }

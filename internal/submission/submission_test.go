@@ -225,7 +225,7 @@ func TestAnswersAreBoundToTheirRoundAndContent(t *testing.T) {
 	opening.IsPaused = true
 	changedOpening.Opening = wire.Encode(opening)
 	roster := requireValue(wire.Decode[protocol.Roster](changedRoster.Roster))
-	roster.TotalSampleCount++
+	roster.TotalWeight++
 	changedRoster.Roster = wire.Encode(roster)
 	getError := func(_ any, err error) error { return err }
 	getRosterError := func(_, _ any, err error) error { return err }

@@ -100,19 +100,26 @@ func (check *checker) checkSurvivors(number int, round *roundLog) {
 		}
 	}
 	settings, faultLimit := check.genesis.Membership.Settings, getFaultLimit(len(round.hospitals))
-	minSurvivorCount, minNeighborCount := 1, faultLimit+1
+	minSurvivorCount, minNeighborCount := 2, faultLimit+1
 	if round.hasGenesisSettings {
-		counts, total := slices.Sorted(maps.Values(enrolledCounts)), 0
-		for _, count := range counts[:max(0, len(counts)-faultLimit)] {
-			total += count
-		}
-		minSurvivorCount = int(math.Ceil(settings.MinSurvivorFraction * float64(total)))
+		configuredCount := settings.MinSurvivorFraction * float64(sumWithoutLargest(enrolledCounts, faultLimit))
+		minSurvivorCount = max(2, min(int(math.Ceil(configuredCount)), sumWithoutLargest(enrolledCounts, 2*faultLimit)))
 		if minNeighborCount = settings.MinNeighborHospitals; minNeighborCount == 0 {
 			minNeighborCount = faultLimit + 1 + faultLimit/4
 		}
 	}
-	check.require(promiseAbort, len(round.credits) >= minSurvivorCount && len(survivorCounts) > minNeighborCount,
-		"round %d is published with %d survivors in %d hospitals, expected at least %d in %d", number, len(round.credits), len(survivorCounts), minSurvivorCount, minNeighborCount+1)
+	survivorCount := sumWithoutLargest(survivorCounts, faultLimit)
+	check.require(promiseAbort, survivorCount >= minSurvivorCount && len(survivorCounts) > minNeighborCount,
+		"round %d is published with %d survivors outside the f largest of %d hospitals, expected at least %d of %d",
+		number, survivorCount, len(survivorCounts), minSurvivorCount, minNeighborCount+1)
+}
+
+func sumWithoutLargest(countsByHospital map[string]int, excludedCount int) (sum int) {
+	counts := slices.Sorted(maps.Values(countsByHospital))
+	for _, count := range counts[:max(0, len(counts)-excludedCount)] {
+		sum += count
+	}
+	return sum
 }
 
 func (check *checker) checkAggregate(log *replayedLog, number int, round *roundLog) {

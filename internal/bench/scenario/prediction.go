@@ -1,11 +1,11 @@
 package scenario
 
 import (
-	"math"
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 )
 
 const (
@@ -27,11 +27,12 @@ func (scenario *Scenario) IsListedAsFaulty(validator int) bool {
 func (scenario *Scenario) predictOutcome(round int) string {
 	settings, _ := scenario.GetSettings() // Generate validates the scenario.
 	hospitalCount := len(scenario.Hospitals)
-	certainCounts, possibleCount := make([]int, hospitalCount), 0
+	certainCounts := make([]int, hospitalCount)
+	possibleCounts := make([]int, hospitalCount)
 	for _, workstation := range scenario.ListWorkstations() {
 		fault := scenario.GetWorkstationFault(round, workstation)
 		if fault.MayBeCredited() {
-			possibleCount++
+			possibleCounts[workstation.Hospital]++
 		}
 		if fault.MustBeCredited() && !scenario.IsListedAsFaulty(workstation.Hospital) {
 			certainCounts[workstation.Hospital]++
@@ -42,16 +43,17 @@ func (scenario *Scenario) predictOutcome(round int) string {
 			certainCounts[slices.Index(certainCounts, slices.Max(certainCounts))] = 0
 		}
 	}
-	smallestSizes := slices.Sorted(slices.Values(scenario.Hospitals))[:hospitalCount-identity.GetFaultLimit(hospitalCount)]
-	minSurvivorCount := int(math.Ceil(settings.MinSurvivorFraction * float64(computeTotal(smallestSizes))))
+	faultLimit := identity.GetFaultLimit(hospitalCount)
+	minSurvivorCount := settings.ComputeMinSurvivorCount(scenario.Hospitals)
 	abortProbability := 0.0
 	for hospital, size := range scenario.Hospitals {
 		abortProbability += float64(size) * scenario.computeIsolationProbability(hospital, certainCounts, settings.GetMinNeighborHospitals(hospitalCount))
 	}
 	switch {
-	case possibleCount < minSurvivorCount:
+	case membership.SumWithoutLargest(possibleCounts, faultLimit) < minSurvivorCount:
 		return auditlog.OutcomeAborted
-	case computeTotal(certainCounts) >= minSurvivorCount && abortProbability < maxAbortProbability:
+	case membership.SumWithoutLargest(certainCounts, faultLimit) >= minSurvivorCount &&
+		abortProbability < maxAbortProbability:
 		return auditlog.OutcomePublished
 	}
 	return OutcomeAny

@@ -144,11 +144,11 @@ func (ledger *Ledger) SealRoster(edits ...func(*protocol.Roster)) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	round := ledger.getCurrentRound()
-	roster := protocol.Roster{Domain: round.opening.Domain}
+	roster := protocol.Roster{Domain: round.opening.Domain, WeightCap: MaxSampleCount}
 	for id, checkIn := range round.checkIns {
 		hospital := uint16(int(id) % len(ledger.hospitals))
 		roster.Members = append(roster.Members, mask.Member{Workstation: id, Hospital: hospital, MaskPublicKey: checkIn.Commitments.GetMaskPublicKey()})
-		roster.TotalSampleCount += uint64(checkIn.SampleCount)
+		roster.TotalWeight += uint64(checkIn.SampleCount)
 	}
 	slices.SortFunc(roster.Members, func(left, right mask.Member) int { return cmp.Compare(left.Workstation, right.Workstation) })
 	for _, edit := range edits {
@@ -157,7 +157,8 @@ func (ledger *Ledger) SealRoster(edits ...func(*protocol.Roster)) {
 	round.roster = wire.Encode(roster)
 	round.rosterIndex = ledger.appendEntry(auditlog.Roster{
 		Header: round.makeHeader(auditlog.TypeRoster), RosterDigest: wire.HashBytes(round.roster),
-		OpeningDigest: wire.HashBytes(wire.Encode(round.opening)), WorkstationCount: len(roster.Members), SampleCount: roster.TotalSampleCount,
+		OpeningDigest: wire.HashBytes(wire.Encode(round.opening)), WorkstationCount: len(roster.Members), SampleCount: roster.TotalWeight,
+		WeightCap: roster.WeightCap, TotalWeight: roster.TotalWeight,
 	})
 }
 

@@ -1,0 +1,41 @@
+package round
+
+import (
+	"sort"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+)
+
+// weightCapRatio is the ratio of the weight cap to the reference sample count.
+const weightCapRatio = 4
+
+// GetMemberWeight returns the capped weight of the member at position, and the roster's total.
+func (roster *Roster) GetMemberWeight(position int) model.Weight {
+	return roster.GetWeight(roster.CheckIns[position].SampleCount)
+}
+
+// sumWeights returns the weight of the members whose position isSelected marks.
+func (roster *Roster) sumWeights(isSelected []bool) model.Weight {
+	sum := model.Weight{TotalSampleCount: roster.TotalWeight}
+	for position := range roster.Members {
+		if isSelected[position] {
+			sum.SampleCount += roster.GetMemberWeight(position).SampleCount
+		}
+	}
+	return sum
+}
+
+// capWeights sets WeightCap and TotalWeight. The reference is the largest sample count that minSurvivorCount members
+// reach outside any f hospitals. That many honest members reach it, so inflated claims cannot raise it further.
+func (roster *Roster) capWeights(minSurvivorCount int) {
+	reference := sort.Search(membership.MaxSampleCount, func(sampleCount int) bool {
+		return roster.countOutsideLargestHospitals(func(position int) bool {
+			return int(roster.CheckIns[position].SampleCount) > sampleCount
+		}) < minSurvivorCount
+	})
+	roster.WeightCap = weightCapRatio * uint32(reference)
+	for position := range roster.Members {
+		roster.TotalWeight += roster.GetMemberWeight(position).SampleCount
+	}
+}
