@@ -9,6 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -79,15 +80,22 @@ type ledgerState struct {
 	// rosterCount, creditCount and sampleCount describe the current round.
 	rosterCount, creditCount int
 	sampleCount              uint64
+	// hospitalSampleCounts splits sampleCount by hospital.
+	hospitalSampleCounts map[string]uint64
+	// genesisSettings give the default sample quota until the log states each quota.
+	genesisSettings membership.Settings
 }
 
 func newLedgerState(genesis *Genesis) *ledgerState {
 	state := &ledgerState{
 		domain: genesis.parsed.GetCommittee().GetDomain(0), stage: stageStart,
 		hospitals: map[string]auditlog.Hospital{}, workstations: map[string]*enrollment{},
+		genesisSettings: genesis.parsed.Membership.Settings,
 	}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
-		state.hospitals[hospital.Name] = auditlog.Hospital{IsSuspended: hospital.IsSuspended}
+		state.hospitals[hospital.Name] = auditlog.Hospital{
+			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended,
+		}
 	}
 	for _, founder := range genesis.parsed.Membership.Workstations {
 		state.workstations[founder.Name] = &enrollment{Workstation: auditlog.Workstation{
@@ -115,6 +123,7 @@ func (state *ledgerState) applyEntry(entry entry) error {
 		}
 		state.domain.Round, state.stage, state.roundHospitals = body.Round, stageCheckIn, maps.Clone(state.hospitals)
 		state.rosterCount, state.creditCount, state.sampleCount = 0, 0, 0
+		state.hospitalSampleCounts = map[string]uint64{}
 	case *auditlog.Roster:
 		state.stage, state.rosterCount = stageSubmit, body.WorkstationCount
 	case *auditlog.Contribution:
@@ -177,7 +186,7 @@ func (state *ledgerState) creditContribution(contribution *auditlog.Contribution
 	workstation.lastCreditedRound = contribution.Round
 	state.creditCount++
 	state.sampleCount += uint64(contribution.SampleCount)
-	return nil
+	return state.chargeSampleQuota(contribution)
 }
 
 func (state *ledgerState) endRound(result *auditlog.RoundResult) error {

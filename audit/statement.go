@@ -30,6 +30,8 @@ type Credit struct {
 	AbortedSamples         uint64 `json:"aborted_samples"`
 	FailedContributions    uint64 `json:"failed_contributions"`
 	FailedSamples          uint64 `json:"failed_samples"`
+	// Claim is as of the statement's checkpoint.
+	Claim
 }
 
 // Statement is the credit of each hospital that is or was a member, sorted by name.
@@ -110,9 +112,11 @@ func (builder *statementBuilder) creditRound(outcome string) {
 
 func (builder *statementBuilder) completeStatement(replay *replay) {
 	builder.statement.Checkpoint = newCheckpoint(auditlog.Head{Ledger: replay.head.Ledger, Size: replay.frontier.Size, Root: replay.frontier.GetRoot()})
+	claims := replay.state.listClaims()
 	for _, name := range slices.Sorted(maps.Keys(replay.state.hospitals)) {
 		credit := builder.credits[name]
 		credit.Hospital = name
+		credit.Claim = claims[name]
 		builder.statement.Credits = append(builder.statement.Credits, credit)
 	}
 }
@@ -121,12 +125,12 @@ func (builder *statementBuilder) completeStatement(replay *replay) {
 func (statement *Statement) WriteCSV(output io.Writer) error {
 	writer := bufio.NewWriter(output)
 	fmt.Fprintln(writer, "hospital,published_contributions,aborted_contributions,published_samples,aborted_samples,"+
-		"from,to,final,checkpoint,failed_contributions,failed_samples")
+		"from,to,final,checkpoint,failed_contributions,failed_samples,sample_quota,enrolled_samples")
 	for _, credit := range statement.Credits {
-		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%s,%t,%s,%d,%d\n", formatTextCell(credit.Hospital),
+		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%s,%t,%s,%d,%d,%d,%d\n", formatTextCell(credit.Hospital),
 			credit.PublishedContributions, credit.AbortedContributions, credit.PublishedSamples, credit.AbortedSamples,
 			formatTime(statement.From), formatTime(statement.To), statement.IsFinal, statement.Checkpoint,
-			credit.FailedContributions, credit.FailedSamples)
+			credit.FailedContributions, credit.FailedSamples, credit.SampleQuota, credit.EnrolledSamples)
 	}
 	return writer.Flush()
 }

@@ -52,7 +52,7 @@ func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
 	if actual := formatStatement(t, longLog, Period{To: end.In(time.FixedZone("", 3600))}); actual != expected {
 		t.Errorf("statement is\n%s\nexpected\n%s", actual, expected)
 	}
-	if citation := strings.Join(strings.Split(shortLog.signCheckpoint(), "\n")[:3], " "); !strings.HasSuffix(expected, ","+citation+",0,0\n") {
+	if citation := strings.Join(strings.Split(shortLog.signCheckpoint(), "\n")[:3], " "); !strings.HasSuffix(expected, ","+citation+",0,0,200,200\n") {
 		t.Errorf("statement is\n%s\nexpected it to cite %s", expected, citation)
 	}
 }
@@ -76,7 +76,7 @@ func TestFailedRoundKeepsItsCredits(t *testing.T) {
 		t.Errorf("report is %+v, expected 1 failed round with 2 contributions", report)
 	}
 	row := strings.Split(formatStatement(t, log, Period{}), "\n")[1]
-	if !strings.HasPrefix(row, "hospital-0,0,0,0,0,") || !strings.HasSuffix(row, ",1,100") {
+	if !strings.HasPrefix(row, "hospital-0,0,0,0,0,") || !strings.HasSuffix(row, ",1,100,200,200") {
 		t.Errorf("row is %q, expected only failed_contributions=1 and failed_samples=100", row)
 	}
 }

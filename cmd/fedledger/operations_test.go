@@ -72,7 +72,8 @@ func TestGovernanceScripts(t *testing.T) {
 	t.Parallel()
 	blocks := listWalkthroughBlocks(t)
 	foundingBlockCount := 1 + slices.IndexFunc(blocks, func(block string) bool { return strings.Contains(block, "genesis combine") })
-	for _, name := range []string{"idle_consortium", "model_and_pause", "model_export", "moved_founders"} {
+	names := []string{"claims_and_approvals", "idle_consortium", "model_and_pause", "model_export", "moved_founders"}
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runScript(t, strings.Join(blocks[:foundingBlockCount], "")+readFile(t, "testdata", "functions.sh")+readFile(t, "testdata", name+".sh"))

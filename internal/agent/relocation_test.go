@@ -191,7 +191,7 @@ func (cluster *testCluster) applyChange(change governance.Change) (round uint64)
 			_, _, err := client.GetProposal(cluster.t.Context(), id, false)
 			return err == nil
 		})
-		cluster.submitAction(index, governance.Action{Approve: id})
+		requireNoError(cluster.t, client.ApproveProposal(cluster.t.Context(), id, nil))
 	}
 	proposal, _, err := cluster.newOperator(1).GetProposal(cluster.t.Context(), id, true)
 	requireNoError(cluster.t, err)

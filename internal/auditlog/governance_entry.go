@@ -65,12 +65,14 @@ type Decision struct {
 // The name of a removed hospital may be added again.
 type Hospital struct {
 	Header
-	Hospital    string             `json:"hospital"`
-	Address     string             `json:"address"`
-	Key         identity.PublicKey `json:"key"`
-	Quota       int                `json:"quota"`
-	IsSuspended bool               `json:"suspended,omitempty"`
-	IsRemoved   bool               `json:"removed,omitempty"`
+	Hospital string             `json:"hospital"`
+	Address  string             `json:"address"`
+	Key      identity.PublicKey `json:"key"`
+	Quota    int                `json:"quota"`
+	// SampleQuota is absent in entries of format version 1.
+	SampleQuota uint64 `json:"sample_quota,omitempty"`
+	IsSuspended bool   `json:"suspended,omitempty"`
+	IsRemoved   bool   `json:"removed,omitempty"`
 }
 
 // Workstation holds the whole new record of a workstation that was enrolled, changed or revoked. A name identifies

@@ -51,7 +51,7 @@ func addOwnModelMode(command *cobra.Command, options *demo.Options) {
 		if options.ExecutablePath, err = os.Executable(); err != nil {
 			return err
 		}
-		if own.Manifest, own.Model, err = loadModel(*modelPath); err != nil {
+		if own.Manifest, own.Model, err = loadModel(*modelPath, nil); err != nil {
 			return err
 		}
 		own.Command = arguments

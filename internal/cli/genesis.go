@@ -48,7 +48,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 		if terms.Auditors, err = parseAuditors(*auditors); err != nil {
 			return nil, fmt.Errorf("--auditor: %w", err)
 		}
-		if terms.Manifest, terms.Model, err = loadModel(*modelPath); err != nil {
+		if terms.Manifest, terms.Model, err = loadModel(*modelPath, nil); err != nil {
 			return nil, err
 		}
 		requests := make([]*founding.Request, len(requestPaths))
@@ -130,19 +130,42 @@ func newGenesisShowCommand() *cobra.Command {
 		}
 		isSigned := genesis.VerifySignatures() == nil
 		members := &genesis.Membership
-		return &report{map[string]any{"fingerprint": fingerprint, "signed": isSigned, "charter": genesis.Charter}, func(table io.Writer) {
+		hospitals := members.ResolveSampleQuotas()
+		enrolledSamples := members.SumEnrolledSamples()
+		description := map[string]any{
+			"fingerprint": fingerprint, "signed": isSigned, "charter": genesis.Charter,
+			"hospitals": hospitals, "enrolled_samples": enrolledSamples,
+		}
+		return &report{description, func(table io.Writer) {
 			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of %d\nworkstations\t%d\nmodel\t%v, %d averaged parameters\n",
 				genesis.Name, fingerprint, isSigned, identity.GetQuorum(len(members.Hospitals)), len(members.Hospitals), len(members.Workstations),
 				genesis.Model, members.Manifest.CountParameters())
-			writeMembers(table, members.Hospitals, members.Auditors, &members.Settings)
+			writeMembers(table, hospitals, enrolledSamples, members.Auditors, &members.Settings)
 		}}, nil
 	})
 }
 
-func writeMembers(table io.Writer, hospitals []membership.Hospital, auditors []membership.Auditor, settings *membership.Settings) {
-	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address")
+func sumSampleQuotas(hospitals []membership.Hospital) (total uint64) {
 	for _, hospital := range hospitals {
-		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\n", hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key, hospital.Address)
+		total += hospital.SampleQuota
+	}
+	return total
+}
+
+func formatSampleQuota(quota, total uint64) string {
+	return fmt.Sprintf("%d (%.1f%%)", quota, 100*float64(quota)/float64(total))
+}
+
+func writeMembers(
+	table io.Writer, hospitals []membership.Hospital, enrolledSamples map[string]uint64,
+	auditors []membership.Auditor, settings *membership.Settings,
+) {
+	totalQuota := sumSampleQuotas(hospitals)
+	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples")
+	for _, hospital := range hospitals {
+		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d\n",
+			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key, hospital.Address,
+			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name])
 	}
 	if len(auditors) > 0 {
 		fmt.Fprintln(table, "\nauditor\tkey")

@@ -15,14 +15,14 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/operator"
+	"tavora.example/fedledger/internal/wire"
 )
 
 func newGovernanceCommand() *cobra.Command {
 	return newGroupCommand("governance", "Change the consortium with a quorum of hospitals",
-		newProposeCommand(), newGovernanceShowCommand(),
-		newVoteCommand("approve", "Approve a proposal for this hospital", func(id uint64) governance.Action { return governance.Action{Approve: id} }),
-		newVoteCommand("withdraw", "Withdraw a proposal of this hospital", func(id uint64) governance.Action { return governance.Action{Withdraw: id} }))
+		newProposeCommand(), newGovernanceShowCommand(), newApproveCommand(), newWithdrawCommand())
 }
 
 func parseProposalID(text string) (uint64, error) {
@@ -31,20 +31,6 @@ func parseProposalID(text string) (uint64, error) {
 		return 0, fmt.Errorf("the proposal's ID is %q, expected a number from 1", text)
 	}
 	return id, nil
-}
-
-func newVoteCommand(name, summary string, newAction func(id uint64) governance.Action) *cobra.Command {
-	command := &cobra.Command{Use: name + " ID", Short: summary, Args: cobra.ExactArgs(1)}
-	return configureOperatorCommand(command, func(ctx context.Context, client *operator.Client, arguments []string) (*report, error) {
-		id, err := parseProposalID(arguments[0])
-		if err != nil {
-			return nil, err
-		}
-		if _, err := client.Submit(ctx, new(newAction(id)), nil); err != nil {
-			return nil, err
-		}
-		return reportProposal(ctx, client, id, false)
-	})
 }
 
 func newGovernanceShowCommand() *cobra.Command {
@@ -83,7 +69,7 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 	return &report{overview, func(table io.Writer) {
 		fmt.Fprintf(table, "round\t%d\nepoch\t%d\nquorum\t%d of %d\npaused\t%t\nmodel\t%v\n",
 			overview.Round, overview.Epoch, overview.Quorum, len(overview.Hospitals), overview.IsPaused, overview.Model)
-		writeMembers(table, overview.Hospitals, overview.Auditors, &overview.Settings)
+		writeMembers(table, overview.Hospitals, overview.EnrolledSamples, overview.Auditors, &overview.Settings)
 		if len(overview.Proposals) > 0 {
 			fmt.Fprintln(table, "\nproposal\tproposer\tstate\tchange")
 		}
@@ -93,25 +79,62 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 	}}, nil
 }
 
+// proposalDescription is the JSON output for one proposal.
+type proposalDescription struct {
+	*governance.Proposal
+	Digest wire.Digest `json:"digest"`
+	// ManifestDifferences compares the manifest of an open proposal with the current one.
+	ManifestDifferences []string `json:"manifest_differences,omitzero"`
+}
+
 func reportProposal(ctx context.Context, client *operator.Client, id uint64, waitsForDecision bool) (*report, error) {
-	proposal, quorum, err := client.GetProposal(ctx, id, waitsForDecision)
+	proposal, overview, err := client.GetProposal(ctx, id, waitsForDecision)
 	if err != nil {
 		return nil, err
 	}
 	if waitsForDecision && proposal.Outcome != auditlog.OutcomeApplied {
 		err = fmt.Errorf("proposal %d is %s", id, proposal.Outcome)
 	}
-	return &report{proposal, func(table io.Writer) {
-		fmt.Fprintf(table, "proposal\t%d\nchange\t%v\nstate\t%s\napproved by\t%s\nexpires\t%s\n",
-			id, proposal.Change, describeProposalState(proposal, quorum), strings.Join(proposal.Approvers, ", "), proposal.GetExpiry().Format(time.RFC3339))
+	description := proposalDescription{Proposal: proposal, Digest: proposal.ComputeDigest()}
+	if manifest := proposal.Change.Manifest; manifest != nil {
+		description.ManifestDifferences = manifest.ListDifferences(overview.Manifest)
+	}
+	return &report{description, func(table io.Writer) {
+		fmt.Fprintf(table, "proposal\t%d\ndigest\t%v\nchange\t%v\n", id, description.Digest, proposal.Change)
+		if proposal.Change.SampleQuota != 0 && proposal.Round == 0 {
+			writeProposedSampleQuota(table, &proposal.Change, overview)
+		}
+		fmt.Fprintf(table, "state\t%s\napproved by\t%s\nexpires\t%s\n", describeProposalState(proposal, overview.Quorum),
+			strings.Join(proposal.Approvers, ", "), proposal.GetExpiry().Format(time.RFC3339))
 		if proposal.Reason != "" {
 			fmt.Fprintf(table, "reason\t%s\n", proposal.Reason)
 		}
 		if manifest := proposal.Change.Manifest; manifest != nil {
 			fmt.Fprintln(table)
 			_ = modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model}.writeTable(table) // The caller's Flush reports a failure.
+			writeManifestDifferences(table, description.ManifestDifferences)
 		}
 	}}, err
+}
+
+func writeManifestDifferences(table io.Writer, differences []string) {
+	if len(differences) == 0 {
+		fmt.Fprintln(table, "\nNo difference from the current manifest.")
+		return
+	}
+	fmt.Fprintf(table, "\nDifferences from the current manifest:\n  %s\n", strings.Join(differences, "\n  "))
+}
+
+// writeProposedSampleQuota shows the share of each round's credit that change lets its hospital claim.
+func writeProposedSampleQuota(table io.Writer, change *governance.Change, overview *governance.Overview) {
+	var currentQuota uint64
+	if index := membership.FindHospital(overview.Hospitals, change.Name); index >= 0 {
+		currentQuota = overview.Hospitals[index].SampleQuota
+	}
+	total := sumSampleQuotas(overview.Hospitals)
+	fmt.Fprintf(table, "sample quota\t%s, from %s with %d enrolled\n",
+		formatSampleQuota(change.SampleQuota, total-currentQuota+change.SampleQuota),
+		formatSampleQuota(currentQuota, total), overview.EnrolledSamples[change.Name])
 }
 
 func describeProposalState(proposal *governance.Proposal, quorum int) string {

@@ -11,17 +11,19 @@ import (
 
 	"tavora.example/fedledger/internal/founding"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/operator"
 )
 
-// changeParser fills change, whose Kind is set, from a command's arguments. It returns the file of a proposed model.
-type changeParser func(change *governance.Change, arguments []string) (modelFile []byte, err error)
+// changeParser fills change, whose Kind is set, from a command's arguments. It returns the file of a proposed model,
+// whose rules and bounds carry over from current.
+type changeParser func(change *governance.Change, arguments []string, current *model.Manifest) ([]byte, error)
 
 func newProposeCommand() *cobra.Command {
 	var loadModel modelLoader
 	modelCommand := newChangeCommand("model FILE", "Replace the global model and its manifest", governance.SetModel,
-		func(change *governance.Change, arguments []string) ([]byte, error) {
-			manifest, file, err := loadModel(arguments[0])
+		func(change *governance.Change, arguments []string, current *model.Manifest) ([]byte, error) {
+			manifest, file, err := loadModel(arguments[0], current)
 			if err == nil {
 				*change = governance.NewModelChange(manifest, file)
 			}
@@ -36,6 +38,8 @@ func newProposeCommand() *cobra.Command {
 		newChangeCommand("replace-key REQUEST", "Give a hospital the validator key and address of a new request.json", governance.ReplaceKey, parseHospitalRequest),
 		newChangeCommand("address NAME HOST:PORT", "Change the address of a hospital's validator", governance.SetAddress, parseNamedChange),
 		newChangeCommand("quota NAME COUNT", "Change a hospital's quota of workstations", governance.SetQuota, parseNamedChange),
+		newChangeCommand("sample-quota NAME COUNT", "Change the most samples that a hospital may claim in a round",
+			governance.SetSampleQuota, parseNamedChange),
 		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseSettingsChange),
 		modelCommand,
 		newChangeCommand("pin-model DIGEST", "Keep a retained model whatever its age", governance.PinModel, parsePinChange),
@@ -56,7 +60,11 @@ func newChangeCommand(usage, summary string, kind governance.Kind, parse changeP
 	lifetime := command.Flags().Duration("expires-in", 7*24*time.Hour, "the time within which the proposal must be approved and applied")
 	return configureOperatorCommand(command, func(ctx context.Context, client *operator.Client, arguments []string) (*report, error) {
 		motion := &governance.Motion{Change: governance.Change{Kind: kind}, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli()}
-		modelFile, err := parse(&motion.Change, arguments)
+		overview, err := client.GetOverview(ctx)
+		if err != nil {
+			return nil, err
+		}
+		modelFile, err := parse(&motion.Change, arguments, overview.Manifest)
 		if err != nil {
 			return nil, err
 		}
@@ -64,12 +72,13 @@ func newChangeCommand(usage, summary string, kind governance.Kind, parse changeP
 		if err != nil {
 			return nil, err
 		}
+		_ = client.WaitForPeers(ctx) // The proposal stands, and the next query reports a failure of the validator.
 		return reportProposal(ctx, client, outcome.Proposal, false)
 	})
 }
 
 // parseNamedChange reads a name and then the one value that the change's kind needs, as far as there are arguments.
-func parseNamedChange(change *governance.Change, arguments []string) (_ []byte, err error) {
+func parseNamedChange(change *governance.Change, arguments []string, _ *model.Manifest) (_ []byte, err error) {
 	if len(arguments) > 0 {
 		change.Name = arguments[0]
 	}
@@ -80,6 +89,11 @@ func parseNamedChange(change *governance.Change, arguments []string) (_ []byte, 
 		if change.Quota, err = strconv.Atoi(arguments[1]); err != nil {
 			return nil, fmt.Errorf("the quota is %q, expected a whole number", arguments[1])
 		}
+	case governance.SetSampleQuota:
+		change.SampleQuota, err = strconv.ParseUint(arguments[1], 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("the sample quota is %q, expected a positive whole number", arguments[1])
+		}
 	case governance.AddAuditor:
 		if err := change.Key.UnmarshalText([]byte(arguments[1])); err != nil {
 			return nil, fmt.Errorf("the auditor's key: %w", err)
@@ -88,12 +102,12 @@ func parseNamedChange(change *governance.Change, arguments []string) (_ []byte, 
 	return nil, nil
 }
 
-func parseSettingsChange(change *governance.Change, arguments []string) (_ []byte, err error) {
+func parseSettingsChange(change *governance.Change, arguments []string, _ *model.Manifest) (_ []byte, err error) {
 	change.Settings, err = parseAssignments(arguments)
 	return nil, err
 }
 
-func parseHospitalRequest(change *governance.Change, arguments []string) ([]byte, error) {
+func parseHospitalRequest(change *governance.Change, arguments []string, _ *model.Manifest) ([]byte, error) {
 	request, err := founding.LoadRequest(arguments[0])
 	if err != nil {
 		return nil, err
@@ -105,6 +119,7 @@ func parseHospitalRequest(change *governance.Change, arguments []string) ([]byte
 	change.Name, change.Address, change.Key, change.ShareKey = hospital.Name, hospital.Address, hospital.Key, hospital.ShareKey
 	if change.Kind == governance.AddHospital {
 		change.Quota = hospital.Quota
+		change.SampleQuota = hospital.SampleQuota
 	}
 	return nil, nil
 }

@@ -17,7 +17,8 @@ import (
 	"tavora.example/fedledger/internal/operator"
 )
 
-const workstationListHelp = "FILE is CSV with the columns name,public_key,max_sample_count, as 'fedledger workstation init' prints them."
+const workstationListHelp = "FILE is CSV with the columns name,public_key,max_sample_count and optionally\n" +
+	"possession_proof, as 'fedledger workstation init' prints them."
 
 func newHospitalCommand() *cobra.Command {
 	return newGroupCommand("hospital", "Make a hospital's keys and manage its workstations",
@@ -37,6 +38,8 @@ func newHospitalInitCommand() *cobra.Command {
 	flags.StringVar(&application.Name, "name", "", "the hospital's name on the ledger")
 	flags.StringVar(&application.Address, "address", "", "host:port at which other hospitals dial the validator")
 	flags.IntVar(&application.Quota, "quota", 50, "the most workstations that the hospital may have enrolled at once")
+	flags.Uint64Var(&application.SampleQuota, "sample-quota", 0, "the most that its workstations' max_sample_count "+
+		"may add up to (default: the sum in --workstations, or else the median of the other hospitals)")
 	listenAddress := flags.String("listen-address", "", "local host:port to listen on (default: the port of --address, on all interfaces)")
 	listPath := flags.String("workstations", "", "a founder's first workstations, as a `FILE`")
 	requireFlags(command, "name", "address")

@@ -11,14 +11,15 @@ import (
 	"tavora.example/fedledger/internal/model"
 )
 
-// modelLoader returns the manifest and the canonical file of the model at path.
-type modelLoader func(path string) (manifest *model.Manifest, canonicalFile []byte, err error)
+// modelLoader returns the manifest and the canonical file of the model at path. Rules and bounds carry over from
+// previous, unless that is nil.
+type modelLoader func(path string, previous *model.Manifest) (manifest *model.Manifest, file []byte, err error)
 
 // addManifestFlags returns a function that loads a model, with the overrides that --tensor gives.
 func addManifestFlags(command *cobra.Command) modelLoader {
 	overrides := command.Flags().StringArray("tensor", nil, "`PATTERN=VALUE` sets the matching tensors' bound (a number) or rule (kept, averaged); repeatable, the last match wins")
-	return func(path string) (*model.Manifest, []byte, error) {
-		var options model.InferOptions
+	return func(path string, previous *model.Manifest) (*model.Manifest, []byte, error) {
+		options := model.InferOptions{Previous: previous}
 		for _, text := range *overrides {
 			separator := strings.LastIndex(text, "=")
 			override, value := model.Override{Pattern: text[:max(0, separator)]}, text[separator+1:]

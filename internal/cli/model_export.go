@@ -11,6 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -103,7 +104,7 @@ func (source *modelSource) findResultDigest(ctx context.Context, round uint64) (
 	return result.ModelDigest, nil
 }
 
-func parsePinChange(change *governance.Change, arguments []string) ([]byte, error) {
+func parsePinChange(change *governance.Change, arguments []string, _ *model.Manifest) ([]byte, error) {
 	if err := change.Model.UnmarshalText([]byte(arguments[0])); err != nil {
 		return nil, fmt.Errorf("the model's digest: %w", err)
 	}

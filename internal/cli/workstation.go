@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
 
@@ -32,7 +31,8 @@ func newWorkstationInitCommand() *cobra.Command {
 		Use:   "init --name NAME --max-sample-count COUNT",
 		Short: "Create a workstation's key and configuration, and print its line of the enrollment list",
 		Long: "Create a workstation's key and configuration, and print name,public_key,max_sample_count for the\n" +
-			"hospital's enrollment list. An existing key or configuration is never changed.",
+			"hospital's enrollment list. With --hospital, a fourth value proves that the key belongs to it.\n" +
+			"An existing key or configuration is never changed.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := membership.ValidateName(name); err != nil {
@@ -41,14 +41,14 @@ func newWorkstationInitCommand() *cobra.Command {
 			if minCount := max(1, configuration.SampleCount); maxSampleCount < minCount || maxSampleCount > membership.MaxSampleCount {
 				return fmt.Errorf("--max-sample-count is %d, expected %d to %d", maxSampleCount, minCount, membership.MaxSampleCount)
 			}
-			publicKey, keptPaths, err := directory.Initialize(configuration)
+			_, keptPaths, err := directory.Initialize(configuration)
 			if err != nil {
 				return err
 			}
 			for _, path := range keptPaths {
 				command.PrintErrf("%s exists and is unchanged\n", path)
 			}
-			return csv.NewWriter(command.OutOrStdout()).WriteAll([][]string{{name, publicKey.String(), fmt.Sprint(maxSampleCount)}})
+			return writeEnrollmentLine(command.OutOrStdout(), directory, name, configuration.Hospital, maxSampleCount)
 		},
 	}
 	addWorkstationDirectoryFlag(command, &directory)

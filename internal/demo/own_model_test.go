@@ -27,12 +27,13 @@ func writeOwnModel(t *testing.T, path string, sampleCount int, value float64) {
 func TestOwnModelIsWeightedBySampleCount(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	for index, sampleCount := range []int{4, 2, 1, 1} {
+	// The weight cap of 4 applies to the first count.
+	for index, sampleCount := range []int{100, 2, 1, 1} {
 		writeOwnModel(t, filepath.Join(directory, fmt.Sprint(index)), sampleCount, float64(index))
 	}
 	command := newDemoCommand(t, t.TempDir(), "--model", "0", "--rounds", "1", "--output", "trained", "--", "sh", "-c", `cp "$FEDLEDGER_PARTITION_INDEX" "$FEDLEDGER_OUTPUT"`)
 	command.Dir = directory
-	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "round 1: 4 updates from 8 samples") {
+	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "round 1: 4 updates from 104 samples") {
 		t.Fatalf("demo: %v\n%s", err, output)
 	}
 	content, _ := os.ReadFile(filepath.Join(directory, "trained"))

@@ -78,7 +78,7 @@ func checkOwnRequest(directory string, charter *membership.Charter) (*Request, e
 	}
 	name := request.Hospital.Name
 	if !slices.Contains(charter.Membership.Hospitals, request.Hospital) {
-		return nil, fmt.Errorf("the charter lacks hospital %q with the address, keys and quota of its request", name)
+		return nil, fmt.Errorf("the charter lacks hospital %q with the address, keys and quotas of its request", name)
 	}
 	enrolled := slices.DeleteFunc(slices.Clone(charter.Membership.Workstations), func(workstation membership.Workstation) bool {
 		return workstation.Hospital != name

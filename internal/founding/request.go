@@ -7,6 +7,7 @@
 package founding
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -41,6 +42,8 @@ type Application struct {
 	// Address is the host and port at which others will dial the validator.
 	Address string
 	Quota   int
+	// SampleQuota is 0 for the sum of the MaxSampleCount of Workstations.
+	SampleQuota uint64
 	// Workstations need no Hospital field.
 	Workstations []membership.Workstation
 }
@@ -71,6 +74,12 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 	for _, workstation := range application.Workstations {
 		workstation.Hospital = application.Name
 		request.Workstations = append(request.Workstations, workstation)
+	}
+	own := membership.Membership{Workstations: request.Workstations}
+	request.Hospital.SampleQuota = cmp.Or(application.SampleQuota, own.SumEnrolledSamples()[application.Name])
+	own.Hospitals = []membership.Hospital{request.Hospital}
+	if err := own.CheckSampleQuotas(); err != nil {
+		return nil, err
 	}
 	request.Signature = key.Sign(request.computeDigest())
 	if err := request.Verify(); err != nil {

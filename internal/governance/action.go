@@ -22,12 +22,14 @@ const (
 	MaxActionsPerRound = 64
 )
 
-// Action is one request of a hospital. Exactly one field is set.
+// Action is one request of a hospital. Exactly one field is set, apart from ProposalDigest.
 type Action struct {
 	Propose *Motion `cbor:",omitempty"`
 	// Approve and Withdraw are proposal IDs. Only its proposer can withdraw a proposal.
 	Approve  uint64 `cbor:",omitempty"`
 	Withdraw uint64 `cbor:",omitempty"`
+	// ProposalDigest binds Approve to the content that the approver has read.
+	ProposalDigest wire.Digest `cbor:",omitzero"`
 	// Enroll adds workstations, and replaces the record of those that the hospital has enrolled before.
 	Enroll []Enrollment `cbor:",omitempty"`
 	// Revoke holds names of workstations.
@@ -47,6 +49,8 @@ type Enrollment struct {
 	Name           string
 	Key            identity.PublicKey
 	MaxSampleCount uint32
+	// PossessionProof is the result of ProvePossession, or zero. It decides a conflict with another hospital.
+	PossessionProof identity.Signature
 }
 
 // Submission is the body of a governance payload. The payload's signature binds it to its author and round, and
@@ -84,6 +88,9 @@ func (action *Action) Validate() error {
 	switch count := len(action.Enroll) + len(action.Revoke); {
 	case fieldCount != 1:
 		return fmt.Errorf("action sets %d fields, expected 1", fieldCount)
+	case (action.Approve == 0) != (action.ProposalDigest == wire.Digest{}):
+		return fmt.Errorf("action approves proposal %d with digest %v, expected both or neither",
+			action.Approve, action.ProposalDigest)
 	case count > MaxWorkstationsPerAction:
 		return fmt.Errorf("action names %d workstations, expected at most %d", count, MaxWorkstationsPerAction)
 	case action.ShareKey != nil:

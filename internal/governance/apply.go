@@ -11,7 +11,10 @@ import (
 // editMembership returns a valid copy of members that edit has changed.
 func editMembership(members *membership.Membership, edit func(*membership.Membership) error) (*membership.Membership, error) {
 	edited := *members
-	edited.Hospitals, edited.Workstations, edited.Auditors = slices.Clone(members.Hospitals), slices.Clone(members.Workstations), slices.Clone(members.Auditors)
+	// An absent sample quota follows the enrollments, so it is fixed before they can change.
+	edited.Hospitals = members.ResolveSampleQuotas()
+	edited.Workstations = slices.Clone(members.Workstations)
+	edited.Auditors = slices.Clone(members.Auditors)
 	if err := edit(&edited); err != nil {
 		return nil, err
 	}
@@ -35,6 +38,7 @@ func (change *Change) applyTo(members *membership.Membership) error {
 	switch change.Kind {
 	case AddHospital:
 		members.Hospitals = append(members.Hospitals, change.getHospital())
+		members.Hospitals = members.ResolveSampleQuotas()
 	case AddAuditor:
 		members.Auditors = append(members.Auditors, membership.Auditor{Name: change.Name, Key: change.Key})
 	case RemoveAuditor:
@@ -91,6 +95,8 @@ func (change *Change) applyToHospital(members *membership.Membership) error {
 		hospital.Address = change.Address
 	case SetQuota:
 		hospital.Quota = change.Quota
+	case SetSampleQuota:
+		return setSampleQuota(members, hospital, change.SampleQuota)
 	default:
 		hospital.IsSuspended = change.Kind == SuspendHospital
 	}
@@ -140,7 +146,7 @@ func (action *Action) applyOwnAction(members *membership.Membership, hospital st
 			members.Workstations[id] = workstation
 		}
 	}
-	return nil
+	return reclaimKeys(members, hospital, action.Enroll)
 }
 
 // GetWorkstation returns the record of enrollment at hospital.

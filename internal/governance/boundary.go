@@ -108,7 +108,8 @@ func (session *Session) listChangedRecords(next *membership.Membership) (entries
 	newHospitalEntry := func(hospital membership.Hospital) auditlog.Hospital {
 		return auditlog.Hospital{
 			Header: session.newHeader(auditlog.TypeHospital), Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key,
-			Quota: hospital.Quota, IsSuspended: hospital.IsSuspended, IsRemoved: membership.FindHospital(next.Hospitals, hospital.Name) < 0,
+			Quota: hospital.Quota, SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended,
+			IsRemoved: membership.FindHospital(next.Hospitals, hospital.Name) < 0,
 		}
 	}
 	for _, hospital := range current.Hospitals {

@@ -19,13 +19,14 @@ type Kind string
 
 // Kinds of change, with the fields that each uses.
 const (
-	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, Quota
+	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, Quota, SampleQuota
 	RemoveHospital  Kind = "remove_hospital"  // Name
 	SuspendHospital Kind = "suspend_hospital" // Name
 	ResumeHospital  Kind = "resume_hospital"  // Name
 	ReplaceKey      Kind = "replace_key"      // Name, Address, Key, ShareKey
 	SetAddress      Kind = "set_address"      // Name, Address
 	SetQuota        Kind = "set_quota"        // Name, Quota
+	SetSampleQuota  Kind = "set_sample_quota" // Name, SampleQuota
 	SetSettings     Kind = "set_settings"     // Settings
 	SetModel        Kind = "set_model"        // Model, Manifest, ManifestDigest
 	PauseTraining   Kind = "pause_training"
@@ -52,6 +53,8 @@ type Change struct {
 	Key      identity.PublicKey    `json:"key,omitzero"`
 	ShareKey escrow.PublicShareKey `json:"share_key,omitzero"`
 	Quota    int                   `json:"quota,omitzero"`
+	// SampleQuota may be 0 for AddHospital, which then applies the default.
+	SampleQuota uint64 `json:"sample_quota,omitzero"`
 	// Settings holds only the settings that change, so that concurrent proposals do not undo each other.
 	Settings map[string]string `json:"settings,omitempty"`
 	// Model is the digest of the model's canonical file.
@@ -83,7 +86,13 @@ func (change *Change) describe() (text string, stated Change) {
 	switch change.Kind {
 	case AddHospital:
 		stated.Address, stated.Key, stated.ShareKey, stated.Quota = change.Address, change.Key, change.ShareKey, change.Quota
-		return fmt.Sprintf("add hospital %q at %q with quota %d and key %v", change.Name, change.Address, change.Quota, change.Key), stated
+		stated.SampleQuota = change.SampleQuota
+		sampleQuota := "the median sample quota"
+		if change.SampleQuota != 0 {
+			sampleQuota = fmt.Sprint("sample quota ", change.SampleQuota)
+		}
+		return fmt.Sprintf("add hospital %q at %q with quota %d, %s and key %v",
+			change.Name, change.Address, change.Quota, sampleQuota, change.Key), stated
 	case ReplaceKey:
 		stated.Address, stated.Key, stated.ShareKey = change.Address, change.Key, change.ShareKey
 		return fmt.Sprintf("replace the validator of hospital %q with key %v at %q", change.Name, change.Key, change.Address), stated
@@ -93,6 +102,9 @@ func (change *Change) describe() (text string, stated Change) {
 	case SetQuota:
 		stated.Quota = change.Quota
 		return fmt.Sprintf("set the quota of hospital %q to %d", change.Name, change.Quota), stated
+	case SetSampleQuota:
+		stated.SampleQuota = change.SampleQuota
+		return fmt.Sprintf("set the sample quota of hospital %q to %d", change.Name, change.SampleQuota), stated
 	case AddAuditor:
 		stated.Key = change.Key
 		return fmt.Sprintf("add auditor %q with key %v", change.Name, change.Key), stated
@@ -154,5 +166,8 @@ func (change *Change) changesCommittee() bool {
 }
 
 func (change *Change) getHospital() membership.Hospital {
-	return membership.Hospital{Name: change.Name, Address: change.Address, Key: change.Key, ShareKey: change.ShareKey, Quota: change.Quota}
+	return membership.Hospital{
+		Name: change.Name, Address: change.Address, Key: change.Key, ShareKey: change.ShareKey,
+		Quota: change.Quota, SampleQuota: change.SampleQuota,
+	}
 }

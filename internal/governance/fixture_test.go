@@ -2,6 +2,7 @@ package governance
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -44,7 +45,10 @@ func deriveShareKey(name string) escrow.PublicShareKey {
 func formatHospital(index int) string { return fmt.Sprint("hospital-", index) }
 
 func newAddition(name string) Change {
-	return Change{Kind: AddHospital, Name: name, Address: name + ":1", Key: deriveKey(name), ShareKey: deriveShareKey(name), Quota: testQuota}
+	return Change{
+		Kind: AddHospital, Name: name, Address: name + ":1", Key: deriveKey(name), ShareKey: deriveShareKey(name),
+		Quota: testQuota, SampleQuota: 1000 * testQuota,
+	}
 }
 
 func newReplacement(name, keyName string) Change {
@@ -109,12 +113,18 @@ func (ledger *testLedger) requireRefused(hospital int, action Action, expected s
 	}
 }
 
+// newApproval returns the approval of proposal id, with an arbitrary digest if that does not exist.
+func (ledger *testLedger) newApproval(id uint64) Action {
+	proposal := FindProposal(ledger.session.GetOverview("", id).Proposals, id)
+	return *cmp.Or(proposal, &Proposal{ID: id}).NewApproval()
+}
+
 // proposeChange has the first of hospitals propose change, and the others approve it.
 func (ledger *testLedger) proposeChange(change Change, hospitals ...int) (id uint64) {
 	ledger.t.Helper()
 	id = ledger.requireAccepted(hospitals[0], newProposeAction(change))
 	for _, hospital := range hospitals[1:] {
-		ledger.requireAccepted(hospital, Action{Approve: id})
+		ledger.requireAccepted(hospital, ledger.newApproval(id))
 	}
 	return id
 }

@@ -26,6 +26,7 @@ func drawAction(t *rapid.T) Action {
 		newProposeAction(Change{Kind: SuspendHospital, Name: hospital}), newProposeAction(newSettingsChange("max_sample_count", fmt.Sprint(500*number))),
 		newProposeAction(Change{Kind: AddAuditor, Name: fmt.Sprint(number), Key: deriveKey(keyName)}),
 		newProposeAction(Change{Kind: RemoveAuditor, Name: fmt.Sprint(number)}), newProposeAction(NewModelChange(model.NewFlatModel(number + 1))),
+		newProposeAction(Change{Kind: SetSampleQuota, Name: hospital, SampleQuota: uint64(700 * number)}),
 	}).Draw(t, "action")
 }
 
@@ -33,7 +34,8 @@ func drawAction(t *rapid.T) Action {
 func listRecords(members *membership.Membership) map[string]string {
 	records := map[string]string{}
 	for _, hospital := range members.Hospitals {
-		records["hospital "+hospital.Name] = fmt.Sprint(hospital.Address, hospital.Key, hospital.Quota, hospital.IsSuspended)
+		records["hospital "+hospital.Name] = fmt.Sprint(hospital.Address, hospital.Key, hospital.Quota,
+			hospital.SampleQuota, hospital.IsSuspended)
 	}
 	for _, workstation := range members.Workstations {
 		records["workstation "+workstation.Name] = fmt.Sprint(workstation.Hospital, workstation.Key, workstation.MaxSampleCount, workstation.IsRevoked)
@@ -48,7 +50,9 @@ func replayRecords(records map[string]string, entries []any) {
 	for _, entry := range entries {
 		switch entry := entry.(type) {
 		case auditlog.Hospital:
-			if records["hospital "+entry.Hospital] = fmt.Sprint(entry.Address, entry.Key, entry.Quota, entry.IsSuspended); entry.IsRemoved {
+			records["hospital "+entry.Hospital] = fmt.Sprint(entry.Address, entry.Key, entry.Quota,
+				entry.SampleQuota, entry.IsSuspended)
+			if entry.IsRemoved {
 				delete(records, "hospital "+entry.Hospital)
 			}
 		case auditlog.Workstation:
@@ -102,7 +106,7 @@ func TestAnySequenceKeepsTheMembershipValidAndLogged(t *testing.T) {
 				abstainer := hospitals.Draw(t, "abstainer")
 				for hospital := range len(ledger.members.Hospitals) {
 					if outcome.Proposal != 0 && hospital != abstainer && rapid.IntRange(0, 9).Draw(t, "approves") < 9 {
-						ledger.submit(hospital, Action{Approve: outcome.Proposal})
+						ledger.submit(hospital, ledger.newApproval(outcome.Proposal))
 					}
 				}
 			},
@@ -116,7 +120,8 @@ func TestAnySequenceKeepsTheMembershipValidAndLogged(t *testing.T) {
 
 func FuzzSubmission(f *testing.F) {
 	for _, action := range []Action{
-		newEnrollAction("a", "a"), {Approve: 1}, newProposeAction(newAddition("new")), newProposeAction(newSettingsChange("grace_period", "1s")),
+		newEnrollAction("a", "a"), {Approve: 1, ProposalDigest: wire.Digest{1}},
+		newProposeAction(newAddition("new")), newProposeAction(newSettingsChange("grace_period", "1s")),
 		newProposeAction(NewModelChange(model.NewFlatModel(3))),
 	} {
 		f.Add(wire.Encode(Submission{Action: action}))
@@ -128,8 +133,8 @@ func FuzzSubmission(f *testing.F) {
 		}
 		ledger := newTestLedger(t, 4)
 		ledger.submit(0, submission.Action)
-		ledger.submit(1, Action{Approve: 1})
-		ledger.submit(2, Action{Approve: 1})
+		ledger.submit(1, ledger.newApproval(1))
+		ledger.submit(2, ledger.newApproval(1))
 		if err := ledger.finishRound().Membership.Validate(); err != nil {
 			t.Fatal(err)
 		}

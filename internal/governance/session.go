@@ -91,13 +91,14 @@ func (session *Session) executeAction(hospital int, action *Action) (proposalID 
 	case action.Propose != nil:
 		return session.openProposal(name, action.Propose)
 	case action.Approve != 0:
-		entry, err = session.approveProposal(name, action.Approve)
+		entry, err = session.approveProposal(name, action.Approve, action.ProposalDigest)
 		return action.Approve, entry, err
 	case action.Withdraw != 0:
 		return action.Withdraw, nil, session.withdrawProposal(name, action.Withdraw)
 	}
 	next, err := editMembership(session.next, func(members *membership.Membership) error { return action.applyOwnAction(members, name) })
-	if err == nil && (!slices.Equal(next.Workstations, session.next.Workstations) || !slices.Equal(next.Hospitals, session.next.Hospitals)) {
+	if err == nil && (!slices.Equal(next.Workstations, session.next.Workstations) ||
+		!slices.Equal(next.Hospitals, session.next.ResolveSampleQuotas())) {
 		session.next = next
 	}
 	return 0, nil, err
@@ -135,10 +136,16 @@ func (session *Session) openProposal(proposer string, motion *Motion) (id uint64
 	}, nil
 }
 
-func (session *Session) approveProposal(approver string, id uint64) (entry any, err error) {
+func (session *Session) approveProposal(approver string, id uint64, digest wire.Digest) (entry any, err error) {
 	proposal, err := session.findOpenProposal(id)
-	if err != nil || slices.Contains(proposal.Approvers, approver) {
+	if err != nil {
 		return nil, err
+	}
+	if actual := proposal.ComputeDigest(); actual != digest {
+		return nil, fmt.Errorf("proposal %d has digest %v, expected %v; it is: %v", id, actual, digest, proposal.Change)
+	}
+	if slices.Contains(proposal.Approvers, approver) {
+		return nil, nil
 	}
 	proposal.Approvers = append(slices.Clip(proposal.Approvers), approver)
 	return auditlog.Approval{Header: session.newHeader(auditlog.TypeApproval), Proposal: id, Hospital: approver}, nil
@@ -182,12 +189,17 @@ func (session *Session) GetOverview(hospital string, proposalID uint64) *Overvie
 	members := session.current
 	overview := &Overview{
 		Round: session.round, Quorum: identity.GetQuorum(len(members.Hospitals)), IsPaused: members.IsPaused, Settings: members.Settings,
-		Hospitals: members.Hospitals, Auditors: members.Auditors, Proposals: slices.Concat(session.state.Closed, session.state.Open),
+		Hospitals: members.ResolveSampleQuotas(), EnrolledSamples: members.SumEnrolledSamples(),
+		Auditors: members.Auditors, Proposals: slices.Concat(session.state.Closed, session.state.Open),
 	}
 	for index := range overview.Proposals {
 		if proposal := &overview.Proposals[index]; proposal.ID != proposalID {
 			proposal.Change.Manifest = nil
 		}
+	}
+	selected := FindProposal(session.state.Open, proposalID)
+	if proposalID == 0 || selected != nil && selected.Change.Kind == SetModel {
+		overview.Manifest = &members.Manifest
 	}
 	for _, workstation := range session.next.Workstations {
 		if workstation.Hospital == hospital {

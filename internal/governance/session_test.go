@@ -24,7 +24,7 @@ func TestChangeNeedsAQuorumAndARoundBoundary(t *testing.T) {
 	if ledger.session.IsChangeWaiting() || ledger.finishRound().Membership.IsPaused {
 		t.Fatal("3 approvals pause training, expected 4")
 	}
-	ledger.requireAccepted(3, Action{Approve: id})
+	ledger.requireAccepted(3, ledger.newApproval(id))
 	if !ledger.session.IsChangeWaiting() || ledger.members.IsPaused || ledger.session.GetNextMembership().IsPaused {
 		t.Fatal("the approved change does not wait for the end of the round")
 	}
@@ -32,7 +32,7 @@ func TestChangeNeedsAQuorumAndARoundBoundary(t *testing.T) {
 	if transition := ledger.finishRound(); !transition.Membership.IsPaused || transition.StartsEpoch {
 		t.Errorf("transition is %+v, expected a pause within the epoch", transition)
 	}
-	ledger.requireRefused(4, Action{Approve: id}, "already applied")
+	ledger.requireRefused(4, ledger.newApproval(id), "already applied")
 	if count := countEntries[auditlog.Approval](ledger.entries); count != 3 {
 		t.Errorf("the log has %d approvals, expected 3", count)
 	}
@@ -187,7 +187,7 @@ func TestReplayedSubmissionHasNoEffect(t *testing.T) {
 func TestExhaustedActionsEndTheRound(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	for range MaxActionsPerRound {
-		ledger.requireRefused(0, Action{Approve: 1}, "not open")
+		ledger.requireRefused(0, ledger.newApproval(1), "not open")
 	}
 	excess := &Submission{Index: MaxActionsPerRound, Action: newProposeAction(Change{Kind: PauseTraining})}
 	if entries := ledger.session.Execute(0, excess); len(entries) != 0 || !ledger.session.IsChangeWaiting() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -47,6 +48,19 @@ type Proposal struct {
 // GetExpiry returns the agreed time from which motion cannot be applied.
 func (motion *Motion) GetExpiry() time.Time { return time.UnixMilli(motion.ExpiresUnixMillis).UTC() }
 
+// ComputeDigest identifies what an approver of proposal agrees to. ManifestDigest stands for a model's manifest.
+func (proposal *Proposal) ComputeDigest() wire.Digest {
+	motion := proposal.Motion
+	motion.Change.Manifest = nil
+	// The zero domain suffices, because the signature of the approval's payload covers the ledger.
+	return wire.Domain{}.Hash("governance-proposal", proposal.ID, proposal.Proposer, motion)
+}
+
+// NewApproval returns the action that approves proposal, and no other proposal with its ID.
+func (proposal *Proposal) NewApproval() *Action {
+	return &Action{Approve: proposal.ID, ProposalDigest: proposal.ComputeDigest()}
+}
+
 // FindProposal returns the element of proposals with id, or nil.
 func FindProposal(proposals []Proposal, id uint64) *Proposal {
 	if index := slices.IndexFunc(proposals, func(proposal Proposal) bool { return proposal.ID == id }); index >= 0 {
@@ -65,6 +79,10 @@ type Overview struct {
 	Settings  membership.Settings   `json:"settings"`
 	Hospitals []membership.Hospital `json:"hospitals"`
 	Auditors  []membership.Auditor  `json:"auditors"`
+	// EnrolledSamples holds, by hospital, the sum of its workstations' max_sample_count.
+	EnrolledSamples map[string]uint64 `json:"enrolled_samples"`
+	// Manifest is that of the current model. It is nil in the overview for a proposal that has no manifest.
+	Manifest *model.Manifest `json:"-" cbor:"manifest,omitempty"`
 	// Proposals holds the latest closed proposals, then the open ones.
 	Proposals []Proposal `json:"proposals"`
 	// Workstations holds those of the operator's hospital, with the changes that take effect in the next round.

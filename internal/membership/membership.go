@@ -21,6 +21,9 @@ type Hospital struct {
 	ShareKey escrow.PublicShareKey `json:"share_key"`
 	// Quota is the most workstations that the hospital may have enrolled at once.
 	Quota int `json:"quota"`
+	// SampleQuota limits the sum of MaxSampleCount over those workstations, and so the hospital's credit in a round.
+	// If it is 0, Membership.ResolveSampleQuotas gives its value.
+	SampleQuota uint64 `json:"sample_quota,omitempty"`
 	// IsSuspended keeps the hospital's workstations out of rounds. Its validator still votes.
 	IsSuspended bool `json:"suspended,omitempty"`
 }

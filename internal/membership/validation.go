@@ -87,7 +87,7 @@ func (membership *Membership) Validate() error {
 			return err
 		}
 	}
-	return nil
+	return membership.CheckSampleQuotas()
 }
 
 func (hospital *Hospital) validate(enrolledCount int) error {

@@ -35,6 +35,8 @@ type InferOptions struct {
 	// Overrides apply in order, so the last match wins. Each must match a tensor. An override that matches a tied
 	// tensor applies to all tensors that share its values. A bound has no effect on a kept tensor.
 	Overrides []Override
+	// Previous, if not nil, replaces the default rule and bound of each float tensor whose name it has.
+	Previous *Manifest
 }
 
 // InferManifest returns a valid manifest for a safetensors file. By default, float tensors are averaged and all
@@ -49,7 +51,7 @@ func InferManifest(file []byte, options InferOptions) (*Manifest, error) {
 		return nil, err
 	}
 	manifest := &Manifest{Tensors: specs}
-	overrides, err := manifest.resolveOverrides(options.Overrides)
+	overrides, err := manifest.resolveOverrides(options)
 	if err != nil {
 		return nil, err
 	}
@@ -74,10 +76,10 @@ func InferManifest(file []byte, options InferOptions) (*Manifest, error) {
 	return manifest, nil
 }
 
-// resolveOverrides merges overrides into one for each source name.
-func (manifest *Manifest) resolveOverrides(overrides []Override) (map[string]Override, error) {
-	resolved := map[string]Override{}
-	for _, override := range overrides {
+// resolveOverrides merges options into one override for each source name.
+func (manifest *Manifest) resolveOverrides(options InferOptions) (map[string]Override, error) {
+	resolved := manifest.listInheritedOverrides(options.Previous)
+	for _, override := range options.Overrides {
 		if override.Bound == 0 && override.Rule == "" || override.Bound < 0 || !isFinite(override.Bound) {
 			return nil, fmt.Errorf("override %q: bound=%g, expected a finite positive bound or a rule", override.Pattern, override.Bound)
 		}

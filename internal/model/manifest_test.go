@@ -143,7 +143,8 @@ func TestInferNamesCause(t *testing.T) {
 		{nil, []Override{{Pattern: "step", Rule: Averaged}}, "cannot be averaged"},
 		{nil, []Override{{Pattern: "a", Rule: Kept}}, "no averaged coordinate"},
 	} {
-		_, err := InferManifest(buildFile(test.metadata, newF32("a", 1), newCounter("step", 0)), InferOptions{test.overrides})
+		_, err := InferManifest(buildFile(test.metadata, newF32("a", 1), newCounter("step", 0)),
+			InferOptions{Overrides: test.overrides})
 		checkError(t, err, test.expected)
 	}
 	manifest, _ := inferModel(buildFile(nil, newF32("a", 1, 2)))

@@ -20,6 +20,12 @@ func (validator *Validator) SubmitAction(action *governance.Action) *governance.
 	return response.Outcome
 }
 
+// ApproveProposal reads and approves proposal id as the validator's operator.
+func (validator *Validator) ApproveProposal(id uint64) {
+	response := validator.Call(validator.Key, protocol.Request{Operation: protocol.GetGovernance})
+	validator.SubmitAction(governance.FindProposal(response.Overview.Proposals, id).NewApproval())
+}
+
 // AddHospital has the first quorum of running validators approve one more hospital, and waits until all running
 // validators are ready in the next epoch.
 func (cluster *Cluster) AddHospital() *Validator {
@@ -61,6 +67,6 @@ func (cluster *Cluster) ApproveChange(change governance.Change) {
 	proposal := running[0].SubmitAction(&governance.Action{Propose: motion}).Proposal
 	cluster.RunFor(time.Second)
 	for _, approver := range running[1:running[0].Node.GetStatus().Quorum] {
-		approver.SubmitAction(&governance.Action{Approve: proposal})
+		approver.ApproveProposal(proposal)
 	}
 }

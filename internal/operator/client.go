@@ -20,11 +20,7 @@ import (
 	"tavora.example/fedledger/internal/transport"
 )
 
-const (
-	pollInterval = 200 * time.Millisecond
-	// maxExecutionLag is how long an approval waits for a proposal that another validator may have executed first.
-	maxExecutionLag = 3 * time.Second
-)
+const pollInterval = 200 * time.Millisecond
 
 var errNoAnswer = errors.New("no answer from the validator")
 
@@ -123,9 +119,6 @@ func (client *Client) Submit(ctx context.Context, action *governance.Action, mod
 	if err := action.Validate(); err != nil {
 		return nil, err
 	}
-	if action.Approve != 0 {
-		client.waitForProposal(ctx, action.Approve)
-	}
 	request := protocol.Request{Operation: protocol.SubmitAction, Action: action}
 	if modelFile != nil {
 		if _, err := client.call(ctx, protocol.Request{Operation: protocol.BeginModelUpload, Action: action}, nil); err != nil {
@@ -144,19 +137,6 @@ func (client *Client) Submit(ctx context.Context, action *governance.Action, mod
 		return nil, &protocol.Refusal{Code: protocol.RefusalInvalid, Reason: response.Outcome.Refusal}
 	}
 	return response.Outcome, nil
-}
-
-// waitForProposal returns once the validator knows proposal id, fails, or has had maxExecutionLag to execute it.
-// The request that follows reports any error.
-func (client *Client) waitForProposal(ctx context.Context, id uint64) {
-	deadline := time.Now().Add(maxExecutionLag)
-	_ = poll(ctx, func() error {
-		overview, err := client.getOverview(ctx, id)
-		if err == nil && governance.FindProposal(overview.Proposals, id) == nil && time.Now().Before(deadline) {
-			return fmt.Errorf("proposal %d is unknown", id)
-		}
-		return nil
-	})
 }
 
 // poll repeats check, which returns what is still missing, until it returns nil or ctx ends.
@@ -214,18 +194,22 @@ func (client *Client) WaitForRoundEnd(ctx context.Context, round uint64) error {
 	})
 }
 
-// GetProposal returns proposal id and the quorum. If waitsForDecision, it first waits until the proposal is closed.
-func (client *Client) GetProposal(ctx context.Context, id uint64, waitsForDecision bool) (proposal *governance.Proposal, quorum int, err error) {
-	check := func() error {
-		overview, err := client.getOverview(ctx, id)
+// GetProposal returns proposal id and its overview. If waitsForDecision, it first waits until the proposal is closed.
+func (client *Client) GetProposal(
+	ctx context.Context, id uint64, waitsForDecision bool,
+) (proposal *governance.Proposal, overview *governance.Overview, err error) {
+	check := func() (err error) {
+		overview, err = client.getOverview(ctx, id)
 		if err != nil {
 			return err
 		}
-		if proposal, quorum = governance.FindProposal(overview.Proposals, id), overview.Quorum; proposal == nil {
+		proposal = governance.FindProposal(overview.Proposals, id)
+		if proposal == nil {
 			return fmt.Errorf("proposal %d is neither open nor recently closed; the audit log holds all earlier ones", id)
 		}
 		if waitsForDecision && proposal.Round == 0 {
-			return fmt.Errorf("proposal %d is open with %d of %d approvals in round %d", id, len(proposal.Approvers), quorum, overview.Round)
+			return fmt.Errorf("proposal %d is open with %d of %d approvals in round %d",
+				id, len(proposal.Approvers), overview.Quorum, overview.Round)
 		}
 		return nil
 	}
@@ -234,5 +218,5 @@ func (client *Client) GetProposal(ctx context.Context, id uint64, waitsForDecisi
 	} else {
 		err = check()
 	}
-	return proposal, quorum, err
+	return proposal, overview, err
 }

@@ -19,6 +19,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/validator"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // testTimeout only ends a test that is stuck.
@@ -142,15 +143,23 @@ func TestConcurrentActionsExecuteOnceAcrossRounds(t *testing.T) {
 	}
 }
 
-func TestApprovalWaitsForAProposalThatItsValidatorLacks(t *testing.T) {
+// The approvals start before the proposal exists.
+func TestEarlyApprovalCountsOnlyWithTheProposalsDigest(t *testing.T) {
 	t.Parallel()
 	ctx, layout := startConsortium(t)
-	proposer, approver := connectOperator(ctx, t, layout, 0), connectOperator(ctx, t, layout, 1)
-	approved := make(chan error, 1)
-	go func() {
-		_, err := approver.Submit(ctx, &governance.Action{Approve: 1}, nil)
-		approved <- err
-	}()
-	_, err := proposer.Submit(ctx, newProposal(governance.Change{Kind: governance.PauseTraining}), nil)
-	requireNoError(t, errors.Join(err, <-approved))
+	proposer := connectOperator(ctx, t, layout, 0)
+	action := newProposal(governance.Change{Kind: governance.SuspendHospital, Name: "hospital-1"})
+	expected := governance.Proposal{ID: 1, Proposer: "hospital-0", Motion: *action.Propose}
+	startApproval := func(hospital int, digest wire.Digest) <-chan error {
+		approver := connectOperator(ctx, t, layout, hospital)
+		result := make(chan error, 1)
+		go func() { result <- approver.ApproveProposal(ctx, expected.ID, &digest) }()
+		return result
+	}
+	requireError(t, connectOperator(ctx, t, layout, 1).ApproveProposal(ctx, expected.ID, nil), "is not open")
+	withWrongDigest := startApproval(2, wire.Digest{1})
+	withDigest := startApproval(3, expected.ComputeDigest())
+	_, err := proposer.Submit(ctx, action, nil)
+	requireNoError(t, errors.Join(err, <-withDigest))
+	requireError(t, <-withWrongDigest, "proposal 1 has digest")
 }

@@ -20,8 +20,12 @@ import (
 
 var listColumns = []string{"name", "public_key", "max_sample_count"}
 
-// LoadWorkstationList reads a UTF-8 CSV file with the columns name, public_key and max_sample_count. A header is
-// optional. A byte order mark, CRLF, empty rows and space around a value are ignored. Errors name path and the line.
+// proofColumn is optional, and follows listColumns.
+const proofColumn = "possession_proof"
+
+// LoadWorkstationList reads a UTF-8 CSV file with the columns name, public_key, max_sample_count and, optionally,
+// possession_proof. A header is optional. A byte order mark, CRLF, empty rows and space around a value are ignored.
+// Errors name path and the line.
 func LoadWorkstationList(path string) ([]governance.Enrollment, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -49,7 +53,7 @@ func parseWorkstationList(path string, content []byte) (enrollments []governance
 		for len(fields) > 0 && fields[len(fields)-1] == "" {
 			fields = fields[:len(fields)-1]
 		}
-		if len(fields) == 0 || slices.EqualFunc(fields, listColumns, strings.EqualFold) {
+		if len(fields) == 0 || isListHeader(fields) {
 			continue
 		}
 		enrollment, err := parseEnrollment(fields)
@@ -70,7 +74,19 @@ func parseWorkstationList(path string, content []byte) (enrollments []governance
 // NormalizeName returns one form (NFC) for the accented letters of a typed name, which systems encode differently.
 func NormalizeName(name string) string { return norm.NFC.String(name) }
 
+func isListHeader(fields []string) bool {
+	return slices.EqualFunc(fields, listColumns, strings.EqualFold) ||
+		slices.EqualFunc(fields, slices.Concat(listColumns, []string{proofColumn}), strings.EqualFold)
+}
+
 func parseEnrollment(fields []string) (enrollment governance.Enrollment, err error) {
+	if proofIndex := len(listColumns); len(fields) == proofIndex+1 {
+		if err := enrollment.PossessionProof.UnmarshalText([]byte(fields[proofIndex])); err != nil {
+			return enrollment, fmt.Errorf("the line has 4 values and %s is %.80q, expected 128 hexadecimal digits",
+				proofColumn, fields[proofIndex])
+		}
+		fields = fields[:proofIndex]
+	}
 	if len(fields) != len(listColumns) {
 		return enrollment, fmt.Errorf("the line has %d comma-separated values, expected 3 in UTF-8: %s", len(fields), strings.Join(listColumns, ","))
 	}

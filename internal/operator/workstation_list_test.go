@@ -30,6 +30,18 @@ func TestWorkstationListAcceptsTypedAndExportedFiles(t *testing.T) {
 	}
 }
 
+func TestWorkstationListMixesLinesWithAndWithoutAProof(t *testing.T) {
+	content := "name,public_key,max_sample_count,possession_proof\na,KEY1,5\nb,KEY2,7,ef" + strings.Repeat("00", 63)
+	expected := []governance.Enrollment{
+		{Name: "a", Key: firstKey, MaxSampleCount: 5},
+		{Name: "b", Key: secondKey, MaxSampleCount: 7, PossessionProof: identity.Signature{0xef}},
+	}
+	actual, err := parseWorkstationList("list.csv", expandKeys(content))
+	if err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("enrollments are %v with error %v, expected %v", actual, err, expected)
+	}
+}
+
 func TestWorkstationListNamesFileAndLine(t *testing.T) {
 	for content, expected := range map[string]string{
 		"\r\na,KEY1,5\r\n\r\nb,KEY2":           "list.csv:4: the line has 2",

@@ -137,7 +137,7 @@ func (validator *validator) selectAction(overview *governance.Overview, isPropos
 	}
 	for _, proposal := range overview.Proposals {
 		if proposal.Outcome == "" && !slices.Contains(proposal.Approvers, validator.name) {
-			return &governance.Action{Approve: proposal.ID}
+			return proposal.NewApproval()
 		}
 		isProposer = isProposer && proposal.Outcome != ""
 	}

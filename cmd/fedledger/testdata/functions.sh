@@ -19,11 +19,19 @@ wait_until() { until "$@"; do sleep 0.1; done; }
 # get_field NAME COMMAND... prints a top-level field of the command's JSON output.
 get_field() { "${@:2}" --json | sed -n -E "s/^  \"$1\": \"?([^\",]*).*/\1/p"; }
 
+# approve_proposal ID PROPOSER APPROVER... approves the proposal by the digest that its proposer sees.
+approve_proposal() {
+  local digest name
+  digest=$(get_field digest fedledger governance show "$1" --directory "$2")
+  for name in "${@:3}"; do fedledger governance approve "$1" --digest "$digest" --directory "$name"; done
+}
+
 # apply_change CHANGE... has the first of $voters propose, the others approve, and waits until all have applied it.
 apply_change() {
-  local id name
+  local id
   id=$(get_field id fedledger governance propose "$@" --directory "${voters[0]}")
-  for name in "${voters[@]:1}"; do fedledger governance approve "$id" --directory "$name"; done
+  approve_proposal "$id" "${voters[@]}"
+  local name
   for name in "${voters[@]}"; do fedledger governance show "$id" --directory "$name" --wait; done
 }
 

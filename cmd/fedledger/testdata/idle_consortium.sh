@@ -21,6 +21,7 @@ for name in north south; do
   wait_until_ready $name
 done
 add_workstation north pet
+edit_file north.csv 's/,1000,/,500,/' # Three workstations now share the sample quota of two.
 expect_output 'enrolled from round 2' fedledger hospital enroll north.csv --directory north --wait
 get_height() { get_field height fedledger validator status --directory north; }
 is_quiet() { [ "$(get_height)" = "$(sleep 2 && get_height)" ]; }

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/operator"
+	"tavora.example/fedledger/internal/wire"
+)
+
+type voteFunction func(ctx context.Context, client *operator.Client, id uint64) error
+
+func newApproveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "approve ID", Short: "Approve a proposal for this hospital"}
+	digestText := command.Flags().String("digest", "",
+		"the digest that 'governance show ID' printed (default: that of the proposal that is open now)")
+	return configureVoteCommand(command, func(ctx context.Context, client *operator.Client, id uint64) error {
+		if !command.Flags().Changed("digest") {
+			return client.ApproveProposal(ctx, id, nil)
+		}
+		var digest wire.Digest
+		if err := digest.UnmarshalText([]byte(*digestText)); err != nil {
+			return fmt.Errorf("--digest: %w", err)
+		}
+		return client.ApproveProposal(ctx, id, &digest)
+	})
+}
+
+func newWithdrawCommand() *cobra.Command {
+	command := &cobra.Command{Use: "withdraw ID", Short: "Withdraw a proposal of this hospital"}
+	return configureVoteCommand(command, func(ctx context.Context, client *operator.Client, id uint64) error {
+		_, err := client.Submit(ctx, &governance.Action{Withdraw: id}, nil)
+		return err
+	})
+}
+
+func configureVoteCommand(command *cobra.Command, submitVote voteFunction) *cobra.Command {
+	command.Args = cobra.ExactArgs(1)
+	run := func(ctx context.Context, client *operator.Client, arguments []string) (*report, error) {
+		id, err := parseProposalID(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		if err := submitVote(ctx, client, id); err != nil {
+			return nil, err
+		}
+		return reportProposal(ctx, client, id, false)
+	}
+	return configureOperatorCommand(command, run)
+}

@@ -1,0 +1,67 @@
+package model
+
+import "fmt"
+
+// listInheritedOverrides returns, by source name, the rule and bound that each float tensor has in previous, which may
+// be nil. The rule of any other dtype was not a choice, so it does not carry over.
+func (manifest *Manifest) listInheritedOverrides(previous *Manifest) map[string]Override {
+	overrides := map[string]Override{}
+	if previous == nil {
+		return overrides
+	}
+	indexes := previous.indexByName()
+	for _, spec := range manifest.Tensors {
+		index, isFound := indexes[spec.Name]
+		if isFound && spec.TiedTo == "" && spec.DType.IsFloat() && previous.Tensors[index].DType.IsFloat() {
+			overrides[spec.Name] = Override{Rule: previous.Tensors[index].Rule, Bound: previous.Tensors[index].Bound}
+		}
+	}
+	return overrides
+}
+
+// ListDifferences returns one line of text for each tensor that was added, removed or changed since previous, and one
+// if the order of the common tensors has changed.
+func (manifest *Manifest) ListDifferences(previous *Manifest) []string {
+	differences := []string{}
+	previousIndexes := previous.indexByName()
+	lastIndex := -1
+	isReordered := false
+	for _, spec := range manifest.Tensors {
+		index, isFound := previousIndexes[spec.Name]
+		if !isFound {
+			differences = append(differences, fmt.Sprintf("%q is added: %s", spec.Name, spec.describeSettings()))
+			continue
+		}
+		isReordered = isReordered || index < lastIndex
+		lastIndex = index
+		before := previous.Tensors[index].describeSettings()
+		if after := spec.describeSettings(); after != before {
+			differences = append(differences, fmt.Sprintf("%q changes from %s to %s", spec.Name, before, after))
+		}
+	}
+	indexes := manifest.indexByName()
+	for _, spec := range previous.Tensors {
+		if _, isFound := indexes[spec.Name]; !isFound {
+			differences = append(differences, fmt.Sprintf("%q is removed: %s", spec.Name, spec.describeSettings()))
+		}
+	}
+	if isReordered {
+		differences = append(differences, "the order of the tensors changes")
+	}
+	return differences
+}
+
+// describeSettings states every field of spec except its name.
+func (spec TensorSpec) describeSettings() string {
+	text := fmt.Sprintf("%s %v %s", spec.DType, spec.Shape, spec.Rule)
+	if spec.Rule == Averaged {
+		text += fmt.Sprintf(" with bound %g", spec.Bound)
+	}
+	if spec.RoundsTowardZero {
+		text += ", as a variance"
+	}
+	if spec.TiedTo != "" {
+		text += fmt.Sprintf(", tied to %q", spec.TiedTo)
+	}
+	return text
+}

@@ -1,0 +1,50 @@
+package model
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"tavora.example/fedledger/internal/safetensors"
+)
+
+// encodeScalarModel returns a model of F32 scalars. The tensor "mask" is infinite, which only the rule Kept accepts.
+func encodeScalarModel(names ...string) []byte {
+	var file safetensors.File
+	for _, name := range names {
+		tensor := safetensors.Tensor{Name: name, DType: safetensors.F32, Shape: []int{1}, Data: make([]byte, 4)}
+		if name == "mask" {
+			tensor.DType.EncodeFloats(tensor.Data, []float64{math.Inf(-1)})
+		}
+		file.Tensors = append(file.Tensors, tensor)
+	}
+	return requireValue(safetensors.Encode(&file))
+}
+
+func TestRulesAndBoundsCarryOverAndDifferencesAreListed(t *testing.T) {
+	previous := requireValue(InferManifest(encodeScalarModel("bias", "frozen", "head", "mask", "old"), InferOptions{
+		Overrides: []Override{
+			{Pattern: "*", Bound: 0.5}, {Pattern: "frozen", Rule: Kept}, {Pattern: "mask", Rule: Kept},
+		},
+	}))
+	next, err := InferManifest(encodeScalarModel("bias", "frozen", "head", "mask", "new"), InferOptions{
+		Previous: previous, Overrides: []Override{{Pattern: "frozen", Rule: Averaged}, {Pattern: "head", Bound: 2}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := []string{
+		`"frozen" changes from F32 [1] kept to F32 [1] averaged with bound 64`,
+		`"head" changes from F32 [1] averaged with bound 0.5 to F32 [1] averaged with bound 2`,
+		`"new" is added: F32 [1] averaged with bound 64`,
+		`"old" is removed: F32 [1] averaged with bound 0.5`,
+	}
+	if actual := next.ListDifferences(previous); !slices.Equal(actual, expected) {
+		t.Errorf("differences are %q, expected %q", actual, expected)
+	}
+	reordered := &Manifest{Tensors: slices.Clone(next.Tensors)}
+	slices.Reverse(reordered.Tensors)
+	if actual := reordered.ListDifferences(next); !slices.Equal(actual, []string{"the order of the tensors changes"}) {
+		t.Errorf("differences of a reordered manifest are %q, expected only the order", actual)
+	}
+}
