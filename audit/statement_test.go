@@ -52,7 +52,8 @@ func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
 	if actual := formatStatement(t, longLog, Period{To: end.In(time.FixedZone("", 3600))}); actual != expected {
 		t.Errorf("statement is\n%s\nexpected\n%s", actual, expected)
 	}
-	if citation := strings.Join(strings.Split(shortLog.signCheckpoint(), "\n")[:3], " "); !strings.HasSuffix(expected, ","+citation+",0,0,200,200\n") {
+	citation := strings.Join(strings.Split(shortLog.signCheckpoint(), "\n")[:3], " ")
+	if !strings.HasSuffix(expected, ","+citation+",0,0,200,200\n") {
 		t.Errorf("statement is\n%s\nexpected it to cite %s", expected, citation)
 	}
 }

@@ -104,7 +104,8 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		if proposal.Change.SampleQuota != 0 && proposal.Round == 0 {
 			writeProposedSampleQuota(table, &proposal.Change, overview)
 		}
-		fmt.Fprintf(table, "state\t%s\napproved by\t%s\nexpires\t%s\n", describeProposalState(proposal, overview.Quorum),
+		fmt.Fprintf(table, "state\t%s\napproved by\t%s\nexpires\t%s\n",
+			describeProposalState(proposal, overview.Quorum),
 			strings.Join(proposal.Approvers, ", "), proposal.GetExpiry().Format(time.RFC3339))
 		if proposal.Reason != "" {
 			fmt.Fprintf(table, "reason\t%s\n", proposal.Reason)

@@ -33,7 +33,8 @@ func TestOwnModelIsWeightedBySampleCount(t *testing.T) {
 	}
 	command := newDemoCommand(t, t.TempDir(), "--model", "0", "--rounds", "1", "--output", "trained", "--", "sh", "-c", `cp "$FEDLEDGER_PARTITION_INDEX" "$FEDLEDGER_OUTPUT"`)
 	command.Dir = directory
-	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "round 1: 4 updates from 104 samples") {
+	output, err := command.CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "round 1: 4 updates from 104 samples") {
 		t.Fatalf("demo: %v\n%s", err, output)
 	}
 	content, _ := os.ReadFile(filepath.Join(directory, "trained"))

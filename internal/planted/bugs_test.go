@@ -40,7 +40,7 @@ var bugs = []bug{{
 }, {
 	name: "no neighbor rule", file: "round/abort_rule.go",
 	original: "FindIsolated(isSurvivor, expected)", replacement: "FindIsolated(isSurvivor, 0)",
-	detectors: []string{"privacy.TestChosenDropoutsAroundAVictim"},
+	detectors: []string{"round.TestIsolatedWorkstationAbortsARoundWithEnoughSurvivors"},
 }, {
 	name: "no duplicate check", file: "round/batch.go",
 	original: "return isCredited\n", replacement: "return isCredited && false\n",

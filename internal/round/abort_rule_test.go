@@ -108,6 +108,20 @@ func TestSurvivorsOfNegligibleWeightDoNotCoverAnUpdate(t *testing.T) {
 	}
 }
 
+// Only the victim's honest neighbors drop out, so the survivors suffice, but f hospitals know all of its pair masks.
+func TestIsolatedWorkstationAbortsARoundWithEnoughSurvivors(t *testing.T) {
+	const victimPosition = 19 * 40
+	state := newSizedFixture(repeatValue(40, 60))
+	state.sealRoster(listEqualCheckIns(60, 40, 1250))
+	neighbors := state.Roster.Graph.ListNeighbors(victimPosition)
+	reason := state.closeUploads(func(position int) bool {
+		return position <= victimPosition || !slices.Contains(neighbors, position)
+	})
+	if !strings.Contains(reason, "in 19 other hospitals") {
+		t.Errorf("abort reason is %q, expected neighbors in 19 other hospitals", reason)
+	}
+}
+
 func TestAbsentHospitalsCannotForceAnAbort(t *testing.T) {
 	for _, enrolledCounts := range [][]int{
 		{1, 1, 1, 1}, {100, 100, 1, 1}, {900, 5, 4, 4}, append(repeatValue(100, 38), repeatValue(2, 22)...),

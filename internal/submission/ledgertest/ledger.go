@@ -157,8 +157,8 @@ func (ledger *Ledger) SealRoster(edits ...func(*protocol.Roster)) {
 	round.roster = wire.Encode(roster)
 	round.rosterIndex = ledger.appendEntry(auditlog.Roster{
 		Header: round.makeHeader(auditlog.TypeRoster), RosterDigest: wire.HashBytes(round.roster),
-		OpeningDigest: wire.HashBytes(wire.Encode(round.opening)), WorkstationCount: len(roster.Members), SampleCount: roster.TotalWeight,
-		WeightCap: roster.WeightCap, TotalWeight: roster.TotalWeight,
+		OpeningDigest: wire.HashBytes(wire.Encode(round.opening)), WorkstationCount: len(roster.Members),
+		SampleCount: roster.TotalWeight, WeightCap: roster.WeightCap, TotalWeight: roster.TotalWeight,
 	})
 }
 
