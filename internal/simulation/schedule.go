@@ -44,6 +44,8 @@ type Hospital struct {
 	ProposesStaleParent bool
 	// MayLoseDisk makes the validator a possible target of FaultWipe and FaultRollback.
 	MayLoseDisk bool
+	// IsFirewalled keeps the correct requests of the workstations from all other validators.
+	IsFirewalled bool
 }
 
 // isHonest reports whether the validator signs only what one instance of the product signs.
@@ -95,6 +97,7 @@ func GenerateSchedule(seed uint64, validatorCount int) *Schedule {
 	for range drawElement(random, 0, 1, 2, 3, 4, 6, 8, 12) {
 		schedule.Faults = append(schedule.Faults, schedule.drawFault(random))
 	}
+	schedule.drawFirewalls()
 	return schedule
 }
 

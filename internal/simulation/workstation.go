@@ -77,6 +77,12 @@ func (workstation *workstation) runRounds(actor *actor) {
 			workstation.previous = current
 		}
 	}
+	if workstation.home.hospital.IsFirewalled {
+		// The last round comes first: once it has ended, no later epoch can outdate an answer.
+		for round := actor.history.getLastRound(); round > 0; round-- {
+			workstation.settleRound(actor, round)
+		}
+	}
 	workstation.isDone = true
 }
 
@@ -88,7 +94,7 @@ func (workstation *workstation) runWithFailover(actor *actor, exchange func(*con
 		target := workstation.home
 		if workstation.isPinned() {
 			timeout = pinnedTimeout
-		} else if attempt%3 > 0 {
+		} else if attempt%3 > 0 && !workstation.home.hospital.IsFirewalled {
 			target = drawElement(actor.random, actor.validators...)
 		}
 		if opened := actor.connect(&workstation.client, target, timeout); opened != nil {

@@ -44,6 +44,7 @@ func (check *checker) checkHistory(log *replayedLog) {
 		if isCorrect && finalRefusalPattern.MatchString(line.Outcome) {
 			check.require(promiseRefusal, !isCredited, "%s is credited", subject)
 		}
+		check.checkSettledOutcome(line, hospital, isCredited)
 		hasReceipt := line.Outcome == "finalized"
 		if hasReceipt && check.require(promiseReceipt, isCredited, "%s has no entry in the final log", subject) {
 			err := check.verifyReceipt(log, line, index)

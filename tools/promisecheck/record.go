@@ -90,6 +90,7 @@ type historyLine struct {
 	Outcome, Entry, Proof string
 	ReadyAt               float64 `json:"ready_at"`
 	VerifiedAt            float64 `json:"verified_at"`
+	SettledOutcome        string  `json:"settled_outcome"`
 }
 
 type export struct {

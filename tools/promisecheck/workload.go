@@ -18,6 +18,7 @@ type scenarioFile struct {
 	Seed               uint64
 	Parameters, Rounds int
 	Hospitals          []int
+	Firewall           string
 	WorkstationFaults  []struct {
 		Kind              string
 		Fraction          float64

@@ -164,5 +164,9 @@ func (current *turn) finish(receipt *workstation.Receipt, err error) {
 		event.Outcome = fmt.Sprintf("%s: %v", current.fault, err)
 	}
 	current.releaseMemory()
+	if receipt == nil && current.fleet.Scenario.Firewall != "" {
+		current.settleEvent(event)
+		return
+	}
 	current.fleet.addEvent(event)
 }

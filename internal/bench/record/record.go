@@ -41,6 +41,8 @@ type Event struct {
 	Proof       string `json:"proof,omitempty"`
 	// VerifiedAt is in Unix seconds.
 	VerifiedAt float64 `json:"verified_at,omitempty"`
+	// SettledOutcome is what a firewalled workstation without a receipt learned after the round.
+	SettledOutcome string `json:"settled_outcome,omitempty"`
 }
 
 // GetUnixSeconds converts instant to the time format of history.jsonl.

@@ -28,6 +28,8 @@ type Scenario struct {
 	WorkstationFaults []WorkstationFault `json:"workstation_faults"`
 	ValidatorFaults   []ValidatorFault   `json:"validator_faults"`
 	Expect            Expectation        `json:"expect"`
+	// Firewall, if not empty, lets each workstation reach only the validator of its own hospital.
+	Firewall string `json:"firewall,omitempty"`
 	// Settings overrides keys of membership.Settings.
 	Settings json.RawMessage `json:"settings,omitempty"`
 }
@@ -39,6 +41,12 @@ type Seconds float64
 func (seconds Seconds) GetDuration() time.Duration {
 	return time.Duration(float64(seconds) * float64(time.Second))
 }
+
+// Values of Scenario.Firewall, which state what becomes of a connection to another hospital.
+const (
+	FirewallDrop   = "drop"
+	FirewallRefuse = "refuse"
+)
 
 // Values of Arrival.Distribution.
 const (

@@ -34,6 +34,7 @@ func (scenario *Scenario) Validate() error {
 		checkRange("parameters", scenario.ParameterCount, 1, model.MaxParameterCount),
 		checkRange("rounds", scenario.RoundCount, 1, maxRoundCount),
 		checkChoice("arrival.distribution", scenario.Arrival.Distribution, ArrivalBurst, ArrivalUniform, ArrivalLognormal),
+		checkChoice("firewall", scenario.Firewall, "", FirewallDrop, FirewallRefuse),
 		checkRange("arrival.spread_s", scenario.Arrival.Spread, 0, maxSeconds),
 		checkChoice("the length of expect.outcomes", len(scenario.Expect.Outcomes), scenario.RoundCount),
 	}
