@@ -56,7 +56,7 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	if offered := request.Header.Get("Upgrade"); offered != UpgradeProtocol {
 		return http.StatusUpgradeRequired, fmt.Errorf("protocol is %q, expected %q", offered, UpgradeProtocol)
 	}
-	for connection.lane < wire.LaneCount && request.URL.Path != getLanePath(connection.lane) {
+	for connection.lane < wire.LaneCount && request.URL.Path != GetLanePath(connection.lane) {
 		connection.lane++
 	}
 	maxCount := maxLaneConnectionCount

@@ -66,7 +66,7 @@ func (link *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 		certificate: link.mesh.certificate, serverKey: link.peer.key, egressBytes: &link.mesh.egressBytes,
 		silenceTimeout: link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout),
 	}
-	connection, err := upgrader.upgrade(ctx, *link.peer.address.Load(), getLanePath(link.lane))
+	connection, err := upgrader.upgrade(ctx, *link.peer.address.Load(), GetLanePath(link.lane))
 	if err == nil {
 		upgrader.socket.Load().setTimeouts(0, 0)
 	}

@@ -160,7 +160,7 @@ func TestInvalidPeerFrameClosesConnection(t *testing.T) {
 		"heartbeat":                  {wire.LaneConsensus, Frame{Type: FrameHeartbeat}},
 	} {
 		upgrader := &upgrader{certificate: first.certificate, serverKey: second.key, silenceTimeout: testTimeout}
-		connection, err := upgrader.upgrade(t.Context(), second.address, getLanePath(test.lane))
+		connection, err := upgrader.upgrade(t.Context(), second.address, GetLanePath(test.lane))
 		requireSuccess(t, err)
 		writer := NewFrameWriter(connection)
 		requireSuccess(t, errors.Join(writer.WriteFrame(test.frame), writer.Flush()))

@@ -14,13 +14,14 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// ClientPath is the path that clients upgrade. Validators upgrade getLanePath.
+// ClientPath is the path that clients upgrade. Validators upgrade GetLanePath.
 const ClientPath = "/client"
 
 // UpgradeProtocol is the value of the Upgrade header.
 var UpgradeProtocol = "fedledger/" + strconv.Itoa(wire.Version)
 
-func getLanePath(lane wire.Lane) string { return "/peer/" + strconv.Itoa(int(lane)) }
+// GetLanePath returns the path at which a peer opens lane.
+func GetLanePath(lane wire.Lane) string { return "/peer/" + strconv.Itoa(int(lane)) }
 
 // certificateEncodings maps each identity.PublicKey that this process has used to its certificate. It holds no secret.
 var certificateEncodings sync.Map

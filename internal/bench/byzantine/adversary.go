@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -19,6 +20,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/peers"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -35,25 +37,32 @@ func (actions Actions) Add(kind scenario.ValidatorFaultKind, counter string, cou
 
 // Adversary is honest until SetFaults is called.
 type Adversary struct {
+	genesis   *membership.Genesis
 	committee *identity.Committee
 	layout    dispersal.Layout
 	key       *identity.PrivateKey
 	self      uint16
 	// workstationKeys holds the keys of the own hospital's workstations, by ID.
 	workstationKeys map[uint32]*identity.PrivateKey
+	// status is the validator's latest heartbeat.
+	status atomic.Pointer[peers.Status]
 
-	mutex   sync.Mutex
-	faults  []scenario.ValidatorFaultKind
-	actions Actions
+	mutex           sync.Mutex
+	faults          []scenario.ValidatorFaultKind
+	actions         Actions
+	orderedPayloads []ledger.Locator
 }
 
 // New returns the adversary of the validator with key. After a change of validators it can only be silent.
 func New(genesis *membership.Genesis, key *identity.PrivateKey, workstationKeys map[uint32]*identity.PrivateKey) *Adversary {
 	committee := genesis.GetCommittee()
-	return &Adversary{
+	adversary := &Adversary{
+		genesis:   genesis,
 		committee: committee, layout: dispersal.NewLayout(genesis.Membership.Manifest.CountParameters(), len(committee.Keys)),
 		key: key, self: uint16(committee.FindIndex(key.GetPublicKey())), workstationKeys: workstationKeys, actions: Actions{},
 	}
+	adversary.status.Store(&peers.Status{Epoch: committee.Epoch, Round: 1})
+	return adversary
 }
 
 // SetFaults enables exactly the behaviors in faults.
@@ -107,6 +116,8 @@ type faultyHost struct {
 	round       uint64
 	ownPayloads map[wire.Digest]payloadSubstitute
 	batches     map[wire.Digest]*batchState
+	// unsentFlood holds the costly messages of the current round, in the order in which they are sent.
+	unsentFlood []wire.Message
 }
 
 // WrapHost returns a host that sends through inner what the enabled behaviors make of each message.
@@ -134,6 +145,8 @@ func (faulty *faultyHost) Send(to identity.PublicKey, message wire.Message) {
 	switch message.Kind {
 	case consensus.KindProposal:
 		faulty.sendProposal(peer, decodeEnvelope[consensus.Proposal](message))
+	case wire.KindPeerStatus:
+		faulty.sendStatus(peer, message)
 	case consensus.KindVote:
 		faulty.sendVote(peer, message)
 	case consensus.KindTimeout:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/bench/scenario"
+	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/dispersal"
 	"tavora.example/fedledger/internal/field"
 	"tavora.example/fedledger/internal/identity"
@@ -75,6 +76,9 @@ func (faulty *faultyHost) commitGarbage(delivery *protocol.ShardDelivery, shards
 // ObserveMessage orders a batch of deliverWithGarbage once a quorum has acknowledged it. The honest code cannot,
 // because it does not know that manifest.
 func (faulty *faultyHost) ObserveMessage(message wire.Message) {
+	if message.Kind == consensus.KindProposal && faulty.isEnabled(scenario.Flood) {
+		faulty.noteProposal(message)
+	}
 	if message.Kind != wire.KindAcknowledgement {
 		return
 	}

@@ -36,7 +36,17 @@ type faultyConnection struct {
 	net.Conn
 	adversary       *Adversary
 	hasDroppedBytes atomic.Bool
+	isClosed        atomic.Bool
 	closeOnce       sync.Once
+}
+
+// Read implements net.Conn. A flooder that is not stealthy reads nothing, so its peers' answers queue up.
+func (connection *faultyConnection) Read(buffer []byte) (int, error) {
+	adversary := connection.adversary
+	for !adversary.isStealthy() && adversary.isEnabled(scenario.Flood) && !connection.isClosed.Load() {
+		time.Sleep(time.Second)
+	}
+	return connection.Conn.Read(buffer)
 }
 
 // Write implements net.Conn.
@@ -54,6 +64,7 @@ func (connection *faultyConnection) Write(data []byte) (int, error) {
 
 // Close implements net.Conn. A silent validator does not even end the stream, but waits for the peer to do so.
 func (connection *faultyConnection) Close() error {
+	connection.isClosed.Store(true)
 	if !connection.adversary.isEnabled(scenario.Silent) {
 		return connection.Conn.Close()
 	}

@@ -61,9 +61,9 @@ func (faulty *faultyHost) rewritePayload(peer int, payload protocol.Payload) []p
 	return []protocol.Payload{payload}
 }
 
-func (faulty *faultyHost) signPayload(payload protocol.Payload, body any) protocol.Payload {
+func (adversary *Adversary) signPayload(payload protocol.Payload, body any) protocol.Payload {
 	payload.Body = wire.Encode(body)
-	payload.Signature = faulty.key.Sign(payload.ComputeDigest(faulty.committee.Ledger))
+	payload.Signature = adversary.key.Sign(payload.ComputeDigest(adversary.committee.Ledger))
 	return payload
 }
 

@@ -48,6 +48,7 @@ func RunByzantineValidator(ctx context.Context, layout localcluster.Layout, inde
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() { stop(followControl(adversary.SetFaults)) }()
+	go adversary.RunFlood(ctx)
 	go func() {
 		for monitor.Sleep(ctx, actionInterval) == nil {
 			if actions := adversary.TakeActions(); len(actions) > 0 {

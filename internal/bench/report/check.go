@@ -32,6 +32,8 @@ func (run *mergedRun) checkRun(report *Report) error {
 	check := &checker{mergedRun: run}
 	check.checkCheckpoints()
 	check.checkFaults()
+	check.checkMemory()
+	check.checkSlowdown(report.Rounds)
 	for _, round := range report.Rounds {
 		check.checkResult(round, check.checkCredits(round))
 	}

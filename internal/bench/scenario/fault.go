@@ -65,6 +65,8 @@ const (
 	BadShares    ValidatorFaultKind = "bad_shares"
 	// CommitGarbage is never drawn at random, because only real processes show the adversary its acknowledgements.
 	CommitGarbage ValidatorFaultKind = "commit_garbage"
+	// Flood sends costly messages and requests with all keys of the hospital. It is never drawn at random.
+	Flood ValidatorFaultKind = "flood"
 )
 
 var validatorFaultKinds = []ValidatorFaultKind{
@@ -73,7 +75,8 @@ var validatorFaultKinds = []ValidatorFaultKind{
 
 // IsDishonest reports whether a validator with kind sends what an honest one would not.
 func (kind ValidatorFaultKind) IsDishonest() bool {
-	return slices.Contains([]ValidatorFaultKind{Equivocate, Censor, WithholdData, CorruptData, BadShares, CommitGarbage}, kind)
+	kinds := []ValidatorFaultKind{Equivocate, Censor, WithholdData, CorruptData, BadShares, CommitGarbage, Flood}
+	return slices.Contains(kinds, kind)
 }
 
 // IsByzantine reports whether kind is implemented inside the validator's process.

@@ -69,6 +69,10 @@ type Expectation struct {
 	Outcomes []string `json:"outcomes"`
 	// MaxUncredited bounds the correct workstations behind faulty validators that get no receipt.
 	MaxUncredited *int `json:"max_uncredited,omitempty"`
+	// MaxValidatorMiB, unless 0, bounds the peak resident memory of each validator that is not Byzantine.
+	MaxValidatorMiB int64 `json:"max_validator_mib,omitempty"`
+	// MaxSlowdown, unless 0, bounds the mean round_s of the rounds with a faulty validator over that of the others.
+	MaxSlowdown float64 `json:"max_slowdown,omitempty"`
 }
 
 // Load reads and validates a scenario file.

@@ -36,6 +36,8 @@ func (scenario *Scenario) Validate() error {
 		checkChoice("arrival.distribution", scenario.Arrival.Distribution, ArrivalBurst, ArrivalUniform, ArrivalLognormal),
 		checkChoice("firewall", scenario.Firewall, "", FirewallDrop, FirewallRefuse),
 		checkRange("arrival.spread_s", scenario.Arrival.Spread, 0, maxSeconds),
+		checkRange("expect.max_validator_mib", scenario.Expect.MaxValidatorMiB, 0, 1<<30),
+		checkRange("expect.max_slowdown", scenario.Expect.MaxSlowdown, 0, 1e6),
 		checkChoice("the length of expect.outcomes", len(scenario.Expect.Outcomes), scenario.RoundCount),
 	}
 	for index, outcome := range scenario.Expect.Outcomes {
@@ -58,7 +60,7 @@ func (scenario *Scenario) Validate() error {
 
 func (scenario *Scenario) validateFault(prefix string, fault ValidatorFault) error {
 	problems := []error{
-		checkChoice(prefix+"kind", fault.Kind, append(slices.Clone(validatorFaultKinds), CommitGarbage)...),
+		checkChoice(prefix+"kind", fault.Kind, append(slices.Clone(validatorFaultKinds), CommitGarbage, Flood)...),
 		checkEach(prefix+"validators", fault.Validators.Indexes, 0, len(scenario.Hospitals)-1),
 		checkRange(prefix+"round", fault.Round, 1, scenario.RoundCount),
 		checkChoice(prefix+"phase", fault.Phase, protocol.PhaseCheckIn.String(), protocol.PhaseSubmit.String(), protocol.PhaseRecovery.String()),
