@@ -32,7 +32,7 @@ func NewMessage[T any](kind wire.Kind, epoch uint64, value T) wire.Message {
 
 // Dispatch passes the value of message to handle. It ignores a message of another epoch.
 func Dispatch[T, Sender any](message wire.Message, epoch uint64, from Sender, handle func(Sender, *T) error) error {
-	envelope, err := wire.Decode[Envelope[T]](message.Header)
+	envelope, err := wire.DecodeHeader[Envelope[T]](message)
 	if err != nil || envelope.Epoch != epoch {
 		return err
 	}

@@ -89,11 +89,11 @@ func (session *session) closeAccusation(payload *protocol.Payload) {
 }
 
 func verifyAccusation(committee *identity.Committee, payload *protocol.Payload) error {
-	body, err := wire.Decode[protocol.Equivocation](payload.Body)
+	body, err := wire.DecodeWithin[protocol.Equivocation](payload.Body, payload.Kind.GetBodyLimits())
 	if err != nil {
 		return err
 	}
-	evidence, err := wire.Decode[safety.Evidence](body.Evidence)
+	evidence, err := wire.DecodeWithin[safety.Evidence](body.Evidence, payload.Kind.GetBodyLimits())
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func (session *session) respondFromDisk(to identity.PublicKey, isReading *bool, 
 }
 
 func (session *session) serveBlocks(from identity.PublicKey, message wire.Message) error {
-	envelope, err := wire.Decode[consensus.Envelope[BlockRequest]](message.Header)
+	envelope, err := wire.DecodeHeader[consensus.Envelope[BlockRequest]](message)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (archive archive) readFinalizedBlocks(height uint64) Blocks {
 }
 
 func (session *session) servePayloads(from identity.PublicKey, message wire.Message) error {
-	envelope, err := wire.Decode[consensus.Envelope[[]Locator]](message.Header)
+	envelope, err := wire.DecodeHeader[consensus.Envelope[[]Locator]](message)
 	if err != nil {
 		return err
 	}

@@ -27,17 +27,22 @@ type Segment struct {
 	Proof []wire.Digest
 }
 
+// ReadPage is ReadEntries that stops after the entry that reaches maxSizeBytes.
+func (log *Log) ReadPage(start, end int64, maxSizeBytes int) [][]byte {
+	sizeBytes := 0
+	return log.readWhile(start, end, func(_ int, entry []byte) bool {
+		hasRoom := sizeBytes < maxSizeBytes
+		sizeBytes += len(entry)
+		return hasRoom
+	})
+}
+
 // ReadSegment returns at least one and about 2 MiB at most of the entries in [start, treeSize).
 func (log *Log) ReadSegment(start, treeSize int64) (*Segment, error) {
 	if start < 0 || start >= treeSize || treeSize > auditlog.MaxSize {
 		return nil, fmt.Errorf("start is %d and treeSize is %d, expected 0 <= start < treeSize <= %d", start, treeSize, int64(auditlog.MaxSize))
 	}
-	sizeBytes := 0
-	entries := log.readWhile(start, min(treeSize, start+maxSegmentEntries), func(_ int, entry []byte) bool {
-		hasRoom := sizeBytes < maxSegmentBytes
-		sizeBytes += len(entry)
-		return hasRoom
-	})
+	entries := log.ReadPage(start, min(treeSize, start+maxSegmentEntries), maxSegmentBytes)
 	if len(entries) == 0 {
 		return nil, fmt.Errorf("entry %d: %w", start, ErrAbsent)
 	}

@@ -28,7 +28,12 @@ func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
 	if _, isPeer := node.access.Peers[from]; !isPeer && from != node.self || node.isKindBlocked(message.Kind) {
 		return
 	}
-	switch err := node.routeMessage(from, message); {
+	// The transport has decoded a peer's message already, so this decodes only the validator's messages to itself.
+	_, err := MessageTypes.DecodeMessage(&message)
+	if err == nil {
+		err = node.routeMessage(from, message)
+	}
+	switch {
 	case errors.Is(err, custody.ErrEarly):
 		node.deferMessage(from, message)
 	case err != nil:
@@ -37,13 +42,15 @@ func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
 }
 
 func (node *Node) deferMessage(from identity.PublicKey, message wire.Message) {
-	count := 0
+	count, headerBytes := 0, len(message.Header)
 	for _, deferred := range node.deferred {
 		if deferred.from == from {
 			count++
+			headerBytes += len(deferred.message.Header)
 		}
 	}
-	if count < maxDeferredCount && len(message.Header) <= protocol.MaxPayloadBodyBytes && len(message.Body) <= 4*node.state.Layout.GetShardLength() {
+	isShardSize := len(message.Body) <= 4*node.state.Layout.GetShardLength()
+	if count < maxDeferredCount && headerBytes <= protocol.MaxPayloadBodyBytes && isShardSize {
 		node.deferred = append(node.deferred, deferredMessage{from, message})
 	}
 }
@@ -58,7 +65,7 @@ func (node *Node) handleDeferredMessages() {
 
 // decodeAndHandle passes handle the header of message as a T.
 func decodeAndHandle[T any](message wire.Message, handle func(*T) error) error {
-	header, err := wire.Decode[T](message.Header)
+	header, err := wire.DecodeHeader[T](message)
 	if err != nil {
 		return err
 	}

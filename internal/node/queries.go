@@ -96,14 +96,19 @@ func (session *Session) respondFromEndedRound(build func(start int64, entries []
 	if !node.isCertified(node.state.GetOpeningIndex()) {
 		return
 	}
+	session.expectBulkResponse(logBytesPerWorkstation * len(node.state.Membership.Workstations))
 	session.respondFromWorker(func(checkpoint string) *protocol.Response {
 		start, entries := node.log.ListRound(roundNumber)
+		response := protocol.Refuse(protocol.RefusalUnavailable,
+			"the validator is still fetching the log of round %d", roundNumber)
 		for offset, entry := range slices.Backward(entries) {
 			if result, err := auditlog.ParseEntry[auditlog.RoundResult](entry, auditlog.TypeRoundResult); err == nil {
-				return build(start, entries[:offset+1], result, checkpoint)
+				response = build(start, entries[:offset+1], result, checkpoint)
+				break
 			}
 		}
-		return protocol.Refuse(protocol.RefusalUnavailable, "the validator is still fetching the log of round %d", roundNumber)
+		response.ScannedBytes = logBytesPerWorkstation * len(entries)
+		return response
 	})
 }
 
@@ -118,10 +123,17 @@ func (session *Session) answerArtifact() {
 	}
 	reply := session.newReply()
 	request.isAnswering = true
-	node.artifacts.Read(*request.Digest, func(data []byte) {
-		if request.isAnswering = false; data != nil {
-			reply(&protocol.Response{Body: data})
-		}
+	// All downloads of the round's model share one copy, so only other artifacts count.
+	if *request.Digest != node.state.Snapshot.Model {
+		session.expectBulkResponse(node.state.MaxArtifactBytes)
+	}
+	session.runWithMemory(request.responseSize, func() {
+		node.artifacts.Read(*request.Digest, func(data []byte) {
+			request.isAnswering = false
+			if data != nil {
+				reply(&protocol.Response{Body: data})
+			}
+		})
 	})
 }
 
@@ -133,20 +145,9 @@ func (session *Session) answerEntries() {
 	}
 	if size := node.log.GetCompleteSize(); request.Start < size {
 		end := min(request.End, size, request.Start+protocol.MaxEntriesPerResponse)
+		session.expectBulkResponse(2 * maxEntriesBytes) // The entries and their encoding.
 		session.respondFromWorker(func(string) *protocol.Response {
-			return &protocol.Response{Entries: limitSize(node.log.ReadEntries(request.Start, end))}
+			return &protocol.Response{Entries: node.log.ReadPage(request.Start, end, maxEntriesBytes)}
 		})
 	}
-}
-
-// limitSize keeps a response of large entries below the transport's limit.
-func limitSize(entries [][]byte) [][]byte {
-	const maxSizeBytes = 8 << 20
-	sizeBytes := 0
-	for index, entry := range entries {
-		if sizeBytes += len(entry); sizeBytes > maxSizeBytes {
-			return entries[:index]
-		}
-	}
-	return entries
 }

@@ -14,6 +14,9 @@ import (
 
 // Session is one client's connection. It has at most one request pending.
 type Session struct {
+	// ReserveMemory, if set before the first request, delays each large response until the client's budget has room.
+	ReserveMemory protocol.MemoryReserver
+
 	node *Node
 	key  identity.PublicKey
 	// pending is nil while no request waits.
@@ -35,6 +38,8 @@ type pendingRequest struct {
 	logSize int64
 	// isForwarded is set once the gateway has the request, and isAnswering once a worker builds the response.
 	isForwarded, isAnswering bool
+	// responseSize is set before the response is built. It leaves out the proofs.
+	responseSize protocol.ResponseSize
 	// task is set for a request of the operator that waits for the ledger or for a model.
 	task *operatorTask
 }
@@ -126,7 +131,7 @@ func (session *Session) respondFromWorker(build func(checkpoint string) *protoco
 	checkpoint, _ := certifier.GetLatest()
 	epochs := certifier.ListEpochs(session.pending.KnownEpoch)
 	isBehindClient := session.pending.KnownEpoch > certifier.GetProvenEpoch()
-	session.node.Host.Go(func() func() {
+	session.startWorker(len(checkpoint), epochs, func() func() {
 		response := build(checkpoint)
 		if isBehindClient && response.Proof != nil {
 			// The client would refuse the proof, because it knows that the signers' epoch has ended.
@@ -140,6 +145,7 @@ func (session *Session) respondFromWorker(build func(checkpoint string) *protoco
 // respondWithProof adds the proof of the entry at index to response, and waits until a checkpoint covers it.
 func (session *Session) respondWithProof(index int64, response protocol.Response) {
 	if node := session.node; node.isCertified(index) {
+		session.pending.responseSize.Bytes = len(response.Opening) + len(response.Roster)
 		session.respondFromWorker(func(checkpoint string) *protocol.Response { return node.addProof(response, index, checkpoint) })
 	}
 }

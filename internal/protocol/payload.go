@@ -25,6 +25,15 @@ const (
 // MaxPayloadBodyBytes holds a Recovery for the largest enrollment.
 const MaxPayloadBodyBytes = 4 << 20
 
+// GetBodyLimits returns the limits within which the body of a valid payload of kind decodes.
+func (kind PayloadKind) GetBodyLimits() wire.Limits {
+	if kind == PayloadGovernance {
+		return wire.Limits{MaxBytes: MaxPayloadBodyBytes, MaxItemCount: OperatorRequestLimits.MaxItemCount + 16}
+	}
+	// The items hold a certificate of 1,024 members with the acknowledgements of the most validators.
+	return wire.Limits{MaxBytes: MaxPayloadBodyBytes, MaxItemCount: 8 << 10}
+}
+
 // Payload is one validator's input to the ledger. It has an effect only in its own round.
 type Payload struct {
 	_         struct{} `cbor:",toarray"`

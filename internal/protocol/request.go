@@ -111,6 +111,8 @@ type Response struct {
 	Models        []ListedModel        `cbor:",omitempty"`
 	// Body travels after the header, as the frame's raw bytes.
 	Body []byte `cbor:"-"`
+	// ScannedBytes is the size of the log entries that were searched for the answer. The client is charged for them.
+	ScannedBytes int `cbor:"-"`
 }
 
 // Enrollment tells a workstation what the ledger records about it.

@@ -8,13 +8,14 @@ import (
 )
 
 var (
-	// scalarLimits holds a request without arrays.
-	scalarLimits = wire.Limits{MaxBytes: 1 << 10, MaxItemCount: 16}
-	// checkInLimits holds a check-in with one ciphertext for each validator.
-	checkInLimits = wire.Limits{MaxBytes: 32 << 10, MaxItemCount: 32 + membership.MaxHospitals}
-	// actionLimits holds a manifest of governance.MaxManifestBytes whose tensors all have the highest rank.
-	// No other operation has higher limits.
-	actionLimits = wire.Limits{MaxBytes: 256 << 10, MaxItemCount: 112 << 10}
+	// scalarLimits holds a request without arrays. The largest holds a fingerprint for the most validators.
+	scalarLimits = wire.Limits{MaxBytes: 4 << 10, MaxItemCount: 16}
+	// MemberRequestLimits holds each request of a key other than the validator's own. The largest is a check-in with
+	// one ciphertext for each validator.
+	MemberRequestLimits = wire.Limits{MaxBytes: 28 << 10, MaxItemCount: 32 + membership.MaxHospitals}
+	// OperatorRequestLimits holds any request. The largest proposes a manifest of governance.MaxManifestBytes whose
+	// tensors all have the highest rank.
+	OperatorRequestLimits = wire.Limits{MaxBytes: 256 << 10, MaxItemCount: 112 << 10}
 )
 
 // requestType is the wire type of one operation's requests: the array of Operation, KnownEpoch and the arguments.
@@ -26,7 +27,7 @@ type requestType struct {
 
 var requestTypes = map[Operation]requestType{
 	GetOpening:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.KnownSize} }},
-	SubmitCheckIn:    {checkInLimits, func(r *Request) []any { return []any{&r.Round, &r.CheckIn, &r.Ciphertexts} }},
+	SubmitCheckIn:    {MemberRequestLimits, listCheckIn},
 	GetRoster:        {scalarLimits, listRound},
 	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.QueuedFor} }},
 	FinishUpload:     {scalarLimits, listRound},
@@ -38,13 +39,17 @@ var requestTypes = map[Operation]requestType{
 	GetEntries:       {scalarLimits, func(r *Request) []any { return []any{&r.Start, &r.End} }},
 	GetStatus:        {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Phase} }},
 	GetGovernance:    {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
-	SubmitAction:     {actionLimits, func(r *Request) []any { return []any{&r.Action} }},
-	BeginModelUpload: {actionLimits, func(r *Request) []any { return []any{&r.Action} }},
+	SubmitAction:     {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
+	BeginModelUpload: {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	ListModels:       {scalarLimits, listNoArguments},
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }
+
+func listCheckIn(request *Request) []any {
+	return []any{&request.Round, &request.CheckIn, &request.Ciphertexts}
+}
 
 func listNoArguments(*Request) []any { return nil }
 
@@ -62,7 +67,7 @@ func (request Request) MarshalCBOR() ([]byte, error) { return wire.Encode(reques
 
 // UnmarshalCBOR accepts only the wire type of the operation that data names, within that operation's limits.
 func (request *Request) UnmarshalCBOR(data []byte) error {
-	operation, _, err := InspectRequest(data)
+	operation, err := checkRequest(data)
 	if err != nil {
 		return err
 	}
@@ -74,13 +79,12 @@ func (request *Request) UnmarshalCBOR(data []byte) error {
 	return elements.DecodeInto(request.listElements()...)
 }
 
-// InspectRequest checks an encoded request against the limits of its operation, without decoding it. memoryBytes
-// bounds the memory of the encoding and the decoded request together.
-func InspectRequest(data []byte) (operation Operation, memoryBytes int, err error) {
+// checkRequest checks an encoded request against the limits of its operation, without decoding it.
+func checkRequest(data []byte) (operation Operation, err error) {
 	// The head of an array of fewer than 24 elements is one byte, and an Operation takes one or two.
 	const shortArrayHead, oneByteIntegerHead = 0x80, 24
 	if len(data) < 3 || data[0] < shortArrayHead || data[0] >= shortArrayHead+24 || data[1] > oneByteIntegerHead {
-		return 0, 0, fmt.Errorf("request of %d bytes is not an array that starts with an operation", len(data))
+		return 0, fmt.Errorf("request of %d bytes is not an array that starts with an operation", len(data))
 	}
 	operation = Operation(data[1])
 	if data[1] == oneByteIntegerHead {
@@ -88,11 +92,10 @@ func InspectRequest(data []byte) (operation Operation, memoryBytes int, err erro
 	}
 	wireType, isKnown := requestTypes[operation]
 	if !isKnown {
-		return 0, 0, fmt.Errorf("operation %d is unknown", operation)
+		return 0, fmt.Errorf("operation %d is unknown", operation)
 	}
-	itemCount, err := wireType.limits.Check(data)
-	if err != nil {
-		return 0, 0, fmt.Errorf("operation %d: %w", operation, err)
+	if _, err := wireType.limits.Check(data); err != nil {
+		return 0, fmt.Errorf("operation %d: %w", operation, err)
 	}
-	return operation, 2*len(data) + itemCount*wire.MaxItemBytes, nil
+	return operation, nil
 }

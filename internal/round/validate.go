@@ -59,7 +59,7 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 }
 
 func validateBody[T any](payload *protocol.Payload, validate func(*T) error) error {
-	body, err := wire.Decode[T](payload.Body)
+	body, err := wire.DecodeWithin[T](payload.Body, payload.Kind.GetBodyLimits())
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
@@ -19,6 +20,12 @@ type exchange struct {
 	operation protocol.Operation
 	replies   chan reply
 	done      chan struct{}
+	// ctx ends with the exchange, which frees the memory of its response.
+	ctx context.Context
+	// hasMemory belongs to the event loop.
+	hasMemory bool
+	// charge takes the price of the response from the client's budget.
+	charge func(time.Duration)
 	// upload is set before done is closed.
 	upload Upload
 }
@@ -31,9 +38,11 @@ type reply struct {
 }
 
 func (client *client) startExchange(ctx context.Context, operation protocol.Operation) *exchange {
-	started := &exchange{operation: operation, replies: make(chan reply, 1), done: make(chan struct{})}
+	ctx, end := context.WithCancel(ctx)
+	started := &exchange{ctx: ctx, operation: operation, replies: make(chan reply, 1), done: make(chan struct{})}
 	go func() {
 		defer close(started.done)
+		defer end()
 		if client.respond(ctx, started) != nil {
 			client.connection.Close()
 		}
@@ -48,6 +57,23 @@ func (exchange *exchange) waitForResponse() Upload {
 	}
 	<-exchange.done
 	return exchange.upload
+}
+
+// reserveMemory implements protocol.MemoryReserver. The memory stays reserved until the response is written.
+func (client *client) reserveMemory(size protocol.ResponseSize, build func()) {
+	exchange := client.handled
+	if exchange.hasMemory {
+		build()
+		return
+	}
+	exchange.hasMemory = true
+	go func() {
+		release, err := client.connection.Budget.ReserveMemory(exchange.ctx, size.Bytes, size.IsBulk)
+		if err == nil {
+			context.AfterFunc(exchange.ctx, release)
+			client.post(build)
+		}
+	}()
 }
 
 // handleReply runs on the event loop.
@@ -79,7 +105,12 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case result := <-exchange.replies:
-			err := client.writeResponse(result)
+			response := result.response
+			if result.header == nil {
+				result.header = wire.Encode(response)
+			}
+			exchange.charge(budget.ComputeFrameCost(len(result.header)+response.ScannedBytes, len(response.Body)))
+			err := client.writeResponse(result.header, response.Body)
 			if exchange.upload = result.upload; result.upload != nil {
 				client.closeTimer.Reset(timeouts.UploadStall)
 			} else {
@@ -100,10 +131,7 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 	}
 }
 
-func (client *client) writeResponse(result reply) error {
-	if result.header == nil {
-		result.header = wire.Encode(result.response)
-	}
+func (client *client) writeResponse(header, body []byte) error {
 	writer := client.connection.Writer
-	return errors.Join(writer.WriteMessage(wire.Message{Header: result.header, Body: result.response.Body}), writer.Flush())
+	return errors.Join(writer.WriteMessage(wire.Message{Header: header, Body: body}), writer.Flush())
 }

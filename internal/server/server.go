@@ -11,6 +11,7 @@ import (
 	"math"
 	"time"
 
+	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/timescale"
@@ -54,10 +55,10 @@ func GetDefaultTimeouts() Timeouts {
 
 // Server serves clients.
 type Server struct {
-	// Post runs event on the event loop, in order, and never blocks.
-	Post func(event func())
+	// Post runs event on the event loop, in order with the other events of account, and never blocks.
+	Post func(account any, event func())
 	// OpenSession is called on the loop.
-	OpenSession    func(key identity.PublicKey) Session
+	OpenSession    func(key identity.PublicKey, reserve protocol.MemoryReserver) Session
 	GetEgressBytes func() uint64
 	// TimeoutFactor multiplies the interval between heartbeats, up to transport.MaxHeartbeatDelay.
 	TimeoutFactor timescale.Factor
@@ -70,8 +71,9 @@ var errProtocol = errors.New("protocol error")
 type client struct {
 	server     *Server
 	connection *transport.Connection
-	// session belongs to the event loop.
+	// session and handled, the latest exchange that the session was given, belong to the event loop.
 	session Session
+	handled *exchange
 	// closeTimer closes the connection when the client is late.
 	closeTimer *time.Timer
 	// exchange is the latest request, or nil.
@@ -81,15 +83,15 @@ type client struct {
 // ServeClient serves connection until it fails or ctx ends. It implements transport.AcceptorConfig.ServeClient.
 func (server *Server) ServeClient(ctx context.Context, connection *transport.Connection) error {
 	client := &client{server: server, connection: connection, closeTimer: time.AfterFunc(server.Timeouts.Idle, connection.Close)}
-	server.Post(func() { client.session = server.OpenSession(connection.Key) })
+	client.post(func() { client.session = server.OpenSession(connection.Key, client.reserveMemory) })
 	var err error
 	for err == nil {
 		err = client.serveRequest(ctx)
 	}
-	server.Post(func() { client.session.Close() })
+	client.post(func() { client.session.Close() })
 	if errors.Is(err, errProtocol) {
 		// The refusal only explains the close.
-		_ = client.writeResponse(reply{response: protocol.Refuse(protocol.RefusalInvalid, "%v", err)})
+		_ = client.writeResponse(wire.Encode(protocol.Refuse(protocol.RefusalInvalid, "%v", err)), nil)
 	}
 	connection.Close()
 	client.exchange.waitForResponse()
@@ -97,22 +99,30 @@ func (server *Server) ServeClient(ctx context.Context, connection *transport.Con
 	return err
 }
 
+func (client *client) post(event func()) { client.server.Post(client.connection.Budget.Account, event) }
+
 // serveRequest reads one request and hands it to the loop. It does not wait for the response, so that the next read
 // notices at once if the connection drops.
 func (client *client) serveRequest(ctx context.Context) error {
-	frame, err := client.connection.Reader.ReadFrame(transport.FrameLimits{MaxHeaderBytes: transport.MaxRequestHeaderBytes, MaxBodyBytes: math.MaxInt32})
+	limits := transport.FrameLimits{MaxHeaderBytes: client.getRequestLimits().MaxBytes, MaxBodyBytes: math.MaxInt32}
+	frame, err := client.connection.Reader.ReadFrame(limits)
 	if err != nil {
 		return err
 	}
 	upload := client.exchange.waitForResponse()
 	client.closeTimer.Stop()
-	request, err := parseRequest(frame, upload)
+	cost := budget.RequestCost + budget.ComputeFrameCost(len(frame.Header), frame.BodyLength)
+	if client.exchange == nil {
+		cost += budget.HandshakeCost
+	}
+	request, err := client.parseRequest(frame, upload)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errProtocol, err)
 	}
 	exchange := client.startExchange(ctx, request.Operation)
 	client.exchange = exchange
-	if err := client.connection.RequestLimiter.Wait(ctx); err != nil {
+	exchange.charge, err = client.connection.Budget.WaitAndCharge(ctx, cost)
+	if err != nil {
 		return err
 	}
 	if upload != nil {
@@ -120,18 +130,27 @@ func (client *client) serveRequest(ctx context.Context) error {
 			return err
 		}
 	}
-	client.server.Post(func() {
+	client.post(func() {
+		client.handled = exchange
 		client.session.HandleRequest(request, func(response *protocol.Response) { client.handleReply(exchange, response) })
 	})
 	return nil
 }
 
+// getRequestLimits returns the limits of the largest request that the client's role may make.
+func (client *client) getRequestLimits() wire.Limits {
+	if client.connection.IsOperator {
+		return protocol.OperatorRequestLimits
+	}
+	return protocol.MemberRequestLimits
+}
+
 // parseRequest checks frame against upload, the one that the previous response accepted, if any.
-func parseRequest(frame transport.Frame, upload Upload) (*protocol.Request, error) {
+func (client *client) parseRequest(frame transport.Frame, upload Upload) (*protocol.Request, error) {
 	if frame.Type != transport.FrameContent {
 		return nil, fmt.Errorf("frame type is %d, expected %d", frame.Type, transport.FrameContent)
 	}
-	request, err := wire.Decode[protocol.Request](frame.Header)
+	request, err := wire.DecodeWithin[protocol.Request](frame.Header, client.getRequestLimits())
 	if err != nil {
 		return nil, err
 	}

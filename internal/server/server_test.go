@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
@@ -29,6 +30,9 @@ type testSession struct {
 	upload  testUpload
 	pending chan func(*protocol.Response)
 	closed  chan struct{}
+	reserve protocol.MemoryReserver
+	// budgets gets the budget of the connection.
+	budgets chan *budget.Client
 }
 
 type testUpload struct{ bytes.Buffer }
@@ -44,6 +48,8 @@ func (session *testSession) HandleRequest(request *protocol.Request, reply func(
 		reply(&protocol.Response{Body: session.upload.Bytes()})
 	case protocol.GetStatus:
 		reply(&protocol.Response{Status: &protocol.Status{Round: request.Round}})
+	case protocol.GetEntries:
+		session.reserve(protocol.ResponseSize{Bytes: 1 << 30, IsBulk: true}, func() { session.pending <- reply })
 	default:
 		session.pending <- reply
 	}
@@ -86,9 +92,13 @@ func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
 	t.Parallel()
 	started := &fixture{testSession: &testSession{pending: make(chan func(*protocol.Response), 1), closed: make(chan struct{})}}
+	started.budgets = make(chan *budget.Client, 2)
 	server := &Server{
-		Post:           func(event func()) { event() }, // One connection posts from one goroutine.
-		OpenSession:    func(identity.PublicKey) Session { return started.testSession },
+		Post: func(_ any, event func()) { event() }, // One connection posts from one goroutine.
+		OpenSession: func(_ identity.PublicKey, reserve protocol.MemoryReserver) Session {
+			started.reserve = reserve
+			return started.testSession
+		},
 		GetEgressBytes: func() uint64 { return testEgressBytes },
 		Timeouts:       GetDefaultTimeouts(),
 	}
@@ -98,7 +108,12 @@ func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
 	key, logger := identity.NewKeyFromSeed([32]byte{1}), slog.New(slog.DiscardHandler)
 	mesh, err := transport.NewMesh(transport.MeshConfig{Key: key, Logger: logger})
 	requireSuccess(t, err)
-	acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: server.ServeClient, Logger: logger})
+	serveClient := func(ctx context.Context, connection *transport.Connection) error {
+		connection.IsOperator = false
+		started.budgets <- connection.Budget
+		return server.ServeClient(ctx, connection)
+	}
+	acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: serveClient, Logger: logger})
 	acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireSuccess(t, err)
@@ -218,6 +233,7 @@ func TestProtocolErrorIsExplainedAndCloses(t *testing.T) {
 		bodyLength       int
 	}{
 		"decode protocol.Request":          {false, "not a request", 0},
+		"more than 180 items":              {false, []any{protocol.SubmitAction, 0, make([]any, 1000)}, 0},
 		"body of 5 bytes, expected 0":      {false, protocol.Request{Operation: protocol.FinishUpload}, 5},
 		"body of 5 bytes, expected 300000": {true, protocol.Request{Operation: protocol.FinishUpload}, 5},
 		"operation 12 follows an accepted": {true, protocol.Request{Operation: protocol.GetStatus}, 0},
@@ -237,5 +253,33 @@ func TestProtocolErrorIsExplainedAndCloses(t *testing.T) {
 			}
 			receiveValue(t, fixture.closed)
 		})
+	}
+}
+
+func TestResponseHoldsItsHospitalsMemoryUntilItIsRead(t *testing.T) {
+	const bodyBytes = 64 << 20 // More than the sockets buffer.
+	fixture := startFixture(t, nil)
+	clientBudget := receiveValue(t, fixture.budgets)
+	canReserve := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := clientBudget.ReserveMemory(ctx, 1, true)
+		return err == nil
+	}
+	fixture.sendFrame(t, protocol.Request{Operation: protocol.GetEntries}, 0)
+	receiveValue(t, fixture.pending)(&protocol.Response{Body: make([]byte, bodyBytes)})
+	if canReserve(200 * time.Millisecond) {
+		t.Fatal("the memory of an unread response is free")
+	}
+	reader := transport.NewFrameReader(fixture.stream)
+	for bodyLength := 0; bodyLength == 0; {
+		frame, err := reader.ReadFrame(transport.FrameLimits{MaxHeaderBytes: 100, MaxBodyBytes: bodyBytes})
+		requireSuccess(t, err)
+		bodyLength = frame.BodyLength
+	}
+	_, err := io.Copy(io.Discard, reader)
+	requireSuccess(t, err)
+	if !canReserve(time.Minute) {
+		t.Error("the memory of a response is not freed after it is read")
 	}
 }

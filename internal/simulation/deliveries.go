@@ -14,6 +14,9 @@ import (
 // sum of the masked updates that the members have made.
 func (validator *validator) noteShardDelivery(message wire.Message) {
 	history, delivery := &validator.world.history, decode[protocol.ShardDelivery](message.Header)
+	if len(delivery.Manifest.Commitment.Members) == 0 {
+		return // A flooder's delivery has no true shard, and may name a round that has not opened.
+	}
 	committee := history.getCommittee(history.rounds[delivery.Round-1].opening.Epoch)
 	subject := delivery.Manifest.ComputeDigest(committee.GetDomain(delivery.Round))
 	sum := make([]uint32, validator.world.schedule.ParameterCount)

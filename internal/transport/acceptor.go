@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -30,9 +31,6 @@ const (
 	// keyConnectionRate and keyConnectionBurst limit the new connections of one key.
 	keyConnectionRate  = 100
 	keyConnectionBurst = 400
-	// keyRequestRate and keyRequestBurst limit the requests of one key. Further ones are delayed.
-	keyRequestRate  = 500
-	keyRequestBurst = 1000
 	// StallTimeout ends an incoming connection that makes no progress in a write or inside a frame's body.
 	StallTimeout     = 30 * time.Second
 	acceptRetryDelay = 100 * time.Millisecond
@@ -43,12 +41,16 @@ type Connection struct {
 	Key    identity.PublicKey
 	Reader *FrameReader
 	Writer *FrameWriter
-	// RequestLimiter is shared by all connections of Key.
-	RequestLimiter *rate.Limiter
+	// Budget is shared by all connections of Key.
+	Budget *budget.Client
+	// IsOperator reports that Key is the validator's own.
+	IsOperator bool
 
 	socket *bufferedSocket
 	// lane is wire.LaneCount for a client.
-	lane   wire.Lane
+	lane wire.Lane
+	// owner outlives its entry in Acceptor.keys, so that a removed key still returns its shared connections.
+	owner  *keyState
 	cancel context.CancelFunc
 }
 
@@ -69,6 +71,7 @@ type Acceptor struct {
 	isClient   func(identity.PublicKey) bool
 	handshakes []*bufferedSocket
 	keys       map[identity.PublicKey]*keyState
+	accounts   budget.Accounts
 }
 
 // AcceptorConfig holds what an Acceptor needs.
@@ -80,7 +83,8 @@ type AcceptorConfig struct {
 }
 
 type keyState struct {
-	connectionLimiter, requestLimiter *rate.Limiter
+	connectionLimiter *rate.Limiter
+	budget            *budget.Client
 	// connections holds the open connections by lane, oldest first.
 	connections [wire.LaneCount + 1][]*Connection
 }
@@ -109,6 +113,20 @@ func (acceptor *Acceptor) SetAccess(peers map[identity.PublicKey]string, maxBody
 		}
 		if !acceptor.isKnown(key) {
 			delete(acceptor.keys, key)
+		}
+	}
+}
+
+// SetPolicy sizes the budgets, and renews each key's allowance if policy starts a round. Call it before SetAccess, so
+// that a new key is admitted to its own hospital's account.
+func (acceptor *Acceptor) SetPolicy(policy budget.Policy) {
+	acceptor.mutex.Lock()
+	defer acceptor.mutex.Unlock()
+	acceptor.config.Mesh.maxShardBytes.Store(int64(policy.ShardBytes))
+	isNewRound := acceptor.accounts.SetPolicy(policy)
+	if isNewRound {
+		for _, state := range acceptor.keys {
+			acceptor.accounts.RenewAllowance(state.budget)
 		}
 	}
 }

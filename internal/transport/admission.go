@@ -76,7 +76,7 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	if state == nil {
 		state = &keyState{
 			connectionLimiter: rate.NewLimiter(keyConnectionRate, keyConnectionBurst),
-			requestLimiter:    rate.NewLimiter(keyRequestRate, keyRequestBurst),
+			budget:            acceptor.accounts.NewClient(connection.Key),
 		}
 		acceptor.keys[connection.Key] = state
 	}
@@ -84,19 +84,30 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 		return http.StatusTooManyRequests, fmt.Errorf("key %v opens more than %d connections a second", connection.Key, keyConnectionRate)
 	}
 	connections := state.connections[connection.lane]
-	if len(connections) == maxCount {
+	hasRoom := len(connections) < maxCount
+	if hasRoom && connection.lane == wire.LaneCount {
+		hasRoom = state.budget.AddConnection(len(connections))
+	}
+	if !hasRoom {
 		connections[0].Close()
 		connections = slices.Delete(connections, 0, 1)
 	}
 	state.connections[connection.lane] = append(connections, connection)
-	connection.RequestLimiter = state.requestLimiter
+	connection.owner = state
+	connection.Budget = state.budget
+	connection.IsOperator = connection.Key == acceptor.config.Mesh.config.Key.GetPublicKey()
 	return http.StatusSwitchingProtocols, nil
 }
 
 func (acceptor *Acceptor) removeConnection(connection *Connection) {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
-	if state := acceptor.keys[connection.Key]; state != nil {
-		state.connections[connection.lane] = removeElement(state.connections[connection.lane], connection)
+	state := connection.owner
+	if state == nil || !slices.Contains(state.connections[connection.lane], connection) {
+		return
+	}
+	state.connections[connection.lane] = removeElement(state.connections[connection.lane], connection)
+	if connection.lane == wire.LaneCount {
+		state.budget.RemoveConnection(len(state.connections[connection.lane]))
 	}
 }

@@ -77,32 +77,43 @@ func NewFrameReader(source io.Reader) *FrameReader { return &FrameReader{source:
 // ReadFrame reads the next frame up to its body. It checks limits before it allocates. The previous body must have
 // been read to its end.
 func (reader *FrameReader) ReadFrame(limits FrameLimits) (Frame, error) {
-	return reader.readFrame(func() FrameLimits { return limits })
+	frame, headerLength, err := reader.readPrefix(func() FrameLimits { return limits })
+	if err == nil {
+		frame.Header, err = reader.readHeader(headerLength)
+	}
+	return frame, err
 }
 
-// readFrame calls getLimits once the frame begins to arrive, so that limits may change during the wait.
-func (reader *FrameReader) readFrame(getLimits func() FrameLimits) (Frame, error) {
+// readPrefix reads a frame up to its header. It calls getLimits once the frame begins to arrive, so that limits may
+// change during the wait.
+func (reader *FrameReader) readPrefix(getLimits func() FrameLimits) (frame Frame, headerLength int, err error) {
 	if reader.remainingBytes != 0 {
-		return Frame{}, fmt.Errorf("%w: %d bytes of the previous body are unread", ErrInvalidFrame, reader.remainingBytes)
+		return Frame{}, 0, fmt.Errorf("%w: %d bytes of the previous body are unread", ErrInvalidFrame, reader.remainingBytes)
 	}
 	prefix := reader.prefix[:]
 	if _, err := io.ReadFull(reader.source, prefix); err != nil {
-		return Frame{}, err
+		return Frame{}, 0, err
 	}
-	frame, limits := Frame{Type: FrameType(prefix[0]), Kind: wire.Kind(prefix[1])}, getLimits()
+	frame = Frame{Type: FrameType(prefix[0]), Kind: wire.Kind(prefix[1])}
+	limits := getLimits()
 	if frame.Type == FrameHeartbeat {
 		limits = FrameLimits{MaxHeaderBytes: maxHeartbeatBytes}
 	} else if frame.Type != FrameContent {
-		return Frame{}, fmt.Errorf("%w: unknown type %d", ErrInvalidFrame, frame.Type)
+		return Frame{}, 0, fmt.Errorf("%w: unknown type %d", ErrInvalidFrame, frame.Type)
 	}
-	headerLength, bodyLength := int(binary.BigEndian.Uint32(prefix[2:])), int(binary.BigEndian.Uint32(prefix[6:]))
-	if err := limits.check(headerLength, bodyLength); err != nil {
-		return Frame{}, err
+	headerLength = int(binary.BigEndian.Uint32(prefix[2:]))
+	frame.BodyLength = int(binary.BigEndian.Uint32(prefix[6:]))
+	if err := limits.check(headerLength, frame.BodyLength); err != nil {
+		return Frame{}, 0, err
 	}
-	frame.Header, frame.BodyLength = make([]byte, headerLength), bodyLength
-	reader.remainingBytes = headerLength + bodyLength
-	_, err := io.ReadFull(reader, frame.Header)
-	return frame, err
+	reader.remainingBytes = headerLength + frame.BodyLength
+	return frame, headerLength, nil
+}
+
+func (reader *FrameReader) readHeader(headerLength int) ([]byte, error) {
+	header := make([]byte, headerLength)
+	_, err := io.ReadFull(reader, header)
+	return header, err
 }
 
 func (limits FrameLimits) check(headerLength, bodyLength int) error {

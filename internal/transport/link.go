@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -35,6 +36,10 @@ type link struct {
 	lastDialAt    time.Time
 	redialDelay   time.Duration
 	isUnreachable bool
+	// sendingWork is charged with all that the link carries. While it is in debt, the peer's requests wait.
+	sendingWork *budget.Work
+	// fetchRequests holds the peer's requests whose answers this link carries.
+	fetchRequests chan wire.Message
 }
 
 // run replaces a silent connection only once another is established. So an outage is left at the speed of a fresh

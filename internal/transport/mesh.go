@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/timescale"
 	"tavora.example/fedledger/internal/wire"
@@ -37,6 +38,8 @@ type MeshConfig struct {
 	Key *identity.PrivateKey
 	// HandleMessage takes a received message. The peer's lane stalls unless release is called once for each.
 	HandleMessage func(from identity.PublicKey, message wire.Message, release func())
+	// MessageTypes bounds and decodes received messages. With nil, only the limits of the lanes apply.
+	MessageTypes wire.MessageTypes
 	// HandleConnected reports each new outgoing connection on wire.LaneConsensus.
 	HandleConnected func(key identity.PublicKey)
 	Logger          *slog.Logger
@@ -53,17 +56,20 @@ type Mesh struct {
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 
-	peers        atomic.Pointer[map[identity.PublicKey]*peer]
-	maxBodyBytes atomic.Int64
-	egressBytes  atomic.Uint64
+	peers         atomic.Pointer[map[identity.PublicKey]*peer]
+	maxBodyBytes  atomic.Int64
+	maxShardBytes atomic.Int64
+	egressBytes   atomic.Uint64
+	largeAnswers  largeAnswers
 }
 
 type peer struct {
-	key     identity.PublicKey
-	address atomic.Pointer[string]
-	links   [wire.LaneCount]*link
-	budgets [wire.LaneCount]*inboundBudget
-	cancel  context.CancelFunc
+	key      identity.PublicKey
+	address  atomic.Pointer[string]
+	links    [wire.LaneCount]*link
+	budgets  [wire.LaneCount]*inboundBudget
+	expected expectedAnswers
+	cancel   context.CancelFunc
 	// warnings keeps a faulty peer from filling the log.
 	warnings rate.Sometimes
 }
@@ -100,6 +106,10 @@ func (mesh *Mesh) Send(to identity.PublicKey, message wire.Message) {
 		mesh.config.Logger.Error("dropped an oversized outgoing message", "kind", message.Kind, "cause", err)
 		return
 	}
+	if answerKind := mesh.config.MessageTypes[message.Kind].AnswerKind; answerKind != 0 {
+		peer.expected.addAnswer(answerKind)
+	}
+	peer.links[lane].sendingWork.Charge(budget.ComputeFrameCost(len(message.Header), len(message.Body)))
 	peer.links[lane].queue.push(message, max(limitsByLane[lane].maxQueuedBytes, 2*limits.MaxBodyBytes))
 }
 
@@ -117,11 +127,13 @@ func (mesh *Mesh) getFrameLimits(lane wire.Lane) FrameLimits {
 func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes int) {
 	mesh.maxBodyBytes.Store(int64(maxBodyBytes))
 	previousPeers, peers := *mesh.peers.Load(), make(map[identity.PublicKey]*peer, len(addresses))
+	share := budget.ComputeShare(len(addresses)+1, maxBodyBytes)
 	for key, address := range addresses {
 		if peers[key] = previousPeers[key]; peers[key] == nil {
-			peers[key] = mesh.startPeer(key, address)
+			peers[key] = mesh.startPeer(key, address, share)
 		} else {
 			peers[key].address.Store(&address)
+			peers[key].setShare(share)
 		}
 	}
 	mesh.peers.Store(&peers)
@@ -132,13 +144,29 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 	}
 }
 
-func (mesh *Mesh) startPeer(key identity.PublicKey, address string) *peer {
+func (peer *peer) setShare(share budget.Share) {
+	for lane := range wire.LaneCount {
+		peer.budgets[lane].work.SetShare(share)
+		peer.links[lane].sendingWork.SetShare(share)
+	}
+}
+
+func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget.Share) *peer {
 	ctx, cancel := context.WithCancel(mesh.ctx)
 	started := &peer{key: key, cancel: cancel, warnings: rate.Sometimes{Interval: time.Minute}}
 	started.address.Store(&address)
 	for lane := range wire.LaneCount {
-		started.links[lane] = &link{mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount), redial: newSignal()}
-		started.budgets[lane] = newInboundBudget(limitsByLane[lane])
+		started.links[lane] = &link{
+			mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount),
+			redial: newSignal(), sendingWork: budget.NewWork(share),
+			fetchRequests: make(chan wire.Message, maxWaitingFetchCount),
+		}
+		started.budgets[lane] = newInboundBudget(limitsByLane[lane], share)
+	}
+	// Any consensus message may be answered with a larger one, so that lane has one budget for both directions.
+	started.links[wire.LaneConsensus].sendingWork = started.budgets[wire.LaneConsensus].work
+	for _, link := range started.links[wire.LanePayload:] {
+		mesh.goroutines.Go(func() { link.serveFetchRequests(ctx) })
 	}
 	for _, link := range started.links {
 		mesh.goroutines.Go(func() { link.run(ctx) })
@@ -156,4 +184,12 @@ func (signal signal) notify() {
 	case signal <- struct{}{}:
 	default:
 	}
+}
+
+func (signal signal) wait(ctx context.Context) error {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

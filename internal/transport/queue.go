@@ -14,9 +14,9 @@ const maxSendCount = 2
 
 // sendQueue holds the messages of one link until the peer acknowledges them.
 type sendQueue struct {
-	// nonEmpty is notified at each push.
-	nonEmpty signal
-	maxCount int
+	// nonEmpty is notified at each push, and shrunk at each removal.
+	nonEmpty, shrunk signal
+	maxCount         int
 
 	mutex sync.Mutex
 	// entries[:takenCount] were handed to the current connection.
@@ -38,7 +38,7 @@ type queueEntry struct {
 func getMessageSize(message wire.Message) int { return len(message.Header) + len(message.Body) }
 
 func newSendQueue(maxCount int) *sendQueue {
-	return &sendQueue{nonEmpty: newSignal(), maxCount: maxCount}
+	return &sendQueue{nonEmpty: newSignal(), shrunk: newSignal(), maxCount: maxCount}
 }
 
 // push appends message unless an equal one is still queued, then drops the oldest entries beyond the bounds.
@@ -63,6 +63,7 @@ func (queue *sendQueue) dropOldest() {
 	queue.entries[0] = nil
 	queue.entries = queue.entries[1:]
 	queue.takenCount = max(queue.takenCount-1, 0)
+	queue.shrunk.notify()
 }
 
 // take marks the previous message as written, and returns the next, numbered sequence.
@@ -102,6 +103,7 @@ func (queue *sendQueue) rewind() {
 		}
 		return !entry.isQueued
 	})
+	queue.shrunk.notify()
 }
 
 // expire drops the messages that were pushed before cutoff.
@@ -117,4 +119,10 @@ func (queue *sendQueue) isEmpty() bool {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	return len(queue.entries) == 0
+}
+
+func (queue *sendQueue) getSizeBytes() int {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return queue.sizeBytes
 }

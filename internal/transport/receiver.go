@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -32,44 +34,142 @@ func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 			acknowledger.recordProgress(0)
 		}
 	}
-	for budget := peer.budgets[lane]; ; {
-		message, err := mesh.readMessage(connection)
+	receiver := &receiver{mesh: mesh, peer: peer, connection: connection, acknowledger: acknowledger}
+	for {
+		err := receiver.receiveMessage(ctx)
 		if errors.Is(err, ErrInvalidFrame) {
-			peer.warnings.Do(func() { mesh.config.Logger.Warn("peer sent an invalid frame", "peer", peer.key, "cause", err) })
+			mesh.warnOfInvalidFrame(peer, err)
 		}
-		// The socket closes some time after ctx ends, so a removed peer's message can still arrive.
-		if err := cmp.Or(err, ctx.Err()); err != nil {
+		if err != nil {
 			return err
 		}
-		sizeBytes := getMessageSize(message)
-		for !budget.tryAcquire(sizeBytes) {
-			acknowledger.recordProgress(0) // The link is alive although it carries nothing.
-			select {
-			case <-budget.released:
-			case <-time.After(acknowledger.interval):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		mesh.config.HandleMessage(peer.key, message, func() { budget.release(sizeBytes) })
 		acknowledger.recordProgress(1)
 	}
 }
 
-func (mesh *Mesh) readMessage(connection *Connection) (wire.Message, error) {
-	frame, err := connection.Reader.readFrame(func() FrameLimits {
+func (mesh *Mesh) warnOfInvalidFrame(peer *peer, cause error) {
+	peer.warnings.Do(func() { mesh.config.Logger.Warn("peer sent an invalid frame", "peer", peer.key, "cause", cause) })
+}
+
+// receiver reads one incoming connection of a peer.
+type receiver struct {
+	mesh         *Mesh
+	peer         *peer
+	connection   *Connection
+	acknowledger *acknowledger
+}
+
+// receiveMessage reads one message, once the peer has paid for the earlier ones, and hands it on or drops it.
+func (receiver *receiver) receiveMessage(ctx context.Context) error {
+	mesh, peer, connection := receiver.mesh, receiver.peer, receiver.connection
+	frame, headerLength, err := connection.Reader.readPrefix(func() FrameLimits {
 		connection.SetReadTimeout(StallTimeout)
 		return mesh.getFrameLimits(connection.lane)
 	})
 	defer connection.SetReadTimeout(0)
 	if err != nil {
-		return wire.Message{}, err
+		return err
 	}
 	if frame.Type != FrameContent || frame.Kind.GetLane() != connection.lane {
-		return wire.Message{}, fmt.Errorf("%w: type %d with kind %d on lane %d", ErrInvalidFrame, frame.Type, frame.Kind, connection.lane)
+		return fmt.Errorf("%w: type %d with kind %d on lane %d", ErrInvalidFrame, frame.Type, frame.Kind, connection.lane)
 	}
-	body, err := connection.Reader.ReadBody()
-	return wire.Message{Kind: frame.Kind, Header: frame.Header, Body: body}, err
+	inbound := peer.budgets[connection.lane]
+	for delay := inbound.work.GetDelay(); delay > 0; delay = inbound.work.GetDelay() {
+		peer.warnings.Do(func() {
+			mesh.config.Logger.Warn("peer exceeds its work budget", "peer", peer.key, "lane", connection.lane)
+		})
+		if err := receiver.pauseReading(ctx, delay, nil); err != nil {
+			return err
+		}
+	}
+	inbound.work.Charge(budget.MessageCost + budget.ComputeFrameCost(headerLength, frame.BodyLength))
+	if !receiver.admitFrame(frame, headerLength) {
+		_, err := io.Copy(io.Discard, connection.Reader)
+		return err
+	}
+	message, err := receiver.readContent(frame, headerLength)
+	// The socket closes some time after ctx ends, so a removed peer's message can still arrive.
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	if answerKind := mesh.config.MessageTypes[frame.Kind].AnswerKind; answerKind != 0 {
+		select {
+		case peer.links[answerKind.GetLane()].fetchRequests <- message:
+		default:
+		}
+		return nil
+	}
+	sizeBytes := getMessageSize(message)
+	for !inbound.tryAcquire(sizeBytes) {
+		if err := receiver.pauseReading(ctx, receiver.acknowledger.interval, inbound.released); err != nil {
+			return err
+		}
+	}
+	mesh.deliverMessage(peer, message, inbound.work, func() { inbound.release(sizeBytes) })
+	return nil
+}
+
+// pauseReading tells the peer that the link is alive although it carries nothing. It returns after delay, when the
+// next heartbeat is due or when resumed is notified, whichever is first.
+func (receiver *receiver) pauseReading(ctx context.Context, delay time.Duration, resumed signal) error {
+	receiver.acknowledger.recordProgress(0)
+	select {
+	case <-resumed:
+	case <-time.After(min(delay, receiver.acknowledger.interval)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// admitFrame reports whether frame is worth memory. Dropping one does not end the connection, because an honest peer
+// may be in a round with larger shards, or answer a request from before a restart.
+func (receiver *receiver) admitFrame(frame Frame, headerLength int) bool {
+	types := receiver.mesh.config.MessageTypes
+	messageType, isKnown := types[frame.Kind]
+	switch {
+	case types == nil:
+		return true
+	case !isKnown, headerLength > messageType.Limits.MaxBytes:
+		return false
+	case messageType.Body == wire.BodyNone && frame.BodyLength > 0:
+		return false
+	case messageType.Body == wire.BodyShard && int64(frame.BodyLength) > receiver.mesh.maxShardBytes.Load():
+		return false
+	}
+	return !messageType.IsSolicited || receiver.peer.expected.takeAnswer(frame.Kind)
+}
+
+func (receiver *receiver) readContent(frame Frame, headerLength int) (message wire.Message, err error) {
+	mesh, connection := receiver.mesh, receiver.connection
+	messageType := mesh.config.MessageTypes[frame.Kind]
+	if sizeBytes := headerLength + frame.BodyLength; messageType.IsSolicited && sizeBytes >= minLargeAnswerBytes {
+		maxFrameBytes := messageType.Limits.MaxBytes
+		if messageType.Body == wire.BodyArtifact {
+			maxFrameBytes += int(mesh.maxBodyBytes.Load())
+		}
+		mesh.largeAnswers.addRead(largeAnswer{connection, frame.Kind, sizeBytes}, 2*maxFrameBytes)
+		defer mesh.largeAnswers.removeRead(connection)
+	}
+	message.Kind = frame.Kind
+	message.Header, err = connection.Reader.readHeader(headerLength)
+	if err == nil {
+		message.Body, err = connection.Reader.ReadBody()
+	}
+	return message, err
+}
+
+// deliverMessage decodes message on the caller's goroutine, charges work for its items, and hands it on if it is valid.
+func (mesh *Mesh) deliverMessage(peer *peer, message wire.Message, work *budget.Work, release func()) {
+	if types := mesh.config.MessageTypes; types != nil {
+		itemCount, err := types.DecodeMessage(&message)
+		work.Charge(time.Duration(itemCount) * (budget.ItemCost + types[message.Kind].ItemCost))
+		if err != nil {
+			mesh.warnOfInvalidFrame(peer, err)
+			release()
+			return
+		}
+	}
+	mesh.config.HandleMessage(peer.key, message, release)
 }
 
 // acknowledger answers progress on an incoming connection with a heartbeat: at once, or at the end of
@@ -111,35 +211,36 @@ func (acknowledger *acknowledger) sendHeartbeat() {
 	}
 }
 
-// inboundBudget counts the unhandled messages of one lane of one peer, across its connections.
+// inboundBudget counts the work and the unhandled messages of one lane of one peer, across its connections.
 type inboundBudget struct {
 	limits   laneLimits
+	work     *budget.Work
 	released signal
 
 	mutex            sync.Mutex
 	count, sizeBytes int
 }
 
-func newInboundBudget(limits laneLimits) *inboundBudget {
-	return &inboundBudget{limits: limits, released: newSignal()}
+func newInboundBudget(limits laneLimits, share budget.Share) *inboundBudget {
+	return &inboundBudget{limits: limits, work: budget.NewWork(share), released: newSignal()}
 }
 
 // tryAcquire admits a message of any size while the budget is not used up.
-func (budget *inboundBudget) tryAcquire(sizeBytes int) bool {
-	budget.mutex.Lock()
-	defer budget.mutex.Unlock()
-	if budget.count >= budget.limits.maxPendingCount || budget.sizeBytes >= budget.limits.maxPendingBytes {
+func (inbound *inboundBudget) tryAcquire(sizeBytes int) bool {
+	inbound.mutex.Lock()
+	defer inbound.mutex.Unlock()
+	if inbound.count >= inbound.limits.maxPendingCount || inbound.sizeBytes >= inbound.limits.maxPendingBytes {
 		return false
 	}
-	budget.count++
-	budget.sizeBytes += sizeBytes
+	inbound.count++
+	inbound.sizeBytes += sizeBytes
 	return true
 }
 
-func (budget *inboundBudget) release(sizeBytes int) {
-	budget.mutex.Lock()
-	defer budget.mutex.Unlock()
-	budget.count--
-	budget.sizeBytes -= sizeBytes
-	budget.released.notify()
+func (inbound *inboundBudget) release(sizeBytes int) {
+	inbound.mutex.Lock()
+	defer inbound.mutex.Unlock()
+	inbound.count--
+	inbound.sizeBytes -= sizeBytes
+	inbound.released.notify()
 }

@@ -35,7 +35,7 @@ type eventLoop struct {
 	nonEmpty   chan struct{}
 
 	mutex           sync.Mutex
-	queues          [classCount][]func()
+	queues          [classCount]fairQueue
 	urgentRunLength int
 	lastOtherClass  eventClass
 }
@@ -46,10 +46,13 @@ func newEventLoop(ctx context.Context) *eventLoop {
 	return loop
 }
 
-// post queues event from any goroutine. Events of one class run in order.
-func (loop *eventLoop) post(class eventClass, event func()) {
+// post queues an event of the validator itself from any goroutine.
+func (loop *eventLoop) post(class eventClass, event func()) { loop.postFrom(nil, class, event) }
+
+// postFrom queues event and charges its time to source, a comparable value. Events of one source and class run in order.
+func (loop *eventLoop) postFrom(source any, class eventClass, event func()) {
 	loop.mutex.Lock()
-	loop.queues[class] = append(loop.queues[class], event)
+	loop.queues[class].pushEvent(source, event)
 	loop.mutex.Unlock()
 	select {
 	case loop.nonEmpty <- struct{}{}:
@@ -61,15 +64,16 @@ func (loop *eventLoop) post(class eventClass, event func()) {
 func (loop *eventLoop) takeEvent() func() {
 	loop.mutex.Lock()
 	defer loop.mutex.Unlock()
-	if len(loop.queues[classUrgent]) == 0 || loop.urgentRunLength == maxUrgentRunLength {
+	if loop.queues[classUrgent].eventCount == 0 || loop.urgentRunLength == maxUrgentRunLength {
 		loop.urgentRunLength = 0
 		for range classCount - 1 {
-			if loop.lastOtherClass = loop.lastOtherClass%(classCount-1) + 1; len(loop.queues[loop.lastOtherClass]) > 0 {
+			loop.lastOtherClass = loop.lastOtherClass%(classCount-1) + 1
+			if loop.queues[loop.lastOtherClass].eventCount > 0 {
 				return loop.popEvent(loop.lastOtherClass)
 			}
 		}
 	}
-	if len(loop.queues[classUrgent]) == 0 {
+	if loop.queues[classUrgent].eventCount == 0 {
 		return nil
 	}
 	loop.urgentRunLength++
@@ -77,10 +81,15 @@ func (loop *eventLoop) takeEvent() func() {
 }
 
 func (loop *eventLoop) popEvent(class eventClass) func() {
-	queue := loop.queues[class]
-	event := queue[0]
-	queue[0], loop.queues[class] = nil, queue[1:]
-	return event
+	run, source := loop.queues[class].popEvent()
+	return func() {
+		startedAt := time.Now()
+		run()
+		duration := time.Since(startedAt)
+		loop.mutex.Lock()
+		defer loop.mutex.Unlock()
+		loop.queues[class].chargeSource(source, duration)
+	}
 }
 
 // start runs events on a new goroutine until the loop is stopped.

@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/timescale"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
@@ -19,9 +20,9 @@ type MessageHandler func(from identity.PublicKey, message wire.Message)
 // connectMesh returns the mesh through which loop sends. Both handlers run on loop.
 func (loop *eventLoop) connectMesh(key *identity.PrivateKey, logger *slog.Logger, timeoutFactor timescale.Factor, handleMessage MessageHandler, handleConnected func(identity.PublicKey)) (*transport.Mesh, error) {
 	mesh, err := transport.NewMesh(transport.MeshConfig{
-		Key: key, Logger: logger, TimeoutFactor: timeoutFactor,
+		Key: key, Logger: logger, TimeoutFactor: timeoutFactor, MessageTypes: node.MessageTypes,
 		HandleMessage: func(from identity.PublicKey, message wire.Message, release func()) {
-			loop.post(eventClass(message.Kind.GetLane()), func() {
+			loop.postFrom(from, eventClass(message.Kind.GetLane()), func() {
 				handleMessage(from, message)
 				release()
 			})

@@ -19,6 +19,7 @@ import (
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/server"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/transport"
@@ -136,8 +137,12 @@ func runNode(ctx context.Context, options Options, settings config.Config, nodeC
 	}
 	defer mesh.Close()
 	clients := &server.Server{
-		Post:           func(event func()) { loop.post(classClient, event) },
-		OpenSession:    func(key identity.PublicKey) server.Session { return session{core.OpenSession(key)} },
+		Post: func(account any, event func()) { loop.postFrom(account, classClient, event) },
+		OpenSession: func(key identity.PublicKey, reserve protocol.MemoryReserver) server.Session {
+			opened := core.OpenSession(key)
+			opened.ReserveMemory = reserve
+			return session{opened}
+		},
 		GetEgressBytes: mesh.GetEgressBytes,
 		Timeouts:       server.GetDefaultTimeouts(),
 		TimeoutFactor:  settings.TimeoutFactor,
@@ -149,6 +154,7 @@ func runNode(ctx context.Context, options Options, settings config.Config, nodeC
 		nodeConfig.Host = options.WrapHost(loop)
 	}
 	nodeConfig.SetAccess = func(access *node.Access) {
+		acceptor.SetPolicy(newBudgetPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		heap.Reserve(min(access.EstimateWorkingSetBytes(), maxReserveBytes))
 	}

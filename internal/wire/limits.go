@@ -5,17 +5,14 @@ import (
 	"fmt"
 )
 
-// MaxItemBytes bounds the memory that one CBOR item decodes to, apart from the content of strings. A one-byte item,
-// such as null, yields a whole element of a slice, so the size of an encoding alone does not bound its memory.
-const MaxItemBytes = 256
-
 // ErrLimit reports an encoding that exceeds its Limits.
 var ErrLimit = errors.New("limit exceeded")
 
 // Limits bounds an encoding that another party sent, and so the time and memory that decoding it takes.
 type Limits struct {
 	MaxBytes int
-	// MaxItemCount bounds the CBOR items at all depths: numbers, strings, arrays, maps and their keys.
+	// MaxItemCount bounds the CBOR items at all depths: numbers, strings, arrays, maps and their keys. A one-byte
+	// item, such as null, decodes to a whole element of a slice, so MaxBytes alone does not bound the memory.
 	MaxItemCount int
 }
 

@@ -68,6 +68,9 @@ type Message struct {
 	Header []byte
 	// Body holds raw bulk bytes, on LaneBulk only. A received Body is 4-byte aligned.
 	Body []byte
+
+	// decoded is the value of Header in a received message, after MessageTypes.DecodeMessage.
+	decoded any
 }
 
 // NewMessage returns a message with the encoding of header and no body.

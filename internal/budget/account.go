@@ -1,0 +1,164 @@
+package budget
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tavora.example/fedledger/internal/identity"
+)
+
+const (
+	// keyConnectionCount connections are a key's own. Further ones come from the sharedConnectionCount of its account.
+	keyConnectionCount    = 4
+	sharedConnectionCount = 64
+	// keyMemoryBytes bounds the responses of one key. One response counts as at most half, so that a dead connection
+	// does not block its replacement.
+	keyMemoryBytes = 256 << 10
+	// The bulk responses of another hospital have guestMemoryBytes, those of the own one or the auditors ownMemoryBytes.
+	guestMemoryBytes = 8 << 20
+	ownMemoryBytes   = 64 << 20
+	// A key's allowance for a round holds its handshakes and requests, three models or updates, and two rosters.
+	baseAllowance          = 5 * time.Millisecond
+	allowedArtifactCount   = 3
+	rosterBytesPerMember   = 38
+	allowedRosterReadCount = 2
+)
+
+// Policy describes the consortium in one round. The zero value puts all keys in one account.
+type Policy struct {
+	Round                           uint64
+	HospitalCount, WorkstationCount int
+	// ArtifactBytes is the size of the round's model or update, whichever is larger.
+	ArtifactBytes int
+	// ShardBytes bounds the bodies that a peer may send without a request.
+	ShardBytes int
+	// GetHospital returns the name of the hospital that key belongs to, or "" for an auditor.
+	GetHospital func(key identity.PublicKey) string
+	OwnHospital string
+}
+
+func (policy *Policy) computeAllowance() time.Duration {
+	rosterBytes := rosterBytesPerMember * policy.WorkstationCount
+	return baseAllowance + ComputeFrameCost(allowedRosterReadCount*rosterBytes, allowedArtifactCount*policy.ArtifactBytes)
+}
+
+// Accounts holds one Account for each hospital and one for the auditors. Its caller serializes its methods.
+type Accounts struct {
+	policy Policy
+	byName map[string]*Account
+}
+
+// Account is what the clients of one hospital share.
+type Account struct {
+	work                  *Work
+	memory                *semaphore.Weighted
+	memoryBytes           int
+	sharedConnectionCount atomic.Int64
+}
+
+// SetPolicy applies policy, and reports whether it starts a round. The caller then calls RenewAllowance for each key.
+func (accounts *Accounts) SetPolicy(policy Policy) (isNewRound bool) {
+	isNewRound = policy.Round != accounts.policy.Round
+	accounts.policy = policy
+	for name, account := range accounts.byName {
+		share, _ := accounts.computeShare(name)
+		account.work.SetShare(share)
+	}
+	return isNewRound
+}
+
+func (accounts *Accounts) computeShare(hospital string) (share Share, memoryBytes int) {
+	policy := &accounts.policy
+	if hospital == policy.OwnHospital || hospital == "" {
+		return ComputeShare(1, policy.ArtifactBytes), ownMemoryBytes
+	}
+	return ComputeShare(policy.HospitalCount, policy.ArtifactBytes), guestMemoryBytes
+}
+
+// NewClient returns the budget of key, with the allowance of one round.
+func (accounts *Accounts) NewClient(key identity.PublicKey) *Client {
+	var hospital string
+	if accounts.policy.GetHospital != nil {
+		hospital = accounts.policy.GetHospital(key)
+	}
+	if accounts.byName == nil {
+		accounts.byName = map[string]*Account{}
+	}
+	if accounts.byName[hospital] == nil {
+		share, memoryBytes := accounts.computeShare(hospital)
+		accounts.byName[hospital] = &Account{
+			work: NewWork(share), memory: semaphore.NewWeighted(int64(memoryBytes)), memoryBytes: memoryBytes,
+		}
+	}
+	client := &Client{Account: accounts.byName[hospital], memory: semaphore.NewWeighted(keyMemoryBytes)}
+	accounts.RenewAllowance(client)
+	return client
+}
+
+// RenewAllowance gives client the allowance of a new round. Debt carries over, and an unused rest does not.
+func (accounts *Accounts) RenewAllowance(client *Client) {
+	unused := max(0, client.allowance.Load())
+	client.allowance.Add(int64(accounts.policy.computeAllowance()) - unused)
+}
+
+// Client is the budget of one key. What a workstation needs for a round is the key's own, so not even a colleague can
+// take it. Whatever exceeds that comes from the hospital's Account. It is safe for concurrent use.
+type Client struct {
+	Account *Account
+	// allowance is in nanoseconds of processor time.
+	allowance atomic.Int64
+	memory    *semaphore.Weighted
+}
+
+// AddConnection reports whether a key with openCount connections may open another.
+func (client *Client) AddConnection(openCount int) bool {
+	if openCount < keyConnectionCount {
+		return true
+	}
+	if client.Account.sharedConnectionCount.Add(1) <= sharedConnectionCount {
+		return true
+	}
+	client.Account.sharedConnectionCount.Add(-1)
+	return false
+}
+
+// RemoveConnection undoes AddConnection for a key that has openCount connections left.
+func (client *Client) RemoveConnection(openCount int) {
+	if openCount >= keyConnectionCount {
+		client.Account.sharedConnectionCount.Add(-1)
+	}
+}
+
+// WaitAndCharge charges cost to the key's allowance or, if that is spent, to the account once it is out of debt.
+// charge takes further costs of the same request from the same source.
+func (client *Client) WaitAndCharge(ctx context.Context, cost time.Duration) (charge func(time.Duration), err error) {
+	if client.allowance.Load() <= 0 {
+		return client.Account.work.Charge, client.Account.work.WaitAndCharge(ctx, cost)
+	}
+	client.allowance.Add(-int64(cost))
+	return func(cost time.Duration) { client.allowance.Add(-int64(cost)) }, nil
+}
+
+// ReserveMemory waits until a response of sizeBytes fits the key's memory and, if isBulk, the account's too.
+// A response that is larger than the account's memory takes all of it.
+func (client *Client) ReserveMemory(ctx context.Context, sizeBytes int, isBulk bool) (release func(), err error) {
+	keyBytes := int64(min(sizeBytes, keyMemoryBytes/2))
+	if err := client.memory.Acquire(ctx, keyBytes); err != nil {
+		return nil, err
+	}
+	if !isBulk {
+		return func() { client.memory.Release(keyBytes) }, nil
+	}
+	accountBytes := int64(min(sizeBytes, client.Account.memoryBytes))
+	if err := client.Account.memory.Acquire(ctx, accountBytes); err != nil {
+		client.memory.Release(keyBytes)
+		return nil, err
+	}
+	return func() {
+		client.Account.memory.Release(accountBytes)
+		client.memory.Release(keyBytes)
+	}, nil
+}

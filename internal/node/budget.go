@@ -1,0 +1,70 @@
+package node
+
+import (
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+const (
+	// minShardBytes holds the stripe of a small model, which alignment makes longer than its shard.
+	minShardBytes = 1 << 20
+	// maxEntriesBytes is the size at which a response to GetEntries ends.
+	maxEntriesBytes = 2 << 20
+	// logBytesPerWorkstation is about the size of a contribution entry.
+	logBytesPerWorkstation = 600
+)
+
+// Sizes holds what a validator's budgets follow from in one round.
+type Sizes struct {
+	Round                           uint64
+	HospitalCount, WorkstationCount int
+	// ArtifactBytes bounds a retained model or aggregate, and ShardBytes a shard or a stripe.
+	ArtifactBytes, ShardBytes int
+}
+
+// GetSizes returns the sizes of the round.
+func (access *Access) GetSizes() Sizes {
+	context := access.context
+	return Sizes{
+		Round: context.Domain.Round, HospitalCount: len(context.Committee.Keys),
+		WorkstationCount: len(context.Membership.Workstations),
+		ArtifactBytes:    context.MaxArtifactBytes, ShardBytes: max(minShardBytes, 4*context.Layout.GetShardLength()),
+	}
+}
+
+// GetHospital returns the name of the hospital whose workstation or validator has key, or "" if there is none.
+func (access *Access) GetHospital(key identity.PublicKey) string {
+	members := access.context.Membership
+	if id, isWorkstation := access.context.Directory.FindWorkstation(key); isWorkstation {
+		return members.Workstations[id].Hospital
+	}
+	if index := access.context.Committee.FindIndex(key); index >= 0 {
+		return members.Hospitals[index].Name
+	}
+	return ""
+}
+
+// expectBulkResponse makes the response to the pending request count as sizeBytes of its hospital's memory.
+func (session *Session) expectBulkResponse(sizeBytes int) {
+	session.pending.responseSize = protocol.ResponseSize{Bytes: sizeBytes, IsBulk: true}
+}
+
+// runWithMemory calls build on the event loop once the client's budget has room for size.
+func (session *Session) runWithMemory(size protocol.ResponseSize, build func()) {
+	if session.ReserveMemory == nil || size.Bytes == 0 {
+		build()
+		return
+	}
+	session.ReserveMemory(size, build)
+}
+
+// startWorker is Host.Go for work that builds the pending request's response, with a checkpoint and epochs.
+func (session *Session) startWorker(checkpointBytes int, epochs []auditlog.Proof, work func() func()) {
+	size := session.pending.responseSize
+	size.Bytes += checkpointBytes
+	for _, proof := range epochs {
+		size.Bytes += len(proof.Entry) + len(proof.Text)
+	}
+	session.runWithMemory(size, func() { session.node.Host.Go(work) })
+}

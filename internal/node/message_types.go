@@ -1,0 +1,61 @@
+package node
+
+import (
+	"maps"
+
+	"tavora.example/fedledger/internal/catchup"
+	"tavora.example/fedledger/internal/checkpoint"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/logstore"
+	"tavora.example/fedledger/internal/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// MessageTypes holds the header's type and the limits of each message between validators. It must not be modified.
+var MessageTypes = listMessageTypes()
+
+func listMessageTypes() wire.MessageTypes {
+	// scalar holds a header without arrays, of which the largest is a checkpoint that the most validators have signed.
+	scalar := wire.Limits{MaxBytes: 64 << 10, MaxItemCount: 64}
+	// group and batch hold 1,024 members, with the most validators.
+	group := wire.Limits{MaxBytes: 8 << 20, MaxItemCount: 10 << 10}
+	batch := wire.Limits{MaxBytes: 2 << 20, MaxItemCount: 8 << 10}
+	segment := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}
+	// epochs holds the proofs of all epochs.
+	epochs := wire.Limits{MaxBytes: 32 << 20, MaxItemCount: 64 << 10}
+
+	types := wire.MessageTypes{
+		wire.KindPeerStatus:          {Decode: wire.DecodeAs[peers.Status], Limits: scalar},
+		wire.KindCheckpointSignature: {Decode: wire.DecodeAs[checkpoint.Signature], Limits: scalar},
+		wire.KindCheckpoint:          {Decode: wire.DecodeAs[string], Limits: scalar},
+		wire.KindAcknowledgement:     {Decode: wire.DecodeAs[protocol.DeliveryReply], Limits: scalar},
+		wire.KindCheckInDelivery:     {Decode: wire.DecodeAs[protocol.CheckInDelivery], Limits: group},
+		wire.KindCheckInProbe:        {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
+		wire.KindShardProbe:          {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
+		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
+
+		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: wire.BodyShard},
+		wire.KindShardResponse: {Decode: wire.DecodeAs[protocol.ShardReference], Limits: scalar, Body: wire.BodyShard},
+		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: wire.BodyShard},
+		wire.KindStripe:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: wire.BodyShard},
+
+		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Segment], Limits: segment, IsSolicited: true},
+		wire.KindHistory: {Decode: wire.DecodeAs[catchup.History], Limits: epochs, IsSolicited: true},
+		wire.KindSnapshot: {
+			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: wire.BodyArtifact, IsSolicited: true,
+		},
+		wire.KindArtifact: {Decode: wire.DecodeAs[wire.Digest], Limits: scalar, Body: wire.BodyArtifact, IsSolicited: true},
+	}
+	addFetchRequest := func(kind, answerKind wire.Kind, decode func([]byte) (any, error)) {
+		types[kind] = wire.MessageType{Decode: decode, Limits: scalar, AnswerKind: answerKind}
+	}
+	addFetchRequest(wire.KindShardRequest, wire.KindShardResponse, wire.DecodeAs[protocol.ShardReference])
+	addFetchRequest(wire.KindShardSumRequest, wire.KindShardSum, wire.DecodeAs[protocol.ShardSumReference])
+	addFetchRequest(wire.KindEntriesRequest, wire.KindEntries, wire.DecodeAs[catchup.EntriesRequest])
+	addFetchRequest(wire.KindHistoryRequest, wire.KindHistory, wire.DecodeAs[catchup.HistoryRequest])
+	addFetchRequest(wire.KindSnapshotRequest, wire.KindSnapshot, wire.DecodeAs[catchup.SnapshotRequest])
+	addFetchRequest(wire.KindArtifactRequest, wire.KindArtifact, wire.DecodeAs[wire.Digest])
+	maps.Copy(types, ledger.ListMessageTypes())
+	return types
+}

@@ -1,0 +1,106 @@
+package node_test
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/consensus"
+	"tavora.example/fedledger/internal/dispersal"
+	"tavora.example/fedledger/internal/escrow"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/merkle"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/nodetest"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/safety"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestArraysOfNullsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	nulls, epoch := make([]any, 1<<18), cluster.Committee.Epoch
+	group := map[string]any{"Group": map[string]any{"CheckIns": nulls}}
+	payload := protocol.Payload{Epoch: epoch, Round: 1, Author: faultyIndex, Kind: protocol.PayloadCheckIns}
+	payload.Body = wire.Encode(group)
+	payload.Signature = cluster.Validators[faultyIndex].Key.Sign(payload.ComputeDigest(cluster.Committee.Ledger))
+	for _, message := range []wire.Message{
+		wire.NewMessage(wire.KindCheckInDelivery, group),
+		wire.NewMessage(wire.KindEntries, map[string]any{"Entries": nulls}),
+		consensus.NewMessage(ledger.KindPayloads, epoch, []protocol.Payload{payload}),
+		consensus.NewMessage(ledger.KindPayloads, epoch, nulls),
+		consensus.NewMessage(ledger.KindBlocks, epoch, []any{slices.Repeat([]any{[]any{nil, nulls}}, 8), nil}),
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		cluster.Validators[0].Node.HandleMessage(cluster.Committee.Keys[faultyIndex], message)
+		cluster.RunFor(2 * time.Second) // Validation runs, and a ban of the sender ends.
+		runtime.ReadMemStats(&after)
+		if actual := after.TotalAlloc - before.TotalAlloc; actual > 2<<20 {
+			t.Errorf("kind %d with %d bytes allocates %d MiB, expected at most 2", message.Kind, len(message.Header), actual>>20)
+		}
+	}
+}
+
+func repeatValue[T any](value T, count int) []T { return slices.Repeat([]T{value}, count) }
+
+func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
+	const validatorCount, memberCount = membership.MaxHospitals, max(protocol.MaxGroupSize, membership.MaxBatchSize)
+	commitments := make([]byte, escrow.GetCommitmentsLength(identity.GetFaultLimit(validatorCount)+1))
+	proof := merkle.BuildTree(make([]wire.Digest, validatorCount)).ProveLeaf(0)
+	group := protocol.CheckInGroup{CheckIns: repeatValue(protocol.CheckIn{Commitments: commitments}, memberCount)}
+	fingerprint := make([]byte, 4*dispersal.NewLayout(1, validatorCount).GetFingerprintLength())
+	manifest := protocol.BatchManifest{
+		Commitment:        protocol.BatchCommitment{Members: make([]protocol.BatchMember, memberCount)},
+		Countersignatures: repeatValue(protocol.Countersignature{Fingerprint: fingerprint}, memberCount),
+	}
+	var proposal consensus.Proposal
+	proposal.Block.References = repeatValue(safety.Reference{BodyBytes: math.MaxUint32}, safety.MaxBlockPayloadCount)
+	certificate := safety.QuorumCertificate{Attestations: make([]identity.Attestation, validatorCount)}
+	proposal.Justification = safety.Certificates{
+		Highest: certificate, Commit: &certificate,
+		Timeout: &safety.TimeoutCertificate{Attestations: certificate.Attestations, LockViews: make([]uint64, validatorCount)},
+	}
+	for _, message := range []wire.Message{
+		wire.NewMessage(wire.KindCheckInDelivery, protocol.CheckInDelivery{
+			Group: group, Ciphertexts: repeatValue(make([]byte, escrow.CiphertextLength), memberCount),
+			Proofs: repeatValue(proof, memberCount), Hints: repeatValue(escrow.Hints(commitments), memberCount),
+		}),
+		wire.NewMessage(wire.KindShardDelivery, protocol.ShardDelivery{Manifest: manifest, Proof: proof}),
+		consensus.NewMessage(consensus.KindProposal, 1, proposal),
+		consensus.NewMessage(consensus.KindTimeout, 1, consensus.Timeout{
+			Certificates: proposal.Justification, Votes: make([]safety.Vote, 2),
+		}),
+		consensus.NewMessage(ledger.KindPayloadRequest, 1, repeatValue(ledger.Locator{Height: 1 << 40}, 4096)),
+		consensus.NewMessage(ledger.KindPayloads, 1, make([]protocol.Payload, safety.MaxBlockPayloadCount)),
+		consensus.NewMessage(ledger.KindPayloads, 1, []protocol.Payload{{Body: make([]byte, protocol.MaxPayloadBodyBytes)}}),
+	} {
+		if _, err := node.MessageTypes.DecodeMessage(&message); err != nil {
+			t.Error(err)
+		}
+	}
+	acknowledgements := make([]protocol.Acknowledgement, validatorCount)
+	for kind, body := range map[protocol.PayloadKind]any{
+		protocol.PayloadCheckIns: protocol.CheckInCertificate{Group: group, Acknowledgements: acknowledgements},
+		protocol.PayloadBatch:    protocol.BatchCertificate{Manifest: manifest, Acknowledgements: acknowledgements},
+	} {
+		if _, err := kind.GetBodyLimits().Check(wire.Encode(body)); err != nil {
+			t.Errorf("payload kind %d: %v", kind, err)
+		}
+	}
+	for _, request := range []protocol.Request{
+		{Operation: protocol.Countersign, Digest: &wire.Digest{}, Countersignature: &manifest.Countersignatures[0]},
+		{
+			Operation: protocol.SubmitCheckIn, CheckIn: &group.CheckIns[0],
+			Ciphertexts: repeatValue(make([]byte, escrow.CiphertextLength), validatorCount),
+		},
+	} {
+		if _, err := wire.DecodeWithin[protocol.Request](wire.Encode(request), protocol.MemberRequestLimits); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tavora.example/fedledger/internal/budget"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// maxWaitingFetchCount bounds a peer's requests that wait for one lane. The peer repeats those that are dropped.
+	maxWaitingFetchCount = 16
+	// maxUnreadBytes is the size of a lane's outgoing queue from which no further answer is built for it.
+	maxUnreadBytes = 4 << 20
+	// maxExpectedAnswerCount admits the answers to a request and to its repetition.
+	maxExpectedAnswerCount = 2
+	// minLargeAnswerBytes is the size from which answers count toward a limit for all peers together.
+	minLargeAnswerBytes = 4 << 20
+)
+
+// serveFetchRequests hands on the peer's requests whose answers link carries. Each waits until the earlier answers are
+// paid for and read, so a peer can neither take more than its share of work nor pile up answers by not reading them.
+func (link *link) serveFetchRequests(ctx context.Context) {
+	types := link.mesh.config.MessageTypes
+	for {
+		var request wire.Message
+		select {
+		case request = <-link.fetchRequests:
+		case <-ctx.Done():
+			return
+		}
+		// Shards are in memory anyway, and their repair must not wait for an acknowledgement.
+		isShard := types[types[request.Kind].AnswerKind].Body == wire.BodyShard
+		for !isShard && link.queue.getSizeBytes() >= maxUnreadBytes {
+			if link.queue.shrunk.wait(ctx) != nil {
+				return
+			}
+		}
+		if link.sendingWork.WaitAndCharge(ctx, budget.RequestCost) != nil {
+			return
+		}
+		handled := newSignal()
+		link.mesh.deliverMessage(link.peer, request, link.sendingWork, handled.notify)
+		if handled.wait(ctx) != nil {
+			return
+		}
+	}
+}
+
+// expectedAnswers counts, by the kind of their answer, the requests that one peer has not answered.
+type expectedAnswers struct {
+	mutex  sync.Mutex
+	counts [256]uint8
+}
+
+func (expected *expectedAnswers) addAnswer(kind wire.Kind) {
+	expected.mutex.Lock()
+	defer expected.mutex.Unlock()
+	expected.counts[kind] = min(expected.counts[kind]+1, maxExpectedAnswerCount)
+}
+
+func (expected *expectedAnswers) takeAnswer(kind wire.Kind) (isExpected bool) {
+	expected.mutex.Lock()
+	defer expected.mutex.Unlock()
+	if expected.counts[kind] == 0 {
+		return false
+	}
+	expected.counts[kind]--
+	return true
+}
+
+// largeAnswers lists the large answers that are being read from all peers, oldest first.
+type largeAnswers struct {
+	mutex sync.Mutex
+	reads []largeAnswer
+}
+
+type largeAnswer struct {
+	connection *Connection
+	kind       wire.Kind
+	sizeBytes  int
+}
+
+// addRead closes the oldest reads of the same kind that no longer fit into maxBytes. A validator asks the next peer
+// only after a timeout, so those are overdue, and f peers that each stall in an answer cannot hold f buffers.
+func (answers *largeAnswers) addRead(added largeAnswer, maxBytes int) {
+	answers.mutex.Lock()
+	defer answers.mutex.Unlock()
+	answers.reads = append(answers.reads, added)
+	for _, read := range slices.Backward(answers.reads) {
+		if read.kind != added.kind {
+			continue
+		}
+		maxBytes -= read.sizeBytes
+		if maxBytes < 0 {
+			read.connection.Close()
+		}
+	}
+}
+
+func (answers *largeAnswers) removeRead(connection *Connection) {
+	answers.mutex.Lock()
+	defer answers.mutex.Unlock()
+	answers.reads = slices.DeleteFunc(answers.reads, func(read largeAnswer) bool { return read.connection == connection })
+}

@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/budget"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire"
+)
+
+var (
+	testLimits       = wire.Limits{MaxBytes: 1 << 20, MaxItemCount: 10}
+	testMessageTypes = wire.MessageTypes{
+		wire.KindPeerStatus:      {Decode: wire.DecodeAs[any], Limits: testLimits},
+		wire.KindShardSum:        {Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyShard},
+		wire.KindShardProbe:      {Decode: wire.DecodeAs[any], Limits: testLimits},
+		wire.KindCheckInDelivery: {Decode: wire.DecodeAs[any], Limits: testLimits, ItemCost: time.Hour},
+		wire.KindArtifactRequest: {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindArtifact},
+		wire.KindArtifact:        {Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyArtifact, IsSolicited: true},
+	}
+)
+
+// startVictim returns a validator with testMessageTypes, and a peer that may send anything.
+func startVictim(t *testing.T) (victim, flooder *testValidator) {
+	t.Parallel()
+	victim = startTestValidator(t, 1, nil)
+	flooder = startTestValidator(t, 2, nil)
+	victim.config.MessageTypes = testMessageTypes
+	victim.acceptor.SetPolicy(budget.Policy{ShardBytes: 100})
+	victim.setPeerAddresses(map[identity.PublicKey]string{flooder.key: flooder.address})
+	flooder.setPeerAddresses(map[identity.PublicKey]string{victim.key: victim.address})
+	return victim, flooder
+}
+
+func (validator *testValidator) requireHeader(t *testing.T, expected string) {
+	t.Helper()
+	message := validator.receiveMessage(t)
+	// Without its bytes, the header is available only if the transport has decoded it.
+	message.Header = nil
+	if header, err := wire.DecodeHeader[any](message); err != nil || *header != expected {
+		t.Fatalf("message of kind %d has error %v, expected the decoded header %q", message.Kind, err, expected)
+	}
+}
+
+func (validator *testValidator) requireNoMessage(t *testing.T) {
+	t.Helper()
+	select {
+	case received := <-validator.deliveries:
+		t.Fatalf("a message of kind %d was delivered, expected none", received.message.Kind)
+	case <-time.After(200 * time.Millisecond):
+	}
+}
+
+func TestMessagesBeyondTheirTypeNeverReachTheHandler(t *testing.T) {
+	victim, flooder := startVictim(t)
+	for _, message := range []wire.Message{
+		wire.NewMessage(wire.KindShardProbe, make([]any, testLimits.MaxItemCount)),
+		wire.NewMessage(wire.KindShardProbe, make([]byte, testLimits.MaxBytes)),
+		wire.NewMessage(wire.KindShardProbe, "unexpected body").WithBody(make([]byte, 4)),
+		wire.NewMessage(wire.KindShardSum, "large body").WithBody(make([]byte, 104)),
+		wire.NewMessage(wire.KindArtifact, "unsolicited"),
+		wire.NewMessage(wire.KindStripe, "unknown kind"),
+		wire.NewMessage(wire.KindShardSum, "valid").WithBody(make([]byte, 100)),
+	} {
+		flooder.Send(victim.key, message)
+	}
+	victim.requireHeader(t, "valid")
+
+	victim.Send(flooder.key, wire.NewMessage(wire.KindArtifactRequest, "request"))
+	flooder.Send(victim.key, wire.NewMessage(wire.KindArtifact, "solicited"))
+	flooder.Send(victim.key, wire.NewMessage(wire.KindArtifact, "second answer"))
+	flooder.Send(victim.key, wire.NewMessage(wire.KindShardProbe, "last"))
+	victim.requireHeader(t, "solicited")
+	victim.requireHeader(t, "last")
+}
+
+func TestLaneIsNotReadWhileItsPeerIsInDebt(t *testing.T) {
+	victim, flooder := startVictim(t)
+	// Each message costs a whole burst, which takes over a second to earn.
+	headers, startedAt := []string{"spends the burst", "overdraws", "waits"}, time.Now()
+	for _, header := range headers {
+		flooder.Send(victim.key, wire.NewMessage(wire.KindCheckInDelivery, header))
+		victim.requireHeader(t, header)
+	}
+	if elapsed := time.Since(startedAt); elapsed < time.Second {
+		t.Errorf("the messages were delivered within %v, expected at least 1 s", elapsed)
+	}
+}
+
+func TestFetchRequestWaitsWhileEarlierAnswersAreUnread(t *testing.T) {
+	victim, flooder := startVictim(t)
+	queue := victim.getPeer(flooder.key).links[wire.LaneBulk].queue
+	addUnreadBytes := func(sizeBytes int) {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		queue.sizeBytes += sizeBytes
+	}
+	addUnreadBytes(maxUnreadBytes)
+	flooder.Send(victim.key, wire.NewMessage(wire.KindArtifactRequest, "request"))
+	flooder.Send(victim.key, wire.NewMessage(wire.KindPeerStatus, "later vote"))
+	victim.requireHeader(t, "later vote")
+	victim.requireNoMessage(t)
+	addUnreadBytes(-maxUnreadBytes)
+	victim.Send(flooder.key, wire.NewMessage(wire.KindArtifact, "acknowledged answer"))
+	victim.requireHeader(t, "request")
+}
+
+func TestOldestLargeAnswerOfAKindIsClosed(t *testing.T) {
+	var answers largeAnswers
+	isClosed := [4]bool{}
+	for index, kind := range []wire.Kind{wire.KindArtifact, wire.KindSnapshot, wire.KindSnapshot, wire.KindSnapshot} {
+		answers.addRead(largeAnswer{&Connection{cancel: func() { isClosed[index] = true }}, kind, 10}, 20)
+	}
+	if expected := [4]bool{1: true}; isClosed != expected {
+		t.Errorf("isClosed = %v, expected %v", isClosed, expected)
+	}
+}
+
+func TestKeysOfOneHospitalShareTheirExtraConnections(t *testing.T) {
+	t.Parallel()
+	validator := startTestValidator(t, 1, serveEcho)
+	validator.acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
+	// Each key owns 4 connections, and all share 64 more.
+	for number, expected := range []int{32, 32, 12, 4} {
+		key := newTestKey(byte(10 + number))
+		for range maxClientConnectionCount {
+			client, err := Dialer{Key: key}.Dial(t.Context(), validator.address, validator.key)
+			requireSuccess(t, err)
+			t.Cleanup(client.Close)
+		}
+		validator.acceptor.mutex.Lock()
+		actual := len(validator.acceptor.keys[key.GetPublicKey()].connections[wire.LaneCount])
+		validator.acceptor.mutex.Unlock()
+		if actual != expected {
+			t.Errorf("key %d has %d connections, expected %d", number, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+package validator
+
+import (
+	"tavora.example/fedledger/internal/budget"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+)
+
+// newBudgetPolicy returns the policy of the validator with key self in the round of access.
+func newBudgetPolicy(access *node.Access, self identity.PublicKey) budget.Policy {
+	sizes := access.GetSizes()
+	return budget.Policy{
+		Round: sizes.Round, HospitalCount: sizes.HospitalCount, WorkstationCount: sizes.WorkstationCount,
+		ArtifactBytes: sizes.ArtifactBytes, ShardBytes: sizes.ShardBytes,
+		GetHospital: access.GetHospital, OwnHospital: access.GetHospital(self),
+	}
+}
