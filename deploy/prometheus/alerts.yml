@@ -76,6 +76,14 @@ groups:
           summary: Only {{ $value | humanizePercentage }} of the eligible workstations are credited.
           fix: Run 'fedledger workstation status' on the workstations without credit.
 
+      - alert: FedledgerLogIncomplete
+        expr: fedledger_missing_log_entries > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator lacks {{ $value }} entries of the audit log.
+          fix: Run 'fedledger doctor'. The validator fetches the entries once a peer that has them is reachable.
+
       - alert: FedledgerDiskSpaceLow
         expr: fedledger_disk_available_bytes < 10 * 2^30
         for: 10m

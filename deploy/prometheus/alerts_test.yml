@@ -47,6 +47,8 @@ tests:
       - {series: 'fedledger_disk_available_bytes{instance="full"}', values: 9000000000x40}
       - {series: 'fedledger_history_conflict{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_history_conflict{instance="halted"}', values: 1x40}
+      - {series: 'fedledger_missing_log_entries{instance="healthy"}', values: 0x30 900x9}
+      - {series: 'fedledger_missing_log_entries{instance="gap"}', values: 900x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -61,3 +63,4 @@ tests:
           - {labels: '{alertname="FedledgerRoundsAborting", instance="aborting"}', value: 1}
           - {labels: '{alertname="FedledgerLowParticipation", instance="dropouts"}', value: 1}
           - {labels: '{alertname="FedledgerDiskSpaceLow", instance="full"}', value: 1}
+          - {labels: '{alertname="FedledgerLogIncomplete", instance="gap"}', value: 1}

@@ -9,7 +9,7 @@ func TestCommandsReportVersionAndMistakes(t *testing.T) {
 	for _, test := range []struct{ arguments, expectedOutput, expectedError string }{
 		{"version", "protocol fedledger/2, data format 1", ""},
 		{"validator", "Available Commands", ""},
-		{"validator start", "", `unknown command "start" for "fedledger validator"; expected one of backup, restore, run, status`},
+		{"validator start", "", `unknown command "start" for "fedledger validator"; expected one of allow-first-start, backup, export-log, restore, run, status`},
 		{"model inspect", "", "received 0; usage: fedledger model inspect FILE"},
 		{"validator run --dir x", "", "see 'fedledger validator run --help'"},
 		{"validator run --directory testdata/absent", "", "testdata/absent/config.toml"},

@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"errors"
+	"os"
+	"syscall"
+
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/heap"
+	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/validator"
 )
 
@@ -13,6 +18,8 @@ func newValidatorCommand() *cobra.Command {
 		newValidatorStatusCommand(),
 		newValidatorBackupCommand(),
 		newValidatorRestoreCommand(),
+		newValidatorExportLogCommand(),
+		newValidatorAllowFirstStartCommand(),
 	)
 }
 
@@ -24,9 +31,24 @@ func newValidatorRunCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			heap.Manage()
-			return validator.Run(command.Context(), options)
+			err := validator.Run(command.Context(), options)
+			if errors.Is(err, store.ErrCorrupt) && command.Context().Err() == nil {
+				command.PrintErrf("restarting to refill the records from peers, after %v\n", err)
+				return errors.Join(err, restartProcess())
+			}
+			return err
 		},
 	}
 	command.Flags().StringVar(&options.Directory, "directory", ".", "validator directory, with config.toml and keys/")
 	return command
+}
+
+// restartProcess runs the same command under the same process ID, and returns only on failure. After a storage failure
+// Pebble's locks are released only with the process image.
+func restartProcess() error {
+	executablePath, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(executablePath, os.Args, os.Environ())
 }

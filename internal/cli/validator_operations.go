@@ -46,28 +46,3 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\n", round.Round, cmp.Or(round.Outcome, "-"), round.EligibleCount, round.RosterCount, round.CreditedCount)
 	}
 }
-
-func newValidatorBackupCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "backup FILE",
-		Short: "Write the identity key, the configuration and the genesis file to a new archive",
-		Long: "Write the identity key, the configuration and the genesis file to a new archive. The validator may be running.\n" +
-			"The archive is not encrypted: whoever holds it can act as the hospital.",
-		Args: cobra.ExactArgs(1),
-	}
-	directory := addValidatorDirectoryFlag(command)
-	includesData := command.Flags().Bool("include-data", false, "add the ledger and the audit log, which peers can also supply; the validator must be stopped")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		return operator.WriteBackup(*directory, arguments[0], *includesData)
-	}
-	return command
-}
-
-func newValidatorRestoreCommand() *cobra.Command {
-	command := &cobra.Command{Use: "restore FILE", Short: "Restore a validator directory from a backup of any age, without overwriting a file", Args: cobra.ExactArgs(1)}
-	directory := addValidatorDirectoryFlag(command)
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		return operator.RestoreBackup(arguments[0], *directory)
-	}
-	return command
-}

@@ -41,6 +41,7 @@ type Config struct {
 	InitialModelPath string              `toml:"initial_model_path" comment:"The first model's canonical safetensors file. If empty, it is fetched from peers."`
 	BootstrapPeer    string              `toml:"bootstrap_peer" comment:"KEY@HOST:PORT of a current validator. Needed only if those that this validator last knew have all moved."`
 	ShareKeyLifetime membership.Duration `toml:"share_key_lifetime" comment:"The age at which the key that decrypts secret shares is replaced."`
+	ScrubInterval    membership.Duration `toml:"scrub_interval" comment:"The pause between checks of all data."`
 	TimeoutFactor    timescale.Factor    `toml:"timeout_factor" comment:"Multiplies local timeouts and heartbeat intervals, for validators that share too few cores. Use the same value on all."`
 	LogLevel         slog.Level          `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	DashboardAddress string              `toml:"dashboard_address" comment:"Local host:port of the dashboard, /healthz, /readyz and /metrics, which need no login. Empty disables them."`
@@ -52,6 +53,7 @@ func GetDefault() Config {
 	return Config{
 		Version: Version, ListenAddress: ":7400", GenesisPath: "genesis.json", DataDirectory: "data", TimeoutFactor: 1,
 		ShareKeyLifetime: membership.Duration(24 * time.Hour), LogLevel: slog.LevelInfo, DashboardAddress: "127.0.0.1:7480",
+		ScrubInterval: membership.Duration(6 * time.Hour),
 	}
 }
 
@@ -85,6 +87,9 @@ func (config Config) Validate() error {
 	}
 	if config.ShareKeyLifetime <= 0 {
 		return fmt.Errorf("share_key_lifetime is %v, expected a positive duration such as '24h'", config.ShareKeyLifetime)
+	}
+	if config.ScrubInterval <= 0 {
+		return fmt.Errorf("scrub_interval is %v, expected a positive duration such as '6h'", config.ScrubInterval)
 	}
 	if config.TimeoutFactor < 1 || config.TimeoutFactor > timescale.MaxFactor {
 		return fmt.Errorf("timeout_factor is %d, expected 1 to %d", config.TimeoutFactor, timescale.MaxFactor)

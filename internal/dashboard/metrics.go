@@ -45,6 +45,8 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addLedgerMetrics(collector.inspection.Status)
 	sink.addRoundMetrics(collector.inspection)
 	sink.addLastRoundMetrics(collector.inspection.Status.Rounds)
+	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
+		float64(collector.inspection.Log.CountMissing()))
 	if availableBytes, totalBytes, err := store.MeasureSpace(collector.dataDirectory); err == nil {
 		sink.addGauge("disk_available_bytes", "Free space of the data directory's file system.", float64(availableBytes))
 		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(totalBytes))

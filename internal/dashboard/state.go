@@ -65,6 +65,8 @@ func CheckReadiness(status *protocol.Status) error {
 		return fmt.Errorf("the validator's key is not in the committee of epoch %d", status.Epoch)
 	case count < status.Quorum:
 		return fmt.Errorf("%d of %d validators are connected, expected at least %d", count, len(status.Peers), status.Quorum)
+	case status.HasLostLedger:
+		return errors.New("the data directory holds no ledger, and no peer has supplied it yet")
 	case !status.IsReady:
 		return errors.New("the validator is catching up")
 	}

@@ -54,6 +54,10 @@ func checkLocalValidator(directory string, local localValidator) Finding {
 	switch err := dashboard.CheckReadiness(local.status); {
 	case err == nil:
 		return newSuccess(check, "%q is ready, in round %d of epoch %d", local.status.Hospital, local.status.Round, local.status.Epoch)
+	case local.status.HasLostLedger:
+		return Finding{check, SeverityFailure, err.Error(),
+			"Start a peer that has the ledger, or restore a backup that has it with 'fedledger validator restore'. " +
+				"Only if the consortium has never run a round: 'fedledger validator allow-first-start'."}
 	case local.status.Hospital == "":
 		return Finding{check, SeverityFailure, err.Error(), "Send request.json to a member, who runs 'fedledger governance propose add-hospital' or 'replace-key'."}
 	default:

@@ -9,6 +9,7 @@ package founding
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -54,7 +55,7 @@ func CreateKeys(directory string) error {
 		return err
 	}
 	_, err := keyfile.CreateShareKey(config.GetKeyDirectory(directory))
-	return err
+	return errors.Join(err, config.AllowFirstStart(directory))
 }
 
 // CreateRequest signs application with the keys in directory, and writes it there as RequestFileName.

@@ -81,6 +81,9 @@ func decodeAndApply[T any](message wire.Message, apply func(*T)) error {
 }
 
 func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) error {
+	if node.isUnanswerable(message.Kind) {
+		return nil
+	}
 	if message.Kind.IsLedger() {
 		err := node.ledger.HandleMessage(from, message)
 		if node.roles == nil {

@@ -57,6 +57,10 @@ type Config struct {
 	LedgerOptions ledger.Options
 	// TimeoutFactor multiplies local timeouts, retry intervals and heartbeat intervals.
 	TimeoutFactor timescale.Factor
+	// IsFirstStartForbidden makes an empty Store mean lost data: the validator then does not begin the ledger.
+	IsFirstStartForbidden bool
+	// ForbidFirstStart, if not nil, is called once on the event loop when the ledger has a block.
+	ForbidFirstStart func() error
 	// SetAccess is called on the event loop at the start of each round, and when the access changes within one.
 	SetAccess func(*Access)
 }
@@ -90,6 +94,9 @@ type Node struct {
 	submitted submissionPosition
 	rotation  shareKeyRotation
 
+	// hasLostLedger equals the record at lostLedgerKey.
+	hasLostLedger bool
+
 	waiting []*Session
 	// deferred holds messages for a later phase, in order of arrival.
 	deferred []deferredMessage
@@ -113,6 +120,7 @@ func New(config Config) *Node {
 
 // Start restores the stored state and joins the other validators.
 func (node *Node) Start() error {
+	node.detectLostLedger()
 	node.log = logstore.New(node.Store)
 	node.artifacts = artifact.NewCache(node.Host, node.Store)
 	node.peers = peers.NewTable(node.Host, node.self, node.TimeoutFactor)
@@ -167,6 +175,7 @@ func (node *Node) requestUpdate(delay time.Duration) {
 func (node *Node) update() {
 	node.updateAt = time.Time{}
 	node.updateRoles()
+	node.updateLostLedger()
 	node.updateShareKeys()
 	node.updateAccess()
 	if node.finishing != nil {

@@ -92,6 +92,7 @@ func (node *Node) GetStatus() *protocol.Status {
 			Hospital: hospital.Name, IsConnected: node.peers.IsConnected(hospital.Key), Round: peer.Round, Height: peer.Height,
 		})
 	}
+	status.HasLostLedger = node.hasLostLedger
 	status.Rounds = slices.Grow(status.Rounds, len(node.statistics))
 	for _, record := range node.statistics {
 		status.Rounds = append(status.Rounds, record.RoundStatistics)

@@ -2,7 +2,7 @@ package operator
 
 import (
 	"archive/zip"
-	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,13 +11,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"time"
 
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/custody"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/integrity"
 	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/logstore"
+	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/trustfile"
 )
 
 // A backup is a ZIP archive with backupFormat as its comment. It holds no share key and no secret share, so that an
@@ -40,40 +44,124 @@ func listFiles(directory string, configuration config.Config) map[string]string 
 	return paths
 }
 
-// WriteBackup creates the file backupPath from the validator in directory, which must be stopped if includesData.
-func WriteBackup(directory, backupPath string, includesData bool) error {
+// optionalFileNames lists the files of a validator directory that a backup holds if they exist. They only gain
+// information over time, so a restore keeps an existing one.
+var optionalFileNames = []string{trustfile.EpochsFileName, trustfile.ConflictFileName}
+
+// incompleteDataTimeout is how long a backup waits for a running validator to store the model of the round that has
+// just opened, or to close a gap in its log.
+const incompleteDataTimeout = 10 * time.Second
+
+var errIncompleteData = errors.New("the data is incomplete")
+
+// BackupContents describes the ledger in a backup. Both fields are 0 if it holds none.
+type BackupContents struct {
+	Round      uint64 `json:"round"`
+	EntryCount int64  `json:"entries"`
+}
+
+func (contents BackupContents) String() string {
+	if contents.Round == 0 {
+		return "the key, the configuration and the genesis file, but no ledger"
+	}
+	return fmt.Sprintf("the key and the ledger in round %d, with %d log entries and the retained models",
+		contents.Round, contents.EntryCount)
+}
+
+func readBackupContents(records store.Store) (contents BackupContents, err error) {
+	defer store.RecoverFailure(&err)
+	snapshot, err := node.ReadSnapshot(records)
+	entryCount := logstore.New(records).GetSize()
+	// Every start stores the genesis state and the opening of round 1, also when the ledger is lost.
+	if snapshot == nil || snapshot.Height == 0 && entryCount <= snapshot.Frontier.Size+1 {
+		return contents, err
+	}
+	return BackupContents{Round: snapshot.Domain.Round, EntryCount: entryCount}, nil
+}
+
+// WriteBackup creates the file backupPath from the validator in directory, which may be running.
+func WriteBackup(ctx context.Context, directory, backupPath string, includesData bool) (BackupContents, error) {
+	var contents BackupContents
 	configuration, err := config.Load(directory)
 	if err != nil {
-		return err
+		return contents, err
 	}
 	if _, err := keyfile.LoadIdentity(config.GetKeyDirectory(directory)); err != nil {
-		return err
+		return contents, err
 	}
 	paths := listFiles(directory, configuration)
-	if dataDirectory := config.ResolvePath(directory, configuration.DataDirectory); includesData {
-		lock, err := store.LockDirectory(dataDirectory)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = lock.Close() }()
-		if err := fs.WalkDir(os.DirFS(dataDirectory), ".", func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && store.IsBackedUp(name, custody.BlobDirectory) {
-				paths[dataPrefix+name] = filepath.Join(dataDirectory, name)
-			}
-			return err
-		}); err != nil {
-			return fmt.Errorf("list %s: %w", dataDirectory, err)
+	for _, name := range optionalFileNames {
+		if _, err := os.Stat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+			paths[name] = filepath.Join(directory, name)
 		}
 	}
-	return createFile(backupPath, func(output io.Writer) error {
+	err = createFile(backupPath, func(output io.Writer) error {
 		archive := zip.NewWriter(output)
 		for _, name := range slices.Sorted(maps.Keys(paths)) {
 			if err := addFile(archive, name, paths[name]); err != nil {
 				return err
 			}
 		}
+		if includesData {
+			dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
+			contents, err = addData(ctx, archive, dataDirectory)
+			if err != nil {
+				return fmt.Errorf("back up %s ('fedledger doctor' names the fix): %w", dataDirectory, err)
+			}
+		}
 		return errors.Join(archive.SetComment(backupFormat), archive.Close())
 	})
+	return contents, err
+}
+
+// addData adds the store in dataDirectory as it is at one time, unless it holds no ledger.
+func addData(ctx context.Context, archive *zip.Writer, dataDirectory string) (BackupContents, error) {
+	view, err := openCompleteView(ctx, dataDirectory)
+	// The timeout starts now, because one check of a large store takes longer than that.
+	deadline := time.Now().Add(incompleteDataTimeout)
+	for errors.Is(err, errIncompleteData) && time.Now().Before(deadline) {
+		view, err = openCompleteView(ctx, dataDirectory)
+	}
+	if err != nil {
+		return BackupContents{}, err
+	}
+	defer view.Close()
+	contents, err := readBackupContents(view)
+	if contents.Round == 0 {
+		return contents, err
+	}
+	return contents, view.CopyFiles(custody.BlobDirectory, func(name string, content io.Reader) error {
+		return addContent(archive, dataPrefix+name, content)
+	})
+}
+
+// openCurrentView gives a running validator the time to sync its latest writes, such as a checkpoint.
+func openCurrentView(dataDirectory string) (*store.View, error) {
+	time.Sleep(2 * store.SyncDelay)
+	return store.OpenView(dataDirectory)
+}
+
+// openCompleteView refuses damaged or incomplete data, so that a bad backup never replaces a good one.
+func openCompleteView(ctx context.Context, dataDirectory string) (*store.View, error) {
+	view, err := openCurrentView(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	report, err := integrity.Check(view, ctx.Err)
+	switch {
+	case err != nil:
+	case report.DamagedEntryCount > 0 || len(report.DamagedBlobs) > 0:
+		err = fmt.Errorf("%d log entries and %d blobs are damaged", report.DamagedEntryCount, len(report.DamagedBlobs))
+	case report.MissingEntryCount > 0:
+		err = fmt.Errorf("%w: %d log entries are missing", errIncompleteData, report.MissingEntryCount)
+	case report.Snapshot != nil && report.Snapshot.Height > 0 &&
+		slices.Contains(report.MissingArtifacts, report.Snapshot.Model):
+		err = fmt.Errorf("%w: the current model %v is missing", errIncompleteData, report.Snapshot.Model)
+	default:
+		return view, nil
+	}
+	view.Close()
+	return nil, err
 }
 
 func addFile(archive *zip.Writer, name, path string) error {
@@ -81,85 +169,17 @@ func addFile(archive *zip.Writer, name, path string) error {
 	if err != nil {
 		return err
 	}
+	return errors.Join(addContent(archive, name, source), source.Close())
+}
+
+func addContent(archive *zip.Writer, name string, content io.Reader) error {
 	header := &zip.FileHeader{Name: name, Method: zip.Store}
 	header.SetMode(0o600)
 	destination, err := archive.CreateHeader(header)
 	if err == nil {
-		_, err = io.Copy(destination, source)
+		_, err = io.Copy(destination, content)
 	}
-	return errors.Join(err, source.Close())
-}
-
-// RestoreBackup puts the files of backupPath where the backup's configuration names them, relative to directory.
-// It overwrites nothing: an existing file must equal the backup's, and a backup with data needs an empty data directory.
-func RestoreBackup(backupPath, directory string) error {
-	archive, err := zip.OpenReader(backupPath)
-	if err != nil {
-		return fmt.Errorf("open backup %s: %w", backupPath, err)
-	}
-	defer func() { _ = archive.Close() }()
-	if archive.Comment != backupFormat {
-		return fmt.Errorf("%s has format %.40q, expected %q", backupPath, archive.Comment, backupFormat)
-	}
-	paths, err := planRestore(&archive.Reader, directory)
-	if err != nil {
-		return fmt.Errorf("restore %s: %w", backupPath, err)
-	}
-	for _, name := range slices.Sorted(maps.Keys(paths)) {
-		if err := createFile(paths[name], func(output io.Writer) error { return copyFromArchive(output, &archive.Reader, name) }); err != nil {
-			return fmt.Errorf("restore %s: %w", backupPath, err)
-		}
-	}
-	return nil
-}
-
-// planRestore checks every checksum and destination, and returns the paths to create by their names in archive.
-func planRestore(archive *zip.Reader, directory string) (map[string]string, error) {
-	configuration := config.GetDefault()
-	content, err := fs.ReadFile(archive, config.FileName)
-	if err == nil {
-		err = config.DecodeFile(config.FileName, content, &configuration)
-	}
-	if err != nil {
-		return nil, err
-	}
-	paths, dataDirectory := listFiles(directory, configuration), config.ResolvePath(directory, configuration.DataDirectory)
-	for name, path := range paths {
-		saved, err := fs.ReadFile(archive, name)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, saved) {
-			delete(paths, name)
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%s exists and differs from the backup; restore into a new directory", path)
-		}
-	}
-	existingData, _ := os.ReadDir(dataDirectory)
-	for _, file := range archive.File {
-		name, isData := strings.CutPrefix(file.Name, dataPrefix)
-		if !isData {
-			continue
-		}
-		if len(existingData) > 0 {
-			return nil, fmt.Errorf("the data directory %s is not empty", dataDirectory)
-		}
-		// Reader.Open refuses a name that leaves the archive's root.
-		if err := copyFromArchive(io.Discard, archive, file.Name); err != nil {
-			return nil, fmt.Errorf("%s: %w", file.Name, err)
-		}
-		paths[file.Name] = filepath.Join(dataDirectory, name)
-	}
-	return paths, nil
-}
-
-func copyFromArchive(destination io.Writer, archive *zip.Reader, name string) error {
-	source, err := archive.Open(name)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(destination, source)
-	return errors.Join(err, source.Close())
+	return err
 }
 
 // createFile writes and syncs the new private file path, and removes it if write fails.

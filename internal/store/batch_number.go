@@ -39,7 +39,14 @@ func (disk *Disk) applyNumbered(changes *pebble.Batch) error {
 }
 
 // syncRecords makes all committed batches durable. Pebble would skip an empty batch, and its sync too.
-func (disk *Disk) syncRecords() error { return disk.database.LogData(nil, pebble.Sync) }
+func (disk *Disk) syncRecords() error {
+	batchCount := disk.batchCount.Load()
+	if err := disk.database.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	disk.delayedSync.syncedBatchCount.Store(batchCount)
+	return nil
+}
 
 // countBatches returns the number of the latest batch, and ErrCorrupt if earlier ones are missing.
 func (disk *Disk) countBatches() (batchCount uint64, err error) {

@@ -30,8 +30,8 @@ const (
 	maxBlobWriterCount = 4
 )
 
-// Disk is the Store of a running validator. Its directory holds the file FORMAT, a Pebble database in records/ and
-// one file for each blob in blobs/. After its first Failure, every method panics with that Failure.
+// Disk is the Store of a running validator. Its directory holds the files FORMAT and BATCH_COUNT, a Pebble database in
+// records/ and one file for each blob in blobs/. After its first Failure, every method panics with that Failure.
 type Disk struct {
 	*failureLatch
 	files     vfs.FS
@@ -39,9 +39,10 @@ type Disk struct {
 	database  *pebble.DB
 
 	// batchMutex makes batches commit in the order of their numbers. batchCount is the latest committed number.
-	batchMutex sync.Mutex
-	batchCount atomic.Uint64
-	rollback   error
+	batchMutex  sync.Mutex
+	batchCount  atomic.Uint64
+	delayedSync delayedSync
+	rollback    error
 
 	blobDirectory string
 	// blobWriters is a semaphore of maxBlobWriterCount.
@@ -137,6 +138,7 @@ func (disk *Disk) open(directory string) (err error) {
 // After a Failure it returns that Failure and leaves Pebble open, because Pebble may never release its locks.
 func (disk *Disk) Close() error {
 	failure := disk.runGuarded("close records", func() error {
+		disk.delayedSync.stop()
 		return errors.Join(disk.saveBatchCount(), disk.database.Close())
 	})
 	if failure == nil {
@@ -209,8 +211,12 @@ func (disk *Disk) commit(batch *Batch, options *pebble.WriteOptions) error {
 		return err
 	}
 	err = errors.Join(disk.applyNumbered(changes), changes.Close())
-	if err != nil || !options.Sync {
+	if err != nil {
 		return err
+	}
+	if !options.Sync {
+		disk.scheduleSync()
+		return nil
 	}
 	// The sync is a step of its own, so that no other batch waits for it under batchMutex.
 	return disk.syncRecords()

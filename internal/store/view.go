@@ -132,3 +132,6 @@ func (view *View) CopyFiles(excludedBlobDirectory string, visit func(name string
 func (view *View) ListAllBlobs() []string {
 	return slices.Sorted(slices.Values(view.disk.listBlobNames()))
 }
+
+// IsBlobFile reports whether name, a path from CopyFiles, is that of a blob.
+func IsBlobFile(name string) bool { return strings.HasPrefix(name, blobDirectoryName+"/") }

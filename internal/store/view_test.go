@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // The writers fill the memtable many times, so views coincide with flushes, compactions and reused write-ahead logs.
@@ -77,4 +78,22 @@ func TestViewKeepsDeletedFilesAndDeletesNone(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestViewSeesTheLastUnsyncedWriteOfAnIdleStore(t *testing.T) {
+	directory := t.TempDir()
+	disk, err := Open(directory)
+	requireNoError(t, err)
+	defer closeTestDisk(t, disk)
+	disk.Write(new(Batch).Set([]byte("key"), nil))
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(SyncDelay) {
+		view, err := OpenView(directory)
+		requireNoError(t, err)
+		_, isFound := view.Get([]byte("key"))
+		view.Close()
+		if isFound {
+			return
+		}
+	}
+	t.Fatal("no view has the record")
 }

@@ -47,7 +47,8 @@ type Options struct {
 type MessageObserver interface{ ObserveMessage(wire.Message) }
 
 // Run runs a validator. It returns nil once ctx has ended and everything is closed. If the disk fails, it returns a
-// *store.Failure, and the data directory stays locked until the process exits.
+// *store.Failure, and the data directory stays locked until the process exits. After a store.ErrCorrupt, the next
+// process refills the records from peers.
 func Run(ctx context.Context, options Options) (err error) {
 	if options.Listener != nil {
 		defer func() { _ = options.Listener.Close() }()
@@ -63,12 +64,18 @@ func Run(ctx context.Context, options Options) (err error) {
 	if nodeConfig.Logger = options.Logger; options.Logger == nil {
 		nodeConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
 	}
-	disk, err := store.Open(config.ResolvePath(options.Directory, settings.DataDirectory))
+	nodeConfig.IsFirstStartForbidden = !config.IsFirstStartAllowed(options.Directory)
+	if !nodeConfig.IsFirstStartForbidden {
+		nodeConfig.ForbidFirstStart = func() error { return config.ForbidFirstStart(options.Directory) }
+	}
+	disk, err := openStore(config.ResolvePath(options.Directory, settings.DataDirectory), nodeConfig.Logger)
 	if err != nil {
 		return err
 	}
 	defer func() {
-		if closeErr := disk.Close(); err == nil {
+		// After corruption, Close reports whether the next start will quarantine the records.
+		closeErr := disk.Close()
+		if err == nil || errors.Is(err, store.ErrCorrupt) {
 			err = closeErr
 		}
 	}()
@@ -166,6 +173,9 @@ func runNode(ctx context.Context, options Options, settings config.Config, nodeC
 		}
 		logger.Info("validator started", "listen_address", options.Listener.Addr().String(),
 			"key", nodeConfig.Key.GetPublicKey(), "ledger", nodeConfig.Genesis.ComputeLedgerID())
+		dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
+		scrubber := &scrubber{loop: loop, core: core, disk: disk, dataDirectory: dataDirectory, logger: logger}
+		loop.runGuarded(func() { scrubber.scrubPeriodically(time.Duration(settings.ScrubInterval)) })
 		loop.runGuarded(func() { loop.stop(acceptor.Serve(loop.ctx, options.Listener)) })
 	})
 	loop.start()

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/operator"
+)
+
+func newValidatorBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Check the ledger, the log and the models, and write them with the identity key to a new archive",
+		Long: `Write the identity key, the configuration, the genesis file, the ledger, the log and the retained
+models to a new archive. The validator may be running. Data that is damaged or incomplete is refused.
+The archive is not encrypted: whoever holds it can act as the hospital.`,
+		Args: cobra.ExactArgs(1),
+	}
+	directory := addValidatorDirectoryFlag(command)
+	includesData := command.Flags().Bool("include-data", true,
+		"with =false, omit the ledger, the log and the models, which the peers must then supply")
+	return configureReportCommand(command, func(arguments []string) (*report, error) {
+		contents, err := operator.WriteBackup(command.Context(), *directory, arguments[0], *includesData)
+		if err != nil {
+			return nil, err
+		}
+		return &report{contents, func(output io.Writer) { fmt.Fprintf(output, "saved %v\n", contents) }}, nil
+	})
+}
+
+func newValidatorRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Restore a validator directory from a backup of any age, without overwriting a file",
+		Args:  cobra.ExactArgs(1),
+	}
+	directory := addValidatorDirectoryFlag(command)
+	return configureReportCommand(command, func(arguments []string) (*report, error) {
+		contents, err := operator.RestoreBackup(arguments[0], *directory)
+		if err != nil {
+			return nil, err
+		}
+		return &report{contents, func(output io.Writer) {
+			fmt.Fprintf(output, "restored %v\n", contents)
+			if contents.Round == 0 {
+				fmt.Fprintln(output, "The validator waits until a peer supplies the ledger.")
+			} else {
+				fmt.Fprintln(output, "Later entries come from the peers. If a quorum restores backups, "+
+					"first start the validator with the most entries: the ledger continues from its log.")
+			}
+		}}, nil
+	})
+}
+
+func newValidatorExportLogCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export-log OUTPUT_DIRECTORY",
+		Short: "Copy the hospital's own log from its data directory or a backup, for the audit commands",
+		Long: `Copy the hospital's own log, up to its latest checkpoint, into the new directory OUTPUT_DIRECTORY,
+which 'fedledger audit verify' accepts. It needs no network, quorum or membership. The validator may be running.`,
+		Args: cobra.ExactArgs(1),
+	}
+	directory := addValidatorDirectoryFlag(command)
+	backupPath := command.Flags().String("backup", "", "read this backup `FILE` instead of the validator directory")
+	command.MarkFlagsMutuallyExclusive("directory", "backup")
+	return configureReportCommand(command, func(arguments []string) (_ *report, err error) {
+		var export *operator.LogExport
+		if *backupPath != "" {
+			export, err = operator.ExportBackupLog(command.Context(), *backupPath, arguments[0])
+		} else {
+			export, err = operator.ExportLog(command.Context(), *directory, arguments[0])
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &report{export, func(output io.Writer) {
+			fmt.Fprintf(output, "exported %d entries to %s\n", export.EntryCount, arguments[0])
+			if export.UncertifiedCount > 0 {
+				fmt.Fprintf(output, "omitted %d later entries, which no checkpoint covers\n", export.UncertifiedCount)
+			}
+		}}, nil
+	})
+}
+
+func newValidatorAllowFirstStartCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "allow-first-start",
+		Short: "Let a restored founder take part in the first round of a ledger that has never run",
+		Long: `A validator without data waits for a peer that has the ledger, unless its key is new. This command
+lets it begin the ledger from the genesis file at its next start. Use it only if the consortium has never run a round:
+a ledger that begins twice has two histories under one ledger ID. After a total loss, found a new consortium instead.`,
+		Args: cobra.NoArgs,
+	}
+	directory := addValidatorDirectoryFlag(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		if _, err := config.Load(*directory); err != nil {
+			return err
+		}
+		return config.AllowFirstStart(*directory)
+	}
+	return command
+}

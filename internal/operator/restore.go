@@ -1,0 +1,137 @@
+package operator
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/store"
+)
+
+func openBackup(backupPath string) (*zip.ReadCloser, error) {
+	archive, err := zip.OpenReader(backupPath)
+	if err != nil {
+		return nil, fmt.Errorf("open backup %s: %w", backupPath, err)
+	}
+	if archive.Comment != backupFormat {
+		_ = archive.Close()
+		return nil, fmt.Errorf("%s has format %.40q, expected %q", backupPath, archive.Comment, backupFormat)
+	}
+	return archive, nil
+}
+
+// RestoreBackup puts the files of backupPath where the backup's configuration names them, relative to directory.
+// It overwrites nothing: an existing file must equal the backup's, and a backup with data needs an empty data directory.
+func RestoreBackup(backupPath, directory string) (BackupContents, error) {
+	archive, err := openBackup(backupPath)
+	if err != nil {
+		return BackupContents{}, err
+	}
+	defer func() { _ = archive.Close() }()
+	paths, err := planRestore(&archive.Reader, directory)
+	if err != nil {
+		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
+	}
+	hasData := false
+	// Pebble's marker of its MANIFEST sorts last among the data, so the store refuses an interrupted restore.
+	for _, name := range slices.Sorted(maps.Keys(paths)) {
+		if err := extractFile(&archive.Reader, name, paths[name]); err != nil {
+			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
+		}
+		hasData = hasData || strings.HasPrefix(name, dataPrefix)
+	}
+	if !hasData {
+		return BackupContents{}, nil
+	}
+	return readRestoredContents(directory)
+}
+
+func readRestoredContents(directory string) (BackupContents, error) {
+	configuration, err := config.Load(directory)
+	if err != nil {
+		return BackupContents{}, err
+	}
+	view, err := store.OpenView(config.ResolvePath(directory, configuration.DataDirectory))
+	if err != nil {
+		return BackupContents{}, fmt.Errorf("open the restored data: %w", err)
+	}
+	defer view.Close()
+	return readBackupContents(view)
+}
+
+// extractFile creates path from the file name in archive.
+func extractFile(archive *zip.Reader, name, path string) error {
+	if !fs.ValidPath(name) {
+		return fmt.Errorf("file name %q leaves the archive's root", name)
+	}
+	return createFile(path, func(output io.Writer) error { return copyFromArchive(output, archive, name) })
+}
+
+// planRestore checks every checksum and destination, and returns the paths to create by their names in archive.
+func planRestore(archive *zip.Reader, directory string) (map[string]string, error) {
+	configuration := config.GetDefault()
+	content, err := fs.ReadFile(archive, config.FileName)
+	if err == nil {
+		err = config.DecodeFile(config.FileName, content, &configuration)
+	}
+	if err != nil {
+		return nil, err
+	}
+	paths, dataDirectory := listFiles(directory, configuration), config.ResolvePath(directory, configuration.DataDirectory)
+	for name, path := range paths {
+		saved, err := fs.ReadFile(archive, name)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, saved) {
+			delete(paths, name)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s exists and differs from the backup; restore into a new directory", path)
+		}
+	}
+	for _, name := range optionalFileNames {
+		err := copyFromArchive(io.Discard, archive, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		if _, err := os.Stat(filepath.Join(directory, name)); err != nil {
+			paths[name] = filepath.Join(directory, name)
+		}
+	}
+	existingData, _ := os.ReadDir(dataDirectory)
+	for _, file := range archive.File {
+		name, isData := strings.CutPrefix(file.Name, dataPrefix)
+		if !isData {
+			continue
+		}
+		if len(existingData) > 0 {
+			return nil, fmt.Errorf("the data directory %s is not empty", dataDirectory)
+		}
+		// Reader.Open refuses a name that leaves the archive's root.
+		if err := copyFromArchive(io.Discard, archive, file.Name); err != nil {
+			return nil, fmt.Errorf("%s: %w", file.Name, err)
+		}
+		paths[file.Name] = filepath.Join(dataDirectory, name)
+	}
+	return paths, nil
+}
+
+func copyFromArchive(destination io.Writer, archive *zip.Reader, name string) error {
+	source, err := archive.Open(name)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(destination, source)
+	return errors.Join(err, source.Close())
+}

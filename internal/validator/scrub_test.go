@@ -1,0 +1,54 @@
+package validator_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/integrity"
+	"tavora.example/fedledger/internal/store"
+)
+
+func checkDataDirectory(t *testing.T, dataDirectory string) *integrity.Report {
+	view, err := store.OpenView(dataDirectory)
+	requireSuccess(t, err)
+	defer view.Close()
+	report, err := integrity.Check(view, t.Context().Err)
+	requireSuccess(t, err)
+	return report
+}
+
+// Format version 1 could lose records without a trace in the store. Here each validator lacks a different entry, so
+// the log survives only if none discards more than it has lost.
+func TestScrubRefillsEntriesThatAllValidatorsLostSilently(t *testing.T) {
+	t.Parallel()
+	consortium, _ := startConsortiumAfterRound(t)
+	deadline := time.Now().Add(testTimeout / 2)
+	waitForReports := func(description string, isReached func(*integrity.Report) bool) {
+		for index := range validatorCount {
+			for !isReached(checkDataDirectory(t, consortium.GetDataDirectory(index))) {
+				if time.Now().After(deadline) {
+					t.Fatalf("validator %d lacks %s:\n%s", index, description, readFile(t, consortium.GetLogPath(index)))
+				}
+				time.Sleep(store.SyncDelay)
+			}
+		}
+	}
+	waitForReports("round 2", func(report *integrity.Report) bool { return report.Snapshot.Domain.Round == 2 })
+	for index, command := range consortium.commands {
+		requireSuccess(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()))
+		disk, err := store.Open(consortium.GetDataDirectory(index))
+		requireSuccess(t, err)
+		key := store.NewKey("logstore/v1/entry", uint64(2+2*index))
+		disk.Write(new(store.Batch).DeleteRange(key, append(key, 0)))
+		requireSuccess(t, disk.Close())
+		if count := checkDataDirectory(t, consortium.GetDataDirectory(index)).DamagedEntryCount; count != 1 {
+			t.Fatalf("validator %d has %d damaged entries, expected 1", index, count)
+		}
+	}
+	consortium.startValidators(t)
+	waitForReports("an intact log", func(report *integrity.Report) bool {
+		return report.DamagedEntryCount == 0 && report.MissingEntryCount == 0 && report.Snapshot.Domain.Round == 2
+	})
+}
