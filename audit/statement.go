@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 	"unicode/utf8"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/canonical"
 )
 
 // Period selects the rounds whose result has an agreed time in [From, To). A zero time is no limit.
@@ -138,7 +138,7 @@ func (statement *Statement) WriteCSV(output io.Writer) error {
 // formatTextCell keeps a spreadsheet from reading text as a formula or a number. Unlike encoding/csv it also quotes
 // semicolons, at which spreadsheets in many locales would start a new cell.
 func formatTextCell(text string) string {
-	if first, _ := utf8.DecodeRuneInString(text); !unicode.IsLetter(first) {
+	if first, _ := utf8.DecodeRuneInString(text); !canonical.IsLetter(first) {
 		text = "'" + text
 	}
 	if strings.ContainsAny(text, ",;\"\t\r\n") {
@@ -151,5 +151,5 @@ func formatTime(value time.Time) string {
 	if value.IsZero() {
 		return ""
 	}
-	return value.Format(time.RFC3339Nano)
+	return canonical.FormatTime(value)
 }

@@ -67,9 +67,8 @@ var pureMembers = map[string]string{
 	"io":             `.*`,
 	"log/slog":       `Logger|New|DiscardHandler`,
 	"math/rand/v2":   `(New)?ChaCha8`,
-	"net":            `SplitHostPort`,
 	"sync":           `Mutex|RWMutex|Pool|Once.*`,
-	"time":           `Time|Duration|ParseDuration|Unix.*|UTC|RFC3339.*|.*[sS]econd|Minute|Hour`,
+	"time":           `Time|Duration|Unix.*|UTC|RFC3339.*|.*[sS]econd|Minute|Hour`,
 	"parallel":       `ForEach.*`,
 	"store":          `Store|Batch|NewKey|Failure`,
 }

@@ -2,7 +2,6 @@ package architecture
 
 import (
 	"maps"
-	"os/exec"
 	"path"
 	"regexp"
 	"slices"
@@ -33,20 +32,10 @@ func (source *source) listVectorPackages() []string {
 // A legacy SSE instruction among AVX instructions makes a loop up to 100 times slower on some CPUs and costs nothing
 // on others (journal/sse-transitions.md), so a benchmark would miss it.
 func TestVectorKernelsDoNotMixSSEWithAVX(t *testing.T) {
-	command := exec.CommandContext(t.Context(), "go", append([]string{"build", "-gcflags=-S"}, loadSource(t).listVectorPackages()...)...)
-	command.Dir, command.Env = "../..", append(command.Environ(), "GOEXPERIMENT=simd", "GOARCH=amd64", "CGO_ENABLED=0")
-	listing, err := command.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, listing)
-	}
 	var function string
 	hasWideState, wideCount := false, 0
-	for line := range strings.Lines(string(listing)) {
-		match := listingLine.FindStringSubmatch(line)
-		if match == nil {
-			continue
-		}
-		switch position, mnemonic, operands := match[1], match[2], match[3]; {
+	for _, instruction := range listInstructions(t, "amd64", loadSource(t).listVectorPackages()) {
+		switch position, mnemonic, operands := instruction.position, instruction.mnemonic, instruction.operands; {
 		case mnemonic == "TEXT":
 			function, hasWideState = strings.Fields(operands)[0], false
 		case mnemonic == "VZEROUPPER":

@@ -41,7 +41,7 @@ func requireValue[T any](value T, err error) T {
 // FormatCheckpoint returns the signed note of head. The attestations must be valid and by distinct validators of
 // committee. It keeps the quorum with the lowest indexes, because every client verifies every signature.
 func (head Head) FormatCheckpoint(committee *identity.Committee, attestations []identity.Attestation) string {
-	sorted := slices.SortedFunc(slices.Values(attestations), func(left, right identity.Attestation) int {
+	sorted := slices.SortedStableFunc(slices.Values(attestations), func(left, right identity.Attestation) int {
 		return cmp.Compare(left.Signer, right.Signer)
 	})
 	signed := &note.Note{Text: head.formatText()}

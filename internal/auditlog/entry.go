@@ -1,9 +1,9 @@
 package auditlog
 
 import (
-	"encoding/json"
 	"time"
 
+	"tavora.example/fedledger/internal/canonical"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -124,10 +124,4 @@ type EpochValidator struct {
 }
 
 // FormatEntry returns the bytes of entry in the log: one line of JSON without the line end.
-func FormatEntry(entry any) []byte {
-	data, err := json.Marshal(entry)
-	if err != nil {
-		panic(err)
-	}
-	return data
-}
+func FormatEntry(entry any) []byte { return canonical.EncodeJSON(entry) }

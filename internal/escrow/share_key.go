@@ -47,7 +47,8 @@ func (key *PublicShareKey) UnmarshalBinary(data []byte) error { return wire.Copy
 // Validate returns an error unless shares can be encrypted to key.
 func (key PublicShareKey) Validate() error {
 	if _, err := suiteKEM.NewPublicKey(key[:]); err != nil {
-		return fmt.Errorf("share key %s is not a P-256 point: %w", key, err)
+		// The library's text is left out, because this error can become the reason in a log entry.
+		return fmt.Errorf("share key %s is not a P-256 point", key)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/canonical"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -140,6 +141,6 @@ func (session *Session) listChangedRecords(next *membership.Membership) (entries
 }
 
 func truncateReason(err error) string {
-	reason := strings.ReplaceAll(err.Error(), "\n", "; ")
+	reason := strings.ReplaceAll(canonical.FormatError(err), "\n", "; ")
 	return strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/canonical"
 	"tavora.example/fedledger/internal/identity"
 )
 
@@ -90,20 +91,28 @@ func checkRange[T ~int | ~int64 | ~float64](name string, value, low, high T) err
 	if value >= low && value <= high {
 		return nil
 	}
-	return fmt.Errorf("%s is %v, expected %v to %v", name, value, low, high)
+	format := "%s is %v, expected %v to %v"
+	if _, isFloat := any(value).(float64); isFloat {
+		// Unlike the shortest form, a fixed precision has only one correct result.
+		format = "%s is %.15g, expected %.15g to %.15g"
+	}
+	return fmt.Errorf(format, name, value, low, high)
 }
 
 // Duration is a time.Duration whose text form is like "1m30s".
 type Duration time.Duration
 
-func (duration Duration) String() string { return time.Duration(duration).String() }
+func (duration Duration) String() string { return canonical.FormatDuration(time.Duration(duration)) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (duration Duration) MarshalText() ([]byte, error) { return []byte(duration.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (duration *Duration) UnmarshalText(text []byte) error {
-	parsed, err := time.ParseDuration(string(text))
+	parsed, isValid := canonical.ParseDuration(string(text))
+	if !isValid {
+		return fmt.Errorf("duration is %q, expected a value like 1m30s", text)
+	}
 	*duration = Duration(parsed)
-	return err
+	return nil
 }

@@ -1,46 +1,65 @@
 package membership
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
+// numberPattern is the grammar of a JSON number, as in a genesis file.
+var numberPattern = regexp.MustCompile(`^-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][-+]?[0-9]+)?$`)
+
 // ListValues returns the text of each setting, by the name that it has in a genesis file.
 func (settings *Settings) ListValues() map[string]string {
 	values := map[string]string{}
-	for name, encoding := range settings.encodeFields() {
-		values[name] = strings.Trim(string(encoding), `"`)
+	for name, field := range settings.indexFields() {
+		values[name] = fmt.Sprint(field.Interface())
 	}
 	return values
 }
 
-func (settings *Settings) encodeFields() (fields map[string]json.RawMessage) {
-	// Only a NaN or an infinity fails, which neither Update nor Validate lets through.
-	encoding, _ := json.Marshal(settings)
-	_ = json.Unmarshal(encoding, &fields)
+func (settings *Settings) indexFields() map[string]reflect.Value {
+	fields := map[string]reflect.Value{}
+	for field, value := range reflect.ValueOf(settings).Elem().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		fields[name] = value
+	}
 	return fields
 }
 
 // Update parses values, in the form of ListValues, into the settings that they name. It does not call Validate.
 func (settings *Settings) Update(values map[string]string) error {
-	fields := settings.encodeFields()
+	fields := settings.indexFields()
+	examples := settings.ListValues()
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		current, isKnown := fields[name]
+		field, isKnown := fields[name]
 		if !isKnown {
-			return fmt.Errorf("setting %q is unknown, expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(fields)), ", "))
+			names := strings.Join(slices.Sorted(maps.Keys(fields)), ", ")
+			return fmt.Errorf("setting %q is unknown, expected one of %s", name, names)
 		}
-		encoding := values[name]
-		_, numberErr := strconv.ParseFloat(encoding, 64)
-		if current[0] == '"' {
-			encoding, numberErr = strconv.Quote(encoding), nil
-		}
-		if numberErr != nil || json.Unmarshal(fmt.Appendf(nil, "{%q:%s}", name, encoding), settings) != nil {
-			return fmt.Errorf("%s is %q, expected a value like %s", name, values[name], current)
+		if !parseSetting(field.Addr().Interface(), values[name]) {
+			return fmt.Errorf("%s is %q, expected a value like %s", name, values[name], examples[name])
 		}
 	}
 	return nil
+}
+
+// parseSetting leaves an unspecified value in target if text is invalid.
+func parseSetting(target any, text string) (isValid bool) {
+	var err error
+	switch target := target.(type) {
+	case *Duration:
+		return target.UnmarshalText([]byte(text)) == nil
+	case *int:
+		*target, err = strconv.Atoi(text)
+	case *float64:
+		*target, err = strconv.ParseFloat(text, 64)
+	default:
+		panic(fmt.Sprintf("membership: a setting of type %T has no parser", target))
+	}
+	return err == nil && numberPattern.MatchString(text)
 }

@@ -1,14 +1,7 @@
 package membership
 
 import (
-	"encoding/json"
 	"fmt"
-	"net"
-	"regexp"
-	"strconv"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"tavora.example/fedledger/internal/identity"
 )
@@ -98,33 +91,6 @@ func (hospital *Hospital) validate(enrolledCount int) error {
 		return fmt.Errorf("quota is %d, expected %d (its enrolled workstations) to %d", hospital.Quota, enrolledCount, MaxWorkstations)
 	}
 	return hospital.ShareKey.Validate()
-}
-
-var hostPattern = regexp.MustCompile(`^[0-9A-Za-z.:_%-]+$`)
-
-// ValidateAddress accepts an address that others can dial.
-func ValidateAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || len(address) > MaxAddressBytes ||
-		!hostPattern.MatchString(host) {
-		return fmt.Errorf("address is %q, expected HOST:PORT of at most %d ASCII characters", address, MaxAddressBytes)
-	}
-	return nil
-}
-
-// ValidateName accepts printable text without surrounding space.
-func ValidateName(name string) error {
-	if name == "" || len(name) > MaxNameBytes || !utf8.ValidString(name) || strings.TrimSpace(name) != name ||
-		strings.ContainsFunc(name, func(character rune) bool { return !unicode.IsPrint(character) }) {
-		return fmt.Errorf("name is %q, expected 1 to %d bytes of printable text without surrounding space", name, MaxNameBytes)
-	}
-	// An entry that names every hospital must fit the log's limit in JSON.
-	if strings.ContainsAny(name, `"\<>&`) {
-		if encoding, _ := json.Marshal(name); len(encoding)-len(`""`) > MaxNameBytes {
-			return fmt.Errorf("name is %q, which has more than %d bytes with its JSON escapes", name, MaxNameBytes)
-		}
-	}
-	return nil
 }
 
 type uniquenessCheck struct {

@@ -2,11 +2,11 @@ package model
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
 
+	"tavora.example/fedledger/internal/canonical"
 	"tavora.example/fedledger/internal/safetensors"
 )
 
@@ -28,9 +28,9 @@ func (manifest *Manifest) newLayout() (*safetensors.Layout, error) {
 			ties[spec.Name] = spec.TiedTo
 		}
 	}
-	metadata := map[string]string{OrderKey: string(requireValue(json.Marshal(order)))}
+	metadata := map[string]string{OrderKey: string(canonical.EncodeJSON(order))}
 	if len(ties) > 0 {
-		metadata[TiedKey] = string(requireValue(json.Marshal(ties)))
+		metadata[TiedKey] = string(canonical.EncodeJSON(ties))
 	}
 	return safetensors.NewLayout(tensors, metadata)
 }
@@ -121,7 +121,7 @@ func (manifest *Manifest) Canonicalize(file []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	canonical, tensors := manifest.newFile(requireValue(manifest.newLayout()))
+	canonicalFile, tensors := manifest.newFile(requireValue(manifest.newLayout()))
 	for index, spec := range manifest.Tensors {
 		if spec.isEncoded() {
 			if _, err := spec.getMaxMagnitude(sources[index]); err != nil {
@@ -130,7 +130,7 @@ func (manifest *Manifest) Canonicalize(file []byte) ([]byte, error) {
 		}
 		copy(tensors[index], sources[index])
 	}
-	return canonical, nil
+	return canonicalFile, nil
 }
 
 // getMaxMagnitude returns the largest absolute value in data, or an error for a non-finite value.

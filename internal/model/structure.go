@@ -67,7 +67,7 @@ func readTies(metadata map[string]string, tensors map[string]*safetensors.Tensor
 func readOrder(metadata map[string]string, names []string) ([]string, error) {
 	text, exists := metadata[OrderKey]
 	if !exists {
-		slices.SortFunc(names, compareNaturally)
+		slices.SortStableFunc(names, compareNaturally)
 		return names, nil
 	}
 	var order []string

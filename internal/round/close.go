@@ -2,6 +2,7 @@ package round
 
 import (
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/canonical"
 	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
@@ -70,13 +71,15 @@ func (state *State) countResultVote(author uint16, result protocol.Result) {
 }
 
 func (state *State) abortRound(reason error) {
-	state.endRound(auditlog.RoundResult{Outcome: auditlog.OutcomeAborted, AbortReason: reason.Error(), ModelDigest: state.Snapshot.Model})
+	state.endRound(auditlog.RoundResult{
+		Outcome: auditlog.OutcomeAborted, AbortReason: canonical.FormatError(reason), ModelDigest: state.Snapshot.Model,
+	})
 }
 
 // failRound ends a round that cannot finish. Its credits stand and the model is unchanged.
 func (state *State) failRound(reason error) {
 	state.endRound(auditlog.RoundResult{
-		Outcome: auditlog.OutcomeFailed, AbortReason: reason.Error(), ModelDigest: state.Snapshot.Model,
+		Outcome: auditlog.OutcomeFailed, AbortReason: canonical.FormatError(reason), ModelDigest: state.Snapshot.Model,
 	})
 }
 

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"bytes"
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -62,6 +63,10 @@ func validateBody[T any](payload *protocol.Payload, validate func(*T) error) err
 	body, err := wire.DecodeWithin[T](payload.Body, payload.Kind.GetBodyLimits())
 	if err != nil {
 		return err
+	}
+	// What else the CBOR library accepts, and how it reads that, may change with its version.
+	if !bytes.Equal(wire.Encode(body), payload.Body) {
+		return fmt.Errorf("the body of a payload of kind %d is not the deterministic encoding of its value", payload.Kind)
 	}
 	return validate(body)
 }

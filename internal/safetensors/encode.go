@@ -3,11 +3,12 @@ package safetensors
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
 	"unicode/utf8"
+
+	"tavora.example/fedledger/internal/canonical"
 )
 
 // Layout is the arrangement of a canonical file. Header keys are sorted, the header is padded with spaces to a
@@ -52,10 +53,7 @@ func NewLayout(tensors []Tensor, metadata map[string]string) (*Layout, error) {
 		offsets[index] = dataSize
 		dataSize += size
 	}
-	text, err := json.Marshal(members)
-	if err != nil {
-		return nil, fmt.Errorf("encode header: %w", err)
-	}
+	text := canonical.EncodeJSON(members)
 	text = append(text, "       "[:-len(text)&7]...)
 	if len(text) > MaxHeaderSize {
 		return nil, fmt.Errorf("header size %d exceeds %d bytes", len(text), MaxHeaderSize)
@@ -72,7 +70,7 @@ func getDataOrder(tensors []Tensor) []int {
 	for index := range order {
 		order[index] = index
 	}
-	slices.SortFunc(order, func(left, right int) int {
+	slices.SortStableFunc(order, func(left, right int) int {
 		return cmp.Or(tensors[right].DType.GetSize()-tensors[left].DType.GetSize(),
 			cmp.Compare(tensors[left].Name, tensors[right].Name))
 	})

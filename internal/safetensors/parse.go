@@ -41,7 +41,7 @@ func Parse(data []byte) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid safetensors header: %w", err)
 	}
-	slices.SortFunc(entries, func(left, right headerEntry) int {
+	slices.SortStableFunc(entries, func(left, right headerEntry) int {
 		return cmp.Or(left.start-right.start, left.end-right.end, cmp.Compare(left.tensor.Name, right.tensor.Name))
 	})
 	offset := 0
