@@ -162,7 +162,8 @@ func verifySignatures(contributions []signedContribution) error {
 	parallel.ForEachRange(len(contributions), batchSize, func(start, end int) {
 		claims := make([]identity.Claim, end-start)
 		for position, signed := range contributions[start:end] {
-			digest := protocol.ComputeContributionDigest(signed.domain, signed.SampleCount, signed.UpdateDigest, signed.BatchBinding)
+			digest := protocol.ComputeContributionDigest(signed.domain, signed.SampleCount,
+				signed.GetUpdateDigest(), signed.BatchBinding)
 			claims[position] = identity.Claim{Key: signed.key, Digest: digest, Signature: signed.Signature}
 		}
 		if invalid := identity.FindInvalidClaims(claims); len(invalid) > 0 {

@@ -1,6 +1,7 @@
 package auditlog
 
 import (
+	"cmp"
 	"time"
 
 	"tavora.example/fedledger/internal/canonical"
@@ -75,12 +76,20 @@ type Roster struct {
 // Contribution credits one workstation. Signature is the workstation's own, of protocol.ComputeContributionDigest.
 type Contribution struct {
 	Header
-	Workstation  string             `json:"workstation"`
-	Hospital     string             `json:"hospital"`
-	SampleCount  uint32             `json:"sample_count"`
-	UpdateDigest wire.Digest        `json:"update_digest"`
-	BatchBinding wire.Digest        `json:"batch_binding"`
-	Signature    identity.Signature `json:"signature"`
+	Workstation string `json:"workstation"`
+	Hospital    string `json:"hospital"`
+	SampleCount uint32 `json:"sample_count"`
+	// UpdateDigest is what the workstation states about its masked update. Only its gateway could compare the two.
+	UpdateDigest wire.Digest `json:"declared_update_digest"`
+	// Version1UpdateDigest holds the same value in the entries that version 1 wrote.
+	Version1UpdateDigest wire.Digest        `json:"update_digest,omitzero"`
+	BatchBinding         wire.Digest        `json:"batch_binding"`
+	Signature            identity.Signature `json:"signature"`
+}
+
+// GetUpdateDigest returns the digest that the workstation signed, from an entry of any version.
+func (entry *Contribution) GetUpdateDigest() wire.Digest {
+	return cmp.Or(entry.UpdateDigest, entry.Version1UpdateDigest)
 }
 
 // RoundResult ends a round. Time is the agreed time at which its last phase with a deadline ended.

@@ -194,6 +194,6 @@ func (trust *Trust) VerifyReceipt(response *protocol.Response, round uint64, key
 }
 
 func isSignedBy(entry *auditlog.Contribution, domain wire.Domain, key identity.PublicKey) bool {
-	digest := protocol.ComputeContributionDigest(domain, entry.SampleCount, entry.UpdateDigest, entry.BatchBinding)
+	digest := protocol.ComputeContributionDigest(domain, entry.SampleCount, entry.GetUpdateDigest(), entry.BatchBinding)
 	return key.Verify(digest, entry.Signature)
 }

@@ -27,7 +27,7 @@ type entry struct {
 	Round                      int
 	Epoch, Proposal            uint64
 	Ledger, Signature          hexBytes
-	UpdateDigest               hexBytes `json:"update_digest"`
+	UpdateDigest               hexBytes `json:"declared_update_digest"`
 	BatchBinding               hexBytes `json:"batch_binding"`
 	SampleCount                uint64   `json:"sample_count"`
 	WorkstationCount           int      `json:"workstation_count"`

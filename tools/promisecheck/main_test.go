@@ -60,7 +60,8 @@ func newContribution(round, workstation int) object {
 	signature := ed25519.Sign(deriveKey(name), hashContribution(testLedger, uint64(round), uint64(round), sampleCount, []byte{1}, []byte{2}))
 	return object{
 		"type": "contribution", "round": round, "workstation": name, "hospital": fmt.Sprint("hospital-", workstation),
-		"sample_count": sampleCount, "update_digest": "01", "batch_binding": "02", "signature": hex.EncodeToString(signature),
+		"sample_count": sampleCount, "declared_update_digest": "01", "batch_binding": "02",
+		"signature": hex.EncodeToString(signature),
 	}
 }
 
