@@ -24,7 +24,7 @@ type options struct {
 	firstSeed, seedCount uint64
 	validatorCounts      []int
 	workerCount          int
-	isTraced             bool
+	isTraced, hasStalls             bool
 	profilePath          string
 }
 
@@ -57,6 +57,7 @@ func newCommand() *cobra.Command {
 	flags.IntSliceVar(&selected.validatorCounts, "validators", []int{4, 5, 7, 10}, "numbers of validators")
 	flags.IntVar(&selected.workerCount, "workers", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&selected.isTraced, "trace", false, "print the schedule and every event, for one seed and one size")
+	flags.BoolVar(&selected.hasStalls, "stalls", false, "draw schedules whose faulty hospitals hold phases open")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	return command
 }
@@ -76,9 +77,16 @@ func (selected *options) validate() error {
 	return nil
 }
 
+func (selected *options) generateSchedule(seed uint64, validatorCount int) *simulation.Schedule {
+	if selected.hasStalls {
+		return simulation.GenerateStallSchedule(seed, validatorCount)
+	}
+	return simulation.GenerateSchedule(seed, validatorCount)
+}
+
 func (selected *options) traceSchedule(output io.Writer) error {
 	buffered := bufio.NewWriter(output)
-	result := simulation.Run(simulation.GenerateSchedule(selected.firstSeed, selected.validatorCounts[0]), buffered)
+	result := simulation.Run(selected.generateSchedule(selected.firstSeed, selected.validatorCounts[0]), buffered)
 	return errors.Join(result.Err, buffered.Flush())
 }
 
@@ -97,12 +105,14 @@ func (selected *options) runSweep(command *cobra.Command) error {
 	debug.SetGCPercent(800)
 	command.SetOut(command.OutOrStdout())
 	failureCount, startedAt := 0, time.Now()
-	counts := simulation.Sweep(selected.firstSeed, selected.seedCount, selected.validatorCounts, selected.workerCount, func(result simulation.Result) {
+	reportResult := func(result simulation.Result) {
 		if result.Err != nil {
 			failureCount++
 			command.Printf("FAIL %v\n", result.Err)
 		}
-	})
+	}
+	counts := simulation.Sweep(selected.generateSchedule,
+		selected.firstSeed, selected.seedCount, selected.validatorCounts, selected.workerCount, reportResult)
 	for _, incident := range slices.Sorted(maps.Keys(counts)) {
 		command.Printf("%12d  %s\n", counts[incident], incident)
 	}

@@ -152,6 +152,9 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 		world.fail("result is %+v, expected the first, with %d contributions and %d samples", result, len(round.credits), round.sampleCount)
 	}
 	round.result = result
+	if result.Outcome == auditlog.OutcomeFailed {
+		world.fail("round %d fails within the fault limit", result.Round)
+	}
 	if result.Outcome == auditlog.OutcomeAborted {
 		if round.hasReleasedShares || result.ModelDigest != round.opening.ModelDigest {
 			world.fail("round %d aborts after shares were released or with another model", result.Round)

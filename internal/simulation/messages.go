@@ -191,6 +191,8 @@ func (process *process) requireSyncedBlock(statement string) {
 func (process *process) checkPayload(payload *protocol.Payload) {
 	world, key := process.world, statementKey{process.index, payload.Epoch, payload.Round}
 	switch payload.Kind {
+	case protocol.PayloadCheckIns, protocol.PayloadBatch:
+		world.lastCertificate = *payload
 	case protocol.PayloadRecovery:
 		process.checkRecovery(key, decode[protocol.Recovery](payload.Body).Shares)
 	case protocol.PayloadResult:

@@ -103,6 +103,9 @@ func (handler logHandler) WithGroup(string) slog.Handler { return handler }
 func (handler logHandler) Handle(_ context.Context, record slog.Record) error {
 	process, world := handler.process, handler.process.world
 	world.count("log: " + record.Message)
+	if record.Message == "invalid payload" {
+		world.sendCertificates(process.validator, StallInvalidPayloads)
+	}
 	isUnexpected := process.hospital.isHonest() && (record.Level >= slog.LevelError ||
 		record.Message == "invalid message" && process.sender != nil && process.sender.hospital.isHonest())
 	if !isUnexpected && world.trace == nil {

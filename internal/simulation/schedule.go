@@ -42,6 +42,12 @@ type Hospital struct {
 	Behaviors []scenario.ValidatorFaultKind
 	// ProposesStaleParent makes the validator, as leader, try to replace a finalized block after each timeout.
 	ProposesStaleParent bool
+	// Stall, if not empty, is active for the whole run.
+	Stall Stall
+	// RestartInterval, if not 0, separates crashes of the validator, which restarts at once.
+	RestartInterval time.Duration
+	// CountersignInterval, if not 0, makes all workstations but the first stagger their countersignatures.
+	CountersignInterval time.Duration
 	// MayLoseDisk makes the validator a possible target of FaultWipe and FaultRollback.
 	MayLoseDisk bool
 	// IsFirewalled keeps the correct requests of the workstations from all other validators.
@@ -50,7 +56,7 @@ type Hospital struct {
 
 // isHonest reports whether the validator signs only what one instance of the product signs.
 func (hospital *Hospital) isHonest() bool {
-	return !hospital.IsTwin && !hospital.ProposesStaleParent && len(hospital.Behaviors) == 0
+	return !hospital.IsTwin && !hospital.ProposesStaleParent && len(hospital.Behaviors) == 0 && hospital.Stall == ""
 }
 
 // isCorrect reports whether the validator does not count toward f.

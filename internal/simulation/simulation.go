@@ -16,6 +16,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 const (
@@ -64,6 +65,8 @@ type world struct {
 
 	history    history
 	signatures signatureRecord
+	// lastCertificate is the latest certificate that an honest gateway has sent.
+	lastCertificate protocol.Payload
 	// activeFaults holds the faults in effect, and pendingFaultCount counts those that have not ended.
 	activeFaults      []*Fault
 	pendingFaultCount int
@@ -111,6 +114,7 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 		world.startActor(workstation.runRounds)
 	}
 	world.startActor(world.auditValidators)
+	world.startStalls()
 	world.checkProgress(0)
 	for !world.isFinished {
 		world.runNextEvent()

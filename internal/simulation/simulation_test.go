@@ -42,7 +42,9 @@ func listIndexes(start, end int) (indexes []int) {
 
 func TestGeneratedSchedules(t *testing.T) {
 	workerCount := min(runtime.GOMAXPROCS(0), 8)
-	counts := simulation.Sweep(1, uint64(6*max(workerCount, 2)), []int{4, 5, 7}, workerCount, func(result simulation.Result) {
+	seedCount := uint64(6 * max(workerCount, 2))
+	sizes := []int{4, 5, 7}
+	counts := simulation.Sweep(simulation.GenerateSchedule, 1, seedCount, sizes, workerCount, func(result simulation.Result) {
 		if result.Err != nil {
 			t.Error(result.Err)
 		}

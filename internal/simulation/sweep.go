@@ -5,9 +5,12 @@ import (
 	"sync/atomic"
 )
 
-// Sweep runs the generated schedule of each seed in [firstSeed, firstSeed+seedCount) at each of validatorCounts, on
+// Sweep runs the schedule of generate for each seed in [firstSeed, firstSeed+seedCount) at each of validatorCounts, on
 // workerCount goroutines. It calls report for one result at a time, and returns the sum of all counts.
-func Sweep(firstSeed, seedCount uint64, validatorCounts []int, workerCount int, report func(Result)) Counts {
+func Sweep(
+	generate func(seed uint64, validatorCount int) *Schedule,
+	firstSeed, seedCount uint64, validatorCounts []int, workerCount int, report func(Result),
+) Counts {
 	var (
 		nextIndex atomic.Uint64
 		mutex     sync.Mutex
@@ -17,7 +20,7 @@ func Sweep(firstSeed, seedCount uint64, validatorCounts []int, workerCount int, 
 	for range workerCount {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < seedCount*sizeCount; index = nextIndex.Add(1) - 1 {
-				result := Run(GenerateSchedule(firstSeed+index/sizeCount, validatorCounts[index%sizeCount]), nil)
+				result := Run(generate(firstSeed+index/sizeCount, validatorCounts[index%sizeCount]), nil)
 				mutex.Lock()
 				for incident, count := range result.Counts {
 					total[incident] += count

@@ -94,6 +94,9 @@ func (validator *validator) addBehaviors(inner host.Host) host.Host {
 	if validator.hospital.ProposesStaleParent {
 		inner = staleProposer{inner, validator}
 	}
+	if validator.hospital.Stall != "" {
+		inner = &stallingHost{Host: inner, validator: validator}
+	}
 	if len(validator.hospital.Behaviors) == 0 {
 		return inner
 	}

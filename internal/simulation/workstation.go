@@ -43,6 +43,8 @@ type participation struct {
 	checkIn          protocol.Request
 	update           *submission.Update
 	countersignature *protocol.Countersignature
+	// draftCount counts the commitments that a staggering workstation has received.
+	draftCount int
 	// receipt is the verified log entry of the contribution, or empty.
 	receipt string
 }
@@ -50,7 +52,8 @@ type participation struct {
 // isPinned reports whether the workstation is promised a credit: no timed fault or change, and a correct gateway.
 func (workstation *workstation) isPinned() bool {
 	schedule := workstation.home.world.schedule
-	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 && workstation.home.hospital.isCorrect()
+	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 && workstation.home.hospital.isCorrect() &&
+		workstation.home.hospital.RestartInterval == 0
 }
 
 // isRevoked reports whether the workstation's hospital has been removed.
@@ -220,6 +223,10 @@ func (current *participation) uploadUpdate(opened *connection) *protocol.Respons
 		case workstationDropsAfterCountersign:
 			opened.send(request, nil, func(*protocol.Response) {})
 			return nil
+		case workstationStaggers:
+			if !current.staggerCountersignature(opened.actor) {
+				return nil
+			}
 		case workstationSignsWrongFingerprint:
 			current.forgeFingerprint(&request)
 		}

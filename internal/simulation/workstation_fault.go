@@ -23,6 +23,7 @@ const (
 	workstationDropsBeforeCountersign workstationFault = "drops out before it countersigns"
 	workstationDropsAfterCountersign  workstationFault = "drops out after it countersigns"
 	workstationSignsWrongFingerprint  workstationFault = "signs a wrong fingerprint"
+	workstationStaggers               workstationFault = "staggers its countersignatures"
 	workstationIsLate                 workstationFault = "uploads near the deadline"
 	workstationSubmitsTwice           workstationFault = "submits to two gateways"
 	workstationReplays                workstationFault = "replays requests"
@@ -33,6 +34,9 @@ func (current *participation) isLive() bool {
 }
 
 func (workstation *workstation) drawFault(world *world) workstationFault {
+	if !workstation.isAlwaysLive && workstation.getStaggerRank() > 0 {
+		return workstationStaggers
+	}
 	if workstation.isAlwaysLive || world.random.Float64() >= world.schedule.WorkstationFaultRate {
 		return workstationLive
 	}
