@@ -24,7 +24,7 @@ type options struct {
 	firstSeed, seedCount uint64
 	validatorCounts      []int
 	workerCount          int
-	isTraced, hasStalls             bool
+	isTraced, hasStalls  bool
 	profilePath          string
 }
 

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -21,15 +22,19 @@ type Ledger interface {
 	IsPending(digest wire.Digest) bool
 }
 
-// Timer is the local deadline of one phase. It is not stored: after a restart, the peers' heartbeats restore it.
+// Timer is the local deadline of one phase. After a restart, the peers' heartbeats restore it.
 type Timer struct {
 	host   host.Host
+	store  store.Store
 	ledger Ledger
 	peers  *peers.Table
 	state  *round.State
 	phase  protocol.Phase
 
 	createdAt time.Time
+	// budget is up to date as of chargedAt.
+	budget    budget
+	chargedAt time.Time
 	// startedAt and deadline are zero until the timer starts. Both move later while there is no quorum.
 	startedAt, deadline time.Time
 	updatedAt, dueAt    time.Time
@@ -41,8 +46,11 @@ type Timer struct {
 }
 
 // NewTimer returns the timer of the current phase of state.
-func NewTimer(host host.Host, ledger Ledger, table *peers.Table, state *round.State) *Timer {
-	return &Timer{host: host, ledger: ledger, peers: table, state: state, phase: state.Phase, createdAt: host.Now()}
+func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.Table, state *round.State) *Timer {
+	return &Timer{
+		host: host, store: records, ledger: ledger, peers: table, state: state,
+		phase: state.Phase, createdAt: host.Now(),
+	}
 }
 
 // GetDueTime returns when the deadline passed, or zero.
@@ -76,13 +84,13 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 // UpdateDeadline starts, pauses or expires the timer. canStart reports that a check-in is finalized or a change
 // is waiting or, in PhaseSubmit, that the roster is certified.
 func (timer *Timer) UpdateDeadline(canStart bool) {
+	now := timer.host.Now()
+	if timer.startedAt.IsZero() && canStart && !timer.IsDue() {
+		timer.startWithinBudget(now)
+	}
+	timer.chargeBudget(now)
 	if timer.IsDue() {
 		return
-	}
-	now := timer.host.Now()
-	if timer.startedAt.IsZero() && canStart {
-		timer.startedAt, timer.deadline = timer.GetWindow()
-		timer.updatedAt = now
 	}
 	if !timer.startedAt.IsZero() {
 		timer.pauseWithoutQuorum(now)

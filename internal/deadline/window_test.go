@@ -93,3 +93,26 @@ func TestIdleTimeoutDoesNotShortenARoundWithACheckIn(t *testing.T) {
 	}
 	cluster.RequireSuccess(cluster.Workstations...)
 }
+
+func TestRestartsOfAllValidatorsExtendAPhaseOnce(t *testing.T) {
+	restartAll := func(cluster *nodetest.Cluster) {
+		for _, validator := range cluster.Validators {
+			validator.Stop()
+		}
+		cluster.RunFor(time.Hour)
+		for _, validator := range cluster.Validators {
+			validator.Start()
+		}
+		cluster.RunFor(nodetest.PhaseTimeout * 3 / 4)
+	}
+	cluster := startSubmitPhase(t)
+	cluster.RunFor(nodetest.PhaseTimeout * 3 / 4)
+	restartAll(cluster)
+	cluster.Upload(cluster.Workstations[1:]...)
+	restartAll(cluster)
+	restartAll(cluster)
+	if status := cluster.Validators[0].Node.GetStatus(); status.Round == 1 {
+		t.Fatalf("round 1 is in phase %v after 3 times submit_timeout of running time, expected its end", status.Phase)
+	}
+	cluster.RequirePublished(cluster.Workstations[1:]...)
+}

@@ -86,7 +86,8 @@ func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Refere
 // SetRound then removes the entry. A payload of a future round is not recorded, so that the usage of a round depends
 // only on that round's blocks, which every validator executes again after a restart.
 func (pool *Pool) MarkFinalized(payload *protocol.Payload, digest wire.Digest, height uint64) bool {
-	if _, isRepeated := pool.finalized[digest]; isRepeated || payload.Round+1 < pool.round || payload.Round > pool.round {
+	_, isRepeated := pool.finalized[digest]
+	if isRepeated || payload.Round+1 < pool.round || payload.Round > pool.round {
 		return false
 	}
 	used := pool.authorUsage[getAuthorRound(payload)]

@@ -27,7 +27,8 @@ func (node *Node) Inspect() *Inspection {
 	state := node.state
 	inspection := &Inspection{Status: node.GetStatus(), Membership: state.Membership, Log: node.log, Epochs: node.certifier.ListEpochs(membership.FirstEpoch)}
 	inspection.Checkpoint, _ = node.certifier.GetLatest()
-	if roles := node.roles; roles != nil && roles.gateway != nil && roles.phase == state.Phase && len(state.CheckIns) > 0 {
+	roles := node.roles
+	if roles != nil && roles.gateway != nil && roles.phase == state.Phase && len(state.CheckIns) > 0 {
 		_, inspection.Deadline = roles.timer.GetWindow()
 	}
 	return inspection

@@ -65,7 +65,7 @@ func (node *Node) enterPhase() {
 	}
 	roles.close()
 	roles.phase = state.Phase
-	roles.timer = deadline.NewTimer(node.Host, node.ledger, node.peers, state)
+	roles.timer = deadline.NewTimer(node.Host, node.Store, node.ledger, node.peers, state)
 	if state.Phase != protocol.PhaseRecovery {
 		roles.gateway = gateway.New(gateway.Config{
 			Host: node.Host, Ledger: node.ledger, Peers: node.peers, Timer: roles.timer, Custodian: roles.custodian,

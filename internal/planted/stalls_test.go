@@ -29,6 +29,10 @@ var stallBugs = []bug{{
 	original: "status.Remaining = roles.timer.GetRemaining()", replacement: "",
 	detectors: []string{"deadline.TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod"},
 }, {
+	name: "simultaneous restarts reset the deadline", file: "deadline/budget.go",
+	original: "timer.budget = *saved", replacement: "",
+	detectors: []string{"deadline.TestRestartsOfAllValidatorsExtendAPhaseOnce"},
+}, {
 	name: "one peer sets the deadline", file: "peers/peers.go",
 	original: "deadlines[committee.GetThreshold()-1]", replacement: "deadlines[0]",
 	detectors: []string{

@@ -44,7 +44,8 @@ func TestGeneratedSchedules(t *testing.T) {
 	workerCount := min(runtime.GOMAXPROCS(0), 8)
 	seedCount := uint64(6 * max(workerCount, 2))
 	sizes := []int{4, 5, 7}
-	counts := simulation.Sweep(simulation.GenerateSchedule, 1, seedCount, sizes, workerCount, func(result simulation.Result) {
+	generate := simulation.GenerateSchedule
+	counts := simulation.Sweep(generate, 1, seedCount, sizes, workerCount, func(result simulation.Result) {
 		if result.Err != nil {
 			t.Error(result.Err)
 		}

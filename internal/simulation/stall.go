@@ -129,9 +129,12 @@ func (world *world) sendCertificates(target *validator, stall Stall) {
 	}
 }
 
-// repeatRestarts is no Fault, so that progress is checked while it goes on.
+// repeatRestarts is no Fault, so that progress is checked while it goes on. It ends before the final audit.
 func (validator *validator) repeatRestarts() {
 	validator.world.runAfter(validator.hospital.RestartInterval, func() {
+		if history := &validator.world.history; uint64(len(history.rounds)) > history.getLastRound() {
+			return
+		}
 		validator.crash()
 		validator.start()
 		validator.repeatRestarts()
