@@ -45,6 +45,8 @@ func parseEntry(line []byte) (parsed entry, err error) {
 		parsed.body = new(auditlog.Hospital)
 	case auditlog.TypeWorkstation:
 		parsed.body = new(auditlog.Workstation)
+	case auditlog.TypeUpgrade:
+		parsed.body = new(auditlog.Upgrade)
 	case auditlog.TypeEpoch:
 		parsed.body = new(auditlog.Epoch)
 	default:
@@ -74,6 +76,9 @@ type ledgerState struct {
 	domain wire.Domain
 	stage  stage
 	time   time.Time
+	// protocol is the version of the rules in force. canReopen is set by an upgrade entry before the roster.
+	protocol  int
+	canReopen bool
 	// hospitals and workstations also hold those that were removed. roundHospitals is as of the round's opening.
 	hospitals, roundHospitals map[string]auditlog.Hospital
 	workstations              map[string]*enrollment
@@ -88,7 +93,7 @@ type ledgerState struct {
 
 func newLedgerState(genesis *Genesis) *ledgerState {
 	state := &ledgerState{
-		domain: genesis.parsed.GetCommittee().GetDomain(0), stage: stageStart,
+		domain: genesis.parsed.GetCommittee().GetDomain(0), stage: stageStart, protocol: genesis.parsed.Version,
 		hospitals: map[string]auditlog.Hospital{}, workstations: map[string]*enrollment{},
 		genesisSettings: genesis.parsed.Membership.Settings,
 	}
@@ -112,6 +117,7 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	if err := state.checkPosition(entry.Header); err != nil {
 		return err
 	}
+	state.canReopen = false
 	switch body := entry.body.(type) {
 	case *auditlog.Genesis:
 		if state.stage = stageEnded; body.Ledger != state.domain.Ledger || body.Version != auditlog.EntryVersion {
@@ -139,6 +145,8 @@ func (state *ledgerState) applyEntry(entry entry) error {
 			return fmt.Errorf("workstation %q moves from hospital %q to %q", body.Workstation, previous.Hospital, body.Hospital)
 		}
 		state.workstations[body.Workstation] = &enrollment{Workstation: *body}
+	case *auditlog.Upgrade:
+		return state.upgradeProtocol(body)
 	case *auditlog.Epoch:
 		if state.domain.Epoch++; body.Epoch != state.domain.Epoch {
 			return fmt.Errorf("epoch is %d, expected %d", body.Epoch, state.domain.Epoch)
@@ -154,17 +162,31 @@ func (state *ledgerState) checkPosition(header auditlog.Header) error {
 	case auditlog.TypeGenesis:
 		isAllowed = state.stage == stageStart
 	case auditlog.TypeRoundOpen:
-		expectedRound++
+		if state.canReopen {
+			isAllowed = true
+		} else {
+			expectedRound++
+		}
 	case auditlog.TypeRoster:
 		isAllowed = state.stage == stageCheckIn
 	case auditlog.TypeContribution:
 		isAllowed = state.stage == stageSubmit
-	case auditlog.TypeRoundResult:
+	case auditlog.TypeRoundResult, auditlog.TypeUpgrade:
 		isAllowed = state.stage == stageCheckIn || state.stage == stageSubmit
 	}
 	if !isAllowed || header.Round != expectedRound {
 		return fmt.Errorf("unexpected %q entry of round %d in round %d, %s", header.Type, header.Round, state.domain.Round, state.stage)
 	}
+	return nil
+}
+
+func (state *ledgerState) upgradeProtocol(upgrade *auditlog.Upgrade) error {
+	if upgrade.Protocol <= state.protocol || upgrade.Protocol > wire.Version {
+		return fmt.Errorf("the ledger upgrades from protocol %d to %d, expected a later one up to %d, that of this program",
+			state.protocol, upgrade.Protocol, wire.Version)
+	}
+	state.protocol = upgrade.Protocol
+	state.canReopen = state.stage == stageCheckIn
 	return nil
 }
 

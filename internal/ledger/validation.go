@@ -104,6 +104,10 @@ func (session *session) planValidation(entry *mempool.Entry, isWatching bool) va
 	}
 	canDefer := session.chain.windowDigests[entry.Digest] || task.checksBody && isDirect && isWatching
 	task.checksSignature, task.isSigned = !canDefer, !canDefer
+	if session.chain.windowDigests[entry.Digest] && entry.Payload.Kind.IsVersion1() {
+		// The quorum that finalized the block has validated the body under rules that this version lacks.
+		task.checksBody = false
+	}
 	return task
 }
 

@@ -141,9 +141,10 @@ func (log *Log) ListRound(round uint64) (start int64, entries [][]byte) {
 	if !isFound {
 		return 0, nil
 	}
-	return start, log.readWhile(start, math.MaxInt64, func(position int, entry []byte) bool {
-		_, isOpening := parseRoundOpen(entry)
-		return position == 0 || !isOpening
+	return start, log.readWhile(start, math.MaxInt64, func(_ int, entry []byte) bool {
+		// A round opens a second time after an upgrade, and the table may name either entry.
+		opened, isOpening := parseRoundOpen(entry)
+		return !isOpening || opened == round
 	})
 }
 

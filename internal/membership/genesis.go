@@ -9,8 +9,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// GenesisVersion is the version of the genesis file format.
-const GenesisVersion = 1
+// GenesisVersion is the version of new genesis files. It selects the rules under which a ledger starts.
+const GenesisVersion = 2
 
 // FirstEpoch is the epoch of the founding validators.
 const FirstEpoch = 1
@@ -47,8 +47,8 @@ func (charter *Charter) ComputeLedgerID() wire.Digest { return wire.Domain{}.Has
 
 // Validate checks the content of charter.
 func (charter *Charter) Validate() error {
-	if charter.Version != GenesisVersion {
-		return fmt.Errorf("version is %d, expected %d", charter.Version, GenesisVersion)
+	if charter.Version < 1 || charter.Version > GenesisVersion {
+		return fmt.Errorf("version is %d, expected 1 to %d", charter.Version, GenesisVersion)
 	}
 	if err := ValidateName(charter.Name); err != nil {
 		return fmt.Errorf("consortium %w", err)

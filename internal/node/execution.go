@@ -42,6 +42,9 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 		}
 		return nil
 	}
+	if state.IsMigrating() {
+		return node.endMigratedRound(next)
+	}
 	node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
 		"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount, "reason", state.Result.AbortReason)
 	if node.roles != nil && state.Result.Outcome == auditlog.OutcomePublished {

@@ -34,6 +34,10 @@ func (node *Node) startRoles() {
 	if self < 0 {
 		return
 	}
+	if state.IsMigrating() {
+		node.submitUpgrade()
+		return
+	}
 	custodian := custody.New(custody.Config{
 		Host: node.Host, Store: node.Store, Key: node.Key, ShareKey: node.findShareKey(state.Membership.Hospitals[self].ShareKey),
 		State: state, Self: self, OnStored: func() { node.requestUpdate(0) },

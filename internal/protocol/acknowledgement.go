@@ -28,8 +28,9 @@ type Acknowledgement struct {
 }
 
 // ComputeAcknowledgementDigest returns what a validator signs. subject is the digest of the whole group or manifest.
+// It covers the protocol version, because a round may open again after an upgrade has deleted its shares.
 func ComputeAcknowledgementDigest(domain wire.Domain, subject wire.Digest, accepted Bitmap) wire.Digest {
-	return domain.Hash("acknowledgement", subject, accepted)
+	return domain.Hash("acknowledgement", wire.Version, subject, accepted)
 }
 
 // VerifyAcknowledgements requires a quorum of acknowledgements of subject in round.

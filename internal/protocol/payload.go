@@ -8,9 +8,17 @@ import (
 // PayloadKind identifies the type of a payload's body.
 type PayloadKind uint8
 
+// IsVersion1 reports whether kind is one of protocol version 1. No validator votes for those, and only package
+// migration executes them.
+func (kind PayloadKind) IsVersion1() bool { return kind < PayloadUpgrade }
+
+// Upgrade has no effect of its own. It gives the ledger a payload of the current version to order.
+type Upgrade struct{}
+
 // Payload kinds, with the type of their body.
 const (
-	PayloadCheckIns      PayloadKind = 1 + iota // CheckInCertificate
+	PayloadUpgrade       PayloadKind = 9 + iota // Upgrade
+	PayloadCheckIns                             // CheckInCertificate
 	PayloadRosterNotice                         // Notice
 	PayloadBatch                                // BatchCertificate
 	PayloadDropoutNotice                        // Notice

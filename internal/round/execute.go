@@ -19,6 +19,9 @@ var errRecoveryOverdue = errors.New(
 func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]byte, next *Snapshot) {
 	state.Height = block.Height
 	state.OrderedBytes += int64(block.SizeBytes)
+	if state.IsMigrating() {
+		return state.migrateBlock(block)
+	}
 	for _, payload := range block.Payloads {
 		if payload.Epoch == state.Domain.Epoch && payload.Round == state.Domain.Round && state.Result == nil {
 			state.executePayload(payload)

@@ -189,7 +189,7 @@ func FuzzExecutePayload(f *testing.F) {
 func FuzzDecodeSnapshot(f *testing.F) {
 	f.Add(newFixture(4).SnapshotBytes)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if snapshot, err := round.DecodeSnapshot(data); err == nil && snapshot.Version != round.SnapshotVersion {
+		if snapshot, err := round.DecodeSnapshot(data); err == nil && snapshot.Version > round.SnapshotVersion {
 			t.Fatalf("version %d is accepted", snapshot.Version)
 		}
 	})

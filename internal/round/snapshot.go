@@ -7,17 +7,21 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/migration"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // SnapshotVersion is the version of the snapshot format on disk and on the wire.
-const SnapshotVersion = 1
+const SnapshotVersion = 2
 
 // Snapshot is the whole state at a round boundary. The round_open entry that follows it holds its digest,
-// so any checkpoint of that entry certifies it.
+// so any checkpoint of that entry certifies it. It must decode the snapshots of package migration, so no field may be
+// removed, and the zero value of a new field is its value after the upgrade.
 type Snapshot struct {
 	Version int
+	// version1Bytes is the encoding of a snapshot of version 1, which this type need not reproduce.
+	version1Bytes []byte
 	// Domain is that of the round that opens.
 	Domain wire.Domain
 	// Height and Anchor are those of the block that ended the previous round.
@@ -52,6 +56,10 @@ type PublishedRound struct {
 
 // NewGenesisSnapshot returns the state before round 1, and the one entry of its log.
 func NewGenesisSnapshot(genesis *membership.Genesis) (snapshot *Snapshot, entry []byte) {
+	if genesis.Version == migration.Version {
+		data, entry := migration.EncodeGenesisSnapshot(&genesis.Charter)
+		return decodeMigratedSnapshot(data), entry
+	}
 	committee := genesis.GetCommittee()
 	snapshot = &Snapshot{
 		Version:    SnapshotVersion,
@@ -74,8 +82,10 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	if snapshot.Version != SnapshotVersion {
-		return nil, fmt.Errorf("snapshot version is %d, expected %d", snapshot.Version, SnapshotVersion)
+	if snapshot.Version == migration.Version {
+		snapshot.version1Bytes = data
+	} else if snapshot.Version != SnapshotVersion {
+		return nil, fmt.Errorf("snapshot version is %d, expected 1 to %d", snapshot.Version, SnapshotVersion)
 	}
 	return snapshot, nil
 }

@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/migration"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -64,6 +65,8 @@ type State struct {
 	resultVotes     map[uint16]protocol.Result
 	equivocators    map[uint16]bool
 	newEntries      [][]byte
+	// migrated is nil unless protocol version 1 opened the round.
+	migrated *migration.Round
 }
 
 // Verdict is what the ledger has decided about a batch or a check-in group.
@@ -109,6 +112,9 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	}
 	state.Governance.SetRetainedModels(listModelDigests(state.Models))
 	state.enterPhase(protocol.PhaseCheckIn)
+	if snapshot.Version == migration.Version {
+		return state, state.openVersion1Round()
+	}
 	entry = auditlog.FormatEntry(auditlog.RoundOpen{
 		Header:         state.newHeader(auditlog.TypeRoundOpen),
 		Epoch:          snapshot.Domain.Epoch,

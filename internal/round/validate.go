@@ -20,6 +20,8 @@ const maxEvidenceBytes = 32 << 10
 func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) error {
 	domain := committee.GetDomain(payload.Round)
 	switch payload.Kind {
+	case protocol.PayloadUpgrade:
+		return validateBody(payload, func(*protocol.Upgrade) error { return nil })
 	case protocol.PayloadCheckIns:
 		return validateBody(payload, func(certificate *protocol.CheckInCertificate) error {
 			group := &certificate.Group

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/custody"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// submitUpgrade makes the ledger order a payload of the current version, which ends the migration. It waits for the
+// proof of the epoch, because the end of the round also ends the access of the departed validators.
+func (node *Node) submitUpgrade() {
+	if !node.isEpochUnproven() {
+		node.ledger.Submit(protocol.PayloadUpgrade, wire.Encode(protocol.Upgrade{}))
+	}
+}
+
+// endMigratedRound opens the round after one of version 1, and returns the committee if that starts an epoch.
+func (node *Node) endMigratedRound(next *round.Snapshot) *identity.Committee {
+	ended := node.getCurrentRecord()
+	node.openRound(next)
+	node.statistics = slices.DeleteFunc(node.statistics, func(record *roundRecord) bool { return record == ended })
+	if !node.state.IsMigrating() {
+		node.Logger.Info("the ledger is upgraded", "protocol", wire.Version, "round", next.Domain.Round)
+	}
+	if next.StartsEpoch() {
+		return node.state.Committee
+	}
+	return nil
+}
+
+// deleteVersion1Shares deletes the shares and shards of a round that version 1 left unfinished. The upgrade fails that
+// round or opens it again, so they are never used.
+func (node *Node) deleteVersion1Shares() {
+	if node.state.IsMigrating() {
+		custody.DeleteEndedRounds(node.Store, node.state.Domain.Round+1)
+	}
+}
