@@ -40,6 +40,8 @@ type Config struct {
 	Artifacts *artifact.Cache
 	// GetState returns the round in progress.
 	GetState func() *round.State
+	// GetStored returns the round of the stored snapshot, after which the validator holds all blocks.
+	GetStored func() *round.Context
 	// ListSources returns the validators that may be asked.
 	ListSources func() []identity.PublicKey
 	// ListArtifacts returns the digests of the artifacts to hold, most urgent first, and a bound on their sizes.

@@ -50,9 +50,9 @@ func (service *Service) fetchSnapshot() {
 	service.request(&service.snapshots, message, len(state.SnapshotBytes), isCandidate)
 }
 
-// HandleSnapshotRequest serves the snapshot of the current round once a checkpoint covers it.
+// HandleSnapshotRequest serves the stored snapshot once a checkpoint covers it.
 func (service *Service) HandleSnapshotRequest(from identity.PublicKey, message wire.Message, request *SnapshotRequest) {
-	context := service.GetState().Context
+	context := service.GetStored()
 	local := service.getLocalHistory()
 	if context.Domain.Round <= request.Round || local.certifiedHead.Size <= context.GetOpeningIndex() {
 		return

@@ -85,6 +85,7 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 		node.roles.aggregator.Abandon()
 	}
 	node.certifier.JumpToSnapshot(verifier)
+	node.stored = nil                  // No stored blocks lead from it to snapshot.
 	skipped := node.getCurrentRecord() // That round never ends here, so it has no statistics.
 	node.openRound(snapshot)
 	node.statistics = slices.DeleteFunc(node.statistics, func(record *roundRecord) bool { return record == skipped })
@@ -119,12 +120,18 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	})
 }
 
-// storeSnapshot needs no sync: if a crash loses it, the previous one and the synced blocks give the same state.
+// storeSnapshot replaces the stored snapshot once a checkpoint covers the current one. A peer that is far behind
+// accepts only a certified snapshot, and the next checkpoint may need that peer's signature. A restart also passes
+// through the start of each unproven epoch again, which gets it certified.
+//
+// The write needs no sync: if a crash loses it, the previous snapshot and the synced blocks give the same state.
 func (node *Node) storeSnapshot() {
 	snapshot := node.state.Snapshot
-	if node.certifier.GetProvenEpoch() < snapshot.Certifier.Epoch {
-		return // A restart must pass through the start of this epoch again, to get it certified.
+	_, certifiedSize := node.certifier.GetLatest()
+	if node.stored == node.state.Context || node.stored != nil && certifiedSize <= node.state.GetOpeningIndex() {
+		return
 	}
+	node.stored = node.state.Context
 	node.Store.Write(new(store.Batch).Set(snapshotKey, node.state.SnapshotBytes))
 	if node.storedHeights = append(node.storedHeights, snapshot.Height); len(node.storedHeights) > retainedBlockRounds {
 		node.ledger.Prune(node.storedHeights[0])

@@ -86,6 +86,8 @@ type Node struct {
 	roles *roles
 	// finishing is the aggregator of the previous round, while it may still produce that round's artifacts.
 	finishing *aggregator.Aggregator
+	// stored is the round of the stored snapshot, which catchup serves.
+	stored *round.Context
 	// storedHeights holds the heights of the last snapshots, down to which blocks are kept.
 	storedHeights []uint64
 	statistics    []*roundRecord
@@ -140,6 +142,7 @@ func (node *Node) Start() error {
 		Host: scaledHost, Self: node.self, Logger: node.Logger, Peers: node.peers, Log: node.log, Certifier: node.certifier,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
+		GetStored:       func() *round.Context { return node.stored },
 		InstallSnapshot: node.installSnapshot, Halt: node.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})
 	if digest := wire.HashBytes(node.InitialModel); node.InitialModel != nil && digest != node.Genesis.Model {
@@ -175,6 +178,7 @@ func (node *Node) requestUpdate(delay time.Duration) {
 
 func (node *Node) update() {
 	node.updateAt = time.Time{}
+	node.storeSnapshot()
 	node.updateRoles()
 	node.updateLostLedger()
 	node.updateShareKeys()
