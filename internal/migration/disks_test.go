@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/nodetest"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // recording holds states in which a scripted consortium of version 1 could have been stopped, and its whole log.
@@ -98,6 +99,48 @@ func TestWipedValidatorJoinsAnUpgradedLedger(t *testing.T) {
 		stop.Disks[0] = nil
 		recorded.checkUpgrade(t, recorded.newCluster(t, stop.Disks), stop.LogSize, 0)
 	}
+}
+
+// After a power loss at the last stop, no validator has a checkpoint of the snapshot that validator 0 needs.
+func TestUncertifiedSnapshotNeedsAnHonestSender(t *testing.T) {
+	const faultyIndex = 1
+	recorded := readFixture[recording]("disks.cbor.gz")
+	cluster := recorded.newCluster(t, recorded.Stops[len(recorded.Stops)-1].SyncedDisks)
+	answerCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindSnapshot {
+			envelope.IsDropped = envelope.From != faultyIndex
+			answerCount++
+		}
+	}
+	for _, validator := range cluster.Validators[:3] {
+		validator.Start()
+	}
+	expected := cluster.Validators[0].Node.GetStatus().Round
+	cluster.WaitUntil("several snapshots from each peer", func() bool { return answerCount >= 8 })
+	if actual := cluster.Validators[0].Node.GetStatus().Round; actual != expected {
+		t.Fatalf("the validator is in round %d after the snapshots of one peer, expected %d", actual, expected)
+	}
+}
+
+// A validator that is far behind votes, so the upgrade is finalized while its checkpoint still needs that validator.
+func TestSnapshotIsServedAfterAnUncertifiedUpgrade(t *testing.T) {
+	recorded := readFixture[recording]("disks.cbor.gz")
+	cluster := recorded.newCluster(t, recorded.Stops[len(recorded.Stops)-1].Disks)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindSnapshot
+	}
+	for _, validator := range cluster.Validators[:3] {
+		validator.Start()
+	}
+	cluster.WaitForAll("the upgrade", func(validator *nodetest.Validator) bool {
+		return validator.Index == 0 || validator.Node.GetStatus().IsReady
+	})
+	cluster.Intercept = nil
+	for _, validator := range cluster.Validators[1:3] {
+		validator.Start()
+	}
+	waitUntilCurrent(cluster, cluster.Validators[:3]...)
 }
 
 // checkUpgrade starts a bare quorum, then the validator at lateIndex, and runs a round with all of them.
