@@ -67,7 +67,7 @@ install: build ## Install the binaries in PREFIX/bin (default: ~/.local/bin)
 dist: ## Write an archive of the binaries and the manual to dist/ (set GOOS and GOARCH for another platform)
 	rm -rf dist/$(DIST_NAME)
 	go build -trimpath -o dist/$(DIST_NAME)/bin/ ./cmd/...
-	git archive HEAD $(wildcard README.md docs deploy examples scenarios) | tar -x -C dist/$(DIST_NAME)
+	git archive HEAD $(wildcard README.md SECURITY.md CHANGELOG.md docs deploy examples scenarios) | tar -x -C dist/$(DIST_NAME)
 	tar -czf dist/$(DIST_NAME).tar.gz -C dist $(DIST_NAME)
 	rm -rf dist/$(DIST_NAME)
 

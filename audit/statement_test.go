@@ -62,6 +62,7 @@ func TestNamesStayTextInSpreadsheet(t *testing.T) {
 	for name, expected := range map[string]string{
 		"Hôpital Nord": "Hôpital Nord", "=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", "＝1": "'＝1", "007": "'007",
 		"'=1+1": "''=1+1", "a,=1": `"a,=1"`, "a;=1": `"a;=1"`, `a",=1`: `"a"",=1"`,
+		"北京": "北京", "\U0002ebf0": "'\U0002ebf0",
 	} {
 		if actual := formatTextCell(name); actual != expected {
 			t.Errorf("the cell of %q is %q, expected %q", name, actual, expected)

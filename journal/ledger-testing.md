@@ -19,7 +19,7 @@ Random schedules did not find the missing lock check or the wrong commit rule: T
 those cases. The directed tests are needed. Two runs of 2,430 schedules (600 each at 4, 5, 7 and 10 validators, 30 at 60;
 first seeds 1000 and 5000) had no failure.
 
-**A second review** of the rules against Jolteon's safety argument found no fork and no false accusation. It added two
+**A second model review** of the rules against Jolteon's safety argument found no fork and no false accusation. It added two
 directed tests of the whole ledger, and checked each by planting. `TestCertificateAfterASkippedViewFinalizesNothing` fails
 for a commit over skipped views, in `CommitsParent` or in block sync alone, which the tests of package safety miss.
 `TestWipedVoterDoesNotVoteTwice` fails for no floor and for floor V+1. The review also found three defects:

@@ -59,7 +59,7 @@ nobody had to prove.
 
 ## Structure
 
-The same review looked for duplicated and dead code. A search for repeated runs of six lines found 60 pairs; the first 40
+The same model review looked for duplicated and dead code. A search for repeated runs of six lines found 60 pairs; the first 40
 were mostly import lists, tables and flag definitions. The real duplicates were too different in form for it: five
 ways to sync a file, and one constant. `deadcode` found two unused functions, which were removed, and
 `synthetic.AverageModels`, which stays as the reference for tests in two packages. The test hosts of `ledger`,

@@ -17,7 +17,7 @@ Checking those proofs alone is not enough either: the new validators could keep 
 before them. So the replay also compares the root at the end of each epoch. A test covers both forgeries. Its first
 version was wrong: three of its "outside" signers were founders, which is a real quorum of four, and the log verified.
 
-An independent review of the corrected fixture removed one check at a time. Verdict: the test is sound, and its two
+A review, by a model that did not write it, of the corrected fixture removed one check at a time. Verdict: the test is sound, and its two
 founders are exactly one short of the quorum of three.
 
 | Check removed or weakened | `TestEpochMustBeCertifiedByPreviousValidators` |

@@ -1,7 +1,7 @@
 # The independent promise check
 
 **Problem.** The product and the benchmark's checks have the same authors and share code, so one mistake could hide in
-both. This check is by a reviewer who wrote neither. `tools/promisecheck` imports nothing from the module: it has its own
+both. This check is by a model that wrote neither. `tools/promisecheck` imports nothing from the module: it has its own
 workload, contribution digest, quorum and log replay. Its tests doctor a record in 30 ways, mostly under a valid quorum of
 signatures, and require the right promise to break.
 
@@ -68,7 +68,7 @@ a safety promise.
    liars kept signing for epoch 1. It now follows epochs, and liars turn honest at the change. It still waits for a
    removed validator, which stalled one run, unless the scenario kills that validator for good.
 
-## Review of replaced tests
+## Model review of replaced tests
 
 | Test | Verdict |
 |---|---|
@@ -78,7 +78,7 @@ a safety promise.
 | Simulator: all-zero padding rows | As strict. Such a row is the true shard of any sum, and fewer than k rows cannot make a certificate |
 | `late` in the runner's test | Weaker: a refused check-in also matched. **Tightened** to the reasons that an upload can get. "Round has ended" remains common to both |
 
-A second reviewer, who wrote none of the following, planted a bug for each verdict that names one.
+A second model, which wrote none of the following, planted a bug for each verdict that names one.
 
 | Test | Verdict |
 |---|---|
@@ -125,9 +125,9 @@ hospital was removed by a vote. The censor never led, so it had no opportunity.
 
 The checker skips commit gaps and stalls when the validators change, and a record cannot show privacy.
 
-## Review of the changes from 295dfb5 to be2b495
+## Model review of the changes from 295dfb5 to be2b495
 
-A third reviewer, who wrote none of them, read every change to the code and found nothing that loses, doubles or forges a
+A third model, which wrote none of them, read every change to the code and found nothing that loses, doubles or forges a
 record, forks, alters a sum or exposes an update.
 
 | Change | What was checked |
@@ -174,7 +174,7 @@ validators. Round 3 had a 30/30 partition of 11 s.
 - 110 more recorded turns had no receipt: 82 behind the two `corrupt_data` gateways, and 28 on that client machine while
   their validators counted as faulty.
 
-The reviewer blamed the test: 200 workstations to a core, with deadlines sized from a rehearsal on 32 shared cores. A real
+The reviewing model blamed the test: 200 workstations to a core, with deadlines sized from a rehearsal on 32 shared cores. A real
 workstation has its own machine, where 21 probes cost little. That was an inference, and there was no machine time for a
 second run. The probes' amplification of an overload was left open. **It was a regression:** afc7315 removes the probes
 that started after 1.5 s of silence, and the same layout then kept every promise (next section).
@@ -186,7 +186,7 @@ An earlier rehearsal of it on 7c20e2f left 25 workstations of paused validators 
 
 ## The check of afc7315: every promise kept
 
-A fourth reviewer, who wrote none of the code, read the commit. It removes the early probes and their two tests,
+A fourth model, which wrote none of the code, read the commit. It removes the early probes and their two tests,
 `transport.TestSilenceWarningComesWhileTheCallWaits` and `workstation.TestNextGatewayIsProbedBeforeTheSilenceTimeout`.
 The workstation's fixture loses only the warning hook. No other assertion, limit or timeout changed, and the silence
 timeout is computed as before. The commit adds no test that would fail if the amplification came back.

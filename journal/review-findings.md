@@ -1,4 +1,4 @@
-# Review of the round's code
+# Model review of the round's code
 
 **Problem.** The gateway, custody, aggregation, catch-up and node code passed the end-to-end scenarios and the random
 simulation, and had no directed tests. A reviewer (a model that did not write it) read it against the design's
