@@ -20,9 +20,8 @@ const (
 	// The bulk responses of another hospital have guestMemoryBytes, those of the own one or the auditors ownMemoryBytes.
 	guestMemoryBytes = 8 << 20
 	ownMemoryBytes   = 64 << 20
-	// A key's allowance for a round holds its handshakes and requests, three models or updates, and two rosters.
+	// A key's allowance for a round holds its handshakes and requests, and two rosters.
 	baseAllowance          = 5 * time.Millisecond
-	allowedArtifactCount   = 3
 	rosterBytesPerMember   = 38
 	allowedRosterReadCount = 2
 )
@@ -42,7 +41,7 @@ type Policy struct {
 
 func (policy *Policy) computeAllowance() time.Duration {
 	rosterBytes := rosterBytesPerMember * policy.WorkstationCount
-	return baseAllowance + ComputeFrameCost(allowedRosterReadCount*rosterBytes, allowedArtifactCount*policy.ArtifactBytes)
+	return baseAllowance + ComputeFrameCost(allowedRosterReadCount*rosterBytes, 0)
 }
 
 // Accounts holds one Account for each hospital and one for the auditors. Its caller serializes its methods.
@@ -72,10 +71,12 @@ func (accounts *Accounts) SetPolicy(policy Policy) (isNewRound bool) {
 
 func (accounts *Accounts) computeShare(hospital string) (share Share, memoryBytes int) {
 	policy := &accounts.policy
+	share = ComputeShare(policy.HospitalCount, policy.ArtifactBytes)
 	if hospital == policy.OwnHospital || hospital == "" {
-		return ComputeShare(1, policy.ArtifactBytes), ownMemoryBytes
+		share.coreCount = faultyCoreCount
+		return share, ownMemoryBytes
 	}
-	return ComputeShare(policy.HospitalCount, policy.ArtifactBytes), guestMemoryBytes
+	return share, guestMemoryBytes
 }
 
 // NewClient returns the budget of key, with the allowance of one round.
@@ -102,6 +103,8 @@ func (accounts *Accounts) NewClient(key identity.PublicKey) *Client {
 func (accounts *Accounts) RenewAllowance(client *Client) {
 	unused := max(0, client.allowance.Load())
 	client.allowance.Add(int64(accounts.policy.computeAllowance()) - unused)
+	client.hasUploaded.Store(false)
+	client.hasDownloaded.Store(false)
 }
 
 // Client is the budget of one key. What a workstation needs for a round is the key's own, so not even a colleague can
@@ -111,6 +114,26 @@ type Client struct {
 	// allowance is in nanoseconds of processor time.
 	allowance atomic.Int64
 	memory    *semaphore.Weighted
+	// The first upload and the first download of a round are free.
+	hasUploaded, hasDownloaded atomic.Bool
+}
+
+// PriceRequest returns the cost of a request, and counts its body as the round's upload.
+func (client *Client) PriceRequest(headerBytes, bodyBytes int) time.Duration {
+	return RequestCost + priceFrame(headerBytes, bodyBytes, &client.hasUploaded)
+}
+
+// PriceResponse returns the cost of a response, and counts its body as the round's download.
+func (client *Client) PriceResponse(headerBytes, bodyBytes int) time.Duration {
+	return priceFrame(headerBytes, bodyBytes, &client.hasDownloaded)
+}
+
+func priceFrame(headerBytes, bodyBytes int, hasHadBody *atomic.Bool) time.Duration {
+	isFree := bodyBytes == 0 || !hasHadBody.Swap(true)
+	if isFree {
+		bodyBytes = 0
+	}
+	return ComputeFrameCost(headerBytes, bodyBytes)
 }
 
 // AddConnection reports whether a key with openCount connections may open another.

@@ -87,3 +87,18 @@ func TestMemoryOfOneHospitalIsBoundedAndNotShared(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyOneDownloadAndOneUploadOfARoundAreFree(t *testing.T) {
+	accounts := newAccounts()
+	client := accounts.NewClient(identity.PublicKey{'a'})
+	for range 2 {
+		for _, expected := range []time.Duration{0, time.Millisecond} {
+			client.PriceResponse(100, 0)
+			download, upload := client.PriceResponse(0, 1e6), client.PriceRequest(0, 1e6)-RequestCost
+			if download != expected || upload != expected {
+				t.Errorf("a download costs %v and an upload %v, expected %v", download, upload, expected)
+			}
+		}
+		accounts.RenewAllowance(client)
+	}
+}

@@ -25,8 +25,12 @@ const (
 	headerByteCost = 4 * time.Nanosecond
 )
 
-// faultyCoreCount is the share of a core that f hospitals together get from each kind of Work.
-const faultyCoreCount = 0.25
+const (
+	// faultyCoreCount is the share of a core that f hospitals together get from each kind of Work.
+	faultyCoreCount = 0.25
+	// minShareCount keeps one hospital of a small consortium from getting far more than it can honestly use.
+	minShareCount = 4
+)
 
 // ComputeFrameCost returns the price of receiving or producing a frame, without that of its items.
 func ComputeFrameCost(headerBytes, bodyBytes int) time.Duration {
@@ -43,7 +47,7 @@ type Share struct {
 func ComputeShare(hospitalCount, maxBodyBytes int) Share {
 	const minBodyBytes = 64 << 20
 	return Share{
-		coreCount: faultyCoreCount / float64(max(1, identity.GetFaultLimit(hospitalCount))),
+		coreCount: faultyCoreCount / float64(max(minShareCount, identity.GetFaultLimit(hospitalCount))),
 		burst:     ComputeFrameCost(0, 4*max(maxBodyBytes, minBodyBytes)),
 	}
 }

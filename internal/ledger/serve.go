@@ -93,17 +93,32 @@ func (session *session) servePayloads(from identity.PublicKey, message wire.Mess
 		}
 	}
 	session.respondFromDisk(from, &session.ledger.peers.byKey[from].isReadingPayloads, func() []wire.Message {
-		var payloads []*protocol.Payload
-		for index, bodyBytes := 0, 0; index < len(held) && bodyBytes <= maxResponseBodyBytes; index++ {
-			payload, locator := held[index], envelope.Value[index]
-			if payload == nil {
-				payload = archive.readPayload(locator.Height, locator.Digest)
-			}
-			if payload != nil {
-				payloads, bodyBytes = append(payloads, payload), bodyBytes+len(payload.Body)
-			}
-		}
-		return encodePayloads(envelope.Epoch, payloads)
+		return encodePayloads(envelope.Epoch, archive.collectPayloads(envelope.Value, held))
 	})
 	return nil
+}
+
+// collectPayloads returns the payloads at locators, each once. held has those that need no lookup, at the same index.
+// A lookup can load megabytes of neighboring records, and the requester pays only for the answer. The first miss
+// therefore ends the lookups; an honest requester cannot use later blocks before that one anyway.
+func (archive archive) collectPayloads(locators []Locator, held []*protocol.Payload) (payloads []*protocol.Payload) {
+	isCollected := map[wire.Digest]bool{}
+	bodyBytes := 0
+	hasMissed := false
+	for index, locator := range locators {
+		if isCollected[locator.Digest] || bodyBytes > maxResponseBodyBytes {
+			continue
+		}
+		payload := held[index]
+		if payload == nil && !hasMissed {
+			payload = archive.readPayload(locator.Height, locator.Digest)
+			hasMissed = payload == nil
+		}
+		if payload != nil {
+			isCollected[locator.Digest] = true
+			payloads = append(payloads, payload)
+			bodyBytes += len(payload.Body)
+		}
+	}
+	return payloads
 }

@@ -4,6 +4,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	minShardBytes = 1 << 20
 	// maxEntriesBytes is the size at which a response to GetEntries ends.
 	maxEntriesBytes = 2 << 20
+	// guestDownloadBytes is what a guest's download of the round's model counts as: half of its hospital's memory.
+	guestDownloadBytes = 4 << 20
 	// logBytesPerWorkstation is about the size of a contribution entry.
 	logBytesPerWorkstation = 600
 )
@@ -48,6 +51,17 @@ func (access *Access) GetHospital(key identity.PublicKey) string {
 // expectBulkResponse makes the response to the pending request count as sizeBytes of its hospital's memory.
 func (session *Session) expectBulkResponse(sizeBytes int) {
 	session.pending.responseSize = protocol.ResponseSize{Bytes: sizeBytes, IsBulk: true}
+}
+
+// expectArtifact sizes the response that holds the artifact with digest. All downloads of the round's model share one
+// copy. Another hospital still gets only two at a time, so that its connections cannot crowd out the others on the link.
+func (session *Session) expectArtifact(digest wire.Digest) {
+	node := session.node
+	if digest != node.state.Snapshot.Model {
+		session.expectBulkResponse(node.state.MaxArtifactBytes)
+	} else if node.access.GetHospital(session.key) != node.access.GetHospital(node.self) {
+		session.expectBulkResponse(min(guestDownloadBytes, node.state.MaxArtifactBytes))
+	}
 }
 
 // runWithMemory calls build on the event loop once the client's budget has room for size.

@@ -123,10 +123,7 @@ func (session *Session) answerArtifact() {
 	}
 	reply := session.newReply()
 	request.isAnswering = true
-	// All downloads of the round's model share one copy, so only other artifacts count.
-	if *request.Digest != node.state.Snapshot.Model {
-		session.expectBulkResponse(node.state.MaxArtifactBytes)
-	}
+	session.expectArtifact(*request.Digest)
 	session.runWithMemory(request.responseSize, func() {
 		node.artifacts.Read(*request.Digest, func(data []byte) {
 			request.isAnswering = false

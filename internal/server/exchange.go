@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
@@ -109,7 +108,10 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			if result.header == nil {
 				result.header = wire.Encode(response)
 			}
-			exchange.charge(budget.ComputeFrameCost(len(result.header)+response.ScannedBytes, len(response.Body)))
+			headerBytes := len(result.header) + response.ScannedBytes
+			exchange.charge(client.connection.Budget.PriceResponse(headerBytes, len(response.Body)))
+			// A client that reads a byte now and then could otherwise keep the model of each round in memory.
+			client.closeTimer.Reset(timeouts.computeTransferTimeout(len(result.header) + len(response.Body)))
 			err := client.writeResponse(result.header, response.Body)
 			if exchange.upload = result.upload; result.upload != nil {
 				client.closeTimer.Reset(timeouts.UploadStall)

@@ -42,10 +42,14 @@ type Timeouts struct {
 	Idle time.Duration
 	// UploadStall runs from the acceptance of an upload to its first byte, and between its bytes.
 	UploadStall time.Duration
-	// MinUploadBytesPerSecond gives a whole upload its time, on top of UploadStall.
+	// MinUploadBytesPerSecond gives a whole upload or response its time, on top of UploadStall.
 	MinUploadBytesPerSecond int
 	// SlowHeartbeatAfter is the wait from which a request for a later phase gets fewer heartbeats.
 	SlowHeartbeatAfter time.Duration
+}
+
+func (timeouts Timeouts) computeTransferTimeout(sizeBytes int) time.Duration {
+	return timeouts.UploadStall + time.Duration(sizeBytes)*time.Second/time.Duration(timeouts.MinUploadBytesPerSecond)
 }
 
 // GetDefaultTimeouts returns the timeouts of a validator. Idle outlasts the training in a 10-minute round.
@@ -111,7 +115,7 @@ func (client *client) serveRequest(ctx context.Context) error {
 	}
 	upload := client.exchange.waitForResponse()
 	client.closeTimer.Stop()
-	cost := budget.RequestCost + budget.ComputeFrameCost(len(frame.Header), frame.BodyLength)
+	cost := client.connection.Budget.PriceRequest(len(frame.Header), frame.BodyLength)
 	if client.exchange == nil {
 		cost += budget.HandshakeCost
 	}
@@ -169,7 +173,7 @@ func (client *client) parseRequest(frame transport.Frame, upload Upload) (*proto
 
 func (client *client) readUpload(upload Upload, sizeBytes int) error {
 	timeouts := client.server.Timeouts
-	client.closeTimer.Reset(timeouts.UploadStall + time.Duration(sizeBytes)*time.Second/time.Duration(timeouts.MinUploadBytesPerSecond))
+	client.closeTimer.Reset(timeouts.computeTransferTimeout(sizeBytes))
 	defer client.closeTimer.Stop()
 	client.connection.SetReadTimeout(timeouts.UploadStall)
 	defer client.connection.SetReadTimeout(0)

@@ -283,3 +283,13 @@ func TestResponseHoldsItsHospitalsMemoryUntilItIsRead(t *testing.T) {
 		t.Error("the memory of a response is not freed after it is read")
 	}
 }
+
+func TestSlowlyReadResponseClosesSession(t *testing.T) {
+	fixture := startFixture(t, func(timeouts *Timeouts) {
+		timeouts.UploadStall = time.Second
+		timeouts.MinUploadBytesPerSecond = 1 << 30
+	})
+	fixture.sendFrame(t, protocol.Request{Operation: protocol.GetArtifact}, 0)
+	receiveValue(t, fixture.pending)(&protocol.Response{Body: make([]byte, 64<<20)})
+	receiveValue(t, fixture.closed)
+}

@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"tavora.example/fedledger/internal/bench/monitor"
 	"tavora.example/fedledger/internal/bench/scenario"
@@ -38,6 +41,10 @@ type requestFlood struct {
 	requests       []any
 	readsResponses bool
 }
+
+var getLargestAction = sync.OnceValue(func() cbor.RawMessage {
+	return wire.Encode([]any{protocol.SubmitAction, 0, newNullTensorAction(110_000)})
+})
 
 // RunFlood floods the other validators of the genesis file while scenario.Flood is enabled, until ctx ends.
 func (adversary *Adversary) RunFlood(ctx context.Context) {
@@ -104,19 +111,22 @@ func (flood *flooder) listRequestFloods(keyIndex int) []requestFlood {
 	others := []any{
 		protocol.Request{Operation: protocol.GetResult, Round: laterRound},
 		protocol.Request{Operation: protocol.SubmitCheckIn, Ciphertexts: slices.Repeat([][]byte{make([]byte, 150)}, 148)},
-		[]any{protocol.SubmitAction, 0, newNullTensorAction(110_000)},
+		getLargestAction(),
 	}
 	return []requestFlood{{reads, true}, {reads, false}, {others[keyIndex%len(others):][:1], true}}
 }
 
 func (flood *flooder) sendMessages(stream io.ReadWriter, lane wire.Lane) {
 	go discardStream(stream)
-	writer := transport.NewFrameWriter(stream)
 	for {
 		for _, message := range *flood.messages.Load() {
-			if message.Kind.GetLane() == lane && flood.writeFrame(writer, message, "frames") != nil {
+			if message.Kind.GetLane() != lane {
+				continue
+			}
+			if err := writeFrame(stream, message); err != nil {
 				return
 			}
+			flood.countAction(scenario.Flood, "frames")
 		}
 	}
 }
@@ -125,18 +135,20 @@ func (flood *flooder) sendRequests(stream io.ReadWriter, plan requestFlood) {
 	if plan.readsResponses {
 		go discardStream(stream)
 	}
-	var frames []wire.Message
+	// One write holds many requests, so that the flooder takes little of the machine's processor time itself.
+	var frames bytes.Buffer
 	for _, request := range plan.requests {
-		frames = append(frames, wire.NewMessage(0, request))
+		_ = writeFrame(&frames, wire.NewMessage(0, request)) // A buffer never fails.
 	}
-	writer := transport.NewFrameWriter(stream)
-	for index := 0; flood.writeFrame(writer, frames[index%len(frames)], "requests") == nil; {
-		index++
+	count := max(1, 16<<10/frames.Len())
+	batch := bytes.Repeat(frames.Bytes(), count)
+	for err := error(nil); err == nil; _, err = stream.Write(batch) {
+		flood.countAction(scenario.Flood, "request_batches")
 	}
 }
 
-func (flood *flooder) writeFrame(writer *transport.FrameWriter, message wire.Message, counter string) error {
-	flood.countAction(scenario.Flood, counter)
+func writeFrame(destination io.Writer, message wire.Message) error {
+	writer := transport.NewFrameWriter(destination)
 	return errors.Join(writer.WriteMessage(message), writer.Flush())
 }
 
