@@ -71,7 +71,9 @@ func newSyncFixture(t *testing.T) *syncFixture {
 	for index := range fixture.genesis.parsed.Membership.Hospitals {
 		hospital, validator, logger := &fixture.genesis.parsed.Membership.Hospitals[index], &testValidator{}, slog.New(slog.DiscardHandler)
 		clientServer := &server.Server{
-			Post: func(_ any, event func()) { event() }, OpenSession: func(identity.PublicKey, protocol.MemoryReserver) server.Session { return validator }, Timeouts: server.GetDefaultTimeouts(),
+			Post:        func(_ any, event func()) { event() },
+			OpenSession: func(identity.PublicKey, protocol.MemoryReserver) server.Session { return validator },
+			Timeouts:    server.GetDefaultTimeouts(),
 		}
 		mesh, err := transport.NewMesh(transport.MeshConfig{Key: deriveKey(hospital.Name), Logger: logger})
 		requireSuccess(t, err)

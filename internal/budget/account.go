@@ -17,7 +17,7 @@ const (
 	// keyMemoryBytes bounds the responses of one key. One response counts as at most half, so that a dead connection
 	// does not block its replacement.
 	keyMemoryBytes = 256 << 10
-	// The bulk responses of another hospital have guestMemoryBytes, those of the own one or the auditors ownMemoryBytes.
+	// The bulk responses of another hospital have guestMemoryBytes, and all other accounts have ownMemoryBytes.
 	guestMemoryBytes = 8 << 20
 	ownMemoryBytes   = 64 << 20
 	// A key's allowance for a round holds its handshakes and requests, and two rosters.

@@ -16,7 +16,9 @@ func ListMessageTypes() wire.MessageTypes {
 	certificates := wire.Limits{MaxBytes: 64 << 10, MaxItemCount: 2 << 10}
 	// list holds maxListLength references, locators or digests besides.
 	list := wire.Limits{MaxBytes: 256 << 10, MaxItemCount: certificates.MaxItemCount + itemsPerLocator*maxListLength}
-	payloads := wire.Limits{MaxBytes: protocol.MaxPayloadBodyBytes + 1<<10, MaxItemCount: 8 + itemsPerPayload*maxListLength}
+	payloads := wire.Limits{
+		MaxBytes: protocol.MaxPayloadBodyBytes + 1<<10, MaxItemCount: 8 + itemsPerPayload*maxListLength,
+	}
 	// A response of blocks runs to the next commit proof, however far that is, so it may fill a frame with references.
 	blocks := wire.Limits{MaxBytes: 16 << 20, MaxItemCount: 3 << 19}
 	return wire.MessageTypes{

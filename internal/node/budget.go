@@ -54,7 +54,7 @@ func (session *Session) expectBulkResponse(sizeBytes int) {
 }
 
 // expectArtifact sizes the response that holds the artifact with digest. All downloads of the round's model share one
-// copy. Another hospital still gets only two at a time, so that its connections cannot crowd out the others on the link.
+// copy. Another hospital still gets only two at a time, so that it cannot take most of the link's bandwidth.
 func (session *Session) expectArtifact(digest wire.Digest) {
 	node := session.node
 	if digest != node.state.Snapshot.Model {

@@ -25,6 +25,7 @@ func listMessageTypes() wire.MessageTypes {
 	// epochs holds the proofs of all epochs.
 	epochs := wire.Limits{MaxBytes: 32 << 20, MaxItemCount: 64 << 10}
 
+	const shard, artifact = wire.BodyShard, wire.BodyArtifact
 	types := wire.MessageTypes{
 		wire.KindPeerStatus:          {Decode: wire.DecodeAs[peers.Status], Limits: scalar},
 		wire.KindCheckpointSignature: {Decode: wire.DecodeAs[checkpoint.Signature], Limits: scalar},
@@ -35,17 +36,17 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindShardProbe:          {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
 
-		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: wire.BodyShard},
-		wire.KindShardResponse: {Decode: wire.DecodeAs[protocol.ShardReference], Limits: scalar, Body: wire.BodyShard},
-		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: wire.BodyShard},
-		wire.KindStripe:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: wire.BodyShard},
+		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
+		wire.KindShardResponse: {Decode: wire.DecodeAs[protocol.ShardReference], Limits: scalar, Body: shard},
+		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},
+		wire.KindStripe:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: shard},
 
 		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Segment], Limits: segment, IsSolicited: true},
 		wire.KindHistory: {Decode: wire.DecodeAs[catchup.History], Limits: epochs, IsSolicited: true},
 		wire.KindSnapshot: {
-			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: wire.BodyArtifact, IsSolicited: true,
+			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: artifact, IsSolicited: true,
 		},
-		wire.KindArtifact: {Decode: wire.DecodeAs[wire.Digest], Limits: scalar, Body: wire.BodyArtifact, IsSolicited: true},
+		wire.KindArtifact: {Decode: wire.DecodeAs[wire.Digest], Limits: scalar, Body: artifact, IsSolicited: true},
 	}
 	addFetchRequest := func(kind, answerKind wire.Kind, decode func([]byte) (any, error)) {
 		types[kind] = wire.MessageType{Decode: decode, Limits: scalar, AnswerKind: answerKind}

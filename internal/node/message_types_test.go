@@ -41,7 +41,8 @@ func TestArraysOfNullsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 		cluster.RunFor(2 * time.Second) // Validation runs, and a ban of the sender ends.
 		runtime.ReadMemStats(&after)
 		if actual := after.TotalAlloc - before.TotalAlloc; actual > 2<<20 {
-			t.Errorf("kind %d with %d bytes allocates %d MiB, expected at most 2", message.Kind, len(message.Header), actual>>20)
+			t.Errorf("kind %d with %d bytes allocates %d MiB, expected at most 2",
+				message.Kind, len(message.Header), actual>>20)
 		}
 	}
 }
@@ -63,7 +64,9 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 	certificate := safety.QuorumCertificate{Attestations: make([]identity.Attestation, validatorCount)}
 	proposal.Justification = safety.Certificates{
 		Highest: certificate, Commit: &certificate,
-		Timeout: &safety.TimeoutCertificate{Attestations: certificate.Attestations, LockViews: make([]uint64, validatorCount)},
+		Timeout: &safety.TimeoutCertificate{
+			Attestations: certificate.Attestations, LockViews: make([]uint64, validatorCount),
+		},
 	}
 	for _, message := range []wire.Message{
 		wire.NewMessage(wire.KindCheckInDelivery, protocol.CheckInDelivery{
@@ -77,7 +80,9 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 		}),
 		consensus.NewMessage(ledger.KindPayloadRequest, 1, repeatValue(ledger.Locator{Height: 1 << 40}, 4096)),
 		consensus.NewMessage(ledger.KindPayloads, 1, make([]protocol.Payload, safety.MaxBlockPayloadCount)),
-		consensus.NewMessage(ledger.KindPayloads, 1, []protocol.Payload{{Body: make([]byte, protocol.MaxPayloadBodyBytes)}}),
+		consensus.NewMessage(ledger.KindPayloads, 1, []protocol.Payload{
+			{Body: make([]byte, protocol.MaxPayloadBodyBytes)},
+		}),
 	} {
 		if _, err := node.MessageTypes.DecodeMessage(&message); err != nil {
 			t.Error(err)
@@ -99,7 +104,8 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 			Ciphertexts: repeatValue(make([]byte, escrow.CiphertextLength), validatorCount),
 		},
 	} {
-		if _, err := wire.DecodeWithin[protocol.Request](wire.Encode(request), protocol.MemberRequestLimits); err != nil {
+		_, err := wire.DecodeWithin[protocol.Request](wire.Encode(request), protocol.MemberRequestLimits)
+		if err != nil {
 			t.Error(err)
 		}
 	}

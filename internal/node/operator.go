@@ -66,7 +66,7 @@ func (session *Session) answerGovernance() {
 	var hospital string
 	if self := state.Committee.FindIndex(node.self); self >= 0 {
 		if node.isEpochUnproven() {
-			// An operator who sees a change as applied may stop the departed validator, whose signature is still needed.
+			// An operator who sees a change as applied may stop the departed validator, whose signature is needed.
 			return
 		}
 		hospital = state.Membership.Hospitals[self].Name

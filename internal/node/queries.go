@@ -37,7 +37,8 @@ func (session *Session) answerStatus() {
 	node, request, state := session.node, session.pending, session.node.state
 	if refusal := session.checkReadiness(needsRoles); refusal != nil && request.Round != 0 {
 		session.respond(refusal)
-	} else if state.Domain.Round > request.Round || state.Domain.Round == request.Round && state.Phase >= request.Phase {
+	} else if state.Domain.Round > request.Round ||
+		state.Domain.Round == request.Round && state.Phase >= request.Phase {
 		session.respond(&protocol.Response{Status: node.GetStatus()})
 	}
 }

@@ -4,7 +4,9 @@ func init() {
 	bugs = append(bugs, bug{
 		name: "no bound on CBOR items", file: "wire/limits.go",
 		original: "itemCount == limits.MaxItemCount", replacement: "false",
-		detectors: []string{"node.TestArraysOfNullsAreRefusedBeforeTheyAreDecoded", "protocol.TestRequestArraysAreBounded"},
+		detectors: []string{
+			"node.TestArraysOfNullsAreRefusedBeforeTheyAreDecoded", "protocol.TestRequestArraysAreBounded",
+		},
 	}, bug{
 		name: "unsolicited answers are read", file: "transport/receiver.go",
 		original: "!messageType.IsSolicited ||", replacement: "true ||",

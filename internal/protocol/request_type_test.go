@@ -57,7 +57,8 @@ func TestEachRequestFieldIsAnArgumentOfAnOperation(t *testing.T) {
 	var sentFields []any
 	for request.Operation = range requestTypes {
 		sentFields = append(sentFields, request.listElements()...)
-		if decoded, err := wire.Decode[Request](wire.Encode(request)); err != nil || decoded.KnownEpoch != math.MaxUint64 {
+		decoded, err := wire.Decode[Request](wire.Encode(request))
+		if err != nil || decoded.KnownEpoch != math.MaxUint64 {
 			t.Errorf("operation %d: decoded %+v, %v", request.Operation, decoded, err)
 		}
 	}

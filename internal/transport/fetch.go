@@ -103,5 +103,7 @@ func (answers *largeAnswers) addRead(added largeAnswer, maxBytes int) {
 func (answers *largeAnswers) removeRead(connection *Connection) {
 	answers.mutex.Lock()
 	defer answers.mutex.Unlock()
-	answers.reads = slices.DeleteFunc(answers.reads, func(read largeAnswer) bool { return read.connection == connection })
+	answers.reads = slices.DeleteFunc(answers.reads, func(read largeAnswer) bool {
+		return read.connection == connection
+	})
 }

@@ -17,7 +17,9 @@ var (
 		wire.KindShardProbe:      {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindCheckInDelivery: {Decode: wire.DecodeAs[any], Limits: testLimits, ItemCost: time.Hour},
 		wire.KindArtifactRequest: {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindArtifact},
-		wire.KindArtifact:        {Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyArtifact, IsSolicited: true},
+		wire.KindArtifact: {
+			Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyArtifact, IsSolicited: true,
+		},
 	}
 )
 

@@ -88,7 +88,8 @@ func (reader *FrameReader) ReadFrame(limits FrameLimits) (Frame, error) {
 // change during the wait.
 func (reader *FrameReader) readPrefix(getLimits func() FrameLimits) (frame Frame, headerLength int, err error) {
 	if reader.remainingBytes != 0 {
-		return Frame{}, 0, fmt.Errorf("%w: %d bytes of the previous body are unread", ErrInvalidFrame, reader.remainingBytes)
+		return Frame{}, 0, fmt.Errorf("%w: %d bytes of the previous body are unread",
+			ErrInvalidFrame, reader.remainingBytes)
 	}
 	prefix := reader.prefix[:]
 	if _, err := io.ReadFull(reader.source, prefix); err != nil {

@@ -71,7 +71,8 @@ func (receiver *receiver) receiveMessage(ctx context.Context) error {
 		return err
 	}
 	if frame.Type != FrameContent || frame.Kind.GetLane() != connection.lane {
-		return fmt.Errorf("%w: type %d with kind %d on lane %d", ErrInvalidFrame, frame.Type, frame.Kind, connection.lane)
+		return fmt.Errorf("%w: type %d with kind %d on lane %d",
+			ErrInvalidFrame, frame.Type, frame.Kind, connection.lane)
 	}
 	inbound := peer.budgets[connection.lane]
 	for delay := inbound.work.GetDelay(); delay > 0; delay = inbound.work.GetDelay() {

@@ -32,7 +32,8 @@ func TestCostlyEventsOfOneSourceDoNotDelayOthers(t *testing.T) {
 			loop.start()
 			loop.goroutines.Wait()
 			if floodCount != 1 {
-				t.Errorf("source %v: %d costly events ran during %d cheap ones, expected 1", source, floodCount, stepCount)
+				t.Errorf("source %v: %d costly events ran during %d cheap ones, expected 1",
+					source, floodCount, stepCount)
 			}
 		})
 	}

@@ -49,7 +49,8 @@ func newEventLoop(ctx context.Context) *eventLoop {
 // post queues an event of the validator itself from any goroutine.
 func (loop *eventLoop) post(class eventClass, event func()) { loop.postFrom(nil, class, event) }
 
-// postFrom queues event and charges its time to source, a comparable value. Events of one source and class run in order.
+// postFrom queues event and charges its time to source, a comparable value.
+// Events of one source and class run in order.
 func (loop *eventLoop) postFrom(source any, class eventClass, event func()) {
 	loop.mutex.Lock()
 	loop.queues[class].pushEvent(source, event)

@@ -25,7 +25,7 @@ import (
 
 const (
 	floodPollInterval = 20 * time.Millisecond
-	// floodRedialDelay keeps the flooder's own TLS handshakes from using up the machine that it shares with its victims.
+	// floodRedialDelay keeps the flooder's own TLS handshakes from using up the machine that it shares.
 	floodRedialDelay = 10 * time.Second
 )
 
@@ -110,7 +110,10 @@ func (flood *flooder) listRequestFloods(keyIndex int) []requestFlood {
 	// Each key has one of these: a request that waits for ever, the largest check-in, or the largest action.
 	others := []any{
 		protocol.Request{Operation: protocol.GetResult, Round: laterRound},
-		protocol.Request{Operation: protocol.SubmitCheckIn, Ciphertexts: slices.Repeat([][]byte{make([]byte, 150)}, 148)},
+		protocol.Request{
+			Operation:   protocol.SubmitCheckIn,
+			Ciphertexts: slices.Repeat([][]byte{make([]byte, 150)}, membership.MaxHospitals),
+		},
 		getLargestAction(),
 	}
 	return []requestFlood{{reads, true}, {reads, false}, {others[keyIndex%len(others):][:1], true}}

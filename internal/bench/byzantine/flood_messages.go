@@ -32,11 +32,12 @@ func (faulty *faultyHost) sendStatus(peer int, message wire.Message) {
 	if len(faulty.unsentFlood) < messagesPerHeartbeat || previous.Round != status.Round {
 		faulty.unsentFlood = faulty.listCostlyMessages(status, hostFloodDivisor)
 	}
-	for _, costly := range faulty.unsentFlood[:messagesPerHeartbeat] {
+	sent := faulty.unsentFlood[:messagesPerHeartbeat]
+	for _, costly := range sent {
 		faulty.sendTo(peer, costly)
 		faulty.countAction(scenario.Flood, "messages")
 	}
-	faulty.unsentFlood = slices.Concat(faulty.unsentFlood[messagesPerHeartbeat:], faulty.unsentFlood[:messagesPerHeartbeat])
+	faulty.unsentFlood = slices.Concat(faulty.unsentFlood[messagesPerHeartbeat:], sent)
 }
 
 // listCostlyMessages returns the messages that cost their receiver most, with all lengths divided by divisor.
@@ -67,7 +68,9 @@ func (adversary *Adversary) listFetchRequests(status *peers.Status, divisor int)
 		adversary.newEnvelope(ledger.KindBlockRequest, ledger.BlockRequest{Height: max(status.Height, 20) - 20}),
 		adversary.newEnvelope(consensus.KindStatus, consensus.Status{IsQuery: true}),
 		adversary.newEnvelope(consensus.KindRecoveryRequest, consensus.Nonce{}),
-		wire.NewMessage(wire.KindCheckpointSignature, checkpoint.Signature{Epoch: status.Epoch, Size: 1, IsRetry: true}),
+		wire.NewMessage(wire.KindCheckpointSignature, checkpoint.Signature{
+			Epoch: status.Epoch, Size: 1, IsRetry: true,
+		}),
 		wire.NewMessage(wire.KindShardSumRequest, protocol.ShardSumReference{Round: status.Round}),
 		// Requests of one kind alternate, because a validator ignores the repetition of the last one.
 		wire.NewMessage(wire.KindArtifactRequest, adversary.genesis.Model),
@@ -118,9 +121,12 @@ func (adversary *Adversary) listCostlyPayloads(round uint64, divisor int) (messa
 // listCostlyDeliveries returns deliveries that are verified in round, and deferred for the next one.
 func (adversary *Adversary) listCostlyDeliveries(round uint64, divisor int) (messages []wire.Message) {
 	count := protocol.MaxGroupSize / divisor
-	checkIn := protocol.CheckIn{Commitments: make([]byte, escrow.GetCommitmentsLength(adversary.committee.GetThreshold()))}
+	threshold := adversary.committee.GetThreshold()
+	checkIn := protocol.CheckIn{Commitments: make([]byte, escrow.GetCommitmentsLength(threshold))}
 	group := protocol.CheckInDelivery{Ciphertexts: slices.Repeat([][]byte{make([]byte, 2<<10)}, count)}
-	group.Group = protocol.CheckInGroup{Gateway: adversary.self, CheckIns: slices.Repeat([]protocol.CheckIn{checkIn}, count)}
+	group.Group = protocol.CheckInGroup{
+		Gateway: adversary.self, CheckIns: slices.Repeat([]protocol.CheckIn{checkIn}, count),
+	}
 	group.Proofs = slices.Grow(group.Proofs, count)[:count]
 	shard := make([]byte, 4*adversary.layout.GetShardLength())
 	for group.Round = round; group.Round <= round+1; group.Round++ {

@@ -38,7 +38,7 @@ func (check *checker) checkSlowdown(rounds []Round) {
 	// The mean of no rounds is NaN, which is not within any limit.
 	faultySeconds, healthySeconds := computeMean(true), computeMean(false)
 	if isWithinLimit := faultySeconds <= limit*healthySeconds; limit != 0 && !isWithinLimit {
-		check.addProblem("the mean round_s is %.2f with faults and %.2f without, expected at most %v times (max_slowdown)",
+		check.addProblem("the mean round_s is %.2f with faults and %.2f without, expected max_slowdown=%v",
 			faultySeconds, healthySeconds, limit)
 	}
 }
