@@ -72,7 +72,9 @@ func TestGovernanceScripts(t *testing.T) {
 	t.Parallel()
 	blocks := listWalkthroughBlocks(t)
 	foundingBlockCount := 1 + slices.IndexFunc(blocks, func(block string) bool { return strings.Contains(block, "genesis combine") })
-	names := []string{"claims_and_approvals", "idle_consortium", "model_and_pause", "model_export", "moved_founders"}
+	names := []string{
+		"claims_and_approvals", "idle_consortium", "model_and_pause", "model_export", "moved_founders", "rewritten_log",
+	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -48,6 +48,9 @@ type Conflict struct {
 	// Prefix is that of the longer log at the size of the shorter one. It is nil if the sizes are equal, and if both
 	// checkpoints end the same epoch.
 	Prefix *Prefix `json:"prefix,omitempty"`
+	// CommitProof is an encoded quorum certificate that contradicts the finder's blocks. It is the evidence only until
+	// the finder has an OtherCheckpoint.
+	CommitProof []byte `json:"commit_proof,omitempty"`
 	// OwnEpochs and OtherEpochs prove the signers of the two checkpoints from the genesis on.
 	OwnEpochs   []Proof `json:"own_epochs,omitempty"`
 	OtherEpochs []Proof `json:"other_epochs,omitempty"`

@@ -137,6 +137,9 @@ func TestEndedEpochCannotReplaceTheLog(t *testing.T) {
 		cluster.Intercept = func(envelope *nodetest.Envelope) {
 			answerRequest(envelope)
 			envelope.IsDropped = envelope.To == target.Index
+			if envelope.From == target.Index && envelope.Message.Kind.IsLedger() {
+				t.Fatalf("%s: the validator takes part in the consensus of epoch 1", name)
+			}
 		}
 		cluster.RunFor(attackDuration)
 		if status := target.Node.GetStatus(); status.Epoch != 1 || status.IsReady || status.Conflict != "" {

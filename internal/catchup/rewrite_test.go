@@ -106,3 +106,19 @@ func TestRewrittenLogHaltsTheValidator(t *testing.T) {
 		})
 	}
 }
+
+func TestContradictingBlockHaltsTheValidatorBeforeAnyCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := newRewrittenCluster(t, 3)
+	witness := cluster.Validators[3]
+	expected := readLog(witness)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindHistory || envelope.Message.Kind == wire.KindSnapshot
+	}
+	witness.Start()
+	cluster.RunFor(attackDuration)
+	requireHalted(t, witness, expected)
+	cluster.Intercept = nil
+	cluster.RunFor(attackDuration)
+	requireProvenConflict(t, cluster, witness.TrustStore.Conflict)
+}

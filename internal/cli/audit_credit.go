@@ -38,7 +38,7 @@ func newAuditProveCommand() *cobra.Command {
 		Use:   "prove --workstation NAME --round NUMBER",
 		Short: "Show that a workstation was credited in a round, or that it was not",
 		Long: `Verify a copy of the log and show that a workstation was credited in a round, or that it was not. Both answers have
-exit code 0. With --json, the proof of a credit is a receipt that needs only the genesis file.`,
+exit code 0. With --json, the proof of a credit is a receipt that needs only a genesis file.`,
 	}
 	workstation := command.Flags().String("workstation", "", "the workstation's enrolled name")
 	round := command.Flags().Uint64("round", 0, "the round's number")

@@ -37,6 +37,9 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 	fmt.Fprintf(table, "hospital\t%s\nready\t%t\nround\t%d, %v\nepoch\t%d\nquorum\t%d of %d\nlog entries\t%d, %d certified\n",
 		cmp.Or(status.Hospital, "none: the key is not in this epoch's committee"), status.IsReady, status.Round, status.Phase, status.Epoch,
 		status.Quorum, len(status.Peers), status.LogSize, status.CheckpointSize)
+	if status.Conflict != "" {
+		fmt.Fprintf(table, "halted\t%s; run 'fedledger doctor'\n", status.Conflict)
+	}
 	fmt.Fprintln(table, "\nvalidator\tconnected\tround\theight")
 	for _, peer := range status.Peers {
 		fmt.Fprintf(table, "%s\t%t\t%d\t%d\n", peer.Hospital, peer.IsConnected, peer.Round, peer.Height)

@@ -110,11 +110,13 @@ func (session *session) decideBlocks() {
 	}
 }
 
-// appendDecided records blocks, of which proof finalizes the last. It stops the validator if they show a fork.
-func (session *session) appendDecided(blocks []*trackedBlock, proof *safety.QuorumCertificate) {
+// appendDecided records blocks, of which proof finalizes the last. If they show a fork, it reports that to
+// Config.OnFork and returns false.
+func (session *session) appendDecided(blocks []*trackedBlock, proof *safety.QuorumCertificate) bool {
 	chain := &session.chain
 	if blocks[0].Header.Parent != chain.getDecidedDigest() {
-		panic(&store.Failure{Operation: "finalize a block", Cause: errFork})
+		session.ledger.config.OnFork(proof)
+		return false
 	}
 	for index, block := range blocks {
 		record := finalizedRecord{Block: *block.Block, Digest: block.digest}
@@ -128,6 +130,11 @@ func (session *session) appendDecided(blocks []*trackedBlock, proof *safety.Quor
 	maps.DeleteFunc(chain.undecided, func(_ wire.Digest, block *trackedBlock) bool {
 		return block.Header.View <= last.View || block.Header.Height <= last.Height
 	})
+	return true
+}
+
+func panicOnFork(*safety.QuorumCertificate) {
+	panic(&store.Failure{Operation: "finalize a block", Cause: errFork})
 }
 
 var errFork = errors.New("a commit proof contradicts the executed chain: the state is of another ledger, or more than f validators are faulty")

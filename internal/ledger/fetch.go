@@ -152,7 +152,10 @@ func (session *session) handleBlocks(from identity.PublicKey, response *Blocks) 
 	for index := range blocks {
 		tracked[index] = session.trackBlock(&blocks[index])
 	}
-	session.appendDecided(tracked, response.Proof)
+	isAppended := session.appendDecided(tracked, response.Proof)
+	if !isAppended {
+		return nil
+	}
 	if source := session.ledger.peers.byKey[from]; !source.hasExecuted(session.committee.Epoch, session.chain.getDecidedHeight()) {
 		source.epoch, source.height = session.committee.Epoch, session.chain.getDecidedHeight()
 	}

@@ -17,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/mempool"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -52,6 +53,9 @@ type Config struct {
 	Application Application
 	Logger      *slog.Logger
 	Options     Options
+	// OnFork receives a verified commit proof that contradicts the executed chain. The owner must then stop passing on
+	// the ledger's messages. The default panics with a *store.Failure.
+	OnFork func(proof *safety.QuorumCertificate)
 }
 
 // Status describes a validator's progress.
@@ -82,6 +86,9 @@ type Ledger struct {
 func New(config Config) *Ledger {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Options.ViewTimeout = cmp.Or(config.Options.ViewTimeout, DefaultViewTimeout)
+	if config.OnFork == nil {
+		config.OnFork = panicOnFork
+	}
 	return &Ledger{config: config, self: config.Key.GetPublicKey(), writer: writer{host: config.Host, store: config.Store}}
 }
 

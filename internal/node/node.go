@@ -137,6 +137,7 @@ func (node *Node) Start() error {
 	}
 	node.ledger = ledger.New(ledger.Config{
 		Host: scaledHost, Store: node.Store, Key: node.Key, Application: application{node}, Logger: node.Logger, Options: node.LedgerOptions,
+		OnFork: node.haltOnFork,
 	})
 	node.catchup = catchup.New(catchup.Config{
 		Host: scaledHost, Self: node.self, Logger: node.Logger, Peers: node.peers, Log: node.log, Certifier: node.certifier,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -85,7 +86,8 @@ func (node *Node) saveEpochs() {
 
 // haltOnConflict stops voting and serving until the operator has removed the evidence and restarted the validator.
 func (node *Node) haltOnConflict(conflict *auditlog.Conflict) {
-	if node.conflict != nil {
+	// The first evidence stays, except that a checkpoint, which anyone can verify, replaces a commit proof.
+	if node.conflict != nil && (node.conflict.OtherCheckpoint != "" || conflict.OtherCheckpoint == "") {
 		return
 	}
 	node.conflict = conflict
@@ -101,6 +103,17 @@ func (node *Node) haltOnConflict(conflict *auditlog.Conflict) {
 		panic(&store.Failure{Operation: "save the evidence of a conflict", Cause: err})
 	}
 	node.requestUpdate(0)
+}
+
+// haltOnFork halts in the next event, because the ledger may have been called by one of the roles that a halt closes.
+func (node *Node) haltOnFork(proof *safety.QuorumCertificate) {
+	checkpoint, _ := node.certifier.GetLatest()
+	conflict := &auditlog.Conflict{
+		Reason: fmt.Sprintf("a quorum of epoch %d has finalized a block that contradicts the own log at height %d",
+			node.state.Domain.Epoch, node.state.Height),
+		OwnCheckpoint: checkpoint, OwnEpochs: node.certifier.ListEpochs(0), CommitProof: wire.Encode(proof),
+	}
+	node.Host.After(0, func() { node.haltOnConflict(conflict) })
 }
 
 func (node *Node) logConflict() {

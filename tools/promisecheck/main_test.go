@@ -26,6 +26,8 @@ type fixture struct {
 	entries          []object
 	scenario, report object
 	signerCount      int
+	// isSignedByFounders makes the validators of epoch 1 also sign after its end.
+	isSignedByFounders bool
 	// files replaces files of the output after they are written. An empty value deletes one.
 	files        map[string]string
 	alterHistory func([]object) []object
@@ -127,6 +129,9 @@ func (run *fixture) signPrefix(size int) (hashes hashStore, checkpoint string) {
 		if hashes.appendEntry(index, requireValue(json.Marshal(entry))); entry["type"] == "epoch" {
 			epoch++
 		}
+	}
+	if run.isSignedByFounders {
+		epoch = 1
 	}
 	var signers []note.Signer
 	for index := range run.signerCount {
@@ -250,6 +255,7 @@ func TestDoctoredRecordFails(t *testing.T) {
 			run.alterHistory = func(history []object) []object { history[0]["proof"] = history[1]["proof"]; return history }
 		}},
 		"truncated history":    {promiseReceipt, func(run *fixture) { run.alterHistory = func(history []object) []object { return history[:9] } }},
+		"ended epoch signs":    {promiseReceipt, func(run *fixture) { run.isSignedByFounders = true }},
 		"2f+1 signers":         {promiseReceipt, func(run *fixture) { run.signerCount = 3 }},
 		"no receipt":           {promiseCredit, setOutcome("unknown")},
 		"credit after refusal": {promiseRefusal, setOutcome("round 1: late: closed")},

@@ -35,7 +35,14 @@ move_validator west 9
 peer=$(fedledger governance show --directory north | awk '$1 == "north" { print $4 }')
 
 init_hospital central central 5
-fedledger genesis install genesis.json --directory central --fingerprint $fingerprint --bootstrap-peer "$peer"
+fedledger genesis export current.json --directory north
+current_fingerprint=$(get_field fingerprint fedledger genesis export other.json --directory east)
+expect_failure 'has fingerprint' fedledger genesis install genesis.json --directory central --fingerprint $current_fingerprint
+expect_failure 'has fingerprint' fedledger genesis install current.json --directory central --fingerprint $fingerprint
+fedledger genesis install current.json --directory central --fingerprint $current_fingerprint --bootstrap-peer "$peer"
+# An older file does not take the trust back.
+fedledger genesis install genesis.json --directory central --fingerprint $fingerprint
+expect_output $current_fingerprint fedledger genesis export other.json --directory central
 start_validator central
 apply_change add-hospital central/request.json
 fedledger validator status --directory central --wait-rounds 1
