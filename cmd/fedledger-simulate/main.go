@@ -25,6 +25,7 @@ type options struct {
 	validatorCounts      []int
 	workerCount          int
 	isTraced, hasStalls  bool
+	hasGrowth            bool
 	profilePath          string
 }
 
@@ -58,6 +59,8 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&selected.workerCount, "workers", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&selected.isTraced, "trace", false, "print the schedule and every event, for one seed and one size")
 	flags.BoolVar(&selected.hasStalls, "stalls", false, "draw schedules whose faulty hospitals hold phases open")
+	flags.BoolVar(&selected.hasGrowth, "growth", false, "draw schedules that add hospitals, and forge with the old keys")
+	command.MarkFlagsMutuallyExclusive("stalls", "growth")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	return command
 }
@@ -78,6 +81,9 @@ func (selected *options) validate() error {
 }
 
 func (selected *options) generateSchedule(seed uint64, validatorCount int) *simulation.Schedule {
+	if selected.hasGrowth {
+		return simulation.GenerateGrowthSchedule(seed, validatorCount)
+	}
 	if selected.hasStalls {
 		return simulation.GenerateStallSchedule(seed, validatorCount)
 	}

@@ -6,7 +6,7 @@ func init() {
 		original: "if position < len(verifier.changes) &&", replacement: "if false &&",
 		detectors: []string{
 			"catchup.TestEndedEpochCannotReplaceTheLog", "catchup.TestEndedEpochCannotShowAWorkstationARound",
-			"simulation.TestFoundersOfAGrownConsortiumForgeInVain",
+			"simulation.TestGrowingConsortiumRefusesEndedEpochs",
 		},
 	}, bug{
 		name: "a wiped validator forgets its epochs", file: "node/trust.go",

@@ -24,6 +24,7 @@ func (world *world) isPartitioned(from, to *validator) bool {
 
 // transmit sends message to each instance with key to. A twin misses a quarter of its messages, so the two diverge.
 func (world *world) transmit(from *validator, to identity.PublicKey, message wire.Message) {
+	message = from.exaggerateStatus(message)
 	for _, receiver := range world.validatorsByKey[to] {
 		if world.isPartitioned(from, receiver) || receiver.hospital.IsTwin && world.random.IntN(4) == 0 {
 			continue
@@ -61,7 +62,8 @@ func (world *world) applyMessageFaults(from, to *validator, kind wire.Kind) (cop
 
 // receive hands message to the running process, which need not be the one that ran when it was sent.
 func (validator *validator) receive(from *validator, message wire.Message) {
-	if process := validator.running; process != nil {
+	isAnswered := validator.answerWithForgery(from, message)
+	if process := validator.running; process != nil && !isAnswered {
 		process.runEvent(func() {
 			validator.world.recordEvent("validator %d receives kind %d from %d, %d bytes", validator.index, int(message.Kind), from.index, len(message.Header)+len(message.Body))
 			if process.sender = from; message.Kind == wire.KindShardDelivery {

@@ -38,6 +38,8 @@ type Hospital struct {
 	ClockOffset      time.Duration
 	// IsDown keeps the validator from ever starting, and IsTwin runs it as two nodes with one key.
 	IsDown, IsTwin bool
+	// ForgesHistories makes the validator serve snapshots and checkpoints that the keys of ended epochs sign.
+	ForgesHistories bool
 	// Behaviors are active for the whole run.
 	Behaviors []scenario.ValidatorFaultKind
 	// ProposesStaleParent makes the validator, as leader, try to replace a finalized block after each timeout.

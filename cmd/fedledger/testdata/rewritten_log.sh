@@ -28,8 +28,8 @@ for name in north south east west; do
   stop_process $name
   expect_failure 'two certified histories' fedledger doctor --directory $name
   # The test runner fails on any other error in a log.
-  grep 'level=ERROR.*two certified histories' $name.log
-  edit_file $name.log '/level=ERROR.*two certified histories/d'
+  grep -q 'ERROR.*two certified histories' $name.log
+  edit_file $name.log '/ERROR.*two certified histories/d'
 done
 
 # The hospitals agree on the log of the three, as docs/trust.md describes.
