@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/founding"
 	"tavora.example/fedledger/internal/validator"
 )
 
@@ -44,6 +45,9 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	}
 	findings := append(checkKeyPermissions(config.GetKeyDirectory(directory)), checkDisk(config.ResolvePath(directory, settings.DataDirectory))...)
 	nodeConfig, err := validator.LoadNodeConfig(directory, settings)
+	if err == nil && nodeConfig.InitialModel != nil {
+		err = founding.CheckFirstModel(&nodeConfig.Genesis.Charter, nodeConfig.InitialModel)
+	}
 	if err != nil {
 		return append(findings, Finding{"configuration", SeverityFailure, err.Error(),
 			"Run this command as the validator's user. Get a lost or damaged key back with 'fedledger validator restore', " +

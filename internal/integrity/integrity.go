@@ -17,8 +17,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// StepRecordCount is the number of records, or of log entries, that Check reads between two calls of yield.
-const StepRecordCount = 4096
+// StepEntryCount is the number of log entries that Check reads between two calls of yield.
+const StepEntryCount = 4096
 
 // Report describes a store whose records are readable.
 type Report struct {
@@ -28,7 +28,7 @@ type Report struct {
 	LogSize, CheckpointSize, MissingEntryCount int64
 	// DamagedEntryCount counts the entries that the validator takes to be stored, but are not intact.
 	DamagedEntryCount int
-	// DamagedStepStarts holds the first index of each run of StepRecordCount entries with a damaged one.
+	// DamagedStepStarts holds the first index of each run of StepEntryCount entries with a damaged one.
 	DamagedStepStarts []int64
 	// DamagedBlobs names the blobs that fail their checksums.
 	DamagedBlobs []string
@@ -51,10 +51,14 @@ func Check(view *store.View, yield func() error) (_ *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, check := range []func(*store.View, func() error) error{report.checkBlobs, report.checkLog, readRecords} {
-		if err := check(view, yield); err != nil {
-			return nil, err
-		}
+	if err := report.checkBlobs(view, yield); err != nil {
+		return nil, err
+	}
+	if err := view.VerifyTables(yield); err != nil {
+		return nil, err
+	}
+	if err := report.checkLog(view, yield); err != nil {
+		return nil, err
 	}
 	return report, nil
 }
@@ -82,25 +86,12 @@ func newMissingEpochError(epoch uint64) error {
 	return fmt.Errorf("%w: the proof of epoch %d is missing", store.ErrCorrupt, epoch)
 }
 
-// readRecords makes Pebble verify the checksum of each block that holds a record.
-func readRecords(view *store.View, yield func() error) (err error) {
-	recordCount := 0
-	view.Scan(nil, []byte{0xff}, func(_, _ []byte) bool {
-		recordCount++
-		if recordCount%StepRecordCount == 0 {
-			err = yield()
-		}
-		return err == nil
-	})
-	return err
-}
-
 func (report *Report) checkLog(view *store.View, yield func() error) error {
 	log := logstore.New(view)
 	report.LogSize = log.GetSize()
 	report.MissingEntryCount = log.CountMissing()
-	for start := int64(0); start < report.LogSize; start += StepRecordCount {
-		if damaged := log.FindDamaged(start, start+StepRecordCount); len(damaged) > 0 {
+	for start := int64(0); start < report.LogSize; start += StepEntryCount {
+		if damaged := log.FindDamaged(start, start+StepEntryCount); len(damaged) > 0 {
 			report.DamagedEntryCount += len(damaged)
 			report.DamagedStepStarts = append(report.DamagedStepStarts, start)
 		}

@@ -86,7 +86,8 @@ func TestBackupRestoresAllButShares(t *testing.T) {
 func TestRestoreChangesNothingOnAConflictOrCorruption(t *testing.T) {
 	directory, disk := createValidator(t)
 	backupPath, other, empty := filepath.Join(t.TempDir(), "backup.zip"), t.TempDir(), filepath.Join(t.TempDir(), "new")
-	requireNoError(t, errors.Join(writeBackup(t, directory, backupPath, false), restoreBackup(backupPath, directory), disk.Close(), founding.CreateKeys(other)))
+	requireNoError(t, errors.Join(writeBackup(t, directory, backupPath, false), restoreBackup(backupPath, directory),
+		disk.Close(), founding.CreateKeys(other)))
 	requireError(t, restoreBackup(backupPath, other), "identity.key exists and differs")
 	requireNoError(t, os.WriteFile(backupPath, bytes.Replace(readFile(t, backupPath), []byte("genesis content"), []byte("genesis CONTENT"), 1), 0o600))
 	requireError(t, restoreBackup(backupPath, empty), "genesis.json: zip: checksum error")

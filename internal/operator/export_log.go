@@ -127,7 +127,7 @@ func iterateEntries(ctx context.Context, log *logstore.Log, head auditlog.Head) 
 // readEntries returns at least one of the entries in [start, end).
 func readEntries(log *logstore.Log, start, end int64) (entries [][]byte, err error) {
 	defer store.RecoverFailure(&err)
-	entries = log.ReadEntries(start, min(end, start+integrity.StepRecordCount))
+	entries = log.ReadEntries(start, min(end, start+integrity.StepEntryCount))
 	if len(entries) == 0 {
 		return nil, fmt.Errorf("%w: entry %d of %d is missing; let the validator fetch it, or export from a backup",
 			audit.ErrIncomplete, start, end)

@@ -30,7 +30,8 @@ func openBackup(backupPath string) (*zip.ReadCloser, error) {
 }
 
 // RestoreBackup puts the files of backupPath where the backup's configuration names them, relative to directory.
-// It overwrites nothing: an existing file must equal the backup's, and a backup with data needs an empty data directory.
+// It overwrites nothing: an existing file must equal the backup's, and a backup with data needs an empty data
+// directory.
 func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	archive, err := openBackup(backupPath)
 	if err != nil {
@@ -86,7 +87,8 @@ func planRestore(archive *zip.Reader, directory string) (map[string]string, erro
 	if err != nil {
 		return nil, err
 	}
-	paths, dataDirectory := listFiles(directory, configuration), config.ResolvePath(directory, configuration.DataDirectory)
+	paths := listFiles(directory, configuration)
+	dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
 	for name, path := range paths {
 		saved, err := fs.ReadFile(archive, name)
 		if err != nil {
@@ -116,7 +118,7 @@ func planRestore(archive *zip.Reader, directory string) (map[string]string, erro
 			continue
 		}
 		if len(existingData) > 0 {
-			return nil, fmt.Errorf("the data directory %s is not empty", dataDirectory)
+			return nil, fmt.Errorf("the data directory %s is not empty; move it aside first", dataDirectory)
 		}
 		// Reader.Open refuses a name that leaves the archive's root.
 		if err := copyFromArchive(io.Discard, archive, file.Name); err != nil {

@@ -74,7 +74,7 @@ func TestNoDamagedFileLosesRecordsSilently(t *testing.T) {
 			t.Fatalf("files are %q, expected one of kind %q", names, kind)
 		}
 	}
-	for _, name := range names {
+	for _, name := range append(names, "../"+batchCountFileName) {
 		path := files.PathJoin(testDirectory, "records", name)
 		original, _ := files.UnsafeGetFileDataBuffer(path)
 		for description, content := range listDamagedContents(original) {
@@ -116,5 +116,23 @@ func requireQuarantine(t *testing.T, files vfs.FS, description string) {
 	}
 	if records, err := readAllRecords(files); err != nil || len(records) > 0 {
 		t.Errorf("%s: %d records and error %v after the quarantine, expected none", description, len(records), err)
+	}
+}
+
+func TestVerifyTablesFindsAFlippedBitInDeletedRecords(t *testing.T) {
+	files := vfs.NewMem()
+	disk := openTestDisk(t, files)
+	writeNumberedRecords(disk, 100, 1000)
+	requireNoError(t, disk.database.Flush())
+	disk.Write(new(Batch).DeleteRange([]byte("a"), []byte("z")))
+	closeTestDisk(t, disk)
+	for _, expected := range []error{nil, ErrCorrupt} {
+		view, err := openView(files, testDirectory)
+		requireNoError(t, err)
+		if err := view.VerifyTables(t.Context().Err); !errors.Is(err, expected) {
+			t.Errorf("VerifyTables returns %v, expected %v", err, expected)
+		}
+		view.Close()
+		findFileData(t, files, recordDirectoryName, ".sst")[50_000] ^= 1
 	}
 }

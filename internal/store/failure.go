@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// RecoverFailure, when deferred, turns a panic with a *Failure into the result *err.
+// RecoverFailure turns a panic with a *Failure into the result *err. The caller defers it.
 func RecoverFailure(err *error) {
 	value := recover()
 	if failure, isFailure := value.(*Failure); isFailure {

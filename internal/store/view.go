@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -32,6 +34,7 @@ type View struct {
 	pinned *pinnedFiles
 	// minBatchCount is the content of the file batchCountFileName.
 	minBatchCount uint64
+	readerOptions sstable.ReaderOptions
 }
 
 // OpenView opens the store in directory. An absent directory is an empty store. It returns ErrCorrupt only if the
@@ -76,12 +79,21 @@ func openViewOnce(files vfs.FS, directory string) (*View, error) {
 	disk.database, err = pebble.Open(pinnedRoot+recordDirectoryName, options)
 	if err != nil {
 		pinned.close()
-		if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return nil, classifyReadError(err)
 	}
-	return &View{Store: disk, disk: disk, pinned: pinned, minBatchCount: minBatchCount}, nil
+	options.EnsureDefaults()
+	return &View{
+		Store: disk, disk: disk, pinned: pinned,
+		minBatchCount: minBatchCount, readerOptions: options.MakeReaderOptions(),
+	}, nil
+}
+
+// classifyReadError wraps ErrCorrupt unless the operating system refused a read, which a refill would not cure.
+func classifyReadError(err error) error {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
 // Close releases the files. No other call may be in progress or follow.
@@ -108,6 +120,41 @@ func (view *View) verifyBatches() (batchCount uint64, err error) {
 			ErrRolledBack, batchCount, view.minBatchCount)
 	}
 	return batchCount, err
+}
+
+// VerifyTables checks each block of each table, also those of deleted records, which only a compaction would read.
+// It calls yield after each table, and stops at its first error.
+func (view *View) VerifyTables(yield func() error) error {
+	levels, err := view.disk.database.SSTables()
+	if err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		name := recordDirectoryName + "/" + table.BackingSSTNum.String() + ".sst"
+		if err := view.verifyTable(name); err != nil {
+			return classifyReadError(fmt.Errorf("%s: %w", name, err))
+		}
+		if err := yield(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (view *View) verifyTable(name string) error {
+	file, err := view.pinned.Open(pinnedRoot + name) // The view closes it.
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return err
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, view.readerOptions)
+	if err != nil {
+		return err
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
 // CopyFiles passes visit each file of a copy of the store, by its slash-separated path in the store. It omits the

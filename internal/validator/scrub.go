@@ -58,7 +58,7 @@ func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
 	}
 	// The running store checks each finding again, because the node may have replaced the data since the view opened.
 	for _, start := range report.DamagedStepStarts {
-		if count := scrubber.core.GetLog().DiscardDamaged(start, start+integrity.StepRecordCount); count > 0 {
+		if count := scrubber.core.GetLog().DiscardDamaged(start, start+integrity.StepEntryCount); count > 0 {
 			scrubber.logger.Warn("log entries are damaged; fetching them from peers", "count", count, "start", start)
 		}
 	}

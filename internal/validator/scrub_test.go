@@ -1,8 +1,6 @@
 package validator_test
 
 import (
-	"errors"
-	"syscall"
 	"testing"
 	"time"
 
@@ -29,15 +27,16 @@ func TestScrubRefillsEntriesThatAllValidatorsLostSilently(t *testing.T) {
 		for index := range validatorCount {
 			for !isReached(checkDataDirectory(t, consortium.GetDataDirectory(index))) {
 				if time.Now().After(deadline) {
-					t.Fatalf("validator %d lacks %s:\n%s", index, description, readFile(t, consortium.GetLogPath(index)))
+					t.Fatalf("validator %d lacks %s:\n%s", index, description,
+						readFile(t, consortium.GetLogPath(index)))
 				}
 				time.Sleep(store.SyncDelay)
 			}
 		}
 	}
 	waitForReports("round 2", func(report *integrity.Report) bool { return report.Snapshot.Domain.Round == 2 })
-	for index, command := range consortium.commands {
-		requireSuccess(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()))
+	for index := range validatorCount {
+		consortium.terminateValidator(t, index)
 		disk, err := store.Open(consortium.GetDataDirectory(index))
 		requireSuccess(t, err)
 		key := store.NewKey("logstore/v1/entry", uint64(2+2*index))

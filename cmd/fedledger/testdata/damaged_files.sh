@@ -32,11 +32,26 @@ for damage in flip_bit truncate_file rm; do
   done
 done
 
+# No peer can replace these files. Their damage keeps the validator from starting.
+stop_process east
+for damage in flip_bit truncate_file; do
+  for path in east/keys/*.key east/{genesis.json,first-model.safetensors,data/FORMAT}; do
+    cp -p "$path" intact-file
+    if [[ $path == *FORMAT ]]; then printf '!' > "$path"; else $damage "$path"; fi
+    expect_failure '^failure +(configuration|stored data)' fedledger doctor --directory east
+    expect_failure . fedledger validator run --directory east
+    mv intact-file "$path"
+  done
+done
+start_validator east
+wait_until_ready east
+
 # The scrub finds the same damage while the validator runs, which keeps its process ID.
 edit_file east/config.toml "s/^scrub_interval = .*/scrub_interval = '100ms'/"
 for step in 'flip_bit find_largest records/*.sst' 'truncate_file find_latest records/MANIFEST-*' \
   'rm find_latest records/*.log' "flip_bit find_largest blobs/*$model_digest*" "rm find_largest blobs/*$model_digest*"; do
   restart_east
+  wait_until is_refilled
   warning_count=$(grep -c 'from peers' east.log)
   ${step%% *} "$(${step#* })"
   has_new_warning() { [ "$(grep -c 'from peers' east.log)" -gt "$warning_count" ]; }
