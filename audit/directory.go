@@ -116,7 +116,8 @@ func (directory *logDirectory) loadCheckpoint() error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrTampered, err)
 	}
-	if end, _ := directory.trusted.Rewind(head.Epoch + 1).GetEpochStart(); end.Epoch == head.Epoch && head.Size > end.Size {
+	end, _ := directory.trusted.Rewind(head.Epoch + 1).GetEpochStart()
+	if end.Epoch == head.Epoch && head.Size > end.Size {
 		return fmt.Errorf("%w: the checkpoint's size is %d, but epoch %d ended at size %d",
 			ErrTampered, head.Size, head.Epoch, end.Size)
 	}

@@ -50,7 +50,7 @@ func (directory *logDirectory) pollSources(
 		client := apiclient.New(directory.genesis.parsed, transport.Dialer{Key: key}, validator.Address, validator.Key)
 		source := &source{name: validator.Hospital, client: client}
 		sources[position] = source
-		// Each source proves the epochs after the trusted one by itself, so a forged chain cannot displace the true one.
+		// Each source proves the untrusted epochs by itself, so a forged chain cannot displace the true one.
 		group.Go(func() { source.err = source.fetchCheckpoint(ctx, directory.trusted.ListEpochProofs(0)) })
 	}
 	group.Wait()

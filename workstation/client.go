@@ -4,7 +4,7 @@
 // submits it for a receipt. The update never leaves the process unmasked.
 //
 // The client starts from the genesis file. It verifies openings, rosters, models, receipts and results against
-// checkpoints that a quorum of the latest epoch has signed. It uses the validator of its own hospital, and fails over to
+// checkpoints by a quorum of the latest epoch. It uses the validator of its own hospital, and fails over to
 // others when that one is unreachable, unavailable, slow or wrong. A call that takes a context keeps trying until
 // it succeeds, its outcome is final (*OutcomeError) or the context ends.
 //
@@ -55,7 +55,7 @@ type Config struct {
 	SaveHistory func(history []byte) error
 	// Trust is the latest argument of SaveTrust in an earlier process.
 	Trust []byte
-	// SaveTrust durably stores the verified epochs, the validators' addresses and the checkpoint of the last receipt. If
+	// SaveTrust durably stores the verified epochs, the validators' addresses and the last receipt's checkpoint. If
 	// it fails, so does WaitForRound. Without it a restarted client trusts the validators in Genesis again.
 	SaveTrust func(trust []byte) error
 	// LastReceipt, if not nil, is the latest receipt of an earlier process that had no SaveTrust.

@@ -85,8 +85,8 @@ func (receipt *Receipt) listEpochProofs() (proofs []auditlog.Proof) {
 }
 
 // ErrEndedEpoch reports a receipt whose signers are known to have been replaced since. Their keys could sign anything
-// today, so it proves nothing, even if it is true. Client.GetReceipt, the dashboard and `fedledger audit prove` give the
-// same entry under a current checkpoint.
+// today, so it proves nothing, even if it is true. Client.GetReceipt, the dashboard and `fedledger audit prove` give
+// the same entry under a current checkpoint.
 var ErrEndedEpoch = auditlog.ErrEndedEpoch
 
 // VerifyReceipt checks, without a network, that the ledger of genesis records what receipt states. It trusts the

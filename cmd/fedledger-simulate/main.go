@@ -59,7 +59,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&selected.workerCount, "workers", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&selected.isTraced, "trace", false, "print the schedule and every event, for one seed and one size")
 	flags.BoolVar(&selected.hasStalls, "stalls", false, "draw schedules whose faulty hospitals hold phases open")
-	flags.BoolVar(&selected.hasGrowth, "growth", false, "draw schedules that add hospitals, and forge with the old keys")
+	flags.BoolVar(&selected.hasGrowth, "growth", false, "draw schedules that add hospitals and forge with old keys")
 	command.MarkFlagsMutuallyExclusive("stalls", "growth")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	return command

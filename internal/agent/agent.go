@@ -207,7 +207,8 @@ func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstati
 func retryRefused[T any](ctx context.Context, logger *slog.Logger, call func() (T, error)) (T, error) {
 	for {
 		value, err := call()
-		if _, isConflict := errors.AsType[*workstation.ConflictError](err); err == nil || isConflict || ctx.Err() != nil {
+		_, isConflict := errors.AsType[*workstation.ConflictError](err)
+		if err == nil || isConflict || ctx.Err() != nil {
 			return value, err
 		}
 		logger.Error("validators refuse this workstation", "error", err, "retry_delay", refusalRetryDelay)

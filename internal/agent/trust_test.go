@@ -78,7 +78,8 @@ func TestAgentStopsWhenTheLedgerLosesItsReceipt(t *testing.T) {
 		requireNoError(t, err)
 		var evidence auditlog.Conflict
 		requireNoError(t, json.Unmarshal(content, &evidence))
-		if expected := (auditlog.Proof{Text: record.Receipt.Proof}).GetCheckpoint(); evidence.OwnCheckpoint != expected {
+		expected := auditlog.Proof{Text: record.Receipt.Proof}.GetCheckpoint()
+		if evidence.OwnCheckpoint != expected {
 			t.Fatalf("the evidence has checkpoint %q, expected %q", evidence.OwnCheckpoint, expected)
 		}
 		requireNoError(t, errors.Join(os.Remove(witness.getTrustPath()), os.Remove(witness.getConflictPath())))

@@ -227,7 +227,8 @@ func TestEndedEpochCannotShowAWorkstationARound(t *testing.T) {
 
 	// A roster of the victim alone would leave its update without pairwise masks.
 	roster := forgeAsFounders(cluster, nil).ProveNewEntry(auditlog.Roster{
-		Header: auditlog.Header{Type: auditlog.TypeRoster, Round: victim.GetRound()}, OpeningDigest: victim.Opening.Digest,
+		Header:        auditlog.Header{Type: auditlog.TypeRoster, Round: victim.GetRound()},
+		OpeningDigest: victim.Opening.Digest,
 	})
 	if err := victim.Mask(&protocol.Response{Proof: roster}); !errors.Is(err, auditlog.ErrEndedEpoch) {
 		t.Errorf("a forged roster gives %v, expected %v", err, auditlog.ErrEndedEpoch)

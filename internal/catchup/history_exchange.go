@@ -64,7 +64,8 @@ func (service *Service) isHistoryAwaited() bool {
 	isStarting := now.Sub(service.startedAt) <= peers.IdleInterval
 	return slices.ContainsFunc(service.ListSources(), func(key identity.PublicKey) bool {
 		exchange := service.exchanges[key]
-		return !exchange.wasConnected && (isStarting || service.Peers.IsConnected(key)) || now.Before(exchange.awaitedUntil)
+		isUnasked := !exchange.wasConnected && (isStarting || service.Peers.IsConnected(key))
+		return isUnasked || now.Before(exchange.awaitedUntil)
 	})
 }
 

@@ -44,7 +44,9 @@ func newRewrittenCluster(t *testing.T, laterRoundCount int) *nodetest.Cluster {
 		cluster.Validators[index].Disk = backup
 		cluster.Validators[index].Start()
 	}
-	cluster.WaitForAll("readiness", func(validator *nodetest.Validator) bool { return validator.Node.GetStatus().IsReady })
+	cluster.WaitForAll("readiness", func(validator *nodetest.Validator) bool {
+		return validator.Node.GetStatus().IsReady
+	})
 	for range laterRoundCount {
 		cluster.RunRound(cluster.Workstations[:3]...)
 	}

@@ -181,7 +181,10 @@ func writeMembers(
 }
 
 func newGenesisFingerprintCommand() *cobra.Command {
-	command := &cobra.Command{Use: "fingerprint FILE", Short: "Print the fingerprint of a genesis file or its draft", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "fingerprint FILE", Short: "Print the fingerprint of a genesis file or its draft",
+		Args: cobra.ExactArgs(1),
+	}
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
 		genesis, err := founding.LoadDraft(arguments[0])
 		if err != nil {

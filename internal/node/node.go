@@ -140,7 +140,8 @@ func (node *Node) Start() error {
 		OnFork: node.haltOnFork,
 	})
 	node.catchup = catchup.New(catchup.Config{
-		Host: scaledHost, Self: node.self, Logger: node.Logger, Peers: node.peers, Log: node.log, Certifier: node.certifier,
+		Host: scaledHost, Self: node.self, Logger: node.Logger,
+		Peers: node.peers, Log: node.log, Certifier: node.certifier,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
 		GetStored:       func() *round.Context { return node.stored },

@@ -137,7 +137,7 @@ func (node *Node) isKindBlocked(kind wire.Kind) bool {
 	if node.conflict != nil {
 		return kind != wire.KindHistoryRequest && kind != wire.KindHistory
 	}
-	// Consecutive epochs differ in one key, so the faulty keys of the reported epoch are too few for a quorum of the one
-	// before it. A validator that lags by one change may therefore go on with its blocks.
+	// Consecutive epochs differ in one key, so the faulty keys of the reported epoch are too few for a quorum of the
+	// one before it. A validator that lags by one change may therefore go on with its blocks.
 	return kind.IsLedger() && (node.isEpochEnded() || node.state.Domain.Epoch+1 < node.catchup.GetReportedEpoch())
 }
