@@ -24,6 +24,10 @@ Statements keep Unicode 15's letters, because a new apostrophe before a hospital
 CBOR stays with the library: RFC 8949 fixes the encoding, and a payload is now valid only if it is exactly that encoding.
 `strconv.ParseFloat` stays, because IEEE 754 fixes its result.
 
+Blocks of version 1 keep Unicode 15 for new names, or an enrollment that was refused then would succeed in the upgrade. The
+blocks do not say which toolchain executed them, so one case cannot be replayed: a plain Go 1.27 build of version 1 that
+accepted such a name in the very blocks that the upgrade executes again.
+
 The stored ledger of `internal/replay`, recorded by the old code with Go 1.27, diverged at entry 10 with Go 1.26.
 Nothing mechanical keeps a library's error text out of a reason; the replay covers only the reasons that it contains.
 

@@ -89,7 +89,7 @@ func parseDurationTerm(integerDigits, fractionDigits string, unit uint64) (nanos
 	if err != nil || integerDigits+fractionDigits == "" || unit == 0 || count > 1<<63/unit {
 		return 0, false
 	}
-	// Version 1 ignored the digits after a numerator of 2^63 and scaled in float64, and its proposals keep their values.
+	// Version 1 ignored the digits after a numerator of 2^63 and scaled in float64. Its proposals depend on that.
 	numerator := uint64(0)
 	denominator := 1.0
 	for _, digit := range fractionDigits {

@@ -50,6 +50,9 @@ func editMembership(
 	if err := edit(&edited); err != nil {
 		return nil, err
 	}
+	if addsUnassignedName(members, &edited) {
+		return nil, errRefused
+	}
 	return &edited, validateMembership(&edited)
 }
 

@@ -68,7 +68,7 @@ func validateBody[T any](payload *protocol.Payload, validate func(*T) error) err
 	}
 	// What else the CBOR library accepts, and how it reads that, may change with its version.
 	if !bytes.Equal(wire.Encode(body), payload.Body) {
-		return fmt.Errorf("the body of a payload of kind %d is not the deterministic encoding of its value", payload.Kind)
+		return fmt.Errorf("payload body of kind %d is not the deterministic encoding of its value", payload.Kind)
 	}
 	return validate(body)
 }
