@@ -151,3 +151,21 @@ func TestUncertifiedServerAtTheOwnAddressGetsNoUpdate(t *testing.T) {
 		}
 	})
 }
+
+func TestSubmitResumesSoonAfterTheOwnValidatorReturns(t *testing.T) {
+	for _, outage := range []time.Duration{200 * time.Millisecond, 5 * time.Second, time.Minute} {
+		runFirewalled(t, outage.String(), func(t *testing.T, cluster firewalledCluster) {
+			update := cluster.prepareUpdate()
+			cluster.setBehavior(beDead, cluster.ownHospital)
+			time.AfterFunc(outage, func() { cluster.setBehavior(nil, cluster.ownHospital) })
+			start := time.Now()
+			_, err := update.Submit(cluster.ctx)
+			// One search of the other validators may be in progress, and one jittered backoff follows it.
+			delay, maxDelay := time.Since(start)-outage, silenceTimeout+2*maxBackoff
+			t.Logf("receipt %v after the outage", delay)
+			if err != nil || delay > maxDelay {
+				t.Errorf("error is %v after a delay of %v, expected a receipt within %v", err, delay, maxDelay)
+			}
+		})
+	}
+}

@@ -54,7 +54,8 @@ func (planted bug) writeOverlay(t *testing.T) string {
 
 // requireVerdict runs detector and requires its verdict, PASS or FAIL. A build error or a timeout gives neither.
 func requireVerdict(t *testing.T, detector, verdict string, flags ...string) {
-	directory, test, _ := strings.Cut(detector, ".")
+	separator := strings.LastIndex(detector, ".")
+	directory, test := detector[:separator], detector[separator+1:]
 	arguments := append([]string{"test", "../" + directory, "-v", "-vet=off", "-failfast", "-timeout=2m", "-run=^" + test + "$"}, flags...)
 	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput() // The verdict is in the output.
 	if !strings.Contains(string(output), "\n--- "+verdict+": "+test+" (") {
