@@ -97,7 +97,8 @@ func (attempt *attempt) callWithBody(ctx context.Context, request protocol.Reque
 		return nil, err
 	}
 	if refusal := response.Refusal; refusal != nil {
-		return response, &protocol.Refusal{Code: refusal.Code, Reason: fmt.Sprintf("%.*s", maxReasonLength, refusal.Reason)}
+		reason := fmt.Sprintf("%.*s", maxReasonLength, refusal.Reason)
+		return response, &protocol.Refusal{Code: refusal.Code, Reason: reason}
 	}
 	return response, nil
 }

@@ -55,10 +55,14 @@ func TestOwnValidatorProvesAMissingCredit(t *testing.T) {
 func TestOwnValidatorCannotDenyACredit(t *testing.T) {
 	isCredit := func(entry []byte) bool { return strings.Contains(string(entry), `"type":"contribution"`) }
 	for name, forge := range map[string]func(response *protocol.Response, openings []*auditlog.Proof){
-		"true entries":        func(*protocol.Response, []*auditlog.Proof) {},
-		"no opening":          func(response *protocol.Response, _ []*auditlog.Proof) { response.Proof = nil },
-		"opening of round 2":  func(response *protocol.Response, openings []*auditlog.Proof) { response.Proof = openings[1] },
-		"start at the credit": func(response *protocol.Response, openings []*auditlog.Proof) { response.Proof = openings[2] },
+		"true entries": func(*protocol.Response, []*auditlog.Proof) {},
+		"no opening":   func(response *protocol.Response, _ []*auditlog.Proof) { response.Proof = nil },
+		"opening of round 2": func(response *protocol.Response, openings []*auditlog.Proof) {
+			response.Proof = openings[1]
+		},
+		"start at the credit": func(response *protocol.Response, openings []*auditlog.Proof) {
+			response.Proof = openings[2]
+		},
 		"omitted credit": func(response *protocol.Response, _ []*auditlog.Proof) {
 			response.Entries = slices.DeleteFunc(response.Entries, isCredit)
 		},
@@ -103,7 +107,8 @@ func TestRefusedUploadEndsWithItsRound(t *testing.T) {
 			duration := time.Since(start).Round(time.Second)
 			uploadCount := len(cluster.listReceivers(protocol.FinishUpload))
 			if GetOutcome(err) != finalOutcomes[code] || duration != time.Minute || uploadCount > 2 {
-				t.Errorf("error is %v after %v and %d uploads, expected %s after 1m and 2", err, duration, uploadCount, code)
+				t.Errorf("error is %v after %v and %d uploads, expected %s after 1m and 2",
+					err, duration, uploadCount, code)
 			}
 		})
 	}
@@ -146,7 +151,8 @@ func TestUncertifiedServerAtTheOwnAddressGetsNoUpdate(t *testing.T) {
 		}
 		_, err := update.Submit(cluster.ctx)
 		receivers := cluster.listReceivers(protocol.BeginUpload)
-		if err == nil || !strings.Contains(err.Error(), impostor.Key.String()) || slices.Contains(receivers, "impostor") {
+		if err == nil || !strings.Contains(err.Error(), impostor.Key.String()) ||
+			slices.Contains(receivers, "impostor") {
 			t.Errorf("error is %v after uploads to %v, expected the server's key and none to it", err, receivers)
 		}
 	})

@@ -39,7 +39,7 @@ func (log *diagnosisLog) recordIfNew(text string) bool {
 // findOwnValidator returns the latest known validator of the client's hospital. If there is none, only Hospital is set.
 func (client *Client) findOwnValidator() (own validator, isKnown bool) {
 	validators := client.trust.GetValidators()
-	index := slices.IndexFunc(validators, func(candidate validator) bool { return candidate.Hospital == client.hospital })
+	index := slices.IndexFunc(validators, func(listed validator) bool { return listed.Hospital == client.hospital })
 	if index < 0 {
 		return validator{Hospital: client.hospital}, false
 	}
@@ -64,8 +64,8 @@ func (client *Client) recoverOwnValidator(ctx context.Context) error {
 	if errors.Is(cause, transport.ErrKeyRejected) {
 		return nil // The next attempt reports it as a refusal.
 	}
-	err := fmt.Errorf("cannot use the own hospital's validator, that of %q, or any other: %w; if it is new or has moved, "+
-		"set validator_address (Config.Address) to its HOST:PORT", client.hospital, cause)
+	err := fmt.Errorf("cannot use the own hospital's validator, that of %q, or any other: %w; "+
+		"if it is new or has moved, set validator_address (Config.Address) to its HOST:PORT", client.hospital, cause)
 	if client.diagnosis.recordIfNew(err.Error()) {
 		client.logger.Warn("no validator is usable", "error", err)
 	}

@@ -62,7 +62,8 @@ func TestRestartedAgentKeepsANewAddress(t *testing.T) {
 // moveValidatorAfterOpening moves validator 0 once agent 0 has seen round open.
 func (cluster *testCluster) moveValidatorAfterOpening(address string, round uint64) {
 	client := cluster.newSocketClient(0)
-	go func() { _, _, _ = client.fetchTask(cluster.t.Context(), 0) }() // A waiting trainer makes the agent save a record.
+	// A waiting trainer makes the agent save a record.
+	go func() { _, _, _ = client.fetchTask(cluster.t.Context(), 0) }()
 	waitUntil(cluster.t, "workstation 0 checks in", func() bool {
 		_, err := cluster.getDirectory(0).LoadRecord(round)
 		return err == nil
@@ -144,7 +145,9 @@ func (cluster *testCluster) configureValidator(index int, address string) {
 }
 
 // prepareValidator creates validator joiningIndex for hospitalIndex, and returns the change that admits it.
-func (cluster *testCluster) prepareValidator(kind governance.Kind, hospitalIndex int, address string) governance.Change {
+func (cluster *testCluster) prepareValidator(
+	kind governance.Kind, hospitalIndex int, address string,
+) governance.Change {
 	directory := cluster.layout.GetValidatorDirectory(joiningIndex)
 	application := founding.Application{Name: localcluster.GetHospitalName(hospitalIndex), Address: address, Quota: 1}
 	request, _, err := founding.InitializeHospital(directory, application, address)

@@ -110,7 +110,8 @@ func (work *participation) contribute() error {
 	}
 	defer update.Release()
 	work.record.Receipt, err = update.Submit(work.roundContext)
-	if errors.Is(err, errRoundEnded) {
+	if workstation.GetOutcome(err) == workstation.OutcomeUnknown {
+		<-work.roundContext.Done() // Validators deny a revoked workstation its receipt before it sees the result.
 		return errOutcomeUnknown
 	}
 	return err

@@ -22,8 +22,12 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	}
 	// An artifact that no peer has can stay missing for good. Each pass over all peers therefore moves it behind the
 	// other artifacts, and after the first pass its requests are spaced.
-	countPasses := func(digest wire.Digest) int { return service.artifactAttemptCounts[digest] / len(state.Committee.Keys) }
-	digest := slices.MinFunc(missing, func(left, right wire.Digest) int { return countPasses(left) - countPasses(right) })
+	countPasses := func(digest wire.Digest) int {
+		return service.artifactAttemptCounts[digest] / len(state.Committee.Keys)
+	}
+	digest := slices.MinFunc(missing, func(left, right wire.Digest) int {
+		return countPasses(left) - countPasses(right)
+	})
 	now := service.Host.Now()
 	if countPasses(digest) > 0 && now.Sub(service.artifactRequestedAt) < minRepeatInterval {
 		return

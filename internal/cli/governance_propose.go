@@ -42,7 +42,7 @@ func newProposeCommand() *cobra.Command {
 			governance.SetSampleQuota, parseNamedChange),
 		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseSettingsChange),
 		modelCommand,
-		newChangeCommand("pin-model DIGEST", "Keep a retained model whatever its age", governance.PinModel, parsePinChange),
+		newChangeCommand("pin-model DIGEST", "Keep a model whatever its age", governance.PinModel, parsePinChange),
 		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parsePinChange),
 		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseNamedChange),
 		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseNamedChange),

@@ -17,7 +17,7 @@ import (
 )
 
 func newModelListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the global models that the validators retain", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the retained global models", Args: cobra.NoArgs}
 	return configureModelCommand(command, func(ctx context.Context, source *modelSource, _ []string) (*report, error) {
 		models, err := source.ListModels(ctx)
 		if err != nil {
@@ -54,8 +54,8 @@ func newModelExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Save the current global model, or another retained one, as a safetensors file",
-		Long: "Save the current global model, or another retained one, as a safetensors file. The file is verified against\n" +
-			"--digest, or else against the digest that a quorum of validators has signed.",
+		Long: "Save the current global model, or another retained one, as a safetensors file. The file is verified\n" +
+			"against --digest, or else against the digest that a quorum of validators has signed.",
 		Args: cobra.ExactArgs(1),
 	}
 	var selectedDigest wire.Digest

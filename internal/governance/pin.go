@@ -21,7 +21,7 @@ func (state *State) ListProposedPins() (digests []wire.Digest) {
 	return digests
 }
 
-// checkPinProposal allows each hospital one open proposal of a pin, because that alone makes all validators keep a file.
+// checkPinProposal allows each hospital one open pin proposal, because that alone makes all validators keep a file.
 func (session *Session) checkPinProposal(proposer string, change *Change) error {
 	if change.Kind != PinModel {
 		return nil
@@ -31,7 +31,8 @@ func (session *Session) checkPinProposal(proposer string, change *Change) error 
 	}
 	for _, other := range session.state.Open {
 		if other.Proposer == proposer && other.Change.Kind == PinModel {
-			return fmt.Errorf("hospital %q has the open proposal %d for a pin, and may have only one", proposer, other.ID)
+			return fmt.Errorf("hospital %q has the open proposal %d for a pin, and may have only one",
+				proposer, other.ID)
 		}
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// storeManifest makes the current manifest an artifact, so that a retained model keeps its rules once they are replaced.
+// storeManifest makes the current manifest an artifact, so that a retained model keeps its rules after a change.
 func (node *Node) storeManifest() {
 	encoding := wire.Encode(&node.state.Membership.Manifest)
 	if digest := wire.HashBytes(encoding); !node.artifacts.Has(digest) {

@@ -78,7 +78,8 @@ func (session *Session) checkReadiness(required readiness) *protocol.Response {
 		return nil
 	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
 		epoch := node.state.Domain.Epoch
-		answer := protocol.Refuse(protocol.RefusalUnavailable, "the validator is not in the committee of epoch %d", epoch)
+		answer := protocol.Refuse(protocol.RefusalUnavailable,
+			"the validator is not in the committee of epoch %d", epoch)
 		// The epochs name the successor of a replaced validator to workstations that reach no other hospital.
 		answer.Epochs = node.certifier.ListEpochs(session.pending.KnownEpoch)
 		return answer

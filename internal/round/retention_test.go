@@ -42,10 +42,10 @@ func (ledger *retentionLedger) openRound(snapshot *Snapshot) {
 func (ledger *retentionLedger) publishRound(duration time.Duration, replacement *governance.Change) {
 	next := *ledger.Snapshot
 	ledger.UnixMillis = next.UnixMillis + duration.Milliseconds()
-	ledger.Result = &auditlog.RoundResult{Outcome: auditlog.OutcomePublished, ModelDigest: deriveModel(next.Domain.Round)}
+	next.Model = deriveModel(next.Domain.Round)
+	ledger.Result = &auditlog.RoundResult{Outcome: auditlog.OutcomePublished, ModelDigest: next.Model}
 	next.Domain.Round++
 	next.UnixMillis = ledger.UnixMillis
-	next.Model = ledger.Result.ModelDigest
 	if replacement != nil {
 		next.Model, next.Membership.Manifest = replacement.Model, *replacement.Manifest
 	}
@@ -137,8 +137,10 @@ func TestModelsOfAVersion1SnapshotAreDerived(t *testing.T) {
 	decision.Change.Kind = governance.SetModel
 	snapshot.Governance = governance.State{ProposalCount: 1, Closed: []governance.Proposal{decision}}
 	expected := []protocol.RetainedModel{{Round: 1}, {Round: 2, IsReplaced: true}, {Round: 3, Manifest: manifest}}
-	if actual := snapshot.ListModels(); !slices.EqualFunc(actual, expected, func(left, right protocol.RetainedModel) bool {
-		return left.Digest == deriveModel(right.Round) && left.IsReplaced == right.IsReplaced && left.Manifest == right.Manifest
+	actual := snapshot.ListModels()
+	if !slices.EqualFunc(actual, expected, func(left, right protocol.RetainedModel) bool {
+		return left.Digest == deriveModel(right.Round) && left.IsReplaced == right.IsReplaced &&
+			left.Manifest == right.Manifest
 	}) {
 		t.Errorf("the models are %+v, expected %+v", actual, expected)
 	}

@@ -15,7 +15,8 @@ func (schedule *Schedule) drawFirewalls() {
 	for index := range schedule.Hospitals {
 		// Behind a validator that never serves them, workstations are promised nothing.
 		hospital := &schedule.Hospitals[index]
-		hospital.IsFirewalled = random.IntN(2) == 0 && hospital.isHonest() && !hospital.IsDown && schedule.isPermanent(index)
+		isServed := hospital.isHonest() && !hospital.IsDown && schedule.isPermanent(index)
+		hospital.IsFirewalled = random.IntN(2) == 0 && isServed
 	}
 }
 
@@ -41,7 +42,7 @@ func (workstation *workstation) settleRound(actor *actor, round uint64) {
 	for _, entry := range actor.history.entries {
 		credit, err := auditlog.ParseEntry[auditlog.Contribution](entry, auditlog.TypeContribution)
 		if err == nil && credit.Round == round && credit.Workstation == workstation.name {
-			actor.fail("%s accepts that round %d has not credited it, but the log has %s", workstation.name, round, entry)
+			actor.fail("%s accepts a missing credit in round %d, but the log has %s", workstation.name, round, entry)
 		}
 	}
 	actor.count("missing credits proven")
