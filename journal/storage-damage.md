@@ -23,7 +23,8 @@ Markers cannot show that the latest batches are lost, so a file outside Pebble h
 stop. Such a store is a valid earlier state, which is worth more than an empty one, so the validator keeps it and warns.
 
 The check opens the records read-only first, because opening them for writing destroys the evidence. Each start therefore
-replays the write-ahead log twice.
+replays the write-ahead log twice. A synced write of 500 bytes to a memory file system took 16.5, 16.3 and 15.8 µs without
+markers and 20.4, 21.8 and 17.7 µs with them, in alternating runs at a load average of 138.
 
 ## One view for scrub, doctor, backup and export
 
