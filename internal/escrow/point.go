@@ -19,6 +19,11 @@ func CommitScalar(value *edwards25519.Scalar) Point {
 	return Point(new(edwards25519.Point).ScalarBaseMult(edwards25519.NewScalar().Multiply(value, cofactorInverse)).Bytes())
 }
 
+// EncodePoint returns an encoding of element, which is in the subgroup of prime order.
+func EncodePoint(element *edwards25519.Point) Point {
+	return Point(new(edwards25519.Point).ScalarMult(cofactorInverse, element).Bytes())
+}
+
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (point Point) MarshalBinary() ([]byte, error) { return point[:], nil }
 

@@ -13,6 +13,7 @@ type kernel struct {
 	isCanonical       func(vector []uint32) bool
 	isBounded         func(vector []int32, limit int32) bool
 	reduceSigned      func(dst []uint32, src []int32)
+	addToBuckets      func(buckets *BucketTable, indexes []uint8, addends []Bucket)
 }
 
 var (

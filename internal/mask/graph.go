@@ -29,10 +29,9 @@ type Member struct {
 
 // Graph is the neighbor graph of one roster. It stores no edges, is immutable and is safe for concurrent use.
 type Graph struct {
-	domain                    wire.Domain
-	rosterDigest, modelDigest wire.Digest
-	edgeSeed                  wire.Digest
-	members                   []Member
+	context  Context
+	edgeSeed wire.Digest
+	members  []Member
 	// hospitals is sorted by id.
 	hospitals []hospital
 }
@@ -49,7 +48,7 @@ func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members
 	for position, member := range members {
 		positions[member.Hospital] = append(positions[member.Hospital], int32(position))
 	}
-	graph := &Graph{domain: domain, rosterDigest: rosterDigest, modelDigest: modelDigest, members: members}
+	graph := &Graph{context: Context{Domain: domain, Roster: rosterDigest, Model: modelDigest}, members: members}
 	graph.edgeSeed = domain.Hash("neighbor-graph", rosterDigest)
 	for _, id := range slices.Sorted(maps.Keys(positions)) {
 		graph.hospitals = append(graph.hospitals, hospital{id, positions[id]})

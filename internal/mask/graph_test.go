@@ -100,7 +100,7 @@ func TestEdgesDependOnRosterAndRoundOnly(t *testing.T) {
 	nextRound.Round++
 	for _, graph := range []*Graph{NewGraph(nextRound, testRosterDigest, testModelDigest, members), NewGraph(testDomain, wire.Digest{}, testModelDigest, members)} {
 		if slices.Equal(graph.ListNeighbors(0), expected) {
-			t.Errorf("round=%d, rosterDigest=%s: the neighbors did not change", graph.domain.Round, graph.rosterDigest)
+			t.Errorf("round=%d, rosterDigest=%s: the neighbors did not change", graph.context.Domain.Round, graph.context.Roster)
 		}
 	}
 }

@@ -21,13 +21,13 @@ func (graph *Graph) ListMaskTerms(position int, secrets escrow.Secrets) ([]prg.T
 	if position < 0 || position >= len(graph.members) {
 		return nil, fmt.Errorf("position=%d is outside the roster of %d members", position, len(graph.members))
 	}
-	maskKey, err := graph.decodeMaskKey(position, secrets.MaskKey)
+	maskKey, err := graph.members[position].DecodeMaskKey(secrets.MaskKey)
 	if err != nil {
 		return nil, err
 	}
 	terms := []prg.Term{{Seed: graph.deriveSelfSeed(position, secrets.SelfMaskSeed)}}
 	for _, neighbor := range graph.ListNeighbors(position) {
-		point, err := graph.decodePublicKey(neighbor)
+		point, err := graph.members[neighbor].DecodePublicKey()
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +56,7 @@ func (graph *Graph) ListUnmaskTerms(isCredited []bool, secrets []escrow.Scalar) 
 		return cmp.Or(errs...)
 	}
 	if err := visitMembers(false, func(position int) error {
-		if _, err := graph.decodeMaskKey(position, secrets[position]); err != nil {
+		if _, err := graph.members[position].DecodeMaskKey(secrets[position]); err != nil {
 			return err
 		}
 		maskKeys[position] = newPublishedScalar(secrets[position])
@@ -95,7 +95,7 @@ func (graph *Graph) listMemberUnmaskTerms(position int, selfMaskSeed escrow.Scal
 	if len(dropouts) == 0 {
 		return terms, nil
 	}
-	publicKey, err := graph.decodePublicKey(position)
+	publicKey, err := graph.members[position].DecodePublicKey()
 	if err != nil {
 		return nil, err
 	}
@@ -108,21 +108,17 @@ func (graph *Graph) listMemberUnmaskTerms(position int, selfMaskSeed escrow.Scal
 }
 
 func (graph *Graph) deriveSelfSeed(position int, selfMaskSeed escrow.Scalar) prg.Seed {
-	return prg.Seed(graph.domain.Hash("self-mask", graph.rosterDigest, graph.modelDigest,
+	return prg.Seed(graph.context.Domain.Hash("self-mask", graph.context.Roster, graph.context.Model,
 		graph.members[position].Workstation, selfMaskSeed))
 }
 
-// derivePairTerm returns the term of position for its edge to neighbor. The higher position subtracts the mask.
-// Members that were shown different rosters or models derive unrelated seeds, so their sum reveals nothing.
 func (graph *Graph) derivePairTerm(position, neighbor int, sharedPoint *edwards25519.Point) prg.Term {
-	lower, higher := graph.members[min(position, neighbor)], graph.members[max(position, neighbor)]
-	seed := graph.domain.Hash("pair-mask", graph.rosterDigest, graph.modelDigest,
-		lower.Workstation, higher.Workstation, sharedPoint.Bytes())
-	return prg.Term{Seed: prg.Seed(seed), IsNegative: position > neighbor}
+	members := graph.members
+	return graph.context.DerivePairTerm(members[position].Workstation, members[neighbor].Workstation, sharedPoint)
 }
 
-func (graph *Graph) decodePublicKey(position int) (*edwards25519.Point, error) {
-	member := graph.members[position]
+// DecodePublicKey returns the member's mask public key, which is never the identity.
+func (member Member) DecodePublicKey() (*edwards25519.Point, error) {
 	point, err := member.MaskPublicKey.Decode()
 	if err != nil || escrow.IsIdentity(point) {
 		return nil, fmt.Errorf("workstation=%d: mask public key %x is the identity or not on the curve",
@@ -131,10 +127,9 @@ func (graph *Graph) decodePublicKey(position int) (*edwards25519.Point, error) {
 	return point, nil
 }
 
-// decodeMaskKey also checks the key against the roster, because a wrong key would silently corrupt the aggregate.
-func (graph *Graph) decodeMaskKey(position int, encoding escrow.Scalar) (*edwards25519.Scalar, error) {
-	member := graph.members[position]
-	publicKey, err := graph.decodePublicKey(position)
+// DecodeMaskKey also checks the key against the roster, because a wrong key would silently corrupt the aggregate.
+func (member Member) DecodeMaskKey(encoding escrow.Scalar) (*edwards25519.Scalar, error) {
+	publicKey, err := member.DecodePublicKey()
 	if err != nil {
 		return nil, err
 	}
