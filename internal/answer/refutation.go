@@ -74,3 +74,17 @@ func (subject Subject) ComputeCommitment(seed prg.Seed) normproof.Commitment {
 	openings, _ := subject.sketchEdges([]prg.Term{{Seed: seed}})
 	return openings[0].ComputeCommitment()
 }
+
+// RefutationLength is the number of bytes that AppendTo appends.
+const RefutationLength = len(escrow.Point{}) + keyProofLength
+
+// AppendTo appends the fixed-width form of refutation to data.
+func (refutation *Refutation) AppendTo(data []byte) []byte {
+	return append(append(data, refutation.SharedPoint[:]...), refutation.Proof...)
+}
+
+// GetRefutation returns the element at index of the refutations that AppendTo has written to data.
+func GetRefutation(data []byte, index int) Refutation {
+	data = data[index*RefutationLength:][:RefutationLength]
+	return Refutation{SharedPoint: escrow.Point(data), Proof: data[len(escrow.Point{}):]}
+}

@@ -103,6 +103,8 @@ type RoundResult struct {
 	// ModelDigest is that of the model after this round.
 	ModelDigest    wire.Digest `json:"model_digest"`
 	IsModelApplied bool        `json:"model_applied"`
+	// IsInvestigated announces an Investigation entry.
+	IsInvestigated bool `json:"investigated,omitempty"`
 	// AbortReason explains OutcomeAborted or OutcomeFailed.
 	AbortReason string    `json:"abort_reason,omitempty"`
 	Time        time.Time `json:"time"`

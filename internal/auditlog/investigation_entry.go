@@ -1,0 +1,124 @@
+package auditlog
+
+import "tavora.example/fedledger/internal/wire"
+
+// Values of Header.Type for investigations.
+//
+// Header.Round of these entries is the investigated round. Its Investigation entry and one HospitalSketch for each
+// credited hospital directly follow its RoundResult. The others appear in any later round.
+const (
+	TypeInvestigation    = "investigation"
+	TypeHospitalSketch   = "hospital_sketch"
+	TypeAnswer           = "answer"
+	TypeRefutation       = "refutation"
+	TypeDisputeEnd       = "dispute_end"
+	TypeClearance        = "clearance"
+	TypeVerdict          = "verdict"
+	TypeInvestigationEnd = "investigation_end"
+)
+
+// Values of Investigation.Trigger.
+const (
+	TriggerSkipped      = "skipped"
+	TriggerOverBudget   = "over_budget"
+	TriggerAfterFailure = "after_failure"
+	TriggerSampled      = "sampled"
+)
+
+// Values of Verdict.Verdict.
+const (
+	VerdictGuilty  = "guilty"
+	VerdictOverdue = "overdue"
+)
+
+// Values of Verdict.Reason.
+const (
+	ReasonSketchMismatch = "sketch_mismatch"
+	ReasonFalseEdge      = "false_edge"
+	ReasonMissingAnswers = "missing_answers"
+)
+
+// Values of InvestigationEnd.Outcome, besides OutcomeExpired.
+const (
+	OutcomeCompleted = "completed"
+	OutcomeCanceled  = "canceled"
+)
+
+// Investigation asks each credited workstation of a round for an answer.
+type Investigation struct {
+	Header
+	Trigger      string      `json:"trigger"`
+	Seed         wire.Digest `json:"seed"`
+	RosterDigest wire.Digest `json:"roster_digest"`
+	// Credited has one bit for each roster position, least significant bit first.
+	Credited []byte `json:"credited"`
+}
+
+// HospitalSketch states what the masked sketches of a hospital's answers must add up to. From this entry until its
+// Clearance, and after a guilty Verdict, the hospital's credit for the round is unverified.
+type HospitalSketch struct {
+	Header
+	Hospital string `json:"hospital"`
+	// Sketch holds 64 little-endian 32-bit elements of GF(2³¹−1).
+	Sketch []byte `json:"sketch"`
+}
+
+// Answer records that f+1 validators have verified a workstation's norm proof. It is complete if it has no disputes.
+type Answer struct {
+	Header
+	Workstation   string `json:"workstation"`
+	WorkstationID uint32 `json:"workstation_id"`
+	Hospital      string `json:"hospital"`
+	MaskedSketch  []byte `json:"masked_sketch"`
+	// Disputes has at most one edge for each other hospital.
+	Disputes []Dispute `json:"disputes,omitempty"`
+}
+
+// Dispute is an edge to which an answer and the earlier answer of a neighbor have made different commitments.
+type Dispute struct {
+	NeighborID         uint32      `json:"neighbor_id"`
+	Commitment         wire.Digest `json:"commitment"`
+	NeighborCommitment wire.Digest `json:"neighbor_commitment"`
+}
+
+// Refutation states the correct commitment to a disputed edge. A guilty Verdict follows for each end that differs.
+type Refutation struct {
+	Header
+	WorkstationID uint32      `json:"workstation_id"`
+	NeighborID    uint32      `json:"neighbor_id"`
+	Commitment    wire.Digest `json:"commitment"`
+	// Evidence is the encoding of an answer.Evidence, from which anyone can recompute Commitment.
+	Evidence []byte `json:"evidence"`
+}
+
+// DisputeEnd completes an Answer with disputes: the hospitals of all those neighbors are guilty.
+type DisputeEnd struct {
+	Header
+	WorkstationID uint32 `json:"workstation_id"`
+}
+
+// Clearance records that all answers of a hospital are complete and add up to its sketch. It removes the strike of an
+// overdue Verdict. A later Refutation can still find the hospital guilty.
+type Clearance struct {
+	Header
+	Hospital string `json:"hospital"`
+}
+
+// Verdict names a hospital that answered falsely or not in time. An investigation gives it at most one of each.
+type Verdict struct {
+	Header
+	Hospital string `json:"hospital"`
+	Verdict  string `json:"verdict"`
+	Reason   string `json:"reason"`
+	// MissingCount is the number of an overdue hospital's credited workstations without a complete answer.
+	MissingCount int `json:"missing_count,omitempty"`
+	// StrikeCount is the number of open investigations, with this one, in which an overdue hospital is overdue.
+	StrikeCount int `json:"strike_count,omitempty"`
+}
+
+// InvestigationEnd closes an investigation and removes its strikes. It follows the RoundResult of a later round.
+// The credit of a hospital without a Clearance stays unverified.
+type InvestigationEnd struct {
+	Header
+	Outcome string `json:"outcome"`
+}
