@@ -44,6 +44,14 @@ groups:
           summary: The validator reaches a quorum but does not serve its workstations.
           fix: /readyz states the reason. Run 'fedledger doctor'.
 
+      - alert: FedledgerProtocolMismatch
+        expr: fedledger_peer_protocol_version != ignoring (hospital) group_left fedledger_protocol_version
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A peer has another protocol version, so the two validators refuse each other.
+          fix: Upgrade the validator with the lower version as CHANGELOG.md describes.
+
       - alert: FedledgerValidatorLagging
         expr: fedledger_round + 1 < quantile without (hospital) (0.5, fedledger_peer_round)
         for: 5m

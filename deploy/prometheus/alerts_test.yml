@@ -20,6 +20,9 @@ tests:
       - {series: 'fedledger_ready{instance="healthy"}', values: 1x40}
       - {series: 'fedledger_ready{instance="no-quorum"}', values: 0x40}
       - {series: 'fedledger_ready{instance="not-ready"}', values: 0x40}
+      - {series: 'fedledger_protocol_version{instance="upgraded"}', values: 2x40}
+      - {series: 'fedledger_peer_protocol_version{instance="upgraded", hospital="north"}', values: 2x40}
+      - {series: 'fedledger_peer_protocol_version{instance="upgraded", hospital="south"}', values: 1x40}
       - {series: 'fedledger_round{instance="healthy"}', values: 8x40}
       - {series: 'fedledger_round{instance="lagging"}', values: 7x40}
       - {series: 'fedledger_peer_round{instance="healthy", hospital="north"}', values: 9x40}
@@ -58,6 +61,7 @@ tests:
           - {labels: '{alertname="FedledgerQuorumLost", instance="no-quorum"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumAtRisk", instance="at-risk"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorNotReady", instance="not-ready"}', value: 1}
+          - {labels: '{alertname="FedledgerProtocolMismatch", instance="upgraded"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorLagging", instance="lagging"}', value: 1}
           - {labels: '{alertname="FedledgerRoundStalled", instance="stalled"}', value: 1}
           - {labels: '{alertname="FedledgerRoundsAborting", instance="aborting"}', value: 1}

@@ -7,7 +7,7 @@ import (
 
 func TestCommandsReportVersionAndMistakes(t *testing.T) {
 	for _, test := range []struct{ arguments, expectedOutput, expectedError string }{
-		{"version", "protocol fedledger/2, data format 1", ""},
+		{"version", "protocol fedledger/2, data format 2", ""},
 		{"validator", "Available Commands", ""},
 		{"validator start", "", `unknown command "start" for "fedledger validator"; expected one of allow-first-start, backup, export-log, restore, run, status`},
 		{"model inspect", "", "received 0; usage: fedledger model inspect FILE"},

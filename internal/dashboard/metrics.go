@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // getProcessRegistry returns the standard go_ and process_ metrics.
@@ -84,7 +85,12 @@ func (sink metricSink) addLedgerMetrics(status *protocol.Status) {
 	for _, peer := range status.Peers {
 		sink.addLabeledGauge("peer_connected", "1 if the hospital's validator has a recent heartbeat.", "hospital", peer.Hospital, convertBool(peer.IsConnected))
 		sink.addLabeledGauge("peer_round", "The round in the last heartbeat of the hospital's validator.", "hospital", peer.Hospital, float64(peer.Round))
+		if peer.ProtocolVersion != 0 {
+			sink.addLabeledGauge("peer_protocol_version", "The protocol version of the hospital's validator.",
+				"hospital", peer.Hospital, float64(peer.ProtocolVersion))
+		}
 	}
+	sink.addGauge("protocol_version", "The protocol version of this validator.", wire.Version)
 	sink.addGauge("epoch", "Number of the current validator set.", float64(status.Epoch))
 	sink.addGauge("view", "Current consensus view.", float64(status.View))
 	sink.addGauge("height", "Height of the last executed block.", float64(status.Height))

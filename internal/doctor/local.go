@@ -47,6 +47,10 @@ func queryLocalValidator(ctx context.Context, directory string, genesis *members
 
 func checkLocalValidator(directory string, local localValidator) Finding {
 	const check = "validator"
+	if isVersionMismatch(local.err) {
+		return Finding{check, SeverityFailure, local.err.Error(),
+			"Use one binary for the validator and for this command. After an upgrade, restart the validator."}
+	}
 	if local.err != nil {
 		return Finding{check, SeverityFailure, local.err.Error(),
 			fmt.Sprintf("Start it: fedledger validator run --directory %q. If it exits, its last line of output says why.", directory)}

@@ -101,8 +101,16 @@ func isConnected(status *protocol.Status, hospital string) bool {
 	return slices.ContainsFunc(status.Peers, func(peer protocol.PeerHealth) bool { return peer.Hospital == hospital && peer.IsConnected })
 }
 
+func isVersionMismatch(err error) bool {
+	_, isMismatch := errors.AsType[*transport.VersionError](err)
+	return isMismatch
+}
+
 func getConnectionFix(probe probe) string {
 	switch {
+	case isVersionMismatch(probe.err):
+		return "Upgrade the validator with the lower version as CHANGELOG.md describes. " +
+			"The ledger runs while a quorum has the same version."
 	case errors.Is(probe.err, transport.ErrKeyRejected):
 		return "That validator does not list this key as a member. Get the hospital added, or ask that hospital whether its validator has caught up."
 	case errors.Is(probe.err, transport.ErrWrongServerKey):

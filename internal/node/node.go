@@ -77,6 +77,8 @@ type Node struct {
 	catchup   *catchup.Service
 	peers     *peers.Table
 	access    *Access
+	// peerVersions holds this validator's protocol version, and that of each peer that has answered a dial.
+	peerVersions map[identity.PublicKey]peerVersion
 
 	// conflict is nil unless the validator has halted because the ledger has two certified histories.
 	conflict *auditlog.Conflict
@@ -115,6 +117,7 @@ type Node struct {
 // New returns a node that does nothing before Start.
 func New(config Config) *Node {
 	node := &Node{Config: config, self: config.Key.GetPublicKey(), founders: config.Genesis.GetCommittee()}
+	node.peerVersions = map[identity.PublicKey]peerVersion{node.self: {version: wire.Version}}
 	node.Host = loopbackHost{Host: config.Host, node: node}
 	node.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return node

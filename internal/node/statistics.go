@@ -90,6 +90,7 @@ func (node *Node) GetStatus() *protocol.Status {
 		}
 		status.Peers = append(status.Peers, protocol.PeerHealth{
 			Hospital: hospital.Name, IsConnected: node.peers.IsConnected(hospital.Key), Round: peer.Round, Height: peer.Height,
+			ProtocolVersion: node.peerVersions[hospital.Key].version,
 		})
 	}
 	status.HasLostLedger = node.hasLostLedger

@@ -58,6 +58,8 @@ type PeerHealth struct {
 	IsConnected bool   `json:"connected"`
 	Round       uint64 `json:"round"`
 	Height      uint64 `json:"height"`
+	// ProtocolVersion is that of the validator's latest answer to a dial, or 0 before the first.
+	ProtocolVersion int `json:"protocol_version"`
 }
 
 // RoundStatistics holds the local times of a round's events, zero until they happen, and its counts.

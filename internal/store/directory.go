@@ -21,26 +21,37 @@ func (disk *Disk) prepareDirectory(directory string) error {
 	}
 	err := checkFormatVersion(disk.files, directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return disk.replaceFile(disk.files.PathJoin(directory, formatFileName), []byte(FormatVersion+"\n"))
+		return disk.upgradeFormatVersion()
 	}
 	return err
 }
 
+// upgradeFormatVersion makes the directory state FormatVersion. No record or blob of version 1 needs a conversion.
+func (disk *Disk) upgradeFormatVersion() error {
+	version, err := readFormatVersion(disk.files, disk.directory)
+	if ignoreAbsence(err) != nil || version == FormatVersion {
+		return err
+	}
+	return disk.replaceFile(disk.files.PathJoin(disk.directory, formatFileName), []byte(FormatVersion+"\n"))
+}
+
 // checkFormatVersion requires that this program can read the store in directory.
 func checkFormatVersion(files vfs.FS, directory string) error {
-	formatPath := files.PathJoin(directory, formatFileName)
-	file, err := files.Open(formatPath)
+	version, err := readFormatVersion(files, directory)
+	if err == nil && version != "1" && version != FormatVersion {
+		return fmt.Errorf("%s has format version %q, expected %q",
+			files.PathJoin(directory, formatFileName), version, FormatVersion)
+	}
+	return err
+}
+
+func readFormatVersion(files vfs.FS, directory string) (string, error) {
+	file, err := files.Open(files.PathJoin(directory, formatFileName))
 	if err != nil {
-		return err
+		return "", err
 	}
 	content, err := io.ReadAll(io.LimitReader(file, 64))
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if version := strings.TrimSpace(string(content)); version != FormatVersion {
-		return fmt.Errorf("%s has format version %q, expected %q", formatPath, version, FormatVersion)
-	}
-	return nil
+	return strings.TrimSpace(string(content)), errors.Join(err, file.Close())
 }
 
 // createDirectory creates directory and its missing parents, and syncs the parent of each.

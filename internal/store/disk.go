@@ -13,7 +13,7 @@ import (
 )
 
 // FormatVersion is the version of the data directory's layout.
-const FormatVersion = "1"
+const FormatVersion = "2"
 
 // Names in a data directory. lockFileName is inside recordDirectoryName.
 const (
@@ -123,6 +123,10 @@ func (disk *Disk) open(directory string) (err error) {
 		return errors.New("another process holds the directory; is the validator running already?")
 	} else if err != nil {
 		return fmt.Errorf("records are corrupt, unwritable or in use: %w", err)
+	}
+	// The lock shows that no validator of version 1 is running, and the new version keeps one from starting.
+	if err := disk.upgradeFormatVersion(); err != nil {
+		return errors.Join(err, disk.database.Close())
 	}
 	// Pebble starts the first log of a new database in its oldest format. Flush replaces that log.
 	// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as durable.

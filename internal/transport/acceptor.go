@@ -66,6 +66,8 @@ func (connection *Connection) SetReadTimeout(timeout time.Duration) {
 type Acceptor struct {
 	config    AcceptorConfig
 	tlsConfig *tls.Config
+	// versionWarnings keeps clients of another protocol version from filling the log.
+	versionWarnings rate.Sometimes
 
 	mutex      sync.Mutex
 	isClient   func(identity.PublicKey) bool
@@ -92,6 +94,7 @@ type keyState struct {
 // NewAcceptor returns an Acceptor that admits nobody before SetAccess.
 func NewAcceptor(config AcceptorConfig) *Acceptor {
 	acceptor := &Acceptor{config: config, isClient: func(identity.PublicKey) bool { return false }, keys: map[identity.PublicKey]*keyState{}}
+	acceptor.versionWarnings.Interval = time.Minute
 	acceptor.tlsConfig = newTLSConfig(config.Mesh.certificate, acceptor.verifyKey)
 	return acceptor
 }

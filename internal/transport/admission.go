@@ -53,6 +53,12 @@ func writeUpgradeResponse(destination io.Writer, status int, reason error) error
 
 // admitRequest registers connection, or returns the reason not to. status is that of the HTTP response.
 func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Request) (status int, reason error) {
+	if mismatch := findVersionMismatch(request.Header); mismatch != nil && request.URL.Path == ClientPath {
+		acceptor.versionWarnings.Do(func() {
+			acceptor.config.Logger.Warn("refused a client",
+				"key", connection.Key, "remote_address", connection.socket.RemoteAddr(), "cause", mismatch)
+		})
+	}
 	if offered := request.Header.Get("Upgrade"); offered != UpgradeProtocol {
 		return http.StatusUpgradeRequired, fmt.Errorf("protocol is %q, expected %q", offered, UpgradeProtocol)
 	}

@@ -66,6 +66,9 @@ func (upgrader *upgrader) upgrade(ctx context.Context, address, path string) (io
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 256))
 	_ = response.Body.Close()
+	if mismatch := findVersionMismatch(response.Header); mismatch != nil {
+		return nil, mismatch
+	}
 	return nil, fmt.Errorf("upgrade to %s: status %d: %q", UpgradeProtocol, response.StatusCode, strings.TrimSpace(string(reason)))
 }
 

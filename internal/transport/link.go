@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -133,6 +134,7 @@ func (link *link) reportReachability(err error) {
 		return
 	}
 	logger := link.mesh.config.Logger
+	link.reportVersion(err)
 	if err == nil {
 		logger.Info("connected to peer", "address", *link.peer.address.Load())
 		for _, other := range link.peer.links[wire.LaneConsensus+1:] {
@@ -141,5 +143,16 @@ func (link *link) reportReachability(err error) {
 		link.mesh.config.HandleConnected(link.peer.key)
 	} else if !wasUnreachable {
 		logger.Warn("peer is unreachable", "address", *link.peer.address.Load(), "peer", link.peer.key, "cause", err)
+	}
+}
+
+func (link *link) reportVersion(dialErr error) {
+	handleVersion := link.mesh.config.HandleVersion
+	switch mismatch, isMismatch := errors.AsType[*VersionError](dialErr); {
+	case handleVersion == nil:
+	case isMismatch:
+		handleVersion(link.peer.key, mismatch.RemoteVersion)
+	case dialErr == nil:
+		handleVersion(link.peer.key, wire.Version)
 	}
 }

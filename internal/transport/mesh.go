@@ -42,7 +42,9 @@ type MeshConfig struct {
 	MessageTypes wire.MessageTypes
 	// HandleConnected reports each new outgoing connection on wire.LaneConsensus.
 	HandleConnected func(key identity.PublicKey)
-	Logger          *slog.Logger
+	// HandleVersion, if not nil, gets the peer's protocol version after each answered dial on that lane.
+	HandleVersion func(key identity.PublicKey, version int)
+	Logger        *slog.Logger
 	// TimeoutFactor multiplies the timeouts, redial delays and acknowledgement interval of links.
 	TimeoutFactor timescale.Factor
 }

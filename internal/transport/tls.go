@@ -17,9 +17,6 @@ import (
 // ClientPath is the path that clients upgrade. Validators upgrade GetLanePath.
 const ClientPath = "/client"
 
-// UpgradeProtocol is the value of the Upgrade header.
-var UpgradeProtocol = "fedledger/" + strconv.Itoa(wire.Version)
-
 // GetLanePath returns the path at which a peer opens lane.
 func GetLanePath(lane wire.Lane) string { return "/peer/" + strconv.Itoa(int(lane)) }
 

@@ -17,8 +17,11 @@ import (
 // MessageHandler applies a peer's message on the event loop.
 type MessageHandler func(from identity.PublicKey, message wire.Message)
 
-// connectMesh returns the mesh through which loop sends. Both handlers run on loop.
-func (loop *eventLoop) connectMesh(key *identity.PrivateKey, logger *slog.Logger, timeoutFactor timescale.Factor, handleMessage MessageHandler, handleConnected func(identity.PublicKey)) (*transport.Mesh, error) {
+// connectMesh returns the mesh through which loop sends. The handlers run on loop.
+func (loop *eventLoop) connectMesh(
+	key *identity.PrivateKey, logger *slog.Logger, timeoutFactor timescale.Factor,
+	handleMessage MessageHandler, handleConnected func(identity.PublicKey), handleVersion func(identity.PublicKey, int),
+) (*transport.Mesh, error) {
 	mesh, err := transport.NewMesh(transport.MeshConfig{
 		Key: key, Logger: logger, TimeoutFactor: timeoutFactor, MessageTypes: node.MessageTypes,
 		HandleMessage: func(from identity.PublicKey, message wire.Message, release func()) {
@@ -28,6 +31,9 @@ func (loop *eventLoop) connectMesh(key *identity.PrivateKey, logger *slog.Logger
 			})
 		},
 		HandleConnected: func(key identity.PublicKey) { loop.post(classUrgent, func() { handleConnected(key) }) },
+		HandleVersion: func(key identity.PublicKey, version int) {
+			loop.post(classUrgent, func() { handleVersion(key, version) })
+		},
 	})
 	if err == nil {
 		loop.send = mesh.Send
@@ -52,7 +58,8 @@ func RunPeer(ctx context.Context, options PeerOptions) error {
 	defer loop.stop(nil)
 	var handleMessage MessageHandler // Only the loop uses it.
 	mesh, err := loop.connectMesh(options.Key, options.Logger, 1,
-		func(from identity.PublicKey, message wire.Message) { handleMessage(from, message) }, func(identity.PublicKey) {})
+		func(from identity.PublicKey, message wire.Message) { handleMessage(from, message) },
+		func(identity.PublicKey) {}, func(identity.PublicKey, int) {})
 	if err != nil {
 		return err
 	}

@@ -138,7 +138,8 @@ func runNode(ctx context.Context, options Options, settings config.Config, nodeC
 			}
 			core.HandleMessage(from, message)
 		},
-		func(key identity.PublicKey) { core.HandlePeerConnected(key) })
+		func(key identity.PublicKey) { core.HandlePeerConnected(key) },
+		func(key identity.PublicKey, version int) { core.HandlePeerVersion(key, version) })
 	if err != nil {
 		return err
 	}
