@@ -39,6 +39,9 @@ func queryLocalValidator(ctx context.Context, directory string, genesis *members
 	if local.status, local.err = client.GetStatus(ctx); local.err != nil {
 		return local
 	}
+	if !local.status.IsReady {
+		return local // The overview would wait for a quorum.
+	}
 	if overview, err := client.GetOverview(ctx); err == nil {
 		local.hospitals, local.areHospitalsCurrent = overview.Hospitals, true
 	}

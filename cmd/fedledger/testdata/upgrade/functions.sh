@@ -1,0 +1,48 @@
+# Functions for the scripts of upgrade_test.go. The ledger has the address NAME.invalid:NUMBER for each hospital, which
+# the test's proxy forwards to the local port $PORT + NUMBER.
+
+hospitals=(north south east west)
+binary=fedledger
+
+start_validator() { "$binary" validator run --directory "$1" >> "$1.log" 2>&1 & echo $! > "$1.pid"; }
+# The trainer of a workstation waits while the file NAME.blocked exists.
+start_workstation() {
+  "$binary" workstation run --directory "$1" -- sh train.sh "$1.blocked" >> "$1.log" 2>&1 &
+  echo $! > "$1.pid"
+}
+stop_process() { kill "$(cat "$1.pid")" && wait "$(cat "$1.pid")"; }
+
+assign_ports() {
+  local number=0 name
+  for name in "${hospitals[@]}"; do
+    edit_file $name/config.toml "s/^listen_address = .*/listen_address = '127.0.0.1:$((PORT + ++number))'/
+      s/^dashboard_address = .*/dashboard_address = ''/"
+  done
+}
+
+# check_receipts requires each workstation's receipts, of either version, in the log that audit_log copied.
+check_receipts() {
+  local record signature count=0
+  for record in $(grep -l '"entry"' ./*-ct/rounds/*.json); do
+    signature=$(grep -m 1 -o -E '[0-9a-f]{128}' "$record")
+    grep -q -F "$signature" log/entries.jsonl
+    count=$((count + 1))
+  done
+  ((count >= 12))
+}
+
+# wait_for_credit returns once each workstation is credited in a published round that is not yet open.
+wait_for_credit() {
+  local name
+  fedledger validator status --directory north --wait-rounds 3 > /dev/null
+  for name in "$@"; do wait_until is_credited "$name-ct"; done
+}
+
+cat > train.sh << 'END'
+sleep 0.2
+while [ -e "$1" ]; do sleep 0.1; done
+{
+  printf '\066\0\0\0\0\0\0\0{"w":{"dtype":"F32","shape":[1],"data_offsets":[0,4]}}'
+  head -c 3 /dev/urandom && printf '\077'
+} > "$FEDLEDGER_OUTPUT"
+END

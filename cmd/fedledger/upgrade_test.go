@@ -1,0 +1,79 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var (
+	version1Binary = flag.String("version-1-binary", "", "absolute path of a fedledger built from commit ca54d32")
+	shouldRecord   = flag.Bool("record", false, "with -version-1-binary: write testdata/upgrade/version-1.tar.gz again")
+)
+
+// startPortProxy forwards CONNECT requests for NAME.invalid:NUMBER to the loopback port firstPort+NUMBER, so that the
+// fixed addresses of a stored ledger need no fixed ports.
+func startPortProxy(t *testing.T, firstPort uint16) (url string) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, digits, _ := strings.Cut(request.Host, ".invalid:")
+		offset, err := strconv.ParseUint(digits, 10, 16)
+		if err != nil || offset >= scriptPortCount {
+			http.Error(writer, "expected the address of a validator", http.StatusForbidden)
+			return
+		}
+		upstream, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", uint64(firstPort)+offset))
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusBadGateway)
+			return
+		}
+		defer func() { _ = upstream.Close() }()
+		downstream, buffered, err := http.NewResponseController(writer).Hijack()
+		if err != nil {
+			return
+		}
+		go func() {
+			_, _ = io.Copy(downstream, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), upstream))
+			_ = downstream.Close()
+		}()
+		_, _ = io.Copy(upstream, buffered)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func runUpgradeScripts(t *testing.T, names ...string) {
+	archivePath, err := filepath.Abs("testdata/upgrade/version-1.tar.gz")
+	requireNoError(t, err)
+	firstPort := reservePortRange(t)
+	// The lines after the functions need a running consortium.
+	script, _, _ := strings.Cut(readFile(t, "testdata", "functions.sh"), "\nvoters=")
+	script += fmt.Sprintf("\nexport PORT=%d HTTPS_PROXY=%s NO_PROXY= no_proxy= ARCHIVE='%s' VERSION_1_BINARY='%s'\n",
+		firstPort, startPortProxy(t, firstPort), archivePath, *version1Binary)
+	for _, name := range append([]string{"functions"}, names...) {
+		script += readFile(t, "testdata", "upgrade", name+".sh")
+	}
+	runScript(t, script)
+}
+
+func TestStoredConsortiumOfVersion1(t *testing.T) {
+	t.Parallel()
+	if *shouldRecord {
+		runUpgradeScripts(t, "found", "record")
+	}
+	runUpgradeScripts(t, "stored")
+}
+
+func TestRollingUpgradeFromVersion1(t *testing.T) {
+	if *version1Binary == "" {
+		t.Skip("needs -version-1-binary")
+	}
+	t.Parallel()
+	runUpgradeScripts(t, "found", "rolling")
+}
