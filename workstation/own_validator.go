@@ -66,6 +66,9 @@ func (client *Client) recoverOwnValidator(ctx context.Context) error {
 	}
 	err := fmt.Errorf("cannot use the own hospital's validator, that of %q, or any other: %w; "+
 		"if it is new or has moved, set validator_address (Config.Address) to its HOST:PORT", client.hospital, cause)
+	if _, isMismatch := errors.AsType[*transport.VersionError](cause); isMismatch {
+		err = fmt.Errorf("cannot use the validator of %q or any other: %w", client.hospital, cause)
+	}
 	if client.diagnosis.recordIfNew(err.Error()) {
 		client.logger.Warn("no validator is usable", "error", err)
 	}

@@ -66,6 +66,7 @@ func (probe *probe) fetchStatus(ctx context.Context, key *identity.PrivateKey) e
 // checkPeers returns a finding for each hospital with a problem, and then one about the quorum.
 func checkPeers(local localValidator, probes []probe, listenAddress string) (findings []Finding) {
 	const check = "peers"
+	findings = checkVersions(local.status)
 	reachableCount := 0
 	for _, probe := range probes {
 		if probe.err == nil || probe.isSelf {
@@ -101,16 +102,10 @@ func isConnected(status *protocol.Status, hospital string) bool {
 	return slices.ContainsFunc(status.Peers, func(peer protocol.PeerHealth) bool { return peer.Hospital == hospital && peer.IsConnected })
 }
 
-func isVersionMismatch(err error) bool {
-	_, isMismatch := errors.AsType[*transport.VersionError](err)
-	return isMismatch
-}
-
 func getConnectionFix(probe probe) string {
 	switch {
 	case isVersionMismatch(probe.err):
-		return "Upgrade the validator with the lower version as CHANGELOG.md describes. " +
-			"The ledger runs while a quorum has the same version."
+		return versionFix
 	case errors.Is(probe.err, transport.ErrKeyRejected):
 		return "That validator does not list this key as a member. Get the hospital added, or ask that hospital whether its validator has caught up."
 	case errors.Is(probe.err, transport.ErrWrongServerKey):

@@ -77,7 +77,7 @@ func TestUnequalVersionsAreNamed(t *testing.T) {
 	waitForText("hospital=hospital-3 peer_protocol=1 own_protocol=2", func() string {
 		return readFile(t, consortium.GetLogPath(0))
 	})
-	waitForText(`"hospital-3" at `+consortium.listenAddresses[3]+": "+mismatch, func() string {
+	waitForText(`"hospital-3" has protocol version 1, expected 2`, func() string {
 		output, _ := newCommand(ctx, "doctor", "--directory", consortium.GetValidatorDirectory(0)).CombinedOutput()
 		return string(output)
 	})
