@@ -53,7 +53,8 @@ func (connection *connection) close() {
 func (connection *connection) send(request protocol.Request, body []byte, use func(*protocol.Response)) {
 	request.KnownEpoch = connection.client.trust.GetEpoch()
 	process := connection.process
-	process.postEvent(connection.drawLatency(), func() {
+	home := connection.client.home
+	handleRequest := func() {
 		connection.recordEvent("validator %d receives operation %d for round %d from hospital %d", process.index, int(request.Operation), int(request.Round), connection.client.home.index)
 		if upload := connection.session.GetUpload(); upload != nil && body != nil {
 			if _, err := upload.ReadFrom(bytes.NewReader(body)); err != nil {
@@ -65,9 +66,12 @@ func (connection *connection) send(request protocol.Request, body []byte, use fu
 				connection.count("refusals: " + string(response.Refusal.Code))
 				connection.printTrace("validator %d refuses operation %d from hospital %d: %v", process.index, request.Operation, connection.client.home.index, response.Refusal)
 			}
-			connection.runAfter(connection.drawLatency(), func() { use(response) })
+			latency := connection.drawLatency()
+			connection.transferBytes(process.validator, home, len(response.Body), latency, func() { use(response) })
 		})
-	})
+	}
+	latency := connection.drawLatency()
+	connection.transferBytes(home, process.validator, len(body), latency, func() { process.runEvent(handleRequest) })
 }
 
 // call is send that waits for the response. A timeout or a broken connection gives protocol.RefusalUnavailable.

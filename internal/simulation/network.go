@@ -35,7 +35,8 @@ func (world *world) transmit(from *validator, to identity.PublicKey, message wir
 			if copyIndex > 0 {
 				delay += drawDuration(world.random, time.Millisecond, maxFaultDelay)
 			}
-			world.runAfter(delay, func() { receiver.receive(from, message) })
+			sizeBytes := len(message.Header) + len(message.Body)
+			world.transferBytes(from, receiver, sizeBytes, delay, func() { receiver.receive(from, message) })
 		}
 	}
 }

@@ -54,6 +54,9 @@ type Hospital struct {
 	MayLoseDisk bool
 	// IsFirewalled keeps the correct requests of the workstations from all other validators.
 	IsFirewalled bool
+	// LinkBytesPerSecond, if not 0, limits each direction of the site's wide-area link. Of a client's request or
+	// response, only the body counts.
+	LinkBytesPerSecond int
 }
 
 // isHonest reports whether the validator signs only what one instance of the product signs.

@@ -39,6 +39,8 @@ type Result struct {
 	TraceHash uint64
 	// CommitTimes holds when each height was first executed, and FaultStarts when each fault of the schedule began.
 	CommitTimes, FaultStarts []time.Duration
+	// MaxQueueDelay is the longest time that a message waited for one link.
+	MaxQueueDelay time.Duration
 }
 
 // Counts maps the name of an incident to its number of occurrences.

@@ -38,6 +38,8 @@ type validator struct {
 	trueShards map[wire.Digest][]byte
 	// isCutOff is the side of the validator in a flapping partition.
 	isCutOff bool
+	// uplink and downlink also carry the wide-area traffic of the workstations at this site.
+	uplink, downlink link
 	// running is nil while the validator is down.
 	running *process
 }
