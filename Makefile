@@ -24,7 +24,7 @@ build: ## Build bin/fedledger and bin/fedledger-bench
 	go build -trimpath -o bin/ ./cmd/...
 
 simulator: ## Build bin/fedledger-simulate with hashes in place of signatures, for long runs (docs/testing.md)
-	go build -trimpath -overlay internal/simulation/overlay/overlay.json -o bin/ ./cmd/fedledger-simulate
+	go build -trimpath -overlay internal/testing/simulation/overlay/overlay.json -o bin/ ./cmd/fedledger-simulate
 
 demo: build ## Train a model on a local consortium, e.g. DEMO_FLAGS='--validators 4 --workstations 20'
 	bin/fedledger demo $(DEMO_FLAGS)
@@ -34,10 +34,10 @@ test:: test-go ## Run the tests
 test-go: ## Run the Go tests, and those of the kernels again without GOEXPERIMENT=simd
 	go test ./...
 	$(WITHOUT_SIMD) go test $(KERNEL_PACKAGES)
-	$(WITHOUT_SIMD) go test ./internal/doctor -run SIMD
+	$(WITHOUT_SIMD) go test ./internal/cli/doctor -run SIMD
 
 test-planted: ## Plant known bugs one at a time, and require that the tests detect each
-	go test ./internal/planted -count 1 -v -parallel 3 -timeout 30m -planted
+	go test ./internal/testing/mutation -count 1 -v -parallel 3 -timeout 30m -planted
 
 race: ## Run the Go tests under the race detector (needs a C compiler)
 	CGO_ENABLED=1 go test -race -timeout 20m ./...

@@ -28,7 +28,8 @@ func writeLargeLog(b *testing.B, genesis *Genesis) (directory string, entryCount
 	for frontier.Size < *benchmarkEntryCount {
 		contributions := make([][]byte, creditCount)
 		parallel.ForEach(creditCount, func(index int) {
-			contributions[index] = auditlog.FormatEntry(log.newContribution(getWorkstationName(index), getHospitalName(index%4), keys[index]))
+			contributions[index] = auditlog.FormatEntry(log.newContribution(getWorkstationName(index),
+				getHospitalName(index%4), keys[index]))
 		})
 		log.sealRoster()
 		log.entries, log.creditCount = append(log.entries, contributions...), creditCount

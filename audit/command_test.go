@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"tavora.example/fedledger/internal/cli/clitest"
-	"tavora.example/fedledger/internal/localcluster"
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/testing/clitest"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -30,7 +30,8 @@ func runCommand(t *testing.T, expectedCode int, arguments ...string) string {
 	command.Stderr = &stderr
 	output, err := command.Output()
 	if command.ProcessState.ExitCode() != expectedCode {
-		t.Fatalf("fedledger %v ended with %v, expected exit code %d:\n%s%s", arguments, err, expectedCode, output, &stderr)
+		t.Fatalf("fedledger %v ended with %v, expected exit code %d:\n%s%s",
+			arguments, err, expectedCode, output, &stderr)
 	}
 	return string(output)
 }
@@ -40,36 +41,44 @@ func TestCommandsOnRealLedger(t *testing.T) {
 	t.Setenv(clitest.CommandVariable, "1")
 	t.Setenv("GORACE", "atexit_sleep_ms=0") // Under the race detector, each command would otherwise idle for 1 s.
 	layout := localcluster.Layout{Directory: filepath.Join(t.TempDir(), "consortium")}
-	runCommand(t, 0, "demo", "--validators", "4", "--workstations", "20", "--rounds", "2", "--directory", layout.Directory)
-	cluster := requireValue(localcluster.Start(t.Context(), localcluster.Options{Layout: layout, NewCommand: func(index int) (*exec.Cmd, error) {
-		return localcluster.NewValidatorCommand(os.Args[0], layout, index), nil
-	}}))
+	runCommand(t, 0, "demo", "--validators", "4", "--workstations", "20", "--rounds", "2", "--directory",
+		layout.Directory)
+	cluster := requireValue(localcluster.Start(t.Context(),
+		localcluster.Options{Layout: layout, NewCommand: func(index int) (*exec.Cmd, error) {
+			return localcluster.NewValidatorCommand(os.Args[0], layout, index), nil
+		}}))
 	defer cluster.Stop()
 	runAudit := func(expectedCode int, arguments ...string) string {
 		t.Helper()
-		return runCommand(t, expectedCode, append([]string{"audit", arguments[0], "--genesis", layout.GetGenesisPath()}, arguments[1:]...)...)
+		return runCommand(t, expectedCode,
+			append([]string{"audit", arguments[0], "--genesis", layout.GetGenesisPath()}, arguments[1:]...)...)
 	}
 	directory, otherDirectory := filepath.Join(t.TempDir(), "log"), t.TempDir()
 	runAudit(0, "sync", "--key-directory", layout.GetAuditorDirectory(), directory)
 	runAudit(0, "sync", "--key-directory", layout.GetAuditorDirectory(), "--validator", "hospital-3", otherDirectory)
 	cluster.Stop()
 
-	if output := runAudit(0, "verify", directory); !strings.HasPrefix(output, "valid: 2 published rounds, 0 aborted rounds, 38 contributions") {
+	if output := runAudit(0, "verify", directory); !strings.HasPrefix(output,
+		"valid: 2 published rounds, 0 aborted rounds, 38 contributions") {
 		t.Errorf("verify printed %q, expected 2 rounds and 38 contributions", output)
 	}
 	statement := runAudit(0, "statement", "--from", "2020-01-01", directory)
-	if other := runAudit(0, "statement", "--from", "2020-01-01T01:00:00+01:00", otherDirectory); other != statement || strings.Count(statement, "\nhospital-") != 4 {
+	if other := runAudit(0, "statement", "--from", "2020-01-01T01:00:00+01:00", otherDirectory); other != statement ||
+		strings.Count(statement, "\nhospital-") != 4 {
 		t.Errorf("the statements are\n%s\nand\n%s\nexpected the same 4 rows", statement, other)
 	}
 
-	genesis, creditCount := requireValue(workstation.ParseGenesis(requireValue(os.ReadFile(layout.GetGenesisPath())))), 0
+	genesis := requireValue(workstation.ParseGenesis(requireValue(os.ReadFile(layout.GetGenesisPath()))))
+	creditCount := 0
 	for index := range 20 {
-		output := runAudit(0, "prove", "--json", "--round", "2", "--workstation", localcluster.GetWorkstationName(index), directory)
+		output := runAudit(0, "prove", "--json", "--round", "2", "--workstation",
+			localcluster.GetWorkstationName(index), directory)
 		var proof struct {
 			workstation.Receipt
 			IsCredited bool `json:"credited"`
 		}
-		if err := json.Unmarshal([]byte(output), &proof); err != nil || proof.IsCredited != (workstation.VerifyReceipt(genesis, &proof.Receipt) == nil) {
+		if err := json.Unmarshal([]byte(output), &proof); err != nil ||
+			proof.IsCredited != (workstation.VerifyReceipt(genesis, &proof.Receipt) == nil) {
 			t.Errorf("prove printed %s (error %v), expected a valid receipt exactly if it is credited", output, err)
 		} else if proof.IsCredited {
 			creditCount++
@@ -93,7 +102,8 @@ func TestCommandsOnRealLedger(t *testing.T) {
 		if err := os.WriteFile(entriesPath, test.entries, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if output := runAudit(test.expectedCode, "verify", "--json", directory); !strings.Contains(output, `"verdict": "`+test.expectedVerdict+`"`) {
+		if output := runAudit(test.expectedCode, "verify", "--json", directory); !strings.Contains(output,
+			`"verdict": "`+test.expectedVerdict+`"`) {
 			t.Errorf("verify printed %s, expected the verdict %s", output, test.expectedVerdict)
 		}
 		runAudit(test.expectedCode, "statement", directory)

@@ -37,7 +37,8 @@ func (conflict *ConflictError) Unwrap() error { return conflict.cause }
 // saveConflict writes the checkpoints of two sources to a directory that only this pair of heads uses.
 func (directory *logDirectory) saveConflict(kind error, accepted, refused *source) error {
 	pairDigest := wire.Domain{Ledger: accepted.head.Ledger}.Hash("audit-conflict", accepted.head, refused.head)
-	name := filepath.Join(conflictDirectoryName, fmt.Sprintf("%v-%d-%d-%.4x", kind, accepted.head.Size, refused.head.Size, pairDigest[:]))
+	name := filepath.Join(conflictDirectoryName,
+		fmt.Sprintf("%v-%d-%d-%.4x", kind, accepted.head.Size, refused.head.Size, pairDigest[:]))
 	explanation := "neither extends the other"
 	if errors.Is(kind, ErrRollback) {
 		explanation = "no validator that answered has more, so they lag or have lost entries"

@@ -108,7 +108,8 @@ func (directory *logDirectory) loadCheckpoint() error {
 	}
 	head, err := auditlog.ParseHead(directory.checkpoint)
 	if err == nil && head.Ledger == verifier.GetCommittee().Ledger && head.Epoch > verifier.GetEpoch() {
-		return fmt.Errorf("%w: the validators of epoch %d signed the checkpoint, but %s proves only those up to epoch %d",
+		return fmt.Errorf("%w: the validators of epoch %d signed the checkpoint, but %s proves only those up to "+
+			"epoch %d",
 			ErrIncomplete, head.Epoch, epochsFileName, verifier.GetEpoch())
 	}
 	// Sync continues from a checkpoint of an ended epoch, because it compares that with the log of the latest one.

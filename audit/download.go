@@ -52,7 +52,8 @@ func (syncer *syncer) downloadLargestLog(ctx context.Context) (*source, error) {
 			if source.err = syncer.downloadLog(ctx, source); source.err == nil {
 				return source, nil
 			}
-			if _, isLocal := errors.AsType[*fs.PathError](source.err); isLocal || errors.Is(source.err, ErrFork) || ctx.Err() != nil {
+			if _, isLocal := errors.AsType[*fs.PathError](source.err); isLocal || errors.Is(source.err, ErrFork) ||
+				ctx.Err() != nil {
 				return nil, source.err
 			}
 		}
@@ -64,7 +65,8 @@ func (syncer *syncer) downloadLargestLog(ctx context.Context) (*source, error) {
 }
 
 func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
-	if err := syncer.writeFile(markerFileName, []byte("Entries after those of the checkpoint are unverified. Run 'fedledger audit sync' again.\n")); err != nil {
+	if err := syncer.writeFile(markerFileName, []byte("Entries after those of the checkpoint are unverified. Run "+
+		"'fedledger audit sync' again.\n")); err != nil {
 		return err
 	}
 	tree, err := syncer.resumeTail(ctx, source.head.Size)
@@ -102,7 +104,8 @@ func (syncer *syncer) resumeTail(ctx context.Context, maxSize int64) (*sampledTr
 	}
 	defer reader.close()
 	tree := syncer.tree.cloneTree()
-	if err := tree.readEntries(reader, maxSize); err != nil && !errors.Is(err, ErrIncomplete) && !errors.Is(err, ErrTampered) {
+	if err := tree.readEntries(reader, maxSize); err != nil && !errors.Is(err, ErrIncomplete) &&
+		!errors.Is(err, ErrTampered) {
 		return nil, err
 	}
 	return tree, syncer.file.Truncate(reader.offset)
@@ -112,7 +115,8 @@ func (syncer *syncer) resumeTail(ctx context.Context, maxSize int64) (*sampledTr
 func (syncer *syncer) explainMismatch(ctx context.Context, mismatched *source) error {
 	locals := []*source{syncer.local}
 	tree := newSampledTree(locals)
-	if syncer.head.Size > 0 && mismatched.extendTree(ctx, tree, func([]byte) error { return nil }) == nil && tree.findForkedSource(locals) != nil {
+	if syncer.head.Size > 0 && mismatched.extendTree(ctx, tree, func([]byte) error { return nil }) == nil &&
+		tree.findForkedSource(locals) != nil {
 		return syncer.saveConflict(ErrFork, syncer.local, mismatched)
 	}
 	return errRootMismatch

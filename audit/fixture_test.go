@@ -52,12 +52,17 @@ func newTestGenesis(workstationCount int) *Genesis {
 	genesis := &membership.Genesis{}
 	members := &genesis.Membership
 	for index := range 4 {
-		members.Hospitals = append(members.Hospitals, membership.Hospital{Name: getHospitalName(index), Key: deriveKey(getHospitalName(index)).GetPublicKey()})
+		members.Hospitals = append(members.Hospitals, membership.Hospital{
+			Name: getHospitalName(index), Key: deriveKey(getHospitalName(index)).GetPublicKey(),
+		})
 	}
 	for index := range workstationCount {
 		name := getWorkstationName(index)
 		members.Workstations = append(members.Workstations, membership.Workstation{
-			Name: name, Hospital: getHospitalName(index % 4), Key: deriveKey(name).GetPublicKey(), MaxSampleCount: testSampleCount,
+			Name:           name,
+			Hospital:       getHospitalName(index % 4),
+			Key:            deriveKey(name).GetPublicKey(),
+			MaxSampleCount: testSampleCount,
 		})
 	}
 	return &Genesis{genesis}
@@ -78,7 +83,9 @@ type testLog struct {
 
 func newTestLog(genesis *Genesis) *testLog {
 	_, entry := round.NewGenesisSnapshot(genesis.parsed)
-	log := &testLog{genesis: genesis, entries: [][]byte{entry}, domain: genesis.parsed.GetCommittee().GetDomain(0), signerEpoch: 1}
+	log := &testLog{
+		genesis: genesis, entries: [][]byte{entry}, domain: genesis.parsed.GetCommittee().GetDomain(0), signerEpoch: 1,
+	}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
 		log.signers = append(log.signers, hospital.Name)
 	}
@@ -103,8 +110,13 @@ func (log *testLog) openRound() *testLog {
 func (log *testLog) newContribution(workstation, hospital string, key *identity.PrivateKey) auditlog.Contribution {
 	digest := wire.HashBytes([]byte(workstation))
 	return auditlog.Contribution{
-		Header: log.newHeader(auditlog.TypeContribution), Workstation: workstation, Hospital: hospital, SampleCount: testSampleCount,
-		UpdateDigest: digest, BatchBinding: digest, Signature: key.Sign(protocol.ComputeContributionDigest(log.domain, testSampleCount, digest, digest)),
+		Header:       log.newHeader(auditlog.TypeContribution),
+		Workstation:  workstation,
+		Hospital:     hospital,
+		SampleCount:  testSampleCount,
+		UpdateDigest: digest,
+		BatchBinding: digest,
+		Signature:    key.Sign(protocol.ComputeContributionDigest(log.domain, testSampleCount, digest, digest)),
 	}
 }
 
@@ -127,8 +139,12 @@ func (log *testLog) creditWorkstation(workstation, hospital, keyName string) *te
 // endRound ends round N after N hours.
 func (log *testLog) endRound(outcome string) *testLog {
 	return log.appendEntry(auditlog.RoundResult{
-		Header: log.newHeader(auditlog.TypeRoundResult), Outcome: outcome, Time: testStartTime.Add(time.Duration(log.domain.Round) * time.Hour),
-		ContributionCount: log.creditCount, DropoutCount: log.getRosterSize() - log.creditCount, SampleCount: uint64(log.creditCount) * testSampleCount,
+		Header:            log.newHeader(auditlog.TypeRoundResult),
+		Outcome:           outcome,
+		Time:              testStartTime.Add(time.Duration(log.domain.Round) * time.Hour),
+		ContributionCount: log.creditCount,
+		DropoutCount:      log.getRosterSize() - log.creditCount,
+		SampleCount:       uint64(log.creditCount) * testSampleCount,
 	})
 }
 
@@ -161,12 +177,13 @@ func (log *testLog) startEpoch(validators ...string) *testLog {
 	for _, line := range log.entries {
 		stored = append(stored, frontier.AppendAndListHashes(line)...)
 	}
-	path, _ := tlog.ProveRecord(frontier.Size, index, tlog.HashReaderFunc(func(indexes []int64) (hashes []tlog.Hash, _ error) {
-		for _, index := range indexes {
-			hashes = append(hashes, stored[index])
-		}
-		return hashes, nil
-	}))
+	path, _ := tlog.ProveRecord(frontier.Size, index,
+		tlog.HashReaderFunc(func(indexes []int64) (hashes []tlog.Hash, _ error) {
+			for _, index := range indexes {
+				hashes = append(hashes, stored[index])
+			}
+			return hashes, nil
+		}))
 	log.epochs = append(log.epochs, *auditlog.NewProof(log.entries[index], index, path, log.signCheckpoint()))
 	log.signers, log.signerEpoch = validators, log.domain.Epoch
 	return log
@@ -181,12 +198,16 @@ func (log *testLog) signCheckpoint() string {
 }
 
 func (log *testLog) signFrontier(frontier *auditlog.Frontier) string {
-	head := auditlog.Head{Ledger: log.domain.Ledger, Epoch: log.signerEpoch, Size: frontier.Size, Root: frontier.GetRoot()}
+	head := auditlog.Head{
+		Ledger: log.domain.Ledger, Epoch: log.signerEpoch, Size: frontier.Size, Root: frontier.GetRoot(),
+	}
 	committee := &identity.Committee{}
 	var attestations []identity.Attestation
 	for index, name := range log.signers {
 		committee.Keys = append(committee.Keys, deriveKey(name).GetPublicKey())
-		attestations = append(attestations, identity.Attestation{Signer: uint16(index), Signature: head.Sign(deriveKey(name))})
+		attestations = append(attestations, identity.Attestation{
+			Signer: uint16(index), Signature: head.Sign(deriveKey(name)),
+		})
 	}
 	return head.FormatCheckpoint(committee, attestations)
 }
@@ -227,13 +248,17 @@ var laterValidators = []string{"hospital-1", "hospital-2", "hospital-3", "=new,s
 // and workstation-0 get new keys, and workstation-1 is revoked. Round 4 is in progress.
 func newGovernedLog(genesis *Genesis) *testLog {
 	log := newTestLog(genesis).publishRound(0, 1, 2, 4).sealRoster(0, 1)
-	log.appendEntry(map[string]any{"type": "future_type", "round": 2, "workstation": []int{1}}).endRound(auditlog.OutcomeAborted)
-	log.appendEntry(auditlog.Decision{Header: log.newHeader(auditlog.TypeDecision), Outcome: auditlog.OutcomeApplied, Approvers: log.signers[:3]})
+	log.appendEntry(map[string]any{"type": "future_type", "round": 2, "workstation": []int{1}}).
+		endRound(auditlog.OutcomeAborted)
+	log.appendEntry(auditlog.Decision{
+		Header: log.newHeader(auditlog.TypeDecision), Outcome: auditlog.OutcomeApplied, Approvers: log.signers[:3],
+	})
 	log.appendEntry(auditlog.Hospital{Header: log.newHeader(auditlog.TypeHospital), Hospital: "=new,site"})
 	log.changeWorkstation("joiner", "=new,site", "joiner", false)
 	log.changeWorkstation("workstation-0", "hospital-0", "replacement", false)
 	log.changeWorkstation("workstation-1", "hospital-1", "workstation-1", true)
 	log.startEpoch(laterValidators...).sealRoster(2)
-	log.creditWorkstation("workstation-0", "hospital-0", "replacement").creditWorkstation("joiner", "=new,site", "joiner")
+	log.creditWorkstation("workstation-0", "hospital-0", "replacement").creditWorkstation("joiner",
+		"=new,site", "joiner")
 	return log.endRound(auditlog.OutcomePublished).openRound().sealRoster(3)
 }

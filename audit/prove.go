@@ -42,12 +42,16 @@ type CreditProof struct {
 
 // ProveCredit verifies directory as Verify does, and finds the credit of the named workstation in round. The error
 // wraps ErrIncomplete if the log has neither that credit nor the round's result.
-func ProveCredit(ctx context.Context, genesis *Genesis, directory, workstation string, round uint64) (*CreditProof, error) {
+func ProveCredit(
+	ctx context.Context, genesis *Genesis, directory, workstation string, round uint64,
+) (*CreditProof, error) {
 	if round == 0 {
 		return nil, errors.New("round is 0, expected 1 or more")
 	}
 	proof := &CreditProof{Round: round, Workstation: workstation}
-	if err := replayDirectory(ctx, genesis, directory, proof.visitEntry, func(replay *replay) error { return proof.addEvidence(ctx, replay) }); err != nil {
+	if err := replayDirectory(ctx, genesis, directory, proof.visitEntry, func(replay *replay) error {
+		return proof.addEvidence(ctx, replay)
+	}); err != nil {
 		return nil, err
 	}
 	return proof, nil
@@ -77,11 +81,13 @@ func (proof *CreditProof) addEvidence(ctx context.Context, replay *replay) error
 		return fmt.Errorf("the log has no enrollment of a workstation named %q", proof.Workstation)
 	}
 	if proof.Entry == "" {
-		return fmt.Errorf("%w: the log ends in round %d, before the result of round %d", ErrIncomplete, replay.state.domain.Round, proof.Round)
+		return fmt.Errorf("%w: the log ends in round %d, before the result of round %d",
+			ErrIncomplete, replay.state.domain.Round, proof.Round)
 	}
-	path, err := tlog.ProveRecord(replay.head.Size, proof.Index, tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
-		return replay.computeHashes(ctx, indexes)
-	}))
+	path, err := tlog.ProveRecord(replay.head.Size, proof.Index,
+		tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+			return replay.computeHashes(ctx, indexes)
+		}))
 	if err != nil {
 		return err
 	}
@@ -93,7 +99,8 @@ func (proof *CreditProof) addEvidence(ctx context.Context, replay *replay) error
 	return nil
 }
 
-// computeHashes returns the tree's hashes at the tlog storage indexes. The directory stores none, so it reads all entries.
+// computeHashes returns the tree's hashes at the tlog storage indexes. The directory stores none, so it reads all
+// entries.
 func (directory *logDirectory) computeHashes(ctx context.Context, indexes []int64) ([]tlog.Hash, error) {
 	reader, err := directory.openEntries(ctx, 0)
 	if err != nil {

@@ -16,7 +16,8 @@ func TestProveCredit(t *testing.T) {
 		isCredited  bool
 		outcome     string
 	}{
-		{"workstation-1", 1, true, "published"}, {"workstation-1", 2, true, "aborted"}, {"workstation-1", 3, false, "published"},
+		{"workstation-1", 1, true, "published"}, {"workstation-1", 2, true, "aborted"},
+		{"workstation-1", 3, false, "published"},
 		{"joiner", 2, false, "aborted"}, {"joiner", 3, true, "published"}, {"workstation-3", 4, true, ""},
 	} {
 		proof, err := ProveCredit(t.Context(), log.genesis, directory, test.workstation, test.round)
@@ -28,8 +29,10 @@ func TestProveCredit(t *testing.T) {
 		requireSuccess(t, err)
 		proven, _ := parseEntry([]byte(proof.Entry))
 		first, _ := parseEntry(log.entries[proof.FirstIndex])
-		if proof.IsCredited != test.isCredited || proof.Outcome != test.outcome || index != proof.Index || proven.Round != test.round ||
-			strings.Contains(proof.Entry, test.workstation) != test.isCredited || first.Header != (auditlog.Header{Type: auditlog.TypeRoundOpen, Round: test.round}) {
+		if proof.IsCredited != test.isCredited || proof.Outcome != test.outcome || index != proof.Index ||
+			proven.Round != test.round ||
+			strings.Contains(proof.Entry, test.workstation) != test.isCredited ||
+			first.Header != (auditlog.Header{Type: auditlog.TypeRoundOpen, Round: test.round}) {
 			t.Errorf("proof is %+v, expected %+v", proof, test)
 		}
 	}

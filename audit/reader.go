@@ -47,9 +47,11 @@ func (reader *entryReader) readEntry() ([]byte, error) {
 	line, err := reader.buffer.ReadSlice('\n')
 	switch {
 	case len(line) > auditlog.MaxEntryBytes+1:
-		return nil, newEntryError(reader.entryCount, fmt.Errorf("the entry has more than %d bytes", auditlog.MaxEntryBytes))
+		return nil, newEntryError(reader.entryCount,
+			fmt.Errorf("the entry has more than %d bytes", auditlog.MaxEntryBytes))
 	case errors.Is(err, io.EOF):
-		return nil, fmt.Errorf("%w: %s has %d entries, but the checkpoint covers %d", ErrIncomplete, entriesFileName, reader.entryCount, reader.directory.head.Size)
+		return nil, fmt.Errorf("%w: %s has %d entries, but the checkpoint covers %d",
+			ErrIncomplete, entriesFileName, reader.entryCount, reader.directory.head.Size)
 	case err != nil:
 		return nil, err
 	}
@@ -63,7 +65,8 @@ func (reader *entryReader) readEntry() ([]byte, error) {
 func (reader *entryReader) checkEnd(frontier *auditlog.Frontier) error {
 	head := reader.directory.head
 	if root := frontier.GetRoot(); head.Size > 0 && root != head.Root {
-		return fmt.Errorf("%w: the first %d entries have root %s, but the checkpoint has %s", ErrTampered, head.Size, formatRoot(root), formatRoot(head.Root))
+		return fmt.Errorf("%w: the first %d entries have root %s, but the checkpoint has %s",
+			ErrTampered, head.Size, formatRoot(root), formatRoot(head.Root))
 	}
 	switch _, err := reader.buffer.Peek(1); {
 	case errors.Is(err, io.EOF):

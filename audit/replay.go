@@ -47,7 +47,9 @@ type signedContribution struct {
 type visitor func(replay *replay, entry entry, line []byte)
 
 // replayDirectory verifies the directory at path, and then calls finish while it still holds the lock.
-func replayDirectory(ctx context.Context, genesis *Genesis, path string, visit visitor, finish func(*replay) error) error {
+func replayDirectory(
+	ctx context.Context, genesis *Genesis, path string, visit visitor, finish func(*replay) error,
+) error {
 	directory, err := openDirectory(genesis, path, syscall.LOCK_SH)
 	if err != nil {
 		return err
@@ -69,7 +71,8 @@ func replayDirectory(ctx context.Context, genesis *Genesis, path string, visit v
 		return err
 	}
 	if _, err := reader.buffer.Peek(1); err == nil {
-		return fmt.Errorf("%w: an interrupted sync left entries that the checkpoint does not cover; sync again", ErrIncomplete)
+		return fmt.Errorf("%w: an interrupted sync left entries that the checkpoint does not cover; sync again",
+			ErrIncomplete)
 	}
 	return finish(replay)
 }
@@ -93,7 +96,8 @@ func (replay *replay) checkEntries(reader *entryReader, visit visitor) error {
 
 // readWindow also returns the lines before an error.
 func readWindow(reader *entryReader) (lines [][]byte, err error) {
-	for endOffset := reader.offset + maxWindowBytes; reader.offset < endOffset && len(lines) < maxWindowEntries && reader.entryCount < reader.directory.head.Size; {
+	for endOffset := reader.offset + maxWindowBytes; reader.offset < endOffset && len(lines) < maxWindowEntries &&
+		reader.entryCount < reader.directory.head.Size; {
 		line, err := reader.readEntry()
 		if err != nil {
 			return lines, err
@@ -120,7 +124,9 @@ func (replay *replay) applyWindow(lines [][]byte, visit visitor) ([]signedContri
 			return contributions, newEntryError(index, err)
 		}
 		if contribution, isContribution := entry.body.(*auditlog.Contribution); isContribution {
-			contributions = append(contributions, signedContribution{contribution, index, replay.state.workstations[contribution.Workstation].Key, replay.state.domain})
+			contributions = append(contributions, signedContribution{
+				contribution, index, replay.state.workstations[contribution.Workstation].Key, replay.state.domain,
+			})
 		}
 		visit(replay, entry, lines[position])
 	}
@@ -131,7 +137,8 @@ func (replay *replay) applyWindow(lines [][]byte, visit visitor) ([]signedContri
 // be certified only by the validators that it names.
 func (replay *replay) applyEntry(entry entry, line []byte) error {
 	if replay.roundEpoch > replay.head.Epoch {
-		return fmt.Errorf("the entry is of epoch %d, but the validators of epoch %d signed the checkpoint", replay.roundEpoch, replay.head.Epoch)
+		return fmt.Errorf("the entry is of epoch %d, but the validators of epoch %d signed the checkpoint",
+			replay.roundEpoch, replay.head.Epoch)
 	}
 	if err := replay.state.applyEntry(entry); err != nil {
 		return err
@@ -140,9 +147,11 @@ func (replay *replay) applyEntry(entry entry, line []byte) error {
 		replay.roundEpoch = replay.state.domain.Epoch
 	}
 	replay.frontier.Append(line)
-	if remaining := replay.epochEnds[replay.epochEndCount:]; len(remaining) > 0 && remaining[0].Size == replay.frontier.Size {
+	if remaining := replay.epochEnds[replay.epochEndCount:]; len(remaining) > 0 &&
+		remaining[0].Size == replay.frontier.Size {
 		if replay.epochEndCount++; remaining[0].Root != replay.frontier.GetRoot() {
-			return fmt.Errorf("the log up to here is not the one that the validators of epoch %d signed last", remaining[0].Epoch)
+			return fmt.Errorf("the log up to here is not the one that the validators of epoch %d signed last",
+				remaining[0].Epoch)
 		}
 	}
 	return nil
@@ -150,7 +159,8 @@ func (replay *replay) applyEntry(entry entry, line []byte) error {
 
 // checkSigningEpoch requires that the log reaches the epoch whose validators signed its checkpoint.
 func (replay *replay) checkSigningEpoch() error {
-	if remaining := replay.epochEnds[replay.epochEndCount:]; len(remaining) > 0 && remaining[0].Epoch < replay.head.Epoch {
+	if remaining := replay.epochEnds[replay.epochEndCount:]; len(remaining) > 0 &&
+		remaining[0].Epoch < replay.head.Epoch {
 		return fmt.Errorf("%w: the validators of epoch %d signed %d entries, but epoch %d ended at %d entries",
 			ErrTampered, replay.head.Epoch, replay.head.Size, remaining[0].Epoch, remaining[0].Size)
 	}
@@ -169,7 +179,8 @@ func verifySignatures(contributions []signedContribution) error {
 		if invalid := identity.FindInvalidClaims(claims); len(invalid) > 0 {
 			signed := contributions[start+invalid[0]]
 			batchErrors[start/batchSize] = newEntryError(signed.index,
-				fmt.Errorf("the signature is not by the key that workstation %q had in round %d", signed.Workstation, signed.Round))
+				fmt.Errorf("the signature is not by the key that workstation %q had in round %d",
+					signed.Workstation, signed.Round))
 		}
 	})
 	return cmp.Or(batchErrors...)

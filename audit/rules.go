@@ -22,7 +22,8 @@ type entry struct {
 
 func parseEntry(line []byte) (parsed entry, err error) {
 	// Nearly every entry is a contribution, which this decodes in one pass instead of two.
-	if contribution := new(auditlog.Contribution); json.Unmarshal(line, contribution) == nil && contribution.Type == auditlog.TypeContribution {
+	if contribution := new(auditlog.Contribution); json.Unmarshal(line, contribution) == nil &&
+		contribution.Type == auditlog.TypeContribution {
 		return entry{contribution.Header, contribution}, nil
 	}
 	if err := json.Unmarshal(line, &parsed.Header); err != nil {
@@ -104,7 +105,10 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 	}
 	for _, founder := range genesis.parsed.Membership.Workstations {
 		state.workstations[founder.Name] = &enrollment{Workstation: auditlog.Workstation{
-			Hospital: founder.Hospital, Key: founder.Key, MaxSampleCount: founder.MaxSampleCount, IsRevoked: founder.IsRevoked,
+			Hospital:       founder.Hospital,
+			Key:            founder.Key,
+			MaxSampleCount: founder.MaxSampleCount,
+			IsRevoked:      founder.IsRevoked,
 		}}
 	}
 	return state
@@ -121,7 +125,8 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	switch body := entry.body.(type) {
 	case *auditlog.Genesis:
 		if state.stage = stageEnded; body.Ledger != state.domain.Ledger || body.Version != auditlog.EntryVersion {
-			return fmt.Errorf("the log is of ledger %s, version %d; expected %s, version %d", body.Ledger, body.Version, state.domain.Ledger, auditlog.EntryVersion)
+			return fmt.Errorf("the log is of ledger %s, version %d; expected %s, version %d",
+				body.Ledger, body.Version, state.domain.Ledger, auditlog.EntryVersion)
 		}
 	case *auditlog.RoundOpen:
 		if body.Epoch != state.domain.Epoch {
@@ -142,7 +147,8 @@ func (state *ledgerState) applyEntry(entry entry) error {
 		state.hospitals[body.Hospital] = *body
 	case *auditlog.Workstation:
 		if previous := state.workstations[body.Workstation]; previous != nil && previous.Hospital != body.Hospital {
-			return fmt.Errorf("workstation %q moves from hospital %q to %q", body.Workstation, previous.Hospital, body.Hospital)
+			return fmt.Errorf("workstation %q moves from hospital %q to %q",
+				body.Workstation, previous.Hospital, body.Hospital)
 		}
 		state.workstations[body.Workstation] = &enrollment{Workstation: *body}
 	case *auditlog.Upgrade:
@@ -175,14 +181,16 @@ func (state *ledgerState) checkPosition(header auditlog.Header) error {
 		isAllowed = state.stage == stageCheckIn || state.stage == stageSubmit
 	}
 	if !isAllowed || header.Round != expectedRound {
-		return fmt.Errorf("unexpected %q entry of round %d in round %d, %s", header.Type, header.Round, state.domain.Round, state.stage)
+		return fmt.Errorf("unexpected %q entry of round %d in round %d, %s",
+			header.Type, header.Round, state.domain.Round, state.stage)
 	}
 	return nil
 }
 
 func (state *ledgerState) upgradeProtocol(upgrade *auditlog.Upgrade) error {
 	if upgrade.Protocol <= state.protocol || upgrade.Protocol > wire.Version {
-		return fmt.Errorf("the ledger upgrades from protocol %d to %d, expected a later one up to %d, that of this program",
+		return fmt.Errorf("the ledger upgrades from protocol %d to %d, expected a later one up to %d, that of this "+
+			"program",
 			state.protocol, upgrade.Protocol, wire.Version)
 	}
 	state.protocol = upgrade.Protocol
@@ -197,11 +205,14 @@ func (state *ledgerState) creditContribution(contribution *auditlog.Contribution
 	case workstation == nil || workstation.IsRevoked:
 		return fmt.Errorf("workstation %q is not enrolled in round %d", name, contribution.Round)
 	case workstation.Hospital != contribution.Hospital:
-		return fmt.Errorf("workstation %q is credited to hospital %q, but belongs to %q", name, contribution.Hospital, workstation.Hospital)
+		return fmt.Errorf("workstation %q is credited to hospital %q, but belongs to %q",
+			name, contribution.Hospital, workstation.Hospital)
 	case !isMember || hospital.IsRemoved || hospital.IsSuspended:
-		return fmt.Errorf("hospital %q is suspended or not a member in round %d", contribution.Hospital, contribution.Round)
+		return fmt.Errorf("hospital %q is suspended or not a member in round %d",
+			contribution.Hospital, contribution.Round)
 	case contribution.SampleCount < 1 || contribution.SampleCount > workstation.MaxSampleCount:
-		return fmt.Errorf("workstation %q has sample_count %d, expected 1 to %d", name, contribution.SampleCount, workstation.MaxSampleCount)
+		return fmt.Errorf("workstation %q has sample_count %d, expected 1 to %d",
+			name, contribution.SampleCount, workstation.MaxSampleCount)
 	case workstation.lastCreditedRound == contribution.Round:
 		return fmt.Errorf("workstation %q is credited twice in round %d", name, contribution.Round)
 	}
@@ -215,9 +226,12 @@ func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 	outcomes := []string{auditlog.OutcomePublished, auditlog.OutcomeAborted, auditlog.OutcomeFailed}
 	dropoutCount := state.rosterCount - state.creditCount
 	switch {
-	case result.ContributionCount != state.creditCount || result.SampleCount != state.sampleCount || result.DropoutCount != dropoutCount || dropoutCount < 0:
-		return fmt.Errorf("round %d states %d contributions, %d samples and %d dropouts, but has %d contributions, %d samples and a roster of %d",
-			result.Round, result.ContributionCount, result.SampleCount, result.DropoutCount, state.creditCount, state.sampleCount, state.rosterCount)
+	case result.ContributionCount != state.creditCount || result.SampleCount != state.sampleCount ||
+		result.DropoutCount != dropoutCount || dropoutCount < 0:
+		return fmt.Errorf("round %d states %d contributions, %d samples and %d dropouts, but has %d contributions, "+
+			"%d samples and a roster of %d",
+			result.Round, result.ContributionCount, result.SampleCount, result.DropoutCount, state.creditCount,
+			state.sampleCount, state.rosterCount)
 	case !slices.Contains(outcomes, result.Outcome):
 		return fmt.Errorf("outcome is %q, expected one of %q", result.Outcome, outcomes)
 	case result.Time.Before(state.time):
@@ -237,8 +251,10 @@ func (state *ledgerState) checkDecision(decision *auditlog.Decision) error {
 			}
 		}
 	}
-	if quorum := identity.GetQuorum(memberCount); decision.Outcome == auditlog.OutcomeApplied && approvalCount < quorum {
-		return fmt.Errorf("proposal %d is applied with the approval of %d hospitals, expected at least %d", decision.Proposal, approvalCount, quorum)
+	if quorum := identity.GetQuorum(memberCount); decision.Outcome == auditlog.OutcomeApplied &&
+		approvalCount < quorum {
+		return fmt.Errorf("proposal %d is applied with the approval of %d hospitals, expected at least %d",
+			decision.Proposal, approvalCount, quorum)
 	}
 	return nil
 }

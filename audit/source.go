@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"tavora.example/fedledger/internal/apiclient"
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/apiclient"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/submission"
 	"tavora.example/fedledger/internal/transport"
 )
 
@@ -71,7 +71,9 @@ func (directory *logDirectory) pollSources(
 		closeSources(sources)
 		return directory.pollSources(ctx, trust, key, selectors)
 	}
-	slices.SortStableFunc(sources, func(left, right *source) int { return cmp.Compare(right.head.Size, left.head.Size) })
+	slices.SortStableFunc(sources, func(left, right *source) int {
+		return cmp.Compare(right.head.Size, left.head.Size)
+	})
 	return sources, nil
 }
 
@@ -87,14 +89,18 @@ func closeSources(sources []*source) {
 	}
 }
 
-func selectValidators(known []auditlog.EpochValidator, selectors []string) (selected []auditlog.EpochValidator, err error) {
+func selectValidators(
+	known []auditlog.EpochValidator, selectors []string,
+) (selected []auditlog.EpochValidator, err error) {
 	if len(selectors) == 0 {
 		return known, nil
 	}
 	for _, selector := range selectors {
 		keyText, address, _ := strings.Cut(selector, "@")
 		validator := auditlog.EpochValidator{Hospital: address, Address: address}
-		if index := slices.IndexFunc(known, func(validator auditlog.EpochValidator) bool { return validator.Hospital == selector }); index >= 0 {
+		if index := slices.IndexFunc(known, func(validator auditlog.EpochValidator) bool {
+			return validator.Hospital == selector
+		}); index >= 0 {
 			validator = known[index]
 		} else if validator.Key.UnmarshalText([]byte(keyText)) != nil || address == "" {
 			return nil, fmt.Errorf("validator is %q, expected the name of a member hospital or KEY@HOST:PORT", selector)
@@ -121,7 +127,9 @@ var errRootMismatch = errors.New("its entries do not lead to the root of its che
 func (source *source) extendTree(ctx context.Context, tree *sampledTree, save func(entry []byte) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(progressTimeout, func() { cancel(fmt.Errorf("it sent fewer than %d entries in %v", progressEntryCount, progressTimeout)) })
+	timer := time.AfterFunc(progressTimeout, func() {
+		cancel(fmt.Errorf("it sent fewer than %d entries in %v", progressEntryCount, progressTimeout))
+	})
 	defer timer.Stop()
 	start := tree.Clone()
 	err := source.client.ScanEntries(ctx, &start, source.head, func(entry []byte) error {

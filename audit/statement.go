@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/canonical"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // Period selects the rounds whose result has an agreed time in [From, To). A zero time is no limit.
@@ -49,7 +49,8 @@ type Statement struct {
 func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, period Period) (*Statement, error) {
 	period = Period{period.From.UTC(), period.To.UTC()}
 	if !period.To.IsZero() && !period.From.Before(period.To) {
-		return nil, fmt.Errorf("the period is from %s to %s, expected its start before its end", formatTime(period.From), formatTime(period.To))
+		return nil, fmt.Errorf("the period is from %s to %s, expected its start before its end",
+			formatTime(period.From), formatTime(period.To))
 	}
 	builder := &statementBuilder{statement: Statement{Period: period}, credits: map[string]Credit{}}
 	if err := replayDirectory(ctx, genesis, directory, builder.visitEntry, func(replay *replay) error {
@@ -80,7 +81,8 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 		builder.pending = append(builder.pending, body)
 	case *auditlog.RoundResult:
 		period := builder.statement.Period
-		if builder.isPeriodOver = !period.To.IsZero() && !body.Time.Before(period.To); !builder.isPeriodOver && !body.Time.Before(period.From) {
+		if builder.isPeriodOver = !period.To.IsZero() && !body.Time.Before(period.To); !builder.isPeriodOver &&
+			!body.Time.Before(period.From) {
 			builder.creditRound(body.Outcome)
 		}
 		builder.pending = builder.pending[:0]
@@ -111,7 +113,9 @@ func (builder *statementBuilder) creditRound(outcome string) {
 }
 
 func (builder *statementBuilder) completeStatement(replay *replay) {
-	builder.statement.Checkpoint = newCheckpoint(auditlog.Head{Ledger: replay.head.Ledger, Size: replay.frontier.Size, Root: replay.frontier.GetRoot()})
+	builder.statement.Checkpoint = newCheckpoint(auditlog.Head{
+		Ledger: replay.head.Ledger, Size: replay.frontier.Size, Root: replay.frontier.GetRoot(),
+	})
 	claims := replay.state.listClaims()
 	for _, name := range slices.Sorted(maps.Keys(replay.state.hospitals)) {
 		credit := builder.credits[name]

@@ -22,11 +22,17 @@ func TestStatementCountsEndedRoundsOfHalfOpenPeriod(t *testing.T) {
 	log := newGovernedLog(newTestGenesis(8))
 	round2Time, round3Time := testStartTime.Add(2*time.Hour), testStartTime.Add(3*time.Hour)
 	for period, expected := range map[Period]string{
-		{}:                       "'=new,site 1 0 100 0 false|hospital-0 3 1 300 100 false|hospital-1 1 1 100 100 false|hospital-2 2 0 200 0 false|hospital-3 0 0 0 0 false",
-		{To: round2Time}:         "'=new,site 0 0 0 0 true|hospital-0 2 0 200 0 true|hospital-1 1 0 100 0 true|hospital-2 1 0 100 0 true|hospital-3 0 0 0 0 true",
-		{round2Time, round3Time}: "'=new,site 0 0 0 0 true|hospital-0 0 1 0 100 true|hospital-1 0 1 0 100 true|hospital-2 0 0 0 0 true|hospital-3 0 0 0 0 true",
+		{}: "'=new,site 1 0 100 0 false|hospital-0 3 1 300 100 false|hospital-1 1 1 100 100 " +
+			"false|hospital-2 2 0 200 0 false|hospital-3 0 0 0 0 false",
+		{To: round2Time}: "'=new,site 0 0 0 0 true|hospital-0 2 0 200 0 true|hospital-1 1 0 100 0 " +
+			"true|hospital-2 1 0 100 0 true|hospital-3 0 0 0 0 true",
+		{round2Time, round3Time}: "'=new,site 0 0 0 0 true|hospital-0 0 1 0 100 true|hospital-1 0 1 0 100 " +
+			"true|hospital-2 0 0 0 0 true|hospital-3 0 0 0 0 true",
 
-		{round3Time, round3Time.Add(1)}: "'=new,site 1 0 100 0 false|hospital-0 1 0 100 0 false|hospital-1 0 0 0 0 false|hospital-2 1 0 100 0 false|hospital-3 0 0 0 0 false",
+		{
+			round3Time, round3Time.Add(1),
+		}: "'=new,site 1 0 100 0 false|hospital-0 1 0 100 0 false|hospital-1 0 0 0 0 false|hospital-2 1 0 100 0 " +
+			"false|hospital-3 0 0 0 0 false",
 	} {
 		records, err := csv.NewReader(strings.NewReader(formatStatement(t, log, period))).ReadAll()
 		requireSuccess(t, err)
@@ -45,7 +51,9 @@ func TestStatementCountsEndedRoundsOfHalfOpenPeriod(t *testing.T) {
 func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
 	shortLog := newTestLog(newTestGenesis(8)).publishRound(0, 1).publishRound(2)
 	longLog := shortLog.cloneLog().sealRoster(3).endRound(auditlog.OutcomePublished)
-	longLog.appendEntry(auditlog.Hospital{Header: longLog.newHeader(auditlog.TypeHospital), Hospital: "later"}).openRound()
+	longLog.appendEntry(auditlog.Hospital{
+		Header: longLog.newHeader(auditlog.TypeHospital), Hospital: "later",
+	}).openRound()
 	slices.Reverse(longLog.signers)
 	end := testStartTime.Add(90 * time.Minute)
 	expected := formatStatement(t, shortLog, Period{To: end})
@@ -60,9 +68,19 @@ func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
 
 func TestNamesStayTextInSpreadsheet(t *testing.T) {
 	for name, expected := range map[string]string{
-		"Hôpital Nord": "Hôpital Nord", "=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", "＝1": "'＝1", "007": "'007",
-		"'=1+1": "''=1+1", "a,=1": `"a,=1"`, "a;=1": `"a;=1"`, `a",=1`: `"a"",=1"`,
-		"北京": "北京", "\U0002ebf0": "'\U0002ebf0",
+		"Hôpital Nord": "Hôpital Nord",
+		"=1+1":         "'=1+1",
+		"+1":           "'+1",
+		"-1":           "'-1",
+		"@SUM(A1)":     "'@SUM(A1)",
+		"＝1":           "'＝1",
+		"007":          "'007",
+		"'=1+1":        "''=1+1",
+		"a,=1":         `"a,=1"`,
+		"a;=1":         `"a;=1"`,
+		`a",=1`:        `"a"",=1"`,
+		"北京":           "北京",
+		"\U0002ebf0":   "'\U0002ebf0",
 	} {
 		if actual := formatTextCell(name); actual != expected {
 			t.Errorf("the cell of %q is %q, expected %q", name, actual, expected)

@@ -5,9 +5,9 @@ import (
 	"os"
 	"syscall"
 
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/keyfile"
-	"tavora.example/fedledger/internal/submission"
 )
 
 // SyncOptions configures Sync.
@@ -56,8 +56,13 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 		return nil, err
 	}
 	defer closeSources(sources)
-	syncer := &syncer{logDirectory: local, sources: sources, local: &source{name: directory, checkpoint: local.checkpoint, head: local.head}}
-	if syncer.file, err = os.OpenFile(local.getPath(entriesFileName), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644); err != nil {
+	syncer := &syncer{
+		logDirectory: local,
+		sources:      sources,
+		local:        &source{name: directory, checkpoint: local.checkpoint, head: local.head},
+	}
+	if syncer.file, err = os.OpenFile(local.getPath(entriesFileName), os.O_CREATE|os.O_WRONLY|os.O_APPEND,
+		0o644); err != nil {
 		return nil, err
 	}
 	defer func() { _ = syncer.file.Close() }()
@@ -71,7 +76,12 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 	if err := syncer.commitCheckpoint(chosen, trust.ListEpochProofs()); err != nil {
 		return nil, err
 	}
-	result := &SyncResult{Checkpoint: newCheckpoint(chosen.head), Validator: chosen.name, NewEntryCount: chosen.head.Size - local.head.Size, Failures: map[string]string{}}
+	result := &SyncResult{
+		Checkpoint:    newCheckpoint(chosen.head),
+		Validator:     chosen.name,
+		NewEntryCount: chosen.head.Size - local.head.Size,
+		Failures:      map[string]string{},
+	}
 	result.TrustedEpoch = describeEpoch(local.trusted)
 	result.LatestEpoch = describeEpoch(trust.GetVerifier())
 	for _, source := range sources {

@@ -19,7 +19,8 @@ func TestSyncTakesLargestCheckpointAndOnlyNewEntries(t *testing.T) {
 	}
 	fixture.serveLogs(oldLog, oldLog, newLog, oldLog)
 	result, expectedCount := fixture.requireSync(t, newLog), len(newLog.entries)-len(oldLog.entries)
-	if servedCount := fixture.validators[2].countServedEntries(); result.NewEntryCount != int64(expectedCount) || servedCount != expectedCount {
+	if servedCount := fixture.validators[2].countServedEntries(); result.NewEntryCount != int64(expectedCount) ||
+		servedCount != expectedCount {
 		t.Errorf("%d entries are new and %d were served, expected %d", result.NewEntryCount, servedCount, expectedCount)
 	}
 	if result := fixture.requireSync(t, newLog); result.NewEntryCount != 0 || result.Validator != "hospital-2" {
@@ -75,10 +76,20 @@ func TestSyncRefusesRollbackAndForkWithEvidence(t *testing.T) {
 		// served returns the logs of the validators, the refused one first, from the local log and the round before it.
 		served func(previous, local *testLog) []*testLog
 	}{
-		"rollback":     {ErrRollback, func(previous, _ *testLog) []*testLog { return []*testLog{previous, previous} }},
-		"shorter fork": {ErrFork, func(previous, local *testLog) []*testLog { return []*testLog{previous.publishRound(3), local} }},
-		"equal fork":   {ErrFork, func(previous, local *testLog) []*testLog { return []*testLog{previous.publishRound(3, 4), local} }},
-		"longer fork":  {ErrFork, func(previous, local *testLog) []*testLog { return []*testLog{previous.publishRound(3, 4, 5), local} }},
+		"rollback": {ErrRollback, func(previous, _ *testLog) []*testLog { return []*testLog{previous, previous} }},
+		"shorter fork": {
+			ErrFork, func(previous, local *testLog) []*testLog { return []*testLog{previous.publishRound(3), local} },
+		},
+		"equal fork": {
+			ErrFork, func(previous, local *testLog) []*testLog {
+				return []*testLog{previous.publishRound(3, 4), local}
+			},
+		},
+		"longer fork": {
+			ErrFork, func(previous, local *testLog) []*testLog {
+				return []*testLog{previous.publishRound(3, 4, 5), local}
+			},
+		},
 		"fork of two validators": {ErrFork, func(_, local *testLog) []*testLog {
 			return []*testLog{local.cloneLog().publishRound(3), local.publishRound(4, 5)}
 		}},
@@ -98,7 +109,8 @@ func TestSyncRefusesRollbackAndForkWithEvidence(t *testing.T) {
 				t.Fatalf("error is %v, expected a conflict of kind %v", err, test.expected)
 			}
 			for name, log := range map[string]*testLog{"accepted": accepted, "refused": served[0]} {
-				if actual, err := os.ReadFile(filepath.Join(conflict.EvidenceDirectory, name)); err != nil || string(actual) != log.signCheckpoint() {
+				if actual, err := os.ReadFile(filepath.Join(conflict.EvidenceDirectory, name)); err != nil ||
+					string(actual) != log.signCheckpoint() {
 					t.Errorf("%s is %q (error %v), expected %q", name, actual, err, log.signCheckpoint())
 				}
 			}

@@ -9,8 +9,8 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/server"
 	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/validator/server"
 )
 
 const entriesPerResponse = 3
@@ -33,7 +33,9 @@ func (validator *testValidator) HandleRequest(request *protocol.Request, reply f
 	log, entryCount := validator.log, int64(len(validator.entries))
 	switch {
 	case log != nil && request.Operation == protocol.GetCheckpoint:
-		reply(&protocol.Response{Checkpoint: log.signCheckpoint(), Epochs: log.epochs[min(len(log.epochs), int(request.KnownEpoch)-1):]})
+		reply(&protocol.Response{
+			Checkpoint: log.signCheckpoint(), Epochs: log.epochs[min(len(log.epochs), int(request.KnownEpoch)-1):],
+		})
 	case log != nil && request.Start < entryCount:
 		entries := validator.entries[request.Start:min(request.End, request.Start+entriesPerResponse, entryCount)]
 		validator.servedEntryCount += len(entries)
@@ -65,11 +67,15 @@ type syncFixture struct {
 
 func newSyncFixture(t *testing.T) *syncFixture {
 	t.Parallel()
-	fixture := &syncFixture{genesis: newTestGenesis(8), options: SyncOptions{KeyDirectory: t.TempDir()}, directory: t.TempDir()}
+	fixture := &syncFixture{
+		genesis: newTestGenesis(8), options: SyncOptions{KeyDirectory: t.TempDir()}, directory: t.TempDir(),
+	}
 	auditorKey, err := keyfile.CreateIdentity(fixture.options.KeyDirectory)
 	requireSuccess(t, err)
 	for index := range fixture.genesis.parsed.Membership.Hospitals {
-		hospital, validator, logger := &fixture.genesis.parsed.Membership.Hospitals[index], &testValidator{}, slog.New(slog.DiscardHandler)
+		hospital := &fixture.genesis.parsed.Membership.Hospitals[index]
+		validator := &testValidator{}
+		logger := slog.New(slog.DiscardHandler)
 		clientServer := &server.Server{
 			Post:        func(_ any, event func()) { event() },
 			OpenSession: func(identity.PublicKey, protocol.MemoryReserver) server.Session { return validator },
@@ -77,7 +83,9 @@ func newSyncFixture(t *testing.T) *syncFixture {
 		}
 		mesh, err := transport.NewMesh(transport.MeshConfig{Key: deriveKey(hospital.Name), Logger: logger})
 		requireSuccess(t, err)
-		acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: clientServer.ServeClient, Logger: logger})
+		acceptor := transport.NewAcceptor(transport.AcceptorConfig{
+			Mesh: mesh, ServeClient: clientServer.ServeClient, Logger: logger,
+		})
 		acceptor.SetAccess(nil, 0, func(key identity.PublicKey) bool { return key == auditorKey.GetPublicKey() })
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		requireSuccess(t, err)

@@ -21,7 +21,8 @@ func TestValidLogWithMembershipChanges(t *testing.T) {
 	if expected := (Report{report.Checkpoint, 2, 2, 1, 0, 10}); *report != expected {
 		t.Errorf("report is %+v, expected %+v", *report, expected)
 	}
-	if expected := strings.Join(strings.Split(log.signCheckpoint(), "\n")[:3], " "); report.Checkpoint.String() != expected {
+	if expected := strings.Join(strings.Split(log.signCheckpoint(), "\n")[:3],
+		" "); report.Checkpoint.String() != expected {
 		t.Errorf("checkpoint is %q, expected %q", report.Checkpoint, expected)
 	}
 }
@@ -44,7 +45,8 @@ func TestEveryChangeOfOneEntryFails(t *testing.T) {
 		swapped, otherIndex := slices.Clone(log.entries), (index+1)%len(log.entries)
 		swapped[index], swapped[otherIndex] = swapped[otherIndex], swapped[index]
 		for name, entries := range map[string][][]byte{
-			"edited":    slices.Replace(slices.Clone(log.entries), index, index+1, bytes.Replace(line, []byte("{"), []byte("{ "), 1)),
+			"edited": slices.Replace(slices.Clone(log.entries), index, index+1,
+				bytes.Replace(line, []byte("{"), []byte("{ "), 1)),
 			"dropped":   slices.Delete(slices.Clone(log.entries), index, index+1),
 			"reordered": swapped,
 			"repeated":  slices.Insert(slices.Clone(log.entries), index, line),
@@ -53,7 +55,8 @@ func TestEveryChangeOfOneEntryFails(t *testing.T) {
 			writeTestFile(t, directory, entriesFileName, joinLines(entries))
 			_, err := Verify(t.Context(), log.genesis, directory)
 			// Without its last two entries the log is a valid prefix, or breaks no rule yet.
-			if !errors.Is(err, ErrTampered) && (name != "dropped" || index < lastIndex-1 || !errors.Is(err, ErrIncomplete)) {
+			if !errors.Is(err, ErrTampered) &&
+				(name != "dropped" || index < lastIndex-1 || !errors.Is(err, ErrIncomplete)) {
 				t.Errorf("entry %d %s: error is %v, expected %v", index, name, err, ErrTampered)
 			}
 		}
@@ -71,9 +74,17 @@ func TestDamagedDirectory(t *testing.T) {
 		expected     error
 		expectedText string
 	}{
-		"one signature short": {checkpointFileName, []byte(checkpoint[:lastSignatureStart]), ErrTampered, "3 validators signed, expected at least 4"},
-		"repeated signature":  {checkpointFileName, []byte(checkpoint[:lastSignatureStart] + firstSignature + "\n"), ErrTampered, "3 validators signed"},
-		"other ledger":        {checkpointFileName, []byte(newTestLog(newTestGenesis(4)).signCheckpoint()), ErrTampered, "ledger"},
+		"one signature short": {
+			checkpointFileName, []byte(checkpoint[:lastSignatureStart]), ErrTampered,
+			"3 validators signed, expected at least 4",
+		},
+		"repeated signature": {
+			checkpointFileName, []byte(checkpoint[:lastSignatureStart] + firstSignature + "\n"), ErrTampered,
+			"3 validators signed",
+		},
+		"other ledger": {
+			checkpointFileName, []byte(newTestLog(newTestGenesis(4)).signCheckpoint()), ErrTampered, "ledger",
+		},
 		"empty checkpoint":    {checkpointFileName, []byte{}, ErrTampered, "invalid checkpoint"},
 		"no checkpoint":       {checkpointFileName, nil, ErrIncomplete, "checkpoint does not exist"},
 		"no entries":          {entriesFileName, nil, ErrIncomplete, entriesFileName},
@@ -81,7 +92,10 @@ func TestDamagedDirectory(t *testing.T) {
 		"invalid epoch proof": {epochsFileName, []byte("{}\n"), ErrTampered, "epochs.jsonl, line 1"},
 		"truncated entry":     {entriesFileName, entries[:len(entries)/2], ErrIncomplete, "but the checkpoint covers"},
 		"trailing byte":       {entriesFileName, append(slices.Clone(entries), 'x'), ErrTampered, "covers only"},
-		"oversized entry":     {entriesFileName, bytes.Repeat([]byte("x"), 2*bufferSizeBytes), ErrTampered, "line 1: the entry has more than"},
+		"oversized entry": {
+			entriesFileName, bytes.Repeat([]byte("x"), 2*bufferSizeBytes), ErrTampered,
+			"line 1: the entry has more than",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := log.writeDirectory(t)
@@ -104,20 +118,40 @@ func TestSignedLogThatBreaksRuleFails(t *testing.T) {
 		log.appendEntry(contribution)
 	}
 	for expectedText, extend := range map[string]func(*testLog){
-		`"workstation-3" is credited twice`:    func(log *testLog) { log.creditWorkstation("workstation-3", "hospital-3", "workstation-3") },
-		`key that workstation "workstation-0"`: func(log *testLog) { log.creditWorkstation("workstation-0", "hospital-0", "workstation-0") },
+		`"workstation-3" is credited twice`: func(log *testLog) {
+			log.creditWorkstation("workstation-3", "hospital-3", "workstation-3")
+		},
+		`key that workstation "workstation-0"`: func(log *testLog) {
+			log.creditWorkstation("workstation-0", "hospital-0", "workstation-0")
+		},
 		`key that workstation "workstation-2"`: func(log *testLog) { editContribution(log, testSampleCount-1) },
 		"sample_count 101, expected 1 to 100":  func(log *testLog) { editContribution(log, testSampleCount+1) },
-		`"workstation-1" is not enrolled`:      func(log *testLog) { log.creditWorkstation("workstation-1", "hospital-1", "workstation-1") },
-		`"unknown" is not enrolled`:            func(log *testLog) { log.creditWorkstation("unknown", "hospital-1", "unknown") },
-		`but belongs to "hospital-2"`:          func(log *testLog) { log.creditWorkstation("workstation-2", "hospital-3", "workstation-2") },
-		"round 4 states 2 contributions":       func(log *testLog) { log.creditCount++; log.endRound(published) },
-		`outcome is "other"`:                   func(log *testLog) { log.endRound("other") },
-		`unexpected "round_open" entry`:        func(log *testLog) { log.openRound() },
-		`unexpected "workstation" entry`:       func(log *testLog) { log.changeWorkstation("workstation-3", "hospital-3", "second", false) },
-		`unexpected "contribution" entry`:      func(log *testLog) { log.endRound(published).creditWorkstation("joiner", "=new,site", "joiner") },
-		`"round_open" entry of round 6 in`:     func(log *testLog) { log.endRound(published).domain.Round++; log.openRound() },
-		"opens in epoch 3, expected 2":         func(log *testLog) { log.endRound(published).domain.Epoch++; log.openRound() },
+		`"workstation-1" is not enrolled`: func(log *testLog) {
+			log.creditWorkstation("workstation-1", "hospital-1", "workstation-1")
+		},
+		`"unknown" is not enrolled`: func(log *testLog) {
+			log.creditWorkstation("unknown", "hospital-1", "unknown")
+		},
+		`but belongs to "hospital-2"`: func(log *testLog) {
+			log.creditWorkstation("workstation-2", "hospital-3", "workstation-2")
+		},
+		"round 4 states 2 contributions": func(log *testLog) { log.creditCount++; log.endRound(published) },
+		`outcome is "other"`:             func(log *testLog) { log.endRound("other") },
+		`unexpected "round_open" entry`:  func(log *testLog) { log.openRound() },
+		`unexpected "workstation" entry`: func(log *testLog) {
+			log.changeWorkstation("workstation-3", "hospital-3", "second", false)
+		},
+		`unexpected "contribution" entry`: func(log *testLog) {
+			log.endRound(published).creditWorkstation("joiner", "=new,site", "joiner")
+		},
+		`"round_open" entry of round 6 in`: func(log *testLog) {
+			log.endRound(published).domain.Round++
+			log.openRound()
+		},
+		"opens in epoch 3, expected 2": func(log *testLog) {
+			log.endRound(published).domain.Epoch++
+			log.openRound()
+		},
 		`moves from hospital "hospital-3"`: func(log *testLog) {
 			log.endRound(published).changeWorkstation("workstation-3", "hospital-2", "key", false)
 		},
@@ -127,12 +161,16 @@ func TestSignedLogThatBreaksRuleFails(t *testing.T) {
 			log.entries = append(log.entries, replayed)
 		},
 		`"hospital-2" is suspended`: func(log *testLog) {
-			log.endRound(published).appendEntry(auditlog.Hospital{Header: log.newHeader(auditlog.TypeHospital), Hospital: "hospital-2", IsSuspended: true})
+			log.endRound(published).appendEntry(auditlog.Hospital{
+				Header: log.newHeader(auditlog.TypeHospital), Hospital: "hospital-2", IsSuspended: true,
+			})
 			log.openRound().sealRoster(2)
 		},
 		"approval of 3 hospitals, expected at least 4": func(log *testLog) {
 			approvers := []string{"hospital-0", "hospital-1", "hospital-2", "hospital-2", "outsider"}
-			log.endRound(published).appendEntry(auditlog.Decision{Header: log.newHeader(auditlog.TypeDecision), Outcome: auditlog.OutcomeApplied, Approvers: approvers})
+			log.endRound(published).appendEntry(auditlog.Decision{
+				Header: log.newHeader(auditlog.TypeDecision), Outcome: auditlog.OutcomeApplied, Approvers: approvers,
+			})
 		},
 	} {
 		t.Run(expectedText, func(t *testing.T) {
@@ -204,7 +242,8 @@ func FuzzVerify(f *testing.F) {
 		writeTestFile(t, directory, entriesFileName, fuzzedEntries)
 		writeTestFile(t, directory, epochsFileName, fuzzedEpochs)
 		_, err := Verify(t.Context(), log.genesis, directory)
-		if err == nil && !bytes.Equal(fuzzedEntries, entries) || err != nil && errors.Is(err, ErrTampered) == errors.Is(err, ErrIncomplete) {
+		if err == nil && !bytes.Equal(fuzzedEntries, entries) ||
+			err != nil && errors.Is(err, ErrTampered) == errors.Is(err, ErrIncomplete) {
 			t.Fatalf("error is %v, expected one negative verdict for changed entries", err)
 		}
 	})

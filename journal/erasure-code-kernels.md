@@ -6,7 +6,7 @@ With plain loops, encoding a batch (20 rows of 250,000 elements to 60 shards) to
 67 ms. A workstation's masks take 30 ms, so the fingerprint would have been most of its work.
 
 Figures are from one Zen 5 virtual CPU on a shared machine: best / median of 16 alternating runs, in milliseconds
-(`go test ./internal/dispersal -bench . -cpu 1`). The worst runs were up to 6 times the median where 40 MB is allocated.
+(`go test ./internal/secagg/dispersal -bench . -cpu 1`). The worst runs were up to 6 times the median where 40 MB is allocated.
 
 ## Encode
 

@@ -54,7 +54,7 @@ another), so the shorter loop stays.
 
 ## Result
 
-`go test ./internal/prg -bench .`, GB/s as best / median / worst of 16 or 24 alternating runs:
+`go test ./internal/secagg/prg -bench .`, GB/s as best / median / worst of 16 or 24 alternating runs:
 
 | Kernel | 60 masks of 20 MB | 9,000 masks of 64 KiB |
 |---|---|---|

@@ -1,7 +1,7 @@
 # The neighbor graph and the cost of unmasking
 
 Figures are single-threaded on a shared AMD EPYC virtual machine, the range of three alternating runs of
-`go test -run '^$' -bench . -cpu 1 ./internal/mask`.
+`go test -run '^$' -bench . -cpu 1 ./internal/secagg/mask`.
 
 ## The graph
 

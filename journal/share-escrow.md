@@ -12,7 +12,7 @@ resolve a 5% change, so the small comparisons alternate the variants inside one 
 
 ## Result
 
-`go test -run '^$' -bench . -cpu 1 ./internal/escrow ./internal/mask`, range of three runs:
+`go test -run '^$' -bench . -cpu 1 ./internal/secagg/escrow ./internal/secagg/mask`, range of three runs:
 
 | Function | One call | Calls in a round | Core-seconds (product, not a measured round) |
 |---|---|---|---|

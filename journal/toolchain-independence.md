@@ -28,7 +28,7 @@ Blocks of version 1 keep Unicode 15 for new names, or an enrollment that was ref
 blocks do not say which toolchain executed them, so one case cannot be replayed: a plain Go 1.27 build of version 1 that
 accepted such a name in the very blocks that the upgrade executes again.
 
-The stored ledger of `internal/replay`, recorded by the old code with Go 1.27, diverged at entry 10 with Go 1.26.
+The stored ledger of `internal/testing/replay`, recorded by the old code with Go 1.27, diverged at entry 10 with Go 1.26.
 Nothing mechanical keeps a library's error text out of a reason; the replay covers only the reasons that it contains.
 
 ## Vector kernels on both versions

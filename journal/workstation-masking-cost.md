@@ -20,7 +20,7 @@ Of the 83 ms, mask expansion took 41, TLS 9, encoding 8 and the two BLAKE3 passe
 ## Masking in chunks
 
 The update is masked in place, 256 KiB at a time, when a writer first needs the chunk. I expected a CPU gain from hashing
-each chunk while it is in the L2 cache. `BenchmarkMask` in `internal/submission` shows none above the noise:
+each chunk while it is in the L2 cache. `BenchmarkMask` in `internal/client/submission` shows none above the noise:
 
 | Variant | Seven alternating runs, ms |
 |---|---|

@@ -42,7 +42,8 @@ type exchange[T any] func(context.Context, *attempt) (T, error)
 // runAttempt runs one exchange and tells the pool how the validator did.
 func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (value T, err error) {
 	pool := attempt.client.pool
-	if attempt.connection, _, err = pool.acquireConnection(ctx, attempt.target); errors.Is(err, transport.ErrKeyRejected) {
+	if attempt.connection, _, err = pool.acquireConnection(ctx, attempt.target); errors.Is(err,
+		transport.ErrKeyRejected) {
 		return value, attempt.client.newEnrollmentRefusal()
 	} else if err == nil {
 		value, err = run(ctx, attempt)
@@ -85,7 +86,9 @@ func (attempt *attempt) call(ctx context.Context, request protocol.Request) (*pr
 }
 
 // callWithBody follows the epochs of the response, and returns a refusal as an error beside its response.
-func (attempt *attempt) callWithBody(ctx context.Context, request protocol.Request, bodyLength int, body io.WriterTo) (*protocol.Response, error) {
+func (attempt *attempt) callWithBody(
+	ctx context.Context, request protocol.Request, bodyLength int, body io.WriterTo,
+) (*protocol.Response, error) {
 	request.KnownEpoch = attempt.client.trust.GetEpoch()
 	attempt.connection.SetMaxResponseBodyBytes(attempt.maxBodyBytes)
 	response, err := attempt.connection.CallWithBody(ctx, &request, bodyLength, body)

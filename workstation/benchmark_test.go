@@ -8,7 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/submission/ledgertest"
+	"tavora.example/fedledger/internal/testing/ledgertest"
 )
 
 // BenchmarkRound runs whole rounds of 60 hospitals and 5M parameters over TLS. The validator shares the process, so
@@ -23,7 +23,8 @@ func BenchmarkRound(b *testing.B) {
 	}))
 	defer client.Close()
 	addNeighbors := func(roster *protocol.Roster) {
-		for member := roster.Members[0]; len(roster.Members) < hospitalCount; roster.Members = append(roster.Members, member) {
+		for member := roster.Members[0]; len(roster.Members) < hospitalCount; roster.Members = append(roster.Members,
+			member) {
 			member.Workstation, member.Hospital = member.Workstation+1, member.Hospital+1
 		}
 	}
@@ -36,7 +37,9 @@ func BenchmarkRound(b *testing.B) {
 		})
 		requireValue(round.GetModel(b.Context()))
 		ledger.SealRoster(addNeighbors)
-		pprof.Do(b.Context(), pprof.Labels("step", "submit"), func(ctx context.Context) { requireValue(round.Submit(ctx, trained)) })
+		pprof.Do(b.Context(), pprof.Labels("step", "submit"), func(ctx context.Context) {
+			requireValue(round.Submit(ctx, trained))
+		})
 		ledger.EndRound(auditlog.OutcomeAborted)
 	}
 }

@@ -24,9 +24,9 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/submission"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -91,7 +91,8 @@ func NewClient(config Config) (*Client, error) {
 		return nil, errors.New("workstation.Config needs both Genesis and Key")
 	}
 	if config.SilenceTimeout < 0 {
-		return nil, fmt.Errorf("SilenceTimeout is %v, expected a positive duration, or 0 for the default", config.SilenceTimeout)
+		return nil, fmt.Errorf("SilenceTimeout is %v, expected a positive duration, or 0 for the default",
+			config.SilenceTimeout)
 	}
 	hospital, err := findHospital(config)
 	if err != nil {
@@ -120,10 +121,15 @@ func NewClient(config Config) (*Client, error) {
 		return dialer.Dial(ctx, target.Address, target.Key)
 	}
 	return &Client{
-		genesis: config.Genesis, key: config.Key.private, hospital: hospital, history: history, bootstrapPeer: bootstrapPeer,
-		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		trust:  trust, trustSaver: trustSaver{save: config.SaveTrust},
-		pool: newPool(dial, hospital, dialer.SilenceTimeout),
+		genesis:       config.Genesis,
+		key:           config.Key.private,
+		hospital:      hospital,
+		history:       history,
+		bootstrapPeer: bootstrapPeer,
+		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		trust:         trust,
+		trustSaver:    trustSaver{save: config.SaveTrust},
+		pool:          newPool(dial, hospital, dialer.SilenceTimeout),
 
 		ownAddress: config.Address,
 	}, nil
@@ -133,13 +139,15 @@ func findHospital(config Config) (string, error) {
 	id, isFounder := config.Genesis.directory.FindWorkstation(config.Key.private.GetPublicKey())
 	if !isFounder {
 		if config.Hospital == "" {
-			return "", fmt.Errorf("the genesis file does not enroll key %s, so Config.Hospital is required", config.Key.GetPublicKey())
+			return "", fmt.Errorf("the genesis file does not enroll key %s, so Config.Hospital is required",
+				config.Key.GetPublicKey())
 		}
 		return config.Hospital, nil
 	}
 	enrolled := config.Genesis.membership.Workstations[id].Hospital
 	if config.Hospital != "" && config.Hospital != enrolled {
-		return "", fmt.Errorf("the hospital is %q, but key %s is enrolled in %q", config.Hospital, config.Key.GetPublicKey(), enrolled)
+		return "", fmt.Errorf("the hospital is %q, but key %s is enrolled in %q",
+			config.Hospital, config.Key.GetPublicKey(), enrolled)
 	}
 	return enrolled, nil
 }
@@ -187,7 +195,8 @@ func (client *Client) checkEnrollment(enrollment *protocol.Enrollment) error {
 	case enrollment == nil:
 		refusal.Reason = fmt.Sprintf("key %s is not enrolled as a workstation", key)
 	case enrollment.Hospital != client.hospital:
-		refusal.Reason = fmt.Sprintf("key %s is enrolled in hospital %q, expected %q", key, enrollment.Hospital, client.hospital)
+		refusal.Reason = fmt.Sprintf("key %s is enrolled in hospital %q, expected %q",
+			key, enrollment.Hospital, client.hospital)
 	case isFounder && enrollment.ID != id:
 		refusal.Reason = fmt.Sprintf("key %s is enrolled with ID %d, expected %d", key, enrollment.ID, id)
 	default:
@@ -204,7 +213,9 @@ func (client *Client) enterRound(opening *submission.Opening, response *protocol
 		if err != nil {
 			return nil, err
 		}
-		client.round = &Round{client: client, opening: opening, session: session, enrollment: *response.Enrollment, phase: response.Phase}
+		client.round = &Round{
+			client: client, opening: opening, session: session, enrollment: *response.Enrollment, phase: response.Phase,
+		}
 	}
 	return client.round, nil
 }
@@ -217,7 +228,8 @@ func (client *Client) getRoundTimeout() time.Duration {
 	if client.round != nil {
 		settings = &client.round.opening.Settings
 	}
-	return minStallTimeout + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout+settings.RoundPeriod+settings.GracePeriod)
+	return minStallTimeout + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout+settings.RoundPeriod+
+		settings.GracePeriod)
 }
 
 // GetReceipt waits until the workstation is credited in round, or returns an *OutcomeError once it cannot be.
@@ -228,13 +240,14 @@ func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, e
 		name: "get the receipt", round: round, stallTimeout: client.getRoundTimeout(),
 		proveRefusal: func(ctx context.Context, attempt *attempt) error { return attempt.proveNoCredit(ctx, round) },
 	}
-	receipt, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Receipt, error) {
-		response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetReceipt, Round: round})
-		if err != nil {
-			return nil, err
-		}
-		return client.verifyReceipt(response, round)
-	})
+	receipt, err := runWithFailover(ctx, client, options,
+		func(ctx context.Context, attempt *attempt) (*Receipt, error) {
+			response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetReceipt, Round: round})
+			if err != nil {
+				return nil, err
+			}
+			return client.verifyReceipt(response, round)
+		})
 	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && failure.Outcome == OutcomeRefused {
 		return nil, fmt.Errorf("round %d: %w: %s", round, ErrReceiptDenied, failure.Reason)
 	}

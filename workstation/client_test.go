@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safetensors"
-	"tavora.example/fedledger/internal/submission/ledgertest"
+	"tavora.example/fedledger/internal/testing/ledgertest"
 )
 
 // trainModel returns a copy of a flat model whose last parameter is value.
@@ -40,12 +40,14 @@ func TestRoundOverOneTLSConnection(t *testing.T) {
 	defer client.Close()
 	round := cluster.joinRound(1, client)[0]
 	receipt := requireValue(round.Submit(ctx, trainModel(requireValue(round.GetModel(ctx)), 0.5)))
-	if receipt.Round != 1 || receipt.Workstation != "workstation-0" || receipt.Hospital != "hospital-0" || receipt.SampleCount != testSampleCount {
+	if receipt.Round != 1 || receipt.Workstation != "workstation-0" || receipt.Hospital != "hospital-0" ||
+		receipt.SampleCount != testSampleCount {
 		t.Errorf("receipt is %+v", receipt)
 	}
 	cluster.EndRound(auditlog.OutcomePublished)
 	if result := requireValue(round.WaitForResult(ctx)); !result.IsPublished || connectionCount.Load() != 1 {
-		t.Errorf("result is %+v after %d connections, expected a published round after 1", result, connectionCount.Load())
+		t.Errorf("result is %+v after %d connections, expected a published round after 1",
+			result, connectionCount.Load())
 	}
 }
 
@@ -59,11 +61,13 @@ func TestReceiptVerifiesOfflineAcrossEpochs(t *testing.T) {
 		second := requireValue(cluster.joinRound(3, restarted)[0].Submit(t.Context(), cluster.Model))
 		again := requireValue(restarted.GetReceipt(t.Context(), 1))
 		if again.Entry != first.Entry || len(second.Epochs) != 2 {
-			t.Fatalf("the entry after a restart is %s with %d epochs, expected %s with 2", again.Entry, len(second.Epochs), first.Entry)
+			t.Fatalf("the entry after a restart is %s with %d epochs, expected %s with 2",
+				again.Entry, len(second.Epochs), first.Entry)
 		}
 		for _, receipt := range []*Receipt{first, again, second} {
 			var stored Receipt
-			if err := errors.Join(json.Unmarshal(requireValue(json.Marshal(receipt)), &stored), VerifyReceipt(cluster.genesis, &stored)); err != nil {
+			if err := errors.Join(json.Unmarshal(requireValue(json.Marshal(receipt)), &stored),
+				VerifyReceipt(cluster.genesis, &stored)); err != nil {
 				t.Error(err)
 			}
 		}
@@ -96,16 +100,19 @@ func TestRefusedUpdateLeavesTheSecretsUnused(t *testing.T) {
 			"trained model":     []byte("no safetensors file"),
 			"disk full":         cluster.Model,
 		} {
-			if _, err := round.Submit(t.Context(), trained); GetOutcome(err) != OutcomeRefused || !strings.Contains(err.Error(), reason) {
+			if _, err := round.Submit(t.Context(), trained); GetOutcome(err) != OutcomeRefused ||
+				!strings.Contains(err.Error(), reason) {
 				t.Errorf("error is %v, expected a refusal with %q", err, reason)
 			}
 		}
 		saveErr = nil
 		requireValue(round.Submit(t.Context(), cluster.Model))
-		if _, err := requireValue(client.WaitForRound(t.Context(), 0)).MaskEncoded(fillOnes); !errors.Is(err, ErrAlreadyMasked) {
+		if _, err := requireValue(client.WaitForRound(t.Context(), 0)).MaskEncoded(fillOnes); !errors.Is(err,
+			ErrAlreadyMasked) {
 			t.Errorf("error is %v, expected ErrAlreadyMasked", err)
 		}
-		if uploadCount, downloadCount := len(cluster.listReceivers(protocol.FinishUpload)), len(cluster.listReceivers(protocol.GetArtifact)); uploadCount != 1 || downloadCount != 1 {
+		if uploadCount, downloadCount := len(cluster.listReceivers(protocol.FinishUpload)),
+			len(cluster.listReceivers(protocol.GetArtifact)); uploadCount != 1 || downloadCount != 1 {
 			t.Errorf("%d uploads and %d downloads, expected 1 of each", uploadCount, downloadCount)
 		}
 	})
@@ -141,7 +148,8 @@ func TestRepeatedUpdate(t *testing.T) {
 				cluster.setBehavior(restrictTo(beStalled, protocol.GetReceipt), cluster.listOrder()...)
 			}
 			// The repeat follows a restart, has another scale since the roster is larger, and has other metadata.
-			round = cluster.joinRound(2, cluster.newClient(0, Config{History: saved}), cluster.newClient(1, Config{}))[0]
+			round = cluster.joinRound(2, cluster.newClient(0, Config{History: saved}),
+				cluster.newClient(1, Config{}))[0]
 			file := requireValue(safetensors.Parse(trained))
 			file.Metadata["saved_at"] = "later"
 			_, err := round.Submit(t.Context(), requireValue(safetensors.Encode(file)))
@@ -160,7 +168,8 @@ func TestConcurrentSubmissionsShareAReceipt(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
 		update, order := cluster.prepareUpdate(), cluster.listOrder()
 		cluster.setBehavior(refuseWith(protocol.RefusalLate), order[3])
-		if _, err := update.SubmitTo(t.Context(), order[3]); GetOutcome(err) != OutcomeUnknown || len(cluster.listReceivers(protocol.BeginUpload)) != 1 {
+		if _, err := update.SubmitTo(t.Context(), order[3]); GetOutcome(err) != OutcomeUnknown ||
+			len(cluster.listReceivers(protocol.BeginUpload)) != 1 {
 			t.Errorf("error is %v, expected one attempt with an unknown outcome", err)
 		}
 		var receipts [2]*Receipt
@@ -188,7 +197,8 @@ func TestConcurrentSubmissionsShareAReceipt(t *testing.T) {
 func TestUnenrolledKeyIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newCluster(t, 4, 1).newClient(1, Config{Hospital: "hospital-1"})
-		if _, err := client.WaitForRound(t.Context(), 1); GetOutcome(err) != OutcomeRefused || !strings.Contains(err.Error(), "not enrolled") {
+		if _, err := client.WaitForRound(t.Context(), 1); GetOutcome(err) != OutcomeRefused ||
+			!strings.Contains(err.Error(), "not enrolled") {
 			t.Errorf("error is %v, expected a refusal", err)
 		}
 	})

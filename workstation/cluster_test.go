@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/submission/ledgertest"
+	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -32,7 +32,9 @@ func requireValue[T any](value T, err error) T {
 }
 
 // behavior replaces a validator's handling of a request. serve returns the honest response.
-type behavior func(ctx context.Context, request *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error)
+type behavior func(
+	ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+) (*protocol.Response, error)
 
 func beDead(context.Context, *protocol.Request, func() *protocol.Response) (*protocol.Response, error) {
 	return nil, errors.New("connection refused")
@@ -71,7 +73,9 @@ func editResponse(edit func(*protocol.Response)) behavior {
 
 // restrictTo limits faulty to operations.
 func restrictTo(faulty behavior, operations ...protocol.Operation) behavior {
-	return func(ctx context.Context, request *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+	return func(
+		ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+	) (*protocol.Response, error) {
 		if slices.Contains(operations, request.Operation) {
 			return faulty(ctx, request, serve)
 		}
@@ -102,14 +106,17 @@ func newCluster(t *testing.T, hospitalCount, workstationCount int) *cluster {
 }
 
 func (cluster *cluster) newClient(id int, config Config) *Client {
-	config.Genesis, config.Key = cluster.genesis, NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(id)))
+	config.Genesis, config.Key = cluster.genesis,
+		NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(id)))
 	client := requireValue(NewClient(config))
 	client.pool.dial = func(ctx context.Context, target validator) (connection, error) {
 		cluster.mutex.Lock()
 		cluster.dialCount++
 		cluster.openCount++
 		cluster.mutex.Unlock()
-		return &fakeConnection{cluster: cluster, hospital: target.Hospital, session: cluster.OpenSession(client.key.GetPublicKey())}, ctx.Err()
+		return &fakeConnection{
+			cluster: cluster, hospital: target.Hospital, session: cluster.OpenSession(client.key.GetPublicKey()),
+		}, ctx.Err()
 	}
 	cluster.t.Cleanup(func() {
 		client.Close()
@@ -121,7 +128,8 @@ func (cluster *cluster) newClient(id int, config Config) *Client {
 // listOrder returns the failover order of hospital 0 in round 1.
 func (cluster *cluster) listOrder() (hospitals []string) {
 	domain := wire.Domain{Ledger: cluster.genesis.committee.Ledger, Round: 1}
-	for _, target := range orderValidators(cluster.genesis.newTrust().GetValidators(), domain, ledgertest.FormatHospital(0)) {
+	for _, target := range orderValidators(cluster.genesis.newTrust().GetValidators(), domain,
+		ledgertest.FormatHospital(0)) {
 		hospitals = append(hospitals, target.Hospital)
 	}
 	return hospitals
@@ -177,7 +185,9 @@ type fakeConnection struct {
 	isClosed     bool
 }
 
-func (fake *fakeConnection) CallWithBody(ctx context.Context, request *protocol.Request, bodyLength int, body io.WriterTo) (*protocol.Response, error) {
+func (fake *fakeConnection) CallWithBody(
+	ctx context.Context, request *protocol.Request, bodyLength int, body io.WriterTo,
+) (*protocol.Response, error) {
 	var buffer bytes.Buffer
 	if body != nil {
 		requireValue(body.WriteTo(&buffer))
@@ -193,7 +203,9 @@ func (fake *fakeConnection) CallWithBody(ctx context.Context, request *protocol.
 	if faulty == nil {
 		faulty = editResponse(func(*protocol.Response) {})
 	}
-	response, err := faulty(ctx, request, func() *protocol.Response { return fake.session.HandleRequest(ctx, request, buffer.Bytes()) })
+	response, err := faulty(ctx, request, func() *protocol.Response {
+		return fake.session.HandleRequest(ctx, request, buffer.Bytes())
+	})
 	if err == nil && response != nil && len(response.Body) > fake.maxBodyBytes {
 		err = transport.ErrInvalidFrame
 	}

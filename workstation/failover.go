@@ -19,7 +19,8 @@ import (
 const (
 	// minStallTimeout is long enough that load alone does not send a request to a second validator.
 	minStallTimeout = 30 * time.Second
-	// The stall timeout doubles for each stalled attempt that is still open, since then the ledger itself is likely slow.
+	// The stall timeout doubles for each stalled attempt that is still open, since then the ledger itself is likely
+	// slow.
 	maxStallDoublings = 10
 	// Each failed attempt after the first adds retryDelayStep to the delay before the next.
 	retryDelayStep = 20 * time.Millisecond
@@ -79,9 +80,14 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 	ctx, cancel := client.pool.bindContext(ctx)
 	defer cancel()
 	state := &failover{
-		operation: options, client: client, lastFailure: errors.New("no validator has answered"),
-		open: map[identity.PublicKey]bool{}, refused: map[identity.PublicKey]bool{}, failed: map[identity.PublicKey]bool{},
-		reserved: map[identity.PublicKey]bool{}, workerCount: 1,
+		operation:   options,
+		client:      client,
+		lastFailure: errors.New("no validator has answered"),
+		open:        map[identity.PublicKey]bool{},
+		refused:     map[identity.PublicKey]bool{},
+		failed:      map[identity.PublicKey]bool{},
+		reserved:    map[identity.PublicKey]bool{},
+		workerCount: 1,
 	}
 	run = withProofRequest(state, run)
 	answers, stalls := make(chan answer), make(chan struct{})
@@ -166,7 +172,14 @@ func (state *failover) openAttempt(target validator, reportStall func()) *attemp
 	}
 	doublings := min(max(0, len(state.open)-state.workerCount+1), maxStallDoublings)
 	state.open[target.Key] = true
-	opened := &attempt{client: state.client, target: target, failover: state, reportStall: reportStall, expired: make(chan struct{}), stallDoublings: doublings}
+	opened := &attempt{
+		client:         state.client,
+		target:         target,
+		failover:       state,
+		reportStall:    reportStall,
+		expired:        make(chan struct{}),
+		stallDoublings: doublings,
+	}
 	opened.followsRefusal = state.refused[target.Key]
 	opened.stallTimer = time.AfterFunc(state.stallTimeout<<doublings, sync.OnceFunc(func() {
 		close(opened.expired)
@@ -218,13 +231,16 @@ func (state *failover) waitForValidator(ctx context.Context) (target validator, 
 // listGuestCandidates returns the validators of other hospitals that may be tried now, in order.
 func (state *failover) listGuestCandidates() []validator {
 	candidates, _ := state.listCandidates()
-	return slices.DeleteFunc(candidates, func(candidate validator) bool { return candidate.Hospital == state.client.hospital })
+	return slices.DeleteFunc(candidates, func(candidate validator) bool {
+		return candidate.Hospital == state.client.hospital
+	})
 }
 
 // listCandidates returns the validators that may be tried now, in order, and whether to keep that order strictly.
 func (state *failover) listCandidates() (candidates []validator, isStrict bool) {
 	client := state.client
-	order := orderValidators(client.trust.GetValidators(), wire.Domain{Ledger: client.genesis.committee.Ledger, Round: state.round}, client.hospital)
+	order := orderValidators(client.trust.GetValidators(),
+		wire.Domain{Ledger: client.genesis.committee.Ledger, Round: state.round}, client.hospital)
 	if client.bootstrapPeer != nil && client.trust.GetLatestRound() == 0 {
 		order = slices.Insert(order, 0, *client.bootstrapPeer) // The first opening states the current addresses.
 	}
@@ -248,7 +264,8 @@ func (state *failover) finishAttempt(ctx context.Context, attempt *attempt, err 
 		return false, nil
 	}
 	target := attempt.target
-	state.client.logger.Warn("attempt failed", "operation", state.name, "round", state.round, "hospital", target.Hospital, "error", err)
+	state.client.logger.Warn("attempt failed", "operation", state.name, "round", state.round,
+		"hospital", target.Hospital, "error", err)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	delete(state.open, target.Key)

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/submission"
-	"tavora.example/fedledger/internal/submission/ledgertest"
+	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -35,10 +35,13 @@ func TestHospitalSharesAGatewayAfterOneSilenceTimeout(t *testing.T) {
 		runSimulated(t, name, func(t *testing.T) {
 			cluster := newCluster(t, 60, 121)
 			order := cluster.listOrder()
-			rounds := cluster.joinRound(1, cluster.newClient(0, Config{}), cluster.newClient(60, Config{}), cluster.newClient(120, Config{}))
+			rounds := cluster.joinRound(1, cluster.newClient(0, Config{}), cluster.newClient(60, Config{}),
+				cluster.newClient(120, Config{}))
 			cluster.setBehavior(test.faulty, order[:19]...)
 			// The next gateway is slower than all later ones.
-			cluster.setBehavior(restrictTo(editResponse(func(*protocol.Response) { time.Sleep(400 * time.Millisecond) }), protocol.GetStatus), order[19])
+			cluster.setBehavior(restrictTo(editResponse(func(*protocol.Response) {
+				time.Sleep(400 * time.Millisecond)
+			}), protocol.GetStatus), order[19])
 			start := time.Now()
 			var submitting sync.WaitGroup
 			for _, round := range rounds {
@@ -46,8 +49,10 @@ func TestHospitalSharesAGatewayAfterOneSilenceTimeout(t *testing.T) {
 			}
 			submitting.Wait()
 			t.Logf("receipts after %v", time.Since(start))
-			if actual := cluster.listReceivers(protocol.FinishUpload); !slices.Equal(actual, slices.Repeat(order[19:20], 3)) || time.Since(start) > test.maxDuration {
-				t.Errorf("uploads went to %v within %v, expected %s within %v", actual, time.Since(start), order[19], test.maxDuration)
+			if actual := cluster.listReceivers(protocol.FinishUpload); !slices.Equal(actual,
+				slices.Repeat(order[19:20], 3)) || time.Since(start) > test.maxDuration {
+				t.Errorf("uploads went to %v within %v, expected %s within %v",
+					actual, time.Since(start), order[19], test.maxDuration)
 			}
 			cluster.EndRound(auditlog.OutcomePublished)
 			start = time.Now()
@@ -77,7 +82,8 @@ func TestFailoverOrdersFormALatinSquare(t *testing.T) {
 	for row, own := range validators {
 		order := orderValidators(validators, wire.Domain{Round: 1}, own.Hospital)
 		if order[0] != own || slices.Equal(order, orderValidators(validators, wire.Domain{Round: 2}, own.Hospital)) {
-			t.Errorf("the order of %s is %v, expected its own validator first and another order in round 2", own.Hospital, order)
+			t.Errorf("the order of %s is %v, expected its own validator first and another order in round 2",
+				own.Hospital, order)
 		}
 		for column, value := range order {
 			rows[cell{row, value}], columns[cell{column, value}] = true, true
@@ -90,7 +96,8 @@ func TestFailoverOrdersFormALatinSquare(t *testing.T) {
 
 func TestEveryPhaseSurvivesFaultyGateways(t *testing.T) {
 	operations := []protocol.Operation{
-		protocol.GetOpening, protocol.GetArtifact, protocol.GetRoster, protocol.BeginUpload, protocol.FinishUpload, protocol.Countersign, protocol.GetResult,
+		protocol.GetOpening, protocol.GetArtifact, protocol.GetRoster, protocol.BeginUpload, protocol.FinishUpload,
+		protocol.Countersign, protocol.GetResult,
 	}
 	withCheckIn := append([]protocol.Operation{protocol.SubmitCheckIn}, operations...)
 	for name, faulty := range map[string]behavior{
@@ -104,7 +111,9 @@ func TestEveryPhaseSurvivesFaultyGateways(t *testing.T) {
 		"false refusal":       restrictTo(refuseWith(protocol.RefusalInvalid), withCheckIn...),
 		"false abort":         restrictTo(refuseWith(protocol.RefusalAborted), withCheckIn...),
 		"unknown code":        restrictTo(refuseWith("other"), withCheckIn...),
-		"empty":               restrictTo(editResponse(func(response *protocol.Response) { *response = protocol.Response{} }), operations...),
+		"empty": restrictTo(editResponse(func(response *protocol.Response) {
+			*response = protocol.Response{}
+		}), operations...),
 		"false epoch": editResponse(func(response *protocol.Response) {
 			response.Epochs = []auditlog.Proof{{Entry: `{"type":"epoch","epoch":2}`}}
 		}),
@@ -118,7 +127,8 @@ func TestEveryPhaseSurvivesFaultyGateways(t *testing.T) {
 		"false enrollment": restrictTo(editResponse(func(response *protocol.Response) {
 			response.Enrollment = &protocol.Enrollment{ID: 1, Hospital: "hospital-0"}
 		}), protocol.GetOpening),
-		"false batch": restrictTo(editResponse(func(response *protocol.Response) { response.Commitment.Members = nil }), protocol.FinishUpload),
+		"false batch": restrictTo(editResponse(func(response *protocol.Response) { response.Commitment.Members = nil }),
+			protocol.FinishUpload),
 	} {
 		runSimulated(t, name, func(t *testing.T) {
 			cluster := newCluster(t, 7, 2)
@@ -129,7 +139,8 @@ func TestEveryPhaseSurvivesFaultyGateways(t *testing.T) {
 				t.Fatalf("no valid receipt: %v", err)
 			}
 			cluster.EndRound(auditlog.OutcomePublished)
-			if result, err := round.WaitForResult(t.Context()); err != nil || !result.IsPublished || result.ContributionCount != 1 {
+			if result, err := round.WaitForResult(t.Context()); err != nil || !result.IsPublished ||
+				result.ContributionCount != 1 {
 				t.Errorf("result is %v with error %v, expected one published contribution", result, err)
 			}
 		})
@@ -143,14 +154,18 @@ func TestMissedReceiptTimeAddsAnAttempt(t *testing.T) {
 		cluster.setBehavior(restrictTo(beStalled, protocol.Countersign), order[0])
 		start := time.Now()
 		requireValue(update.Submit(t.Context()))
-		if actual := cluster.listReceivers(protocol.FinishUpload); !slices.Equal(actual, order[:2]) || time.Since(start).Round(time.Second) != ledgertest.ReceiptWithin {
-			t.Errorf("uploads went to %v within %v, expected %v after %v", actual, time.Since(start), order[:2], ledgertest.ReceiptWithin)
+		if actual := cluster.listReceivers(protocol.FinishUpload); !slices.Equal(actual, order[:2]) ||
+			time.Since(start).Round(time.Second) != ledgertest.ReceiptWithin {
+			t.Errorf("uploads went to %v within %v, expected %v after %v",
+				actual, time.Since(start), order[:2], ledgertest.ReceiptWithin)
 		}
 	})
 	runSimulated(t, "the first gateway answers after all", func(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
 		update, order := cluster.prepareUpdate(), cluster.listOrder()
-		cluster.setBehavior(restrictTo(editResponse(func(*protocol.Response) { time.Sleep(2 * ledgertest.ReceiptWithin) }), protocol.FinishUpload), order[0])
+		cluster.setBehavior(restrictTo(editResponse(func(*protocol.Response) {
+			time.Sleep(2 * ledgertest.ReceiptWithin)
+		}), protocol.FinishUpload), order[0])
 		cluster.setBehavior(restrictTo(beStalled, protocol.FinishUpload), order[1:]...)
 		requireValue(update.Submit(t.Context()))
 		if actual := cluster.listReceivers(protocol.FinishUpload); !slices.Equal(actual, order[:2]) {
@@ -161,7 +176,9 @@ func TestMissedReceiptTimeAddsAnAttempt(t *testing.T) {
 		cluster := newCluster(t, 7, 1)
 		update, order := cluster.prepareUpdate(), cluster.listOrder()
 		cluster.setBehavior(beDead, order[0])
-		cluster.setBehavior(func(ctx context.Context, request *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+		cluster.setBehavior(func(
+			ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+		) (*protocol.Response, error) {
 			if request.Operation == protocol.BeginUpload {
 				return &protocol.Response{ReceiptWithin: 1 << 62}, nil
 			}
@@ -169,7 +186,8 @@ func TestMissedReceiptTimeAddsAnAttempt(t *testing.T) {
 		}, order[1])
 		start := time.Now()
 		requireValue(update.Submit(t.Context()))
-		if expected := submission.GetMaxReceiptWithin(&cluster.Genesis.Membership.Settings, false); time.Since(start).Round(time.Second) != expected {
+		if expected := submission.GetMaxReceiptWithin(&cluster.Genesis.Membership.Settings,
+			false); time.Since(start).Round(time.Second) != expected {
 			t.Errorf("the receipt took %v, expected %v", time.Since(start), expected)
 		}
 	})
@@ -195,8 +213,10 @@ func TestSubmitOutlastsATotalOutage(t *testing.T) {
 			delay, probeCount := time.Since(start)-outage, len(cluster.listReceivers(protocol.GetStatus))
 			t.Logf("receipt %v after the outage, with %d probes", delay, probeCount)
 			// Two probes follow each backoff, which is at least half of maxBackoff after the first four.
-			if maxProbeCount := 2*len(order) + 2*int(outage/(maxBackoff/2)); delay > 2*maxBackoff+2*silenceTimeout || probeCount > maxProbeCount {
-				t.Errorf("the receipt came %v after the outage, with %d probes of at most %d", delay, probeCount, maxProbeCount)
+			if maxProbeCount := 2*len(order) + 2*int(outage/(maxBackoff/2)); delay > 2*maxBackoff+2*silenceTimeout ||
+				probeCount > maxProbeCount {
+				t.Errorf("the receipt came %v after the outage, with %d probes of at most %d",
+					delay, probeCount, maxProbeCount)
 			}
 		})
 	}
@@ -212,11 +232,13 @@ func TestLateNeedsMoreValidatorsThanCanLie(t *testing.T) {
 		cluster.setBehavior(beDead, order[3:]...)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, err := update.Submit(ctx); GetOutcome(err) != OutcomeUnknown || !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := update.Submit(ctx); GetOutcome(err) != OutcomeUnknown ||
+			!errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("with 3 refusals the error is %v, expected a timeout", err)
 		}
 		cluster.setBehavior(withholdResult, order[9])
-		if _, err := update.Submit(t.Context()); GetOutcome(err) != OutcomeLate || !strings.Contains(err.Error(), "the round has ended") {
+		if _, err := update.Submit(t.Context()); GetOutcome(err) != OutcomeLate ||
+			!strings.Contains(err.Error(), "the round has ended") {
 			t.Errorf("with 4 refusals the error is %v, expected late with the reason", err)
 		}
 		if uploads := cluster.listReceivers(protocol.FinishUpload); len(uploads) > 0 {
@@ -231,14 +253,20 @@ func TestCountersignedBatchIsAwaitedAfterTheDeadline(t *testing.T) {
 			finalizeBatch()
 			cluster.EndRound(auditlog.OutcomeAborted)
 		},
-		OutcomeLate:         func(cluster *cluster, _ func() *protocol.Response) { cluster.EndRound(auditlog.OutcomePublished) },
-		OutcomeRoundAborted: func(cluster *cluster, _ func() *protocol.Response) { cluster.EndRound(auditlog.OutcomeAborted) },
+		OutcomeLate: func(cluster *cluster, _ func() *protocol.Response) {
+			cluster.EndRound(auditlog.OutcomePublished)
+		},
+		OutcomeRoundAborted: func(cluster *cluster, _ func() *protocol.Response) {
+			cluster.EndRound(auditlog.OutcomeAborted)
+		},
 	} {
 		runSimulated(t, string(outcome), func(t *testing.T) {
 			cluster := newCluster(t, 4, 1)
 			update, order := cluster.prepareUpdate(), cluster.listOrder()
 			cluster.setBehavior(restrictTo(refuseWith(protocol.RefusalLate), protocol.BeginUpload), order[1:]...)
-			cluster.setBehavior(restrictTo(func(_ context.Context, _ *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+			cluster.setBehavior(restrictTo(func(
+				_ context.Context, _ *protocol.Request, serve func() *protocol.Response,
+			) (*protocol.Response, error) {
 				cluster.setBehavior(beDead, order[0])
 				time.AfterFunc(10*time.Second, func() { finishRound(cluster, serve) })
 				return nil, errors.New("connection reset")
@@ -253,7 +281,9 @@ func TestCountersignedBatchIsAwaitedAfterTheDeadline(t *testing.T) {
 func TestCertifiedAnswerNeedsOneValidator(t *testing.T) {
 	for outcome, endCheckIn := range map[Outcome]func(*cluster){
 		OutcomeRoundAborted: func(cluster *cluster) { cluster.EndRound(auditlog.OutcomeAborted) },
-		OutcomeLate:         func(cluster *cluster) { cluster.SealRoster(func(roster *protocol.Roster) { roster.Members = nil }) },
+		OutcomeLate: func(cluster *cluster) {
+			cluster.SealRoster(func(roster *protocol.Roster) { roster.Members = nil })
+		},
 	} {
 		runSimulated(t, string(outcome), func(t *testing.T) {
 			cluster := newCluster(t, 4, 1)
@@ -263,7 +293,8 @@ func TestCertifiedAnswerNeedsOneValidator(t *testing.T) {
 			}
 			endCheckIn(cluster)
 			if _, err := round.WaitForRoster(t.Context()); GetOutcome(err) != outcome || cluster.dialCount != 1 {
-				t.Errorf("error is %v after %d connections, expected outcome %s after 1", err, cluster.dialCount, outcome)
+				t.Errorf("error is %v after %d connections, expected outcome %s after 1",
+					err, cluster.dialCount, outcome)
 			}
 		})
 	}
@@ -273,20 +304,26 @@ func TestLostConnectionReturnsToTheOwnGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
 		update, own := cluster.prepareUpdate(), cluster.listOrder()[0]
-		cluster.setBehavior(restrictTo(func(_ context.Context, _ *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+		cluster.setBehavior(restrictTo(func(
+			_ context.Context, _ *protocol.Request, serve func() *protocol.Response,
+		) (*protocol.Response, error) {
 			serve()
 			return nil, errors.New("connection reset")
 		}, protocol.Countersign), own)
 		requireValue(update.Submit(t.Context()))
-		if begun, uploaded := cluster.listReceivers(protocol.BeginUpload), cluster.listReceivers(protocol.FinishUpload); !slices.Equal(begun, []string{own, own}) || len(uploaded) != 1 {
+		if begun, uploaded := cluster.listReceivers(protocol.BeginUpload),
+			cluster.listReceivers(protocol.FinishUpload); !slices.Equal(begun, []string{own, own}) ||
+			len(uploaded) != 1 {
 			t.Errorf("attempts went to %v with %d uploads, expected two to %s with one", begun, len(uploaded), own)
 		}
 	})
 }
 
 func TestFindAgreedRefusal(t *testing.T) {
-	late, aborted := protocol.Refusal{Code: protocol.RefusalLate, Reason: "deadline"}, protocol.Refusal{Code: protocol.RefusalAborted}
-	falseReason, invalid := protocol.Refusal{Code: protocol.RefusalLate, Reason: "false"}, protocol.Refusal{Code: protocol.RefusalInvalid}
+	late := protocol.Refusal{Code: protocol.RefusalLate, Reason: "deadline"}
+	aborted := protocol.Refusal{Code: protocol.RefusalAborted}
+	falseReason := protocol.Refusal{Code: protocol.RefusalLate, Reason: "false"}
+	invalid := protocol.Refusal{Code: protocol.RefusalInvalid}
 	for _, test := range []struct {
 		refusals []protocol.Refusal
 		expected *protocol.Refusal
@@ -296,7 +333,8 @@ func TestFindAgreedRefusal(t *testing.T) {
 		{[]protocol.Refusal{falseReason, late, late}, &late},
 		{[]protocol.Refusal{invalid, late, aborted, late, aborted}, &late},
 	} {
-		if actual := findAgreedRefusal(test.refusals, 3); (actual == nil) != (test.expected == nil) || actual != nil && *actual != *test.expected {
+		if actual := findAgreedRefusal(test.refusals, 3); (actual == nil) != (test.expected == nil) ||
+			actual != nil && *actual != *test.expected {
 			t.Errorf("%v: result is %v, expected %v", test.refusals, actual, test.expected)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/submission/ledgertest"
+	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/transport"
 )
 
@@ -116,7 +116,9 @@ func TestRefusedUploadEndsWithItsRound(t *testing.T) {
 
 func TestOwnValidatorIsAskedAgainAfterARefusal(t *testing.T) {
 	for _, isBootstrapPeer := range []bool{false, true} {
-		runFirewalled(t, fmt.Sprint("isBootstrapPeer=", isBootstrapPeer), func(t *testing.T, cluster firewalledCluster) {
+		runFirewalled(t, fmt.Sprint("isBootstrapPeer=", isBootstrapPeer), func(
+			t *testing.T, cluster firewalledCluster,
+		) {
 			var config Config
 			target := cluster.ownHospital
 			if isBootstrapPeer {

@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/submission"
 )
 
 // Genesis is the root of trust of a ledger. It is immutable, so any number of clients can share it.

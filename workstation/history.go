@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"tavora.example/fedledger/internal/submission"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -66,7 +66,8 @@ func (history *history) addRecord(record historyRecord) error {
 			continue
 		}
 		if earlier.Content == record.Content {
-			return fmt.Errorf("%w: round %d has summed it, or may have; train with a new random seed", ErrRepeatedUpdate, earlier.Round)
+			return fmt.Errorf("%w: round %d has summed it, or may have; train with a new random seed",
+				ErrRepeatedUpdate, earlier.Round)
 		}
 		records = append(records, earlier)
 	}
@@ -84,7 +85,8 @@ func (history *history) addRecord(record historyRecord) error {
 	return nil
 }
 
-// listUnresolvedRounds returns the rounds before that of opening that may or may not have summed an update of its model.
+// listUnresolvedRounds returns the rounds before that of opening that may or may not have summed an update of its
+// model.
 func (history *history) listUnresolvedRounds(opening *submission.Opening) []uint64 {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
@@ -101,7 +103,9 @@ func (history *history) listUnresolvedRounds(opening *submission.Opening) []uint
 func (history *history) resolveRound(round uint64, isSummed bool) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
-	switch position := slices.IndexFunc(history.records, func(record historyRecord) bool { return record.Round == round }); {
+	switch position := slices.IndexFunc(history.records, func(record historyRecord) bool {
+		return record.Round == round
+	}); {
 	case position < 0:
 	case isSummed:
 		history.records[position].IsSummed = true

@@ -8,10 +8,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"tavora.example/fedledger/internal/field"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/safetensors"
-	"tavora.example/fedledger/internal/submission"
+	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -35,7 +35,8 @@ func takeBuffer(length int) *[]int32 {
 func (round *Round) Mask(trained []byte) (*Update, error) {
 	global := round.getCachedModel()
 	if global == nil {
-		return nil, fmt.Errorf("the client does not hold the model of round %d: call GetModel before Mask", round.GetNumber())
+		return nil, fmt.Errorf("the client does not hold the model of round %d: call GetModel before Mask",
+			round.GetNumber())
 	}
 	return round.maskBuffer(func(encoded []int32, weight model.Weight, content io.Writer) error {
 		if err := round.opening.Manifest.EncodeUpdate(encoded, global, trained, weight); err != nil {
@@ -57,7 +58,9 @@ func (round *Round) MaskEncoded(fill func(encoded []int32)) (*Update, error) {
 }
 
 // maskBuffer masks what encode writes to encoded. encode also writes the bytes that identify a repeat to content.
-func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight, content io.Writer) error) (*Update, error) {
+func (round *Round) maskBuffer(
+	encode func(encoded []int32, weight model.Weight, content io.Writer) error,
+) (*Update, error) {
 	weight, err := round.session.GetWeight()
 	if err != nil {
 		return nil, err
@@ -70,7 +73,9 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight,
 		masked, err = round.session.Mask(*buffer, func() error {
 			// The domain has no round, because a repeat is by definition in another one.
 			digest := wire.Domain{Ledger: round.opening.Domain.Ledger}.Hash("update-content", content.Sum64())
-			return round.client.history.addRecord(historyRecord{Round: round.GetNumber(), Model: round.opening.Model, Content: digest})
+			return round.client.history.addRecord(historyRecord{
+				Round: round.GetNumber(), Model: round.opening.Model, Content: digest,
+			})
 		})
 	}
 	if err != nil {

@@ -28,7 +28,8 @@ const (
 var ErrClosed = errors.New("the client is closed")
 
 // ErrReceiptDenied reports that validators refuse to say whether a workstation is credited. The audit log says it.
-var ErrReceiptDenied = errors.New("the validators refuse the request for the receipt, so the update may or may not be credited")
+var ErrReceiptDenied = errors.New("the validators refuse the request for the receipt, so the update may or may not " +
+	"be credited")
 
 // OutcomeError is a final negative answer. It rests on a local check, on an entry that a quorum has signed, or on
 // the refusals of more validators than can be Byzantine; one validator's word never causes it. Behind a firewall, the

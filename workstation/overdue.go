@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/timescale"
 )
 
 // Once a batch is countersigned, an honest gateway needs only to disperse it and to have it finalized. These constants
@@ -42,7 +42,7 @@ type failoverPlan struct {
 // remainingCount members, this one included, are at its position or later. lastBatchTime is the gateway's in an earlier
 // round, or 0; with it, a slow hospital does not start uploads in vain again.
 func planFailover(gracePeriod, lastBatchTime time.Duration, sizeBytes, remainingCount int) failoverPlan {
-	countersignAfter := max(gracePeriod, addMargin(timescale.ComputeSlowLinkTime(dispersalFactor*sizeBytes)))
+	countersignAfter := max(gracePeriod, addMargin(host.ComputeSlowLinkTime(dispersalFactor*sizeBytes)))
 	uploadTime := time.Duration(sizeBytes) * time.Second / fastLinkBytesPerSecond
 	uploadAfter := countersignAfter - uploadLeadTime - time.Duration(remainingCount)*uploadTime
 	return failoverPlan{
@@ -57,8 +57,11 @@ func (update *Update) planFailover(attempt *attempt, members []protocol.BatchMem
 	if attempt.isAtOwnGateway() {
 		lastBatchTime = time.Duration(round.client.ownBatchNanoseconds.Load())
 	}
-	position := slices.IndexFunc(members, func(member protocol.BatchMember) bool { return member.Workstation == round.enrollment.ID })
-	return planFailover(time.Duration(round.opening.Settings.GracePeriod), lastBatchTime, update.masked.GetSizeBytes(), len(members)-position)
+	position := slices.IndexFunc(members, func(member protocol.BatchMember) bool {
+		return member.Workstation == round.enrollment.ID
+	})
+	return planFailover(time.Duration(round.opening.Settings.GracePeriod), lastBatchTime, update.masked.GetSizeBytes(),
+		len(members)-position)
 }
 
 func addMargin(duration time.Duration) time.Duration { return duration + duration/2 }
@@ -81,7 +84,9 @@ func (attempt *attempt) watchBatch(ctx context.Context, plan failoverPlan) (stop
 	failed := make(chan struct{})
 	if attempt.isAtOwnGateway() {
 		state.mutex.Lock()
-		state.ownBatch = &countersignedBatch{exclusiveUntil: committedAt.Add(plan.countersignAfter), failed: failed, expired: attempt.expired}
+		state.ownBatch = &countersignedBatch{
+			exclusiveUntil: committedAt.Add(plan.countersignAfter), failed: failed, expired: attempt.expired,
+		}
 		state.mutex.Unlock()
 	}
 	var watching sync.WaitGroup

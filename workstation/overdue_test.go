@@ -19,12 +19,15 @@ const statedTime = 2 * time.Minute
 
 // reportMedian is an honest validator that reports median.
 func reportMedian(median time.Duration) behavior {
-	return restrictTo(editResponse(func(response *protocol.Response) { response.Status.MedianBatchTime = median }), protocol.GetStatus)
+	return restrictTo(editResponse(func(response *protocol.Response) { response.Status.MedianBatchTime = median }),
+		protocol.GetStatus)
 }
 
 // stateLongTime is a gateway that states statedTime, and handles countersignatures with afterCommitment.
 func stateLongTime(afterCommitment behavior) behavior {
-	return func(ctx context.Context, request *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+	return func(
+		ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+	) (*protocol.Response, error) {
 		if request.Operation == protocol.BeginUpload {
 			return &protocol.Response{ReceiptWithin: statedTime}, nil
 		}
@@ -40,7 +43,9 @@ func answerAfter(delay time.Duration) behavior {
 }
 
 func failAfter(delay time.Duration) behavior {
-	return func(ctx context.Context, request *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+	return func(
+		ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+	) (*protocol.Response, error) {
 		time.Sleep(delay)
 		return beDead(ctx, request, serve)
 	}
@@ -49,7 +54,9 @@ func failAfter(delay time.Duration) behavior {
 // rebuildForever repeats its commitment every second.
 func rebuildForever() behavior {
 	var commitment *protocol.BatchCommitment
-	return func(ctx context.Context, request *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+	return func(
+		ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+	) (*protocol.Response, error) {
 		if request.Operation == protocol.Countersign {
 			time.Sleep(time.Second)
 			return &protocol.Response{Commitment: commitment}, nil
@@ -71,16 +78,31 @@ func TestOverdueBatchStartsAFailover(t *testing.T) {
 		// uploadIndexes is in the hospital's order.
 		uploadIndexes []int
 	}{
-		"stalled":                  {stateLongTime(beStalled), nil, healthyMedian, gracePeriod, []int{0, 1}},
-		"rebuilt without end":      {rebuildForever(), nil, healthyMedian, gracePeriod, []int{0, 1}},
-		"failed before its time":   {stateLongTime(failAfter(9 * time.Second)), nil, healthyMedian, 9 * time.Second, []int{0, 1}},
-		"silent witness":           {stateLongTime(beStalled), []behavior{beSilent}, healthyMedian, gracePeriod, []int{0, 2}},
-		"false high median":        {stateLongTime(beStalled), []behavior{reportMedian(math.MaxInt64)}, healthyMedian, gracePeriod, []int{0, 1}},
-		"stalled guest gateway":    {beDead, []behavior{stateLongTime(beStalled)}, healthyMedian, gracePeriod - uploadLeadTime, []int{1, 2}},
-		"stalled on a slow ledger": {stateLongTime(beStalled), nil, 20 * time.Second, overdueFactor * 20 * time.Second, []int{0, 1}},
-		"honest on a slow ledger":  {stateLongTime(answerAfter(50 * time.Second)), nil, 20 * time.Second, 50 * time.Second, []int{0}},
-		"unknown median":           {stateLongTime(answerAfter(50 * time.Second)), nil, 0, 50 * time.Second, []int{0}},
-		"false low median":         {stateLongTime(answerAfter(6 * time.Second)), []behavior{reportMedian(1)}, 6 * time.Second, 6 * time.Second, []int{0}},
+		"stalled":             {stateLongTime(beStalled), nil, healthyMedian, gracePeriod, []int{0, 1}},
+		"rebuilt without end": {rebuildForever(), nil, healthyMedian, gracePeriod, []int{0, 1}},
+		"failed before its time": {
+			stateLongTime(failAfter(9 * time.Second)), nil, healthyMedian, 9 * time.Second, []int{0, 1},
+		},
+		"silent witness": {
+			stateLongTime(beStalled), []behavior{beSilent}, healthyMedian, gracePeriod, []int{0, 2},
+		},
+		"false high median": {
+			stateLongTime(beStalled), []behavior{reportMedian(math.MaxInt64)}, healthyMedian, gracePeriod, []int{0, 1},
+		},
+		"stalled guest gateway": {
+			beDead, []behavior{stateLongTime(beStalled)}, healthyMedian, gracePeriod - uploadLeadTime, []int{1, 2},
+		},
+		"stalled on a slow ledger": {
+			stateLongTime(beStalled), nil, 20 * time.Second, overdueFactor * 20 * time.Second, []int{0, 1},
+		},
+		"honest on a slow ledger": {
+			stateLongTime(answerAfter(50 * time.Second)), nil, 20 * time.Second, 50 * time.Second, []int{0},
+		},
+		"unknown median": {stateLongTime(answerAfter(50 * time.Second)), nil, 0, 50 * time.Second, []int{0}},
+		"false low median": {
+			stateLongTime(answerAfter(6 * time.Second)), []behavior{reportMedian(1)}, 6 * time.Second,
+			6 * time.Second, []int{0},
+		},
 	} {
 		runSimulated(t, name, func(t *testing.T) {
 			cluster := newCluster(t, 7, 1)
@@ -98,7 +120,8 @@ func TestOverdueBatchStartsAFailover(t *testing.T) {
 			actual, elapsed := cluster.listReceivers(protocol.FinishUpload), time.Since(start)
 			t.Logf("receipt after %v, with %d probes", elapsed, len(cluster.listReceivers(protocol.GetStatus)))
 			if !slices.Equal(actual, expectedUploads) || (elapsed-test.expected).Abs() > time.Second/2 {
-				t.Errorf("uploads went to %v within %v, expected %v after %v", actual, elapsed, expectedUploads, test.expected)
+				t.Errorf("uploads went to %v within %v, expected %v after %v",
+					actual, elapsed, expectedUploads, test.expected)
 			}
 		})
 	}
@@ -111,14 +134,18 @@ func TestSlowOwnGatewayKeepsItsBatchExclusive(t *testing.T) {
 		cluster.setBehavior(reportMedian(time.Second), order...)
 		cluster.setBehavior(stateLongTime(answerAfter(9*time.Second)), order[0])
 		for round := uint64(1); round <= 2; round++ {
-			update := requireValue(cluster.joinRound(round, client)[0].MaskEncoded(func(encoded []int32) { encoded[0] = int32(round) }))
+			update := requireValue(cluster.joinRound(round, client)[0].MaskEncoded(func(encoded []int32) {
+				encoded[0] = int32(round)
+			}))
 			requireValue(update.Submit(t.Context()))
 			cluster.EndRound(auditlog.OutcomePublished)
 		}
-		if actual, expected := cluster.listReceivers(protocol.Countersign), []string{order[0], order[0]}; !slices.Equal(actual, expected) {
+		if actual, expected := cluster.listReceivers(protocol.Countersign),
+			[]string{order[0], order[0]}; !slices.Equal(actual, expected) {
 			t.Errorf("countersignatures went to %v, expected %v", actual, expected)
 		}
-		if actual, expected := cluster.listReceivers(protocol.FinishUpload), []string{order[0], order[1], order[0]}; !slices.Equal(actual, expected) {
+		if actual, expected := cluster.listReceivers(protocol.FinishUpload),
+			[]string{order[0], order[1], order[0]}; !slices.Equal(actual, expected) {
 			t.Errorf("uploads went to %v, expected %v: only round 1 has a second one", actual, expected)
 		}
 	})
@@ -135,8 +162,10 @@ func TestMembersOfAnOverdueBatchAreStaggered(t *testing.T) {
 		{sizeBytes, 37, failoverPlan{7840 * time.Millisecond, 10 * time.Second}},
 		{5 * sizeBytes, 37, failoverPlan{33200 * time.Millisecond, 36 * time.Second}},
 	} {
-		if actual := planFailover(10*time.Second, 0, test.sizeBytes, memberCount-test.position); actual != test.expected {
-			t.Errorf("position %d with %d bytes has plan %v, expected %v", test.position, test.sizeBytes, actual, test.expected)
+		if actual := planFailover(10*time.Second, 0, test.sizeBytes,
+			memberCount-test.position); actual != test.expected {
+			t.Errorf("position %d with %d bytes has plan %v, expected %v",
+				test.position, test.sizeBytes, actual, test.expected)
 		}
 	}
 }
@@ -148,7 +177,9 @@ func TestNextGatewayLearnsTheTimeInEarlierQueues(t *testing.T) {
 		update, order := cluster.prepareUpdate(), cluster.listOrder()
 		var actual []time.Duration
 		cluster.setBehavior(beDead, order[0])
-		cluster.setBehavior(restrictTo(func(_ context.Context, request *protocol.Request, _ func() *protocol.Response) (*protocol.Response, error) {
+		cluster.setBehavior(restrictTo(func(
+			_ context.Context, request *protocol.Request, _ func() *protocol.Response,
+		) (*protocol.Response, error) {
 			actual = append(actual, request.QueuedFor.Round(time.Second))
 			time.Sleep(queueTimeout)
 			return protocol.Refuse(protocol.RefusalUnavailable, "queue timeout"), nil

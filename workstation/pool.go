@@ -23,7 +23,9 @@ type validator = auditlog.EpochValidator
 
 // connection is the part of transport.Client that this package uses.
 type connection interface {
-	CallWithBody(ctx context.Context, request *protocol.Request, bodyLength int, body io.WriterTo) (*protocol.Response, error)
+	CallWithBody(
+		ctx context.Context, request *protocol.Request, bodyLength int, body io.WriterTo,
+	) (*protocol.Response, error)
 	SetMaxResponseBodyBytes(maxBodyBytes int)
 	Close()
 }
@@ -83,9 +85,18 @@ type pool struct {
 	lastGuest *link
 }
 
-func newPool(dial func(context.Context, validator) (connection, error), ownHospital string, silenceTimeout time.Duration) *pool {
+func newPool(
+	dial func(context.Context, validator) (connection, error), ownHospital string, silenceTimeout time.Duration,
+) *pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &pool{dial: dial, ownHospital: ownHospital, silenceTimeout: silenceTimeout, ctx: ctx, cancel: cancel, links: map[validator]*link{}}
+	return &pool{
+		dial:           dial,
+		ownHospital:    ownHospital,
+		silenceTimeout: silenceTimeout,
+		ctx:            ctx,
+		cancel:         cancel,
+		links:          map[validator]*link{},
+	}
 }
 
 func (pool *pool) close() {
@@ -136,7 +147,9 @@ func (link *link) closeIdle() {
 }
 
 // acquireConnection returns the idle connection to target, or a new one.
-func (pool *pool) acquireConnection(ctx context.Context, target validator) (acquired connection, isReused bool, err error) {
+func (pool *pool) acquireConnection(
+	ctx context.Context, target validator,
+) (acquired connection, isReused bool, err error) {
 	pool.withLink(target, func(link *link) { acquired = link.takeIdle() })
 	if acquired != nil {
 		return acquired, true, nil

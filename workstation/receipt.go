@@ -96,12 +96,15 @@ func VerifyReceipt(genesis *Genesis, receipt *Receipt) error {
 	if err != nil {
 		return fmt.Errorf("verify the receipt's validators: %w", err)
 	}
-	entry, err := auditlog.VerifyEntry[auditlog.Contribution](verifier, auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}, auditlog.TypeContribution)
+	entry, err := auditlog.VerifyEntry[auditlog.Contribution](verifier,
+		auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}, auditlog.TypeContribution)
 	if err != nil {
 		return fmt.Errorf("verify receipt: %w", err)
 	}
-	if entry.Round != receipt.Round || entry.Workstation != receipt.Workstation || entry.Hospital != receipt.Hospital || entry.SampleCount != receipt.SampleCount {
-		return fmt.Errorf("the receipt states round %d, workstation %q, hospital %q and %d samples, but its entry is %s",
+	if entry.Round != receipt.Round || entry.Workstation != receipt.Workstation || entry.Hospital != receipt.Hospital ||
+		entry.SampleCount != receipt.SampleCount {
+		return fmt.Errorf("the receipt states round %d, workstation %q, hospital %q and %d samples, but its "+
+			"entry is %s",
 			receipt.Round, receipt.Workstation, receipt.Hospital, receipt.SampleCount, receipt.Entry)
 	}
 	return nil

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/submission"
 )
 
 // concurrentRefusalCount is the number of refusals from which validators are asked concurrently. One false refusal
@@ -128,7 +128,8 @@ func (state *failover) adjustWorkerCount() (change int) {
 	return change
 }
 
-// reserveCandidate drops the candidates that other workers have reserved, and reserves the first of the rest until release.
+// reserveCandidate drops the candidates that other workers have reserved, and reserves the first of the rest until
+// release.
 func (state *failover) reserveCandidate(candidates []validator) (remaining []validator, release func()) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()

@@ -22,7 +22,8 @@ func TestOneValidatorProvesALateCheckIn(t *testing.T) {
 		"published": {func(cluster *cluster) { cluster.EndRound(auditlog.OutcomePublished) }, OutcomeLate},
 		"aborted":   {func(cluster *cluster) { cluster.EndRound(auditlog.OutcomeAborted) }, OutcomeRoundAborted},
 		"sealed after the refusal": {func(cluster *cluster) {
-			cluster.setBehavior(restrictTo(refuseWith(protocol.RefusalLate), protocol.SubmitCheckIn), cluster.listOrder()...)
+			cluster.setBehavior(restrictTo(refuseWith(protocol.RefusalLate), protocol.SubmitCheckIn),
+				cluster.listOrder()...)
 			time.AfterFunc(time.Second, func() { cluster.SealRoster() })
 		}, OutcomeLate},
 	} {
@@ -30,8 +31,10 @@ func TestOneValidatorProvesALateCheckIn(t *testing.T) {
 			cluster := newCluster(t, 10, 1)
 			round := requireValue(cluster.newClient(0, Config{}).WaitForRound(t.Context(), 1))
 			test.endCheckIn(cluster)
-			if err := round.CheckIn(t.Context(), testSampleCount); GetOutcome(err) != test.expected || cluster.dialCount != 1 {
-				t.Errorf("error is %v after %d connections, expected outcome %s after 1", err, cluster.dialCount, test.expected)
+			if err := round.CheckIn(t.Context(), testSampleCount); GetOutcome(err) != test.expected ||
+				cluster.dialCount != 1 {
+				t.Errorf("error is %v after %d connections, expected outcome %s after 1",
+					err, cluster.dialCount, test.expected)
 			}
 		})
 	}
@@ -52,10 +55,12 @@ func TestFalseRefusalsCostOneProofTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCluster(t, 60, 1)
 		update := cluster.prepareUpdate()
-		cluster.setBehavior(restrictTo(refuseWith(protocol.RefusalLate), protocol.BeginUpload), cluster.listOrder()[:19]...)
+		cluster.setBehavior(restrictTo(refuseWith(protocol.RefusalLate), protocol.BeginUpload),
+			cluster.listOrder()[:19]...)
 		start := time.Now()
 		if _, err := update.Submit(t.Context()); err != nil || time.Since(start) > silenceTimeout+time.Second {
-			t.Errorf("error is %v after %v, expected a receipt within %v", err, time.Since(start), silenceTimeout+time.Second)
+			t.Errorf("error is %v after %v, expected a receipt within %v",
+				err, time.Since(start), silenceTimeout+time.Second)
 		}
 	})
 }
@@ -69,18 +74,24 @@ func TestForgedResultDoesNotProveARefusal(t *testing.T) {
 		other.prepareUpdate()
 		other.EndRound(auditlog.OutcomePublished)
 		var forged auditlog.Proof
-		other.setBehavior(restrictTo(editResponse(func(response *protocol.Response) { forged = *response.Proof }), protocol.GetResult), other.listOrder()...)
+		other.setBehavior(restrictTo(editResponse(func(response *protocol.Response) { forged = *response.Proof }),
+			protocol.GetResult), other.listOrder()...)
 		requireValue(other.newClient(0, Config{}).WaitForResult(t.Context(), 1))
 		lines := strings.SplitAfter(forged.Text, "\n")
-		forged.Text = strings.Join(lines[:slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, "— ") })+3], "")
-		cluster.setBehavior(restrictTo(func(_ context.Context, request *protocol.Request, _ func() *protocol.Response) (*protocol.Response, error) {
+		forged.Text = strings.Join(lines[:slices.IndexFunc(lines, func(line string) bool {
+			return strings.HasPrefix(line, "— ")
+		})+3], "")
+		cluster.setBehavior(restrictTo(func(
+			_ context.Context, request *protocol.Request, _ func() *protocol.Response,
+		) (*protocol.Response, error) {
 			if request.Operation == protocol.GetResult {
 				return &protocol.Response{Proof: &forged}, nil
 			}
 			return protocol.Refuse(protocol.RefusalLate, "false refusal"), nil
 		}, protocol.BeginUpload, protocol.GetResult), cluster.listOrder()[:3]...)
 		if _, err := update.Submit(t.Context()); err != nil || len(cluster.listReceivers(protocol.GetResult)) != 1 {
-			t.Errorf("error is %v after requests for the result to %v, expected a receipt after one", err, cluster.listReceivers(protocol.GetResult))
+			t.Errorf("error is %v after requests for the result to %v, expected a receipt after one",
+				err, cluster.listReceivers(protocol.GetResult))
 		}
 	})
 }
@@ -89,14 +100,16 @@ func TestUnprovenRefusalsAreCollectedConcurrently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCluster(t, 60, 1)
 		update := cluster.prepareUpdate()
-		cluster.setBehavior(restrictTo(refuseWith(protocol.RefusalInvalid), protocol.BeginUpload), cluster.listOrder()...)
+		cluster.setBehavior(restrictTo(refuseWith(protocol.RefusalInvalid), protocol.BeginUpload),
+			cluster.listOrder()...)
 		start := time.Now()
 		_, err := update.Submit(t.Context())
 		// 1, 1, 2, 4, 8 and 4 validators are asked at a time, each after a probe. One at a time would take 39 calls.
 		callCount, requestCount := int(time.Since(start)/callLatency), len(cluster.listReceivers(protocol.BeginUpload))
 		t.Logf("%d sequential calls", callCount)
 		if GetOutcome(err) != OutcomeRefused || callCount > 14 || requestCount != 20 {
-			t.Errorf("error is %v after %d sequential calls and %d requests, expected a refusal after at most 14 and exactly 20", err, callCount, requestCount)
+			t.Errorf("error is %v after %d sequential calls and %d requests, expected a refusal after at most 14 and "+
+				"exactly 20", err, callCount, requestCount)
 		}
 		cluster.requireOpenCount(1)
 	})
@@ -131,7 +144,9 @@ func TestRevocationBeforeTheReceiptLeavesTheOutcomeUnknown(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
 		update, order := cluster.prepareUpdate(), cluster.listOrder()
 		refuseKey := restrictTo(refuseWith(protocol.RefusalInvalid), protocol.BeginUpload, protocol.GetReceipt)
-		cluster.setBehavior(restrictTo(func(_ context.Context, _ *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+		cluster.setBehavior(restrictTo(func(
+			_ context.Context, _ *protocol.Request, serve func() *protocol.Response,
+		) (*protocol.Response, error) {
 			serve() // The update is credited.
 			cluster.setBehavior(refuseKey, order...)
 			return nil, errors.New("connection reset")

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/submission"
 )
 
 // Round is the workstation's view of one round, with its secrets.
@@ -76,9 +76,10 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 		name: "check in", round: round.GetNumber(), needsSharedGateway: true, proveRefusal: round.proveCheckIn,
 		stallTimeout: max(minStallTimeout, time.Duration(round.opening.Settings.CheckInTimeout)/2),
 	}
-	_, err = runWithFailover(ctx, round.client, options, func(ctx context.Context, attempt *attempt) (*protocol.Response, error) {
-		return attempt.call(ctx, request)
-	})
+	_, err = runWithFailover(ctx, round.client, options,
+		func(ctx context.Context, attempt *attempt) (*protocol.Response, error) {
+			return attempt.call(ctx, request)
+		})
 	return err
 }
 
@@ -104,7 +105,9 @@ func (round *Round) GetModel(ctx context.Context) ([]byte, error) {
 	options := operation{name: "get the model", round: round.GetNumber(), stallTimeout: 2 * minStallTimeout}
 	return runWithFailover(ctx, round.client, options, func(ctx context.Context, attempt *attempt) ([]byte, error) {
 		attempt.maxBodyBytes = round.opening.Manifest.GetFileSize()
-		response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetArtifact, Digest: &round.opening.Model})
+		response, err := attempt.call(ctx, protocol.Request{
+			Operation: protocol.GetArtifact, Digest: &round.opening.Model,
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -40,8 +40,11 @@ func orderValidators(validators []validator, domain wire.Domain, hospital string
 
 // selectValidator returns the first healthy one of candidates. If isStrict, it waits longer for the earlier
 // candidates that were not silent last time, so that independent workstations select the same one.
-func (pool *pool) selectValidator(ctx context.Context, candidates []validator, isStrict bool) (selected validator, isFound bool) {
-	if len(candidates) > 0 && candidates[0].Hospital == pool.ownHospital && pool.getHealth(candidates[0]) == healthGood {
+func (pool *pool) selectValidator(
+	ctx context.Context, candidates []validator, isStrict bool,
+) (selected validator, isFound bool) {
+	if len(candidates) > 0 && candidates[0].Hospital == pool.ownHospital &&
+		pool.getHealth(candidates[0]) == healthGood {
 		return candidates[0], true
 	}
 	var probes []*probe
@@ -91,7 +94,11 @@ type probeState struct {
 }
 
 func inspectProbes(probes []*probe, isStrict bool) probeState {
-	state := probeState{firstHealthy: slices.IndexFunc(probes, func(probe *probe) bool { return isClosed(probe.done) && probe.isHealthy })}
+	state := probeState{
+		firstHealthy: slices.IndexFunc(probes, func(probe *probe) bool {
+			return isClosed(probe.done) && probe.isHealthy
+		}),
+	}
 	strictWait := minStrictWait
 	if state.firstHealthy >= 0 {
 		strictWait = max(strictWait, strictWaitFactor*probes[state.firstHealthy].duration)

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/submission"
+	"tavora.example/fedledger/internal/client/submission"
 )
 
 // ConflictError reports that a quorum has certified a log that has lost one of this workstation's receipts. The client

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/submission"
 )
 
 // ErrReleased reports a submission of an update after Release.
@@ -97,8 +97,11 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 	update.mutex.Unlock()
 	defer update.changeState(func() { update.userCount-- })
 	receipt, err := run(operation{
-		name: "submit the update", round: update.round.GetNumber(), needsSharedGateway: true, proveRefusal: update.round.proveEnd,
-		stallTimeout: minStallTimeout,
+		name:               "submit the update",
+		round:              update.round.GetNumber(),
+		needsSharedGateway: true,
+		proveRefusal:       update.round.proveEnd,
+		stallTimeout:       minStallTimeout,
 	})
 	if err != nil {
 		return nil, err
@@ -133,7 +136,8 @@ func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Rec
 		attempt.setStallTimeout(maxWait)
 		receiptWithin := min(max(response.ReceiptWithin, minReceiptWithin), maxWait)
 		body := observedBody{update.masked, func() { attempt.setStallTimeout(receiptWithin) }}
-		response, err = attempt.callWithBody(ctx, protocol.Request{Operation: protocol.FinishUpload, Round: round}, update.masked.GetSizeBytes(), body)
+		response, err = attempt.callWithBody(ctx, protocol.Request{Operation: protocol.FinishUpload, Round: round},
+			update.masked.GetSizeBytes(), body)
 	}
 	if err != nil {
 		return nil, err
@@ -145,7 +149,9 @@ func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Rec
 }
 
 // countersignBatches answers the commitment in response and those that follow it, up to the receipt.
-func (update *Update) countersignBatches(ctx context.Context, attempt *attempt, response *protocol.Response) (receipt *Receipt, err error) {
+func (update *Update) countersignBatches(
+	ctx context.Context, attempt *attempt, response *protocol.Response,
+) (receipt *Receipt, err error) {
 	client := update.round.client
 	if err := attempt.waitForOwnBatch(ctx); err != nil {
 		return nil, err
@@ -176,7 +182,9 @@ func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*proto
 		defer func(startedAt time.Time) { update.queuedNanoseconds.Add(int64(time.Since(startedAt))) }(time.Now())
 	}
 	return attempt.call(ctx, protocol.Request{
-		Operation: protocol.BeginUpload, Round: update.round.GetNumber(), QueuedFor: time.Duration(update.queuedNanoseconds.Load()),
+		Operation: protocol.BeginUpload,
+		Round:     update.round.GetNumber(),
+		QueuedFor: time.Duration(update.queuedNanoseconds.Load()),
 	})
 }
 

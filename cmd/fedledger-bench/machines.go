@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/bench/runner"
-	"tavora.example/fedledger/internal/bench/scenario"
+	"tavora.example/fedledger/internal/testing/bench/runner"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
 
 const (
@@ -18,7 +18,9 @@ const (
 )
 
 func newPrepareCommand() *cobra.Command {
-	command := &cobra.Command{Use: "prepare SCENARIO", Short: "Found the consortium of a run on several machines", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "prepare SCENARIO", Short: "Found the consortium of a run on several machines", Args: cobra.ExactArgs(1),
+	}
 	addresses := command.Flags().StringSlice("addresses", nil, "HOST:PORT of each validator, separated by commas")
 	directory := command.Flags().String("output", "", "new directory for the plan, to be copied to every machine")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -32,9 +34,12 @@ func newPrepareCommand() *cobra.Command {
 }
 
 func newInstallCommand() *cobra.Command {
-	command := &cobra.Command{Use: "install", Short: "Set up external validators from a plan and print their directories", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "install", Short: "Set up external validators from a plan and print their directories", Args: cobra.NoArgs,
+	}
 	indexes := command.Flags().IntSlice("index", nil, indexUsage)
-	planDirectory, dataDirectory := command.Flags().String("plan", "", planUsage), command.Flags().String("data", "", dataUsage)
+	planDirectory := command.Flags().String("plan", "", planUsage)
+	dataDirectory := command.Flags().String("data", "", dataUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directories, err := runner.Install(*planDirectory, *dataDirectory, *indexes)
 		if err == nil {
@@ -47,7 +52,9 @@ func newInstallCommand() *cobra.Command {
 
 func newHospitalCommand() *cobra.Command {
 	var options runner.HospitalOptions
-	command := &cobra.Command{Use: "hospital", Short: "Run some hospitals of a plan on this machine", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "hospital", Short: "Run some hospitals of a plan on this machine", Args: cobra.NoArgs,
+	}
 	flags := command.Flags()
 	startSeconds := flags.Float64("start-at", 0, "Unix time at which the workstations of all machines start")
 	addSiteFlags(command, &options.Options, func([]string) error {
@@ -58,10 +65,13 @@ func newHospitalCommand() *cobra.Command {
 	flags.StringVar(&options.PlanDirectory, "plan", "", planUsage)
 	flags.StringVar(&options.DataDirectory, "data", "", dataUsage)
 	flags.StringVar(&options.OutputDirectory, "output", "", "directory for this machine's part file")
-	flags.BoolVar(&options.IsExternal, "external-validator", false, "run only the workstations; someone else runs the validators and injects their faults")
-	flags.BoolVar(&options.ExportsContents, "export-contents", false, "also write the log and the aggregates, which a merge of directories needs from one machine")
+	flags.BoolVar(&options.IsExternal, "external-validator", false,
+		"run only the workstations; someone else runs the validators and injects their faults")
+	flags.BoolVar(&options.ExportsContents, "export-contents", false,
+		"also write the log and the aggregates, which a merge of directories needs from one machine")
 	flags.StringVar(&options.ServeAddress, "serve", "", "HOST:PORT on which a merge can download the part file")
-	flags.DurationVar(&options.Linger, "linger", 2*time.Minute, "how long to stay up after the run, unless a merge ends first")
+	flags.DurationVar(&options.Linger, "linger", 2*time.Minute,
+		"how long to stay up after the run, unless a merge ends first")
 	return requireFlags(command, "index", "plan", "data", "output", "start-at")
 }
 
@@ -77,7 +87,8 @@ func newMergeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.PlanDirectory, "plan", "", planUsage)
 	flags.StringVar(&options.OutputDirectory, "output", "", "directory for the results")
-	flags.StringSliceVar(&options.Endpoints, "from", nil, "the --serve addresses of running machines, separated by commas")
+	flags.StringSliceVar(&options.Endpoints, "from", nil,
+		"the --serve addresses of running machines, separated by commas")
 	flags.IntVar(&options.EndpointPort, "from-port", 0, "the --serve port on the host of every validator")
 	return requireFlags(command, "plan", "output")
 }

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/bench/injector"
-	"tavora.example/fedledger/internal/heap"
-	"tavora.example/fedledger/internal/localcluster"
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/testing/bench/injector"
+	"tavora.example/fedledger/internal/validator/heap"
 )
 
 func main() { os.Exit(runCommandLine()) }
@@ -29,7 +29,9 @@ func runCommandLine() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process.
-	root := &cobra.Command{Use: "fedledger-bench", Short: "Run and check fedledger scenarios", SilenceErrors: true, SilenceUsage: true}
+	root := &cobra.Command{
+		Use: "fedledger-bench", Short: "Run and check fedledger scenarios", SilenceErrors: true, SilenceUsage: true,
+	}
 	root.AddCommand(
 		newRunCommand(), newGenerateCommand(), newConsensusCommand(),
 		newPrepareCommand(), newInstallCommand(), newHospitalCommand(), newMergeCommand(),
@@ -60,7 +62,8 @@ func newByzantineCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return injector.RunByzantineValidator(command.Context(), localcluster.Layout{Directory: arguments[0]}, index)
+			return injector.RunByzantineValidator(command.Context(),
+				localcluster.Layout{Directory: arguments[0]}, index)
 		},
 	}
 }

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/bench/record"
-	"tavora.example/fedledger/internal/bench/report"
-	"tavora.example/fedledger/internal/localcluster"
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/testing/bench/record"
+	"tavora.example/fedledger/internal/testing/bench/report"
 )
 
 var binaryDirectory string
@@ -25,14 +25,16 @@ var binaryDirectory string
 func TestMain(m *testing.M) {
 	binaryDirectory, _ = os.MkdirTemp("", "fedledger-bench-test-")
 	defer func() { _ = os.RemoveAll(binaryDirectory) }()
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/", ".", "../fedledger").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/",
+		".", "../fedledger").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build the binaries: %v\n%s", err, output))
 	}
 	m.Run()
 }
 
 func runBench(t *testing.T, arguments ...string) (string, error) {
-	output, err := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "fedledger-bench"), arguments...).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "fedledger-bench"),
+		arguments...).CombinedOutput()
 	return string(output), err
 }
 
@@ -91,11 +93,13 @@ func TestWorkstationFaultsTakeEffect(t *testing.T) {
 	for _, kind := range []string{"replay", "double_submit", "drop_after_upload"} {
 		faults = append(faults, fmt.Sprintf(`{"kind":%q,"fraction":0.2}`, kind))
 	}
-	_, directory := runScenario(t, `"hospitals":[10,10,10,10],"submit_timeout_s":6,"workstation_faults":[`+strings.Join(faults, ",")+`]`)
+	_, directory := runScenario(t,
+		`"hospitals":[10,10,10,10],"submit_timeout_s":6,"workstation_faults":[`+strings.Join(faults, ",")+`]`)
 	history, _ := os.ReadFile(filepath.Join(directory, "history.jsonl"))
 	for _, expected := range expectedOutcomes {
 		if !slices.ContainsFunc(strings.Split(string(history), "\n"), func(line string) bool {
-			return strings.Contains(line, `"outcome":"`+expected[0]) && regexp.MustCompile(expected[1]).MatchString(line)
+			return strings.Contains(line, `"outcome":"`+expected[0]) &&
+				regexp.MustCompile(expected[1]).MatchString(line)
 		}) {
 			t.Errorf("the history has no outcome of fault %s with %q:\n%s", expected[0], expected[1], history)
 		}
@@ -104,17 +108,22 @@ func TestWorkstationFaultsTakeEffect(t *testing.T) {
 
 func TestValidatorFaults(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{"kill", "pause", "wipe_disk", "rollback_disk", "equivocate", "withhold_data", "bad_shares"} {
+	for _, kind := range []string{
+		"kill", "pause", "wipe_disk", "rollback_disk", "equivocate", "withhold_data", "bad_shares",
+	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			duration, isByzantine := `,"duration_s":1`, slices.Contains([]string{"equivocate", "withhold_data", "bad_shares"}, kind)
+			duration := `,"duration_s":1`
+			isByzantine := slices.Contains([]string{"equivocate", "withhold_data", "bad_shares"}, kind)
 			if isByzantine {
 				duration = ""
 			}
 			figures, directory := runScenario(t, fmt.Sprintf(`"arrival":{"distribution":"uniform","spread_s":1},
-				"validator_faults":[{"kind":%q,"validators":[1],"round":1,"phase":"check_in","delay_s":0%s}]`, kind, duration))
+				"validator_faults":[{"kind":%q,"validators":[1],"round":1,"phase":"check_in","delay_s":0%s}]`,
+				kind, duration))
 			_, err := os.Stat(filepath.Join(directory, "validators", "1"))
-			if faulty := figures.Rounds[0].FaultyValidators; !slices.Equal(faulty, []int{1}) || os.IsNotExist(err) != isByzantine {
+			if faulty := figures.Rounds[0].FaultyValidators; !slices.Equal(faulty, []int{1}) ||
+				os.IsNotExist(err) != isByzantine {
 				t.Errorf("faulty validators are %v and the export of validator 1 has error %v", faulty, err)
 			}
 		})
@@ -137,7 +146,8 @@ func runMachines(t *testing.T) (plan string, partDirectories []string) {
 	}
 	defer ports.Release()
 	plan, output := t.TempDir(), t.TempDir()
-	path := writeScenario(t, `"rounds":4,"expect":{"outcomes":["published","published","published","published"]},"settings":{"retained_rounds":3},
+	path := writeScenario(t,
+		`"rounds":4,"expect":{"outcomes":["published","published","published","published"]},"settings":{"retained_rounds":3},
 		"arrival":{"distribution":"uniform","spread_s":1},"validator_faults":[{"kind":"kill","validators":[3],"round":4,"phase":"submit","delay_s":0}]`)
 	requireSuccess(t, "prepare", path, "--addresses", strings.Join(ports.Addresses[:4], ","), "--output", plan)
 	var machines sync.WaitGroup
@@ -146,13 +156,16 @@ func runMachines(t *testing.T) (plan string, partDirectories []string) {
 		directory := t.TempDir()
 		partDirectories = append(partDirectories, directory)
 		machines.Go(func() {
-			requireSuccess(t, "hospital", "--index", strconv.Itoa(index), "--plan", plan, "--data", t.TempDir(), "--output", directory,
-				"--start-at", startAt, "--serve", ports.Addresses[4+index], fmt.Sprint("--export-contents=", index == 0))
+			requireSuccess(t, "hospital", "--index", strconv.Itoa(index), "--plan", plan, "--data", t.TempDir(),
+				"--output", directory,
+				"--start-at", startAt, "--serve", ports.Addresses[4+index],
+				fmt.Sprint("--export-contents=", index == 0))
 		})
 	}
 	requireSuccess(t, "merge", "--plan", plan, "--output", output, "--from", strings.Join(ports.Addresses[4:], ","))
 	machines.Wait()
-	if last := readReport(t, output).Rounds[3]; !slices.Equal(last.FaultyValidators, []int{3}) || last.RoundSeconds <= 0 {
+	if last := readReport(t, output).Rounds[3]; !slices.Equal(last.FaultyValidators, []int{3}) ||
+		last.RoundSeconds <= 0 {
 		t.Fatalf("the last round is %+v, expected a time and faulty validator 3", last)
 	}
 	return plan, partDirectories
@@ -168,13 +181,15 @@ func TestSeveralMachinesAndTheChecksOfTheMerge(t *testing.T) {
 	path := filepath.Join(directories[1], record.PartFileName)
 	original, _ := os.ReadFile(path)
 	for expected, corrupt := range map[string]func(*record.Part){
-		"has no receipt":                  func(part *record.Part) { part.Events[0].Outcome = "late" },
-		"not the workstation's entry":     func(part *record.Part) { part.Events[0].Entry = part.Events[1].Entry },
-		"invalid inclusion proof":         func(part *record.Part) { part.Events[0].Proof = part.Events[1].Proof },
-		"served an aggregate with digest": func(part *record.Part) { part.Exports[0].Aggregates[1] = part.Exports[0].Aggregates[2] },
-		"is not a prefix":                 func(part *record.Part) { part.Exports[0].LogDigest[0]++ },
-		"checkpoint of validator 1":       func(part *record.Part) { part.Exports[0].Checkpoint += "x" },
-		"has no export":                   func(part *record.Part) { part.Exports = nil },
+		"has no receipt":              func(part *record.Part) { part.Events[0].Outcome = "late" },
+		"not the workstation's entry": func(part *record.Part) { part.Events[0].Entry = part.Events[1].Entry },
+		"invalid inclusion proof":     func(part *record.Part) { part.Events[0].Proof = part.Events[1].Proof },
+		"served an aggregate with digest": func(part *record.Part) {
+			part.Exports[0].Aggregates[1] = part.Exports[0].Aggregates[2]
+		},
+		"is not a prefix":           func(part *record.Part) { part.Exports[0].LogDigest[0]++ },
+		"checkpoint of validator 1": func(part *record.Part) { part.Exports[0].Checkpoint += "x" },
+		"has no export":             func(part *record.Part) { part.Exports = nil },
 		"never acted on fault censor": func(part *record.Part) {
 			_ = json.Unmarshal([]byte(`{"censor":{"opportunities":1}}`), &part.Validators[0].Actions)
 		},

@@ -10,23 +10,27 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/bench/runner"
-	"tavora.example/fedledger/internal/bench/scenario"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/testing/bench/runner"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
 
 // addSiteFlags defines the flags of a command that runs workstations, and makes it call run with options filled in.
 func addSiteFlags(command *cobra.Command, options *runner.Options, run func(arguments []string) error) {
 	flags := command.Flags()
 	flags.StringVar(&options.ProductPath, "fedledger", "", "the fedledger binary (default: beside this one)")
-	flags.DurationVar(&options.StallTimeout, "stall-timeout", 0, "longest time for one phase (default: from the scenario)")
-	memoryGigabytes := flags.Float64("memory-gb", 0, "memory for the runner and its validators (default: 96, or 3/4 of the machine if less)")
+	flags.DurationVar(&options.StallTimeout, "stall-timeout", 0,
+		"longest time for one phase (default: from the scenario)")
+	memoryGigabytes := flags.Float64("memory-gb", 0,
+		"memory for the runner and its validators (default: 96, or 3/4 of the machine if less)")
 	profilePath := flags.String("cpu-profile", "", "write a CPU profile of the runner to this file")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if *memoryGigabytes < 0 || options.StallTimeout < 0 {
-			return fmt.Errorf("--memory-gb is %v and --stall-timeout is %v, expected no negative value", *memoryGigabytes, options.StallTimeout)
+			return fmt.Errorf("--memory-gb is %v and --stall-timeout is %v, expected no negative value",
+				*memoryGigabytes, options.StallTimeout)
 		}
-		options.MemoryBudgetBytes, options.Logger = int64(*memoryGigabytes*1e9), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		options.MemoryBudgetBytes, options.Logger = int64(*memoryGigabytes*1e9),
+			slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		if options.BenchPath, err = os.Executable(); err != nil {
 			return err
 		}
@@ -51,18 +55,22 @@ func addSiteFlags(command *cobra.Command, options *runner.Options, run func(argu
 func newRunCommand() *cobra.Command {
 	var options runner.RunOptions
 	logLevel := config.GetDefault().LogLevel
-	command := &cobra.Command{Use: "run SCENARIO", Short: "Run a scenario on this machine and check it", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "run SCENARIO", Short: "Run a scenario on this machine and check it", Args: cobra.ExactArgs(1),
+	}
 	addSiteFlags(command, &options.Options, func(arguments []string) error {
 		input, err := scenario.Load(arguments[0])
 		if err != nil {
 			return err
 		}
-		options.Summary, options.Configure = command.OutOrStdout(), func(configuration *config.Config) { configuration.LogLevel = logLevel }
+		options.Summary, options.Configure = command.OutOrStdout(),
+			func(configuration *config.Config) { configuration.LogLevel = logLevel }
 		return runner.Run(command.Context(), input, options)
 	})
 	flags := command.Flags()
 	flags.StringVar(&options.OutputDirectory, "output", "", "directory for the results")
-	flags.StringVar(&options.WorkDirectory, "work-directory", "", "where to create the directory for keys and data (default: the temporary directory)")
+	flags.StringVar(&options.WorkDirectory,
+		"work-directory", "", "where to create the directory for keys and data (default: the temporary directory)")
 	flags.BoolVar(&options.KeepsWorkDirectory, "keep", false, "keep the keys and data afterwards")
 	flags.BoolVar(&options.EnablesPprof, "pprof", false, "give each validator a pprof address and log it")
 	flags.TextVar(&logLevel, "log-level", logLevel, "log level of the validators")

@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/simulation"
+	"tavora.example/fedledger/internal/testing/simulation"
 )
 
 type options struct {
@@ -68,14 +68,17 @@ func newCommand() *cobra.Command {
 func (selected *options) validate() error {
 	for _, count := range selected.validatorCounts {
 		if count < membership.MinHospitals || count > membership.MaxHospitals {
-			return fmt.Errorf("--validators holds %d, expected %d to %d", count, membership.MinHospitals, membership.MaxHospitals)
+			return fmt.Errorf("--validators holds %d, expected %d to %d",
+				count, membership.MinHospitals, membership.MaxHospitals)
 		}
 	}
 	if selected.seedCount < 1 || selected.workerCount < 1 {
-		return fmt.Errorf("--count is %d and --workers is %d, expected 1 or more", selected.seedCount, selected.workerCount)
+		return fmt.Errorf("--count is %d and --workers is %d, expected 1 or more",
+			selected.seedCount, selected.workerCount)
 	}
 	if selected.isTraced && (selected.seedCount != 1 || len(selected.validatorCounts) != 1) {
-		return fmt.Errorf("--trace needs one seed and one size, but --count is %d and --validators is %v", selected.seedCount, selected.validatorCounts)
+		return fmt.Errorf("--trace needs one seed and one size, but --count is %d and --validators is %v",
+			selected.seedCount, selected.validatorCounts)
 	}
 	return nil
 }
@@ -122,7 +125,8 @@ func (selected *options) runSweep(command *cobra.Command) error {
 	for _, incident := range slices.Sorted(maps.Keys(counts)) {
 		command.Printf("%12d  %s\n", counts[incident], incident)
 	}
-	command.Printf("%d of %d schedules failed, in %v on %d workers\n", failureCount, counts["schedules"], time.Since(startedAt).Round(time.Millisecond), selected.workerCount)
+	command.Printf("%d of %d schedules failed, in %v on %d workers\n",
+		failureCount, counts["schedules"], time.Since(startedAt).Round(time.Millisecond), selected.workerCount)
 	if failureCount > 0 {
 		return errors.New("replay a failure with --seed SEED --validators COUNT --trace")
 	}

@@ -12,7 +12,8 @@ import (
 
 // listWalkthroughBlocks returns the Bash blocks of docs/operations.md.
 func listWalkthroughBlocks(t *testing.T) (blocks []string) {
-	for _, match := range regexp.MustCompile("(?s)\n```bash\n(.*?\n)```\n").FindAllStringSubmatch(readFile(t, "../../docs/operations.md"), -1) {
+	for _, match := range regexp.MustCompile("(?s)\n```bash\n(.*?\n)```\n").FindAllStringSubmatch(readFile(t,
+		"../../docs/operations.md"), -1) {
 		blocks = append(blocks, match[1])
 	}
 	return blocks
@@ -55,9 +56,12 @@ func TestOperationsWalkthrough(t *testing.T) {
 	if expected := []string{"north-mri", "west-ct"}; epoch != 4 || !slices.Equal(revoked, expected) {
 		t.Errorf("the log ends in epoch %d and revokes %v, expected epoch 4 and %v", epoch, revoked, expected)
 	}
-	for workstation, minEpoch := range map[string]int{"north-mri": 1, "west-ct": 1, "north-ct": 4, "south-ct": 4, "east-ct": 4, "central-ct": 4} {
+	for workstation, minEpoch := range map[string]int{
+		"north-mri": 1, "west-ct": 1, "north-ct": 4, "south-ct": 4, "east-ct": 4, "central-ct": 4,
+	} {
 		if lastCreditEpochs[workstation] < minEpoch {
-			t.Errorf("%s was last credited in epoch %d, expected at least %d", workstation, lastCreditEpochs[workstation], minEpoch)
+			t.Errorf("%s was last credited in epoch %d, expected at least %d",
+				workstation, lastCreditEpochs[workstation], minEpoch)
 		}
 	}
 	statement := readFile(t, directory, "statement.csv")
@@ -71,14 +75,17 @@ func TestOperationsWalkthrough(t *testing.T) {
 func TestGovernanceScripts(t *testing.T) {
 	t.Parallel()
 	blocks := listWalkthroughBlocks(t)
-	foundingBlockCount := 1 + slices.IndexFunc(blocks, func(block string) bool { return strings.Contains(block, "genesis combine") })
+	foundingBlockCount := 1 + slices.IndexFunc(blocks, func(block string) bool {
+		return strings.Contains(block, "genesis combine")
+	})
 	names := []string{
 		"claims_and_approvals", "idle_consortium", "model_and_pause", "model_export", "moved_founders", "rewritten_log",
 	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runScript(t, strings.Join(blocks[:foundingBlockCount], "")+readFile(t, "testdata", "functions.sh")+readFile(t, "testdata", name+".sh"))
+			runScript(t, strings.Join(blocks[:foundingBlockCount], "")+readFile(t,
+				"testdata", "functions.sh")+readFile(t, "testdata", name+".sh"))
 		})
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/localcluster"
+	"tavora.example/fedledger/internal/cli/localcluster"
 )
 
 const (
@@ -49,7 +49,8 @@ func reservePortRange(t *testing.T) uint16 {
 	for {
 		ports, err := localcluster.ReservePorts(scriptPortCount)
 		requireNoError(t, err)
-		first, last := netip.MustParseAddrPort(ports.Addresses[0]).Port(), netip.MustParseAddrPort(ports.Addresses[scriptPortCount-1]).Port()
+		first := netip.MustParseAddrPort(ports.Addresses[0]).Port()
+		last := netip.MustParseAddrPort(ports.Addresses[scriptPortCount-1]).Port()
 		if last == first+scriptPortCount-1 {
 			t.Cleanup(ports.Release)
 			return first
@@ -71,13 +72,18 @@ func runScript(t *testing.T, script string) (directory string) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", "PS4='+ ${SECONDS}s '; set -x\n"+script)
-	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = directory, output, output, &syscall.SysProcAttr{Setpgid: true}
-	command.Env = append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"), fmt.Sprint("PORT=", reservePortRange(t)), "GORACE=atexit_sleep_ms=0")
+	command.Dir = directory
+	command.Stdout = output
+	command.Stderr = output
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Env = append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"),
+		fmt.Sprint("PORT=", reservePortRange(t)), "GORACE=atexit_sleep_ms=0")
 	requireNoError(t, command.Start())
 	if err := command.Wait(); err != nil {
 		t.Errorf("script: %v (context: %v)", err, ctx.Err())
 	}
-	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The group is empty after a script that stops its processes.
+	// The group is empty after a script that stops its processes.
+	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
 	requireNoError(t, output.Close())
 	checkLogs(t, directory)
 	return directory
@@ -91,7 +97,8 @@ func checkLogs(t *testing.T, directory string) {
 	for _, path := range paths {
 		for line := range strings.Lines(readFile(t, path)) {
 			isExpected := strings.Contains(line, "validators refuse this workstation")
-			if strings.HasPrefix(line, "panic:") || strings.Contains(line, "DATA RACE") || strings.Contains(line, "level=ERROR") && !isExpected {
+			if strings.HasPrefix(line, "panic:") || strings.Contains(line, "DATA RACE") ||
+				strings.Contains(line, "level=ERROR") && !isExpected {
 				t.Errorf("%s: %s", filepath.Base(path), line)
 			}
 		}

@@ -130,14 +130,30 @@ func newAgent(options Options) (*agent, error) {
 	client, err := workstation.NewClient(workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
-		Genesis: genesis, Key: key, Hospital: configuration.Hospital, Address: configuration.ValidatorAddress, BootstrapPeer: configuration.BootstrapPeer, Logger: logger,
-		Trust: trust, SaveTrust: options.saveTrust, LastReceipt: lastReceipt,
-		History: history, SaveHistory: func(history []byte) error { return durable.ReplaceFile(directory.getHistoryPath(), history, 0o600) },
+		Genesis:       genesis,
+		Key:           key,
+		Hospital:      configuration.Hospital,
+		Address:       configuration.ValidatorAddress,
+		BootstrapPeer: configuration.BootstrapPeer,
+		Logger:        logger,
+		Trust:         trust,
+		SaveTrust:     options.saveTrust,
+		LastReceipt:   lastReceipt,
+		History:       history,
+		SaveHistory: func(history []byte) error {
+			return durable.ReplaceFile(directory.getHistoryPath(), history, 0o600)
+		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory.joinPath(config.FileName), err)
 	}
-	return &agent{Options: options, logger: logger, client: client, ledgerID: genesis.GetLedgerID(), configuredSampleCount: configuration.SampleCount}, nil
+	return &agent{
+		Options:               options,
+		logger:                logger,
+		client:                client,
+		ledgerID:              genesis.GetLedgerID(),
+		configuredSampleCount: configuration.SampleCount,
+	}, nil
 }
 
 // runRounds takes part in rounds, and beside that completes the records of earlier ones.
@@ -167,7 +183,9 @@ func (agent *agent) runRoundsAfter(ctx context.Context, previousRound uint64) er
 		return err
 	}
 	for previousRound < lastRound {
-		round, err := retryRefused(ctx, agent.logger, func() (*workstation.Round, error) { return agent.client.WaitForRound(ctx, previousRound+1) })
+		round, err := retryRefused(ctx, agent.logger, func() (*workstation.Round, error) {
+			return agent.client.WaitForRound(ctx, previousRound+1)
+		})
 		if err != nil {
 			return err
 		}
@@ -200,7 +218,9 @@ func (agent *agent) loadLastRecord() (uint64, error) {
 }
 
 func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstation.Result, error) {
-	return retryRefused(ctx, agent.logger, func() (*workstation.Result, error) { return agent.client.WaitForResult(ctx, round) })
+	return retryRefused(ctx, agent.logger, func() (*workstation.Result, error) {
+		return agent.client.WaitForResult(ctx, round)
+	})
 }
 
 // retryRefused repeats call until it succeeds or ctx ends. The client itself retries everything but refusals.

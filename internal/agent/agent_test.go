@@ -125,11 +125,15 @@ func TestSoakKeepsResourcesFlat(t *testing.T) {
 		descriptors, err := handle.Readdirnames(0)
 		requireNoError(t, err)
 		requireNoError(t, handle.Close())
-		current, minimum := usage{runtime.NumGoroutine(), len(descriptors), heapBytes}, &minima[4*(round-1) / *soakRoundCount]
+		current := usage{runtime.NumGoroutine(), len(descriptors), heapBytes}
+		minimum := &minima[4*(round-1) / *soakRoundCount]
 		if *minimum == (usage{}) {
 			*minimum = current
 		}
-		*minimum = usage{min(minimum.goroutineCount, current.goroutineCount), min(minimum.descriptorCount, current.descriptorCount), min(minimum.heapBytes, current.heapBytes)}
+		*minimum = usage{
+			min(minimum.goroutineCount, current.goroutineCount), min(minimum.descriptorCount, current.descriptorCount),
+			min(minimum.heapBytes, current.heapBytes),
+		}
 		client.requireOutcome(t, round, encodeModel("", float64(round%8), 0), workstation.OutcomeFinalized)
 	}
 	t.Logf("minimum of each quarter: %+v", minima)
@@ -145,7 +149,8 @@ func TestRecordsOfAnotherLedgerAreRefused(t *testing.T) {
 	directory := newTestCluster(t, 1, longTimeout, longTimeout).getDirectory(0)
 	requireNoError(t, os.Mkdir(directory.getRoundsPath(), 0o700))
 	requireNoError(t, directory.saveRecord(&Record{Version: recordVersion, LedgerID: "other", Round: 7}))
-	if err := Run(t.Context(), Options{Directory: directory, Stderr: t.Output()}); err == nil || !strings.Contains(err.Error(), "records of ledger other") {
+	if err := Run(t.Context(), Options{Directory: directory, Stderr: t.Output()}); err == nil ||
+		!strings.Contains(err.Error(), "records of ledger other") {
 		t.Errorf("error is %v, expected it to name the other ledger", err)
 	}
 }
@@ -154,9 +159,13 @@ func TestIterateRecordsReportsMissedRounds(t *testing.T) {
 	directory := Directory(t.TempDir())
 	requireNoError(t, os.Mkdir(directory.getRoundsPath(), 0o700))
 	for _, round := range []uint64{3, 5} {
-		requireNoError(t, directory.saveRecord(&Record{Version: recordVersion, Round: round, Outcome: workstation.OutcomeLate}))
+		requireNoError(t, directory.saveRecord(&Record{
+			Version: recordVersion, Round: round, Outcome: workstation.OutcomeLate,
+		}))
 	}
-	for maxCount, expected := range map[uint64]string{0: "late absent late", 1: "late", 2: "absent late", 3: "late absent late", 9: "late absent late"} {
+	for maxCount, expected := range map[uint64]string{
+		0: "late absent late", 1: "late", 2: "absent late", 3: "late absent late", 9: "late absent late",
+	} {
 		var outcomes []string
 		for record, err := range directory.IterateRecords(maxCount) {
 			requireNoError(t, err)
@@ -169,8 +178,11 @@ func TestIterateRecordsReportsMissedRounds(t *testing.T) {
 }
 
 func TestEstimateDeadline(t *testing.T) {
-	for _, test := range []struct{ nowSeconds, periodSeconds, expectedSeconds int64 }{{1210, 0, 1480}, {1210, 600, 1770}, {1700, 600, 1970}} {
-		actual := estimateDeadline(time.Unix(test.nowSeconds, 0), 300*time.Second, time.Duration(test.periodSeconds)*time.Second)
+	for _, test := range []struct{ nowSeconds, periodSeconds, expectedSeconds int64 }{
+		{1210, 0, 1480}, {1210, 600, 1770}, {1700, 600, 1970},
+	} {
+		actual := estimateDeadline(time.Unix(test.nowSeconds, 0), 300*time.Second,
+			time.Duration(test.periodSeconds)*time.Second)
 		if actual.Unix() != test.expectedSeconds {
 			t.Errorf("%+v: deadline is %d", test, actual.Unix())
 		}

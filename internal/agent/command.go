@@ -31,7 +31,9 @@ func newCommandTrainer(options Options) (*commandTrainer, error) {
 		return nil, fmt.Errorf("trainer command: %w", err)
 	}
 	exchangePath, err := filepath.Abs(options.Directory.getExchangePath())
-	return &commandTrainer{options, filepath.Join(exchangePath, "global.safetensors"), filepath.Join(exchangePath, "trained.safetensors")}, err
+	return &commandTrainer{
+		options, filepath.Join(exchangePath, "global.safetensors"), filepath.Join(exchangePath, "trained.safetensors"),
+	}, err
 }
 
 func (*commandTrainer) waitUntilAvailable(context.Context) error { return nil }

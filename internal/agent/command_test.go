@@ -32,8 +32,14 @@ func TestFaultyCommandCostsOneRound(t *testing.T) {
 		{writeOutput(valid[:len(valid)-1]), workstation.OutcomeRefused, "truncated file"},
 		{writeOutput([]byte("\x80\x04\x95 pickled model")), workstation.OutcomeRefused, "a Python pickle"},
 		{writeOutput(encodeModel("", 1, 2, 3)), workstation.OutcomeRefused, `"weight" has shape [3], expected [2]`},
-		{writeOutput(encodeModel("", 1, math.NaN())), workstation.OutcomeRefused, `"weight", index 1: value NaN is not finite`},
-		{writeOutput(encodeModel("", 1000, 2)), workstation.OutcomeRefused, "value 1000 differs from the global value 0 by 1000, which exceeds the bound 64"},
+		{
+			writeOutput(encodeModel("", 1, math.NaN())), workstation.OutcomeRefused,
+			`"weight", index 1: value NaN is not finite`,
+		},
+		{
+			writeOutput(encodeModel("", 1000, 2)), workstation.OutcomeRefused,
+			"value 1000 differs from the global value 0 by 1000, which exceeds the bound 64",
+		},
 		{writeOutput(encodeModel("0", 1, 2)), workstation.OutcomeRefused, `"fedledger.sample_count" is "0"`},
 		{writeOutput(nil), workstation.OutcomeRefused, "truncated file: 0 bytes"},
 	}

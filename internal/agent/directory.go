@@ -57,14 +57,17 @@ func (configuration Config) validate() error {
 	case configuration.ValidatorAddress != "" && addressErr != nil:
 		return fmt.Errorf("validator_address is %q, expected host:port", configuration.ValidatorAddress)
 	case configuration.SampleCount > membership.MaxSampleCount:
-		return fmt.Errorf("sample_count is %d, expected at most %d", configuration.SampleCount, membership.MaxSampleCount)
+		return fmt.Errorf("sample_count is %d, expected at most %d",
+			configuration.SampleCount, membership.MaxSampleCount)
 	}
 	return nil
 }
 
 // Initialize creates the key and config.toml unless they exist. It returns the public key and the paths of the
 // existing files, which it leaves unchanged.
-func (directory Directory) Initialize(configuration Config) (publicKey identity.PublicKey, keptPaths []string, err error) {
+func (directory Directory) Initialize(
+	configuration Config,
+) (publicKey identity.PublicKey, keptPaths []string, err error) {
 	if err := configuration.validate(); err != nil {
 		return publicKey, nil, err
 	}
@@ -92,7 +95,8 @@ func (directory Directory) LoadConfig() (Config, error) {
 	path := directory.joinPath(config.FileName)
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return Config{}, fmt.Errorf("load workstation configuration (--directory selects it, and 'fedledger workstation init' creates it): %w", err)
+		return Config{}, fmt.Errorf("load workstation configuration (--directory selects it, and 'fedledger "+
+			"workstation init' creates it): %w", err)
 	}
 	configuration := GetDefaultConfig()
 	if err := config.DecodeFile(path, content, &configuration); err != nil {
@@ -124,7 +128,8 @@ func (directory Directory) acquire() (release func(), err error) {
 		return nil, err
 	}
 	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which another agent may be using: %w", directory, err), handle.Close())
+		return nil, errors.Join(fmt.Errorf("lock %s, which another agent may be using: %w", directory, err),
+			handle.Close())
 	}
 	exchangePath := directory.getExchangePath()
 	release = func() {

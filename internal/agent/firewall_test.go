@@ -4,9 +4,9 @@ import (
 	"os"
 	"testing"
 
+	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/keyfile"
-	"tavora.example/fedledger/internal/localcluster"
 	"tavora.example/fedledger/workstation"
 )
 

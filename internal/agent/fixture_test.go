@@ -19,11 +19,11 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/bench/partition"
-	"tavora.example/fedledger/internal/localcluster"
+	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/testing/bench/partition"
 	"tavora.example/fedledger/internal/validator"
 	"tavora.example/fedledger/workstation"
 )
@@ -45,7 +45,11 @@ func requireNoError(t *testing.T, err error) {
 
 // encodeModel returns a file with the one tensor "weight". sampleCount is omitted if it is empty.
 func encodeModel(sampleCount string, values ...float64) []byte {
-	file := safetensors.File{Tensors: []safetensors.Tensor{{Name: "weight", DType: safetensors.F32, Shape: []int{len(values)}, Data: make([]byte, 4*len(values))}}}
+	file := safetensors.File{
+		Tensors: []safetensors.Tensor{
+			{Name: "weight", DType: safetensors.F32, Shape: []int{len(values)}, Data: make([]byte, 4*len(values))},
+		},
+	}
 	for index, value := range values {
 		binary.LittleEndian.PutUint32(file.Tensors[0].Data[4*index:], math.Float32bits(float32(value)))
 	}
@@ -66,7 +70,9 @@ type testCluster struct {
 	addresses []string
 }
 
-func newTestCluster(t *testing.T, workstationsPerHospital int, checkInTimeout, submitTimeout time.Duration) *testCluster {
+func newTestCluster(
+	t *testing.T, workstationsPerHospital int, checkInTimeout, submitTimeout time.Duration,
+) *testCluster {
 	// The path of t.TempDir is too long for a socket.
 	directory, err := os.MkdirTemp("", "agent-")
 	requireNoError(t, err)
@@ -74,13 +80,17 @@ func newTestCluster(t *testing.T, workstationsPerHospital int, checkInTimeout, s
 	ports, err := localcluster.ReservePorts(hospitalCount)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
-	consortium := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), Model: encodeModel("", 0, 0), MaxSampleCount: 100}
+	consortium := localcluster.Consortium{
+		Name: "test", Settings: membership.GetDefaultSettings(), Model: encodeModel("", 0, 0), MaxSampleCount: 100,
+	}
 	settings := &consortium.Settings
-	settings.RoundPeriod, settings.CheckInTimeout, settings.SubmitTimeout = 0, membership.Duration(checkInTimeout), membership.Duration(submitTimeout)
+	settings.RoundPeriod, settings.CheckInTimeout, settings.SubmitTimeout = 0, membership.Duration(checkInTimeout),
+		membership.Duration(submitTimeout)
 	consortium.Manifest, err = model.InferManifest(consortium.Model, model.InferOptions{})
 	requireNoError(t, err)
 	for _, address := range ports.Addresses {
-		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{Address: address, WorkstationCount: workstationsPerHospital})
+		consortium.Hospitals = append(consortium.Hospitals,
+			localcluster.Hospital{Address: address, WorkstationCount: workstationsPerHospital})
 	}
 	cluster := &testCluster{t: t, layout: localcluster.Layout{Directory: directory}, addresses: ports.Addresses}
 	cluster.stopValidators = map[int]func(){}
@@ -117,8 +127,11 @@ func (cluster *testCluster) startInBackground(run func(context.Context) error) (
 
 func (cluster *testCluster) startValidator(index int) {
 	cluster.stopValidators[index] = cluster.startInBackground(func(ctx context.Context) error {
-		// A failure at shutdown counts too: Pebble then reports leaked iterators, which pin memtables that the soak test does not measure.
-		if err := validator.Run(ctx, validator.Options{Directory: cluster.layout.GetValidatorDirectory(index), Logger: slog.New(slog.DiscardHandler)}); err != nil {
+		// A failure at shutdown counts too: Pebble then reports leaked iterators, which pin memtables that the soak
+		// test does not measure.
+		if err := validator.Run(ctx, validator.Options{
+			Directory: cluster.layout.GetValidatorDirectory(index), Logger: slog.New(slog.DiscardHandler),
+		}); err != nil {
 			cluster.t.Errorf("validator %d: %v", index, err)
 		}
 		return nil
@@ -173,14 +186,18 @@ func (cluster *testCluster) startTrainer(index int) {
 }
 
 // waitForRecord returns the complete record of round, which must have the expected outcome and reason.
-func (cluster *testCluster) waitForRecord(index int, round uint64, expected workstation.Outcome, expectedReason string) (record *Record) {
+func (cluster *testCluster) waitForRecord(
+	index int, round uint64, expected workstation.Outcome, expectedReason string,
+) (record *Record) {
 	cluster.t.Helper()
 	waitUntil(cluster.t, fmt.Sprintf("workstation %d has the result of round %d", index, round), func() bool {
 		record, _ = cluster.getDirectory(index).LoadRecord(round)
 		return record != nil && record.Result != nil
 	})
-	if record.Outcome != expected || !strings.Contains(record.Reason, expectedReason) || (record.Receipt != nil) != (expected == workstation.OutcomeFinalized) {
-		cluster.t.Fatalf("workstation %d: record is %+v, expected outcome %q and reason %q", index, record, expected, expectedReason)
+	if record.Outcome != expected || !strings.Contains(record.Reason, expectedReason) ||
+		(record.Receipt != nil) != (expected == workstation.OutcomeFinalized) {
+		cluster.t.Fatalf("workstation %d: record is %+v, expected outcome %q and reason %q",
+			index, record, expected, expectedReason)
 	}
 	return record
 }
@@ -225,8 +242,11 @@ func (client *socketClient) call(ctx context.Context, method, target string, bod
 	return response.Header, body, err
 }
 
-func (client *socketClient) fetchTask(ctx context.Context, afterRound uint64) (round uint64, header http.Header, err error) {
-	if header, _, err = client.call(ctx, http.MethodGet, fmt.Sprint("/v1/task?after_round=", afterRound), nil); err == nil {
+func (client *socketClient) fetchTask(
+	ctx context.Context, afterRound uint64,
+) (round uint64, header http.Header, err error) {
+	if header, _, err = client.call(ctx, http.MethodGet, fmt.Sprint("/v1/task?after_round=", afterRound),
+		nil); err == nil {
 		round, err = strconv.ParseUint(header.Get("Fedledger-Round"), 10, 64)
 	}
 	return round, header, err
@@ -249,7 +269,9 @@ func (client *socketClient) requireTask(t *testing.T, expectedRound uint64) http
 	return header
 }
 
-func (client *socketClient) requireOutcome(t *testing.T, round uint64, trained []byte, expected workstation.Outcome) Record {
+func (client *socketClient) requireOutcome(
+	t *testing.T, round uint64, trained []byte, expected workstation.Outcome,
+) Record {
 	t.Helper()
 	record, err := client.sendUpdate(t.Context(), round, trained)
 	if err != nil || record.Outcome != expected {

@@ -72,7 +72,8 @@ func (directory Directory) LoadRecord(round uint64) (*Record, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if record.Version != recordVersion || record.Round != round {
-		return nil, fmt.Errorf("%s: version=%d, round=%d, expected %d and %d", path, record.Version, record.Round, recordVersion, round)
+		return nil, fmt.Errorf("%s: version=%d, round=%d, expected %d and %d",
+			path, record.Version, record.Round, recordVersion, round)
 	}
 	return &record, nil
 }

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/bench/partition"
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/founding"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/localcluster"
-	"tavora.example/fedledger/internal/operator"
+	"tavora.example/fedledger/internal/testing/bench/partition"
 )
 
 // joiningIndex is the index of the directories of a validator and a workstation that the genesis file lacks.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -154,12 +154,15 @@ func (work *participation) prepareUpdate() (*workstation.Update, error) {
 	switch {
 	case latestCount == 0:
 		return nil, work.newFailure(workstation.OutcomeRefused,
-			fmt.Sprintf("the sample count is unknown: set sample_count in config.toml, or %q in the trained file's metadata", SampleCountKey))
+			fmt.Sprintf("the sample count is unknown: set sample_count in config.toml, or %q in the trained file's "+
+				"metadata", SampleCountKey))
 	case !isCountUsable:
 		startCheckIn(latestCount)
 	case latestCount != sampleCount:
-		work.record.Reason = fmt.Sprintf("weighted by the %d samples of the check-in; the reported %d apply from the next round", sampleCount, latestCount)
-		work.logger.Warn("the sample count changed", "round", work.record.Round, "checked_in", sampleCount, "reported", latestCount)
+		work.record.Reason = fmt.Sprintf("weighted by the %d samples of the check-in; the reported %d apply from the "+
+			"next round", sampleCount, latestCount)
+		work.logger.Warn("the sample count changed", "round", work.record.Round, "checked_in", sampleCount,
+			"reported", latestCount)
 	}
 	workers.Wait()
 	if ctx.Err() != nil {
@@ -172,7 +175,9 @@ func (work *participation) prepareUpdate() (*workstation.Update, error) {
 func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 	submitTimeout, roundPeriod := work.round.GetSchedule()
 	deadline := estimateDeadline(time.Now(), submitTimeout, roundPeriod)
-	task := task{round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound}
+	task := task{
+		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
+	}
 	// Each collection frees a model-sized buffer just before another is allocated: first the previous trained file,
 	// then the previous model. See journal/workstation-agent.md.
 	runtime.GC()

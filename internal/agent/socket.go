@@ -51,7 +51,8 @@ type socketTrainer struct {
 func newSocketTrainer(directory Directory) (*socketTrainer, error) {
 	path := directory.GetSocketPath()
 	if len(path) > maxSocketPathBytes {
-		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d: use a shorter or relative --directory", path, len(path), maxSocketPathBytes)
+		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d: use a shorter or relative "+
+			"--directory", path, len(path), maxSocketPathBytes)
 	}
 	listener, err := net.Listen("unix", path)
 	if err != nil {
@@ -62,7 +63,8 @@ func newSocketTrainer(directory Directory) (*socketTrainer, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	trainer, mux := &socketTrainer{directory: directory, cancel: cancel, changed: make(chan struct{})}, http.NewServeMux()
+	trainer := &socketTrainer{directory: directory, cancel: cancel, changed: make(chan struct{})}
+	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/task", trainer.serveTask)
 	mux.HandleFunc("PUT /v1/rounds/{round}/update", trainer.serveUpdate)
 	trainer.server = &http.Server{Handler: mux, BaseContext: func(net.Listener) context.Context { return ctx }}
@@ -147,8 +149,12 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 		return
 	}
 	for name, value := range map[string]any{
-		"Content-Type": "application/octet-stream", "Content-Length": len(fetched.model), "Fedledger-Round": fetched.round,
-		"Fedledger-Seed": fetched.seed, "Fedledger-Deadline": fetched.deadline.Unix(), "Fedledger-Is-Last": fetched.isLast,
+		"Content-Type":       "application/octet-stream",
+		"Content-Length":     len(fetched.model),
+		"Fedledger-Round":    fetched.round,
+		"Fedledger-Seed":     fetched.seed,
+		"Fedledger-Deadline": fetched.deadline.Unix(),
+		"Fedledger-Is-Last":  fetched.isLast,
 	} {
 		writer.Header().Set(name, fmt.Sprint(value))
 	}
@@ -167,13 +173,20 @@ func (trainer *socketTrainer) serveUpdate(writer http.ResponseWriter, request *h
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if trainer.waitUntil(request.Context(), func() bool { return round != trainer.offeredRound || round <= trainer.reportedRound }) != nil {
+	if trainer.waitUntil(request.Context(), func() bool {
+		return round != trainer.offeredRound || round <= trainer.reportedRound
+	}) != nil {
 		http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
 		return
 	}
 	record, err := trainer.directory.LoadRecord(round)
 	if errors.Is(err, fs.ErrNotExist) {
-		record = &Record{Version: recordVersion, Round: round, Outcome: OutcomeAbsent, Reason: "the agent has not checked in for this round"}
+		record = &Record{
+			Version: recordVersion,
+			Round:   round,
+			Outcome: OutcomeAbsent,
+			Reason:  "the agent has not checked in for this round",
+		}
 	} else if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return

@@ -27,7 +27,8 @@ func TestRetriesGetTheSameTaskAndReceipt(t *testing.T) {
 	if actual := client.requireTask(t, 1).Get("Fedledger-Seed"); actual != seed {
 		t.Errorf("a restarted trainer got seed %s, expected %s", actual, seed)
 	}
-	if _, err := client.sendUpdate(t.Context(), 1, make([]byte, 2<<20)); err == nil || !strings.Contains(err.Error(), "has 2097152 bytes") {
+	if _, err := client.sendUpdate(t.Context(), 1, make([]byte, 2<<20)); err == nil ||
+		!strings.Contains(err.Error(), "has 2097152 bytes") {
 		t.Errorf("oversized update: error is %v, expected its size", err)
 	}
 	client.requireOutcome(t, 9, encodeModel("", 1, 2), OutcomeAbsent)
@@ -35,17 +36,21 @@ func TestRetriesGetTheSameTaskAndReceipt(t *testing.T) {
 	if client.requireTask(t, 2).Get("Fedledger-Seed") == seed {
 		t.Errorf("round 2 has the seed %s of round 1", seed)
 	}
-	if second := client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized); second.Receipt.ProvenEntry != first.Receipt.ProvenEntry {
+	if second := client.requireOutcome(t, 1, encodeModel("", 1, 2),
+		workstation.OutcomeFinalized); second.Receipt.ProvenEntry != first.Receipt.ProvenEntry {
 		t.Errorf("the retry's receipt is %+v, expected %+v", second.Receipt, first.Receipt)
 	}
 
 	directory := cluster.getDirectory(0)
-	for path, expected := range map[string]os.FileMode{directory.GetSocketPath(): 0o600, filepath.Dir(directory.GetSocketPath()): 0o700} {
+	for path, expected := range map[string]os.FileMode{
+		directory.GetSocketPath(): 0o600, filepath.Dir(directory.GetSocketPath()): 0o700,
+	} {
 		if information, err := os.Stat(path); err != nil || information.Mode().Perm() != expected {
 			t.Errorf("%s: %v (error %v), expected mode %v", path, information, err, expected)
 		}
 	}
-	if err := Run(t.Context(), Options{Directory: directory, Stderr: io.Discard}); err == nil || !strings.Contains(err.Error(), "another agent") {
+	if err := Run(t.Context(), Options{Directory: directory, Stderr: io.Discard}); err == nil ||
+		!strings.Contains(err.Error(), "another agent") {
 		t.Errorf("second agent: error is %v, expected a refused lock", err)
 	}
 }
@@ -90,9 +95,11 @@ func TestReportedSampleCountAppliesFromTheNextRound(t *testing.T) {
 	} {
 		round := uint64(index + 1)
 		client.requireTask(t, round)
-		record := client.requireOutcome(t, round, encodeModel(step.reportedCount, float64(round), 2), workstation.OutcomeFinalized)
+		record := client.requireOutcome(t, round, encodeModel(step.reportedCount, float64(round), 2),
+			workstation.OutcomeFinalized)
 		if record.Receipt.SampleCount != step.expectedCount || (record.Reason != "") != step.expectsReason {
-			t.Errorf("round %d: sample count %d and reason %q, expected %+v", round, record.Receipt.SampleCount, record.Reason, step)
+			t.Errorf("round %d: sample count %d and reason %q, expected %+v",
+				round, record.Receipt.SampleCount, record.Reason, step)
 		}
 	}
 }

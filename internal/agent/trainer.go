@@ -33,7 +33,8 @@ type trainer interface {
 // that such a file is refused with the tensor's name instead of its size.
 func (task task) readTrainedFile(reader io.Reader, sizeBytes int64) ([]byte, error) {
 	if limit := 4*int64(len(task.model)) + 1<<20; sizeBytes < 0 || sizeBytes > limit {
-		return nil, fmt.Errorf("the trained file has %d bytes, expected 0 to %d for a model of %d bytes", sizeBytes, limit, len(task.model))
+		return nil, fmt.Errorf("the trained file has %d bytes, expected 0 to %d for a model of %d bytes",
+			sizeBytes, limit, len(task.model))
 	}
 	trained := make([]byte, sizeBytes)
 	if count, err := io.ReadFull(reader, trained); err != nil {

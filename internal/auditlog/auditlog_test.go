@@ -26,7 +26,8 @@ func newTestCommittee(epoch uint64, size int) testCommittee {
 	committee := testCommittee{Committee: &identity.Committee{Ledger: wire.Digest{1}, Epoch: epoch}}
 	for index := range size {
 		key := identity.NewKeyFromSeed([32]byte{byte(epoch), byte(index)})
-		committee.privateKeys, committee.Keys = append(committee.privateKeys, key), append(committee.Keys, key.GetPublicKey())
+		committee.privateKeys = append(committee.privateKeys, key)
+		committee.Keys = append(committee.Keys, key.GetPublicKey())
 	}
 	return committee
 }
@@ -127,12 +128,17 @@ func TestInvalidCheckpointsAreRefused(t *testing.T) {
 	otherLedger := newTestCommittee(1, 7)
 	otherLedger.Ledger[0]++
 	_, foreign := otherLedger.certify(7, head.Root)
-	_, unknownSigners := testCommittee{&identity.Committee{Ledger: head.Ledger, Epoch: 1, Keys: newTestCommittee(2, 7).Keys}, newTestCommittee(2, 7).privateKeys}.certify(7, head.Root)
+	_, unknownSigners := testCommittee{
+		&identity.Committee{
+			Ledger: head.Ledger, Epoch: 1, Keys: newTestCommittee(2, 7).Keys,
+		}, newTestCommittee(2, 7).privateKeys,
+	}.certify(7, head.Root)
 	for name, checkpoint := range map[string]string{
-		"empty":             "",
-		"one signer short":  format(short),
-		"repeated signer":   format(append(slices.Clone(short), short[0])),
-		"another's key":     format(append(slices.Clone(short), identity.Attestation{Signer: 6, Signature: short[0].Signature})),
+		"empty":            "",
+		"one signer short": format(short),
+		"repeated signer":  format(append(slices.Clone(short), short[0])),
+		"another's key": format(append(slices.Clone(short),
+			identity.Attestation{Signer: 6, Signature: short[0].Signature})),
 		"other size":        strings.Replace(valid, "\n7\n", "\n8\n", 1),
 		"padded size":       strings.Replace(valid, "\n7\n", "\n07\n", 1),
 		"other root":        strings.Replace(valid, tlog.Hash(head.Root).String(), tlog.Hash{3}.String(), 1),
@@ -154,7 +160,8 @@ func signWithTorsion(key *identity.PrivateKey, message []byte) identity.Signatur
 	expanded := sha512.Sum512(key.GetEd25519().Seed())
 	secret := requireValue(edwards25519.NewScalar().SetBytesWithClamping(expanded[:32]))
 	nonce := requireValue(edwards25519.NewScalar().SetUniformBytes(expanded[:]))
-	orderTwo := requireValue(new(edwards25519.Point).SetBytes(slices.Concat([]byte{0xec}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f})))
+	orderTwo := requireValue(new(edwards25519.Point).SetBytes(slices.Concat([]byte{0xec},
+		slices.Repeat([]byte{0xff}, 30), []byte{0x7f})))
 	commitment := new(edwards25519.Point).ScalarBaseMult(nonce)
 	encoded := commitment.Add(commitment, orderTwo).Bytes()
 	hash := sha512.Sum512(slices.Concat(encoded, key.GetEd25519().Public().(ed25519.PublicKey), message))
@@ -274,7 +281,8 @@ func FuzzVerifyProof(f *testing.F) {
 	f.Add(valid.Entry, valid.Text)
 	f.Add(valid.Entry, strings.Replace(valid.Text, "\n7\n", "\n9223372036854775807\n", 1))
 	f.Fuzz(func(t *testing.T, entry, text string) {
-		if index, head, err := verifier.VerifyProof(Proof{entry, text}); err == nil && (entry != valid.Entry || index != 6 || head.Size != 7) {
+		if index, head, err := verifier.VerifyProof(Proof{entry, text}); err == nil &&
+			(entry != valid.Entry || index != 6 || head.Size != 7) {
 			t.Fatalf("entry %q is accepted at index %d of %d", entry, index, head.Size)
 		}
 	})
@@ -287,7 +295,9 @@ func openCheckpoint(committee *identity.Committee, checkpoint string) (Head, err
 func BenchmarkOpenCheckpoint(b *testing.B) {
 	committee := newTestCommittee(1, 60)
 	_, checkpoint := committee.certify(7, wire.Digest{2})
-	for name, open := range map[string]func(*identity.Committee, string) (Head, error){"batch": openCheckpoint, "strict": OpenCheckpointStrict} {
+	for name, open := range map[string]func(*identity.Committee, string) (Head, error){
+		"batch": openCheckpoint, "strict": OpenCheckpointStrict,
+	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				requireValue(open(committee.Committee, checkpoint))

@@ -93,11 +93,13 @@ func OpenCheckpointStrict(committee *identity.Committee, checkpoint string) (Hea
 		return Head{}, err
 	}
 	if checkpoint != head.FormatCheckpoint(committee, attestations) {
-		return Head{}, fmt.Errorf("%w: the signature lines are not exactly a quorum in validator order", ErrInvalidCheckpoint)
+		return Head{}, fmt.Errorf("%w: the signature lines are not exactly a quorum in validator order",
+			ErrInvalidCheckpoint)
 	}
 	for _, attestation := range attestations {
 		if !head.VerifySignature(committee.Keys[attestation.Signer], attestation.Signature) {
-			return Head{}, fmt.Errorf("%w: the signature of validator %d does not verify", ErrInvalidCheckpoint, attestation.Signer)
+			return Head{}, fmt.Errorf("%w: the signature of validator %d does not verify",
+				ErrInvalidCheckpoint, attestation.Signer)
 		}
 	}
 	return head, nil
@@ -126,7 +128,8 @@ func (committee signingCommittee) parseCheckpoint(checkpoint string) (Head, []id
 		return Head{}, nil, fmt.Errorf("%w: unexpected text follows the epoch line", ErrInvalidCheckpoint)
 	}
 	if len(attestations) < committee.GetQuorum() {
-		return Head{}, nil, fmt.Errorf("%w: %d validators signed, expected at least %d", ErrInvalidCheckpoint, len(attestations), committee.GetQuorum())
+		return Head{}, nil, fmt.Errorf("%w: %d validators signed, expected at least %d",
+			ErrInvalidCheckpoint, len(attestations), committee.GetQuorum())
 	}
 	return head, attestations, nil
 }

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"tavora.example/fedledger/internal/canonical"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // EntryVersion is the version of the entry formats, stated in the genesis entry.

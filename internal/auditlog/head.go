@@ -29,7 +29,8 @@ type Head struct {
 
 // formatText returns the C2SP checkpoint body: origin, size, root and one extension line.
 func (head Head) formatText() string {
-	return fmt.Sprintf("%s%s\n%d\n%s\n%s%d\n", originPrefix, head.Ledger, head.Size, tlog.Hash(head.Root), epochPrefix, head.Epoch)
+	return fmt.Sprintf("%s%s\n%d\n%s\n%s%d\n",
+		originPrefix, head.Ledger, head.Size, tlog.Hash(head.Root), epochPrefix, head.Epoch)
 }
 
 // Sign returns the signature of head by key.
@@ -57,7 +58,8 @@ func ParseHead(checkpoint string) (Head, error) {
 	head.Root = wire.Digest(root)
 	head.Epoch, _ = strconv.ParseUint(strings.TrimPrefix(lines[3], epochPrefix), 10, 64)
 	if !strings.HasPrefix(checkpoint, head.formatText()+"\n") {
-		return Head{}, fmt.Errorf("%w: text starts with %.200q, expected the lines %sLEDGER, SIZE, ROOT and %sNUMBER, then an empty line",
+		return Head{}, fmt.Errorf("%w: text starts with %.200q, expected the lines %sLEDGER, SIZE, ROOT and "+
+			"%sNUMBER, then an empty line",
 			ErrInvalidCheckpoint, checkpoint, originPrefix, epochPrefix)
 	}
 	if head.Size < 1 || head.Size > MaxSize {

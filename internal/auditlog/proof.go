@@ -52,7 +52,8 @@ func (proof Proof) VerifyInclusion() (index int64, checkpoint string, err error)
 	if err != nil {
 		return 0, "", err
 	}
-	if err := tlog.CheckRecord(path, head.Size, tlog.Hash(head.Root), index, tlog.RecordHash([]byte(proof.Entry))); err != nil {
+	if err := tlog.CheckRecord(path, head.Size, tlog.Hash(head.Root), index,
+		tlog.RecordHash([]byte(proof.Entry))); err != nil {
 		return 0, "", fmt.Errorf("%w: index %d, log size %d: %w", ErrInvalidProof, index, head.Size, err)
 	}
 	return index, checkpoint, nil

@@ -43,7 +43,8 @@ func (verifier *Verifier) VerifyCheckpoint(checkpoint string) (Head, error) {
 	}
 	firstEpoch := verifier.committees[0].Epoch
 	if head.Epoch < firstEpoch || head.Epoch > verifier.GetEpoch() {
-		return Head{}, fmt.Errorf("%w: epoch is %d, expected %d to %d", ErrInvalidCheckpoint, head.Epoch, firstEpoch, verifier.GetEpoch())
+		return Head{}, fmt.Errorf("%w: epoch is %d, expected %d to %d",
+			ErrInvalidCheckpoint, head.Epoch, firstEpoch, verifier.GetEpoch())
 	}
 	position := int(head.Epoch - firstEpoch)
 	if position < len(verifier.changes) && head != verifier.changes[position].lastHead {

@@ -35,7 +35,8 @@ type auditAction func(genesis *audit.Genesis, directory string) (result any, pri
 
 // configureAuditCommand adds the argument, the flags and the output that all audit commands share.
 func configureAuditCommand(command *cobra.Command, action auditAction) *cobra.Command {
-	genesisPath := command.Flags().String("genesis", "genesis.json", "the ledger's genesis file, from a source that you trust")
+	genesisPath := command.Flags().String("genesis", "genesis.json",
+		"the ledger's genesis file, from a source that you trust")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.Use, command.Args = command.Use+" DIRECTORY", cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -50,7 +51,8 @@ func configureAuditCommand(command *cobra.Command, action auditAction) *cobra.Co
 		result, printText, err := action(genesis, arguments[0])
 		switch _, verdictName := classifyError(err); {
 		case verdictName != "" && *isJSON:
-			return errors.Join(err, writeJSON(command.OutOrStdout(), map[string]string{"verdict": verdictName, "reason": err.Error()}))
+			return errors.Join(err, writeJSON(command.OutOrStdout(),
+				map[string]string{"verdict": verdictName, "reason": err.Error()}))
 		case err != nil:
 			return err
 		case *isJSON:
@@ -70,8 +72,10 @@ func newAuditSyncCommand() *cobra.Command {
 		Long: `Copy the log from the validators into DIRECTORY. An interrupted copy resumes. The local checkpoint only moves
 forward: a rollback (exit code 5) or a fork (6) is refused, and both checkpoints are saved in DIRECTORY/conflicts.`,
 	}
-	command.Flags().StringVar(&options.KeyDirectory, "key-directory", ".", "directory with the identity.key of an enrolled auditor")
-	command.Flags().StringArrayVar(&options.Validators, "validator", nil, "ask only this validator: a hospital's name or KEY@HOST:PORT (repeatable)")
+	command.Flags().StringVar(&options.KeyDirectory,
+		"key-directory", ".", "directory with the identity.key of an enrolled auditor")
+	command.Flags().StringArrayVar(&options.Validators, "validator", nil,
+		"ask only this validator: a hospital's name or KEY@HOST:PORT (repeatable)")
 	return configureAuditCommand(command, func(genesis *audit.Genesis, directory string) (any, func() error, error) {
 		result, err := audit.Sync(command.Context(), genesis, directory, options)
 		return result, func() error {
@@ -81,7 +85,8 @@ forward: a rollback (exit code 5) or a fork (6) is refused, and both checkpoints
 			command.PrintErrf("trusting the validators of epoch %d and later; ", result.TrustedEpoch.Number)
 			command.PrintErrf("compare the fingerprint of epoch %d with a hospital's: %s\n",
 				result.LatestEpoch.Number, result.LatestEpoch.Fingerprint)
-			_, err := fmt.Fprintf(command.OutOrStdout(), "%d new entries from %s\ncheckpoint: %s\n", result.NewEntryCount, result.Validator, result.Checkpoint)
+			_, err := fmt.Fprintf(command.OutOrStdout(), "%d new entries from %s\ncheckpoint: %s\n",
+				result.NewEntryCount, result.Validator, result.Checkpoint)
 			return err
 		}, err
 	})

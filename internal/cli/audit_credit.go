@@ -54,9 +54,11 @@ exit code 0. With --json, the proof of a credit is a receipt that needs only a g
 func writeCreditProof(output io.Writer, proof *audit.CreditProof) error {
 	answer, evidence := "credited", fmt.Sprintf("Entry %d credits it with %d samples:", proof.Index, proof.SampleCount)
 	if !proof.IsCredited {
-		answer, evidence = "not credited", fmt.Sprintf("None of the round's entries, %d to %d, credits it. The last is the result:", proof.FirstIndex, proof.Index)
+		answer, evidence = "not credited", fmt.Sprintf("None of the round's entries, %d to %d, credits it. The last "+
+			"is the result:", proof.FirstIndex, proof.Index)
 	}
-	_, err := fmt.Fprintf(output, "%s: %q of %q in round %d (%s)\n%s\n\n%s\n\n%s", answer, proof.Workstation, proof.Hospital, proof.Round,
+	_, err := fmt.Fprintf(output, "%s: %q of %q in round %d (%s)\n%s\n\n%s\n\n%s",
+		answer, proof.Workstation, proof.Hospital, proof.Round,
 		cmp.Or(proof.Outcome, "in progress"), evidence, proof.Entry, proof.Proof)
 	return err
 }

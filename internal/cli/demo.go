@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/demo"
+	"tavora.example/fedledger/internal/cli/demo"
 )
 
 const (
@@ -34,11 +34,14 @@ updates. Everything stops on exit or Ctrl-C.`,
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.ValidatorCount, "validators", demoValidatorCount, "number of hospitals, each with one validator")
-	flags.IntVar(&options.WorkstationCount, "workstations", 0, "number of workstations in all (default 40 for each validator)")
+	flags.IntVar(&options.ValidatorCount, "validators", demoValidatorCount,
+		"number of hospitals, each with one validator")
+	flags.IntVar(&options.WorkstationCount, "workstations", 0,
+		"number of workstations in all (default 40 for each validator)")
 	flags.IntVar(&options.RoundCount, "rounds", 5, "number of training rounds")
 	flags.Uint64Var(&options.Seed, "seed", 1, "selects the dropouts and the order of the scans")
-	flags.StringVar(&options.Directory, "directory", "", "create and keep the keys, data and logs in this new directory (default: a temporary one)")
+	flags.StringVar(&options.Directory,
+		"directory", "", "create and keep the keys, data and logs in this new directory (default: a temporary one)")
 	addOwnModelMode(command, &options)
 	return command
 }

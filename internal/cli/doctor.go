@@ -6,15 +6,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/doctor"
+	"tavora.example/fedledger/internal/cli/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check a validator's configuration, keys, disk, peers and clock, and name each fix",
-		Long: "Check a validator's configuration, key permissions, disk, peers and clock, and name the fix for each problem.\n" +
-			"Run it as the validator's user and with its HTTPS_PROXY. The exit code is 1 after a failure, and 0 after warnings alone.",
+		Long: "Check a validator's configuration, key permissions, disk, peers and clock, and name the fix for each " +
+			"problem.\n" +
+			"Run it as the validator's user and with its HTTPS_PROXY. The exit code is 1 after a failure, and 0 " +
+			"after warnings alone.",
 		Args: cobra.NoArgs,
 	}
 	directory := addValidatorDirectoryFlag(command)

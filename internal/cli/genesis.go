@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/durable"
-	"tavora.example/fedledger/internal/founding"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
@@ -84,7 +84,8 @@ func parseAssignments(assignments []string) (map[string]string, error) {
 	for _, assignment := range assignments {
 		name, value, hasValue := strings.Cut(assignment, "=")
 		if _, isRepeated := values[name]; !hasValue || isRepeated {
-			return nil, fmt.Errorf("the argument is %q, expected NAME=VALUE with a name that is not repeated", assignment)
+			return nil, fmt.Errorf("the argument is %q, expected NAME=VALUE with a name that is not repeated",
+				assignment)
 		}
 		values[name] = value
 	}
@@ -118,7 +119,9 @@ func writeGenesis(path string, genesis *membership.Genesis) (*report, error) {
 }
 
 func newGenesisShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show FILE", Short: "Print the terms of a genesis file or its draft", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "show FILE", Short: "Print the terms of a genesis file or its draft", Args: cobra.ExactArgs(1),
+	}
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
 		genesis, err := founding.LoadDraft(arguments[0])
 		if err != nil {
@@ -137,8 +140,10 @@ func newGenesisShowCommand() *cobra.Command {
 			"hospitals": hospitals, "enrolled_samples": enrolledSamples,
 		}
 		return &report{description, func(table io.Writer) {
-			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of %d\nworkstations\t%d\nmodel\t%v, %d averaged parameters\n",
-				genesis.Name, fingerprint, isSigned, identity.GetQuorum(len(members.Hospitals)), len(members.Hospitals), len(members.Workstations),
+			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of "+
+				"%d\nworkstations\t%d\nmodel\t%v, %d averaged parameters\n",
+				genesis.Name, fingerprint, isSigned, identity.GetQuorum(len(members.Hospitals)), len(members.Hospitals),
+				len(members.Workstations),
 				genesis.Model, members.Manifest.CountParameters())
 			writeMembers(table, hospitals, enrolledSamples, members.Auditors, &members.Settings)
 		}}, nil
@@ -194,6 +199,8 @@ func newGenesisFingerprintCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return &report{map[string]any{"fingerprint": fingerprint}, func(table io.Writer) { fmt.Fprintln(table, fingerprint) }}, nil
+		return &report{
+			map[string]any{"fingerprint": fingerprint}, func(table io.Writer) { fmt.Fprintln(table, fingerprint) },
+		}, nil
 	})
 }

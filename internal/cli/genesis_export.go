@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/founding"
+	"tavora.example/fedledger/internal/cli/founding"
 )
 
 func newGenesisExportCommand() *cobra.Command {

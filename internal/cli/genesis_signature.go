@@ -6,14 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/founding"
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
 // addFingerprintFlag returns a function that loads a genesis file or draft and compares it with --fingerprint.
 func addFingerprintFlag(command *cobra.Command) (load func(path string) (*membership.Genesis, error)) {
-	expected := command.Flags().String("fingerprint", "", "the fingerprint that the other hospitals have confirmed to you")
+	expected := command.Flags().String("fingerprint", "",
+		"the fingerprint that the other hospitals have confirmed to you")
 	requireFlags(command, "fingerprint")
 	return func(path string) (*membership.Genesis, error) {
 		genesis, err := founding.LoadDraft(path)
@@ -70,7 +71,11 @@ func newGenesisSignCommand() *cobra.Command {
 }
 
 func newGenesisCombineCommand() *cobra.Command {
-	command := &cobra.Command{Use: "combine DRAFT SIGNATURE...", Short: "Write the genesis file from a draft and every hospital's signature", Args: cobra.MinimumNArgs(2)}
+	command := &cobra.Command{
+		Use:   "combine DRAFT SIGNATURE...",
+		Short: "Write the genesis file from a draft and every hospital's signature",
+		Args:  cobra.MinimumNArgs(2),
+	}
 	outputPath := command.Flags().String("output", "genesis.json", "the file to write")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
 		draft, err := founding.LoadDraft(arguments[0])
@@ -100,8 +105,10 @@ func newGenesisInstallCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	directory, loadGenesis := addValidatorDirectoryFlag(command), addFingerprintFlag(command)
-	modelPath := command.Flags().String("model", "", "the first model; a hospital that joins later fetches the current one from its peers")
-	bootstrapPeer := command.Flags().String("bootstrap-peer", "", "a current validator as `KEY@HOST:PORT`, in case the founders have moved")
+	modelPath := command.Flags().String("model", "",
+		"the first model; a hospital that joins later fetches the current one from its peers")
+	bootstrapPeer := command.Flags().String("bootstrap-peer", "",
+		"a current validator as `KEY@HOST:PORT`, in case the founders have moved")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		genesis, err := loadGenesis(arguments[0])
 		if err != nil {

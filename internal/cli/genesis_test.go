@@ -38,8 +38,11 @@ func writeTestFile(t *testing.T, path, content string) {
 
 func TestInitCommandsKeepTheirKeys(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for _, commandLine := range []string{"hospital init --name a --address a.example:7400 --json", "auditor init --directory auditor"} {
-		if first, second := requireCommandOutput(t, "%s", commandLine), requireCommandOutput(t, "%s", commandLine); first != second || len(first) < 64 {
+	for _, commandLine := range []string{
+		"hospital init --name a --address a.example:7400 --json", "auditor init --directory auditor",
+	} {
+		if first, second := requireCommandOutput(t, "%s", commandLine),
+			requireCommandOutput(t, "%s", commandLine); first != second || len(first) < 64 {
 			t.Errorf("%s prints %q and then %q, expected the same key", commandLine, first, second)
 		}
 	}
@@ -59,7 +62,8 @@ func TestFoundingCommandsNameTheMistake(t *testing.T) {
 	fingerprint := strings.TrimSpace(requireCommandOutput(t, "genesis fingerprint draft.json"))
 	sign := "genesis sign draft.json --model model --fingerprint " + fingerprint
 	for _, name := range []string{"a", "b", "c", "d"} {
-		writeTestFile(t, name+".json", "\ufeff"+strings.ReplaceAll(requireCommandOutput(t, "%s --directory %s", sign, name), "\n", "\r\n"))
+		writeTestFile(t, name+".json",
+			"\ufeff"+strings.ReplaceAll(requireCommandOutput(t, "%s --directory %s", sign, name), "\n", "\r\n"))
 	}
 	requireCommandOutput(t, "genesis combine draft.json a.json b.json c.json d.json")
 	requireCommandOutput(t, "hospital init --directory d --name d --address moved.example:7400")
@@ -73,18 +77,31 @@ func TestFoundingCommandsNameTheMistake(t *testing.T) {
 		{assemble + " d/request.json --set min_survivor_fraction=0", "min_survivor_fraction is 0"},
 		{assemble + " d/request.json --auditor payer=12", `key of auditor "payer"`},
 		{assemble + " d/request.json --tensor *=-1", "--tensor is"},
-		{"genesis sign other.json --directory a --model model --fingerprint " + fingerprint, "other.json has fingerprint"},
+		{
+			"genesis sign other.json --directory a --model model --fingerprint " + fingerprint,
+			"other.json has fingerprint",
+		},
 		{sign + " --directory a --model other-model", "other-model: the model has digest"},
 		{sign + " --directory d", `lacks hospital "d"`},
 		{"genesis combine draft.json a.json b.json c.json", `signature of hospital "d" is missing`},
-		{"genesis combine other.json a.json b.json c.json d.json", "a.json has version 1 and fingerprint " + fingerprint},
-		{"genesis combine draft.json a.json b.json c.json d.json --output other.json", "not this ledger's genesis file"},
+		{
+			"genesis combine other.json a.json b.json c.json d.json",
+			"a.json has version 1 and fingerprint " + fingerprint,
+		},
+		{
+			"genesis combine draft.json a.json b.json c.json d.json --output other.json",
+			"not this ledger's genesis file",
+		},
 		{"genesis install draft.json --directory a --fingerprint " + fingerprint, "is missing"},
-		{"genesis install genesis.json --directory a --bootstrap-peer b.example:7400 --fingerprint " + fingerprint, "expected KEY@HOST:PORT"},
+		{
+			"genesis install genesis.json --directory a --bootstrap-peer b.example:7400 --fingerprint " + fingerprint,
+			"expected KEY@HOST:PORT",
+		},
 		{"governance approve first --directory a", `ID is "first"`},
 		{"governance propose quota a --directory a", "accepts 2 arg"},
 	} {
-		if _, err := runCommandLine("%s", test.commandLine); err == nil || !strings.Contains(err.Error(), test.expected) {
+		if _, err := runCommandLine("%s", test.commandLine); err == nil ||
+			!strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error is %v, expected %q", test.commandLine, err, test.expected)
 		}
 	}

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/operator"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -34,10 +34,16 @@ func parseProposalID(text string) (uint64, error) {
 }
 
 func newGovernanceShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show [ID]", Short: "Print the members, settings and proposals, or one proposal", Args: cobra.MaximumNArgs(1)}
+	command := &cobra.Command{
+		Use:   "show [ID]",
+		Short: "Print the members, settings and proposals, or one proposal",
+		Args:  cobra.MaximumNArgs(1),
+	}
 	waits := command.Flags().Bool("wait", false, "wait until proposal ID is closed, and fail unless it is applied")
 	modelPath := command.Flags().String("save-model", "", "write the model of proposal ID to this file")
-	return configureOperatorCommand(command, func(ctx context.Context, client *operator.Client, arguments []string) (*report, error) {
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, arguments []string,
+	) (*report, error) {
 		if len(arguments) == 0 && (*waits || *modelPath != "") {
 			return nil, errors.New("--wait and --save-model need a proposal's ID")
 		}
@@ -74,7 +80,8 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 			fmt.Fprintln(table, "\nproposal\tproposer\tstate\tchange")
 		}
 		for _, proposal := range overview.Proposals {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%v\n", proposal.ID, proposal.Proposer, describeProposalState(&proposal, overview.Quorum), proposal.Change)
+			fmt.Fprintf(table, "%d\t%s\t%s\t%v\n",
+				proposal.ID, proposal.Proposer, describeProposalState(&proposal, overview.Quorum), proposal.Change)
 		}
 	}}, nil
 }
@@ -112,7 +119,8 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		}
 		if manifest := proposal.Change.Manifest; manifest != nil {
 			fmt.Fprintln(table)
-			_ = modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model}.writeTable(table) // The caller's Flush reports a failure.
+			// The caller's Flush reports a failure.
+			_ = modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model}.writeTable(table)
 			writeManifestDifferences(table, description.ManifestDifferences)
 		}
 	}}, err

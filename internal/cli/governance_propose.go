@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/founding"
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/operator"
 )
 
 // changeParser fills change, whose Kind is set, from a command's arguments. It returns the file of a proposed model,
@@ -31,13 +31,19 @@ func newProposeCommand() *cobra.Command {
 		})
 	loadModel = addManifestFlags(modelCommand)
 	return newGroupCommand("propose", "Propose a change, which counts as this hospital's approval",
-		newChangeCommand("add-hospital REQUEST", "Add the hospital of a request.json", governance.AddHospital, parseHospitalRequest),
-		newChangeCommand("remove-hospital NAME", "Remove a hospital and revoke its workstations", governance.RemoveHospital, parseNamedChange),
-		newChangeCommand("suspend-hospital NAME", "Keep a hospital's workstations out of rounds; its validator still votes", governance.SuspendHospital, parseNamedChange),
+		newChangeCommand("add-hospital REQUEST", "Add the hospital of a request.json", governance.AddHospital,
+			parseHospitalRequest),
+		newChangeCommand("remove-hospital NAME", "Remove a hospital and revoke its workstations",
+			governance.RemoveHospital, parseNamedChange),
+		newChangeCommand("suspend-hospital NAME", "Keep a hospital's workstations out of rounds; its validator "+
+			"still votes", governance.SuspendHospital, parseNamedChange),
 		newChangeCommand("resume-hospital NAME", "End a suspension", governance.ResumeHospital, parseNamedChange),
-		newChangeCommand("replace-key REQUEST", "Give a hospital the validator key and address of a new request.json", governance.ReplaceKey, parseHospitalRequest),
-		newChangeCommand("address NAME HOST:PORT", "Change the address of a hospital's validator", governance.SetAddress, parseNamedChange),
-		newChangeCommand("quota NAME COUNT", "Change a hospital's quota of workstations", governance.SetQuota, parseNamedChange),
+		newChangeCommand("replace-key REQUEST", "Give a hospital the validator key and address of a new request.json",
+			governance.ReplaceKey, parseHospitalRequest),
+		newChangeCommand("address NAME HOST:PORT", "Change the address of a hospital's validator",
+			governance.SetAddress, parseNamedChange),
+		newChangeCommand("quota NAME COUNT", "Change a hospital's quota of workstations", governance.SetQuota,
+			parseNamedChange),
 		newChangeCommand("sample-quota NAME COUNT", "Change the most samples that a hospital may claim in a round",
 			governance.SetSampleQuota, parseNamedChange),
 		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseSettingsChange),
@@ -46,7 +52,8 @@ func newProposeCommand() *cobra.Command {
 		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parsePinChange),
 		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseNamedChange),
 		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseNamedChange),
-		newChangeCommand("add-auditor NAME KEY", "Let an auditor read the log, the models and the aggregates", governance.AddAuditor, parseNamedChange),
+		newChangeCommand("add-auditor NAME KEY", "Let an auditor read the log, the models and the aggregates",
+			governance.AddAuditor, parseNamedChange),
 		newChangeCommand("remove-auditor NAME", "Remove an auditor", governance.RemoveAuditor, parseNamedChange),
 	)
 }
@@ -57,9 +64,14 @@ func newChangeCommand(usage, summary string, kind governance.Kind, parse changeP
 	if strings.HasSuffix(usage, "...") {
 		command.Args = cobra.MinimumNArgs(1)
 	}
-	lifetime := command.Flags().Duration("expires-in", 7*24*time.Hour, "the time within which the proposal must be approved and applied")
-	return configureOperatorCommand(command, func(ctx context.Context, client *operator.Client, arguments []string) (*report, error) {
-		motion := &governance.Motion{Change: governance.Change{Kind: kind}, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli()}
+	lifetime := command.Flags().Duration("expires-in", 7*24*time.Hour,
+		"the time within which the proposal must be approved and applied")
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, arguments []string,
+	) (*report, error) {
+		motion := &governance.Motion{
+			Change: governance.Change{Kind: kind}, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli(),
+		}
 		overview, err := client.GetOverview(ctx)
 		if err != nil {
 			return nil, err
@@ -113,10 +125,14 @@ func parseHospitalRequest(change *governance.Change, arguments []string, _ *mode
 		return nil, err
 	}
 	if count := len(request.Workstations); count > 0 {
-		return nil, fmt.Errorf("%s lists %d workstations, which only a founder's request may; run 'fedledger hospital init' again without --workstations, and enroll them afterwards", arguments[0], count)
+		return nil, fmt.Errorf("%s lists %d workstations, which only a founder's request may; run 'fedledger "+
+			"hospital init' again without --workstations, and enroll them afterwards", arguments[0], count)
 	}
 	hospital := request.Hospital
-	change.Name, change.Address, change.Key, change.ShareKey = hospital.Name, hospital.Address, hospital.Key, hospital.ShareKey
+	change.Name = hospital.Name
+	change.Address = hospital.Address
+	change.Key = hospital.Key
+	change.ShareKey = hospital.ShareKey
 	if change.Kind == governance.AddHospital {
 		change.Quota = hospital.Quota
 		change.SampleQuota = hospital.SampleQuota

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/operator"
 	"tavora.example/fedledger/internal/wire"
 )
 

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/founding"
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/keyfile"
-	"tavora.example/fedledger/internal/operator"
 )
 
 const workstationListHelp = "FILE is CSV with the columns name,public_key,max_sample_count and optionally\n" +
@@ -22,7 +22,8 @@ const workstationListHelp = "FILE is CSV with the columns name,public_key,max_sa
 
 func newHospitalCommand() *cobra.Command {
 	return newGroupCommand("hospital", "Make a hospital's keys and manage its workstations",
-		newHospitalInitCommand(), newHospitalEnrollCommand(), newHospitalRevokeCommand(), newHospitalWorkstationsCommand())
+		newHospitalInitCommand(), newHospitalEnrollCommand(), newHospitalRevokeCommand(),
+		newHospitalWorkstationsCommand())
 }
 
 func newHospitalInitCommand() *cobra.Command {
@@ -40,7 +41,8 @@ func newHospitalInitCommand() *cobra.Command {
 	flags.IntVar(&application.Quota, "quota", 50, "the most workstations that the hospital may have enrolled at once")
 	flags.Uint64Var(&application.SampleQuota, "sample-quota", 0, "the most that its workstations' max_sample_count "+
 		"may add up to (default: the sum in --workstations, or else the median of the other hospitals)")
-	listenAddress := flags.String("listen-address", "", "local host:port to listen on (default: the port of --address, on all interfaces)")
+	listenAddress := flags.String("listen-address", "",
+		"local host:port to listen on (default: the port of --address, on all interfaces)")
 	listPath := flags.String("workstations", "", "a founder's first workstations, as a `FILE`")
 	requireFlags(command, "name", "address")
 	return configureReportCommand(command, func([]string) (*report, error) {
@@ -61,15 +63,22 @@ func newHospitalInitCommand() *cobra.Command {
 			command.PrintErrf("%s exists and is unchanged\n", path)
 		}
 		return &report{request, func(table io.Writer) {
-			fmt.Fprintf(table, "hospital %q has key %v\nsend %s to the other hospitals\n", application.Name, request.Hospital.Key, filepath.Join(*directory, founding.RequestFileName))
+			fmt.Fprintf(table, "hospital %q has key %v\nsend %s to the other hospitals\n",
+				application.Name, request.Hospital.Key, filepath.Join(*directory, founding.RequestFileName))
 		}}, nil
 	})
 }
 
-// configureOwnActionCommand makes command submit the actions that listActions returns, which concern count workstations.
-func configureOwnActionCommand(command *cobra.Command, verb string, listActions func(arguments []string) (actions []governance.Action, count int, err error)) *cobra.Command {
+// configureOwnActionCommand makes command submit the actions that listActions returns, which concern count
+// workstations.
+func configureOwnActionCommand(
+	command *cobra.Command, verb string,
+	listActions func(arguments []string) (actions []governance.Action, count int, err error),
+) *cobra.Command {
 	waits := command.Flags().Bool("wait", false, "return only once the change has taken effect")
-	return configureOperatorCommand(command, func(ctx context.Context, client *operator.Client, arguments []string) (*report, error) {
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, arguments []string,
+	) (*report, error) {
 		actions, count, err := listActions(arguments)
 		if err != nil {
 			return nil, err
@@ -77,7 +86,8 @@ func configureOwnActionCommand(command *cobra.Command, verb string, listActions 
 		var outcome *governance.Outcome
 		for index := range actions {
 			if outcome, err = client.Submit(ctx, &actions[index], nil); err != nil && index > 0 {
-				return nil, fmt.Errorf("the first %d workstations are %s, but not the rest: %w", index*governance.MaxWorkstationsPerAction, verb, err)
+				return nil, fmt.Errorf("the first %d workstations are %s, but not the rest: %w",
+					index*governance.MaxWorkstationsPerAction, verb, err)
 			} else if err != nil {
 				return nil, err
 			}
@@ -136,24 +146,32 @@ func newHospitalWorkstationsCommand() *cobra.Command {
 		return &report{map[string]any{"workstations": overview.Workstations}, func(table io.Writer) {
 			fmt.Fprintln(table, "name\tpublic key\tmax sample count\trevoked")
 			for _, workstation := range overview.Workstations {
-				fmt.Fprintf(table, "%s\t%v\t%d\t%t\n", workstation.Name, workstation.Key, workstation.MaxSampleCount, workstation.IsRevoked)
+				fmt.Fprintf(table, "%s\t%v\t%d\t%t\n",
+					workstation.Name, workstation.Key, workstation.MaxSampleCount, workstation.IsRevoked)
 			}
 		}}, nil
 	})
 }
 
 func newAuditorCommand() *cobra.Command {
-	command := &cobra.Command{Use: "init", Short: "Create an auditor's key unless it exists, and print the public key", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "init", Short: "Create an auditor's key unless it exists, and print the public key", Args: cobra.NoArgs,
+	}
 	directory := command.Flags().String("directory", ".", "directory for identity.key")
-	return newGroupCommand("auditor", "Make an auditor's key", configureReportCommand(command, func([]string) (*report, error) {
-		key, err := keyfile.CreateIdentity(*directory)
-		if errors.Is(err, fs.ErrExist) {
-			command.PrintErrf("%s exists and is unchanged\n", filepath.Join(*directory, keyfile.IdentityFileName))
-			key, err = keyfile.LoadIdentity(*directory)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return &report{map[string]any{"key": key.GetPublicKey()}, func(table io.Writer) { fmt.Fprintln(table, key.GetPublicKey()) }}, nil
-	}))
+	return newGroupCommand("auditor", "Make an auditor's key",
+		configureReportCommand(command, func([]string) (*report, error) {
+			key, err := keyfile.CreateIdentity(*directory)
+			if errors.Is(err, fs.ErrExist) {
+				command.PrintErrf("%s exists and is unchanged\n", filepath.Join(*directory, keyfile.IdentityFileName))
+				key, err = keyfile.LoadIdentity(*directory)
+			}
+			if err != nil {
+				return nil, err
+			}
+			return &report{
+				map[string]any{"key": key.GetPublicKey()}, func(table io.Writer) {
+					fmt.Fprintln(table, key.GetPublicKey())
+				},
+			}, nil
+		}))
 }

@@ -17,7 +17,8 @@ type modelLoader func(path string, previous *model.Manifest) (manifest *model.Ma
 
 // addManifestFlags returns a function that loads a model, with the overrides that --tensor gives.
 func addManifestFlags(command *cobra.Command) modelLoader {
-	overrides := command.Flags().StringArray("tensor", nil, "`PATTERN=VALUE` sets the matching tensors' bound (a number) or rule (kept, averaged); repeatable, the last match wins")
+	overrides := command.Flags().StringArray("tensor", nil, "`PATTERN=VALUE` sets the matching tensors' bound (a "+
+		"number) or rule (kept, averaged); repeatable, the last match wins")
 	return func(path string, previous *model.Manifest) (*model.Manifest, []byte, error) {
 		options := model.InferOptions{Previous: previous}
 		for _, text := range *overrides {
@@ -29,7 +30,8 @@ func addManifestFlags(command *cobra.Command) modelLoader {
 				override.Bound = bound
 			}
 			if separator < 1 || override.Rule == "" && override.Bound == 0 {
-				return nil, nil, fmt.Errorf("--tensor is %q, expected PATTERN=kept, PATTERN=averaged or PATTERN=BOUND with a positive bound", text)
+				return nil, nil, fmt.Errorf("--tensor is %q, expected PATTERN=kept, PATTERN=averaged or "+
+					"PATTERN=BOUND with a positive bound", text)
 			}
 			options.Overrides = append(options.Overrides, override)
 		}

@@ -59,7 +59,8 @@ func (description modelDescription) writeTable(output io.Writer) error {
 		}
 		fmt.Fprintf(table, "%q\t%s\t%v\t%d\t%s\n", spec.Name, spec.DType, spec.Shape, spec.CountElements(), rule)
 	}
-	fmt.Fprintf(table, "\n%d tensors, %d averaged parameters, model digest %s\n", len(description.Tensors), description.ParameterCount, description.Digest)
+	fmt.Fprintf(table, "\n%d tensors, %d averaged parameters, model digest %s\n",
+		len(description.Tensors), description.ParameterCount, description.Digest)
 	return table.Flush()
 }
 
@@ -88,7 +89,8 @@ tensor. The exit code is 1 if a workstation would refuse the update.`,
 	}
 	flags := command.Flags()
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
-	flags.StringVar(&genesisPath, "genesis", "", "take the rules and bounds from this genesis file (default: those of 'model inspect')")
+	flags.StringVar(&genesisPath,
+		"genesis", "", "take the rules and bounds from this genesis file (default: those of 'model inspect')")
 	flags.Uint64Var(&weight.SampleCount, "samples", 1250, "sample count of this workstation")
 	flags.Uint64Var(&weight.TotalSampleCount, "total-samples", 3_000_000, "sample count of all workstations in a round")
 	return command
@@ -137,10 +139,13 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 
 func writeTensorReports(output io.Writer, reports []model.TensorReport) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "tensor\telements\tmin difference\tmax difference\tbound\trounding error\trounded to zero\tout of bound\tnon-finite")
+	fmt.Fprintln(table, "tensor\telements\tmin difference\tmax difference\tbound\trounding error\trounded to "+
+		"zero\tout of bound\tnon-finite")
 	for _, report := range reports {
-		fmt.Fprintf(table, "%q\t%d\t%.3g\t%.3g\t%g\t%.2g\t%d\t%d\t%d\n", report.Name, report.ElementCount, report.MinDifference,
-			report.MaxDifference, report.Bound, report.MaxRoundingError, report.UnderflowCount, report.OutOfBoundCount, report.NonFiniteCount)
+		fmt.Fprintf(table, "%q\t%d\t%.3g\t%.3g\t%g\t%.2g\t%d\t%d\t%d\n",
+			report.Name, report.ElementCount, report.MinDifference,
+			report.MaxDifference, report.Bound, report.MaxRoundingError, report.UnderflowCount, report.OutOfBoundCount,
+			report.NonFiniteCount)
 	}
 	return table.Flush()
 }
@@ -148,7 +153,8 @@ func writeTensorReports(output io.Writer, reports []model.TensorReport) error {
 func checkTensorReports(reports []model.TensorReport) error {
 	for _, report := range reports {
 		if report.OutOfBoundCount+report.NonFiniteCount > 0 {
-			return fmt.Errorf("a workstation would refuse this update: tensor %q has %d differences beyond its bound %g and %d non-finite values",
+			return fmt.Errorf("a workstation would refuse this update: tensor %q has %d differences beyond its bound "+
+				"%g and %d non-finite values",
 				report.Name, report.OutOfBoundCount, report.Bound, report.NonFiniteCount)
 		}
 	}

@@ -12,13 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/apiclient"
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/client/apiclient"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/operator"
-	"tavora.example/fedledger/internal/submission"
 	"tavora.example/fedledger/internal/transport"
 )
 

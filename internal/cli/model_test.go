@@ -13,7 +13,8 @@ import (
 	"tavora.example/fedledger/internal/model"
 )
 
-// writeFlatModel writes a model of 4 parameters whose last one is lastValue, without the file's last missingByteCount bytes.
+// writeFlatModel writes a model of 4 parameters whose last one is lastValue, without the file's last missingByteCount
+// bytes.
 func writeFlatModel(t *testing.T, lastValue float32, missingByteCount int) string {
 	_, file := model.NewFlatModel(4)
 	binary.LittleEndian.PutUint32(file[len(file)-4:], math.Float32bits(lastValue))
@@ -35,12 +36,14 @@ func runModelCommand(arguments ...string) (string, error) {
 
 func TestModelInspectListsTensors(t *testing.T) {
 	path := writeFlatModel(t, 1, 0)
-	if output, err := runModelCommand("inspect", path); err != nil || !strings.Contains(output, "F32    [4]    4         averaged, bound 64") {
+	if output, err := runModelCommand("inspect", path); err != nil ||
+		!strings.Contains(output, "F32    [4]    4         averaged, bound 64") {
 		t.Errorf("output is %q with error %v, expected one averaged F32 tensor", output, err)
 	}
 	output, err := runModelCommand("inspect", "--json", path)
 	var description modelDescription
-	if err != nil || json.Unmarshal([]byte(output), &description) != nil || description.ParameterCount != 4 || len(description.Tensors) != 1 {
+	if err != nil || json.Unmarshal([]byte(output), &description) != nil || description.ParameterCount != 4 ||
+		len(description.Tensors) != 1 {
 		t.Errorf("output is %q with error %v, expected 1 tensor and 4 parameters", output, err)
 	}
 }
@@ -51,13 +54,16 @@ func TestModelCheckReportsRangeAndRoundingError(t *testing.T) {
 	if err != nil || json.Unmarshal([]byte(output), &result) != nil || len(result.Tensors) != 1 {
 		t.Fatalf("output is %q with error %v, expected 1 tensor", output, err)
 	}
-	if report := result.Tensors[0]; math.Abs(report.MaxDifference-0.3) > 1e-6 || report.MaxRoundingError <= 0 || report.MaxRoundingError > report.Resolution/2 {
+	if report := result.Tensors[0]; math.Abs(report.MaxDifference-0.3) > 1e-6 || report.MaxRoundingError <= 0 ||
+		report.MaxRoundingError > report.Resolution/2 {
 		t.Errorf("report is %+v, expected a difference of 0.3 and an error of at most half the resolution", report)
 	}
 }
 
 func TestModelCommandsNameTheDefect(t *testing.T) {
-	validPath, truncatedPath, nanPath := writeFlatModel(t, 0, 0), writeFlatModel(t, 0, 1), writeFlatModel(t, float32(math.NaN()), 0)
+	validPath := writeFlatModel(t, 0, 0)
+	truncatedPath := writeFlatModel(t, 0, 1)
+	nanPath := writeFlatModel(t, float32(math.NaN()), 0)
 	for expected, arguments := range map[string][]string{
 		"truncated":                         {"inspect", truncatedPath},
 		"NaN":                               {"inspect", nanPath},

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/operator"
+	"tavora.example/fedledger/internal/cli/operator"
 )
 
 // report is a command's result: value for --json, and otherwise what printText writes, with tab-separated columns.
@@ -50,9 +50,12 @@ func addValidatorDirectoryFlag(command *cobra.Command) *string {
 }
 
 // configureOperatorCommand is configureReportCommand for a command that talks to the hospital's own validator.
-func configureOperatorCommand(command *cobra.Command, run func(ctx context.Context, client *operator.Client, arguments []string) (*report, error)) *cobra.Command {
+func configureOperatorCommand(
+	command *cobra.Command, run func(ctx context.Context, client *operator.Client, arguments []string) (*report, error),
+) *cobra.Command {
 	directory := addValidatorDirectoryFlag(command)
-	address := command.Flags().String("validator-address", "", "host:port of the hospital's validator (default: its listen_address)")
+	address := command.Flags().String("validator-address", "",
+		"host:port of the hospital's validator (default: its listen_address)")
 	timeout := command.Flags().Duration("timeout", 30*time.Minute, "give up after this time")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
 		client, err := operator.NewClient(*directory, *address)
@@ -60,7 +63,8 @@ func configureOperatorCommand(command *cobra.Command, run func(ctx context.Conte
 			return nil, err
 		}
 		defer client.Close()
-		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout, fmt.Errorf("--timeout of %v has passed", *timeout))
+		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout,
+			fmt.Errorf("--timeout of %v has passed", *timeout))
 		defer cancel()
 		return run(ctx, client, arguments)
 	})

@@ -40,7 +40,8 @@ func NewRootCommand() *cobra.Command {
 	return root
 }
 
-// addUsageToArgumentErrors makes each command below parent state its usage or its subcommands when its arguments are wrong.
+// addUsageToArgumentErrors makes each command below parent state its usage or its subcommands when its arguments are
+// wrong.
 func addUsageToArgumentErrors(parent *cobra.Command) {
 	for _, command := range parent.Commands() {
 		addUsageToArgumentErrors(command)

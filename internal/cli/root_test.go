@@ -9,7 +9,11 @@ func TestCommandsReportVersionAndMistakes(t *testing.T) {
 	for _, test := range []struct{ arguments, expectedOutput, expectedError string }{
 		{"version", "protocol fedledger/2, data format 2", ""},
 		{"validator", "Available Commands", ""},
-		{"validator start", "", `unknown command "start" for "fedledger validator"; expected one of allow-first-start, backup, export-log, restore, run, status`},
+		{
+			"validator start",
+			"",
+			`unknown command "start" for "fedledger validator"; expected one of allow-first-start, backup, export-log, restore, run, status`,
+		},
 		{"model inspect", "", "received 0; usage: fedledger model inspect FILE"},
 		{"validator run --dir x", "", "see 'fedledger validator run --help'"},
 		{"validator run --directory testdata/absent", "", "testdata/absent/config.toml"},
@@ -19,7 +23,8 @@ func TestCommandsReportVersionAndMistakes(t *testing.T) {
 		root.SetOut(&output)
 		root.SetArgs(strings.Fields(test.arguments))
 		err := root.ExecuteContext(t.Context())
-		if (err == nil) != (test.expectedError == "") || (err != nil && !strings.Contains(err.Error(), test.expectedError)) {
+		if (err == nil) != (test.expectedError == "") ||
+			(err != nil && !strings.Contains(err.Error(), test.expectedError)) {
 			t.Errorf("%s: error %v, expected %q", test.arguments, err, test.expectedError)
 		}
 		if !strings.Contains(output.String(), test.expectedOutput) {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/heap"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/validator"
+	"tavora.example/fedledger/internal/validator/heap"
 )
 
 func newValidatorCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/operator"
 )
 
 func newValidatorBackupCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/operator"
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -16,10 +16,15 @@ import (
 const statusRoundCount = 5
 
 func newValidatorStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Print the running validator's round, peers and latest results", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "status", Short: "Print the running validator's round, peers and latest results", Args: cobra.NoArgs,
+	}
 	waits := command.Flags().Bool("wait", false, "wait until the validator is up and has caught up")
-	publishedCount := command.Flags().Uint16("wait-rounds", 0, "like --wait, then wait until this many new rounds are published")
-	return configureOperatorCommand(command, func(ctx context.Context, client *operator.Client, _ []string) (_ *report, err error) {
+	publishedCount := command.Flags().Uint16("wait-rounds", 0,
+		"like --wait, then wait until this many new rounds are published")
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, _ []string,
+	) (_ *report, err error) {
 		var status *protocol.Status
 		if *waits || *publishedCount > 0 {
 			status, err = client.WaitUntilReady(ctx, int(*publishedCount))
@@ -34,8 +39,10 @@ func newValidatorStatusCommand() *cobra.Command {
 }
 
 func writeValidatorStatus(table io.Writer, status *protocol.Status) {
-	fmt.Fprintf(table, "hospital\t%s\nready\t%t\nround\t%d, %v\nepoch\t%d\nquorum\t%d of %d\nlog entries\t%d, %d certified\n",
-		cmp.Or(status.Hospital, "none: the key is not in this epoch's committee"), status.IsReady, status.Round, status.Phase, status.Epoch,
+	fmt.Fprintf(table, "hospital\t%s\nready\t%t\nround\t%d, %v\nepoch\t%d\nquorum\t%d of %d\nlog entries\t%d, %d "+
+		"certified\n",
+		cmp.Or(status.Hospital, "none: the key is not in this epoch's committee"), status.IsReady, status.Round,
+		status.Phase, status.Epoch,
 		status.Quorum, len(status.Peers), status.LogSize, status.CheckpointSize)
 	if status.Conflict != "" {
 		fmt.Fprintf(table, "halted\t%s; run 'fedledger doctor'\n", status.Conflict)
@@ -46,6 +53,7 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 	}
 	fmt.Fprintln(table, "\nround\toutcome\teligible\tchecked in\tcredited")
 	for _, round := range status.Rounds[max(0, len(status.Rounds)-statusRoundCount):] {
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\n", round.Round, cmp.Or(round.Outcome, "-"), round.EligibleCount, round.RosterCount, round.CreditedCount)
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\n",
+			round.Round, cmp.Or(round.Outcome, "-"), round.EligibleCount, round.RosterCount, round.CreditedCount)
 	}
 }

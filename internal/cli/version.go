@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/doctor"
+	"tavora.example/fedledger/internal/cli/doctor"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/transport"
 )

@@ -19,7 +19,8 @@ func newWorkstationCommand() *cobra.Command {
 }
 
 func addWorkstationDirectoryFlag(command *cobra.Command, directory *agent.Directory) {
-	command.Flags().StringVar((*string)(directory), "directory", ".", "workstation directory, with config.toml and identity.key")
+	command.Flags().StringVar((*string)(directory),
+		"directory", ".", "workstation directory, with config.toml and identity.key")
 }
 
 func newWorkstationInitCommand() *cobra.Command {
@@ -38,8 +39,10 @@ func newWorkstationInitCommand() *cobra.Command {
 			if err := membership.ValidateName(name); err != nil {
 				return fmt.Errorf("--name: %w", err)
 			}
-			if minCount := max(1, configuration.SampleCount); maxSampleCount < minCount || maxSampleCount > membership.MaxSampleCount {
-				return fmt.Errorf("--max-sample-count is %d, expected %d to %d", maxSampleCount, minCount, membership.MaxSampleCount)
+			if minCount := max(1, configuration.SampleCount); maxSampleCount < minCount ||
+				maxSampleCount > membership.MaxSampleCount {
+				return fmt.Errorf("--max-sample-count is %d, expected %d to %d",
+					maxSampleCount, minCount, membership.MaxSampleCount)
 			}
 			_, keptPaths, err := directory.Initialize(configuration)
 			if err != nil {
@@ -54,11 +57,16 @@ func newWorkstationInitCommand() *cobra.Command {
 	addWorkstationDirectoryFlag(command, &directory)
 	flags := command.Flags()
 	flags.StringVar(&name, "name", "", "the workstation's name on the ledger")
-	flags.Uint32Var(&maxSampleCount, "max-sample-count", 0, "the most samples that the workstation may ever claim in a round")
-	flags.Uint32Var(&configuration.SampleCount, "sample-count", 0, "the number of training samples, until the trainer reports one")
-	flags.StringVar(&configuration.Hospital, "hospital", "", "the workstation's hospital; required unless the genesis file enrolls the key")
-	flags.StringVar(&configuration.GenesisPath, "genesis", configuration.GenesisPath, "the genesis file; a relative path starts at --directory")
-	flags.StringVar(&configuration.ValidatorAddress, "validator-address", "", "host:port of the hospital's validator, if not the address on the ledger")
+	flags.Uint32Var(&maxSampleCount, "max-sample-count", 0,
+		"the most samples that the workstation may ever claim in a round")
+	flags.Uint32Var(&configuration.SampleCount, "sample-count", 0,
+		"the number of training samples, until the trainer reports one")
+	flags.StringVar(&configuration.Hospital,
+		"hospital", "", "the workstation's hospital; required unless the genesis file enrolls the key")
+	flags.StringVar(&configuration.GenesisPath, "genesis", configuration.GenesisPath,
+		"the genesis file; a relative path starts at --directory")
+	flags.StringVar(&configuration.ValidatorAddress,
+		"validator-address", "", "host:port of the hospital's validator, if not the address on the ledger")
 	return command
 }
 
@@ -68,8 +76,10 @@ func newWorkstationRunCommand() *cobra.Command {
 		Use:   "run [-- COMMAND...]",
 		Short: "Take part in each round until SIGINT or SIGTERM",
 		Long: "Take part in each round until SIGINT or SIGTERM.\n\n" +
-			"COMMAND runs once a round. It reads the model from the safetensors file $FEDLEDGER_INPUT and writes the trained\n" +
-			"model to $FEDLEDGER_OUTPUT. Without COMMAND, a trainer connects to exchange/trainer.sock in the directory.",
+			"COMMAND runs once a round. It reads the model from the safetensors file $FEDLEDGER_INPUT and writes the " +
+			"trained\n" +
+			"model to $FEDLEDGER_OUTPUT. Without COMMAND, a trainer connects to exchange/trainer.sock in the " +
+			"directory.",
 		Example: "  fedledger workstation run --directory ct-scanner-1 -- python train.py",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {

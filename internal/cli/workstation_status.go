@@ -69,7 +69,8 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 		if record.Receipt != nil {
 			sampleCount = record.Receipt.SampleCount
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\n", record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), record.Reason)
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\n",
+			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), record.Reason)
 	}
 	return table.Flush()
 }

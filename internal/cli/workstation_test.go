@@ -21,7 +21,8 @@ func runWorkstationCommand(directory, name string, arguments ...string) (string,
 }
 
 func TestWorkstationInitKeepsItsKey(t *testing.T) {
-	directory, arguments := filepath.Join(t.TempDir(), "new"), []string{"--name", "CT, room 1", "--max-sample-count", "5000"}
+	directory := filepath.Join(t.TempDir(), "new")
+	arguments := []string{"--name", "CT, room 1", "--max-sample-count", "5000"}
 	first, err := runWorkstationCommand(directory, "init", arguments...)
 	if err != nil || !regexp.MustCompile(`^"CT, room 1",[0-9a-f]{64},5000\n$`).MatchString(first) {
 		t.Fatalf("output is %q (error %v), expected one CSV line", first, err)
@@ -29,7 +30,8 @@ func TestWorkstationInitKeepsItsKey(t *testing.T) {
 	if second, err := runWorkstationCommand(directory, "init", arguments...); err != nil || second != first {
 		t.Errorf("second output is %q (error %v), expected %q", second, err, first)
 	}
-	if output, err := runWorkstationCommand(directory, "status", "--json"); err != nil || !strings.Contains(output, `"rounds": []`) {
+	if output, err := runWorkstationCommand(directory, "status", "--json"); err != nil ||
+		!strings.Contains(output, `"rounds": []`) {
 		t.Errorf("status is %q (error %v), expected no rounds", output, err)
 	}
 }
@@ -49,7 +51,8 @@ func TestWorkstationCommandsNameInvalidInput(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(directory, "config.toml"), []byte(test.configuration), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := runWorkstationCommand(directory, arguments[0], arguments[1:]...); err == nil || !strings.Contains(err.Error(), test.expected) {
+		if _, err := runWorkstationCommand(directory, arguments[0], arguments[1:]...); err == nil ||
+			!strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%+v: error is %v", test, err)
 		}
 	}

@@ -21,8 +21,8 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/timescale"
 )
 
 // Names inside a validator directory, and the version of the file format.
@@ -42,7 +42,7 @@ type Config struct {
 	BootstrapPeer    string              `toml:"bootstrap_peer" comment:"KEY@HOST:PORT of a current validator. Needed only if those that this validator last knew have all moved."`
 	ShareKeyLifetime membership.Duration `toml:"share_key_lifetime" comment:"The age at which the key that decrypts secret shares is replaced."`
 	ScrubInterval    membership.Duration `toml:"scrub_interval" comment:"The pause between checks of all data."`
-	TimeoutFactor    timescale.Factor    `toml:"timeout_factor" comment:"Multiplies local timeouts and heartbeat intervals, for validators that share too few cores. Use the same value on all."`
+	TimeoutFactor    host.TimeoutFactor  `toml:"timeout_factor" comment:"Multiplies local timeouts and heartbeat intervals, for validators that share too few cores. Use the same value on all."`
 	LogLevel         slog.Level          `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	DashboardAddress string              `toml:"dashboard_address" comment:"Local host:port of the dashboard, /healthz, /readyz and /metrics, which need no login. Empty disables them."`
 	PprofAddress     string              `toml:"pprof_address" comment:"Loopback IP:port that serves Go profiles. Empty disables it."`
@@ -51,9 +51,15 @@ type Config struct {
 // GetDefault returns the values of keys that a file omits.
 func GetDefault() Config {
 	return Config{
-		Version: Version, ListenAddress: ":7400", GenesisPath: "genesis.json", DataDirectory: "data", TimeoutFactor: 1,
-		ShareKeyLifetime: membership.Duration(24 * time.Hour), LogLevel: slog.LevelInfo, DashboardAddress: "127.0.0.1:7480",
-		ScrubInterval: membership.Duration(6 * time.Hour),
+		Version:          Version,
+		ListenAddress:    ":7400",
+		GenesisPath:      "genesis.json",
+		DataDirectory:    "data",
+		TimeoutFactor:    1,
+		ShareKeyLifetime: membership.Duration(24 * time.Hour),
+		LogLevel:         slog.LevelInfo,
+		DashboardAddress: "127.0.0.1:7480",
+		ScrubInterval:    membership.Duration(6 * time.Hour),
 	}
 }
 
@@ -86,19 +92,22 @@ func (config Config) Validate() error {
 		return fmt.Errorf("bootstrap_peer: %w", err)
 	}
 	if config.ShareKeyLifetime <= 0 {
-		return fmt.Errorf("share_key_lifetime is %v, expected a positive duration such as '24h'", config.ShareKeyLifetime)
+		return fmt.Errorf("share_key_lifetime is %v, expected a positive duration such as '24h'",
+			config.ShareKeyLifetime)
 	}
 	if config.ScrubInterval <= 0 {
 		return fmt.Errorf("scrub_interval is %v, expected a positive duration such as '6h'", config.ScrubInterval)
 	}
-	if config.TimeoutFactor < 1 || config.TimeoutFactor > timescale.MaxFactor {
-		return fmt.Errorf("timeout_factor is %d, expected 1 to %d", config.TimeoutFactor, timescale.MaxFactor)
+	if config.TimeoutFactor < 1 || config.TimeoutFactor > host.MaxTimeoutFactor {
+		return fmt.Errorf("timeout_factor is %d, expected 1 to %d", config.TimeoutFactor, host.MaxTimeoutFactor)
 	}
 	if config.DataDirectory == "" {
 		return errors.New("data_directory is empty")
 	}
-	if address, err := netip.ParseAddrPort(config.PprofAddress); config.PprofAddress != "" && (err != nil || !address.Addr().IsLoopback()) {
-		return fmt.Errorf("pprof_address is %q, expected a loopback address such as 127.0.0.1:6060", config.PprofAddress)
+	if address, err := netip.ParseAddrPort(config.PprofAddress); config.PprofAddress != "" &&
+		(err != nil || !address.Addr().IsLoopback()) {
+		return fmt.Errorf("pprof_address is %q, expected a loopback address such as 127.0.0.1:6060",
+			config.PprofAddress)
 	}
 	return nil
 }
@@ -130,7 +139,8 @@ func Load(directory string) (Config, error) {
 	path := filepath.Join(directory, FileName)
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return Config{}, fmt.Errorf("load validator configuration (--directory selects it, and 'fedledger hospital init' creates it): %w", err)
+		return Config{}, fmt.Errorf("load validator configuration (--directory selects it, and 'fedledger hospital "+
+			"init' creates it): %w", err)
 	}
 	config := GetDefault()
 	if err := DecodeFile(path, content, &config); err != nil {

@@ -19,7 +19,9 @@ func loadContent(t *testing.T, content string) (Config, error) {
 
 func TestWriteThenLoad(t *testing.T) {
 	directory, expected := filepath.Join(t.TempDir(), "new"), GetDefault()
-	expected.LogLevel, expected.PprofAddress, expected.InitialModelPath = slog.LevelWarn, "[::1]:6060", `C:\o'clock "model"`
+	expected.LogLevel = slog.LevelWarn
+	expected.PprofAddress = "[::1]:6060"
+	expected.InitialModelPath = `C:\o'clock "model"`
 	if err := Write(directory, expected); err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +36,8 @@ func TestWriteThenLoad(t *testing.T) {
 func TestLoadAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 	expected := GetDefault()
 	expected.ListenAddress, expected.LogLevel = "127.0.0.1:1", slog.LevelDebug
-	if actual, err := loadContent(t, "\ufefflisten_address = '127.0.0.1:1'\r\nlog_level = 'debug'\r\n"); err != nil || actual != expected {
+	if actual, err := loadContent(t, "\ufefflisten_address = '127.0.0.1:1'\r\nlog_level = 'debug'\r\n"); err != nil ||
+		actual != expected {
 		t.Errorf("Load = %+v, %v, expected %+v", actual, err, expected)
 	}
 }
@@ -63,7 +66,9 @@ func TestLoadNamesTheMistake(t *testing.T) {
 }
 
 func TestResolvePath(t *testing.T) {
-	for path, expected := range map[string]string{"data": "/validator/data", "../genesis.json": "/genesis.json", "/var/data": "/var/data"} {
+	for path, expected := range map[string]string{
+		"data": "/validator/data", "../genesis.json": "/genesis.json", "/var/data": "/var/data",
+	} {
 		if actual := ResolvePath("/validator", path); actual != expected {
 			t.Errorf("ResolvePath(%q) = %q, expected %q", path, actual, expected)
 		}

@@ -13,13 +13,15 @@ import (
 func TestFailedCreationLeavesThePreviousState(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "file")
-	if err := CreateFile(path, 0o600, func(io.Writer) error { return io.ErrShortWrite }); !errors.Is(err, io.ErrShortWrite) {
+	if err := CreateFile(path, 0o600, func(io.Writer) error { return io.ErrShortWrite }); !errors.Is(err,
+		io.ErrShortWrite) {
 		t.Fatalf("CreateFile returns %v, expected the error of write", err)
 	}
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("Stat after a failed CreateFile returns %v, expected %v", err, fs.ErrNotExist)
 	}
-	if err := errors.Join(ReplaceFile(path, []byte("first"), 0o600), ReplaceFile(path, []byte("next"), 0o600)); err != nil {
+	if err := errors.Join(ReplaceFile(path, []byte("first"), 0o600),
+		ReplaceFile(path, []byte("next"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if err := CreateFile(path, 0o600, func(io.Writer) error { return nil }); !errors.Is(err, fs.ErrExist) {

@@ -9,8 +9,8 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -79,7 +79,8 @@ type Outcome struct {
 func (action *Action) Validate() error {
 	fieldCount := 0
 	for _, isSet := range []bool{
-		action.Propose != nil, action.Approve != 0, action.Withdraw != 0, len(action.Enroll) > 0, len(action.Revoke) > 0, action.ShareKey != nil,
+		action.Propose != nil, action.Approve != 0, action.Withdraw != 0, len(action.Enroll) > 0,
+		len(action.Revoke) > 0, action.ShareKey != nil,
 	} {
 		if isSet {
 			fieldCount++
@@ -98,7 +99,8 @@ func (action *Action) Validate() error {
 	case action.Propose == nil:
 		return nil
 	case action.Propose.ExpiresUnixMillis < 0 || action.Propose.ExpiresUnixMillis > auditlog.MaxUnixMillis:
-		return fmt.Errorf("expiry is %d ms, expected 0 to %d", action.Propose.ExpiresUnixMillis, int64(auditlog.MaxUnixMillis))
+		return fmt.Errorf("expiry is %d ms, expected 0 to %d",
+			action.Propose.ExpiresUnixMillis, int64(auditlog.MaxUnixMillis))
 	default:
 		return action.Propose.Change.validate()
 	}

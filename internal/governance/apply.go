@@ -9,7 +9,9 @@ import (
 )
 
 // editMembership returns a valid copy of members that edit has changed.
-func editMembership(members *membership.Membership, edit func(*membership.Membership) error) (*membership.Membership, error) {
+func editMembership(
+	members *membership.Membership, edit func(*membership.Membership) error,
+) (*membership.Membership, error) {
 	edited := *members
 	// An absent sample quota follows the enrollments, so it is fixed before they can change.
 	edited.Hospitals = members.ResolveSampleQuotas()
@@ -33,7 +35,9 @@ func (change *Change) applyTo(members *membership.Membership) error {
 	}
 	if change.Kind == AddHospital || change.Kind == ReplaceKey || change.Kind == AddAuditor {
 		// One hospital could otherwise block the change by enrolling a workstation with the proposed key.
-		revokeWorkstations(members, func(workstation *membership.Workstation) bool { return workstation.Key == change.Key })
+		revokeWorkstations(members, func(workstation *membership.Workstation) bool {
+			return workstation.Key == change.Key
+		})
 	}
 	switch change.Kind {
 	case AddHospital:
@@ -42,7 +46,9 @@ func (change *Change) applyTo(members *membership.Membership) error {
 	case AddAuditor:
 		members.Auditors = append(members.Auditors, membership.Auditor{Name: change.Name, Key: change.Key})
 	case RemoveAuditor:
-		index := slices.IndexFunc(members.Auditors, func(auditor membership.Auditor) bool { return auditor.Name == change.Name })
+		index := slices.IndexFunc(members.Auditors, func(auditor membership.Auditor) bool {
+			return auditor.Name == change.Name
+		})
 		if index < 0 {
 			return fmt.Errorf("auditor %q is not enrolled", change.Name)
 		}
@@ -70,7 +76,8 @@ func (change *Change) applySettings(members *membership.Membership) error {
 	}
 	// A lower cap lowers the enrollments above it, or one hospital could block it.
 	for id := range members.Workstations {
-		if workstation := &members.Workstations[id]; !workstation.IsRevoked && int(workstation.MaxSampleCount) > members.Settings.MaxSampleCount {
+		if workstation := &members.Workstations[id]; !workstation.IsRevoked &&
+			int(workstation.MaxSampleCount) > members.Settings.MaxSampleCount {
 			workstation.MaxSampleCount = uint32(members.Settings.MaxSampleCount)
 		}
 	}
@@ -85,7 +92,9 @@ func (change *Change) applyToHospital(members *membership.Membership) error {
 	switch hospital := &members.Hospitals[index]; change.Kind {
 	case RemoveHospital:
 		members.Hospitals = slices.Delete(members.Hospitals, index, index+1)
-		revokeWorkstations(members, func(workstation *membership.Workstation) bool { return workstation.Hospital == change.Name })
+		revokeWorkstations(members, func(workstation *membership.Workstation) bool {
+			return workstation.Hospital == change.Name
+		})
 	case ReplaceKey:
 		if hospital.Key == change.Key {
 			return fmt.Errorf("hospital %q already has key %v", change.Name, change.Key)
@@ -136,12 +145,14 @@ func (action *Action) applyOwnAction(members *membership.Membership, hospital st
 		workstation := enrollment.GetWorkstation(hospital)
 		switch id, isFound := idsByName[enrollment.Name]; {
 		case !isFound && nameCount >= membership.NamesPerQuota*record.Quota:
-			return fmt.Errorf("workstation %q exceeds the %d names that the quota of %d allows over time; enroll it under a revoked name, or propose a larger quota",
+			return fmt.Errorf("workstation %q exceeds the %d names that the quota of %d allows over time; enroll it "+
+				"under a revoked name, or propose a larger quota",
 				enrollment.Name, membership.NamesPerQuota*record.Quota, record.Quota)
 		case !isFound:
 			members.Workstations, nameCount = append(members.Workstations, workstation), nameCount+1
 		case members.Workstations[id].Hospital != hospital:
-			return fmt.Errorf("the name %q belongs to a workstation of hospital %q", enrollment.Name, members.Workstations[id].Hospital)
+			return fmt.Errorf("the name %q belongs to a workstation of hospital %q",
+				enrollment.Name, members.Workstations[id].Hospital)
 		default:
 			members.Workstations[id] = workstation
 		}
@@ -151,5 +162,7 @@ func (action *Action) applyOwnAction(members *membership.Membership, hospital st
 
 // GetWorkstation returns the record of enrollment at hospital.
 func (enrollment Enrollment) GetWorkstation(hospital string) membership.Workstation {
-	return membership.Workstation{Name: enrollment.Name, Hospital: hospital, Key: enrollment.Key, MaxSampleCount: enrollment.MaxSampleCount}
+	return membership.Workstation{
+		Name: enrollment.Name, Hospital: hospital, Key: enrollment.Key, MaxSampleCount: enrollment.MaxSampleCount,
+	}
 }

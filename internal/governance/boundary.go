@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/canonical"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // Transition is what the end of a round changes.
@@ -28,7 +28,11 @@ type Transition struct {
 // validators is the last: the others stay open, and need a quorum of the new hospitals.
 func (session *Session) Finish(unixMillis int64, isIdle bool) *Transition {
 	transition := &Transition{
-		State:      State{ProposalCount: session.state.ProposalCount, Closed: slices.Clone(session.state.Closed), ShareKeyTimes: map[string]int64{}},
+		State: State{
+			ProposalCount: session.state.ProposalCount,
+			Closed:        slices.Clone(session.state.Closed),
+			ShareKeyTimes: map[string]int64{},
+		},
 		Membership: session.next,
 	}
 	if isIdle {
@@ -50,7 +54,8 @@ func (session *Session) Finish(unixMillis int64, isIdle bool) *Transition {
 	}
 	session.carryProposals(transition, undecided)
 	for _, hospital := range transition.Membership.Hospitals {
-		if index := membership.FindHospital(session.current.Hospitals, hospital.Name); index < 0 || session.current.Hospitals[index].ShareKey != hospital.ShareKey {
+		if index := membership.FindHospital(session.current.Hospitals, hospital.Name); index < 0 ||
+			session.current.Hospitals[index].ShareKey != hospital.ShareKey {
 			transition.State.ShareKeyTimes[hospital.Name] = unixMillis
 		} else if rotatedAt, hasRotated := session.state.ShareKeyTimes[hospital.Name]; hasRotated {
 			transition.State.ShareKeyTimes[hospital.Name] = rotatedAt
@@ -68,7 +73,8 @@ func (transition *Transition) applyProposal(proposal *Proposal) {
 		proposal.Outcome, proposal.Reason = auditlog.OutcomeRejected, truncateReason(err)
 		return
 	}
-	proposal.Outcome, transition.Membership, transition.StartsEpoch = auditlog.OutcomeApplied, members, proposal.Change.changesCommittee()
+	proposal.Outcome, transition.Membership, transition.StartsEpoch = auditlog.OutcomeApplied, members,
+		proposal.Change.changesCommittee()
 	if proposal.Change.Kind == SetModel {
 		transition.Model = new(proposal.Change.Model)
 	}
@@ -99,7 +105,11 @@ func (session *Session) closeProposal(transition *Transition, proposal Proposal)
 	closed := transition.State.Closed
 	transition.State.Closed = append(closed[max(0, len(closed)-retainedClosedCount+1):], proposal)
 	transition.Entries = append(transition.Entries, auditlog.Decision{
-		Header: session.newHeader(auditlog.TypeDecision), Proposal: proposal.ID, Outcome: proposal.Outcome, Approvers: proposal.Approvers, Reason: proposal.Reason,
+		Header:    session.newHeader(auditlog.TypeDecision),
+		Proposal:  proposal.ID,
+		Outcome:   proposal.Outcome,
+		Approvers: proposal.Approvers,
+		Reason:    proposal.Reason,
 	})
 }
 
@@ -108,9 +118,14 @@ func (session *Session) listChangedRecords(next *membership.Membership) (entries
 	current := session.current
 	newHospitalEntry := func(hospital membership.Hospital) auditlog.Hospital {
 		return auditlog.Hospital{
-			Header: session.newHeader(auditlog.TypeHospital), Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key,
-			Quota: hospital.Quota, SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended,
-			IsRemoved: membership.FindHospital(next.Hospitals, hospital.Name) < 0,
+			Header:      session.newHeader(auditlog.TypeHospital),
+			Hospital:    hospital.Name,
+			Address:     hospital.Address,
+			Key:         hospital.Key,
+			Quota:       hospital.Quota,
+			SampleQuota: hospital.SampleQuota,
+			IsSuspended: hospital.IsSuspended,
+			IsRemoved:   membership.FindHospital(next.Hospitals, hospital.Name) < 0,
 		}
 	}
 	for _, hospital := range current.Hospitals {
@@ -127,14 +142,24 @@ func (session *Session) listChangedRecords(next *membership.Membership) (entries
 	for id, workstation := range next.Workstations {
 		if id >= len(current.Workstations) || current.Workstations[id] != workstation {
 			entries = append(entries, auditlog.Workstation{
-				Header: session.newHeader(auditlog.TypeWorkstation), Workstation: workstation.Name, Hospital: workstation.Hospital,
-				Key: workstation.Key, MaxSampleCount: workstation.MaxSampleCount, IsRevoked: workstation.IsRevoked,
+				Header:         session.newHeader(auditlog.TypeWorkstation),
+				Workstation:    workstation.Name,
+				Hospital:       workstation.Hospital,
+				Key:            workstation.Key,
+				MaxSampleCount: workstation.MaxSampleCount,
+				IsRevoked:      workstation.IsRevoked,
 			})
 		}
 	}
 	for _, auditor := range slices.Concat(current.Auditors, next.Auditors) {
-		if isRemoved := !slices.Contains(next.Auditors, auditor); isRemoved || !slices.Contains(current.Auditors, auditor) {
-			entries = append(entries, auditlog.Auditor{Header: session.newHeader(auditlog.TypeAuditor), Auditor: auditor.Name, Key: auditor.Key, IsRemoved: isRemoved})
+		if isRemoved := !slices.Contains(next.Auditors, auditor); isRemoved ||
+			!slices.Contains(current.Auditors, auditor) {
+			entries = append(entries, auditlog.Auditor{
+				Header:    session.newHeader(auditlog.TypeAuditor),
+				Auditor:   auditor.Name,
+				Key:       auditor.Key,
+				IsRemoved: isRemoved,
+			})
 		}
 	}
 	return entries

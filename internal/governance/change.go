@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -38,7 +38,8 @@ const (
 )
 
 const (
-	// MaxManifestBytes bounds the encoded manifest of a proposed model, because open proposals are part of each snapshot.
+	// MaxManifestBytes bounds the encoded manifest of a proposed model, because open proposals are part of each
+	// snapshot.
 	MaxManifestBytes = 192 << 10
 	// maxChangeBytes bounds the rest of a change, and with it the proposal's log entry.
 	maxChangeBytes = 2 << 10
@@ -65,7 +66,12 @@ type Change struct {
 
 // NewModelChange returns the change that makes canonical, a canonical file of manifest, the global model.
 func NewModelChange(manifest *model.Manifest, canonical []byte) Change {
-	return Change{Kind: SetModel, Model: wire.HashBytes(canonical), Manifest: manifest, ManifestDigest: wire.HashBytes(wire.Encode(manifest))}
+	return Change{
+		Kind:           SetModel,
+		Model:          wire.HashBytes(canonical),
+		Manifest:       manifest,
+		ManifestDigest: wire.HashBytes(wire.Encode(manifest)),
+	}
 }
 
 // CheckModel requires file to be the canonical file that a SetModel change names.
@@ -75,7 +81,8 @@ func (change *Change) CheckModel(file []byte) error {
 		return fmt.Errorf("proposed model: %w", err)
 	}
 	if digest := wire.HashBytes(file); digest != change.Model || !bytes.Equal(canonical, file) {
-		return fmt.Errorf("the proposed model has digest %v, expected a canonical file with digest %v", digest, change.Model)
+		return fmt.Errorf("the proposed model has digest %v, expected a canonical file with digest %v",
+			digest, change.Model)
 	}
 	return nil
 }
@@ -85,7 +92,10 @@ func (change *Change) describe() (text string, stated Change) {
 	stated = Change{Kind: change.Kind, Name: change.Name}
 	switch change.Kind {
 	case AddHospital:
-		stated.Address, stated.Key, stated.ShareKey, stated.Quota = change.Address, change.Key, change.ShareKey, change.Quota
+		stated.Address = change.Address
+		stated.Key = change.Key
+		stated.ShareKey = change.ShareKey
+		stated.Quota = change.Quota
 		stated.SampleQuota = change.SampleQuota
 		sampleQuota := "the median sample quota"
 		if change.SampleQuota != 0 {
@@ -95,7 +105,8 @@ func (change *Change) describe() (text string, stated Change) {
 			change.Name, change.Address, change.Quota, sampleQuota, change.Key), stated
 	case ReplaceKey:
 		stated.Address, stated.Key, stated.ShareKey = change.Address, change.Key, change.ShareKey
-		return fmt.Sprintf("replace the validator of hospital %q with key %v at %q", change.Name, change.Key, change.Address), stated
+		return fmt.Sprintf("replace the validator of hospital %q with key %v at %q",
+			change.Name, change.Key, change.Address), stated
 	case SetAddress:
 		stated.Address = change.Address
 		return fmt.Sprintf("set the address of hospital %q to %q", change.Name, change.Address), stated
@@ -152,7 +163,8 @@ func (change Change) validate() error {
 		return nil
 	}
 	if encoding = wire.Encode(manifest); len(encoding) > MaxManifestBytes {
-		return fmt.Errorf("manifest has %d bytes, expected at most %d bytes in a proposal; use fewer tensors or shorter names", len(encoding), MaxManifestBytes)
+		return fmt.Errorf("manifest has %d bytes, expected at most %d bytes in a proposal; use fewer tensors or "+
+			"shorter names", len(encoding), MaxManifestBytes)
 	}
 	if digest := wire.HashBytes(encoding); digest != change.ManifestDigest {
 		return fmt.Errorf("manifest has digest %v, expected %v", digest, change.ManifestDigest)

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"strings"
 
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -52,7 +52,9 @@ func newAddition(name string) Change {
 }
 
 func newReplacement(name, keyName string) Change {
-	return Change{Kind: ReplaceKey, Name: name, Address: name + ":1", Key: deriveKey(keyName), ShareKey: deriveShareKey(keyName)}
+	return Change{
+		Kind: ReplaceKey, Name: name, Address: name + ":1", Key: deriveKey(keyName), ShareKey: deriveShareKey(keyName),
+	}
 }
 
 func newEnrollAction(name, keyName string) Action {
@@ -70,7 +72,8 @@ func newTestLedger(t failer, hospitalCount int) *testLedger {
 	for index := range hospitalCount {
 		addition, name := newAddition(formatHospital(index)), fmt.Sprint("workstation-", index)
 		members.Hospitals = append(members.Hospitals, addition.getHospital())
-		members.Workstations = append(members.Workstations, newEnrollAction(name, name).Enroll[0].GetWorkstation(addition.Name))
+		members.Workstations = append(members.Workstations,
+			newEnrollAction(name, name).Enroll[0].GetWorkstation(addition.Name))
 	}
 	return &testLedger{t: t, members: members, session: NewSession(1, State{}, members)}
 }
@@ -84,7 +87,9 @@ func (ledger *testLedger) submit(hospital int, action Action) Outcome {
 	}
 	ledger.nonceCount++
 	submission, err := wire.Decode[Submission](wire.Encode(Submission{
-		Index: ledger.session.GetActionCount(hospital), Nonce: wire.HashBytes(wire.Encode(ledger.nonceCount)), Action: action,
+		Index:  ledger.session.GetActionCount(hospital),
+		Nonce:  wire.HashBytes(wire.Encode(ledger.nonceCount)),
+		Action: action,
 	}))
 	if err != nil {
 		ledger.t.Fatalf("decode a submission: %v", err)
@@ -142,7 +147,8 @@ func (ledger *testLedger) finishRound() *Transition {
 		ledger.t.Fatalf("the state changes in a round trip through its encoding (error: %v)", err)
 	}
 	ledger.entries = append(ledger.entries, transition.Entries...)
-	ledger.members, ledger.state, ledger.session = transition.Membership, *state, NewSession(ledger.session.round+1, *state, transition.Membership)
+	ledger.members, ledger.state, ledger.session = transition.Membership, *state,
+		NewSession(ledger.session.round+1, *state, transition.Membership)
 	return transition
 }
 

@@ -15,7 +15,9 @@ const (
 // IsChangeWaiting reports whether anything waits for the end of the round.
 func (session *Session) IsChangeWaiting() bool {
 	return session.next != session.current || slices.Contains(session.actionCounts, MaxActionsPerRound) ||
-		slices.ContainsFunc(session.state.Open, func(proposal Proposal) bool { return proposal.Outcome != "" || session.isApproved(proposal) })
+		slices.ContainsFunc(session.state.Open, func(proposal Proposal) bool {
+			return proposal.Outcome != "" || session.isApproved(proposal)
+		})
 }
 
 // GetIdleTimeout returns the age at which a round without a check-in ends if a change is waiting.

@@ -16,16 +16,21 @@ import (
 )
 
 func drawAction(t *rapid.T) Action {
-	hospital, workstation := formatHospital(rapid.IntRange(0, 6).Draw(t, "hospital")), fmt.Sprint("workstation-", rapid.IntRange(0, 9).Draw(t, "workstation"))
+	hospital := formatHospital(rapid.IntRange(0, 6).Draw(t, "hospital"))
+	workstation := fmt.Sprint("workstation-", rapid.IntRange(0, 9).Draw(t, "workstation"))
 	number := rapid.IntRange(0, 4).Draw(t, "number")
 	keyName := rapid.SampledFrom([]string{hospital, workstation, fmt.Sprint("key-", number)}).Draw(t, "key")
 	return rapid.SampledFrom([]Action{
-		newEnrollAction(workstation, keyName), {Revoke: []string{workstation}}, {ShareKey: new(deriveShareKey(keyName))}, {Withdraw: uint64(number + 1)},
+		newEnrollAction(workstation, keyName), {Revoke: []string{workstation}},
+		{ShareKey: new(deriveShareKey(keyName))}, {Withdraw: uint64(number + 1)},
 		newProposeAction(newAddition(hospital)), newProposeAction(Change{Kind: RemoveHospital, Name: hospital}),
-		newProposeAction(newReplacement(hospital, keyName)), newProposeAction(Change{Kind: SetQuota, Name: hospital, Quota: number}),
-		newProposeAction(Change{Kind: SuspendHospital, Name: hospital}), newProposeAction(newSettingsChange("max_sample_count", fmt.Sprint(500*number))),
+		newProposeAction(newReplacement(hospital, keyName)),
+		newProposeAction(Change{Kind: SetQuota, Name: hospital, Quota: number}),
+		newProposeAction(Change{Kind: SuspendHospital, Name: hospital}),
+		newProposeAction(newSettingsChange("max_sample_count", fmt.Sprint(500*number))),
 		newProposeAction(Change{Kind: AddAuditor, Name: fmt.Sprint(number), Key: deriveKey(keyName)}),
-		newProposeAction(Change{Kind: RemoveAuditor, Name: fmt.Sprint(number)}), newProposeAction(NewModelChange(model.NewFlatModel(number + 1))),
+		newProposeAction(Change{Kind: RemoveAuditor, Name: fmt.Sprint(number)}),
+		newProposeAction(NewModelChange(model.NewFlatModel(number + 1))),
 		newProposeAction(Change{Kind: SetSampleQuota, Name: hospital, SampleQuota: uint64(700 * number)}),
 	}).Draw(t, "action")
 }
@@ -38,7 +43,8 @@ func listRecords(members *membership.Membership) map[string]string {
 			hospital.SampleQuota, hospital.IsSuspended)
 	}
 	for _, workstation := range members.Workstations {
-		records["workstation "+workstation.Name] = fmt.Sprint(workstation.Hospital, workstation.Key, workstation.MaxSampleCount, workstation.IsRevoked)
+		records["workstation "+workstation.Name] = fmt.Sprint(workstation.Hospital, workstation.Key,
+			workstation.MaxSampleCount, workstation.IsRevoked)
 	}
 	for _, auditor := range members.Auditors {
 		records["auditor "+auditor.Name] = auditor.Key.String()
@@ -56,7 +62,8 @@ func replayRecords(records map[string]string, entries []any) {
 				delete(records, "hospital "+entry.Hospital)
 			}
 		case auditlog.Workstation:
-			records["workstation "+entry.Workstation] = fmt.Sprint(entry.Hospital, entry.Key, entry.MaxSampleCount, entry.IsRevoked)
+			records["workstation "+entry.Workstation] = fmt.Sprint(entry.Hospital, entry.Key, entry.MaxSampleCount,
+				entry.IsRevoked)
 		case auditlog.Auditor:
 			if records["auditor "+entry.Auditor] = entry.Key.String(); entry.IsRemoved {
 				delete(records, "auditor "+entry.Auditor)
@@ -74,7 +81,8 @@ func checkTransition(t *rapid.T, previous *membership.Membership, transition *Tr
 	if replayRecords(records, transition.Entries); !maps.Equal(records, listRecords(next)) {
 		t.Fatalf("the log gives %v, expected %v", records, listRecords(next))
 	}
-	previousKeys, nextKeys := membership.NewCommittee(wire.Digest{}, 0, previous.Hospitals).Keys, membership.NewCommittee(wire.Digest{}, 0, next.Hospitals).Keys
+	previousKeys := membership.NewCommittee(wire.Digest{}, 0, previous.Hospitals).Keys
+	nextKeys := membership.NewCommittee(wire.Digest{}, 0, next.Hospitals).Keys
 	if transition.StartsEpoch == slices.Equal(previousKeys, nextKeys) {
 		t.Fatalf("StartsEpoch is %t for the keys %v and then %v", transition.StartsEpoch, previousKeys, nextKeys)
 	}
@@ -84,8 +92,11 @@ func checkTransition(t *rapid.T, previous *membership.Membership, transition *Tr
 		}
 	}
 	for _, entry := range transition.Entries {
-		if decision, isDecision := entry.(auditlog.Decision); isDecision && decision.Outcome == auditlog.OutcomeApplied {
-			approving := slices.DeleteFunc(slices.Clone(previous.Hospitals), func(hospital membership.Hospital) bool { return !slices.Contains(decision.Approvers, hospital.Name) })
+		if decision, isDecision := entry.(auditlog.Decision); isDecision &&
+			decision.Outcome == auditlog.OutcomeApplied {
+			approving := slices.DeleteFunc(slices.Clone(previous.Hospitals), func(hospital membership.Hospital) bool {
+				return !slices.Contains(decision.Approvers, hospital.Name)
+			})
 			if len(approving) < identity.GetQuorum(len(previous.Hospitals)) {
 				t.Fatalf("%+v lacks a quorum of %d hospitals", decision, len(previous.Hospitals))
 			}

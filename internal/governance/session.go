@@ -96,7 +96,9 @@ func (session *Session) executeAction(hospital int, action *Action) (proposalID 
 	case action.Withdraw != 0:
 		return action.Withdraw, nil, session.withdrawProposal(name, action.Withdraw)
 	}
-	next, err := editMembership(session.next, func(members *membership.Membership) error { return action.applyOwnAction(members, name) })
+	next, err := editMembership(session.next, func(members *membership.Membership) error {
+		return action.applyOwnAction(members, name)
+	})
 	if err == nil && (!slices.Equal(next.Workstations, session.next.Workstations) ||
 		!slices.Equal(next.Hospitals, session.next.ResolveSampleQuotas())) {
 		session.next = next
@@ -114,7 +116,8 @@ func (session *Session) openProposal(proposer string, motion *Motion) (id uint64
 			return other.ID, nil, nil
 		}
 		if other.Change.Kind == SetModel && motion.Change.Kind == SetModel {
-			return 0, nil, fmt.Errorf("hospital %q has the open proposal %d for a model, and may have only one", proposer, other.ID)
+			return 0, nil, fmt.Errorf("hospital %q has the open proposal %d for a model, and may have only one",
+				proposer, other.ID)
 		}
 		openCount++
 	}
@@ -129,7 +132,9 @@ func (session *Session) openProposal(proposer string, motion *Motion) (id uint64
 	}
 	session.state.ProposalCount++
 	id = session.state.ProposalCount
-	session.state.Open = append(session.state.Open, Proposal{ID: id, Proposer: proposer, Motion: *motion, Approvers: []string{proposer}})
+	session.state.Open = append(session.state.Open, Proposal{
+		ID: id, Proposer: proposer, Motion: *motion, Approvers: []string{proposer},
+	})
 	return id, auditlog.Proposal{
 		Header: session.newHeader(auditlog.TypeProposal), Proposal: id, Hospital: proposer,
 		Change: auditlog.FormatEntry(motion.Change), Expires: motion.GetExpiry(),
@@ -157,7 +162,8 @@ func (session *Session) withdrawProposal(hospital string, id uint64) error {
 	case err != nil:
 		return err
 	case proposal.Proposer != hospital:
-		return fmt.Errorf("proposal %d is by hospital %q, and only that hospital can withdraw it", id, proposal.Proposer)
+		return fmt.Errorf("proposal %d is by hospital %q, and only that hospital can withdraw it",
+			id, proposal.Proposer)
 	case session.isApproved(*proposal):
 		return fmt.Errorf("proposal %d already has a quorum of %d approvals", id, len(proposal.Approvers))
 	}
@@ -188,9 +194,14 @@ func (session *Session) newHeader(entryType string) auditlog.Header {
 func (session *Session) GetOverview(hospital string, proposalID uint64) *Overview {
 	members := session.current
 	overview := &Overview{
-		Round: session.round, Quorum: identity.GetQuorum(len(members.Hospitals)), IsPaused: members.IsPaused, Settings: members.Settings,
-		Hospitals: members.ResolveSampleQuotas(), EnrolledSamples: members.SumEnrolledSamples(),
-		Auditors: members.Auditors, Proposals: slices.Concat(session.state.Closed, session.state.Open),
+		Round:           session.round,
+		Quorum:          identity.GetQuorum(len(members.Hospitals)),
+		IsPaused:        members.IsPaused,
+		Settings:        members.Settings,
+		Hospitals:       members.ResolveSampleQuotas(),
+		EnrolledSamples: members.SumEnrolledSamples(),
+		Auditors:        members.Auditors,
+		Proposals:       slices.Concat(session.state.Closed, session.state.Open),
 	}
 	for index := range overview.Proposals {
 		if proposal := &overview.Proposals[index]; proposal.ID != proposalID {

@@ -46,16 +46,18 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	takenKey, takenAddress := newAddition("new"), newAddition("new")
 	takenKey.Key, takenAddress.Address = deriveKey("hospital-1"), "hospital-1:1"
 	for expected, change := range map[string]Change{
-		"number of hospitals is 3":           {Kind: RemoveHospital, Name: "hospital-0"},
-		`"absent" is not a member`:           {Kind: SuspendHospital, Name: "absent"},
-		`"absent" is not enrolled`:           {Kind: RemoveAuditor, Name: "absent"},
-		"listed twice":                       newAddition("hospital-2"),
-		"same key":                           takenKey,
-		"that of another hospital":           takenAddress,
-		"already has key":                    newReplacement("hospital-1", "hospital-1"),
-		"expected HOST:PORT":                 {Kind: SetAddress, Name: "hospital-0", Address: ":7400"},
-		"quota is 0, expected 1":             {Kind: SetQuota, Name: "hospital-0"},
-		"quotas reserve":                     {Kind: SetQuota, Name: "hospital-0", Quota: membership.MaxWorkstations / 2},
+		"number of hospitals is 3": {Kind: RemoveHospital, Name: "hospital-0"},
+		`"absent" is not a member`: {Kind: SuspendHospital, Name: "absent"},
+		`"absent" is not enrolled`: {Kind: RemoveAuditor, Name: "absent"},
+		"listed twice":             newAddition("hospital-2"),
+		"same key":                 takenKey,
+		"that of another hospital": takenAddress,
+		"already has key":          newReplacement("hospital-1", "hospital-1"),
+		"expected HOST:PORT":       {Kind: SetAddress, Name: "hospital-0", Address: ":7400"},
+		"quota is 0, expected 1":   {Kind: SetQuota, Name: "hospital-0"},
+		"quotas reserve": {
+			Kind: SetQuota, Name: "hospital-0", Quota: membership.MaxWorkstations / 2,
+		},
 		"min_neighbor_hospitals is 1":        newSettingsChange("min_neighbor_hospitals", "1"),
 		"min_neighbor_hospitals is 3":        newSettingsChange("min_neighbor_hospitals", "3"),
 		"max_sample_count is -1":             newSettingsChange("max_sample_count", "-1"),
@@ -74,7 +76,9 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		"manifest is missing":                NewModelChange(nil, file),
 		"bound=0":                            NewModelChange(&unbounded, file),
 	} {
-		t.Run(expected, func(t *testing.T) { newTestLedger(t, 4).requireRefused(0, newProposeAction(change), expected) })
+		t.Run(expected, func(t *testing.T) {
+			newTestLedger(t, 4).requireRefused(0, newProposeAction(change), expected)
+		})
 	}
 }
 
@@ -90,7 +94,8 @@ func TestChangeIsValidatedAgainWhenApplied(t *testing.T) {
 	if transition := ledger.finishRound(); transition.StartsEpoch || len(transition.Membership.Hospitals) != 4 {
 		t.Fatalf("transition is %+v, expected 4 hospitals in the same epoch", transition)
 	}
-	if reason := ledger.requireOutcome(second, auditlog.OutcomeRejected).Reason; !strings.Contains(reason, "number of hospitals is 3") {
+	if reason := ledger.requireOutcome(second, auditlog.OutcomeRejected).Reason; !strings.Contains(reason,
+		"number of hospitals is 3") {
 		t.Errorf("reason is %q, expected the number of hospitals", reason)
 	}
 }
@@ -98,11 +103,13 @@ func TestChangeIsValidatedAgainWhenApplied(t *testing.T) {
 func TestVotesOfAReplacedKeyLapse(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	ledger.proposeChange(newReplacement("hospital-3", "new key"), 0, 1, 2)
-	approved, proposed := ledger.proposeChange(Change{Kind: PauseTraining}, 0, 1, 3), ledger.proposeChange(newAddition("accomplice"), 3, 0)
+	approved := ledger.proposeChange(Change{Kind: PauseTraining}, 0, 1, 3)
+	proposed := ledger.proposeChange(newAddition("accomplice"), 3, 0)
 	ledger.finishRound()
 	ledger.finishRound()
 	ledger.requireOutcome(proposed, auditlog.OutcomeWithdrawn)
-	if approvers := ledger.requireOutcome(approved, "").Approvers; !slices.Equal(approvers, []string{"hospital-0", "hospital-1"}) {
+	if approvers := ledger.requireOutcome(approved, "").Approvers; !slices.Equal(approvers,
+		[]string{"hospital-0", "hospital-1"}) {
 		t.Errorf("approvers are %v, expected hospital-0 and hospital-1", approvers)
 	}
 }
@@ -123,7 +130,8 @@ func TestOneHospitalCannotBlockAChange(t *testing.T) {
 
 func TestHospitalManagesOnlyItsOwnWorkstations(t *testing.T) {
 	ledger := newTestLedger(t, 4)
-	ledger.requireRefused(0, Action{Revoke: []string{"workstation-0", "workstation-1"}}, `no workstation "workstation-1"`)
+	ledger.requireRefused(0, Action{Revoke: []string{"workstation-0", "workstation-1"}},
+		`no workstation "workstation-1"`)
 	ledger.requireRefused(0, newEnrollAction("workstation-1", "other"), "belongs to a workstation")
 	ledger.requireRefused(0, newEnrollAction("copy", "workstation-0"), "same key")
 	ledger.requireRefused(0, newEnrollAction("copy", "hospital-1"), "same key")
@@ -138,7 +146,8 @@ func TestHospitalManagesOnlyItsOwnWorkstations(t *testing.T) {
 	directory := membership.NewDirectory(ledger.finishRound().Membership)
 	_, hasOldKey := directory.FindWorkstation(deriveKey("workstation-0"))
 	if id, hasNewKey := directory.FindWorkstation(deriveKey("new key")); hasOldKey || !hasNewKey || id != 0 {
-		t.Errorf("old key is enrolled: %t; new key: %t with ID %d; expected only the new key, with ID 0", hasOldKey, hasNewKey, id)
+		t.Errorf("old key is enrolled: %t; new key: %t with ID %d; expected only the new key, with ID 0",
+			hasOldKey, hasNewKey, id)
 	}
 }
 
@@ -208,11 +217,20 @@ func findLongestAccepted(format, character string, validate func(string) error) 
 func TestLargestEntriesFitALogTile(t *testing.T) {
 	// JSON writes these characters as one, two and six bytes.
 	for _, character := range []string{"x", `"`, "<"} {
-		name, address := findLongestAccepted("%s", character, membership.ValidateName), findLongestAccepted("%s:1", character, membership.ValidateAddress)
+		name := findLongestAccepted("%s", character, membership.ValidateName)
+		address := findLongestAccepted("%s:1", character, membership.ValidateAddress)
 		for _, entry := range []any{
-			auditlog.Decision{Approvers: slices.Repeat([]string{name}, membership.MaxHospitals), Reason: strings.Repeat(character, maxReasonBytes)},
-			auditlog.Proposal{Hospital: name, Change: auditlog.FormatEntry(Change{Name: strings.Repeat(character, maxChangeBytes)})},
-			auditlog.Epoch{Validators: slices.Repeat([]auditlog.EpochValidator{{Hospital: name, Address: address}}, membership.MaxHospitals)},
+			auditlog.Decision{
+				Approvers: slices.Repeat([]string{name}, membership.MaxHospitals),
+				Reason:    strings.Repeat(character, maxReasonBytes),
+			},
+			auditlog.Proposal{
+				Hospital: name, Change: auditlog.FormatEntry(Change{Name: strings.Repeat(character, maxChangeBytes)}),
+			},
+			auditlog.Epoch{
+				Validators: slices.Repeat([]auditlog.EpochValidator{{Hospital: name, Address: address}},
+					membership.MaxHospitals),
+			},
 		} {
 			if size := len(auditlog.FormatEntry(entry)); size > auditlog.MaxEntryBytes {
 				t.Errorf("%T with %q has %d bytes, expected at most %d", entry, character, size, auditlog.MaxEntryBytes)
@@ -226,7 +244,8 @@ func TestIdleTimeoutBacksOffWithoutAQuorum(t *testing.T) {
 	requireTimeout := func(expected time.Duration) {
 		t.Helper()
 		if actual := ledger.session.GetIdleTimeout(); actual != expected {
-			t.Fatalf("timeout is %v after %d idle rounds, expected %v", actual, ledger.session.state.IdleRoundCount, expected)
+			t.Fatalf("timeout is %v after %d idle rounds, expected %v",
+				actual, ledger.session.state.IdleRoundCount, expected)
 		}
 	}
 	for count := range 100 {
@@ -244,7 +263,8 @@ func TestModelMustBeCanonicalAndMatch(t *testing.T) {
 	_, otherShape := model.NewFlatModel(4)
 	otherValue, notFinite := slices.Clone(file), append(slices.Clone(file[:len(file)-2]), 0xff, 0x7f)
 	otherValue[len(file)-1] = 1
-	if change := NewModelChange(manifest, file); change.CheckModel(file) != nil || change.CheckModel(otherValue) == nil {
+	if change := NewModelChange(manifest, file); change.CheckModel(file) != nil ||
+		change.CheckModel(otherValue) == nil {
 		t.Error("CheckModel does not tell the proposed file from another")
 	}
 	for _, invalid := range [][]byte{otherShape, notFinite} {

@@ -54,17 +54,21 @@ type Attestation struct {
 // getDigest returns what the attestation at a position signs.
 func (committee *Committee) VerifyQuorum(attestations []Attestation, getDigest func(position int) wire.Digest) error {
 	if len(attestations) < committee.GetQuorum() {
-		return fmt.Errorf("%w: %d signatures, expected at least %d", ErrInvalidCertificate, len(attestations), committee.GetQuorum())
+		return fmt.Errorf("%w: %d signatures, expected at least %d",
+			ErrInvalidCertificate, len(attestations), committee.GetQuorum())
 	}
 	var claims []Claim
 	for position, attestation := range attestations {
-		if int(attestation.Signer) >= len(committee.Keys) || position > 0 && attestation.Signer <= attestations[position-1].Signer {
-			return fmt.Errorf("%w: signer %d at position %d is unknown, repeated or out of order", ErrInvalidCertificate, attestation.Signer, position)
+		if int(attestation.Signer) >= len(committee.Keys) ||
+			position > 0 && attestation.Signer <= attestations[position-1].Signer {
+			return fmt.Errorf("%w: signer %d at position %d is unknown, repeated or out of order",
+				ErrInvalidCertificate, attestation.Signer, position)
 		}
 		claims = append(claims, Claim{committee.Keys[attestation.Signer], getDigest(position), attestation.Signature})
 	}
 	if invalid := FindInvalidClaims(claims); len(invalid) > 0 {
-		return fmt.Errorf("%w: the signature of validator %d does not verify", ErrInvalidCertificate, attestations[invalid[0]].Signer)
+		return fmt.Errorf("%w: the signature of validator %d does not verify",
+			ErrInvalidCertificate, attestations[invalid[0]].Signer)
 	}
 	return nil
 }

@@ -14,8 +14,10 @@ import (
 func TestQuorumIsTheSmallestSafeOne(t *testing.T) {
 	for count := 4; count <= 200; count++ {
 		faultLimit, quorum := GetFaultLimit(count), GetQuorum(count)
-		// The overlap also gives k shards or shares from any quorum of acknowledgements to any quorum of honest validators.
-		if overlap := 2*quorum - count; overlap < GetThreshold(count) || overlap-2 > faultLimit || quorum > count-faultLimit || 3*faultLimit >= count {
+		// The overlap also gives k shards or shares from any quorum of acknowledgements to any quorum of honest
+		// validators.
+		if overlap := 2*quorum - count; overlap < GetThreshold(count) || overlap-2 > faultLimit ||
+			quorum > count-faultLimit || 3*faultLimit >= count {
 			t.Errorf("n=%d, f=%d: quorums of %d overlap in %d", count, faultLimit, quorum, overlap)
 		}
 	}
@@ -26,7 +28,8 @@ func TestVerifyQuorumCountsDistinctValidSigners(t *testing.T) {
 	var valid []Attestation
 	for index := range 60 {
 		key := NewKeyFromSeed([32]byte{byte(index)})
-		committee.Keys, valid = append(committee.Keys, key.GetPublicKey()), append(valid, Attestation{Signer: uint16(index), Signature: key.Sign(digest)})
+		committee.Keys = append(committee.Keys, key.GetPublicKey())
+		valid = append(valid, Attestation{Signer: uint16(index), Signature: key.Sign(digest)})
 	}
 	verify := func(attestations []Attestation) error {
 		return committee.VerifyQuorum(attestations, func(int) wire.Digest { return digest })
@@ -46,9 +49,12 @@ func TestVerifyQuorumCountsDistinctValidSigners(t *testing.T) {
 
 // edgePoints encodes points of order 1, 2, 4 and 8, and then the identity twice in non-canonical form.
 var edgePoints = []string{
-	"0100000000000000000000000000000000000000000000000000000000000000", "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-	"0000000000000000000000000000000000000000000000000000000000000000", "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
-	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f", "0100000000000000000000000000000000000000000000000000000000000080",
+	"0100000000000000000000000000000000000000000000000000000000000000",
+	"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	"0000000000000000000000000000000000000000000000000000000000000000",
+	"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	"0100000000000000000000000000000000000000000000000000000000000080",
 }
 
 func TestVerdictIsTheSameSinglyAndInABatch(t *testing.T) {
@@ -79,7 +85,8 @@ func TestVerdictIsTheSameSinglyAndInABatch(t *testing.T) {
 		isBatchValid := VerifyBatch(len(claims), func(index int) (PublicKey, []byte, Signature) {
 			return claims[index].Key, claims[index].Digest[:], claims[index].Signature
 		})
-		if actual := FindInvalidClaims(claims); isBatchValid != (len(expected) == 0) || !slices.Equal(actual, expected) {
+		if actual := FindInvalidClaims(claims); isBatchValid != (len(expected) == 0) ||
+			!slices.Equal(actual, expected) {
 			t.Fatalf("the batch verifies: %t, with invalid claims %v; expected %v", isBatchValid, actual, expected)
 		}
 	})
@@ -96,7 +103,8 @@ func TestLargeBatchHasTheSameVerdict(t *testing.T) {
 		}
 		pairIndex := index / 2
 		if err := errors.Join(wire.DecodeHex(claim.Key[:], []byte(edgePoints[pairIndex%len(edgePoints)])),
-			wire.DecodeHex(claim.Signature[:32], []byte(edgePoints[pairIndex/len(edgePoints)%len(edgePoints)]))); err != nil {
+			wire.DecodeHex(claim.Signature[:32],
+				[]byte(edgePoints[pairIndex/len(edgePoints)%len(edgePoints)]))); err != nil {
 			t.Fatal(err)
 		}
 	}

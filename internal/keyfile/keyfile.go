@@ -16,8 +16,8 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/durable"
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -35,7 +35,8 @@ const (
 func CreateIdentity(keyDirectory string) (*identity.PrivateKey, error) {
 	seed := generateSeed()
 	key := identity.NewKeyFromSeed(seed)
-	if err := createFile(filepath.Join(keyDirectory, IdentityFileName), identityType, seed, key.GetPublicKey()); err != nil {
+	if err := createFile(filepath.Join(keyDirectory, IdentityFileName), identityType, seed,
+		key.GetPublicKey()); err != nil {
 		return nil, err
 	}
 	return key, nil
@@ -75,7 +76,8 @@ func LoadShareKeys(keyDirectory string) ([]*escrow.PrivateShareKey, error) {
 	}
 	keys := make([]*escrow.PrivateShareKey, len(numbers))
 	for index, number := range numbers {
-		if keys[index], err = loadFile(getShareKeyPath(keyDirectory, number), shareKeyType, escrow.DeriveShareKey); err != nil {
+		if keys[index], err = loadFile(getShareKeyPath(keyDirectory, number), shareKeyType,
+			escrow.DeriveShareKey); err != nil {
 			return nil, err
 		}
 	}
@@ -93,7 +95,8 @@ func listShareKeyNumbers(keyDirectory string) (numbers []int, err error) {
 	}
 	for _, entry := range entries {
 		var number int
-		if _, err := fmt.Sscanf(entry.Name(), shareKeyNameForm, &number); err == nil && entry.Name() == fmt.Sprintf(shareKeyNameForm, number) {
+		if _, err := fmt.Sscanf(entry.Name(), shareKeyNameForm, &number); err == nil &&
+			entry.Name() == fmt.Sprintf(shareKeyNameForm, number) {
 			numbers = append(numbers, number)
 		}
 	}
@@ -130,7 +133,9 @@ func createFile(path, keyType string, seed [32]byte, publicKey fmt.Stringer) (er
 	return errors.Join(err, os.Remove(file.Name()), durable.SyncDirectory(directory))
 }
 
-func loadFile[Public fmt.Stringer, Private interface{ GetPublicKey() Public }](path, keyType string, derive func([32]byte) Private) (Private, error) {
+func loadFile[Public fmt.Stringer, Private interface{ GetPublicKey() Public }](
+	path, keyType string, derive func([32]byte) Private,
+) (Private, error) {
 	var noKey Private
 	content, err := os.ReadFile(path)
 	if err != nil {

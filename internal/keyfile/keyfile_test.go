@@ -22,7 +22,8 @@ func TestIdentityIsPrivateAndNeverOverwritten(t *testing.T) {
 		t.Errorf("LoadIdentity = %v, %v, expected %v", loaded, err, created)
 	}
 	entries, _ := os.ReadDir(directory)
-	if info, err := os.Stat(filepath.Join(directory, IdentityFileName)); err != nil || info.Mode().Perm() != 0o600 || len(entries) != 1 {
+	if info, err := os.Stat(filepath.Join(directory, IdentityFileName)); err != nil || info.Mode().Perm() != 0o600 ||
+		len(entries) != 1 {
 		t.Errorf("the directory holds %v, expected one file with mode 0600 (%v)", entries, err)
 	}
 }
@@ -37,7 +38,8 @@ func TestShareKeysLoadInOrder(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if keys, err := LoadShareKeys(directory); err != nil || len(keys) != count || keys[count-1].GetPublicKey() != created.GetPublicKey() {
+		if keys, err := LoadShareKeys(directory); err != nil || len(keys) != count ||
+			keys[count-1].GetPublicKey() != created.GetPublicKey() {
 			t.Fatalf("LoadShareKeys gave %d keys and %v, expected %d that end with the newest", len(keys), err, count)
 		}
 	}
@@ -70,7 +72,8 @@ func FuzzLoadIdentity(f *testing.F) {
 				t.Errorf("the valid file gave %v, %v", loaded, err)
 			}
 		} else if err == nil {
-			if fields := strings.Fields(content); fields[0] != identityType || fields[1] != "v1" || fields[3] != loaded.GetPublicKey().String() {
+			if fields := strings.Fields(content); fields[0] != identityType || fields[1] != "v1" ||
+				fields[3] != loaded.GetPublicKey().String() {
 				t.Errorf("accepted %q", content)
 			}
 		} else if !strings.Contains(err.Error(), IdentityFileName) || strings.Contains(err.Error(), seed[:16]) {

@@ -4,7 +4,7 @@ import (
 	"os"
 
 	"tavora.example/fedledger/internal/durable"
-	"tavora.example/fedledger/internal/escrow"
+	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
 // ShareKeyStore is the path of a key directory whose share keys rotate.

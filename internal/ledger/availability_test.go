@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -127,7 +127,8 @@ func TestIdleLedgerSendsNothing(t *testing.T) {
 	messageCount, height := cluster.messageCount, cluster.getHeight()
 	cluster.runFor(time.Minute)
 	if cluster.messageCount != messageCount || cluster.getHeight() != height {
-		t.Fatalf("an idle ledger sent %d messages and made %d blocks", cluster.messageCount-messageCount, cluster.getHeight()-height)
+		t.Fatalf("an idle ledger sent %d messages and made %d blocks",
+			cluster.messageCount-messageCount, cluster.getHeight()-height)
 	}
 	for _, node := range cluster.nodes {
 		if !node.ledger.IsReady() || node.ledger.session.pacemaker.isTickScheduled {
@@ -209,7 +210,9 @@ func BenchmarkCommitGap(b *testing.B) {
 		}
 	}
 	measure("healthy", func(*cluster) {})
-	measure("one-in-fifty-syncs-stalls-up-to-1s", func(cluster *cluster) { cluster.stallRate, cluster.maxStall = 0.02, time.Second })
+	measure("one-in-fifty-syncs-stalls-up-to-1s", func(cluster *cluster) {
+		cluster.stallRate, cluster.maxStall = 0.02, time.Second
+	})
 	measure("19-censors", func(cluster *cluster) { cluster.censorPayloads(cluster.listNextLeaders(19)) })
 	for _, fault := range leaderFaults {
 		measure("19-"+fault.name, func(cluster *cluster) {

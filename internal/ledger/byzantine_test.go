@@ -6,16 +6,22 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
-	"tavora.example/fedledger/internal/mempool"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/mempool"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/wire"
 )
 
 func (node *node) signPayload(round uint64, body string) protocol.Payload {
 	committee := node.state.committee
-	payload := protocol.Payload{Epoch: committee.Epoch, Round: round, Author: uint16(node.ledger.session.self), Kind: protocol.PayloadBatch, Body: []byte(body)}
+	payload := protocol.Payload{
+		Epoch:  committee.Epoch,
+		Round:  round,
+		Author: uint16(node.ledger.session.self),
+		Kind:   protocol.PayloadBatch,
+		Body:   []byte(body),
+	}
 	payload.Signature = node.key.Sign(payload.ComputeDigest(committee.Ledger))
 	return payload
 }
@@ -26,14 +32,22 @@ func (node *node) sendValue(to *node, kind wire.Kind, value any) {
 }
 
 // newProposal signs a block of view that extends the highest certificate in justification.
-func (node *node) newProposal(justification safety.Certificates, view uint64, payloads ...protocol.Payload) consensus.Proposal {
+func (node *node) newProposal(
+	justification safety.Certificates, view uint64, payloads ...protocol.Payload,
+) consensus.Proposal {
 	committee := node.state.committee
 	var references []safety.Reference
 	for _, payload := range payloads {
-		references = append(references, safety.Reference{Digest: payload.ComputeDigest(committee.Ledger), BodyBytes: uint32(len(payload.Body))})
+		references = append(references, safety.Reference{
+			Digest: payload.ComputeDigest(committee.Ledger), BodyBytes: uint32(len(payload.Body)),
+		})
 	}
 	block := safety.NewBlock(committee, justification.Highest.Header, view, references)
-	return consensus.Proposal{Block: *block, Justification: justification, Signature: safety.NewVote(committee, node.key, block.Header).Signature}
+	return consensus.Proposal{
+		Block:         *block,
+		Justification: justification,
+		Signature:     safety.NewVote(committee, node.key, block.Header).Signature,
+	}
 }
 
 // countVotes returns a counter of the votes that nodes send from now on.
@@ -66,9 +80,10 @@ func (cluster *cluster) censorPayloads(censors []*node) {
 			if message.Kind != KindPayloads || !slices.Contains(censors, to) {
 				return true
 			}
-			return !slices.ContainsFunc(decodeEnvelope[[]protocol.Payload](*message).Value, func(payload protocol.Payload) bool {
-				return !slices.Contains(censors, cluster.nodes[payload.Author])
-			})
+			return !slices.ContainsFunc(decodeEnvelope[[]protocol.Payload](*message).Value,
+				func(payload protocol.Payload) bool {
+					return !slices.Contains(censors, cluster.nodes[payload.Author])
+				})
 		}
 	}
 	for _, censor := range censors {
@@ -102,7 +117,8 @@ func TestNoVoteWithoutValidPayloads(t *testing.T) {
 		leader, voteCount := cluster.getLeader(cluster.nodes[0]), countVotes(cluster.nodes)
 		replica, payload := leader.ledger.session.replica, leader.signPayload(1, body)
 		for _, voter := range cluster.listNextLeaders(4)[1:] {
-			leader.sendValue(voter, consensus.KindProposal, leader.newProposal(*replica.GetCertificates(), replica.GetView(), payload))
+			leader.sendValue(voter, consensus.KindProposal,
+				leader.newProposal(*replica.GetCertificates(), replica.GetView(), payload))
 			if body != "withheld" {
 				leader.sendValue(voter, KindPayloads, []protocol.Payload{payload})
 			}
@@ -146,7 +162,9 @@ func TestEquivocationIsReportedOnce(t *testing.T) {
 			leader.alterMessage = func(to *node, message *wire.Message) bool {
 				if message.Kind == consensus.KindProposal && slices.Contains(order[1:1+deceivedCount], to) {
 					proposal := decodeEnvelope[consensus.Proposal](*message).Value
-					*message = consensus.NewMessage(message.Kind, 0, leader.newProposal(proposal.Justification, proposal.Block.Header.View, leader.signPayload(1, "other")))
+					*message = consensus.NewMessage(message.Kind, 0,
+						leader.newProposal(proposal.Justification, proposal.Block.Header.View,
+							leader.signPayload(1, "other")))
 				}
 				return true
 			}
@@ -174,7 +192,8 @@ func (cluster *cluster) requireOneAccusation(offender, author *node) {
 	cluster.requireCommit(author, 5*time.Second)
 	cluster.runFor(10 * time.Second)
 	if len(cluster.accusations) != 1 || int(cluster.accusations[0].Offender) != offender.index {
-		cluster.test.Fatalf("%d accusations are finalized, expected one of node %d", len(cluster.accusations), offender.index)
+		cluster.test.Fatalf("%d accusations are finalized, expected one of node %d",
+			len(cluster.accusations), offender.index)
 	}
 }
 
@@ -185,7 +204,8 @@ func TestFalseAccusationIsNotOrdered(t *testing.T) {
 	forged := vote
 	forged.Header.Height++
 	for _, evidence := range []safety.Evidence{{First: vote, Second: vote}, {First: vote, Second: forged}} {
-		digest := faultyNode.ledger.Submit(protocol.PayloadEquivocation, wire.Encode(protocol.Equivocation{Offender: 1, View: 9, Evidence: wire.Encode(evidence)}))
+		digest := faultyNode.ledger.Submit(protocol.PayloadEquivocation,
+			wire.Encode(protocol.Equivocation{Offender: 1, View: 9, Evidence: wire.Encode(evidence)}))
 		if cluster.runFor(time.Second); cluster.orderedCounts[digest] > 0 || target.ledger.IsPending(digest) {
 			t.Fatal("a false accusation is ordered or pending")
 		}
@@ -229,8 +249,10 @@ func TestAuthorWithWrongSignatures(t *testing.T) {
 	}
 	cluster.runFor(time.Second)
 	for _, target := range order[:3] {
-		if status, terms := target.ledger.GetStatus(), target.ledger.session.replica.GetTerms(); status.PendingCount != 0 || terms.Requested != 0 {
-			t.Fatalf("node %d has status %+v and terms %+v, expected nothing pending and no suspicion", target.index, status, terms)
+		if status, terms := target.ledger.GetStatus(),
+			target.ledger.session.replica.GetTerms(); status.PendingCount != 0 || terms.Requested != 0 {
+			t.Fatalf("node %d has status %+v and terms %+v, expected nothing pending and no suspicion",
+				target.index, status, terms)
 		}
 	}
 	if count := len(cluster.orderedCounts); count != 11 {
@@ -253,7 +275,8 @@ func TestCatchUpOverAWrongSignature(t *testing.T) {
 	}
 	crashNodes([]*node{author})
 	cluster.requireExecuted("genuine", order[1], time.Second)
-	stored := order[1].getDurableArchive(0).readPayload(cluster.finalizedHeights["genuine"], genuine.ComputeDigest(author.state.committee.Ledger))
+	stored := order[1].getDurableArchive(0).readPayload(cluster.finalizedHeights["genuine"],
+		genuine.ComputeDigest(author.state.committee.Ledger))
 	if stored.Signature != forged.Signature {
 		t.Fatal("the follower did not defer the signature")
 	}
@@ -290,7 +313,8 @@ func TestFloodIsBoundedAndDrains(t *testing.T) {
 	for _, target := range order[:3] {
 		var payloads []protocol.Payload
 		for index := range 4 * mempool.QuotaPayloadCount {
-			payloads = append(payloads, flooder.signPayload(uint64(1+index%3), fmt.Sprint("flood-", target.index, index)))
+			payloads = append(payloads, flooder.signPayload(uint64(1+index%3),
+				fmt.Sprint("flood-", target.index, index)))
 		}
 		flooder.sendValue(target, KindPayloads, payloads)
 	}

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -123,7 +123,8 @@ func (session *session) appendDecided(blocks []*trackedBlock, proof *safety.Quor
 		if index == len(blocks)-1 {
 			record.Proof = proof
 		}
-		session.writer.getBatch().Set(store.NewKey(finalizedTable, block.Header.Height, session.committee.Epoch), wire.Encode(record))
+		session.writer.getBatch().Set(store.NewKey(finalizedTable, block.Header.Height, session.committee.Epoch),
+			wire.Encode(record))
 	}
 	chain.decided = append(chain.decided, blocks...)
 	last := blocks[len(blocks)-1].Header
@@ -137,7 +138,8 @@ func panicOnFork(*safety.QuorumCertificate) {
 	panic(&store.Failure{Operation: "finalize a block", Cause: errFork})
 }
 
-var errFork = errors.New("a commit proof contradicts the executed chain: the state is of another ledger, or more than f validators are faulty")
+var errFork = errors.New("a commit proof contradicts the executed chain: the state is of another ledger, or more " +
+	"than f validators are faulty")
 
 // updateRequiredPayloads tells the pool which payloads the next decided blocks and the proposal need.
 func (session *session) updateRequiredPayloads() {
@@ -154,7 +156,8 @@ func (session *session) updateRequiredPayloads() {
 	if slices.Equal(required, chain.required) && len(chain.getWindow()) == chain.windowLength {
 		return
 	}
-	chain.required, chain.windowLength, chain.windowDigests = required, len(chain.getWindow()), collectDigests(chain.getWindow())
+	chain.required, chain.windowLength, chain.windowDigests = required, len(chain.getWindow()),
+		collectDigests(chain.getWindow())
 	bodySizes := make(map[wire.Digest]uint32)
 	for _, block := range slices.Backward(required) { // A decided block overrides a false size in the proposal.
 		for _, reference := range block.References {

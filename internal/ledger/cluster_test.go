@@ -168,8 +168,10 @@ func (cluster *cluster) describeNodes() string {
 	for _, node := range cluster.nodes {
 		if node.process != nil {
 			session := node.ledger.session
-			fmt.Fprintf(&text, "node %d: %+v, terms %v, commit %d, decided %d, recovered %t, byzantine %t, timeout %v\n", node.index, node.ledger.GetStatus(),
-				session.replica.GetTerms(), session.replica.GetCommitHeight(), session.chain.getDecidedHeight(), session.replica.IsRecovered(), node.isByzantine, session.getViewTimeout())
+			fmt.Fprintf(&text, "node %d: %+v, terms %v, commit %d, decided %d, recovered %t, byzantine %t, "+
+				"timeout %v\n", node.index, node.ledger.GetStatus(),
+				session.replica.GetTerms(), session.replica.GetCommitHeight(), session.chain.getDecidedHeight(),
+				session.replica.IsRecovered(), node.isByzantine, session.getViewTimeout())
 		}
 	}
 	return text.String()
@@ -192,7 +194,12 @@ func crashNodes(nodes []*node) {
 func (node *node) startAt(height uint64) {
 	node.process, node.state = &process{node}, node.cluster.history[height]
 	node.ledger = New(Config{
-		Host: node.process, Store: node.disk, Key: node.key, Application: node, Logger: slog.New(slog.DiscardHandler), Options: node.cluster.options,
+		Host:        node.process,
+		Store:       node.disk,
+		Key:         node.key,
+		Application: node,
+		Logger:      slog.New(slog.DiscardHandler),
+		Options:     node.cluster.options,
 	})
 	node.installSnapshot(height)
 	node.sendHeartbeats()

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -31,7 +31,8 @@ func (accuser *accuser) hasOpenCase() bool {
 func (session *session) recordEvidence(evidence safety.Evidence) {
 	offender, view := int(evidence.First.Signer), evidence.First.Header.View
 	accused := &session.accuser.cases[offender]
-	if offender == session.self || accused.evidence != nil || session.round < accused.nextRound || view < accused.nextView {
+	if offender == session.self || accused.evidence != nil || session.round < accused.nextRound ||
+		view < accused.nextView {
 		return
 	}
 	session.logger.Warn("equivocation detected", "offender", offender, "view", view)
@@ -41,7 +42,8 @@ func (session *session) recordEvidence(evidence safety.Evidence) {
 // getAccusationTime returns this validator's turn. Turns start after the offender and leave out dead validators.
 func (session *session) getAccusationTime(offender int) time.Time {
 	turnCount, validatorCount := 0, len(session.committee.Keys)
-	for validator := (offender + 1) % validatorCount; validator != session.self; validator = (validator + 1) % validatorCount {
+	for validator := (offender + 1) % validatorCount; validator !=
+		session.self; validator = (validator + 1) % validatorCount {
 		if session.isCandidate(validator) {
 			turnCount++
 		}
@@ -65,9 +67,14 @@ func (session *session) submitAccusations(now time.Time) {
 		switch accused := &session.accuser.cases[offender]; {
 		case accused.evidence == nil:
 		case isPending[uint16(offender)]:
-			accused.dueAt = session.getAccusationTime(offender) // The round may end before that accusation is finalized.
+			// The round may end before that accusation is finalized.
+			accused.dueAt = session.getAccusationTime(offender)
 		case !now.Before(accused.dueAt):
-			body := protocol.Equivocation{Offender: uint16(offender), View: accused.evidence.First.Header.View, Evidence: wire.Encode(accused.evidence)}
+			body := protocol.Equivocation{
+				Offender: uint16(offender),
+				View:     accused.evidence.First.Header.View,
+				Evidence: wire.Encode(accused.evidence),
+			}
 			session.submitPayload(protocol.PayloadEquivocation, wire.Encode(body))
 			accused.dueAt = now.Add(maxRetryInterval)
 		}
@@ -82,7 +89,9 @@ func (session *session) closeAccusation(payload *protocol.Payload) {
 	}
 	accused := &session.accuser.cases[body.Offender]
 	// An offender can sign votes of any view. An accusation of a future view must not cover the views before it.
-	*accused = accusation{nextRound: payload.Round + 1, nextView: max(accused.nextView, min(body.View, session.replica.GetView())+1)}
+	*accused = accusation{
+		nextRound: payload.Round + 1, nextView: max(accused.nextView, min(body.View, session.replica.GetView())+1),
+	}
 	if int(body.Offender) == session.replica.GetLeader() && body.View >= session.pacemaker.termFirstView {
 		session.suspectLeader("equivocation")
 	}

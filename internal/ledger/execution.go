@@ -25,11 +25,14 @@ func (session *session) executeStoredBlocks(blockCount int) {
 	}
 }
 
-// executeBlock hands a complete block to the application. isWasteful reports a payload that the leader should have left out.
+// executeBlock hands a complete block to the application. isWasteful reports a payload that the leader should have left
+// out.
 func (session *session) executeBlock(block *trackedBlock) (next *identity.Committee, isWasteful bool) {
 	executed := &session.chain.executed
 	executed.Height, executed.Digest = block.Header.Height, block.digest
-	finalized := &protocol.FinalizedBlock{Height: executed.Height, Anchor: wire.Encode(executed), SizeBytes: len(wire.Encode(block.Block))}
+	finalized := &protocol.FinalizedBlock{
+		Height: executed.Height, Anchor: wire.Encode(executed), SizeBytes: len(wire.Encode(block.Block)),
+	}
 	for index, payload := range block.payloads {
 		if !session.markFinalized(payload, block.References[index].Digest, executed.Height) {
 			isWasteful = true

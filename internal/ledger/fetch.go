@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/safety"
-	"tavora.example/fedledger/internal/timescale"
+	"tavora.example/fedledger/internal/ledger/safety"
 )
 
-// fetcher requests missing blocks and payloads. It asks another peer each time, so a peer that answers wrongly, stalls or
-// answers slowly costs one retry interval in each turn through the peers.
+// fetcher requests missing blocks and payloads. It asks another peer each time, so a peer that answers wrongly, stalls
+// or answers slowly costs one retry interval in each turn through the peers.
 type fetcher struct {
 	// missingBlock is a certified block that is needed and not held.
 	missingBlock     *Locator
@@ -31,7 +31,8 @@ type fetchTimer struct {
 	attemptCount int
 }
 
-// isDue reports whether to request item now. The first request waits for initialDelay, as the item is usually in transit.
+// isDue reports whether to request item now. The first request waits for initialDelay, as the item is usually in
+// transit.
 func (timer *fetchTimer) isDue(item Locator, now time.Time, initialDelay, retryInterval time.Duration) bool {
 	if !timer.isWaiting || timer.item != item {
 		*timer = fetchTimer{isWaiting: true, item: item, requestedAt: now}
@@ -61,13 +62,15 @@ func (session *session) fetchMissing() {
 // isFarBehind reports whether the missing data is too old to be in transit.
 func (session *session) isFarBehind() bool {
 	const pipelineDepth = 4
-	return !session.ledger.isReady || max(session.replica.GetCommitHeight(), session.chain.getDecidedHeight()) > session.chain.executed.Height+pipelineDepth
+	return !session.ledger.isReady || max(session.replica.GetCommitHeight(),
+		session.chain.getDecidedHeight()) > session.chain.executed.Height+pipelineDepth
 }
 
 func (session *session) fetchBlocks(now time.Time, initialDelay, retryInterval time.Duration) {
 	fetcher, request := &session.fetcher, BlockRequest{Height: session.chain.getDecidedHeight()}
 	isAhead := func(peer *peer) bool { return peer.hasExecuted(session.committee.Epoch, request.Height+1) }
-	if len(session.chain.decided) > payloadWindow || fetcher.missingBlock == nil && !slices.ContainsFunc(session.ledger.peers.order, isAhead) {
+	if len(session.chain.decided) > payloadWindow ||
+		fetcher.missingBlock == nil && !slices.ContainsFunc(session.ledger.peers.order, isAhead) {
 		fetcher.blocks.isWaiting = false
 		return
 	}
@@ -75,7 +78,8 @@ func (session *session) fetchBlocks(now time.Time, initialDelay, retryInterval t
 		request.Missing = *fetcher.missingBlock
 	}
 	if fetcher.blocks.isDue(Locator{Height: request.Height}, now, initialDelay, retryInterval) {
-		for _, source := range session.selectSources(request.Height+1, fetcher.missingBlock != nil, fetcher.blocks.attemptCount, now) {
+		for _, source := range session.selectSources(request.Height+1, fetcher.missingBlock != nil,
+			fetcher.blocks.attemptCount, now) {
 			session.send(source, KindBlockRequest, request)
 		}
 	}
@@ -84,17 +88,21 @@ func (session *session) fetchBlocks(now time.Time, initialDelay, retryInterval t
 // fetchPayloads keeps one request in flight, and allows it the time that its answer takes on a slow link.
 func (session *session) fetchPayloads(now time.Time, initialDelay, retryInterval time.Duration) {
 	fetcher := &session.fetcher
-	index := slices.IndexFunc(session.chain.required, func(block *trackedBlock) bool { return len(block.payloads) < len(block.References) })
+	index := slices.IndexFunc(session.chain.required, func(block *trackedBlock) bool {
+		return len(block.payloads) < len(block.References)
+	})
 	if index < 0 {
 		fetcher.payloads.isWaiting, fetcher.requested = false, nil
 		return
 	}
 	first := session.chain.required[index]
 	item := Locator{Height: first.Header.Height, Digest: first.digest}
-	if last := len(fetcher.requested) - 1; last >= 0 && first != session.chain.proposed && fetcher.requested[last].Height >= item.Height {
+	if last := len(fetcher.requested) - 1; last >= 0 && first != session.chain.proposed &&
+		fetcher.requested[last].Height >= item.Height {
 		item = fetcher.payloads.item // The answer to the last request covers this block too.
 	}
-	if !fetcher.payloads.isDue(item, now, initialDelay, retryInterval+timescale.ComputeSlowLinkTime(fetcher.requestedBytes)) {
+	if !fetcher.payloads.isDue(item, now, initialDelay,
+		retryInterval+host.ComputeSlowLinkTime(fetcher.requestedBytes)) {
 		return
 	}
 	fetcher.requested, fetcher.requestedBytes = nil, 0
@@ -102,7 +110,8 @@ func (session *session) fetchPayloads(now time.Time, initialDelay, retryInterval
 		locators, bodyBytes := fetcher.requested, fetcher.requestedBytes
 		for _, reference := range block.References[len(block.payloads):] {
 			if session.pool.GetEntry(reference.Digest) == nil {
-				locators, bodyBytes = append(locators, Locator{Height: block.Header.Height, Digest: reference.Digest}), bodyBytes+int(reference.BodyBytes)
+				locators, bodyBytes = append(locators, Locator{Height: block.Header.Height, Digest: reference.Digest}),
+					bodyBytes+int(reference.BodyBytes)
 			}
 		}
 		if len(locators) > maxListLength || bodyBytes > maxResponseBodyBytes {
@@ -119,17 +128,24 @@ func (session *session) fetchPayloads(now time.Time, initialDelay, retryInterval
 
 // selectSources returns a peer that claims to have executed height, or else the leader. For an item that is known to
 // exist, retries add any live peer, because after a crash its only holders may claim nothing.
-func (session *session) selectSources(height uint64, isKnownToExist bool, attemptCount int, now time.Time) []identity.PublicKey {
+func (session *session) selectSources(
+	height uint64, isKnownToExist bool, attemptCount int, now time.Time,
+) []identity.PublicKey {
 	var sources []identity.PublicKey
 	fetcher, peers := &session.fetcher, &session.ledger.peers
-	if claimant := peers.findNext(&fetcher.cursor, func(peer *peer) bool { return peer.hasExecuted(session.committee.Epoch, height) }); claimant != nil {
-		claimant.epoch, claimant.height = 0, 0 // A claim earns one request. The next heartbeat or a valid answer renews it.
+	if claimant := peers.findNext(&fetcher.cursor, func(peer *peer) bool {
+		return peer.hasExecuted(session.committee.Epoch, height)
+	}); claimant != nil {
+		// A claim earns one request. The next heartbeat or a valid answer renews it.
+		claimant.epoch, claimant.height = 0, 0
 		sources = append(sources, claimant.key)
 	} else if !session.replica.IsLeader() {
 		sources = append(sources, session.committee.Keys[session.replica.GetLeader()])
 	}
 	if isKnownToExist && (attemptCount > 1 || len(sources) == 0) {
-		if other := peers.findNext(&fetcher.fallbackCursor, func(peer *peer) bool { return peer.isAlive(now) && !slices.Contains(sources, peer.key) }); other != nil {
+		if other := peers.findNext(&fetcher.fallbackCursor, func(peer *peer) bool {
+			return peer.isAlive(now) && !slices.Contains(sources, peer.key)
+		}); other != nil {
 			sources = append(sources, other.key)
 		}
 	}
@@ -141,7 +157,9 @@ func (session *session) handleBlocks(from identity.PublicKey, response *Blocks) 
 		return session.handleMissingBlock(response.Blocks)
 	}
 	decidedHeight := session.chain.getDecidedHeight()
-	blocks := slices.DeleteFunc(response.Blocks, func(block safety.Block) bool { return block.Header.Height <= decidedHeight })
+	blocks := slices.DeleteFunc(response.Blocks, func(block safety.Block) bool {
+		return block.Header.Height <= decidedHeight
+	})
 	if len(blocks) == 0 || blocks[0].Header.Height != decidedHeight+1 || len(session.chain.decided) > payloadWindow {
 		return nil
 	}
@@ -156,7 +174,8 @@ func (session *session) handleBlocks(from identity.PublicKey, response *Blocks) 
 	if !isAppended {
 		return nil
 	}
-	if source := session.ledger.peers.byKey[from]; !source.hasExecuted(session.committee.Epoch, session.chain.getDecidedHeight()) {
+	if source := session.ledger.peers.byKey[from]; !source.hasExecuted(session.committee.Epoch,
+		session.chain.getDecidedHeight()) {
 		source.epoch, source.height = session.committee.Epoch, session.chain.getDecidedHeight()
 	}
 	return session.replica.AdoptCertificates(&safety.Certificates{Highest: *response.Proof})
@@ -165,12 +184,14 @@ func (session *session) handleBlocks(from identity.PublicKey, response *Blocks) 
 // verifyFinalizedBlocks requires a chain of which proof finalizes the last block.
 func (session *session) verifyFinalizedBlocks(blocks []safety.Block, proof *safety.QuorumCertificate) error {
 	if !proof.Header.CommitsParent() {
-		return fmt.Errorf("%w: a commit proof of view %d with parent view %d", ErrInvalidMessage, proof.Header.View, proof.Header.ParentView)
+		return fmt.Errorf("%w: a commit proof of view %d with parent view %d",
+			ErrInvalidMessage, proof.Header.View, proof.Header.ParentView)
 	}
 	digest := proof.Header.Parent
 	for _, block := range slices.Backward(blocks) {
 		if !session.archive.isIntact(&block, digest) {
-			return fmt.Errorf("%w: the block at height %d is not an ancestor of its commit proof", ErrInvalidMessage, block.Header.Height)
+			return fmt.Errorf("%w: the block at height %d is not an ancestor of its commit proof",
+				ErrInvalidMessage, block.Header.Height)
 		}
 		digest = block.Header.Parent
 	}

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -18,7 +18,8 @@ func (cluster *cluster) certifyHeader(header safety.Header) safety.QuorumCertifi
 	committee, certificate := cluster.history[0].committee, safety.QuorumCertificate{Header: header}
 	for _, key := range cluster.keys[:committee.GetQuorum()] {
 		vote := safety.NewVote(committee, key, header)
-		certificate.Attestations = append(certificate.Attestations, identity.Attestation{Signer: vote.Signer, Signature: vote.Signature})
+		certificate.Attestations = append(certificate.Attestations,
+			identity.Attestation{Signer: vote.Signer, Signature: vote.Signature})
 	}
 	return certificate
 }
@@ -27,7 +28,8 @@ func (node *node) receiveValue(from *node, kind wire.Kind, value any) error {
 	return node.ledger.HandleMessage(from.key.GetPublicKey(), consensus.NewMessage(kind, 0, value))
 }
 
-// After a skipped view a certified child does not finalize its parent, because a sibling of the parent may be certified too.
+// After a skipped view a certified child does not finalize its parent, because a sibling of the parent may be certified
+// too.
 func TestCertificateAfterASkippedViewFinalizesNothing(t *testing.T) {
 	for childView, expectedHeight := range map[uint64]uint64{4: 1, 5: 0} {
 		for _, kind := range []wire.Kind{consensus.KindCertificates, KindBlocks} {
@@ -38,10 +40,12 @@ func TestCertificateAfterASkippedViewFinalizesNothing(t *testing.T) {
 			proof := cluster.certifyHeader(safety.NewBlock(committee, parent.Header, childView, nil).Header)
 			target.ledger.session.trackBlock(parent)
 			err := target.receiveValue(cluster.nodes[1], kind, map[wire.Kind]any{
-				consensus.KindCertificates: safety.Certificates{Highest: proof}, KindBlocks: Blocks{Blocks: []safety.Block{*parent}, Proof: &proof},
+				consensus.KindCertificates: safety.Certificates{Highest: proof},
+				KindBlocks:                 Blocks{Blocks: []safety.Block{*parent}, Proof: &proof},
 			}[kind])
 			if actual := target.ledger.session.chain.getDecidedHeight(); actual != expectedHeight {
-				t.Errorf("kind %d, views 3 and %d: finalized height is %d with error %v, expected %d", kind, childView, actual, err, expectedHeight)
+				t.Errorf("kind %d, views 3 and %d: finalized height is %d with error %v, expected %d",
+					kind, childView, actual, err, expectedHeight)
 			}
 		}
 	}
@@ -66,11 +70,13 @@ func TestWipedVoterDoesNotVoteTwice(t *testing.T) {
 	for offset := range uint64(3) {
 		payload := leader.signPayload(1, string(rune('a'+offset)))
 		proposal := leader.newProposal(certificates, view+offset, payload)
-		if err := errors.Join(voter.receiveValue(leader, KindPayloads, []protocol.Payload{payload}), voter.receiveValue(leader, consensus.KindProposal, proposal)); err != nil {
+		if err := errors.Join(voter.receiveValue(leader, KindPayloads, []protocol.Payload{payload}),
+			voter.receiveValue(leader, consensus.KindProposal, proposal)); err != nil {
 			t.Fatal(err)
 		}
 		if cluster.runFor(20 * time.Millisecond); (*voteCount > 0) != (offset == 2) {
-			t.Fatalf("%d votes up to view %d after a restart with highest certified view %d", *voteCount, view+offset, view-1)
+			t.Fatalf("%d votes up to view %d after a restart with highest certified view %d",
+				*voteCount, view+offset, view-1)
 		}
 		certificates = safety.Certificates{Highest: cluster.certifyHeader(proposal.Block.Header)}
 	}
@@ -84,18 +90,22 @@ func TestAccusationOfAFutureViewDoesNotCoverLaterOffenses(t *testing.T) {
 	newEvidence := func(view uint64) safety.Evidence {
 		committee := offender.state.committee
 		return safety.Evidence{
-			First: safety.NewVote(committee, offender.key, safety.Header{View: view}), Second: safety.NewVote(committee, offender.key, safety.Header{View: view, Height: 1}),
+			First:  safety.NewVote(committee, offender.key, safety.Header{View: view}),
+			Second: safety.NewVote(committee, offender.key, safety.Header{View: view, Height: 1}),
 		}
 	}
 	const futureView = math.MaxUint64 - 1
-	offender.ledger.Submit(protocol.PayloadEquivocation, wire.Encode(protocol.Equivocation{Offender: uint16(offender.index), View: futureView, Evidence: wire.Encode(newEvidence(futureView))}))
+	offender.ledger.Submit(protocol.PayloadEquivocation, wire.Encode(protocol.Equivocation{
+		Offender: uint16(offender.index), View: futureView, Evidence: wire.Encode(newEvidence(futureView)),
+	}))
 	cluster.runFor(time.Second)
 	cluster.requireExecuted(order[0].submitBody(bodyEndRound), order[0], time.Second)
 	evidence := newEvidence(order[0].ledger.GetStatus().View)
 	offender.sendValue(order[0], consensus.KindVote, evidence.First)
 	offender.sendValue(order[0], consensus.KindVote, evidence.Second)
 	if cluster.runFor(5 * time.Second); len(cluster.accusations) != 2 {
-		t.Fatalf("%d accusations are finalized, expected the offender's own and one in the next round", len(cluster.accusations))
+		t.Fatalf("%d accusations are finalized, expected the offender's own and one in the next round",
+			len(cluster.accusations))
 	}
 }
 
@@ -111,7 +121,8 @@ func TestOversizedCertificateIsRejected(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
 		startNodes(cluster.nodes)
 		sender := cluster.nodes[1]
-		if err := cluster.nodes[0].receiveValue(sender, consensus.KindProposal, sender.newProposal(justification, 1)); !errors.Is(err, identity.ErrInvalidCertificate) {
+		if err := cluster.nodes[0].receiveValue(sender, consensus.KindProposal,
+			sender.newProposal(justification, 1)); !errors.Is(err, identity.ErrInvalidCertificate) {
 			t.Errorf("%s: error is %v, expected %v", name, err, identity.ErrInvalidCertificate)
 		}
 	}
@@ -127,7 +138,8 @@ func TestSenderOfAForgedCertificateIsBannedBriefly(t *testing.T) {
 		isVerified bool
 	}{{0, 1, true}, {banDuration / 2, 1, false}, {0, 2, true}, {banDuration / 2, 1, true}} {
 		cluster.runFor(step.delay)
-		if err := cluster.nodes[0].receiveValue(cluster.nodes[step.sender], consensus.KindCertificates, forged); (err != nil) != step.isVerified {
+		if err := cluster.nodes[0].receiveValue(cluster.nodes[step.sender], consensus.KindCertificates,
+			forged); (err != nil) != step.isVerified {
 			t.Fatalf("step %d: error is %v, expected isVerified=%t", index, err, step.isVerified)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -39,7 +39,8 @@ func FuzzHandleMessage(f *testing.F) {
 		deliver := func(cluster *cluster, receiver int) {
 			sender := cluster.nodes[(receiver+1+int(senderIndex%3))%4]
 			// An error is the expected result for most inputs.
-			_ = cluster.nodes[receiver].ledger.HandleMessage(sender.key.GetPublicKey(), wire.Message{Kind: wire.Kind(kind), Header: header})
+			_ = cluster.nodes[receiver].ledger.HandleMessage(sender.key.GetPublicKey(),
+				wire.Message{Kind: wire.Kind(kind), Header: header})
 		}
 		// The certificates in the input are news to a cluster that has just started. It cannot be required to
 		// commit, because they come from another run, as if a whole quorum had signed twice.

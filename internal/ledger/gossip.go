@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -34,7 +34,9 @@ func (session *session) submitPayload(kind protocol.PayloadKind, body []byte) wi
 		return wire.Digest{}
 	}
 	pool := session.getPool()
-	payload := &protocol.Payload{Epoch: session.committee.Epoch, Round: session.round, Author: uint16(session.self), Kind: kind, Body: body}
+	payload := &protocol.Payload{
+		Epoch: session.committee.Epoch, Round: session.round, Author: uint16(session.self), Kind: kind, Body: body,
+	}
 	digest := payload.ComputeDigest(session.committee.Ledger)
 	if err := session.checkPayload(payload); err != nil {
 		session.logger.Error("own payload refused", "kind", kind, "error", err)
@@ -70,10 +72,12 @@ func encodePayloads(epoch uint64, payloads []*protocol.Payload) []wire.Message {
 	var messages []wire.Message
 	for len(payloads) > 0 {
 		count, bodyBytes := 1, len(payloads[0].Body)
-		for ; count < min(len(payloads), maxListLength) && bodyBytes+len(payloads[count].Body) <= maxMessageBodyBytes; count++ {
+		for ; count < min(len(payloads), maxListLength) &&
+			bodyBytes+len(payloads[count].Body) <= maxMessageBodyBytes; count++ {
 			bodyBytes += len(payloads[count].Body)
 		}
-		messages, payloads = append(messages, consensus.NewMessage(KindPayloads, epoch, payloads[:count])), payloads[count:]
+		messages = append(messages, consensus.NewMessage(KindPayloads, epoch, payloads[:count]))
+		payloads = payloads[count:]
 	}
 	return messages
 }
@@ -91,7 +95,8 @@ func (session *session) announceStalePayloads(now time.Time) {
 		}
 		if entry.IsSigned && !ordered[entry.Digest] {
 			inventory.Digests = append(inventory.Digests, entry.Digest)
-			isDue = isDue || now.Sub(entry.AnnouncedAt) >= min(max(minInterval, entry.AnnouncedAt.Sub(entry.ArrivedAt)), maxRetryInterval)
+			isDue = isDue || now.Sub(entry.AnnouncedAt) >= min(max(minInterval, entry.AnnouncedAt.Sub(entry.ArrivedAt)),
+				maxRetryInterval)
 		}
 	}
 	if !isDue || now.Sub(session.gossip.announcedAt) < minInterval {
@@ -101,7 +106,8 @@ func (session *session) announceStalePayloads(now time.Time) {
 	for _, digest := range inventory.Digests {
 		session.pool.GetEntry(digest).AnnouncedAt = now
 	}
-	host.Broadcast(session.host, session.committee.Keys, session.ledger.self, consensus.NewMessage(KindInventory, session.committee.Epoch, inventory))
+	host.Broadcast(session.host, session.committee.Keys, session.ledger.self,
+		consensus.NewMessage(KindInventory, session.committee.Epoch, inventory))
 }
 
 func (session *session) handleInventory(sender int, inventory *Inventory) error {

@@ -18,7 +18,8 @@ type eventQueue []event
 
 func (queue eventQueue) Len() int { return len(queue) }
 func (queue eventQueue) Less(first, second int) bool {
-	return queue[first].at < queue[second].at || queue[first].at == queue[second].at && queue[first].sequence < queue[second].sequence
+	return queue[first].at < queue[second].at ||
+		queue[first].at == queue[second].at && queue[first].sequence < queue[second].sequence
 }
 func (queue eventQueue) Swap(first, second int) {
 	queue[first], queue[second] = queue[second], queue[first]
@@ -99,8 +100,10 @@ func (process *process) Send(to identity.PublicKey, message wire.Message) {
 			continue
 		}
 		cluster.transmit(sender, receiver, func() {
-			if err := receiver.ledger.HandleMessage(sender.key.GetPublicKey(), altered); err != nil && !sender.isByzantine {
-				cluster.test.Fatalf("node %d rejected a message of honest node %d: %v", receiver.index, sender.index, err)
+			if err := receiver.ledger.HandleMessage(sender.key.GetPublicKey(), altered); err != nil &&
+				!sender.isByzantine {
+				cluster.test.Fatalf("node %d rejected a message of honest node %d: %v",
+					receiver.index, sender.index, err)
 			}
 		})
 	}

@@ -3,10 +3,10 @@ package ledger
 import (
 	"strings"
 
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -50,8 +50,10 @@ func (cluster *cluster) checkMessage(sender *node, message wire.Message) {
 		}
 	case consensus.KindTimeout:
 		envelope := decodeEnvelope[consensus.Timeout](message)
-		if state, _ := sender.getDurableArchive(envelope.Epoch).readState(0); state.TimeoutView < envelope.Value.Certificates.GetView() {
-			cluster.test.Fatalf("node %d sent a timeout of view %d before the sync", sender.index, envelope.Value.Certificates.GetView())
+		if state, _ := sender.getDurableArchive(envelope.Epoch).readState(0); state.TimeoutView <
+			envelope.Value.Certificates.GetView() {
+			cluster.test.Fatalf("node %d sent a timeout of view %d before the sync",
+				sender.index, envelope.Value.Certificates.GetView())
 		}
 	}
 }
@@ -60,7 +62,8 @@ func (cluster *cluster) checkVote(sender *node, epoch uint64, header safety.Head
 	archive := sender.getDurableArchive(epoch)
 	digest := header.ComputeDigest(archive.committee)
 	state, _ := archive.readState(0)
-	if state.LastVote == nil || state.LastVote.Header.View < header.View || state.Certificates.Highest.Header.View < header.ParentView {
+	if state.LastVote == nil || state.LastVote.Header.View < header.View ||
+		state.Certificates.Highest.Header.View < header.ParentView {
 		cluster.test.Fatalf("node %d sent a vote of view %d before the sync", sender.index, header.View)
 	}
 	if header.Height > sender.state.height {
@@ -79,7 +82,8 @@ func (cluster *cluster) requireStoredPayloads(node *node, archive archive, block
 		return
 	}
 	for _, reference := range block.References {
-		if _, isFound := archive.records.Get(newContentKey(payloadTable, block.Header.Height, archive.committee.Epoch, reference.Digest)); !isFound {
+		if _, isFound := archive.records.Get(newContentKey(payloadTable, block.Header.Height, archive.committee.Epoch,
+			reference.Digest)); !isFound {
 			cluster.test.Fatalf("node %d has not synced a payload of height %d", node.index, block.Header.Height)
 		}
 	}
@@ -88,9 +92,11 @@ func (cluster *cluster) requireStoredPayloads(node *node, archive archive, block
 // checkExecution requires the next height, synced, with valid payloads and no accusation of an honest validator.
 func (cluster *cluster) checkExecution(node *node, block *protocol.FinalizedBlock) {
 	archive := node.getDurableArchive(node.state.committee.Epoch)
-	record := readRecord[finalizedRecord](archive.records, store.NewKey(finalizedTable, block.Height, archive.committee.Epoch))
+	record := readRecord[finalizedRecord](archive.records,
+		store.NewKey(finalizedTable, block.Height, archive.committee.Epoch))
 	if block.Height != node.state.height+1 || record == nil {
-		cluster.test.Fatalf("node %d executes height %d after %d, with synced record %v", node.index, block.Height, node.state.height, record)
+		cluster.test.Fatalf("node %d executes height %d after %d, with synced record %v",
+			node.index, block.Height, node.state.height, record)
 		return
 	}
 	cluster.requireStoredPayloads(node, archive, &record.Block)

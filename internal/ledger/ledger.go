@@ -12,12 +12,12 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/mempool"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/mempool"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -89,12 +89,15 @@ func New(config Config) *Ledger {
 	if config.OnFork == nil {
 		config.OnFork = panicOnFork
 	}
-	return &Ledger{config: config, self: config.Key.GetPublicKey(), writer: writer{host: config.Host, store: config.Store}}
+	return &Ledger{
+		config: config, self: config.Key.GetPublicKey(), writer: writer{host: config.Host, store: config.Store},
+	}
 }
 
-// Start continues from the application's state after the block at height, whose Anchor is anchor (0 and nil at genesis).
-// committee is the one in force after that block. Start executes the stored finalized blocks above height before it
-// returns, then runs the restart rule. The application calls it again when it installs a snapshot of a greater height.
+// Start continues from the application's state after the block at height, whose Anchor is anchor (0 and nil at
+// genesis). committee is the one in force after that block. Start executes the stored finalized blocks above height
+// before it returns, then runs the restart rule. The application calls it again when it installs a snapshot of a
+// greater height.
 func (ledger *Ledger) Start(committee *identity.Committee, height uint64, anchor []byte) {
 	syncFormatVersion(ledger.config.Store)
 	ledger.enterEpoch(committee, decodeAnchor(committee, height, anchor))
@@ -173,8 +176,11 @@ func (ledger *Ledger) IsReady() bool { return ledger.isReady }
 func (ledger *Ledger) GetStatus() Status {
 	session := ledger.session
 	status := Status{
-		Epoch: session.committee.Epoch, View: session.replica.GetView(), Height: session.chain.executed.Height,
-		Leader: session.replica.GetLeader(), ViewChangeCount: ledger.earlierViewChangeCount + session.replica.GetViewChangeCount(),
+		Epoch:           session.committee.Epoch,
+		View:            session.replica.GetView(),
+		Height:          session.chain.executed.Height,
+		Leader:          session.replica.GetLeader(),
+		ViewChangeCount: ledger.earlierViewChangeCount + session.replica.GetViewChangeCount(),
 	}
 	for range session.pool.IteratePending() {
 		status.PendingCount++
@@ -188,7 +194,8 @@ func (ledger *Ledger) Prune(height uint64) {
 		return
 	}
 	for _, table := range []string{blockTable, payloadTable, finalizedTable} {
-		ledger.writer.getBatch().DeleteRange(store.NewKey(table, ledger.firstUnprunedHeight), store.NewKey(table, height+1))
+		ledger.writer.getBatch().DeleteRange(store.NewKey(table, ledger.firstUnprunedHeight),
+			store.NewKey(table, height+1))
 	}
 	ledger.firstUnprunedHeight = height + 1
 	ledger.writer.runAfterSync(func() {})

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/safety"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -16,8 +16,9 @@ const (
 	KindPayloadRequest = consensus.KindLimit + 1        // []Locator
 	KindPayloads       = wire.KindLedgerPayloadBase     // []protocol.Payload
 	KindInventory      = wire.KindLedgerPayloadBase + 1 // Inventory: stale pending payloads
-	KindFinalized      = wire.KindLedgerPayloadBase + 2 // Inventory: those of an inventory that were finalized by its height
-	KindBlocks         = wire.KindLedgerPayloadBase + 3 // Blocks
+	// Inventory: those of an inventory that were finalized by its height
+	KindFinalized = wire.KindLedgerPayloadBase + 2
+	KindBlocks    = wire.KindLedgerPayloadBase + 3 // Blocks
 )
 
 // maxListLength bounds the payloads, digests or locators in one message.

@@ -3,9 +3,9 @@ package ledger
 import (
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/wire"
 )
 

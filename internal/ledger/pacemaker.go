@@ -3,7 +3,7 @@ package ledger
 import (
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -12,7 +12,8 @@ const (
 	ticksPerTimeout = 8
 	// commitTimeoutFactor is the number of view timeouts in which a leader must commit, and get any payload certified.
 	commitTimeoutFactor = 4
-	// takeoverTimeoutFactor is that number for the overdue payloads that a new leader inherits, which have spread already.
+	// takeoverTimeoutFactor is that number for the overdue payloads that a new leader inherits, which have spread
+	// already.
 	takeoverTimeoutFactor = 2
 )
 
@@ -41,7 +42,8 @@ func newPacemaker(replica *consensus.Replica, now time.Time) pacemaker {
 
 // needsProgress reports whether this validator waits for the others.
 func (session *session) needsProgress() bool {
-	return session.self >= 0 && (!session.replica.IsRecovered() || session.chain.proposed != nil || session.hasUncommittedPayloads() ||
+	return session.self >= 0 && (!session.replica.IsRecovered() || session.chain.proposed != nil ||
+		session.hasUncommittedPayloads() ||
 		session.pool.FindOldest(nil) != nil)
 }
 
@@ -78,7 +80,8 @@ func (session *session) needsTick() bool {
 		return true
 	}
 	fetcher := &session.fetcher
-	return session.pacemaker.hasWork || fetcher.blocks.isWaiting || fetcher.payloads.isWaiting || session.gossip.hasOffers() || session.accuser.hasOpenCase()
+	return session.pacemaker.hasWork || fetcher.blocks.isWaiting || fetcher.payloads.isWaiting ||
+		session.gossip.hasOffers() || session.accuser.hasOpenCase()
 }
 
 func (session *session) observeTerms(now time.Time) {
@@ -91,7 +94,8 @@ func (session *session) observeTerms(now time.Time) {
 		pacemaker.backoff.endTerm(session.committee.GetThreshold(), now)
 		pacemaker.termSince, pacemaker.stepSince, pacemaker.commitSince = now, now, now
 		pacemaker.hasProposal, pacemaker.termFirstView = false, ^uint64(0)
-		session.logger.Info("leader changed", "leader", session.replica.GetLeader(), "term", terms.Current, "view", session.replica.GetView())
+		session.logger.Info("leader changed", "leader", session.replica.GetLeader(), "term", terms.Current,
+			"view", session.replica.GetView())
 	}
 	pacemaker.terms = terms
 }
@@ -108,7 +112,8 @@ func (session *session) handleTick(dueAt time.Time) {
 	session.announceStalePayloads(now)
 	// Retransmissions start after half a timeout without a step, and slow down as the wait goes on.
 	lastActivity := getLater(pacemaker.retransmittedAt, pacemaker.stepSince)
-	if now.Sub(lastActivity) >= min(max(session.getBaseTimeout()/2, lastActivity.Sub(pacemaker.stepSince)/2), maxRetryInterval) {
+	if now.Sub(lastActivity) >= min(max(session.getBaseTimeout()/2, lastActivity.Sub(pacemaker.stepSince)/2),
+		maxRetryInterval) {
 		pacemaker.retransmittedAt = now
 		session.replica.Retransmit()
 	}
@@ -132,7 +137,8 @@ func (session *session) checkLeader(now time.Time) {
 	case now.Sub(pacemaker.commitSince) >= commitTimeoutFactor*timeout:
 		session.suspectLeader("no commit")
 	case now.Sub(pacemaker.termSince) >= takeoverTimeoutFactor*timeout && !session.isFarBehind():
-		if oldest := session.pool.FindOldest(session.collectOrderedDigests()); oldest != nil && now.Sub(oldest.ArrivedAt) >= commitTimeoutFactor*timeout {
+		if oldest := session.pool.FindOldest(session.collectOrderedDigests()); oldest != nil &&
+			now.Sub(oldest.ArrivedAt) >= commitTimeoutFactor*timeout {
 			session.suspectLeader("payload left out")
 		}
 	}
@@ -146,7 +152,8 @@ func (session *session) isCandidate(validator int) bool {
 
 func (session *session) suspectLeader(reason string) {
 	if terms := session.replica.GetTerms(); terms.Requested == terms.Current {
-		session.logger.Debug("leader suspected", "leader", session.replica.GetLeader(), "reason", reason, "timeout", session.getViewTimeout())
+		session.logger.Debug("leader suspected", "leader", session.replica.GetLeader(), "reason", reason,
+			"timeout", session.getViewTimeout())
 		session.replica.SuspectLeader(session.isCandidate)
 	}
 }

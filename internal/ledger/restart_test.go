@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -18,7 +18,9 @@ func (node *node) wipeAndStart() {
 
 func (cluster *cluster) requireCaughtUp(node *node, timeout time.Duration) {
 	cluster.test.Helper()
-	if !cluster.runUntil(timeout, func() bool { return node.ledger.IsReady() && node.state.height == cluster.getHeight() }) {
+	if !cluster.runUntil(timeout, func() bool {
+		return node.ledger.IsReady() && node.state.height == cluster.getHeight()
+	}) {
 		cluster.test.Fatalf("node %d has not caught up after %v\n%s", node.index, timeout, cluster.describeNodes())
 	}
 }
@@ -34,7 +36,8 @@ func TestPowerLossAtEachStepOfACommit(t *testing.T) {
 		crashNodes(cluster.nodes)
 		certifiedNodeCount := 0
 		for _, node := range cluster.nodes {
-			if state, _ := node.getDurableArchive(0).readState(0); state.Certificates.Highest.Header.PayloadHeight > height {
+			if state, _ := node.getDurableArchive(0).readState(0); state.Certificates.Highest.Header.PayloadHeight >
+				height {
 				certifiedNodeCount++
 			}
 			node.startAt(0)
@@ -162,7 +165,9 @@ func TestSnapshotKeepsTheSafetyState(t *testing.T) {
 	cluster := startCluster(t, 4, Options{})
 	target := cluster.getLastLeader()
 	for _, peer := range cluster.nodes {
-		peer.alterMessage = func(to *node, message *wire.Message) bool { return to != target || message.Kind < consensus.KindLimit }
+		peer.alterMessage = func(to *node, message *wire.Message) bool {
+			return to != target || message.Kind < consensus.KindLimit
+		}
 	}
 	cluster.getLeader(target).submitBody("data")
 	cluster.runFor(time.Second)

@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -65,7 +65,8 @@ func (session *session) serveBlocks(from identity.PublicKey, message wire.Messag
 func (archive archive) readFinalizedBlocks(height uint64) Blocks {
 	var response Blocks
 	var blocks []safety.Block
-	for referenceCount := 0; response.Proof == nil || len(blocks) < maxResponseBlockCount && referenceCount < maxResponseReferenceCount; height++ {
+	for referenceCount := 0; response.Proof == nil ||
+		len(blocks) < maxResponseBlockCount && referenceCount < maxResponseReferenceCount; height++ {
 		record := archive.readFinalized(height)
 		if record == nil {
 			break

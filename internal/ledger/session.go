@@ -3,10 +3,10 @@ package ledger
 import (
 	"log/slog"
 
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/mempool"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -52,17 +52,27 @@ func (ledger *Ledger) enterEpoch(committee *identity.Committee, start position) 
 func (ledger *Ledger) replaceSession(committee *identity.Committee, start position) *session {
 	config, previous := ledger.config, ledger.session
 	session := &session{
-		ledger: ledger, host: config.Host, application: config.Application, logger: config.Logger.With("epoch", committee.Epoch),
-		writer: &ledger.writer, committee: committee, self: committee.FindIndex(ledger.self), archive: archive{config.Store, committee},
-		round: config.Application.GetRound(), chain: newChain(start),
-		gossip: gossip{offers: make([][]wire.Digest, len(committee.Keys))}, accuser: accuser{cases: make([]accusation, len(committee.Keys))},
+		ledger:      ledger,
+		host:        config.Host,
+		application: config.Application,
+		logger:      config.Logger.With("epoch", committee.Epoch),
+		writer:      &ledger.writer,
+		committee:   committee,
+		self:        committee.FindIndex(ledger.self),
+		archive:     archive{config.Store, committee},
+		round:       config.Application.GetRound(),
+		chain:       newChain(start),
+		gossip:      gossip{offers: make([][]wire.Digest, len(committee.Keys))},
+		accuser:     accuser{cases: make([]accusation, len(committee.Keys))},
 	}
 	ledger.session = session
 	session.pool = mempool.NewPool(len(committee.Keys), session.self, session.round)
 	if previous != nil && previous.committee.Epoch == committee.Epoch {
 		session.replica = previous.replica
 	} else {
-		replicaConfig := consensus.Config{Committee: committee, Key: config.Key, RootHeight: start.RootHeight, Policy: config.Options.LeaderPolicy}
+		replicaConfig := consensus.Config{
+			Committee: committee, Key: config.Key, RootHeight: start.RootHeight, Policy: config.Options.LeaderPolicy,
+		}
 		replicaConfig.State, replicaConfig.Terms = session.archive.readState(start.RootHeight)
 		config.Host.ReadRandom(replicaConfig.Nonce[:])
 		session.replica = consensus.NewReplica(replicaConfig)

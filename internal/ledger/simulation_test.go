@@ -7,14 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
 )
 
 var (
-	seedCount = flag.Uint64("seed-count", 8, "schedules for each small committee; 60 validators get a twentieth of them")
+	seedCount = flag.Uint64("seed-count", 8,
+		"schedules for each small committee; 60 validators get a twentieth of them")
 	firstSeed = flag.Uint64("first-seed", 0, "seed of the first schedule")
 )
 
@@ -65,7 +66,8 @@ func (schedule *faultSchedule) injectFault() {
 		schedule.healPartition()
 	case 4:
 		schedule.lossRate, schedule.duplicateRate = random.Float64()*random.Float64()/2, random.Float64()/4
-		schedule.maxJitter, schedule.maxWorkDelay = schedule.drawDuration(200*time.Millisecond), schedule.drawDuration(60*time.Millisecond)
+		schedule.maxJitter, schedule.maxWorkDelay = schedule.drawDuration(200*time.Millisecond),
+			schedule.drawDuration(60*time.Millisecond)
 	case 5:
 		schedule.restartLater(target)
 	case 6:
@@ -144,8 +146,10 @@ func (schedule *faultSchedule) run(stepCount int) {
 		committee := schedule.history[schedule.getHeight()].committee
 		for _, node := range schedule.nodes {
 			body := fmt.Sprintf("final-%d", node.index)
-			if !node.isByzantine && committee.FindIndex(node.key.GetPublicKey()) >= 0 && (!schedule.isExecuted(body, node) || !node.ledger.IsReady()) {
-				node.ledger.Submit(protocol.PayloadBatch, []byte(body)) // Repeated, because a pending payload may end the round.
+			if !node.isByzantine && committee.FindIndex(node.key.GetPublicKey()) >= 0 &&
+				(!schedule.isExecuted(body, node) || !node.ledger.IsReady()) {
+				// Repeated, because a pending payload may end the round.
+				node.ledger.Submit(protocol.PayloadBatch, []byte(body))
 				isComplete = false
 			}
 		}
@@ -171,7 +175,8 @@ func TestSimulation(t *testing.T) {
 				schedule := newFaultSchedule(t, validatorCount, seed)
 				schedule.run(stepCount)
 				last := schedule.history[schedule.getHeight()]
-				t.Logf("height=%d epoch=%d accusations=%d time=%v", last.height, last.committee.Epoch, len(schedule.accusations), schedule.now)
+				t.Logf("height=%d epoch=%d accusations=%d time=%v",
+					last.height, last.committee.Epoch, len(schedule.accusations), schedule.now)
 			})
 		}
 	}
@@ -182,7 +187,8 @@ func TestSimulationReplaysFromSeed(t *testing.T) {
 	for index := range traces {
 		schedule := newFaultSchedule(t, 7, 2)
 		schedule.run(40)
-		traces[index] = fmt.Sprint(schedule.eventCount, schedule.messageCount, schedule.history[schedule.getHeight()].blockDigest)
+		traces[index] = fmt.Sprint(schedule.eventCount, schedule.messageCount,
+			schedule.history[schedule.getHeight()].blockDigest)
 	}
 	if traces[0] != traces[1] {
 		t.Fatalf("two runs of one seed differ: %q and %q", traces[0], traces[1])

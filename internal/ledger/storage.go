@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"fmt"
 
-	"tavora.example/fedledger/internal/consensus"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -57,7 +57,8 @@ func decodeAnchor(committee *identity.Committee, height uint64, anchor []byte) p
 	}
 	decoded, err := wire.Decode[position](anchor)
 	if err != nil || decoded.Version != formatVersion || decoded.Height != height {
-		panic(fmt.Sprintf("ledger: the anchor of %d bytes is not one of format %d for height %d", len(anchor), formatVersion, height))
+		panic(fmt.Sprintf("ledger: the anchor of %d bytes is not one of format %d for height %d",
+			len(anchor), formatVersion, height))
 	}
 	if decoded.Epoch != committee.Epoch {
 		return newRootPosition(committee, height)
@@ -69,7 +70,9 @@ func decodeAnchor(committee *identity.Committee, height uint64, anchor []byte) p
 func syncFormatVersion(records store.Store) {
 	key, expected := store.NewKey(formatTable), wire.Encode(formatVersion)
 	if actual, isFound := records.Get(key); isFound && !bytes.Equal(actual, expected) {
-		panic(&store.Failure{Operation: "open the ledger", Cause: fmt.Errorf("format is %x, expected %x", actual, expected)})
+		panic(&store.Failure{
+			Operation: "open the ledger", Cause: fmt.Errorf("format is %x, expected %x", actual, expected),
+		})
 	}
 	records.WriteSynced(new(store.Batch).Set(key, expected))
 }
@@ -88,7 +91,8 @@ func readRecord[T any](records store.Store, key []byte) *T {
 	return value
 }
 
-// archive reads the records of one epoch. It treats a record that fails its digest as absent. It is safe for concurrent use.
+// archive reads the records of one epoch. It treats a record that fails its digest as absent. It is safe for concurrent
+// use.
 type archive struct {
 	records   store.Store
 	committee *identity.Committee
@@ -97,10 +101,12 @@ type archive struct {
 // readState falls back to the initial state, since the restart rule assumes that any disk may be outdated.
 func (archive archive) readState(rootHeight uint64) (safety.State, consensus.Terms) {
 	state, terms := safety.NewState(rootHeight), consensus.Terms{}
-	if stored := readRecord[safety.State](archive.records, store.NewKey(safetyTable, archive.committee.Epoch)); stored != nil {
+	if stored := readRecord[safety.State](archive.records,
+		store.NewKey(safetyTable, archive.committee.Epoch)); stored != nil {
 		state = *stored
 	}
-	if stored := readRecord[consensus.Terms](archive.records, store.NewKey(termsTable, archive.committee.Epoch)); stored != nil {
+	if stored := readRecord[consensus.Terms](archive.records,
+		store.NewKey(termsTable, archive.committee.Epoch)); stored != nil {
 		terms = *stored
 	}
 	return state, terms
@@ -111,7 +117,8 @@ func (archive archive) isIntact(block *safety.Block, digest wire.Digest) bool {
 }
 
 func (archive archive) readFinalized(height uint64) *finalizedRecord {
-	record := readRecord[finalizedRecord](archive.records, store.NewKey(finalizedTable, height, archive.committee.Epoch))
+	record := readRecord[finalizedRecord](archive.records,
+		store.NewKey(finalizedTable, height, archive.committee.Epoch))
 	if record == nil || !archive.isIntact(&record.Block, record.Digest) {
 		return nil
 	}
@@ -119,7 +126,8 @@ func (archive archive) readFinalized(height uint64) *finalizedRecord {
 }
 
 func (archive archive) readBlock(height uint64, digest wire.Digest) *safety.Block {
-	block := readRecord[safety.Block](archive.records, newContentKey(blockTable, height, archive.committee.Epoch, digest))
+	block := readRecord[safety.Block](archive.records,
+		newContentKey(blockTable, height, archive.committee.Epoch, digest))
 	if block == nil || !archive.isIntact(block, digest) {
 		return nil
 	}
@@ -127,7 +135,8 @@ func (archive archive) readBlock(height uint64, digest wire.Digest) *safety.Bloc
 }
 
 func (archive archive) readPayload(height uint64, digest wire.Digest) *protocol.Payload {
-	payload := readRecord[protocol.Payload](archive.records, newContentKey(payloadTable, height, archive.committee.Epoch, digest))
+	payload := readRecord[protocol.Payload](archive.records,
+		newContentKey(payloadTable, height, archive.committee.Epoch, digest))
 	if payload == nil || payload.ComputeDigest(archive.committee.Ledger) != digest {
 		return nil
 	}

@@ -37,7 +37,8 @@ func (delay *decayingPeak) addSample(sample time.Duration, now time.Time) {
 type backoff struct {
 	// failureExponent rises after f+1 terms in a row without a commit, since one of them had an honest leader.
 	failureExponent, failedTermCount int
-	// slowExponent rises after a term with a proposal and no commit. It applies only once the next leader has proposed too.
+	// slowExponent rises after a term with a proposal and no commit. It applies only once the next leader has proposed
+	// too.
 	slowExponent int
 	// hasProposal and hasCommit describe the current term.
 	hasProposal, hasCommit bool
@@ -59,7 +60,8 @@ func (backoff *backoff) endTerm(threshold int, now time.Time) {
 
 func (backoff *backoff) getExponent(now time.Time) int {
 	if periodCount := int(now.Sub(backoff.changedAt) / backoffDecayPeriod); backoff.hasCommit && periodCount > 0 {
-		backoff.failureExponent, backoff.slowExponent = max(backoff.failureExponent-periodCount, 0), max(backoff.slowExponent-periodCount, 0)
+		backoff.failureExponent, backoff.slowExponent = max(backoff.failureExponent-periodCount, 0),
+			max(backoff.slowExponent-periodCount, 0)
 		backoff.changedAt = now
 	}
 	if backoff.hasProposal {
@@ -70,7 +72,8 @@ func (backoff *backoff) getExponent(now time.Time) int {
 
 // getBaseTimeout returns the configured timeout plus an allowance for this machine's recent delays.
 func (session *session) getBaseTimeout() time.Duration {
-	return session.ledger.config.Options.ViewTimeout + localDelayFactor*session.writer.localDelay.getValue(session.host.Now())
+	return session.ledger.config.Options.ViewTimeout +
+		localDelayFactor*session.writer.localDelay.getValue(session.host.Now())
 }
 
 // getViewTimeout returns the time that the leader has for one step.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/mempool"
+	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -53,15 +53,19 @@ func (session *session) handlePayloads(sender int, payloads *[]protocol.Payload)
 
 func (session *session) checkPayload(payload *protocol.Payload) error {
 	committee := session.committee
-	if payload.Epoch != committee.Epoch || int(payload.Author) >= len(committee.Keys) || len(payload.Body) > protocol.MaxPayloadBodyBytes {
-		return fmt.Errorf("%w: payload of epoch %d, author %d and %d bytes, expected epoch %d, an author below %d and at most %d bytes", ErrInvalidMessage,
-			payload.Epoch, payload.Author, len(payload.Body), committee.Epoch, len(committee.Keys), protocol.MaxPayloadBodyBytes)
+	if payload.Epoch != committee.Epoch || int(payload.Author) >= len(committee.Keys) ||
+		len(payload.Body) > protocol.MaxPayloadBodyBytes {
+		return fmt.Errorf("%w: payload of epoch %d, author %d and %d bytes, expected epoch %d, an author below %d "+
+			"and at most %d bytes", ErrInvalidMessage,
+			payload.Epoch, payload.Author, len(payload.Body), committee.Epoch, len(committee.Keys),
+			protocol.MaxPayloadBodyBytes)
 	}
 	return nil
 }
 
 func (session *session) addPayload(payload *protocol.Payload, sender int) {
-	if entry := session.getPool().AddPayload(payload, payload.ComputeDigest(session.committee.Ledger), sender, session.host.Now()); entry != nil {
+	if entry := session.getPool().AddPayload(payload, payload.ComputeDigest(session.committee.Ledger), sender,
+		session.host.Now()); entry != nil {
 		session.validation.addEntry(entry)
 	}
 }
@@ -118,7 +122,8 @@ func (session *session) startValidation() {
 	}
 	queue.isLeaderCurrent = isLeader
 	for queue.jobCount < maxValidationJobCount && len(queue.entries) > 0 {
-		count, isWatching := min(len(queue.entries), maxValidationPayloadCount), !isLeader && session.pool.FindOldest(nil) != nil
+		count := min(len(queue.entries), maxValidationPayloadCount)
+		isWatching := !isLeader && session.pool.FindOldest(nil) != nil
 		var tasks []validationTask
 		for _, entry := range queue.entries[:count] {
 			if session.isHeld(entry) {
@@ -140,7 +145,11 @@ func (session *session) runValidation(tasks []validationTask) {
 	var claimants []*validationTask
 	for index := range tasks {
 		if task := &tasks[index]; task.checksSignature {
-			claims = append(claims, identity.Claim{Key: session.committee.Keys[task.payload.Author], Digest: task.entry.Digest, Signature: task.payload.Signature})
+			claims = append(claims, identity.Claim{
+				Key:       session.committee.Keys[task.payload.Author],
+				Digest:    task.entry.Digest,
+				Signature: task.payload.Signature,
+			})
 			claimants = append(claimants, task)
 		}
 	}

@@ -32,13 +32,15 @@ func (session *session) takeVotingTurn() bool {
 // storeVotedBlock puts block and its payloads in the sync that precedes the vote, so a certified block survives
 // a power loss on all validators.
 func (session *session) storeVotedBlock(block *trackedBlock) {
-	session.writer.getBatch().Set(newContentKey(blockTable, block.Header.Height, session.committee.Epoch, block.digest), wire.Encode(block.Block))
+	session.writer.getBatch().Set(newContentKey(blockTable, block.Header.Height, session.committee.Epoch, block.digest),
+		wire.Encode(block.Block))
 	session.storePayloads(block)
 }
 
 // hasUncommittedPayloads reports whether the highest certified chain needs more blocks to finalize its payloads.
 func (session *session) hasUncommittedPayloads() bool {
-	return session.replica.GetCertificates().Highest.Header.PayloadHeight > max(session.replica.GetCommitHeight(), session.chain.getDecidedHeight())
+	return session.replica.GetCertificates().Highest.Header.PayloadHeight > max(session.replica.GetCommitHeight(),
+		session.chain.getDecidedHeight())
 }
 
 // proposeBlock proposes if this validator leads and a block is needed. It skips a view in which it cannot propose.
@@ -59,7 +61,8 @@ func (session *session) proposeBlock() {
 		return
 	}
 	references := session.pool.SelectReferences(collectDigests(chain.decided, certified))
-	if len(references) == 0 && !needsChild || replica.GetCertificates().Highest.Header.Height < chain.getDecidedHeight() {
+	if len(references) == 0 && !needsChild ||
+		replica.GetCertificates().Highest.Header.Height < chain.getDecidedHeight() {
 		return
 	}
 	if !replica.CanPropose() {

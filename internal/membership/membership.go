@@ -6,9 +6,9 @@ package membership
 import (
 	"slices"
 
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 

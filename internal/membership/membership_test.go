@@ -8,13 +8,15 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/nodetest"
+	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
 func TestUnsafeSettingsAreNamed(t *testing.T) {
 	for _, change := range [][2]string{
-		{"min_neighbor_hospitals", "19"}, {"min_neighbor_hospitals", "40"}, {"min_survivor_fraction", "0"}, {"min_survivor_fraction", "NaN"},
-		{"submit_timeout", "0s"}, {"round_period", "-1s"}, {"own_batch_budget", "1"}, {"max_batch_size", "1025"}, {"unknown", "1"},
+		{"min_neighbor_hospitals", "19"}, {"min_neighbor_hospitals", "40"}, {"min_survivor_fraction", "0"},
+		{"min_survivor_fraction", "NaN"},
+		{"submit_timeout", "0s"}, {"round_period", "-1s"}, {"own_batch_budget", "1"}, {"max_batch_size", "1025"},
+		{"unknown", "1"},
 	} {
 		settings := membership.GetDefaultSettings()
 		err := settings.Update(map[string]string{change[0]: change[1]})
@@ -55,9 +57,21 @@ func TestUnsafeKeysAreRefused(t *testing.T) {
 		edit     func(*membership.Membership)
 	}{
 		{"anyone can sign", func(members *membership.Membership) { members.Hospitals[1].Key = identity.PublicKey{1} }},
-		{"anyone can sign", func(members *membership.Membership) { members.Workstations[0].Key = identity.PublicKey{} }},
-		{"anyone can sign", func(members *membership.Membership) { members.Auditors = []membership.Auditor{{Name: "no key"}} }},
-		{"first 16 bytes", func(members *membership.Membership) { copy(members.Hospitals[1].Key[:16], members.Hospitals[0].Key[:]) }},
+		{
+			"anyone can sign", func(members *membership.Membership) {
+				members.Workstations[0].Key = identity.PublicKey{}
+			},
+		},
+		{
+			"anyone can sign", func(members *membership.Membership) {
+				members.Auditors = []membership.Auditor{{Name: "no key"}}
+			},
+		},
+		{
+			"first 16 bytes", func(members *membership.Membership) {
+				copy(members.Hospitals[1].Key[:16], members.Hospitals[0].Key[:])
+			},
+		},
 	} {
 		members := valid
 		members.Hospitals, members.Workstations = slices.Clone(valid.Hospitals), slices.Clone(valid.Workstations)
@@ -83,7 +97,8 @@ func FuzzParseGenesis(f *testing.F) {
 	f.Add(file)
 	f.Add(bytes.Replace(file, []byte(`"quota": 1`), []byte(`"quota": 2`), 1))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if parsed, err := membership.ParseGenesis(data); err == nil && parsed.ComputeLedgerID() != cluster.Committee.Ledger {
+		if parsed, err := membership.ParseGenesis(data); err == nil &&
+			parsed.ComputeLedgerID() != cluster.Committee.Ledger {
 			t.Fatalf("a file of ledger %v is accepted, expected %v", parsed.ComputeLedgerID(), cluster.Committee.Ledger)
 		}
 	})

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"tavora.example/fedledger/internal/canonical"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 var addressPattern = regexp.MustCompile(`^(?:[0-9A-Za-z._%-]+|\[[0-9A-Za-z.:_%-]+\]):[0-9]+$`)

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"tavora.example/fedledger/internal/canonical"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // Settings are the parameters that all validators must agree on.

@@ -48,11 +48,13 @@ func (membership *Membership) Validate() error {
 		if err := seen.addKey("workstation", workstation.Name, workstation.Key); err != nil {
 			return err
 		}
-		if err := checkRange("max_sample_count", int(workstation.MaxSampleCount), 1, membership.Settings.MaxSampleCount); err != nil {
+		if err := checkRange("max_sample_count", int(workstation.MaxSampleCount), 1,
+			membership.Settings.MaxSampleCount); err != nil {
 			return fmt.Errorf("workstation %q: %w (the consortium's setting)", workstation.Name, err)
 		}
 		if FindHospital(membership.Hospitals, workstation.Hospital) < 0 {
-			return fmt.Errorf("workstation %q belongs to hospital %q, which is not a member", workstation.Name, workstation.Hospital)
+			return fmt.Errorf("workstation %q belongs to hospital %q, which is not a member",
+				workstation.Name, workstation.Hospital)
 		}
 		enrolledCounts[workstation.Hospital]++
 	}
@@ -61,10 +63,12 @@ func (membership *Membership) Validate() error {
 		if err := seen.add("hospital", hospital.Name, hospital.Key); err != nil {
 			return err
 		}
-		// A hospital does not prove that it holds a proposed key, and two signers of one name can make a note ambiguous.
+		// A hospital does not prove that it holds a proposed key, and two signers of one name can make a note
+		// ambiguous.
 		prefix := hospital.Key.GetPrefix()
 		if other, isUsed := hospitalsByPrefix[prefix]; isUsed {
-			return fmt.Errorf("the keys of hospitals %q and %q have the same first %d bytes", other, hospital.Name, len(prefix))
+			return fmt.Errorf("the keys of hospitals %q and %q have the same first %d bytes",
+				other, hospital.Name, len(prefix))
 		}
 		hospitalsByPrefix[prefix] = hospital.Name
 		if err := hospital.validate(enrolledCounts[hospital.Name]); err != nil {
@@ -73,7 +77,8 @@ func (membership *Membership) Validate() error {
 		reservedCount += max(0, NamesPerQuota*hospital.Quota-nameCounts[hospital.Name])
 	}
 	if reservedCount > MaxWorkstations {
-		return fmt.Errorf("the quotas reserve %d workstation names (%d for each unit), expected at most %d", reservedCount, NamesPerQuota, MaxWorkstations)
+		return fmt.Errorf("the quotas reserve %d workstation names (%d for each unit), expected at most %d",
+			reservedCount, NamesPerQuota, MaxWorkstations)
 	}
 	for _, auditor := range membership.Auditors {
 		if err := seen.add("auditor", auditor.Name, auditor.Key); err != nil {
@@ -88,7 +93,8 @@ func (hospital *Hospital) validate(enrolledCount int) error {
 		return err
 	}
 	if enrolledCount > hospital.Quota || hospital.Quota > MaxWorkstations {
-		return fmt.Errorf("quota is %d, expected %d (its enrolled workstations) to %d", hospital.Quota, enrolledCount, MaxWorkstations)
+		return fmt.Errorf("quota is %d, expected %d (its enrolled workstations) to %d",
+			hospital.Quota, enrolledCount, MaxWorkstations)
 	}
 	return hospital.ShareKey.Validate()
 }

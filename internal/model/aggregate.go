@@ -1,6 +1,6 @@
 package model
 
-import "tavora.example/fedledger/internal/safetensors"
+import "tavora.example/fedledger/internal/model/safetensors"
 
 // ApplyAggregate returns the canonical file of the weighted mean of the credited workstations' trained models.
 // aggregate is the sum of their updates and credited.SampleCount the sum of their sample counts.
@@ -10,7 +10,9 @@ import "tavora.example/fedledger/internal/safetensors"
 //
 // It returns global itself and false if a coordinate exceeds credited.GetEncodedLimit, or if an argument does not
 // match the manifest. It never modifies global.
-func (manifest *Manifest) ApplyAggregate(global []byte, aggregate []int32, credited Weight) (next []byte, isApplied bool) {
+func (manifest *Manifest) ApplyAggregate(
+	global []byte, aggregate []int32, credited Weight,
+) (next []byte, isApplied bool) {
 	layout := requireValue(manifest.newLayout())
 	globalTensors, err := manifest.splitCanonical(layout, global)
 	if err != nil || len(aggregate) != manifest.CountParameters() {
@@ -78,12 +80,15 @@ func clampValue(value, lowest, largest float64) float64 {
 // the exact weighted mean of the creditedCount trained models, for a mean of at most magnitude in absolute value.
 // It is one integer unit for each workstation, plus the final rounding to the dtype. It is 0 for a kept tensor.
 // It does not hold for a variance whose mean is below half its global value.
-func (manifest *Manifest) GetRoundingBound(tensorIndex int, credited Weight, creditedCount int, magnitude float64) float64 {
+func (manifest *Manifest) GetRoundingBound(
+	tensorIndex int, credited Weight, creditedCount int, magnitude float64,
+) float64 {
 	spec := manifest.Tensors[tensorIndex]
 	if spec.Rule == Kept {
 		return 0
 	}
 	quantizationError := float64(creditedCount) / credited.getScale(spec.Bound)
 	arithmeticError := float64((spec.Bound + magnitude + quantizationError) * 0x1p-48) // under 32 float64 roundings
-	return quantizationError + arithmeticError + float64(spec.DType.GetSpacing(magnitude+quantizationError+arithmeticError)/2)
+	return quantizationError + arithmeticError +
+		float64(spec.DType.GetSpacing(magnitude+quantizationError+arithmeticError)/2)
 }

@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // applyTrained returns the next model of a round whose only workstation sends trained.

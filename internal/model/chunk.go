@@ -3,8 +3,8 @@ package model
 import (
 	"math"
 
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/parallel"
-	"tavora.example/fedledger/internal/safetensors"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"tavora.example/fedledger/internal/canonical"
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // Keys of a file's __metadata__. A canonical file always has OrderKey, and has TiedKey if a tensor is tied.
@@ -50,7 +50,8 @@ func (manifest *Manifest) GetFileSize() int {
 // splitCanonical returns the data of each tensor of a canonical file, in manifest order.
 func (manifest *Manifest) splitCanonical(layout *safetensors.Layout, file []byte) ([][]byte, error) {
 	if len(file) != layout.FileSize {
-		return nil, fmt.Errorf("not a canonical file of the manifest: %d bytes, expected %d", len(file), layout.FileSize)
+		return nil, fmt.Errorf("not a canonical file of the manifest: %d bytes, expected %d",
+			len(file), layout.FileSize)
 	}
 	if !bytes.HasPrefix(file, layout.Header) {
 		return nil, fmt.Errorf("not a canonical file of the manifest: the %d-byte header differs", len(layout.Header))

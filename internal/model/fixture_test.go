@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 var floatTypes = []safetensors.DType{safetensors.F16, safetensors.BF16, safetensors.F32, safetensors.F64}
@@ -29,7 +29,9 @@ func newF32(name string, values ...float64) safetensors.Tensor {
 }
 
 func newCounter(name string, value uint64) safetensors.Tensor {
-	return safetensors.Tensor{Name: name, DType: safetensors.I64, Shape: []int{}, Data: binary.LittleEndian.AppendUint64(nil, value)}
+	return safetensors.Tensor{
+		Name: name, DType: safetensors.I64, Shape: []int{}, Data: binary.LittleEndian.AppendUint64(nil, value),
+	}
 }
 
 func buildFile(metadata map[string]string, tensors ...safetensors.Tensor) []byte {

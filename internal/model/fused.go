@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // These kernels process F32, the common dtype, in one pass (journal/model-encoding.md). They return false for any

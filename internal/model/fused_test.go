@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // F64 tensors take the general path, so the same values in F64 are the reference for the F32 kernels.
@@ -39,7 +39,8 @@ func TestFusedKernelsMatchGeneralPath(t *testing.T) {
 
 func TestFusedKernelLeavesOverflowToGeneralPath(t *testing.T) {
 	global := newF32("a", math.MaxFloat32).Data
-	if tryApplyF32(make([]byte, 4), global, []int32{1}, 0x1p103) || !tryApplyF32(make([]byte, 4), global, []int32{-1}, 0x1p103) {
+	if tryApplyF32(make([]byte, 4), global, []int32{1}, 0x1p103) ||
+		!tryApplyF32(make([]byte, 4), global, []int32{-1}, 0x1p103) {
 		t.Error("expected failure above the largest F32 value and success below it")
 	}
 }

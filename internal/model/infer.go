@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // Default bounds. A larger bound refuses fewer updates and rounds more coarsely; see docs/models.md.
@@ -61,7 +61,8 @@ func InferManifest(file []byte, options InferOptions) (*Manifest, error) {
 	}
 	margins := manifest.setDefaults(tensors)
 	for index := range specs {
-		if err := specs[index].applyOverride(overrides[specs[index].getSourceName()], tensors[index], margins[index]); err != nil {
+		if err := specs[index].applyOverride(overrides[specs[index].getSourceName()], tensors[index],
+			margins[index]); err != nil {
 			return nil, err
 		}
 	}
@@ -81,9 +82,11 @@ func (manifest *Manifest) resolveOverrides(options InferOptions) (map[string]Ove
 	resolved := manifest.listInheritedOverrides(options.Previous)
 	for _, override := range options.Overrides {
 		if override.Bound == 0 && override.Rule == "" || override.Bound < 0 || !isFinite(override.Bound) {
-			return nil, fmt.Errorf("override %q: bound=%g, expected a finite positive bound or a rule", override.Pattern, override.Bound)
+			return nil, fmt.Errorf("override %q: bound=%g, expected a finite positive bound or a rule",
+				override.Pattern, override.Bound)
 		}
-		pattern, err := regexp.Compile("(?s)^" + strings.ReplaceAll(regexp.QuoteMeta(override.Pattern), `\*`, ".*") + "$")
+		pattern, err := regexp.Compile("(?s)^" + strings.ReplaceAll(regexp.QuoteMeta(override.Pattern),
+			`\*`, ".*") + "$")
 		if err != nil {
 			return nil, fmt.Errorf("override %q: %w", override.Pattern, err)
 		}

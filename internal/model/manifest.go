@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -95,7 +95,8 @@ func (spec TensorSpec) validate() error {
 	case len(spec.Shape) > maxRank:
 		return fmt.Errorf("shape has %d dimensions, expected at most %d", len(spec.Shape), maxRank)
 	case spec.Rule == Kept && (spec.Bound != 0 || spec.RoundsTowardZero):
-		return fmt.Errorf("bound=%g, rounds_toward_zero=%t, expected 0 and false for rule %q", spec.Bound, spec.RoundsTowardZero, Kept)
+		return fmt.Errorf("bound=%g, rounds_toward_zero=%t, expected 0 and false for rule %q",
+			spec.Bound, spec.RoundsTowardZero, Kept)
 	case spec.Rule == Kept:
 		return nil
 	case spec.Rule != Averaged:
@@ -116,7 +117,8 @@ func (manifest *Manifest) validateTie(spec TensorSpec, indexes map[string]int) e
 	target := manifest.Tensors[index]
 	if spec.DType != target.DType || !slices.Equal(spec.Shape, target.Shape) || spec.Rule != target.Rule ||
 		spec.Bound != target.Bound || spec.RoundsTowardZero != target.RoundsTowardZero {
-		return fmt.Errorf("tied to %q but differs from it: %+v, expected the settings of %+v", spec.TiedTo, spec, target)
+		return fmt.Errorf("tied to %q but differs from it: %+v, expected the settings of %+v",
+			spec.TiedTo, spec, target)
 	}
 	return nil
 }

@@ -10,12 +10,12 @@ import (
 	"strings"
 	"testing"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/wire"
 )
 
 func readReferenceFile() []byte {
-	return requireValue(os.ReadFile("../safetensors/testdata/all_types.safetensors"))
+	return requireValue(os.ReadFile("safetensors/testdata/all_types.safetensors"))
 }
 
 func TestValidateNamesCause(t *testing.T) {
@@ -56,16 +56,20 @@ func TestReferenceFileSurvivesRound(t *testing.T) {
 	file := readReferenceFile()
 	manifest, global := inferModel(file)
 	if manifest.CountParameters() != 25 || manifest.GetFileSize() != len(global) {
-		t.Errorf("CountParameters=%d, GetFileSize=%d, expected 25 and %d", manifest.CountParameters(), manifest.GetFileSize(), len(global))
+		t.Errorf("CountParameters=%d, GetFileSize=%d, expected 25 and %d",
+			manifest.CountParameters(), manifest.GetFileSize(), len(global))
 	}
-	next, isApplied := manifest.ApplyAggregate(global, requireValue(encodeUpdate(manifest, global, file, Weight{1, 1})), Weight{1, 1})
-	actual, expected := requireValue(safetensors.Parse(next)).IndexByName(), requireValue(safetensors.Parse(file)).IndexByName()
+	next, isApplied := manifest.ApplyAggregate(global, requireValue(encodeUpdate(manifest, global, file, Weight{1, 1})),
+		Weight{1, 1})
+	actual := requireValue(safetensors.Parse(next)).IndexByName()
+	expected := requireValue(safetensors.Parse(file)).IndexByName()
 	if !isApplied || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("isApplied=%t, next=%q", isApplied, next)
 	}
 	var fromJSON Manifest
 	requireValue(0, json.Unmarshal(requireValue(json.Marshal(manifest)), &fromJSON))
-	if fromCBOR := requireValue(wire.Decode[Manifest](wire.Encode(manifest))); !reflect.DeepEqual(fromCBOR, manifest) || !reflect.DeepEqual(&fromJSON, manifest) {
+	if fromCBOR := requireValue(wire.Decode[Manifest](wire.Encode(manifest))); !reflect.DeepEqual(fromCBOR, manifest) ||
+		!reflect.DeepEqual(&fromJSON, manifest) {
 		t.Errorf("fromCBOR=%+v, fromJSON=%+v, expected %+v", fromCBOR, fromJSON, manifest)
 	}
 }
@@ -96,12 +100,14 @@ func TestInferDefaults(t *testing.T) {
 			newF32(names[0], make([]float64, 20_000)...), newF32(names[1], 0), newF32(names[2], 1),
 			newCounter(names[3], 0), newF32(names[4], -20)))
 		for index, expected := range []float64{4, 64, 1024, 0, 32} {
-			if spec := manifest.Tensors[index]; spec.Bound != expected || spec.RoundsTowardZero != (index == 2) || (spec.Rule == Kept) != (index == 3) {
+			if spec := manifest.Tensors[index]; spec.Bound != expected || spec.RoundsTowardZero != (index == 2) ||
+				(spec.Rule == Kept) != (index == 3) {
 				t.Errorf("spec=%+v, expected bound %g", spec, expected)
 			}
 		}
 	}
-	if manifest, _ := inferModel(buildFile(nil, newTensor("coef", safetensors.F64, make([]float64, 30)...))); manifest.Tensors[0].Bound != 64 {
+	if manifest, _ := inferModel(buildFile(nil,
+		newTensor("coef", safetensors.F64, make([]float64, 30)...))); manifest.Tensors[0].Bound != 64 {
 		t.Errorf("linear model: %+v, expected bound 64", manifest)
 	}
 }
@@ -155,14 +161,18 @@ func TestInferNamesCause(t *testing.T) {
 func TestTiedTensors(t *testing.T) {
 	const source, alias = "embedding.weight", "head.weight"
 	manifest, global := inferModel(buildFile(map[string]string{alias: source, "format": "pt"}, newF32(source, 1, 2)))
-	other, otherGlobal := inferModel(buildFile(map[string]string{TiedKey: `{"` + alias + `":"` + source + `"}`}, newF32(source, 1, 2), newF32(alias, 1, 2)))
+	other, otherGlobal := inferModel(buildFile(map[string]string{TiedKey: `{"` + alias + `":"` + source + `"}`},
+		newF32(source, 1, 2), newF32(alias, 1, 2)))
 	if !reflect.DeepEqual(manifest, other) || !bytes.Equal(global, otherGlobal) || manifest.CountParameters() != 2 {
 		t.Fatalf("manifests %+v and %+v, expected equal ones with 2 parameters", manifest, other)
 	}
-	for _, tensors := range [][]safetensors.Tensor{{newF32(source, 3, 4)}, {newF32(alias, 3, 4)}, {newF32(source, 3, 4), newF32(alias, 3, 4)}} {
+	for _, tensors := range [][]safetensors.Tensor{
+		{newF32(source, 3, 4)}, {newF32(alias, 3, 4)}, {newF32(source, 3, 4), newF32(alias, 3, 4)},
+	} {
 		update := requireValue(encodeUpdate(manifest, global, buildFile(nil, tensors...), Weight{1, 1}))
 		next, _ := manifest.ApplyAggregate(global, update, Weight{1, 1})
-		if actual := slices.Concat(readValues(next, source), readValues(next, alias)); !slices.Equal(actual, []float64{3, 4, 3, 4}) {
+		if actual := slices.Concat(readValues(next, source), readValues(next, alias)); !slices.Equal(actual,
+			[]float64{3, 4, 3, 4}) {
 			t.Errorf("next=%v, expected [3 4 3 4]", actual)
 		}
 	}
@@ -179,7 +189,8 @@ func FuzzInferManifest(f *testing.F) {
 			return
 		}
 		canonical := requireValue(manifest.Canonicalize(file))
-		if second, secondCanonical := inferModel(canonical); !reflect.DeepEqual(second, manifest) || !bytes.Equal(secondCanonical, canonical) {
+		if second, secondCanonical := inferModel(canonical); !reflect.DeepEqual(second, manifest) ||
+			!bytes.Equal(secondCanonical, canonical) {
 			t.Fatalf("the canonical file gives manifest %+v, expected %+v", second, manifest)
 		}
 	})
@@ -195,7 +206,8 @@ func FuzzValidate(f *testing.F) {
 		}
 		global, _ := manifest.newFile(requireValue(manifest.newLayout()))
 		update := requireValue(encodeUpdate(manifest, global, global, Weight{1, 3}))
-		if next, isApplied := manifest.ApplyAggregate(global, update, Weight{1, 3}); !isApplied || !bytes.Equal(next, global) {
+		if next, isApplied := manifest.ApplyAggregate(global, update, Weight{1, 3}); !isApplied ||
+			!bytes.Equal(next, global) {
 			t.Fatalf("a zero update changed the model of %+v", manifest)
 		}
 	})

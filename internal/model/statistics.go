@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // statisticSuffixes holds the name endings of BatchNorm's statistics in PyTorch and Keras.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // readStructure returns the names, types, shapes and ties of the tensors of file, in positional order.
@@ -26,7 +26,8 @@ func readStructure(file *safetensors.File) ([]TensorSpec, error) {
 	for _, name := range slices.Sorted(maps.Keys(ties)) {
 		target := tensors[ties[name]]
 		if target == nil {
-			return nil, fmt.Errorf("metadata %q: tensor %q is tied to %q, which is not in the file", TiedKey, name, ties[name])
+			return nil, fmt.Errorf("metadata %q: tensor %q is tied to %q, which is not in the file",
+				TiedKey, name, ties[name])
 		}
 		specs[name] = TensorSpec{Name: name, DType: target.DType, Shape: target.Shape, TiedTo: target.Name}
 	}
@@ -85,7 +86,8 @@ func readOrder(metadata map[string]string, names []string) ([]string, error) {
 		}
 	}
 	if len(order) != len(names) {
-		return nil, fmt.Errorf("metadata %q lists %d names, expected each of the %d tensors once", OrderKey, len(order), len(names))
+		return nil, fmt.Errorf("metadata %q lists %d names, expected each of the %d tensors once",
+			OrderKey, len(order), len(names))
 	}
 	return order, nil
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // encodeScalarModel returns a model of F32 scalars. The tensor "mask" is infinite, which only the rule Kept accepts.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // Adding roundingAddend rounds a float64 to the nearest integer and leaves its two's complement in the low bits.
@@ -59,15 +59,17 @@ func (manifest *Manifest) EncodeUpdate(destination []int32, global, trained []by
 	return manifest.forEachChunk(func(chunk chunk) error {
 		spec := manifest.Tensors[chunk.tensorIndex]
 		quantizer := newQuantizer(spec, weight)
-		if spec.DType == safetensors.F32 && quantizer.tryQuantizeF32(destination[chunk.updateOffset:][chunk.start:chunk.end],
-			globalTensors[chunk.tensorIndex][4*chunk.start:], trainedTensors[chunk.tensorIndex][4*chunk.start:]) {
+		if spec.DType == safetensors.F32 &&
+			quantizer.tryQuantizeF32(destination[chunk.updateOffset:][chunk.start:chunk.end],
+				globalTensors[chunk.tensorIndex][4*chunk.start:], trainedTensors[chunk.tensorIndex][4*chunk.start:]) {
 			return nil
 		}
 		var globalBuffer, trainedBuffer tile
 		for start := chunk.start; start < chunk.end; start += tileLength {
 			globalValues := globalBuffer.load(spec.DType, globalTensors[chunk.tensorIndex], start, chunk.end)
 			trainedValues := trainedBuffer.load(spec.DType, trainedTensors[chunk.tensorIndex], start, chunk.end)
-			if offset := quantizer.quantizeTile(destination[chunk.updateOffset+start:], globalValues, trainedValues); offset >= 0 {
+			if offset := quantizer.quantizeTile(destination[chunk.updateOffset+start:], globalValues,
+				trainedValues); offset >= 0 {
 				return spec.newCoordinateError(start+offset, globalValues[offset], trainedValues[offset])
 			}
 		}
@@ -76,7 +78,9 @@ func (manifest *Manifest) EncodeUpdate(destination []int32, global, trained []by
 }
 
 // parseUpdate validates the arguments that describe an update and returns both files' tensors in manifest order.
-func (manifest *Manifest) parseUpdate(global, trained []byte, weight Weight) (globalTensors, trainedTensors [][]byte, err error) {
+func (manifest *Manifest) parseUpdate(
+	global, trained []byte, weight Weight,
+) (globalTensors, trainedTensors [][]byte, err error) {
 	if err := weight.validate(); err != nil {
 		return nil, nil, err
 	}
@@ -91,8 +95,10 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, weight Weight) (gl
 
 func (spec TensorSpec) newCoordinateError(index int, global, trained float64) error {
 	if !isFinite(trained) {
-		return fmt.Errorf("trained model: tensor %q, index %d: value %g is not finite (bound %g)", spec.Name, index, trained, spec.Bound)
+		return fmt.Errorf("trained model: tensor %q, index %d: value %g is not finite (bound %g)",
+			spec.Name, index, trained, spec.Bound)
 	}
-	return fmt.Errorf("trained model: tensor %q, index %d: value %g differs from the global value %g by %g, which exceeds the bound %g",
+	return fmt.Errorf("trained model: tensor %q, index %d: value %g differs from the global value %g by %g, which "+
+		"exceeds the bound %g",
 		spec.Name, index, trained, global, math.Abs(trained-global), spec.Bound)
 }

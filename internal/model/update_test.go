@@ -12,7 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"tavora.example/fedledger/internal/safetensors"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 func TestEncodedLimits(t *testing.T) {
@@ -42,7 +42,8 @@ func TestCheckEncoded(t *testing.T) {
 		t.Error(err)
 	}
 	for _, value := range []int32{1025, -1025, math.MinInt32, math.MaxInt32} {
-		checkError(t, CheckEncoded([]int32{0, value}, weight), fmt.Sprintf("update[1]=%d exceeds the limit of ±1024", value))
+		checkError(t, CheckEncoded([]int32{0, value}, weight),
+			fmt.Sprintf("update[1]=%d exceeds the limit of ±1024", value))
 	}
 	for _, invalid := range []Weight{{0, 5}, {0, 0}, {6, 5}} {
 		checkError(t, CheckEncoded([]int32{0}, invalid), "sample count")
@@ -60,12 +61,14 @@ func TestMeanIsWithinRoundingBound(t *testing.T) {
 		credited := Weight{TotalSampleCount: rapid.Uint64Range(0, 1<<34).Draw(t, "dropoutSampleCount")}
 		trainedFiles, weightedSum := make([][]byte, len(sampleCounts)), new(big.Rat)
 		for index, count := range sampleCounts {
-			trainedFiles[index] = buildFile(nil, newTensor("a", dtype, globalValue+valueGenerator.Draw(t, "difference")))
+			trainedFiles[index] = buildFile(nil,
+				newTensor("a", dtype, globalValue+valueGenerator.Draw(t, "difference")))
 			value := readValues(trainedFiles[index], "a")[0]
 			spec.Bound = max(spec.Bound, math.Abs(value-globalValue)) // one workstation is exactly at the bound
 			credited.SampleCount += count
 			credited.TotalSampleCount += count
-			weightedSum.Add(weightedSum, new(big.Rat).Mul(new(big.Rat).SetFloat64(value), new(big.Rat).SetUint64(count)))
+			weightedSum.Add(weightedSum,
+				new(big.Rat).Mul(new(big.Rat).SetFloat64(value), new(big.Rat).SetUint64(count)))
 		}
 		aggregate := []int32{0}
 		for index, count := range sampleCounts {
@@ -83,7 +86,8 @@ func TestMeanIsWithinRoundingBound(t *testing.T) {
 		}
 		expected, _ := mean.Float64()
 		distance, _ := mean.Sub(mean, new(big.Rat).SetFloat64(readValues(next, "a")[0])).Float64()
-		if bound := manifest.GetRoundingBound(0, credited, len(sampleCounts), math.Abs(expected)); !isApplied || math.Abs(distance) > bound {
+		if bound := manifest.GetRoundingBound(0, credited, len(sampleCounts), math.Abs(expected)); !isApplied ||
+			math.Abs(distance) > bound {
 			t.Fatalf("isApplied=%t, mean=%g, distance=%g, bound=%g", isApplied, expected, distance, bound)
 		}
 	})
@@ -91,7 +95,8 @@ func TestMeanIsWithinRoundingBound(t *testing.T) {
 
 func TestFullRoster(t *testing.T) {
 	const rosterSize = 2400
-	manifest, global := inferModel(buildFile(nil, newF32("a", 0, 0, 0), newF32("running_var", 0.003), newCounter("step", 5)))
+	manifest, global := inferModel(buildFile(nil, newF32("a", 0, 0, 0), newF32("running_var", 0.003),
+		newCounter("step", 5)))
 	trained := buildFile(nil, newF32("a", 0.05, 64, -64), newF32("running_var", 0), newCounter("step", 9))
 	aggregate := requireValue(encodeUpdate(manifest, global, trained, Weight{1250, rosterSize * 1250}))
 	for index := range aggregate {
@@ -123,15 +128,24 @@ func TestEncodeUpdateNamesCause(t *testing.T) {
 	reshapedStep := step
 	reshapedStep.Shape = []int{1}
 	for expected, trained := range map[string][]byte{
-		`"a", index 1: value NaN is not finite`:                                                     buildFile(nil, newF32("a", 0, math.NaN()), step),
-		`"a", index 0: value -Inf is not finite`:                                                    buildFile(nil, newF32("a", math.Inf(-1), 9), step),
-		`"a", index 1: value 3.5 differs from the global value 1 by 2.5, which exceeds the bound 2`: buildFile(nil, newF32("a", 2, 3.5), step),
-		`"a" has shape [3], expected [2]`:                                                           buildFile(nil, newF32("a", 0, 1, 2), step),
-		`"step" has shape [1], expected []`:                                                         buildFile(nil, newF32("a", 0, 1), reshapedStep),
-		`"a" has dtype F64, expected F32`:                                                           buildFile(nil, newTensor("a", safetensors.F64, 0, 1), step),
-		`"b" is not in the model`:                                                                   buildFile(nil, newF32("b", 0, 1), step),
-		`"a" is missing`:                                                                            buildFile(nil, step),
-		"trained model: truncated file":                                                             global[:len(global)-1],
+		`"a", index 1: value NaN is not finite`: buildFile(nil,
+			newF32("a", 0, math.NaN()), step),
+		`"a", index 0: value -Inf is not finite`: buildFile(nil,
+			newF32("a", math.Inf(-1), 9), step),
+		`"a", index 1: value 3.5 differs from the global value 1 by 2.5, which exceeds the bound 2`: buildFile(nil,
+			newF32("a", 2, 3.5), step),
+		`"a" has shape [3], expected [2]`: buildFile(nil,
+			newF32("a", 0, 1, 2), step),
+		`"step" has shape [1], expected []`: buildFile(nil,
+			newF32("a", 0, 1), reshapedStep),
+		`"a" has dtype F64, expected F32`: buildFile(nil,
+			newTensor("a", safetensors.F64, 0, 1), step),
+		`"b" is not in the model`: buildFile(nil,
+			newF32("b", 0, 1), step),
+		`"a" is missing`: buildFile(nil,
+			step),
+		"trained model: truncated file": global[:len(
+			global)-1],
 	} {
 		_, err := encodeUpdate(manifest, global, trained, Weight{1, 2})
 		checkError(t, err, expected)
@@ -139,7 +153,8 @@ func TestEncodeUpdateNamesCause(t *testing.T) {
 	update := make([]int32, 2)
 	checkError(t, manifest.EncodeUpdate(update, global, global, Weight{0, 2}), "sample count is 0")
 	checkError(t, manifest.EncodeUpdate(update[:1], global, global, Weight{1, 2}), "len(destination)=1, expected 2")
-	checkError(t, manifest.EncodeUpdate(update, bytes.ReplaceAll(global, []byte("step"), []byte("stop")), global, Weight{1, 2}), "global model: not a canonical")
+	checkError(t, manifest.EncodeUpdate(update, bytes.ReplaceAll(global, []byte("step"), []byte("stop")), global,
+		Weight{1, 2}), "global model: not a canonical")
 }
 
 func TestApplyAggregateKeepsGlobal(t *testing.T) {
@@ -158,7 +173,8 @@ func TestApplyAggregateKeepsGlobal(t *testing.T) {
 		"length":      {[]int32{0}, half},
 		"no samples":  {[]int32{0, 0}, Weight{0, 2}},
 	} {
-		if next, isApplied := manifest.ApplyAggregate(global, test.aggregate, test.credited); isApplied || !bytes.Equal(next, original) {
+		if next, isApplied := manifest.ApplyAggregate(global, test.aggregate, test.credited); isApplied ||
+			!bytes.Equal(next, original) {
 			t.Errorf("%s: isApplied=%t, next=%q", name, isApplied, next)
 		}
 	}
@@ -215,7 +231,10 @@ func BenchmarkRound(b *testing.B) {
 	for _, test := range []struct {
 		dtype safetensors.DType
 		count int
-	}{{safetensors.F32, 5e6}, {safetensors.F16, 5e6}, {safetensors.BF16, 5e6}, {safetensors.F64, 5e6}, {safetensors.F32, 100e6}} {
+	}{
+		{safetensors.F32, 5e6}, {safetensors.F16, 5e6}, {safetensors.BF16, 5e6}, {safetensors.F64, 5e6},
+		{safetensors.F32, 100e6},
+	} {
 		b.Run(fmt.Sprintf("%s/%d", test.dtype, test.count), func(b *testing.B) {
 			drawFile := func() []byte {
 				values := make([]float64, test.count)

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tavora.example/fedledger/internal/field"
+	"tavora.example/fedledger/internal/secagg/field"
 )
 
 // MaxEncodedSum is the largest absolute coordinate of any honest sum of updates.

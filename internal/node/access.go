@@ -28,7 +28,8 @@ type Access struct {
 	peerKeys []identity.PublicKey
 	self     identity.PublicKey
 	context  *round.Context
-	// bootstrapPriority is 0 without a bootstrap peer, 1 if the ledger's address of it is used, and 2 if the configured one is.
+	// bootstrapPriority is 0 without a bootstrap peer, 1 if the ledger's address of it is used, and 2 if the configured
+	// one is.
 	bootstrapPriority int
 	admitsDeparted    bool
 }
@@ -44,8 +45,10 @@ func (node *Node) updateAccess() {
 	}
 	isSameRound := previous != nil && previous.context == context
 	access.admitsDeparted = len(context.Snapshot.Departed) > 0 &&
-		(!isSameRound || node.isEpochUnproven() || node.Host.Now().Sub(node.getCurrentRecord().OpenedAt) < departureTimeout)
-	if isSameRound && previous.MaxBodyBytes == access.MaxBodyBytes && previous.bootstrapPriority == access.bootstrapPriority && previous.admitsDeparted == access.admitsDeparted {
+		(!isSameRound || node.isEpochUnproven() ||
+			node.Host.Now().Sub(node.getCurrentRecord().OpenedAt) < departureTimeout)
+	if isSameRound && previous.MaxBodyBytes == access.MaxBodyBytes &&
+		previous.bootstrapPriority == access.bootstrapPriority && previous.admitsDeparted == access.admitsDeparted {
 		return
 	}
 	access.Peers = map[identity.PublicKey]string{}
@@ -87,12 +90,14 @@ func (access *Access) EstimateWorkingSetBytes() int64 {
 	if self := access.context.Committee.FindIndex(access.self); self >= 0 {
 		vectorCount += access.context.Directory.GetEligibleCounts()[self]
 	}
-	return 4*int64(vectorCount)*int64(access.context.Layout.ParameterCount) + bytesPerWorkstation*int64(len(access.context.Membership.Workstations))
+	return 4*int64(vectorCount)*int64(access.context.Layout.ParameterCount) +
+		bytesPerWorkstation*int64(len(access.context.Membership.Workstations))
 }
 
 // IsClient reports whether key is that of an enrolled workstation, an auditor or a hospital.
 func (access *Access) IsClient(key identity.PublicKey) bool {
 	_, isWorkstation := access.context.Directory.FindWorkstation(key)
 	return isWorkstation || key == access.self || access.context.Committee.FindIndex(key) >= 0 ||
-		slices.ContainsFunc(access.context.Membership.Auditors, func(auditor membership.Auditor) bool { return auditor.Key == key })
+		slices.ContainsFunc(access.context.Membership.Auditors,
+			func(auditor membership.Auditor) bool { return auditor.Key == key })
 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/nodetest"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
 func TestLargeResponseIsBuiltOnlyOnceItsMemoryIsReserved(t *testing.T) {

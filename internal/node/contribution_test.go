@@ -4,10 +4,10 @@ import (
 	"encoding/json"
 	"testing"
 
-	"tavora.example/fedledger/internal/dispersal"
-	"tavora.example/fedledger/internal/field"
-	"tavora.example/fedledger/internal/nodetest"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/dispersal"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/custody"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
@@ -32,7 +32,8 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	if len(entries) > 0 {
 		node.log.Append(frontier, entries)
 	}
-	node.Logger.Debug("block executed", "height", state.Height, "round", state.Domain.Round, "phase", state.Phase, "has_result", next != nil)
+	node.Logger.Debug("block executed", "height", state.Height, "round", state.Domain.Round, "phase", state.Phase,
+		"has_result", next != nil)
 	node.recordProgress()
 	node.recordActionOutcomes()
 	node.requestUpdate(0)
@@ -46,7 +47,8 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 		return node.endMigratedRound(next)
 	}
 	node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
-		"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount, "reason", state.Result.AbortReason)
+		"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
+		"reason", state.Result.AbortReason)
 	if node.roles != nil && state.Result.Outcome == auditlog.OutcomePublished {
 		node.finishing = node.roles.aggregator
 	}
@@ -71,7 +73,8 @@ func (node *Node) loadSnapshot() (*round.Snapshot, error) {
 		return nil, fmt.Errorf("read the stored snapshot: %w", err)
 	}
 	if snapshot.Domain.Ledger != node.founders.Ledger {
-		return nil, fmt.Errorf("the data directory belongs to ledger %v, expected %v from the genesis file", snapshot.Domain.Ledger, node.founders.Ledger)
+		return nil, fmt.Errorf("the data directory belongs to ledger %v, expected %v from the genesis file",
+			snapshot.Domain.Ledger, node.founders.Ledger)
 	}
 	return snapshot, nil
 }

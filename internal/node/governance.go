@@ -22,7 +22,8 @@ func (node *Node) submitAction(nonce wire.Digest, action *governance.Action) {
 	position := submissionPosition{node.state.Domain.Round, node.state.Governance.GetActionCount(node.roles.self)}
 	if position != node.submitted && position.index < governance.MaxActionsPerRound {
 		node.submitted = position
-		node.ledger.Submit(protocol.PayloadGovernance, wire.Encode(governance.Submission{Index: position.index, Nonce: nonce, Action: *action}))
+		node.ledger.Submit(protocol.PayloadGovernance,
+			wire.Encode(governance.Submission{Index: position.index, Nonce: nonce, Action: *action}))
 	}
 }
 
@@ -32,7 +33,8 @@ func (node *Node) recordActionOutcomes() {
 		return
 	}
 	for task := range node.iterateOperatorTasks {
-		if outcome, isFound := node.state.Governance.FindOutcome(node.roles.self, task.nonce); isFound && task.outcome == nil {
+		if outcome, isFound := node.state.Governance.FindOutcome(node.roles.self, task.nonce); isFound &&
+			task.outcome == nil {
 			task.outcome = &outcome
 		}
 	}
@@ -58,7 +60,8 @@ func (node *Node) updateIdleRound() (canStartTimer bool) {
 		return len(state.CheckIns) > 0
 	}
 	isPeerBusy := node.peers.IsAnyBusy(state.Committee, state.Domain.Round, state.Phase)
-	isCheckInPending := isPeerBusy || roles.gateway.IsBusy() || len(node.ledger.ListPending(protocol.PayloadCheckIns)) > 0
+	isCheckInPending := isPeerBusy || roles.gateway.IsBusy() ||
+		len(node.ledger.ListPending(protocol.PayloadCheckIns)) > 0
 	if !isCheckInPending && node.Host.Now().Sub(node.getCurrentRecord().OpenedAt) >= state.Governance.GetIdleTimeout() {
 		roles.timer.SubmitIdleNotice()
 	}
@@ -85,7 +88,8 @@ func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 	digests, maxSizeBytes = append(digests, state.ListArtifacts()...), max(maxSizeBytes, state.MaxArtifactBytes)
 	if self := state.Committee.FindIndex(node.self); self >= 0 {
 		for _, proposal := range state.Governance.ListOpenProposals() {
-			if proposal.Change.Kind == governance.SetModel && slices.Contains(proposal.Approvers, state.Membership.Hospitals[self].Name) {
+			if proposal.Change.Kind == governance.SetModel &&
+				slices.Contains(proposal.Approvers, state.Membership.Hospitals[self].Name) {
 				addModel(&proposal.Change)
 			}
 		}
@@ -96,10 +100,14 @@ func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 func (node *Node) logDecisions(next *round.Snapshot) {
 	for _, proposal := range next.Governance.Closed {
 		if proposal.Round == node.state.Domain.Round {
-			node.Logger.Info("proposal closed", "proposal", proposal.ID, "outcome", proposal.Outcome, "change", proposal.Change.String(), "reason", proposal.Reason)
+			node.Logger.Info("proposal closed", "proposal", proposal.ID, "outcome", proposal.Outcome,
+				"change", proposal.Change.String(), "reason", proposal.Reason)
 		}
 	}
-	if slices.ContainsFunc(next.Departed, func(departed auditlog.EpochValidator) bool { return departed.Key == node.self }) {
-		node.Logger.Warn("this validator's key has left the committee; stop it once another validator shows the change as applied", "epoch", next.Domain.Epoch)
+	if slices.ContainsFunc(next.Departed, func(departed auditlog.EpochValidator) bool {
+		return departed.Key == node.self
+	}) {
+		node.Logger.Warn("this validator's key has left the committee; stop it once another validator shows the "+
+			"change as applied", "epoch", next.Domain.Epoch)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/logstore"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -25,7 +25,12 @@ type Inspection struct {
 // Inspect returns the validator's current state. It does not read the disk.
 func (node *Node) Inspect() *Inspection {
 	state := node.state
-	inspection := &Inspection{Status: node.GetStatus(), Membership: state.Membership, Log: node.log, Epochs: node.certifier.ListEpochs(membership.FirstEpoch)}
+	inspection := &Inspection{
+		Status:     node.GetStatus(),
+		Membership: state.Membership,
+		Log:        node.log,
+		Epochs:     node.certifier.ListEpochs(membership.FirstEpoch),
+	}
 	inspection.Checkpoint, _ = node.certifier.GetLatest()
 	roles := node.roles
 	if roles != nil && roles.gateway != nil && roles.phase == state.Phase && len(state.CheckIns) > 0 {

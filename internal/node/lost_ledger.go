@@ -1,7 +1,7 @@
 package node
 
 import (
-	"tavora.example/fedledger/internal/consensus"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )

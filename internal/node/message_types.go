@@ -3,11 +3,11 @@ package node
 import (
 	"maps"
 
-	"tavora.example/fedledger/internal/catchup"
-	"tavora.example/fedledger/internal/checkpoint"
 	"tavora.example/fedledger/internal/ledger"
-	"tavora.example/fedledger/internal/logstore"
-	"tavora.example/fedledger/internal/peers"
+	"tavora.example/fedledger/internal/node/catchup"
+	"tavora.example/fedledger/internal/node/checkpoint"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )

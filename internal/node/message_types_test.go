@@ -7,17 +7,17 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/consensus"
-	"tavora.example/fedledger/internal/dispersal"
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/merkle"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/nodetest"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/safety"
+	"tavora.example/fedledger/internal/secagg/dispersal"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/merkle"
+	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
 

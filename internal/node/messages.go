@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 
-	"tavora.example/fedledger/internal/aggregator"
-	"tavora.example/fedledger/internal/catchup"
-	"tavora.example/fedledger/internal/checkpoint"
-	"tavora.example/fedledger/internal/custody"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/logstore"
-	"tavora.example/fedledger/internal/peers"
+	"tavora.example/fedledger/internal/node/aggregator"
+	"tavora.example/fedledger/internal/node/catchup"
+	"tavora.example/fedledger/internal/node/checkpoint"
+	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -95,13 +95,21 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 	case wire.KindPeerStatus:
 		return decodeAndApply(message, func(status *peers.Status) { node.recordPeerStatus(from, *status) })
 	case wire.KindCheckpointSignature:
-		return decodeAndApply(message, func(signature *checkpoint.Signature) { node.certifier.HandleSignature(from, signature) })
+		return decodeAndApply(message, func(signature *checkpoint.Signature) {
+			node.certifier.HandleSignature(from, signature)
+		})
 	case wire.KindCheckpoint:
-		return decodeAndHandle(message, func(text *string) error { return node.certifier.HandleCheckpoint(from, *text) })
+		return decodeAndHandle(message, func(text *string) error {
+			return node.certifier.HandleCheckpoint(from, *text)
+		})
 	case wire.KindSnapshotRequest:
-		return decodeAndApply(message, func(request *catchup.SnapshotRequest) { node.catchup.HandleSnapshotRequest(from, message, request) })
+		return decodeAndApply(message, func(request *catchup.SnapshotRequest) {
+			node.catchup.HandleSnapshotRequest(from, message, request)
+		})
 	case wire.KindSnapshot:
-		return decodeAndApply(message, func(header *catchup.SnapshotHeader) { node.catchup.HandleSnapshot(from, header, message.Body) })
+		return decodeAndApply(message, func(header *catchup.SnapshotHeader) {
+			node.catchup.HandleSnapshot(from, header, message.Body)
+		})
 	case wire.KindHistoryRequest:
 		return decodeAndApply(message, func(request *catchup.HistoryRequest) {
 			node.catchup.HandleHistoryRequest(from, message, request)
@@ -109,13 +117,19 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 	case wire.KindHistory:
 		return decodeAndApply(message, func(history *catchup.History) { node.catchup.HandleHistory(from, history) })
 	case wire.KindEntriesRequest:
-		return decodeAndApply(message, func(request *catchup.EntriesRequest) { node.catchup.HandleEntriesRequest(from, message, request) })
+		return decodeAndApply(message, func(request *catchup.EntriesRequest) {
+			node.catchup.HandleEntriesRequest(from, message, request)
+		})
 	case wire.KindEntries:
 		return decodeAndApply(message, func(segment *logstore.Segment) { node.catchup.HandleEntries(from, segment) })
 	case wire.KindArtifactRequest:
-		return decodeAndApply(message, func(digest *wire.Digest) { node.catchup.HandleArtifactRequest(from, message, *digest) })
+		return decodeAndApply(message, func(digest *wire.Digest) {
+			node.catchup.HandleArtifactRequest(from, message, *digest)
+		})
 	case wire.KindArtifact:
-		return decodeAndApply(message, func(digest *wire.Digest) { node.catchup.HandleArtifact(from, *digest, message.Body) })
+		return decodeAndApply(message, func(digest *wire.Digest) {
+			node.catchup.HandleArtifact(from, *digest, message.Body)
+		})
 	default:
 		return node.routeRoundMessage(from, message)
 	}
@@ -139,7 +153,9 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 	}
 	switch message.Kind {
 	case wire.KindCheckInDelivery:
-		return decodeAndHandle(message, func(delivery *protocol.CheckInDelivery) error { return roles.custodian.HandleCheckIns(from, delivery) })
+		return decodeAndHandle(message, func(delivery *protocol.CheckInDelivery) error {
+			return roles.custodian.HandleCheckIns(from, delivery)
+		})
 	case wire.KindShardDelivery:
 		return decodeAndHandle(message, func(delivery *protocol.ShardDelivery) error {
 			return roles.custodian.HandleShard(from, delivery, message.Body)
@@ -150,9 +166,13 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 		if roles.gateway == nil {
 			return nil
 		}
-		return decodeAndHandle(message, func(reply *protocol.DeliveryReply) error { return roles.gateway.HandleReply(from, reply) })
+		return decodeAndHandle(message, func(reply *protocol.DeliveryReply) error {
+			return roles.gateway.HandleReply(from, reply)
+		})
 	case wire.KindShardRequest:
-		return decodeAndApply(message, func(request *protocol.ShardReference) { roles.custodian.HandleShardRequest(from, request) })
+		return decodeAndApply(message, func(request *protocol.ShardReference) {
+			roles.custodian.HandleShardRequest(from, request)
+		})
 	case wire.KindShardResponse:
 		return decodeAndApply(message, func(response *protocol.ShardReference) {
 			roles.aggregator.HandleShardResponse(from, response, message.Body)
@@ -182,7 +202,9 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 }
 
 // routeToAggregator calls handle with the aggregator of roundNumber, which may have ended, and the index of key in it.
-func (node *Node) routeToAggregator(key identity.PublicKey, roundNumber uint64, handle func(*aggregator.Aggregator, int) error) error {
+func (node *Node) routeToAggregator(
+	key identity.PublicKey, roundNumber uint64, handle func(*aggregator.Aggregator, int) error,
+) error {
 	for _, target := range []*aggregator.Aggregator{node.roles.aggregator, node.finishing} {
 		if target != nil && target.State.Domain.Round == roundNumber {
 			if from := target.State.Committee.FindIndex(key); from >= 0 {

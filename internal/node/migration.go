@@ -3,8 +3,8 @@ package node
 import (
 	"slices"
 
-	"tavora.example/fedledger/internal/custody"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"

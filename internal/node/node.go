@@ -10,21 +10,20 @@ import (
 	"log/slog"
 	"time"
 
-	"tavora.example/fedledger/internal/aggregator"
-	"tavora.example/fedledger/internal/artifact"
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/catchup"
-	"tavora.example/fedledger/internal/checkpoint"
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
-	"tavora.example/fedledger/internal/logstore"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/peers"
+	"tavora.example/fedledger/internal/node/aggregator"
+	"tavora.example/fedledger/internal/node/artifact"
+	"tavora.example/fedledger/internal/node/catchup"
+	"tavora.example/fedledger/internal/node/checkpoint"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
-	"tavora.example/fedledger/internal/timescale"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -56,7 +55,7 @@ type Config struct {
 	Logger        *slog.Logger
 	LedgerOptions ledger.Options
 	// TimeoutFactor multiplies local timeouts, retry intervals and heartbeat intervals.
-	TimeoutFactor timescale.Factor
+	TimeoutFactor host.TimeoutFactor
 	// IsFirstStartForbidden makes an empty Store mean lost data: the validator then does not begin the ledger.
 	IsFirstStartForbidden bool
 	// ForbidFirstStart, if not nil, is called once on the event loop when the ledger has a block.
@@ -131,7 +130,11 @@ func (node *Node) Start() error {
 	node.peers = peers.NewTable(node.Host, node.self, node.TimeoutFactor)
 	scaledHost := node.TimeoutFactor.WrapHost(node.Host)
 	node.certifier = checkpoint.New(checkpoint.Config{
-		Host: scaledHost, Store: node.Store, Log: node.log, Key: node.Key, OnCertified: func() { node.requestUpdate(0) },
+		Host:          scaledHost,
+		Store:         node.Store,
+		Log:           node.log,
+		Key:           node.Key,
+		OnCertified:   func() { node.requestUpdate(0) },
 		OnEpochProven: node.saveEpochs,
 	})
 	err := node.loadTrust()
@@ -139,8 +142,13 @@ func (node *Node) Start() error {
 		return err
 	}
 	node.ledger = ledger.New(ledger.Config{
-		Host: scaledHost, Store: node.Store, Key: node.Key, Application: application{node}, Logger: node.Logger, Options: node.LedgerOptions,
-		OnFork: node.haltOnFork,
+		Host:        scaledHost,
+		Store:       node.Store,
+		Key:         node.Key,
+		Application: application{node},
+		Logger:      node.Logger,
+		Options:     node.LedgerOptions,
+		OnFork:      node.haltOnFork,
 	})
 	node.catchup = catchup.New(catchup.Config{
 		Host: scaledHost, Self: node.self, Logger: node.Logger,
@@ -151,7 +159,8 @@ func (node *Node) Start() error {
 		InstallSnapshot: node.installSnapshot, Halt: node.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})
 	if digest := wire.HashBytes(node.InitialModel); node.InitialModel != nil && digest != node.Genesis.Model {
-		return fmt.Errorf("the initial model has digest %v, expected %v from the genesis file", digest, node.Genesis.Model)
+		return fmt.Errorf("the initial model has digest %v, expected %v from the genesis file",
+			digest, node.Genesis.Model)
 	}
 	snapshot, err := node.loadSnapshot()
 	if err != nil {
@@ -197,7 +206,9 @@ func (node *Node) update() {
 	node.certifier.RetrySignatures()
 	var computedDigests []wire.Digest
 	if node.finishing != nil {
-		computedDigests = []wire.Digest{node.finishing.State.Result.AggregateDigest, node.finishing.State.Result.ModelDigest}
+		computedDigests = []wire.Digest{
+			node.finishing.State.Result.AggregateDigest, node.finishing.State.Result.ModelDigest,
+		}
 	}
 	node.catchup.Update(computedDigests)
 	node.updateStatistics()
@@ -211,7 +222,13 @@ func (node *Node) update() {
 func (node *Node) isReady() bool { return node.roles != nil }
 
 func (node *Node) getPeerStatus() peers.Status {
-	status := peers.Status{Epoch: node.state.Domain.Epoch, Height: node.state.Height, Round: node.state.Domain.Round, Phase: node.state.Phase, BatchTime: node.lastBatchTime}
+	status := peers.Status{
+		Epoch:     node.state.Domain.Epoch,
+		Height:    node.state.Height,
+		Round:     node.state.Domain.Round,
+		Phase:     node.state.Phase,
+		BatchTime: node.lastBatchTime,
+	}
 	roles := node.roles
 	if roles == nil || roles.phase != status.Phase {
 		return status

@@ -8,9 +8,9 @@ import (
 	"weak"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/nodetest"
-	"tavora.example/fedledger/internal/peers"
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -24,7 +24,8 @@ func startSubmitPhase(t testing.TB) *nodetest.Cluster {
 }
 
 func certifyAsFaultyGateway(cluster *nodetest.Cluster, batch *nodetest.Batch) {
-	cluster.Certify(1, batch, append(cluster.Deliver(batch, 0, 1, 2), cluster.Validators[faultyIndex].Acknowledge(1, batch.Subject, nil))...)
+	cluster.Certify(1, batch, append(cluster.Deliver(batch, 0, 1, 2),
+		cluster.Validators[faultyIndex].Acknowledge(1, batch.Subject, nil))...)
 	cluster.RunFor(20 * nodetest.Latency)
 }
 
@@ -52,7 +53,8 @@ func TestReplayFromAnEarlierRoundIsNotCredited(t *testing.T) {
 	cluster.Upload(cluster.Workstations...)
 	cluster.RequirePublished(cluster.Workstations...)
 	checkIn.Round = 2
-	if refusal := replayed.Home.Call(replayed.Key, checkIn).Refusal; refusal == nil || refusal.Code != protocol.RefusalInvalid {
+	if refusal := replayed.Home.Call(replayed.Key, checkIn).Refusal; refusal == nil ||
+		refusal.Code != protocol.RefusalInvalid {
 		t.Fatalf("the replayed check-in gets %v, expected code %q", refusal, protocol.RefusalInvalid)
 	}
 	cluster.CheckIn(cluster.Workstations...)
@@ -80,7 +82,8 @@ func TestNoReceiptWithoutFinalityOrWithoutAQuorumOfSignatures(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := startSubmitPhase(t)
 			cluster.Intercept = func(envelope *nodetest.Envelope) {
-				envelope.IsDropped = envelope.From >= 2 && isDropped(envelope.Message.Kind) || envelope.Message.Kind == wire.KindCheckpoint
+				envelope.IsDropped = envelope.From >= 2 && isDropped(envelope.Message.Kind) ||
+					envelope.Message.Kind == wire.KindCheckpoint
 			}
 			workstation := cluster.Workstations[0]
 			workstation.StartUpload(workstation.Home)
@@ -98,16 +101,20 @@ func TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastTheGracePeriod(t *testin
 	deadline := cluster.GetTime().Add(cluster.Workstations[0].FetchRoster(cluster.Validators[0]).Remaining)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		if envelope.From == faultyIndex && envelope.Message.Kind == wire.KindPeerStatus {
-			envelope.Message = wire.NewMessage(wire.KindPeerStatus, peers.Status{Epoch: 1, Round: 1, Phase: protocol.PhaseSubmit, IsDue: true, IsBusy: true})
+			envelope.Message = wire.NewMessage(wire.KindPeerStatus, peers.Status{
+				Epoch: 1, Round: 1, Phase: protocol.PhaseSubmit, IsDue: true, IsBusy: true,
+			})
 		}
 	}
-	cluster.Validators[faultyIndex].BroadcastPayload(1, protocol.PayloadDropoutNotice, protocol.Notice{UnixMillis: deadline.AddDate(1000, 0, 0).UnixMilli()})
+	cluster.Validators[faultyIndex].BroadcastPayload(1, protocol.PayloadDropoutNotice,
+		protocol.Notice{UnixMillis: deadline.AddDate(1000, 0, 0).UnixMilli()})
 	cluster.RunFor(nodetest.PhaseTimeout - time.Second)
 	cluster.Upload(cluster.Workstations[1:]...)
 	result := cluster.RequirePublished(cluster.Workstations[1:]...)
 	limit := deadline.Add(time.Duration(cluster.Genesis.Membership.Settings.GracePeriod) + time.Second)
 	if result.Time.Before(deadline) || result.Time.After(limit) || cluster.GetTime().After(limit) {
-		t.Fatalf("the agreed time is %v and the round ended at %v, expected %v to %v", result.Time, cluster.GetTime(), deadline, limit)
+		t.Fatalf("the agreed time is %v and the round ended at %v, expected %v to %v",
+			result.Time, cluster.GetTime(), deadline, limit)
 	}
 }
 
@@ -115,7 +122,9 @@ func TestUnknownKeyGetsNothing(t *testing.T) {
 	cluster := startSubmitPhase(t)
 	unknownKey := identity.NewKeyFromSeed([32]byte{1})
 	for operation := protocol.GetOpening; operation <= protocol.GetProposedModel; operation++ {
-		response := cluster.Validators[0].Call(unknownKey, protocol.Request{Operation: operation, Round: 1, End: 1, Digest: &cluster.Genesis.Model})
+		response := cluster.Validators[0].Call(unknownKey, protocol.Request{
+			Operation: operation, Round: 1, End: 1, Digest: &cluster.Genesis.Model,
+		})
 		if response.Refusal == nil || response.Refusal.Code != protocol.RefusalInvalid {
 			t.Errorf("operation %d gets %+v, expected code %q", operation, response, protocol.RefusalInvalid)
 		}
@@ -126,7 +135,9 @@ func TestDownloadsOfAnArtifactShareOneCopy(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	var bodies [][]byte
 	for _, workstation := range cluster.Workstations {
-		bodies = append(bodies, cluster.Validators[0].Call(workstation.Key, protocol.Request{Operation: protocol.GetArtifact, Digest: &cluster.Genesis.Model}).Body)
+		bodies = append(bodies, cluster.Validators[0].Call(workstation.Key, protocol.Request{
+			Operation: protocol.GetArtifact, Digest: &cluster.Genesis.Model,
+		}).Body)
 	}
 	if slices.ContainsFunc(bodies, func(body []byte) bool { return &body[0] != &bodies[0][0] }) {
 		t.Fatal("each download holds its own copy of the model")
@@ -137,8 +148,10 @@ func TestMessagesForLaterRoundsUseBoundedMemory(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	var headers []weak.Pointer[byte]
 	// The first four are too large to be kept, and then four of the rest are kept.
-	for _, sizeBytes := range append(slices.Repeat([]int{protocol.MaxPayloadBodyBytes}, 4), slices.Repeat([]int{100}, 20)...) {
-		message := wire.NewMessage(wire.KindShardDelivery, protocol.ShardDelivery{Round: 1 << 40, Proof: make([]byte, sizeBytes)})
+	for _, sizeBytes := range append(slices.Repeat([]int{protocol.MaxPayloadBodyBytes}, 4),
+		slices.Repeat([]int{100}, 20)...) {
+		message := wire.NewMessage(wire.KindShardDelivery,
+			protocol.ShardDelivery{Round: 1 << 40, Proof: make([]byte, sizeBytes)})
 		headers = append(headers, weak.Make(&message.Header[0]))
 		cluster.Validators[0].Node.HandleMessage(cluster.Committee.Keys[faultyIndex], message)
 	}

@@ -84,7 +84,8 @@ func (session *Session) advanceOperatorTask() {
 	case request.task != nil && request.task.outcome != nil:
 		session.respond(&protocol.Response{Outcome: request.task.outcome})
 	case self < 0:
-		session.refuse(protocol.RefusalInvalid, "key %v is not that of a hospital in epoch %d", node.self, state.Domain.Epoch)
+		session.refuse(protocol.RefusalInvalid, "key %v is not that of a hospital in epoch %d",
+			node.self, state.Domain.Epoch)
 	case node.roles == nil:
 	case request.task == nil:
 		if err := session.startOperatorTask(); err != nil {
@@ -109,7 +110,8 @@ func (session *Session) startOperatorTask() error {
 	}
 	action := request.Action
 	if action == nil || action.ShareKey != nil {
-		return fmt.Errorf("operation %d needs an action, and the validator alone rotates its share key", request.Operation)
+		return fmt.Errorf("operation %d needs an action, and the validator alone rotates its share key",
+			request.Operation)
 	}
 	if err := votes.Check(node.roles.self, action); err != nil {
 		return err
@@ -121,13 +123,15 @@ func (session *Session) startOperatorTask() error {
 	}
 	if motion != nil {
 		if remaining := motion.GetExpiry().Sub(node.Host.Now()); remaining <= 0 || remaining > governance.MaxLifetime {
-			return fmt.Errorf("the proposal's expiry is %v, expected a time within the next %v", motion.GetExpiry(), governance.MaxLifetime)
+			return fmt.Errorf("the proposal's expiry is %v, expected a time within the next %v",
+				motion.GetExpiry(), governance.MaxLifetime)
 		}
 		change = &motion.Change
 	}
 	switch isUpload := request.Operation == protocol.BeginModelUpload; {
 	case isUpload != (action.Propose != nil && change.Kind == governance.SetModel):
-		return fmt.Errorf("operation %d does not fit the action: a model is proposed with operation %d", request.Operation, protocol.BeginModelUpload)
+		return fmt.Errorf("operation %d does not fit the action: a model is proposed with operation %d",
+			request.Operation, protocol.BeginModelUpload)
 	case isUpload:
 		session.modelUpload = &ModelUpload{action: action}
 		session.respond(&protocol.Response{})

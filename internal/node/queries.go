@@ -50,14 +50,18 @@ func (session *Session) findEnrollment() *protocol.Enrollment {
 		return nil
 	}
 	workstation := &state.Membership.Workstations[id]
-	return &protocol.Enrollment{ID: id, Name: workstation.Name, Hospital: workstation.Hospital, MaxSampleCount: workstation.MaxSampleCount}
+	return &protocol.Enrollment{
+		ID: id, Name: workstation.Name, Hospital: workstation.Hospital, MaxSampleCount: workstation.MaxSampleCount,
+	}
 }
 
 func (session *Session) answerRoster() {
 	node, state := session.node, session.node.state
 	switch roundNumber := session.pending.Round; {
 	case roundNumber < state.Domain.Round:
-		session.respondFromEndedRound(func(_ int64, _ [][]byte, result *auditlog.RoundResult, _ string) *protocol.Response {
+		session.respondFromEndedRound(func(
+			_ int64, _ [][]byte, result *auditlog.RoundResult, _ string,
+		) *protocol.Response {
 			return refuseAfterResult(result)
 		})
 	case roundNumber == state.Domain.Round && state.Roster != nil:
@@ -82,13 +86,17 @@ func (session *Session) answerResult() {
 			return
 		}
 	}
-	session.respondFromEndedRound(func(start int64, entries [][]byte, _ *auditlog.RoundResult, checkpoint string) *protocol.Response {
+	session.respondFromEndedRound(func(
+		start int64, entries [][]byte, _ *auditlog.RoundResult, checkpoint string,
+	) *protocol.Response {
 		return node.addProof(protocol.Response{}, start+int64(len(entries))-1, checkpoint)
 	})
 }
 
 // respondFromEndedRound calls build outside the event loop with the entries of the requested round, up to its result.
-func (session *Session) respondFromEndedRound(build func(start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string) *protocol.Response) {
+func (session *Session) respondFromEndedRound(
+	build func(start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string) *protocol.Response,
+) {
 	node, roundNumber := session.node, session.pending.Round
 	if roundNumber == 0 {
 		session.refuse(protocol.RefusalInvalid, "round is 0, expected 1 or more")
@@ -138,7 +146,8 @@ func (session *Session) answerArtifact() {
 func (session *Session) answerEntries() {
 	node, request := session.node, session.pending
 	if request.Start < 0 || request.Start >= request.End {
-		session.refuse(protocol.RefusalInvalid, "start is %d and end is %d, expected 0 <= start < end", request.Start, request.End)
+		session.refuse(protocol.RefusalInvalid, "start is %d and end is %d, expected 0 <= start < end",
+			request.Start, request.End)
 		return
 	}
 	if size := node.log.GetCompleteSize(); request.Start < size {

@@ -1,12 +1,12 @@
 package node
 
 import (
-	"tavora.example/fedledger/internal/aggregator"
-	"tavora.example/fedledger/internal/custody"
-	"tavora.example/fedledger/internal/deadline"
-	"tavora.example/fedledger/internal/escrow"
-	"tavora.example/fedledger/internal/gateway"
+	"tavora.example/fedledger/internal/node/aggregator"
+	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/node/deadline"
+	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
 // roles is what a validator does in one round besides ordering.
@@ -39,15 +39,28 @@ func (node *Node) startRoles() {
 		return
 	}
 	custodian := custody.New(custody.Config{
-		Host: node.Host, Store: node.Store, Key: node.Key, ShareKey: node.findShareKey(state.Membership.Hospitals[self].ShareKey),
-		State: state, Self: self, OnStored: func() { node.requestUpdate(0) },
+		Host:     node.Host,
+		Store:    node.Store,
+		Key:      node.Key,
+		ShareKey: node.findShareKey(state.Membership.Hospitals[self].ShareKey),
+		State:    state,
+		Self:     self,
+		OnStored: func() { node.requestUpdate(0) },
 	})
 	node.roles = &roles{
 		self:      self,
 		custodian: custodian,
 		aggregator: aggregator.New(aggregator.Config{
-			Host: node.Host, Ledger: node.ledger, Peers: node.peers, Custodian: custodian, Artifacts: node.artifacts, State: state,
-			Logger: node.Logger, Statistics: &node.getCurrentRecord().RoundStatistics, Self: self, RequestUpdate: node.requestUpdate,
+			Host:          node.Host,
+			Ledger:        node.ledger,
+			Peers:         node.peers,
+			Custodian:     custodian,
+			Artifacts:     node.artifacts,
+			State:         state,
+			Logger:        node.Logger,
+			Statistics:    &node.getCurrentRecord().RoundStatistics,
+			Self:          self,
+			RequestUpdate: node.requestUpdate,
 			TimeoutFactor: node.TimeoutFactor,
 		}),
 	}
@@ -57,7 +70,8 @@ func (node *Node) findShareKey(publicKey escrow.PublicShareKey) *escrow.PrivateS
 	if index := node.findShareKeyIndex(publicKey); index >= 0 {
 		return node.ShareKeys[index]
 	}
-	node.Logger.Warn("the share key that the ledger names is missing, so this validator holds no shares until it has announced a new one", "round", node.state.Domain.Round)
+	node.Logger.Warn("the share key that the ledger names is missing, so this validator holds no shares until it has "+
+		"announced a new one", "round", node.state.Domain.Round)
 	return nil
 }
 

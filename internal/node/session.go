@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"tavora.example/fedledger/internal/gateway"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/logstore"
+	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
 )
@@ -56,7 +56,8 @@ func (session *Session) HandleRequest(request *protocol.Request, reply func(*pro
 		reply(protocol.Refuse(protocol.RefusalInvalid, "another request is pending on this connection"))
 		return
 	}
-	session.pending, session.upload = &pendingRequest{Request: request, reply: reply, logSize: session.node.state.Frontier.Size}, nil
+	session.pending = &pendingRequest{Request: request, reply: reply, logSize: session.node.state.Frontier.Size}
+	session.upload = nil
 	session.takeModelUpload()
 	session.pending.route = routes[session.pending.Operation]
 	session.advance()
@@ -146,7 +147,9 @@ func (session *Session) respondFromWorker(build func(checkpoint string) *protoco
 func (session *Session) respondWithProof(index int64, response protocol.Response) {
 	if node := session.node; node.isCertified(index) {
 		session.pending.responseSize.Bytes = len(response.Opening) + len(response.Roster)
-		session.respondFromWorker(func(checkpoint string) *protocol.Response { return node.addProof(response, index, checkpoint) })
+		session.respondFromWorker(func(checkpoint string) *protocol.Response {
+			return node.addProof(response, index, checkpoint)
+		})
 	}
 }
 
@@ -155,7 +158,8 @@ func (node *Node) addProof(response protocol.Response, index int64, checkpoint s
 	var err error
 	switch response.Proof, err = node.log.Prove(index, checkpoint); {
 	case errors.Is(err, logstore.ErrAbsent):
-		return protocol.Refuse(protocol.RefusalUnavailable, "the validator is still fetching the log after entry %d", index)
+		return protocol.Refuse(protocol.RefusalUnavailable, "the validator is still fetching the log after entry %d",
+			index)
 	case err != nil:
 		panic(&store.Failure{Operation: "prove a log entry", Cause: err})
 	}

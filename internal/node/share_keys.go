@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -29,7 +29,9 @@ type shareKeyRotation struct {
 }
 
 func (node *Node) findShareKeyIndex(publicKey escrow.PublicShareKey) int {
-	return slices.IndexFunc(node.ShareKeys, func(key *escrow.PrivateShareKey) bool { return key.GetPublicKey() == publicKey })
+	return slices.IndexFunc(node.ShareKeys, func(key *escrow.PrivateShareKey) bool {
+		return key.GetPublicKey() == publicKey
+	})
 }
 
 // updateShareKeys takes the next step of a rotation: create a key, announce it, and delete the older ones once a round
@@ -39,7 +41,8 @@ func (node *Node) updateShareKeys() {
 	if node.roles == nil || node.ShareKeyStore == nil || rotation.isBusy {
 		return
 	}
-	hospital, announced := &state.Membership.Hospitals[node.roles.self], state.Governance.GetNextMembership().Hospitals[node.roles.self].ShareKey
+	hospital := &state.Membership.Hospitals[node.roles.self]
+	announced := state.Governance.GetNextMembership().Hospitals[node.roles.self].ShareKey
 	if rotation.candidate != nil && *rotation.candidate == hospital.ShareKey {
 		rotation.candidate = nil
 	}
@@ -50,9 +53,11 @@ func (node *Node) updateShareKeys() {
 		})
 		return
 	}
-	age := state.GetTime().Sub(time.UnixMilli(cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital.Name], node.Genesis.FoundedUnixMillis)))
+	age := state.GetTime().Sub(time.UnixMilli(cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital.Name],
+		node.Genesis.FoundedUnixMillis)))
 	// A routine rotation waits for a round with check-ins, so that it never makes an idle ledger produce a block.
-	isDue := announced == hospital.ShareKey && node.ShareKeyLifetime > 0 && age >= node.ShareKeyLifetime && len(state.CheckIns) > 0
+	isDue := announced == hospital.ShareKey && node.ShareKeyLifetime > 0 && age >= node.ShareKeyLifetime &&
+		len(state.CheckIns) > 0
 	switch {
 	case !isDue && node.findShareKeyIndex(announced) >= 0:
 	case rotation.candidate != nil:

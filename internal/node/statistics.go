@@ -22,7 +22,9 @@ type roundRecord struct {
 func (node *Node) getCurrentRecord() *roundRecord { return node.statistics[len(node.statistics)-1] }
 
 func (node *Node) beginStatistics() {
-	record := &roundRecord{RoundStatistics: protocol.RoundStatistics{Round: node.state.Domain.Round, OpenedAt: node.Host.Now()}}
+	record := &roundRecord{
+		RoundStatistics: protocol.RoundStatistics{Round: node.state.Domain.Round, OpenedAt: node.Host.Now()},
+	}
 	for _, count := range node.state.Directory.GetEligibleCounts() {
 		record.EligibleCount += count
 	}
@@ -43,10 +45,14 @@ func (node *Node) recordProgress() {
 	}
 	setOnce(&record.RosterAt, now, state.Roster != nil)
 	setOnce(&record.ClosedAt, now, state.Phase == protocol.PhaseRecovery || state.Result != nil)
-	record.BatchCount, record.OrderedBytes, record.RecoveryMessageCount = len(state.Batches), state.OrderedBytes, state.CountRecoveryMessages()
+	record.BatchCount, record.OrderedBytes, record.RecoveryMessageCount = len(state.Batches), state.OrderedBytes,
+		state.CountRecoveryMessages()
 	record.ViewChangeCount = node.ledger.GetStatus().ViewChangeCount - record.firstViewChangeCount
 	if state.Result != nil {
-		record.result, record.resultIndex, record.Outcome, record.EndedAt = state.Result, state.ResultIndex, state.Result.Outcome, now
+		record.result = state.Result
+		record.resultIndex = state.ResultIndex
+		record.Outcome = state.Result.Outcome
+		record.EndedAt = now
 	}
 }
 
@@ -58,7 +64,8 @@ func (node *Node) updateStatistics() {
 	}
 	for _, record := range node.statistics {
 		if result := record.result; result != nil && record.ServedAt.IsZero() {
-			hasArtifacts := result.Outcome != auditlog.OutcomePublished || node.artifacts.Has(result.AggregateDigest) && node.artifacts.Has(result.ModelDigest)
+			hasArtifacts := result.Outcome != auditlog.OutcomePublished ||
+				node.artifacts.Has(result.AggregateDigest) && node.artifacts.Has(result.ModelDigest)
 			setOnce(&record.ServedAt, node.Host.Now(), hasArtifacts && node.isCertified(record.resultIndex))
 		}
 	}
@@ -75,9 +82,17 @@ func (node *Node) GetStatus() *protocol.Status {
 	state, ledgerStatus := node.state, node.ledger.GetStatus()
 	_, checkpointSize := node.certifier.GetLatest()
 	status := &protocol.Status{
-		IsReady: node.isReady(), Time: node.Host.Now(),
-		Epoch: state.Domain.Epoch, View: ledgerStatus.View, Height: state.Height, Leader: ledgerStatus.Leader, Quorum: state.Committee.GetQuorum(),
-		Round: state.Domain.Round, Phase: state.Phase, LogSize: state.Frontier.Size, CheckpointSize: checkpointSize,
+		IsReady:         node.isReady(),
+		Time:            node.Host.Now(),
+		Epoch:           state.Domain.Epoch,
+		View:            ledgerStatus.View,
+		Height:          state.Height,
+		Leader:          ledgerStatus.Leader,
+		Quorum:          state.Committee.GetQuorum(),
+		Round:           state.Domain.Round,
+		Phase:           state.Phase,
+		LogSize:         state.Frontier.Size,
+		CheckpointSize:  checkpointSize,
 		MedianBatchTime: node.peers.GetMedianBatchTime(state.Committee, node.getPeerStatus().BatchTime),
 	}
 	if node.conflict != nil {
@@ -89,7 +104,10 @@ func (node *Node) GetStatus() *protocol.Status {
 			status.Hospital, peer = hospital.Name, node.getPeerStatus()
 		}
 		status.Peers = append(status.Peers, protocol.PeerHealth{
-			Hospital: hospital.Name, IsConnected: node.peers.IsConnected(hospital.Key), Round: peer.Round, Height: peer.Height,
+			Hospital:        hospital.Name,
+			IsConnected:     node.peers.IsConnected(hospital.Key),
+			Round:           peer.Round,
+			Height:          peer.Height,
 			ProtocolVersion: node.peerVersions[hospital.Key].version,
 		})
 	}

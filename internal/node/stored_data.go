@@ -1,7 +1,7 @@
 package node
 
 import (
-	"tavora.example/fedledger/internal/logstore"
+	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
 )

@@ -20,8 +20,10 @@ func (session *Session) advanceSubmission() {
 	case request.Round > state.Domain.Round:
 	case request.Round < state.Domain.Round:
 		session.answerFromEndedRound(state.Membership.Workstations[workstation].Name)
-	case isCheckIn && isAdmitted && state.CheckIns[workstation].ComputeDigest(state.Domain) != request.CheckIn.ComputeDigest(state.Domain):
-		session.refuse(protocol.RefusalInvalid, "workstation %d has checked in for round %d with other secrets", workstation, request.Round)
+	case isCheckIn && isAdmitted &&
+		state.CheckIns[workstation].ComputeDigest(state.Domain) != request.CheckIn.ComputeDigest(state.Domain):
+		session.refuse(protocol.RefusalInvalid, "workstation %d has checked in for round %d with other secrets",
+			workstation, request.Round)
 	case isCheckIn && isAdmitted:
 		session.respond(&protocol.Response{})
 	case isCredited:
@@ -30,9 +32,11 @@ func (session *Session) advanceSubmission() {
 		session.refuse(protocol.RefusalLate, "the roster of round %d is sealed", request.Round)
 	case !isCheckIn && state.Phase == protocol.PhaseCheckIn:
 	case request.Operation == protocol.GetReceipt && !isAdmitted:
-		session.refuse(protocol.RefusalLate, "the roster of round %d was sealed without workstation %d", request.Round, workstation)
+		session.refuse(protocol.RefusalLate, "the roster of round %d was sealed without workstation %d",
+			request.Round, workstation)
 	case !isCheckIn && !isAdmitted:
-		session.refuse(protocol.RefusalInvalid, "workstation %d is not on the roster of round %d", workstation, request.Round)
+		session.refuse(protocol.RefusalInvalid, "workstation %d is not on the roster of round %d",
+			workstation, request.Round)
 	case state.Phase == protocol.PhaseRecovery:
 		session.refuse(protocol.RefusalLate, "round %d closed without this update", request.Round)
 	case request.Operation != protocol.GetReceipt && !request.isForwarded:
@@ -47,7 +51,8 @@ func (session *Session) forwardToGateway(workstation uint32, roles *roles) {
 		session.withdrawMember()
 		session.gateway = roles.gateway
 	} else if session.gateway != roles.gateway || session.member == nil {
-		session.refuse(protocol.RefusalUnavailable, "this connection has no upload in progress for round %d", request.Round)
+		session.refuse(protocol.RefusalUnavailable, "this connection has no upload in progress for round %d",
+			request.Round)
 		return
 	}
 	switch request.Operation {
@@ -74,8 +79,11 @@ func (session *Session) forwardToGateway(workstation uint32, roles *roles) {
 // answerFromEndedRound gives the workstation called name its receipt, or the reason why it has none.
 func (session *Session) answerFromEndedRound(name string) {
 	node, request := session.node, session.pending
-	session.respondFromEndedRound(func(start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string) *protocol.Response {
-		if offset := auditlog.FindContribution(entries, name); offset >= 0 && request.Operation != protocol.SubmitCheckIn {
+	session.respondFromEndedRound(func(
+		start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string,
+	) *protocol.Response {
+		if offset := auditlog.FindContribution(entries, name); offset >= 0 &&
+			request.Operation != protocol.SubmitCheckIn {
 			return node.addProof(protocol.Response{}, start+int64(offset), checkpoint)
 		}
 		if request.Operation == protocol.GetReceipt {

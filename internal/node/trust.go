@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/safety"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )

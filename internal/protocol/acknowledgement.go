@@ -34,7 +34,9 @@ func ComputeAcknowledgementDigest(domain wire.Domain, subject wire.Digest, accep
 }
 
 // VerifyAcknowledgements requires a quorum of acknowledgements of subject in round.
-func VerifyAcknowledgements(committee *identity.Committee, round uint64, subject wire.Digest, acknowledgements []Acknowledgement) error {
+func VerifyAcknowledgements(
+	committee *identity.Committee, round uint64, subject wire.Digest, acknowledgements []Acknowledgement,
+) error {
 	attestations := make([]identity.Attestation, len(acknowledgements))
 	for position, acknowledgement := range acknowledgements {
 		attestations[position] = acknowledgement.Attestation

@@ -3,9 +3,9 @@ package protocol
 import (
 	"encoding/binary"
 
-	"tavora.example/fedledger/internal/field"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/merkle"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/merkle"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -58,7 +58,9 @@ func ComputeBatchBinding(domain wire.Domain, challenge wire.Digest, fingerprint 
 }
 
 // ComputeContributionDigest returns what a workstation signs. Its log entry holds all the inputs.
-func ComputeContributionDigest(domain wire.Domain, sampleCount uint32, updateDigest, batchBinding wire.Digest) wire.Digest {
+func ComputeContributionDigest(
+	domain wire.Domain, sampleCount uint32, updateDigest, batchBinding wire.Digest,
+) wire.Digest {
 	return domain.Hash("contribution", sampleCount, updateDigest, batchBinding)
 }
 

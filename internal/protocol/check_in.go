@@ -1,9 +1,9 @@
 package protocol
 
 import (
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/merkle"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/merkle"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -20,7 +20,8 @@ type CheckIn struct {
 
 // ComputeDigest returns what the workstation signs.
 func (checkIn *CheckIn) ComputeDigest(domain wire.Domain) wire.Digest {
-	return domain.Hash("check-in", checkIn.Workstation, checkIn.SampleCount, checkIn.Commitments, checkIn.CiphertextRoot)
+	return domain.Hash("check-in", checkIn.Workstation, checkIn.SampleCount, checkIn.Commitments,
+		checkIn.CiphertextRoot)
 }
 
 // BuildCiphertextTree commits to the encrypted shares of one check-in, in validator order.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"tavora.example/fedledger/internal/answer"
-	"tavora.example/fedledger/internal/mask"
+	"tavora.example/fedledger/internal/secagg/answer"
+	"tavora.example/fedledger/internal/secagg/mask"
 )
 
 // QuestionSet derives the questions of one investigation. It is immutable.

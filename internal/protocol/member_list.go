@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"tavora.example/fedledger/internal/escrow"
-	"tavora.example/fedledger/internal/mask"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/mask"
 )
 
 // A member is a little-endian workstation ID (4 bytes) and hospital index (2 bytes), then its mask public key.

@@ -1,11 +1,11 @@
 package protocol
 
 import (
-	"tavora.example/fedledger/internal/dispersal"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/mask"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/dispersal"
+	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/wire"
 )
 

@@ -43,7 +43,8 @@ func requireEachFieldSigned[T any](t *testing.T, computeDigest func(*T, wire.Dom
 	original := computeDigest(&signed.Value, signed.Domain)
 	visitNumbers(root, "", func(path string, number reflect.Value) {
 		number.SetUint(1)
-		if isSigned := computeDigest(&signed.Value, signed.Domain) != original; isSigned == slices.Contains(excluded, path) {
+		if isSigned := computeDigest(&signed.Value,
+			signed.Domain) != original; isSigned == slices.Contains(excluded, path) {
 			t.Fatalf("%T: %s is signed: %t, expected the opposite", signed.Value, path, isSigned)
 		}
 		number.SetUint(0)
@@ -72,7 +73,8 @@ func TestEachFieldIsSigned(t *testing.T) {
 		Fingerprint             []byte
 	}
 	requireEachFieldSigned(t, func(value *contribution, domain wire.Domain) wire.Digest {
-		return ComputeContributionDigest(domain, value.SampleCount, value.UpdateDigest, ComputeBatchBinding(domain, value.Challenge, value.Fingerprint))
+		return ComputeContributionDigest(domain, value.SampleCount, value.UpdateDigest,
+			ComputeBatchBinding(domain, value.Challenge, value.Fingerprint))
 	})
 }
 

@@ -31,5 +31,7 @@ func (refusal *Refusal) Error() string { return string(refusal.Code) + ": " + re
 // Refuse returns a response that refuses a request.
 func Refuse(code RefusalCode, format string, arguments ...any) *Response {
 	// An argument may quote raw input, and wire.Decode would reject the whole response for invalid UTF-8.
-	return &Response{Refusal: &Refusal{Code: code, Reason: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "\uFFFD")}}
+	return &Response{
+		Refusal: &Refusal{Code: code, Reason: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "\uFFFD")},
+	}
 }

@@ -3,9 +3,9 @@ package protocol
 import (
 	"time"
 
-	"tavora.example/fedledger/internal/answer"
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/secagg/answer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -59,9 +59,9 @@ const (
 	GetProposedModel
 	// ListModels returns Models, oldest first.
 	ListModels
-	// GetStanding waits until Round has ended, and returns what the workstation owes for it. If that is an answer, Proof
-	// is of the investigation entry, with Roster; for refutations, AnswerProof is set too. Otherwise Proof is of the
-	// entry that releases the workstation, with Opening if that is a round_open entry.
+	// GetStanding waits until Round has ended, and returns what the workstation owes for it. If that is an answer,
+	// Proof is of the investigation entry, with Roster; for refutations, AnswerProof is set too. Otherwise Proof is of
+	// the entry that releases the workstation, with Opening if that is a round_open entry.
 	GetStanding
 	// SubmitAnswer carries Answer. It waits until the ledger needs none, and then responds like GetStanding.
 	SubmitAnswer

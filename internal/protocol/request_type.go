@@ -3,8 +3,8 @@ package protocol
 import (
 	"fmt"
 
-	"tavora.example/fedledger/internal/answer"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/secagg/answer"
 	"tavora.example/fedledger/internal/wire"
 )
 

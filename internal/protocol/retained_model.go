@@ -7,7 +7,8 @@ type RetainedModel struct {
 	// Round is the round at whose end the model became the global one, or 0 for that of the genesis file.
 	Round  uint64      `json:"round"`
 	Digest wire.Digest `json:"model_digest"`
-	// Manifest is the digest of the artifact that encodes the model's rules. It is zero if format version 1 has lost it.
+	// Manifest is the digest of the artifact that encodes the model's rules. It is zero if format version 1 has lost
+	// it.
 	Manifest wire.Digest `json:"manifest_digest,omitzero"`
 	// UnixMillis is the agreed time at the end of Round.
 	UnixMillis int64 `json:"unix_millis"`

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/field"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -36,7 +36,8 @@ func (state *State) creditBatch(certificate *protocol.BatchCertificate) {
 	state.completedCounts[manifest.Commitment.Hospital] += len(members)
 	challenge := manifest.Commitment.ComputeChallenge(state.Domain)
 	for position, member := range members {
-		workstation, countersignature := &state.Membership.Workstations[member.Workstation], &manifest.Countersignatures[position]
+		workstation := &state.Membership.Workstations[member.Workstation]
+		countersignature := &manifest.Countersignatures[position]
 		sampleCount := state.CheckIns[member.Workstation].SampleCount
 		state.creditedSampleCount += uint64(sampleCount)
 		state.creditIndexes[member.Workstation] = state.appendEntry(auditlog.Contribution{
@@ -55,12 +56,14 @@ func (state *State) creditBatch(certificate *protocol.BatchCertificate) {
 func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.BatchManifest) error {
 	members, limit := manifest.Commitment.Members, context.Membership.Settings.MaxBatchSize
 	if len(members) == 0 || len(members) > limit || len(manifest.Countersignatures) != len(members) {
-		return fmt.Errorf("batch has %d members and %d countersignatures, expected 1 to %d of each", len(members), len(manifest.Countersignatures), limit)
+		return fmt.Errorf("batch has %d members and %d countersignatures, expected 1 to %d of each",
+			len(members), len(manifest.Countersignatures), limit)
 	}
 	for index, member := range members {
 		position, isFound := roster.FindPosition(member.Workstation)
 		if !isFound || roster.Members[position].Hospital != manifest.Commitment.Hospital {
-			return fmt.Errorf("workstation %d is not on the roster for hospital %d", member.Workstation, manifest.Commitment.Hospital)
+			return fmt.Errorf("workstation %d is not on the roster for hospital %d",
+				member.Workstation, manifest.Commitment.Hospital)
 		}
 		if index > 0 && member.Workstation <= members[index-1].Workstation {
 			return fmt.Errorf("workstation %d is repeated or out of order", member.Workstation)
@@ -77,7 +80,8 @@ func (context *Context) FindInvalidCountersignatures(roster *Roster, manifest *p
 	var malformed []int
 	for index, member := range manifest.Commitment.Members {
 		countersignature := &manifest.Countersignatures[index]
-		if len(countersignature.Fingerprint) != 4*context.Layout.GetFingerprintLength() || !field.IsCanonical(countersignature.GetFingerprint()) {
+		if len(countersignature.Fingerprint) != 4*context.Layout.GetFingerprintLength() ||
+			!field.IsCanonical(countersignature.GetFingerprint()) {
 			malformed = append(malformed, index)
 		}
 		sampleCount := roster.CheckIns[roster.positions[member.Workstation]].SampleCount
@@ -101,7 +105,8 @@ func (context *Context) CheckShard(manifest *protocol.BatchManifest, index int, 
 	if err := context.Layout.VerifyShard(context.Domain, manifest.Commitment.Root, index, shard, proof); err != nil {
 		return err
 	}
-	if !context.Layout.MatchesFingerprint(manifest.Commitment.ComputeChallenge(context.Domain), index, shard, manifest.SumFingerprints()) {
+	if !context.Layout.MatchesFingerprint(manifest.Commitment.ComputeChallenge(context.Domain), index, shard,
+		manifest.SumFingerprints()) {
 		return fmt.Errorf("shard %d does not match the members' fingerprints", index)
 	}
 	return nil

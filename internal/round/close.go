@@ -2,10 +2,10 @@ package round
 
 import (
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/canonical"
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // Closure is the final outcome of the uploads of a round that may be unmasked. It is immutable.
@@ -65,7 +65,10 @@ func (state *State) countResultVote(author uint16, result protocol.Result) {
 	}
 	if matchCount >= state.Committee.GetQuorum() {
 		state.endRound(auditlog.RoundResult{
-			Outcome: auditlog.OutcomePublished, AggregateDigest: result.Aggregate, ModelDigest: result.Model, IsModelApplied: result.IsModelApplied,
+			Outcome:         auditlog.OutcomePublished,
+			AggregateDigest: result.Aggregate,
+			ModelDigest:     result.Model,
+			IsModelApplied:  result.IsModelApplied,
 		})
 	}
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // ErrEndedForChange is the abort reason of an idle round that ends so that a change can take effect.
-var ErrEndedForChange = errors.New("no workstation had checked in, so the round ended early to apply a governance change")
+var ErrEndedForChange = errors.New("no workstation had checked in, so the round ended early to apply a governance " +
+	"change")
 
 // getMaxArtifactBytes returns the size of a model or an aggregate of manifest, whichever is larger.
 func getMaxArtifactBytes(manifest *model.Manifest) int {
@@ -30,7 +31,8 @@ func (snapshot *Snapshot) getMaxArtifactBytes() int {
 }
 
 func (state *State) executeGovernance(payload *protocol.Payload) {
-	for _, entry := range state.Governance.Execute(int(payload.Author), decodeValidated[governance.Submission](payload)) {
+	for _, entry := range state.Governance.Execute(int(payload.Author),
+		decodeValidated[governance.Submission](payload)) {
 		state.appendEntry(entry)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tavora.example/fedledger/internal/migration"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/migration"
 )
 
 // IsMigrating reports that protocol version 1 opened the round. Such a state follows the log and the height, and has

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/mask"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -68,7 +68,8 @@ func (state *State) sealRoster() {
 	roster.Bytes = wire.Encode(roster.Roster)
 	digest := wire.HashBytes(roster.Bytes)
 	roster.Graph = mask.NewGraph(state.Domain, digest, state.Snapshot.Model, roster.Members)
-	if err := state.checkUnmaskingIsSafe(roster, slices.Repeat([]bool{true}, len(roster.Members)), "checked in"); err != nil {
+	if err := state.checkUnmaskingIsSafe(roster, slices.Repeat([]bool{true}, len(roster.Members)),
+		"checked in"); err != nil {
 		state.abortRound(err)
 		return
 	}

@@ -7,12 +7,12 @@ import (
 
 	"pgregory.net/rapid"
 
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -54,24 +54,38 @@ func (fixture *fixture) executeQuorum(kind protocol.PayloadKind, body any) {
 
 func (fixture *fixture) acknowledge(subject wire.Digest, signers ...int) (acknowledgements []protocol.Acknowledgement) {
 	for _, signer := range signers {
-		signature := fixture.keys[signer].Sign(protocol.ComputeAcknowledgementDigest(fixture.Domain, subject, protocol.Bitmap{1}))
-		acknowledgements = append(acknowledgements, protocol.Acknowledgement{Attestation: identity.Attestation{Signer: uint16(signer), Signature: signature}, Accepted: protocol.Bitmap{1}})
+		signature := fixture.keys[signer].Sign(protocol.ComputeAcknowledgementDigest(fixture.Domain, subject,
+			protocol.Bitmap{1}))
+		acknowledgements = append(acknowledgements, protocol.Acknowledgement{
+			Attestation: identity.Attestation{Signer: uint16(signer), Signature: signature},
+			Accepted:    protocol.Bitmap{1},
+		})
 	}
 	return acknowledgements
 }
 
 func (fixture *fixture) newGroup(workstation int, signers ...int) *protocol.Payload {
-	checkIn := protocol.CheckIn{Workstation: uint32(workstation), SampleCount: 1, Commitments: make([]byte, escrow.GetCommitmentsLength(fixture.Committee.GetThreshold()))}
+	checkIn := protocol.CheckIn{
+		Workstation: uint32(workstation),
+		SampleCount: 1,
+		Commitments: make([]byte, escrow.GetCommitmentsLength(fixture.Committee.GetThreshold())),
+	}
 	group := protocol.CheckInGroup{Hospital: uint16(workstation), CheckIns: []protocol.CheckIn{checkIn}}
-	return newPayload(0, protocol.PayloadCheckIns, protocol.CheckInCertificate{Group: group, Acknowledgements: fixture.acknowledge(group.ComputeDigest(fixture.Domain), signers...)})
+	return newPayload(0, protocol.PayloadCheckIns, protocol.CheckInCertificate{
+		Group: group, Acknowledgements: fixture.acknowledge(group.ComputeDigest(fixture.Domain), signers...),
+	})
 }
 
 func (fixture *fixture) newBatch(workstation int, signers ...int) *protocol.Payload {
 	manifest := protocol.BatchManifest{
-		Commitment:        protocol.BatchCommitment{Hospital: uint16(workstation), Members: []protocol.BatchMember{{Workstation: uint32(workstation)}}},
+		Commitment: protocol.BatchCommitment{
+			Hospital: uint16(workstation), Members: []protocol.BatchMember{{Workstation: uint32(workstation)}},
+		},
 		Countersignatures: []protocol.Countersignature{{Fingerprint: []byte{1, 2, 3, 4}}},
 	}
-	return newPayload(0, protocol.PayloadBatch, protocol.BatchCertificate{Manifest: manifest, Acknowledgements: fixture.acknowledge(manifest.ComputeDigest(fixture.Domain), signers...)})
+	return newPayload(0, protocol.PayloadBatch, protocol.BatchCertificate{
+		Manifest: manifest, Acknowledgements: fixture.acknowledge(manifest.ComputeDigest(fixture.Domain), signers...),
+	})
 }
 
 // newFixtureInPhase returns a round of 4 hospitals in which each workstation has completed the phases before phase.
@@ -108,7 +122,9 @@ func TestCertificatesNeedAQuorumOfDistinctSigners(t *testing.T) {
 
 func TestNoticesAndVotesCountOncePerAuthor(t *testing.T) {
 	for phase, kind := range map[protocol.Phase]protocol.PayloadKind{
-		protocol.PhaseCheckIn: protocol.PayloadRosterNotice, protocol.PhaseSubmit: protocol.PayloadDropoutNotice, protocol.PhaseRecovery: protocol.PayloadResult,
+		protocol.PhaseCheckIn:  protocol.PayloadRosterNotice,
+		protocol.PhaseSubmit:   protocol.PayloadDropoutNotice,
+		protocol.PhaseRecovery: protocol.PayloadResult,
 	} {
 		state := newFixtureInPhase(phase)
 		for index, author := range []int{0, 1, 1, 0, 1, 2} {
@@ -129,14 +145,16 @@ func TestNoticesAndVotesCountOncePerAuthor(t *testing.T) {
 
 func TestResultNeedsMatchingVotesAndALateBatchIsVoid(t *testing.T) {
 	state := newFixtureInPhase(protocol.PhaseRecovery)
-	state.execute(state.newBatch(3, 0, 1, 2), newPayload(3, protocol.PayloadResult, protocol.Result{IsModelApplied: true}))
+	state.execute(state.newBatch(3, 0, 1, 2),
+		newPayload(3, protocol.PayloadResult, protocol.Result{IsModelApplied: true}))
 	for author := range 3 {
 		if state.Result != nil {
 			t.Fatalf("the round ended with %d matching votes", author)
 		}
 		state.execute(newPayload(author, protocol.PayloadResult, protocol.Result{}))
 	}
-	if result := state.Result; result == nil || result.IsModelApplied || result.ContributionCount != 3 || result.DropoutCount != 1 {
+	if result := state.Result; result == nil || result.IsModelApplied || result.ContributionCount != 3 ||
+		result.DropoutCount != 1 {
 		t.Fatalf("result is %+v, expected the majority's, with 3 contributions and 1 dropout", result)
 	}
 }
@@ -165,9 +183,12 @@ func TestFalseClocksKeepTheAgreedTimeInTheHonestRange(t *testing.T) {
 func FuzzExecutePayload(f *testing.F) {
 	state := newFixture(4)
 	for _, payload := range []*protocol.Payload{
-		state.newGroup(0, 0, 1, 2), state.newBatch(0, 0, 1, 2), newPayload(0, protocol.PayloadDropoutNotice, protocol.Notice{UnixMillis: math.MaxInt64}),
-		newPayload(0, protocol.PayloadRecovery, protocol.Recovery{Shares: make([]byte, 33)}), newPayload(0, protocol.PayloadResult, protocol.Result{}),
-		newPayload(0, protocol.PayloadEquivocation, protocol.Equivocation{Offender: 3}), newPayload(0, protocol.PayloadEquivocation, protocol.Equivocation{Offender: 4}),
+		state.newGroup(0, 0, 1, 2), state.newBatch(0, 0, 1, 2),
+		newPayload(0, protocol.PayloadDropoutNotice, protocol.Notice{UnixMillis: math.MaxInt64}),
+		newPayload(0, protocol.PayloadRecovery, protocol.Recovery{Shares: make([]byte, 33)}),
+		newPayload(0, protocol.PayloadResult, protocol.Result{}),
+		newPayload(0, protocol.PayloadEquivocation, protocol.Equivocation{Offender: 3}),
+		newPayload(0, protocol.PayloadEquivocation, protocol.Equivocation{Offender: 4}),
 		newPayload(0, protocol.PayloadRosterNotice, nil), newPayload(0, protocol.PayloadGovernance, nil),
 	} {
 		f.Add(uint8(payload.Kind), payload.Body)
@@ -179,8 +200,10 @@ func FuzzExecutePayload(f *testing.F) {
 		}
 		for phase := protocol.PhaseCheckIn; phase <= protocol.PhaseRecovery; phase++ {
 			target := newFixtureInPhase(phase)
-			if target.execute(slices.Repeat([]*protocol.Payload{payload}, 4)...); target.Phase != phase || target.Result != nil || len(target.Batches) != target.CountCredits() {
-				t.Fatalf("phase %v became %v, with result %+v, %d batches and %d credits", phase, target.Phase, target.Result, len(target.Batches), target.CountCredits())
+			if target.execute(slices.Repeat([]*protocol.Payload{payload}, 4)...); target.Phase != phase ||
+				target.Result != nil || len(target.Batches) != target.CountCredits() {
+				t.Fatalf("phase %v became %v, with result %+v, %d batches and %d credits",
+					phase, target.Phase, target.Result, len(target.Batches), target.CountCredits())
 			}
 		}
 	})

@@ -7,8 +7,8 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/migration"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -39,7 +39,8 @@ type Snapshot struct {
 	// Published lists the published rounds that are still retained, oldest first.
 	Published  []PublishedRound
 	Governance governance.State
-	// Departed lists the validators of Certifier that are not in Membership. The epoch's proof may need their signatures.
+	// Departed lists the validators of Certifier that are not in Membership. The epoch's proof may need their
+	// signatures.
 	Departed []auditlog.EpochValidator
 	// Models is read through ListModels.
 	Models []protocol.RetainedModel `cbor:",omitempty"`

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/dispersal"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/migration"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/migration"
+	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/wire"
 )
 

@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/escrow"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -28,17 +28,20 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 			if err := CheckGroupShape(committee, group); err != nil {
 				return err
 			}
-			return protocol.VerifyAcknowledgements(committee, payload.Round, group.ComputeDigest(domain), certificate.Acknowledgements)
+			return protocol.VerifyAcknowledgements(committee, payload.Round, group.ComputeDigest(domain),
+				certificate.Acknowledgements)
 		})
 	case protocol.PayloadBatch:
 		return validateBody(payload, func(certificate *protocol.BatchCertificate) error {
-			return protocol.VerifyAcknowledgements(committee, payload.Round, certificate.Manifest.ComputeDigest(domain), certificate.Acknowledgements)
+			return protocol.VerifyAcknowledgements(committee, payload.Round, certificate.Manifest.ComputeDigest(domain),
+				certificate.Acknowledgements)
 		})
 	case protocol.PayloadRosterNotice, protocol.PayloadDropoutNotice,
 		protocol.PayloadIdleNotice, protocol.PayloadFailureNotice:
 		return validateBody(payload, func(notice *protocol.Notice) error {
 			if notice.UnixMillis < 0 || notice.UnixMillis > auditlog.MaxUnixMillis {
-				return fmt.Errorf("notice time is %d ms, expected 0 to %d", notice.UnixMillis, int64(auditlog.MaxUnixMillis))
+				return fmt.Errorf("notice time is %d ms, expected 0 to %d",
+					notice.UnixMillis, int64(auditlog.MaxUnixMillis))
 			}
 			return nil
 		})
@@ -49,13 +52,16 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 	case protocol.PayloadEquivocation:
 		return validateBody(payload, func(equivocation *protocol.Equivocation) error {
 			if int(equivocation.Offender) >= len(committee.Keys) || len(equivocation.Evidence) > maxEvidenceBytes {
-				return fmt.Errorf("equivocation has offender %d and %d bytes of evidence, expected below %d and at most %d",
+				return fmt.Errorf("equivocation has offender %d and %d bytes of evidence, expected below %d and at "+
+					"most %d",
 					equivocation.Offender, len(equivocation.Evidence), len(committee.Keys), maxEvidenceBytes)
 			}
 			return nil
 		})
 	case protocol.PayloadGovernance:
-		return validateBody(payload, func(submission *governance.Submission) error { return submission.Action.Validate() })
+		return validateBody(payload, func(submission *governance.Submission) error {
+			return submission.Action.Validate()
+		})
 	default:
 		return fmt.Errorf("payload kind %d is unknown", payload.Kind)
 	}
@@ -75,14 +81,16 @@ func validateBody[T any](payload *protocol.Payload, validate func(*T) error) err
 
 // CheckGroupShape checks the sizes and indexes in group.
 func CheckGroupShape(committee *identity.Committee, group *protocol.CheckInGroup) error {
-	if count := len(group.CheckIns); count == 0 || count > protocol.MaxGroupSize || int(group.Hospital) >= len(committee.Keys) {
+	if count := len(group.CheckIns); count == 0 || count > protocol.MaxGroupSize ||
+		int(group.Hospital) >= len(committee.Keys) {
 		return fmt.Errorf("group has %d check-ins of hospital %d, expected 1 to %d of a hospital below %d",
 			count, group.Hospital, protocol.MaxGroupSize, len(committee.Keys))
 	}
 	expected := escrow.GetCommitmentsLength(committee.GetThreshold())
 	for _, checkIn := range group.CheckIns {
 		if len(checkIn.Commitments) != expected {
-			return fmt.Errorf("check-in of workstation %d has %d bytes of commitments, expected %d", checkIn.Workstation, len(checkIn.Commitments), expected)
+			return fmt.Errorf("check-in of workstation %d has %d bytes of commitments, expected %d",
+				checkIn.Workstation, len(checkIn.Commitments), expected)
 		}
 	}
 	return nil
@@ -91,11 +99,15 @@ func CheckGroupShape(committee *identity.Committee, group *protocol.CheckInGroup
 // GetCheckInClaim checks checkIn against the enrollment of hospital and returns the signature to verify.
 func (context *Context) GetCheckInClaim(hospital int, checkIn *protocol.CheckIn) (identity.Claim, error) {
 	if context.Directory.GetEligibleHospital(checkIn.Workstation) != hospital {
-		return identity.Claim{}, fmt.Errorf("workstation %d is not an eligible workstation of hospital %d", checkIn.Workstation, hospital)
+		return identity.Claim{}, fmt.Errorf("workstation %d is not an eligible workstation of hospital %d",
+			checkIn.Workstation, hospital)
 	}
 	workstation := &context.Membership.Workstations[checkIn.Workstation]
 	if checkIn.SampleCount == 0 || checkIn.SampleCount > workstation.MaxSampleCount {
-		return identity.Claim{}, fmt.Errorf("sample count is %d, expected 1 to %d", checkIn.SampleCount, workstation.MaxSampleCount)
+		return identity.Claim{}, fmt.Errorf("sample count is %d, expected 1 to %d",
+			checkIn.SampleCount, workstation.MaxSampleCount)
 	}
-	return identity.Claim{Key: workstation.Key, Digest: checkIn.ComputeDigest(context.Domain), Signature: checkIn.Signature}, nil
+	return identity.Claim{
+		Key: workstation.Key, Digest: checkIn.ComputeDigest(context.Domain), Signature: checkIn.Signature,
+	}, nil
 }

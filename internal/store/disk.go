@@ -129,7 +129,8 @@ func (disk *Disk) open(directory string) (err error) {
 		return errors.Join(err, disk.database.Close())
 	}
 	// Pebble starts the first log of a new database in its oldest format. Flush replaces that log.
-	// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as durable.
+	// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as
+	// durable.
 	err = errors.Join(disk.startNumbering(), disk.database.Flush(), disk.saveBatchCount(),
 		disk.removeTemporaryFiles(), disk.syncDirectory(disk.blobDirectory))
 	if err != nil {
@@ -196,7 +197,9 @@ func (disk *Disk) Write(batch *Batch) { disk.write(batch, pebble.NoSync) }
 func (disk *Disk) WriteSynced(batch *Batch) { disk.write(batch, pebble.Sync) }
 
 func (disk *Disk) write(batch *Batch, options *pebble.WriteOptions) {
-	if failure := disk.runGuarded("write records", func() error { return disk.commit(batch, options) }); failure != nil {
+	if failure := disk.runGuarded("write records", func() error {
+		return disk.commit(batch, options)
+	}); failure != nil {
 		panic(failure)
 	}
 }

@@ -42,7 +42,8 @@ func findFileData(t *testing.T, files *vfs.MemFS, directory, suffix string) (lar
 	directory = files.PathJoin(testDirectory, directory)
 	names, _ := files.List(directory)
 	for _, name := range names {
-		if data, _ := files.UnsafeGetFileDataBuffer(files.PathJoin(directory, name)); strings.HasSuffix(name, suffix) && len(data) > len(largest) {
+		if data, _ := files.UnsafeGetFileDataBuffer(files.PathJoin(directory, name)); strings.HasSuffix(name, suffix) &&
+			len(data) > len(largest) {
 			largest = data
 		}
 	}
@@ -81,7 +82,8 @@ func TestCrashInsideWriteBlobKeepsOneVersion(t *testing.T) {
 	var isRecording atomic.Bool
 	var crashes []*vfs.MemFS
 	disk := openTestDisk(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		for percent := 0; isRecording.Load() && strings.Contains(operation.Path, "blobs") && percent <= 100; percent += 50 {
+		for percent := 0; isRecording.Load() && strings.Contains(operation.Path, "blobs") &&
+			percent <= 100; percent += 50 {
 			crashes = append(crashes, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
 		}
 		return nil
@@ -119,7 +121,8 @@ func TestBlobFoundAfterRestartSurvivesPowerLoss(t *testing.T) {
 		t.Fatal(err)
 	}
 	parts := [][]byte{computeBlobHeader("renamed", []byte("content")), []byte("content")}
-	if err := errors.Join(writeAndSync(file, parts), file.Close(), files.Rename(temporaryPath, disk.getBlobPath("renamed"))); err != nil {
+	if err := errors.Join(writeAndSync(file, parts), file.Close(),
+		files.Rename(temporaryPath, disk.getBlobPath("renamed"))); err != nil {
 		t.Fatal(err)
 	}
 	restarted := openTestDisk(t, files)
@@ -155,7 +158,8 @@ func FuzzReadBlob(f *testing.F) {
 		if err := disk.replaceFile(disk.getBlobPath("blob"), bytes.Clone(content)); err != nil {
 			t.Fatal(err)
 		}
-		if data, isFound := disk.ReadBlob("blob"); isFound && !bytes.Equal(append(computeBlobHeader("blob", data), data...), content) {
+		if data, isFound := disk.ReadBlob("blob"); isFound &&
+			!bytes.Equal(append(computeBlobHeader("blob", data), data...), content) {
 			t.Errorf("accepted %x as %x", content, data)
 		}
 	})
@@ -242,7 +246,8 @@ func TestTornLastWriteNeverBlocksOpen(t *testing.T) {
 			clear(tail[:min(lostLength, len(tail))])
 			reopened := openTestDisk(t, crashed)
 			if actual := readRecords(reopened, "a", "z"); !maps.Equal(actual, expected) {
-				t.Errorf("%d bytes lost at offset %d: %d records, expected %d", lostLength, offset, len(actual), len(expected))
+				t.Errorf("%d bytes lost at offset %d: %d records, expected %d",
+					lostLength, offset, len(actual), len(expected))
 			}
 			closeTestDisk(t, reopened)
 		}
@@ -271,7 +276,8 @@ func TestFullDiskIsFailure(t *testing.T) {
 						for count := &confirmedCounts[index]; *count < 2000; *count++ {
 							isFull.CompareAndSwap(false, *count == 3)
 							disk.WriteBlob("blob", []byte("content"))
-							disk.WriteSynced(new(Batch).Set(NewKey("table", uint64(index), *count), makeRandomBytes(20_000)))
+							disk.WriteSynced(new(Batch).Set(NewKey("table", uint64(index), *count),
+								makeRandomBytes(20_000)))
 						}
 					})
 					if failure == nil || !errors.Is(failure, syscall.ENOSPC) {

@@ -27,7 +27,9 @@ type Memory struct {
 func NewMemory() *Memory {
 	const treeDegree = 8
 	records := btreemap.New[string, []byte](treeDegree, strings.Compare)
-	return &Memory{current: records, durable: records.Clone(), blobs: map[string][]byte{}, deletedBlobs: map[string][]byte{}}
+	return &Memory{
+		current: records, durable: records.Clone(), blobs: map[string][]byte{}, deletedBlobs: map[string][]byte{},
+	}
 }
 
 // Get implements Store.
@@ -143,8 +145,11 @@ func (memory *Memory) Clone() *Memory {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	return &Memory{
-		current: memory.current.Clone(), durable: memory.durable.Clone(), unsyncedBatches: slices.Clone(memory.unsyncedBatches),
-		blobs: maps.Clone(memory.blobs), deletedBlobs: maps.Clone(memory.deletedBlobs),
+		current:         memory.current.Clone(),
+		durable:         memory.durable.Clone(),
+		unsyncedBatches: slices.Clone(memory.unsyncedBatches),
+		blobs:           maps.Clone(memory.blobs),
+		deletedBlobs:    maps.Clone(memory.deletedBlobs),
 	}
 }
 

@@ -46,7 +46,9 @@ func closeTestDisk(t testingT, disk *Disk) {
 
 func newCrashableMemory(testingT) *crashableStore {
 	memory := NewMemory()
-	return &crashableStore{Store: memory, close: func() {}, crash: func(seed uint64) { memory.CrashKeeping(int(seed % 4)) }}
+	return &crashableStore{
+		Store: memory, close: func() {}, crash: func(seed uint64) { memory.CrashKeeping(int(seed % 4)) },
+	}
 }
 
 func newCrashableDisk(t testingT) *crashableStore {
@@ -54,7 +56,9 @@ func newCrashableDisk(t testingT) *crashableStore {
 	disk := openTestDisk(t, files)
 	subject := &crashableStore{Store: disk, close: func() { closeTestDisk(t, disk) }}
 	subject.crash = func(seed uint64) {
-		files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(seed%4) * 33, RNG: rand.New(rand.NewPCG(seed, 0))})
+		files = files.CrashClone(vfs.CrashCloneCfg{
+			UnsyncedDataPercent: int(seed%4) * 33, RNG: rand.New(rand.NewPCG(seed, 0)),
+		})
 		closeTestDisk(t, disk)
 		disk = openTestDisk(t, files)
 		subject.Store = disk
@@ -101,7 +105,8 @@ func TestRecordsMatchModelAcrossCrashes(t *testing.T) {
 						continue
 					}
 					// The longest value spans blocks of the write-ahead log, so that a crash can tear it.
-					value := bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, rapid.SampledFrom([]int{0, 9, 70_000}).Draw(t, "length"))
+					value := bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")},
+						rapid.SampledFrom([]int{0, 9, 70_000}).Draw(t, "length"))
 					batch.Set([]byte(key), value)
 					state[key] = string(value)
 				}
@@ -118,16 +123,20 @@ func TestRecordsMatchModelAcrossCrashes(t *testing.T) {
 					state, start, end := states[len(states)-1], keys.Draw(t, "start"), keys.Draw(t, "end")
 					expected, isExpected := state[start]
 					if value, isFound := store.Get([]byte(start)); isFound != isExpected || string(value) != expected {
-						t.Fatalf("Get(%q) = %d bytes, %v, expected %d bytes, %v", start, len(value), isFound, len(expected), isExpected)
+						t.Fatalf("Get(%q) = %d bytes, %v, expected %d bytes, %v",
+							start, len(value), isFound, len(expected), isExpected)
 					}
-					if !maps.Equal(readRecords(store, start, end), selectRecords(state, func(key string) bool { return key >= start && key < end })) {
+					if !maps.Equal(readRecords(store, start, end),
+						selectRecords(state, func(key string) bool { return key >= start && key < end })) {
 						t.Fatalf("Scan(%q, %q) differs from the model", start, end)
 					}
 				},
 				"crash": func(t *rapid.T) {
 					store.crash(rapid.Uint64().Draw(t, "seed"))
 					actual := readRecords(store, "a", "z")
-					if !slices.ContainsFunc(states, func(state map[string]string) bool { return maps.Equal(state, actual) }) {
+					if !slices.ContainsFunc(states, func(state map[string]string) bool {
+						return maps.Equal(state, actual)
+					}) {
 						t.Fatalf("the records after a crash match none of the %d permitted states", len(states))
 					}
 					states = []map[string]string{actual}
@@ -151,7 +160,9 @@ func TestScanIsOrderedAndAllowsWrites(t *testing.T) {
 			clear(value)
 			return len(actual) < 3
 		})
-		if expected := [][]byte{NewKey("table", 1), NewKey("table", 2), NewKey("table", 256)}; !slices.EqualFunc(actual, expected, bytes.Equal) {
+		if expected := [][]byte{
+			NewKey("table", 1), NewKey("table", 2), NewKey("table", 256),
+		}; !slices.EqualFunc(actual, expected, bytes.Equal) {
 			t.Errorf("visited %q, expected %q", actual, expected)
 		}
 		value, _ := store.Get(NewKey("table", 300))
@@ -166,7 +177,9 @@ func TestBlobsSurviveCrash(t *testing.T) {
 	runOnBothStores(t, func(t *testing.T, newStore func(testingT) *crashableStore) {
 		store := newStore(t)
 		defer store.close()
-		expected := map[string]string{"shards/1/b": "first", "shards/1/a": "", "shards/10/c": "x", "shards/d%2F.tmp": "odd name", "../e": "y"}
+		expected := map[string]string{
+			"shards/1/b": "first", "shards/1/a": "", "shards/10/c": "x", "shards/d%2F.tmp": "odd name", "../e": "y",
+		}
 		var writers sync.WaitGroup
 		for name, content := range expected {
 			writers.Go(func() {
@@ -187,7 +200,9 @@ func TestBlobsSurviveCrash(t *testing.T) {
 		if _, isFound := store.ReadBlob("shards/10/c"); isFound {
 			t.Error("a deleted blob is readable")
 		}
-		for directory, expected := range map[string]string{"shards/1": "[a b]", "shards": "[d%2F.tmp]", "shards/10": "[]", "absent": "[]"} {
+		for directory, expected := range map[string]string{
+			"shards/1": "[a b]", "shards": "[d%2F.tmp]", "shards/10": "[]", "absent": "[]",
+		} {
 			if actual := fmt.Sprint(store.ListBlobs(directory)); actual != expected {
 				t.Errorf("ListBlobs(%q) = %s, expected %s", directory, actual, expected)
 			}

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -93,7 +93,11 @@ type keyState struct {
 
 // NewAcceptor returns an Acceptor that admits nobody before SetAccess.
 func NewAcceptor(config AcceptorConfig) *Acceptor {
-	acceptor := &Acceptor{config: config, isClient: func(identity.PublicKey) bool { return false }, keys: map[identity.PublicKey]*keyState{}}
+	acceptor := &Acceptor{
+		config:   config,
+		isClient: func(identity.PublicKey) bool { return false },
+		keys:     map[identity.PublicKey]*keyState{},
+	}
 	acceptor.versionWarnings.Interval = time.Minute
 	acceptor.tlsConfig = newTLSConfig(config.Mesh.certificate, acceptor.verifyKey)
 	return acceptor
@@ -101,7 +105,9 @@ func NewAcceptor(config AcceptorConfig) *Acceptor {
 
 // SetAccess replaces the peers (key to address), their body limit and the clients, and closes the connections of
 // keys that lose access. isClient must be safe for concurrent use.
-func (acceptor *Acceptor) SetAccess(peers map[identity.PublicKey]string, maxBodyBytes int, isClient func(identity.PublicKey) bool) {
+func (acceptor *Acceptor) SetAccess(
+	peers map[identity.PublicKey]string, maxBodyBytes int, isClient func(identity.PublicKey) bool,
+) {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
 	acceptor.config.Mesh.setPeers(peers, maxBodyBytes)
@@ -173,7 +179,8 @@ func (acceptor *Acceptor) Serve(ctx context.Context, listener net.Listener) erro
 			acceptor.addHandshake(socket)
 			goroutines.Go(func() {
 				err := acceptor.serveSocket(ctx, socket)
-				acceptor.config.Logger.Debug("incoming connection ended", "remote_address", socket.RemoteAddr(), "cause", err)
+				acceptor.config.Logger.Debug("incoming connection ended", "remote_address", socket.RemoteAddr(),
+					"cause", err)
 			})
 		case ctx.Err() != nil:
 		case errors.Is(err, net.ErrClosed):

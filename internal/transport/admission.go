@@ -45,7 +45,8 @@ func writeUpgradeResponse(destination io.Writer, status int, reason error) error
 		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {UpgradeProtocol}},
 	}
 	if reason != nil {
-		response.Body, response.ContentLength = io.NopCloser(strings.NewReader(reason.Error())), int64(len(reason.Error()))
+		response.Body, response.ContentLength = io.NopCloser(strings.NewReader(reason.Error())),
+			int64(len(reason.Error()))
 	}
 	buffer := bufio.NewWriter(destination)
 	return errors.Join(response.Write(buffer), buffer.Flush())
@@ -87,7 +88,8 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 		acceptor.keys[connection.Key] = state
 	}
 	if !state.connectionLimiter.Allow() {
-		return http.StatusTooManyRequests, fmt.Errorf("key %v opens more than %d connections a second", connection.Key, keyConnectionRate)
+		return http.StatusTooManyRequests, fmt.Errorf("key %v opens more than %d connections a second",
+			connection.Key, keyConnectionRate)
 	}
 	connections := state.connections[connection.lane]
 	hasRoom := len(connections) < maxCount

@@ -94,7 +94,9 @@ func (client *Client) Call(ctx context.Context, request *protocol.Request) (*pro
 
 // CallWithBody is Call with a body, which must write exactly bodyLength bytes. body runs on the caller's goroutine.
 // Its writes are not copied if each has at least 64 KiB.
-func (client *Client) CallWithBody(ctx context.Context, request *protocol.Request, bodyLength int, body io.WriterTo) (*protocol.Response, error) {
+func (client *Client) CallWithBody(
+	ctx context.Context, request *protocol.Request, bodyLength int, body io.WriterTo,
+) (*protocol.Response, error) {
 	client.callMutex.Lock()
 	defer client.callMutex.Unlock()
 	// The first failure on either side closes the connection, which ends the other side.
@@ -129,7 +131,8 @@ func (client *Client) CallWithBody(ctx context.Context, request *protocol.Reques
 
 func (client *Client) writeRequest(request *protocol.Request, bodyLength int, body io.WriterTo) error {
 	frame := Frame{Type: FrameContent, Header: wire.Encode(request), BodyLength: bodyLength}
-	if err := (FrameLimits{MaxRequestHeaderBytes, maxFramePartLength}).check(len(frame.Header), bodyLength); err != nil {
+	if err := (FrameLimits{MaxRequestHeaderBytes, maxFramePartLength}).check(len(frame.Header),
+		bodyLength); err != nil {
 		return err
 	}
 	// The header leaves first, so that the server sends heartbeats however slowly the body is produced.
@@ -143,7 +146,8 @@ func (client *Client) writeRequest(request *protocol.Request, bodyLength int, bo
 		}
 	}
 	if destination.remainingBytes != 0 {
-		return fmt.Errorf("body wrote %d bytes, expected bodyLength=%d", bodyLength-destination.remainingBytes, bodyLength)
+		return fmt.Errorf("body wrote %d bytes, expected bodyLength=%d",
+			bodyLength-destination.remainingBytes, bodyLength)
 	}
 	return client.writer.Flush()
 }

@@ -43,11 +43,14 @@ func TestCallCarriesBodiesOfAllSizes(t *testing.T) {
 	client, err := Dialer{Key: clientKey}.Dial(ctx, validator.address, validator.key)
 	requireSuccess(t, err)
 	cancel()
-	for _, length := range []int{0, 1, tlsRecordSize, tlsRecordSize + 1, frameBufferSize, socketBufferSize + 1, 5_000_003, 0} {
+	for _, length := range []int{
+		0, 1, tlsRecordSize, tlsRecordSize + 1, frameBufferSize, socketBufferSize + 1, 5_000_003, 0,
+	} {
 		requireEcho(t, client, length)
 	}
 	client.SetMaxResponseBodyBytes(9)
-	if _, err := client.CallWithBody(t.Context(), testRequest, 10, bytes.NewReader(make([]byte, 10))); !errors.Is(err, ErrInvalidFrame) {
+	if _, err := client.CallWithBody(t.Context(), testRequest, 10, bytes.NewReader(make([]byte, 10))); !errors.Is(err,
+		ErrInvalidFrame) {
 		t.Errorf("a response above the limit: %v", err)
 	}
 	for _, length := range []int{3, 5} {
@@ -75,18 +78,23 @@ func newAlteringDialer(alter func(*http.Request)) Dialer {
 
 func TestHandshakeRefusals(t *testing.T) {
 	validator := startTestValidator(t, 1, serveEcho)
-	if _, err := (Dialer{Key: clientKey}).Dial(t.Context(), validator.address, newTestKey(2).GetPublicKey()); !errors.Is(err, ErrWrongServerKey) {
+	if _, err := (Dialer{Key: clientKey}).Dial(t.Context(), validator.address,
+		newTestKey(2).GetPublicKey()); !errors.Is(err, ErrWrongServerKey) {
 		t.Errorf("wrong server key: %v", err)
 	}
-	if _, err := (Dialer{Key: newTestKey(2)}).Dial(t.Context(), validator.address, validator.key); !errors.Is(err, ErrKeyRejected) {
+	if _, err := (Dialer{Key: newTestKey(2)}).Dial(t.Context(), validator.address, validator.key); !errors.Is(err,
+		ErrKeyRejected) {
 		t.Errorf("unknown client key: %v", err)
 	}
 	for expected, alter := range map[string]func(*http.Request){
-		`status 426: "protocol is \"fedledger/1\", expected \"fedledger/2\""`: func(request *http.Request) { request.Header.Set("Upgrade", "fedledger/1") },
+		`status 426: "protocol is \"fedledger/1\", expected \"fedledger/2\""`: func(request *http.Request) {
+			request.Header.Set("Upgrade", "fedledger/1")
+		},
 		"status 403": func(request *http.Request) { request.URL.Path = "/peer/0" },
 		"status 404": func(request *http.Request) { request.URL.Path = "/peer/3" },
 	} {
-		if _, err := newAlteringDialer(alter).Dial(t.Context(), validator.address, validator.key); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := newAlteringDialer(alter).Dial(t.Context(), validator.address, validator.key); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("Dial: %v, expected %s", err, expected)
 		}
 	}
@@ -98,7 +106,8 @@ func TestCertificateWithoutItsPrivateKeyIsRejected(t *testing.T) {
 	requireSuccess(t, err)
 	certificate.PrivateKey = newTestKey(2).GetEd25519()
 	upgrader := &upgrader{certificate: certificate, serverKey: validator.key, silenceTimeout: testTimeout}
-	if _, err := upgrader.upgrade(t.Context(), validator.address, ClientPath); err == nil || !strings.Contains(err.Error(), "remote error: tls") {
+	if _, err := upgrader.upgrade(t.Context(), validator.address, ClientPath); err == nil ||
+		!strings.Contains(err.Error(), "remote error: tls") {
 		t.Errorf("upgrade: %v, expected a TLS alert", err)
 	}
 }
@@ -132,7 +141,8 @@ func TestSilenceFailsHandshakeCallAndUpload(t *testing.T) {
 	clients := map[int]*Client{0: validator.dial(t, dialer), 32 << 20: validator.dial(t, dialer)}
 	relay.partition()
 	for length, client := range clients {
-		if _, err := client.CallWithBody(t.Context(), testRequest, length, bytes.NewReader(make([]byte, length))); !errors.Is(err, ErrSilent) {
+		if _, err := client.CallWithBody(t.Context(), testRequest, length,
+			bytes.NewReader(make([]byte, length))); !errors.Is(err, ErrSilent) {
 			t.Errorf("call with %d bytes: %v, expected ErrSilent", length, err)
 		}
 	}
@@ -167,7 +177,8 @@ func TestEarlyResponseDoesNotBlockUploadForever(t *testing.T) {
 		return nil
 	})
 	client := validator.dial(t, Dialer{SilenceTimeout: time.Second})
-	if _, err := client.CallWithBody(t.Context(), testRequest, 32<<20, bytes.NewReader(make([]byte, 32<<20))); !errors.Is(err, ErrSilent) {
+	if _, err := client.CallWithBody(t.Context(), testRequest, 32<<20,
+		bytes.NewReader(make([]byte, 32<<20))); !errors.Is(err, ErrSilent) {
 		t.Errorf("CallWithBody: %v, expected ErrSilent", err)
 	}
 }
@@ -224,7 +235,8 @@ func TestCancelEndsCall(t *testing.T) {
 		_, err := connection.Reader.ReadFrame(FrameLimits{})
 		return err
 	})
-	if _, err := validator.dial(t, Dialer{SilenceTimeout: time.Hour}).Call(ctx, testRequest); !errors.Is(err, context.Canceled) {
+	if _, err := validator.dial(t, Dialer{SilenceTimeout: time.Hour}).Call(ctx, testRequest); !errors.Is(err,
+		context.Canceled) {
 		t.Errorf("Call: %v, expected context.Canceled", err)
 	}
 }
@@ -260,7 +272,8 @@ func TestHandshakeLimitClosesOldest(t *testing.T) {
 		acceptor.addHandshake(newBufferedSocket(connection))
 	}
 	_ = remote.SetReadDeadline(time.Now().Add(testTimeout))
-	if _, err := remote.Read(make([]byte, 1)); !errors.Is(err, io.EOF) || len(acceptor.handshakes) != maxHandshakeCount {
+	if _, err := remote.Read(make([]byte, 1)); !errors.Is(err, io.EOF) ||
+		len(acceptor.handshakes) != maxHandshakeCount {
 		t.Errorf("the oldest handshake read %v, and %d remain", err, len(acceptor.handshakes))
 	}
 }

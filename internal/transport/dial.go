@@ -69,7 +69,8 @@ func (upgrader *upgrader) upgrade(ctx context.Context, address, path string) (io
 	if mismatch := findVersionMismatch(response.Header); mismatch != nil {
 		return nil, mismatch
 	}
-	return nil, fmt.Errorf("upgrade to %s: status %d: %q", UpgradeProtocol, response.StatusCode, strings.TrimSpace(string(reason)))
+	return nil, fmt.Errorf("upgrade to %s: status %d: %q",
+		UpgradeProtocol, response.StatusCode, strings.TrimSpace(string(reason)))
 }
 
 // RoundTrip implements http.RoundTripper. The body of a 101 response is a stream.
@@ -78,19 +79,24 @@ func (upgrader *upgrader) RoundTrip(request *http.Request) (*http.Response, erro
 	transport := &http.Transport{
 		Proxy: getProxy,
 		// net/http detaches a dial from its request, which is useless for a connection that is never reused.
-		DialContext:            func(_ context.Context, _, address string) (net.Conn, error) { return upgrader.connect(ctx, address) },
+		DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+			return upgrader.connect(ctx, address)
+		},
 		TLSClientConfig:        newTLSConfig(upgrader.certificate, upgrader.verifyServerKey),
 		MaxResponseHeaderBytes: maxUpgradeBytes,
 		DisableCompression:     true,
 	}
 	defer transport.CloseIdleConnections()
-	trace := &httptrace.ClientTrace{TLSHandshakeDone: func(tls.ConnectionState, error) { upgrader.socket.Load().suspendReadTimeout() }}
+	trace := &httptrace.ClientTrace{
+		TLSHandshakeDone: func(tls.ConnectionState, error) { upgrader.socket.Load().suspendReadTimeout() },
+	}
 	response, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if err != nil {
 		if socket := upgrader.socket.Load(); socket != nil {
 			_ = socket.Close()
 		}
-		if strings.Contains(err.Error(), "remote error: tls: bad certificate") { // crypto/tls does not export received alerts.
+		// crypto/tls does not export received alerts.
+		if strings.Contains(err.Error(), "remote error: tls: bad certificate") {
 			return nil, ErrKeyRejected
 		}
 		return nil, err

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"tavora.example/fedledger/internal/budget"
+	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 

@@ -76,7 +76,9 @@ type testValidator struct {
 	stop       func()
 }
 
-func startTestValidator(t testing.TB, number byte, serveClient func(context.Context, *Connection) error) *testValidator {
+func startTestValidator(
+	t testing.TB, number byte, serveClient func(context.Context, *Connection) error,
+) *testValidator {
 	t.Helper()
 	listener, logger := listenOnLoopback(t), slog.New(slog.DiscardHandler)
 	validator := &testValidator{
@@ -107,7 +109,9 @@ func startTestValidator(t testing.TB, number byte, serveClient func(context.Cont
 }
 
 func (validator *testValidator) setPeerAddresses(peers map[identity.PublicKey]string) {
-	validator.acceptor.SetAccess(peers, testMaxBodyBytes, func(key identity.PublicKey) bool { return key == clientKey.GetPublicKey() })
+	validator.acceptor.SetAccess(peers, testMaxBodyBytes, func(key identity.PublicKey) bool {
+		return key == clientKey.GetPublicKey()
+	})
 }
 
 func (validator *testValidator) receiveMessage(t testing.TB) wire.Message {

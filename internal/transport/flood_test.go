@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 

@@ -119,10 +119,12 @@ func (reader *FrameReader) readHeader(headerLength int) ([]byte, error) {
 
 func (limits FrameLimits) check(headerLength, bodyLength int) error {
 	if headerLength > limits.MaxHeaderBytes {
-		return fmt.Errorf("%w: header has %d bytes, expected at most %d", ErrInvalidFrame, headerLength, limits.MaxHeaderBytes)
+		return fmt.Errorf("%w: header has %d bytes, expected at most %d",
+			ErrInvalidFrame, headerLength, limits.MaxHeaderBytes)
 	}
 	if bodyLength < 0 || bodyLength > limits.MaxBodyBytes {
-		return fmt.Errorf("%w: body has %d bytes, expected at most %d", ErrInvalidFrame, bodyLength, limits.MaxBodyBytes)
+		return fmt.Errorf("%w: body has %d bytes, expected at most %d",
+			ErrInvalidFrame, bodyLength, limits.MaxBodyBytes)
 	}
 	return nil
 }
@@ -166,7 +168,8 @@ func NewFrameWriter(destination io.Writer) *FrameWriter {
 
 // WriteFrame buffers frame. The caller then passes exactly frame.BodyLength bytes to Write.
 func (writer *FrameWriter) WriteFrame(frame Frame) error {
-	if err := (FrameLimits{maxFramePartLength, maxFramePartLength}).check(len(frame.Header), frame.BodyLength); err != nil {
+	if err := (FrameLimits{maxFramePartLength, maxFramePartLength}).check(len(frame.Header),
+		frame.BodyLength); err != nil {
 		return err
 	}
 	prefix := append(make([]byte, 0, framePrefixSize), byte(frame.Type), byte(frame.Kind))

@@ -31,12 +31,14 @@ func TestFrameLayoutLimitsAndTruncation(t *testing.T) {
 		t.Fatalf("encoding = %q, expected %q", encoding, expected)
 	}
 	for limits, expected := range map[FrameLimits]error{{2, 3}: nil, {1, 3}: ErrInvalidFrame, {2, 2}: ErrInvalidFrame} {
-		if _, _, err := readWholeFrame(iotest.DataErrReader(bytes.NewReader(encoding)), limits); !errors.Is(err, expected) {
+		if _, _, err := readWholeFrame(iotest.DataErrReader(bytes.NewReader(encoding)),
+			limits); !errors.Is(err, expected) {
 			t.Errorf("limits %+v: %v, expected %v", limits, err, expected)
 		}
 	}
 	for length := 1; length < len(encoding); length++ {
-		if _, _, err := readWholeFrame(bytes.NewReader(encoding[:length]), FrameLimits{2, 3}); !errors.Is(err, io.ErrUnexpectedEOF) {
+		if _, _, err := readWholeFrame(bytes.NewReader(encoding[:length]), FrameLimits{2, 3}); !errors.Is(err,
+			io.ErrUnexpectedEOF) {
 			t.Errorf("the first %d bytes: %v, expected io.ErrUnexpectedEOF", length, err)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tavora.example/fedledger/internal/budget"
+	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 

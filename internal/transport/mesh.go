@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tavora.example/fedledger/internal/budget"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/timescale"
+	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -28,9 +28,27 @@ type laneLimits struct {
 // Pending consensus messages share one queue with the event loop's timers and syncs, so a flooding peer delays each
 // of those by the time to handle maxPendingCount messages.
 var limitsByLane = [wire.LaneCount]laneLimits{
-	wire.LaneConsensus: {maxHeaderBytes: 4 << 20, maxQueuedCount: 4096, maxQueuedBytes: 16 << 20, maxPendingCount: 4, maxPendingBytes: 1 << 20},
-	wire.LanePayload:   {maxHeaderBytes: 16 << 20, maxQueuedCount: 4096, maxQueuedBytes: 64 << 20, maxPendingCount: 64, maxPendingBytes: 4 << 20},
-	wire.LaneBulk:      {maxHeaderBytes: 32 << 20, maxQueuedCount: 4096, maxQueuedBytes: 256 << 20, maxPendingCount: 16, maxPendingBytes: 4 << 20},
+	wire.LaneConsensus: {
+		maxHeaderBytes:  4 << 20,
+		maxQueuedCount:  4096,
+		maxQueuedBytes:  16 << 20,
+		maxPendingCount: 4,
+		maxPendingBytes: 1 << 20,
+	},
+	wire.LanePayload: {
+		maxHeaderBytes:  16 << 20,
+		maxQueuedCount:  4096,
+		maxQueuedBytes:  64 << 20,
+		maxPendingCount: 64,
+		maxPendingBytes: 4 << 20,
+	},
+	wire.LaneBulk: {
+		maxHeaderBytes:  32 << 20,
+		maxQueuedCount:  4096,
+		maxQueuedBytes:  256 << 20,
+		maxPendingCount: 16,
+		maxPendingBytes: 4 << 20,
+	},
 }
 
 // MeshConfig holds what a Mesh needs. Its functions are called from many goroutines and must not block.
@@ -46,7 +64,7 @@ type MeshConfig struct {
 	HandleVersion func(key identity.PublicKey, version int)
 	Logger        *slog.Logger
 	// TimeoutFactor multiplies the timeouts, redial delays and acknowledgement interval of links.
-	TimeoutFactor timescale.Factor
+	TimeoutFactor host.TimeoutFactor
 }
 
 // Mesh exchanges messages with the other validators. Its Acceptor sets the peers and supplies incoming connections.

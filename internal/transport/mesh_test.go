@@ -27,7 +27,8 @@ func startTestPair(t *testing.T, chunkDelay time.Duration) (first, second *testV
 	return first, second, link
 }
 
-// requireDeliveryOnAllLanes sends header once on each lane, calls afterSend, and waits for delivery and acknowledgement.
+// requireDeliveryOnAllLanes sends header once on each lane, calls afterSend, and waits for delivery and
+// acknowledgement.
 func requireDeliveryOnAllLanes(t *testing.T, sender, receiver *testValidator, header string, afterSend func()) {
 	t.Helper()
 	missingKinds := map[wire.Kind]bool{}
@@ -56,7 +57,8 @@ func TestMeshDeliversInOrderAndCountsEgress(t *testing.T) {
 		first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number).WithBody(body))
 	}
 	for number := range 100 {
-		if message := second.receiveMessage(t); !bytes.Equal(message.Header, wire.Encode(number)) || !bytes.Equal(message.Body, body) {
+		if message := second.receiveMessage(t); !bytes.Equal(message.Header, wire.Encode(number)) ||
+			!bytes.Equal(message.Body, body) {
 			t.Fatalf("message %d has header %x and %d bytes", number, message.Header, len(message.Body))
 		}
 	}
@@ -71,7 +73,9 @@ func TestHealedPartitionResumesWithoutOldConnections(t *testing.T) {
 	link.partition()
 	acceptCount := link.acceptCount.Load()
 	requireDeliveryOnAllLanes(t, first, second, "sent during the partition", func() {
-		waitUntil(t, "each lane has dialed again", func() bool { return link.acceptCount.Load() >= acceptCount+int64(wire.LaneCount) })
+		waitUntil(t, "each lane has dialed again", func() bool {
+			return link.acceptCount.Load() >= acceptCount+int64(wire.LaneCount)
+		})
 		link.heal()
 	})
 	receiveValue(t, first.connected)
@@ -156,8 +160,10 @@ func TestInvalidPeerFrameClosesConnection(t *testing.T) {
 	}{
 		"kind of another lane":       {wire.LaneConsensus, Frame{Type: FrameContent, Kind: wire.KindShardDelivery}},
 		"body on the consensus lane": {wire.LaneConsensus, Frame{Type: FrameContent, BodyLength: 1}},
-		"oversized body":             {wire.LaneBulk, Frame{Type: FrameContent, Kind: wire.KindShardDelivery, BodyLength: testMaxBodyBytes + 1}},
-		"heartbeat":                  {wire.LaneConsensus, Frame{Type: FrameHeartbeat}},
+		"oversized body": {
+			wire.LaneBulk, Frame{Type: FrameContent, Kind: wire.KindShardDelivery, BodyLength: testMaxBodyBytes + 1},
+		},
+		"heartbeat": {wire.LaneConsensus, Frame{Type: FrameHeartbeat}},
 	} {
 		upgrader := &upgrader{certificate: first.certificate, serverKey: second.key, silenceTimeout: testTimeout}
 		connection, err := upgrader.upgrade(t.Context(), second.address, GetLanePath(test.lane))

@@ -17,7 +17,8 @@ func pushHeaders(queue *sendQueue, headers string, maxBytes int) {
 func requireHeaders(t *testing.T, queue *sendQueue, firstSequence uint64, expected string) {
 	t.Helper()
 	actual := ""
-	for message, isFound := queue.take(firstSequence); isFound; message, isFound = queue.take(firstSequence + uint64(len(actual))) {
+	for message, isFound := queue.take(firstSequence); isFound; message, isFound = queue.take(firstSequence +
+		uint64(len(actual))) {
 		actual += string(message.Header)
 	}
 	if actual != expected {

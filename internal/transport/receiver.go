@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"tavora.example/fedledger/internal/budget"
+	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -27,7 +27,9 @@ func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 		return fmt.Errorf("key %v is no longer a peer", connection.Key)
 	}
 	peer.links[lane].redial.notify()
-	acknowledger := &acknowledger{connection: connection, interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval)}
+	acknowledger := &acknowledger{
+		connection: connection, interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval),
+	}
 	connection.socket.egressBytes = &mesh.egressBytes
 	connection.socket.onRead = func(length int) {
 		if length >= minProgressBytes {

@@ -33,7 +33,9 @@ type sender struct {
 }
 
 func startSender(connection io.ReadWriteCloser, queue *sendQueue, silenceTimeout time.Duration) *sender {
-	started := &sender{startedAt: time.Now(), silenceTimeout: silenceTimeout, changed: newSignal(), connection: connection}
+	started := &sender{
+		startedAt: time.Now(), silenceTimeout: silenceTimeout, changed: newSignal(), connection: connection,
+	}
 	started.ctx, started.cancel = context.WithCancelCause(context.Background())
 	started.silenceTimer = time.AfterFunc(silenceTimeout, started.changed.notify)
 	started.goroutines.Go(func() { started.end(started.writeMessages(NewFrameWriter(connection), queue)) })
@@ -60,7 +62,8 @@ func (sender *sender) hasEnded() bool { return sender.ctx.Err() != nil }
 func (sender *sender) isHealthy() bool {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	return !sender.hasEnded() && (sender.receivedCount >= sender.sentCount || time.Since(sender.lastProgressAt) < sender.silenceTimeout)
+	return !sender.hasEnded() &&
+		(sender.receivedCount >= sender.sentCount || time.Since(sender.lastProgressAt) < sender.silenceTimeout)
 }
 
 func (sender *sender) writeMessages(writer *FrameWriter, queue *sendQueue) error {

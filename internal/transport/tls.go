@@ -60,11 +60,13 @@ func newTLSConfig(certificate tls.Certificate, verifyKey func(identity.PublicKey
 
 func getRemoteKey(state tls.ConnectionState) (identity.PublicKey, error) {
 	if len(state.PeerCertificates) != 1 {
-		return identity.PublicKey{}, fmt.Errorf("the other side sent %d certificates, expected 1", len(state.PeerCertificates))
+		return identity.PublicKey{}, fmt.Errorf("the other side sent %d certificates, expected 1",
+			len(state.PeerCertificates))
 	}
 	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !isEd25519 {
-		return identity.PublicKey{}, fmt.Errorf("the certificate's key is %v, expected Ed25519", state.PeerCertificates[0].PublicKeyAlgorithm)
+		return identity.PublicKey{}, fmt.Errorf("the certificate's key is %v, expected Ed25519",
+			state.PeerCertificates[0].PublicKeyAlgorithm)
 	}
 	return identity.PublicKey(key), nil
 }

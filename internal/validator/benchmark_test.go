@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/localcluster"
-	"tavora.example/fedledger/internal/logstore"
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -37,15 +37,21 @@ func writeLargeLog(b *testing.B, consortium *testConsortium) (entryCount int64) 
 		entries := [][]byte{auditlog.FormatEntry(auditlog.RoundOpen{Header: newHeader(auditlog.TypeRoundOpen)})}
 		for index := range creditCount {
 			contribution := auditlog.Contribution{
-				Header: newHeader(auditlog.TypeContribution), Workstation: localcluster.GetWorkstationName(index), Hospital: localcluster.GetHospitalName(index / 38),
+				Header:      newHeader(auditlog.TypeContribution),
+				Workstation: localcluster.GetWorkstationName(index),
+				Hospital:    localcluster.GetHospitalName(index / 38),
 			}
-			for _, field := range [][]byte{contribution.UpdateDigest[:], contribution.BatchBinding[:], contribution.Signature[:]} {
+			for _, field := range [][]byte{
+				contribution.UpdateDigest[:], contribution.BatchBinding[:], contribution.Signature[:],
+			} {
 				_, _ = rand.Read(field) // It never fails.
 			}
 			entries = append(entries, auditlog.FormatEntry(contribution))
 		}
 		entries = append(entries, auditlog.FormatEntry(auditlog.RoundResult{
-			Header: newHeader(auditlog.TypeRoundResult), Outcome: auditlog.OutcomePublished, ContributionCount: creditCount,
+			Header:            newHeader(auditlog.TypeRoundResult),
+			Outcome:           auditlog.OutcomePublished,
+			ContributionCount: creditCount,
 		}))
 		log.Append(snapshot.Frontier.Clone(), entries)
 		for _, entry := range entries {
@@ -86,7 +92,8 @@ func BenchmarkStart(b *testing.B) {
 		requireSuccess(b, cloneDataDirectory(consortium.GetDataDirectory(0), consortium.GetDataDirectory(index)))
 	}
 	var tableSizeBytes int64
-	tablePaths, _ := filepath.Glob(filepath.Join(consortium.GetDataDirectory(0), "records", "*.sst")) // The pattern is valid.
+	// The pattern is valid.
+	tablePaths, _ := filepath.Glob(filepath.Join(consortium.GetDataDirectory(0), "records", "*.sst"))
 	for _, path := range tablePaths {
 		info, err := os.Stat(path)
 		requireSuccess(b, err)
@@ -104,7 +111,10 @@ func BenchmarkStart(b *testing.B) {
 	}
 	b.ReportMetric(slowestStart.Seconds(), "slowest-s")
 	b.ReportMetric(float64(tableSizeBytes)/1e9, "table-GB")
-	for _, path := range []string{"/api/state", "/api/state", "/api/state", "/api/state", "/api/state", "/api/receipt?round=1&workstation=workstation-7", "/metrics"} {
+	for _, path := range []string{
+		"/api/state", "/api/state", "/api/state", "/api/state", "/api/state",
+		"/api/receipt?round=1&workstation=workstation-7", "/metrics",
+	} {
 		startedAt := time.Now()
 		body := consortium.waitForStatusCode(b, 0, path, http.StatusOK)
 		var state struct {

@@ -1,9 +1,9 @@
 package validator
 
 import (
-	"tavora.example/fedledger/internal/budget"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/transport/budget"
 )
 
 // newBudgetPolicy returns the policy of the validator with key self in the round of access.

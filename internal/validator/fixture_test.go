@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tavora.example/fedledger/internal/cli"
+	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/localcluster"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/workstation"
@@ -68,20 +68,28 @@ type testConsortium struct {
 }
 
 // foundTestConsortium reserves ports, so that a validator can return to its address. changeHospital may be nil.
-func foundTestConsortium(t testing.TB, changeHospital func(index int, hospital *localcluster.Hospital)) *testConsortium {
+func foundTestConsortium(
+	t testing.TB, changeHospital func(index int, hospital *localcluster.Hospital),
+) *testConsortium {
 	ports, err := localcluster.ReservePorts(2 * validatorCount)
 	requireSuccess(t, err)
 	t.Cleanup(ports.Release)
 	consortium := &testConsortium{
-		Layout: localcluster.Layout{Directory: t.TempDir()}, listenAddresses: ports.Addresses[:validatorCount], dashboardAddresses: ports.Addresses[validatorCount:],
+		Layout:             localcluster.Layout{Directory: t.TempDir()},
+		listenAddresses:    ports.Addresses[:validatorCount],
+		dashboardAddresses: ports.Addresses[validatorCount:],
 	}
 	description := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 10}
 	description.Settings.RoundPeriod = 0
 	description.Manifest, description.Model = model.NewFlatModel(100)
 	for index, address := range consortium.listenAddresses {
 		hospital := localcluster.Hospital{
-			Address: address, DashboardAddress: consortium.dashboardAddresses[index], WorkstationCount: workstationsPerHospital,
-			Configure: func(settings *config.Config) { settings.ListenAddress, settings.LogLevel = address, slog.LevelDebug },
+			Address:          address,
+			DashboardAddress: consortium.dashboardAddresses[index],
+			WorkstationCount: workstationsPerHospital,
+			Configure: func(settings *config.Config) {
+				settings.ListenAddress, settings.LogLevel = address, slog.LevelDebug
+			},
 		}
 		if changeHospital != nil {
 			changeHospital(index, &hospital)
@@ -118,7 +126,8 @@ func (consortium *testConsortium) startValidators(t testing.TB) {
 	}
 }
 
-// waitForStatusCode requests path from the dashboard of the validator at index until it gets expectedCode, and returns that body.
+// waitForStatusCode requests path from the dashboard of the validator at index until it gets expectedCode, and returns
+// that body.
 func (consortium *testConsortium) waitForStatusCode(t testing.TB, index int, path string, expectedCode int) string {
 	t.Helper()
 	var body []byte
@@ -130,7 +139,8 @@ func (consortium *testConsortium) waitForStatusCode(t testing.TB, index int, pat
 			}
 		}
 	}
-	t.Fatalf("%s of validator %d never had status %d; last body: %s\nlog:\n%s", path, index, expectedCode, body, readFile(t, consortium.GetLogPath(index)))
+	t.Fatalf("%s of validator %d never had status %d; last body: %s\nlog:\n%s",
+		path, index, expectedCode, body, readFile(t, consortium.GetLogPath(index)))
 	return ""
 }
 

@@ -7,8 +7,8 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"tavora.example/fedledger/internal/dashboard"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/validator/dashboard"
 )
 
 // startHTTPServer serves handler at address until stop is called.
@@ -43,7 +43,8 @@ func startDashboard(dashboardConfig dashboard.Config, nodeConfig node.Config) (s
 	dashboardConfig.Key, dashboardConfig.ConsortiumName = nodeConfig.Key.GetPublicKey(), nodeConfig.Genesis.Name
 	address, stop, err := startHTTPServer(dashboardConfig.Address, dashboard.NewHandler(dashboardConfig))
 	if err != nil {
-		nodeConfig.Logger.Warn("the dashboard, health checks and metrics are off; change dashboard_address", "error", err)
+		nodeConfig.Logger.Warn("the dashboard, health checks and metrics are off; change dashboard_address",
+			"error", err)
 		return func() {}
 	}
 	nodeConfig.Logger.Info("dashboard started", "url", "http://"+address.String())

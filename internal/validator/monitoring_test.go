@@ -18,7 +18,8 @@ func startConsortiumAfterRound(t *testing.T) (consortium *testConsortium, metric
 	consortium = foundTestConsortium(t, nil)
 	consortium.startValidators(t)
 	consortium.runRound(t)
-	for deadline := time.Now().Add(testTimeout); !strings.Contains(metrics, "\nfedledger_round 2\n"); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !strings.Contains(metrics,
+		"\nfedledger_round 2\n"); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("validator 0 did not reach round 2:\n%s", metrics)
 		}
@@ -31,16 +32,21 @@ func TestMetricsDescribeRoundAndCoverAlertRulesAndManual(t *testing.T) {
 	t.Parallel()
 	_, metrics := startConsortiumAfterRound(t)
 	for _, line := range []string{
-		"fedledger_quorum_validators 3", "fedledger_committee_validators 4", `fedledger_peer_connected{hospital="hospital-0"} 1`,
-		`fedledger_round_phase{phase="check_in"} 1`, `fedledger_round_workstations{state="eligible"} 8`, "fedledger_round_schedule_seconds 380",
-		"fedledger_last_round_published 1", "fedledger_last_round_credited_workstations 8", "fedledger_last_round_dropouts 0",
+		"fedledger_quorum_validators 3", "fedledger_committee_validators 4",
+		`fedledger_peer_connected{hospital="hospital-0"} 1`,
+		`fedledger_round_phase{phase="check_in"} 1`, `fedledger_round_workstations{state="eligible"} 8`,
+		"fedledger_round_schedule_seconds 380",
+		"fedledger_last_round_published 1", "fedledger_last_round_credited_workstations 8",
+		"fedledger_last_round_dropouts 0",
 	} {
 		if !strings.Contains(metrics, "\n"+line+"\n") {
 			t.Errorf("the metrics lack %q", line)
 		}
 	}
 	manual := readFile(t, "../../docs/monitoring.md")
-	for path, content := range map[string]string{"alerts.yml": readFile(t, "../../deploy/prometheus/alerts.yml"), "monitoring.md": manual} {
+	for path, content := range map[string]string{
+		"alerts.yml": readFile(t, "../../deploy/prometheus/alerts.yml"), "monitoring.md": manual,
+	} {
 		names := metricNamePattern.FindAllString(content, -1)
 		if len(names) == 0 {
 			t.Errorf("%s names no metric", path)
@@ -64,9 +70,11 @@ func TestReceiptLookupReturnsVerifiableReceipt(t *testing.T) {
 	genesis, err := workstation.ParseGenesis([]byte(readFile(t, consortium.GetGenesisPath())))
 	requireSuccess(t, err)
 	var receipt workstation.Receipt
-	requireSuccess(t, json.Unmarshal([]byte(consortium.waitForStatusCode(t, 0, "/api/receipt?round=1&workstation=workstation-5", http.StatusOK)), &receipt))
+	requireSuccess(t, json.Unmarshal([]byte(consortium.waitForStatusCode(t, 0,
+		"/api/receipt?round=1&workstation=workstation-5", http.StatusOK)), &receipt))
 	requireSuccess(t, workstation.VerifyReceipt(genesis, &receipt))
-	if receipt.Round != 1 || receipt.Workstation != "workstation-5" || receipt.Hospital != "hospital-2" || receipt.SampleCount != 10 {
+	if receipt.Round != 1 || receipt.Workstation != "workstation-5" || receipt.Hospital != "hospital-2" ||
+		receipt.SampleCount != 10 {
 		t.Errorf("receipt = %+v", receipt)
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/keyfile"
-	"tavora.example/fedledger/internal/localcluster"
 	"tavora.example/fedledger/internal/transport"
 )
 
@@ -74,13 +74,19 @@ func TestCertificateDatesAreIgnored(t *testing.T) {
 	requireSuccess(t, err)
 	for _, yearOffset := range []int{-20, 20} {
 		notBefore, signer := time.Now().AddDate(yearOffset, 0, 0), key.GetEd25519()
-		template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: notBefore, NotAfter: notBefore.AddDate(1, 0, 0)}
+		template := &x509.Certificate{
+			SerialNumber: big.NewInt(1), NotBefore: notBefore, NotAfter: notBefore.AddDate(1, 0, 0),
+		}
 		encoding, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
 		requireSuccess(t, err)
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+consortium.listenAddresses[0]+transport.ClientPath, nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet,
+			"https://"+consortium.listenAddresses[0]+transport.ClientPath, nil)
 		requireSuccess(t, err)
 		request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {transport.UpgradeProtocol}}
-		tlsConfig := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{encoding}, PrivateKey: signer}}}
+		tlsConfig := &tls.Config{
+			InsecureSkipVerify: true,
+			Certificates:       []tls.Certificate{{Certificate: [][]byte{encoding}, PrivateKey: signer}},
+		}
 		response, err := (&http.Transport{TLSClientConfig: tlsConfig}).RoundTrip(request)
 		requireSuccess(t, err)
 		if _ = response.Body.Close(); response.StatusCode != http.StatusSwitchingProtocols {
@@ -88,7 +94,8 @@ func TestCertificateDatesAreIgnored(t *testing.T) {
 		}
 		// The validators are ready, so dialers have accepted this certificate.
 		if notAfter := response.TLS.PeerCertificates[0].NotAfter; notAfter.After(time.Now()) {
-			t.Errorf("the validator's certificate is valid until %v, so nothing shows that dialers ignore that date", notAfter)
+			t.Errorf("the validator's certificate is valid until %v, so nothing shows that dialers ignore that date",
+				notAfter)
 		}
 	}
 }

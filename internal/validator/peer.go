@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/timescale"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -19,7 +18,7 @@ type MessageHandler func(from identity.PublicKey, message wire.Message)
 
 // connectMesh returns the mesh through which loop sends. The handlers run on loop.
 func (loop *eventLoop) connectMesh(
-	key *identity.PrivateKey, logger *slog.Logger, timeoutFactor timescale.Factor,
+	key *identity.PrivateKey, logger *slog.Logger, timeoutFactor host.TimeoutFactor,
 	handleMessage MessageHandler, handleConnected func(identity.PublicKey), handleVersion func(identity.PublicKey, int),
 ) (*transport.Mesh, error) {
 	mesh, err := transport.NewMesh(transport.MeshConfig{

@@ -24,13 +24,16 @@ func TestSignalStopsValidatorCleanly(t *testing.T) {
 		command := consortium.commands[index]
 		requireSuccess(t, command.Process.Signal(signal))
 		err := command.Wait()
-		if log := readFile(t, consortium.GetLogPath(index)); err != nil || !strings.Contains(log, `msg="validator stopped"`) {
-			t.Fatalf("after %v the process ended with %v, expected exit code 0 and a record of the stop:\n%s", signal, err, log)
+		if log := readFile(t, consortium.GetLogPath(index)); err != nil ||
+			!strings.Contains(log, `msg="validator stopped"`) {
+			t.Fatalf("after %v the process ended with %v, expected exit code 0 and a record of the stop:\n%s",
+				signal, err, log)
 		}
 	}
 
 	// Two of four validators are healthy but not ready, and become ready when the others return.
-	if reason := consortium.waitForStatusCode(t, 2, "/readyz", http.StatusServiceUnavailable); reason != "2 of 4 validators are connected, expected at least 3\n" {
+	if reason := consortium.waitForStatusCode(t, 2,
+		"/readyz", http.StatusServiceUnavailable); reason != "2 of 4 validators are connected, expected at least 3\n" {
 		t.Errorf("/readyz gives the reason %q", reason)
 	}
 	consortium.waitForStatusCode(t, 2, "/healthz", http.StatusOK)
@@ -51,8 +54,10 @@ func TestDiskFailureStopsValidatorWithClearError(t *testing.T) {
 	_ = command.Wait() // ProcessState holds the result.
 	log := readFile(t, consortium.GetLogPath(0))
 	_, message, _ := strings.Cut(log, "\nfedledger: storage failure: ")
-	if command.ProcessState.ExitCode() != 1 || !strings.Contains(message, blobDirectory) || strings.Contains(log, "goroutine ") {
-		t.Errorf("the process ended with %v, expected exit code 1 and a storage failure that names %s:\n%s", command.ProcessState, blobDirectory, log)
+	if command.ProcessState.ExitCode() != 1 || !strings.Contains(message, blobDirectory) ||
+		strings.Contains(log, "goroutine ") {
+		t.Errorf("the process ended with %v, expected exit code 1 and a storage failure that names %s:\n%s",
+			command.ProcessState, blobDirectory, log)
 	}
 }
 
@@ -60,8 +65,10 @@ func TestDiskFailureStopsValidatorWithClearError(t *testing.T) {
 func listEncodings(secret []byte) []string {
 	prefix := secret[:12]
 	return []string{
-		string(prefix), hex.EncodeToString(prefix), fmt.Sprintf("%X", prefix), base64.StdEncoding.EncodeToString(prefix), base64.URLEncoding.EncodeToString(prefix),
-		strings.Trim(fmt.Sprintf("%d", prefix), "[]"), strings.ReplaceAll(strings.Trim(fmt.Sprintf("%d", prefix), "[]"), " ", ","), strings.Trim(strconv.Quote(string(prefix)), `"`),
+		string(prefix), hex.EncodeToString(prefix), fmt.Sprintf("%X", prefix),
+		base64.StdEncoding.EncodeToString(prefix), base64.URLEncoding.EncodeToString(prefix),
+		strings.Trim(fmt.Sprintf("%d", prefix), "[]"), strings.ReplaceAll(strings.Trim(fmt.Sprintf("%d", prefix), "[]"),
+			" ", ","), strings.Trim(strconv.Quote(string(prefix)), `"`),
 	}
 }
 
@@ -70,14 +77,16 @@ func TestLogsAndDashboardHoldNoSecretKey(t *testing.T) {
 	consortium := foundTestConsortium(t, nil)
 	consortium.startValidators(t)
 	consortium.runRound(t)
-	output := consortium.waitForStatusCode(t, 0, "/api/state", http.StatusOK) + consortium.waitForStatusCode(t, 0, "/metrics", http.StatusOK)
+	output := consortium.waitForStatusCode(t, 0, "/api/state", http.StatusOK) + consortium.waitForStatusCode(t, 0,
+		"/metrics", http.StatusOK)
 	for index, command := range consortium.commands {
 		requireSuccess(t, command.Process.Signal(syscall.SIGTERM))
 		requireSuccess(t, command.Wait())
 		output += readFile(t, consortium.GetLogPath(index))
 	}
 	// The positive control: the search finds the public key, which the log does hold.
-	if publicKey := consortium.genesis.Membership.Hospitals[0].Key; !strings.Contains(output, listEncodings(publicKey[:])[1]) || !strings.Contains(output, "round ended") {
+	if publicKey := consortium.genesis.Membership.Hospitals[0].Key; !strings.Contains(output,
+		listEncodings(publicKey[:])[1]) || !strings.Contains(output, "round ended") {
 		t.Fatalf("the logs lack the public key or the end of the round:\n%s", output)
 	}
 	paths, err := filepath.Glob(filepath.Join(consortium.Directory, "hospitals", "*", config.KeyDirectoryName, "*.key"))
@@ -100,7 +109,8 @@ func TestHospitalInitNeverOverwrites(t *testing.T) {
 	directory := t.TempDir()
 	var contents [2]string
 	for pass, address := range []string{"first.invalid:7400", "second.invalid:7500"} {
-		output, err := newCommand(t.Context(), "hospital", "init", "--directory", directory, "--name", "north", "--address", address).CombinedOutput()
+		output, err := newCommand(t.Context(), "hospital", "init", "--directory", directory,
+			"--name", "north", "--address", address).CombinedOutput()
 		if err != nil || strings.Count(string(output), "exists and is unchanged") != 2*pass {
 			t.Fatalf("pass %d: %v, expected %d unchanged paths:\n%s", pass, err, 2*pass, output)
 		}

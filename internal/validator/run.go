@@ -12,18 +12,18 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/dashboard"
-	"tavora.example/fedledger/internal/heap"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/server"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/trustfile"
+	"tavora.example/fedledger/internal/validator/dashboard"
+	"tavora.example/fedledger/internal/validator/heap"
+	"tavora.example/fedledger/internal/validator/server"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -101,10 +101,12 @@ func LoadNodeConfig(directory string, settings config.Config) (loaded node.Confi
 		return loaded, err
 	}
 	// A validator without a share key, as after a restore, announces a new one.
-	if loaded.ShareKeys, err = keyfile.LoadShareKeys(config.GetKeyDirectory(directory)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if loaded.ShareKeys, err = keyfile.LoadShareKeys(config.GetKeyDirectory(directory)); err != nil &&
+		!errors.Is(err, os.ErrNotExist) {
 		return loaded, err
 	}
-	loaded.ShareKeyStore, loaded.ShareKeyLifetime = keyfile.ShareKeyStore(config.GetKeyDirectory(directory)), time.Duration(settings.ShareKeyLifetime)
+	loaded.ShareKeyStore, loaded.ShareKeyLifetime = keyfile.ShareKeyStore(config.GetKeyDirectory(directory)),
+		time.Duration(settings.ShareKeyLifetime)
 	if loaded.BootstrapPeer, err = auditlog.ParseValidator(settings.BootstrapPeer); err != nil {
 		return loaded, err
 	}
@@ -119,7 +121,8 @@ func LoadNodeConfig(directory string, settings config.Config) (loaded node.Confi
 		return loaded, fmt.Errorf("%s: %w", genesisPath, err)
 	}
 	if settings.InitialModelPath != "" {
-		if loaded.InitialModel, err = os.ReadFile(config.ResolvePath(directory, settings.InitialModelPath)); err != nil {
+		if loaded.InitialModel, err = os.ReadFile(config.ResolvePath(directory,
+			settings.InitialModelPath)); err != nil {
 			return loaded, fmt.Errorf("initial_model_path: %w", err)
 		}
 	}
@@ -127,7 +130,9 @@ func LoadNodeConfig(directory string, settings config.Config) (loaded node.Confi
 }
 
 // runNode connects a node to the event loop, the network and disk, and runs it until ctx ends or a part fails.
-func runNode(ctx context.Context, options Options, settings config.Config, nodeConfig node.Config, disk *store.Disk) error {
+func runNode(
+	ctx context.Context, options Options, settings config.Config, nodeConfig node.Config, disk *store.Disk,
+) error {
 	loop, logger := newEventLoop(ctx), nodeConfig.Logger
 	defer loop.stop(nil)
 	var core *node.Node // Only the loop uses it.
@@ -155,7 +160,9 @@ func runNode(ctx context.Context, options Options, settings config.Config, nodeC
 		Timeouts:       server.GetDefaultTimeouts(),
 		TimeoutFactor:  settings.TimeoutFactor,
 	}
-	acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: clients.ServeClient, Logger: logger})
+	acceptor := transport.NewAcceptor(transport.AcceptorConfig{
+		Mesh: mesh, ServeClient: clients.ServeClient, Logger: logger,
+	})
 
 	nodeConfig.Host, nodeConfig.Store = loop, disk
 	if options.WrapHost != nil {
@@ -182,7 +189,8 @@ func runNode(ctx context.Context, options Options, settings config.Config, nodeC
 	loop.start()
 	if settings.DashboardAddress != "" {
 		stopDashboard := startDashboard(dashboard.Config{
-			Address: settings.DashboardAddress, DataDirectory: config.ResolvePath(options.Directory, settings.DataDirectory),
+			Address:       settings.DashboardAddress,
+			DataDirectory: config.ResolvePath(options.Directory, settings.DataDirectory),
 			Inspect: func(visit func(*node.Inspection)) {
 				loop.post(classClient, func() {
 					inspection := core.Inspect()

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/keyfile"
-	"tavora.example/fedledger/internal/localcluster"
 	"tavora.example/fedledger/internal/validator"
 )
 
@@ -31,7 +31,9 @@ func TestValidatorsServeStopAndRestart(t *testing.T) {
 		var validators sync.WaitGroup
 		t.Cleanup(validators.Wait)
 		for index, hospital := range hospitals {
-			options := validator.Options{Directory: layout.GetValidatorDirectory(index), Logger: slog.New(slog.DiscardHandler)}
+			options := validator.Options{
+				Directory: layout.GetValidatorDirectory(index), Logger: slog.New(slog.DiscardHandler),
+			}
 			if pass == 0 {
 				options.Listener, err = net.Listen("tcp", hospital.Address)
 				requireSuccess(t, err)
@@ -65,7 +67,9 @@ func TestRunNamesWhatIsWrong(t *testing.T) {
 		"config.toml": func(_ *testing.T, directory, _ string) error {
 			return os.Remove(filepath.Join(directory, config.FileName))
 		},
-		"identity.key": func(_ *testing.T, directory, _ string) error { return os.RemoveAll(config.GetKeyDirectory(directory)) },
+		"identity.key": func(_ *testing.T, directory, _ string) error {
+			return os.RemoveAll(config.GetKeyDirectory(directory))
+		},
 		"parse genesis file": func(_ *testing.T, directory, _ string) error {
 			return os.Truncate(filepath.Join(directory, "genesis.json"), 10)
 		},
@@ -87,7 +91,8 @@ func TestRunNamesWhatIsWrong(t *testing.T) {
 			requireSuccess(t, damage(t, directory, consortium.listenAddresses[0]))
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			defer cancel()
-			if err := validator.Run(ctx, validator.Options{Directory: directory}); err == nil || !strings.Contains(err.Error(), expected) {
+			if err := validator.Run(ctx, validator.Options{Directory: directory}); err == nil ||
+				!strings.Contains(err.Error(), expected) {
 				t.Errorf("Run: %v, expected an error with %q", err, expected)
 			}
 		})

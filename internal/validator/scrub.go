@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"time"
 
-	"tavora.example/fedledger/internal/integrity"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/validator/integrity"
 )
 
 // scrubPauseFactor is the ratio of each pause to the step before it, so a scrub uses a tenth of one core at most.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/integrity"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/validator/integrity"
 )
 
 func checkDataDirectory(t *testing.T, dataDirectory string) *integrity.Report {

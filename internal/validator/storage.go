@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 
-	"tavora.example/fedledger/internal/integrity"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/validator/integrity"
 )
 
 // openStore opens the store in dataDirectory. It moves corrupt records aside, so that the validator refills an empty

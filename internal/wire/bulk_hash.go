@@ -6,7 +6,8 @@ import (
 	"lukechampine.com/blake3"
 )
 
-// maxSerialWriteSize is the largest write that the library hashes without starting goroutines, which double its CPU time.
+// maxSerialWriteSize is the largest write that the library hashes without starting goroutines, which double its CPU
+// time.
 const maxSerialWriteSize = 64 << 10
 
 // BulkHasher hashes updates and shards with keyed BLAKE3, which is several times as fast as SHA-256.

@@ -35,8 +35,10 @@ func TestDecodeRefusesMalformedInput(t *testing.T) {
 func TestHashSeparatesPurposeDomainAndValues(t *testing.T) {
 	seen := map[Digest]int{}
 	for index, digest := range []Digest{
-		Domain{}.Hash("a"), Domain{}.Hash("b"), Domain{Ledger: Digest{1}}.Hash("a"), Domain{Epoch: 1}.Hash("a"), Domain{Round: 1}.Hash("a"),
-		Domain{}.Hash("a", []byte{1}, []byte{}), Domain{}.Hash("a", []byte{}, []byte{1}), Domain{}.Hash("a", []byte{1}), Domain{}.HashBulk("a", nil),
+		Domain{}.Hash("a"), Domain{}.Hash("b"), Domain{Ledger: Digest{1}}.Hash("a"), Domain{Epoch: 1}.Hash("a"),
+		Domain{Round: 1}.Hash("a"),
+		Domain{}.Hash("a", []byte{1}, []byte{}), Domain{}.Hash("a", []byte{}, []byte{1}), Domain{}.Hash("a", []byte{1}),
+		Domain{}.HashBulk("a", nil),
 	} {
 		if other, isSeen := seen[digest]; isSeen {
 			t.Errorf("hashes %d and %d are equal", other, index)

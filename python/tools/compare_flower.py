@@ -47,7 +47,7 @@ ROW_FORMAT = "{:<22}  {:>8}  {:>11}  {:>16}  {}"
 
 
 def generate_update(workstation: int, parameter_count: int) -> Array:
-    """Return the update of round 1 in a scenario with SEED, as in internal/bench/scenario/workload.go."""
+    """Return the update of round 1 in a scenario with SEED, as in internal/testing/bench/scenario/workload.go."""
     key = SEED
     for value in (1, workstation):
         key = (key + 0x9E3779B97F4A7C15 + value) % 2**64

@@ -30,8 +30,10 @@ func (log *replayedLog) verifyCheckpoint(checkpoint string, entryCount int) (siz
 	if _, err := fmt.Sscanf(checkpoint, checkpointForm, new([]byte), &size, new(string), &epoch); err != nil {
 		return 0, fmt.Errorf("malformed checkpoint: %w", err)
 	}
-	if epoch < 1 || epoch > len(log.epochs) || size < log.epochs[epoch-1].minSize || size > min(log.epochs[epoch-1].maxSize, int64(entryCount)) {
-		return 0, fmt.Errorf("a checkpoint of size %d in epoch %d does not fit the final log of %d entries", size, epoch, entryCount)
+	if epoch < 1 || epoch > len(log.epochs) || size < log.epochs[epoch-1].minSize ||
+		size > min(log.epochs[epoch-1].maxSize, int64(entryCount)) {
+		return 0, fmt.Errorf("a checkpoint of size %d in epoch %d does not fit the final log of %d entries",
+			size, epoch, entryCount)
 	}
 	var verifiers []note.Verifier
 	for _, validator := range log.epochs[epoch-1].validators {
@@ -78,7 +80,8 @@ func (check *checker) verifyReceipt(log *replayedLog, line historyLine, index in
 	if err != nil {
 		return err
 	}
-	if proof, err := log.hashes.formatProof(int64(index), size, checkpoint); err != nil || proof != line.Proof || line.Entry != string(check.entries[index]) {
+	if proof, err := log.hashes.formatProof(int64(index), size, checkpoint); err != nil || proof != line.Proof ||
+		line.Entry != string(check.entries[index]) {
 		return fmt.Errorf("it does not prove entry %d under the checkpoint of size %d", index, size)
 	}
 	return nil
@@ -93,16 +96,20 @@ func (check *checker) checkExports(log *replayedLog) {
 		exported, isExported := check.exports[validator]
 		isMember := bytes.Equal(log.hospitals[hospital.Name].Key, hospital.Key)
 		if !isExported {
-			check.require(promiseOneLog, !isMember || slices.Contains(check.assumedFaulty, validator) || check.hasFault(validator, func(period faultPeriod) bool {
-				return period.EndedAt.IsZero() || !period.isOutage()
-			}), "validator %d is honest and up at the end, but its log is absent", validator)
+			check.require(promiseOneLog, !isMember || slices.Contains(check.assumedFaulty, validator) ||
+				check.hasFault(validator, func(period faultPeriod) bool {
+					return period.EndedAt.IsZero() || !period.isOutage()
+				}), "validator %d is honest and up at the end, but its log is absent", validator)
 			continue
 		}
-		check.require(promiseOneLog, bytes.HasPrefix(longest, exported.text), "the log of validator %d is no prefix of the longest", validator)
+		check.require(promiseOneLog, bytes.HasPrefix(longest, exported.text),
+			"the log of validator %d is no prefix of the longest", validator)
 		size, err := log.verifyCheckpoint(exported.checkpoint, len(check.entries))
-		if entryCount := int64(bytes.Count(exported.text, []byte("\n"))); check.require(promiseOneLog, err == nil, "validator %d: %v", validator, err) {
+		if entryCount := int64(bytes.Count(exported.text, []byte("\n"))); check.require(promiseOneLog, err == nil,
+			"validator %d: %v", validator, err) {
 			check.require(promiseOneLog, size == entryCount && (size >= minSize || !isMember),
-				"validator %d holds %d entries under a checkpoint of size %d, expected the same number and at least %d", validator, entryCount, size, minSize)
+				"validator %d holds %d entries under a checkpoint of size %d, expected the same number and at least %d",
+				validator, entryCount, size, minSize)
 		}
 	}
 }

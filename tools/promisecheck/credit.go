@@ -27,16 +27,23 @@ func formatWorkstationName(index int) string { return fmt.Sprint("workstation-",
 
 func (check *checker) checkHistory(log *replayedLog) {
 	hospitals, uncreditedCount := check.scenario.listHospitals(), 0
-	check.require(promiseReceipt, len(check.history) == len(hospitals)*check.scenario.Rounds, "the history has %d lines, expected %d", len(check.history), len(hospitals)*check.scenario.Rounds)
+	check.require(promiseReceipt, len(check.history) == len(hospitals)*check.scenario.Rounds,
+		"the history has %d lines, expected %d", len(check.history), len(hospitals)*check.scenario.Rounds)
 	for position, line := range check.history {
-		if line.Round > min(len(log.rounds), check.scenario.Rounds) || (line.Round-1)*len(hospitals)+line.Workstation != position || line.Workstation < 0 || line.Workstation >= len(hospitals) {
-			check.require(promiseReceipt, false, "history line %d of round %d is out of order, or the log lacks that round", position+1, line.Round)
+		if line.Round > min(len(log.rounds), check.scenario.Rounds) ||
+			(line.Round-1)*len(hospitals)+line.Workstation != position || line.Workstation < 0 ||
+			line.Workstation >= len(hospitals) {
+			check.require(promiseReceipt, false,
+				"history line %d of round %d is out of order, or the log lacks that round", position+1, line.Round)
 			continue
 		}
-		round, name, hospital := log.rounds[line.Round-1], formatWorkstationName(line.Workstation), hospitals[line.Workstation]
+		round := log.rounds[line.Round-1]
+		name := formatWorkstationName(line.Workstation)
+		hospital := hospitals[line.Workstation]
 		fault := check.scenario.getFault(line.Round, line.Workstation, hospital)
 		index, isCredited := round.credits[name]
-		subject := fmt.Sprintf("round %d, %s of hospital %d (fault %q, outcome %q)", line.Round, name, hospital, fault, line.Outcome)
+		subject := fmt.Sprintf("round %d, %s of hospital %d (fault %q, outcome %q)",
+			line.Round, name, hospital, fault, line.Outcome)
 		isCorrect := fault == "" || fault == "replay" || fault == "double_submit"
 		if !isCorrect && fault != "drop_after_upload" {
 			check.require(promiseUncounted, !isCredited, "%s is credited", subject)
@@ -52,7 +59,8 @@ func (check *checker) checkHistory(log *replayedLog) {
 		}
 		switch {
 		case !isCorrect || !round.isEligible(name) || round.result == nil || round.result.Outcome != "published":
-		case !slices.Contains(check.report.Rounds[line.Round-1].FaultyValidators, hospital) && !slices.Contains(check.assumedFaulty, hospital):
+		case !slices.Contains(check.report.Rounds[line.Round-1].FaultyValidators, hospital) &&
+			!slices.Contains(check.assumedFaulty, hospital):
 			check.require(promiseCredit, hasReceipt, "%s has no receipt", subject)
 		case !hasReceipt:
 			uncreditedCount++
@@ -60,14 +68,16 @@ func (check *checker) checkHistory(log *replayedLog) {
 	}
 	fmt.Fprintf(check.output, "correct workstations behind faulty validators without a receipt: %d\n", uncreditedCount)
 	if limit := check.scenario.Expect.MaxUncredited; limit != nil {
-		check.require(promiseCredit, uncreditedCount <= *limit, "%d workstations behind faulty validators have no receipt, expected at most %d", uncreditedCount, *limit)
+		check.require(promiseCredit, uncreditedCount <= *limit,
+			"%d workstations behind faulty validators have no receipt, expected at most %d", uncreditedCount, *limit)
 	}
 }
 
 func (check *checker) checkResults(log *replayedLog) {
 	for index, expected := range check.scenario.Expect.Outcomes {
 		number := index + 1
-		if !check.require(promiseOutcome, index < len(log.rounds) && log.rounds[index].result != nil, "round %d has no result", number) {
+		if !check.require(promiseOutcome, index < len(log.rounds) && log.rounds[index].result != nil,
+			"round %d has no result", number) {
 			continue
 		}
 		round := log.rounds[index]
@@ -75,16 +85,21 @@ func (check *checker) checkResults(log *replayedLog) {
 		if round.roster != nil {
 			rosterCount = round.roster.WorkstationCount
 		}
-		check.require(promiseOutcome, expected == "any" || expected == result.Outcome, "round %d is %s, expected %s", number, result.Outcome, expected)
-		check.require(promiseSum, result.ContributionCount == len(round.credits) && result.DropoutCount == rosterCount-len(round.credits) &&
+		check.require(promiseOutcome, expected == "any" || expected == result.Outcome, "round %d is %s, expected %s",
+			number, result.Outcome, expected)
+		check.require(promiseSum, result.ContributionCount == len(round.credits) &&
+			result.DropoutCount == rosterCount-len(round.credits) &&
 			result.SampleCount == round.sampleCount && round.sampleCount == uint64(sampleCount*len(round.credits)),
-			"the counts in the result of round %d differ from its %d credits and its roster of %d", number, len(round.credits), rosterCount)
+			"the counts in the result of round %d differ from its %d credits and its roster of %d",
+			number, len(round.credits), rosterCount)
 		if result.Outcome == "published" {
 			check.checkSurvivors(number, round)
 			check.checkAggregate(log, number, round)
 		} else {
 			messageCount := check.report.Rounds[index].RecoveryMessageCount
-			check.require(promiseAbort, messageCount == 0 && result.AggregateDigest == "", "aborted round %d has %d recovery messages and aggregate %q", number, messageCount, result.AggregateDigest)
+			check.require(promiseAbort, messageCount == 0 && result.AggregateDigest == "",
+				"aborted round %d has %d recovery messages and aggregate %q",
+				number, messageCount, result.AggregateDigest)
 		}
 	}
 }
@@ -132,12 +147,14 @@ func (check *checker) checkAggregate(log *replayedLog, number int, round *roundL
 	}
 	expected := check.scenario.computeAggregate(number, credited)
 	digest := sha256.Sum256(expected)
-	check.require(promiseSum, round.result.AggregateDigest == hex.EncodeToString(digest[:]) && len(credited) == len(round.credits),
+	check.require(promiseSum, round.result.AggregateDigest == hex.EncodeToString(digest[:]) &&
+		len(credited) == len(round.credits),
 		"the aggregate of round %d has digest %s, expected %x", number, round.result.AggregateDigest, digest)
 	for validator := range check.exports {
 		if _, isMember := log.hospitals[check.genesis.Membership.Hospitals[validator].Name]; isMember {
 			served, err := os.ReadFile(check.getExportPath(validator, fmt.Sprintf("aggregate-%d.bin", number)))
-			check.require(promiseSum, err == nil && bytes.Equal(served, expected), "validator %d does not serve the sum of round %d (%v)", validator, number, err)
+			check.require(promiseSum, err == nil && bytes.Equal(served, expected),
+				"validator %d does not serve the sum of round %d (%v)", validator, number, err)
 		}
 	}
 }

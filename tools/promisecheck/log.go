@@ -108,20 +108,27 @@ func (round *roundLog) isEligible(name string) bool {
 func (check *checker) replayLog() *replayedLog {
 	founders := check.genesis.Membership
 	log := &replayedLog{
-		epochs: []*epochLog{{founders.Hospitals, 1, math.MaxInt64}}, hospitals: indexByName(founders.Hospitals), workstations: indexByName(founders.Workstations),
-		changeKinds: map[uint64]string{}, modelDigest: check.genesis.ModelDigest, hasGenesisSettings: true, checkpointSizes: map[string]int64{},
+		epochs:             []*epochLog{{founders.Hospitals, 1, math.MaxInt64}},
+		hospitals:          indexByName(founders.Hospitals),
+		workstations:       indexByName(founders.Workstations),
+		changeKinds:        map[uint64]string{},
+		modelDigest:        check.genesis.ModelDigest,
+		hasGenesisSettings: true,
+		checkpointSizes:    map[string]int64{},
 	}
 	for index, text := range check.entries {
 		log.hashes.appendEntry(index, text)
 		var parsed entry
 		err := json.Unmarshal(text, &parsed)
 		switch {
-		case !check.require(promiseOrder, err == nil && (index == 0) == (parsed.Type == "genesis"), "entry %d of type %q is malformed or misplaced (%v)", index, parsed.Type, err):
+		case !check.require(promiseOrder, err == nil && (index == 0) == (parsed.Type == "genesis"),
+			"entry %d of type %q is malformed or misplaced (%v)", index, parsed.Type, err):
 		case index == 0:
 			log.ledger = parsed.Ledger
 		case parsed.Type == "round_open":
 			check.openRound(log, &parsed)
-		case check.require(promiseOrder, parsed.Round == len(log.rounds) && parsed.Round > 0, "entry %d is of round %d, expected %d", index, parsed.Round, len(log.rounds)):
+		case check.require(promiseOrder, parsed.Round == len(log.rounds) && parsed.Round > 0,
+			"entry %d is of round %d, expected %d", index, parsed.Round, len(log.rounds)):
 			check.replayRoundEntry(log, index, &parsed)
 		}
 	}
@@ -130,15 +137,24 @@ func (check *checker) replayLog() *replayedLog {
 
 func (check *checker) openRound(log *replayedLog, opening *entry) {
 	count := len(log.rounds)
-	check.require(promiseOrder, opening.Round == count+1 && (count == 0 || log.rounds[count-1].result != nil), "round %d opens, expected the result of round %d and then the next", opening.Round, count)
-	check.require(promiseOrder, log.modelDigest == "" || opening.ModelDigest == log.modelDigest, "round %d opens with model %s, expected %s", opening.Round, opening.ModelDigest, log.modelDigest)
+	check.require(promiseOrder, opening.Round == count+1 && (count == 0 || log.rounds[count-1].result != nil),
+		"round %d opens, expected the result of round %d and then the next", opening.Round, count)
+	check.require(promiseOrder, log.modelDigest == "" || opening.ModelDigest == log.modelDigest,
+		"round %d opens with model %s, expected %s", opening.Round, opening.ModelDigest, log.modelDigest)
 	validators := log.epochs[len(log.epochs)-1].validators
-	check.require(promiseGovernance, opening.Epoch == uint64(len(log.epochs)) && len(validators) == len(log.hospitals) &&
-		!slices.ContainsFunc(validators, func(validator member) bool { return !bytes.Equal(validator.Key, log.hospitals[validator.Name].Key) }),
-		"round %d opens in epoch %d, expected epoch %d with the keys of the current hospitals", opening.Round, opening.Epoch, len(log.epochs))
+	check.require(promiseGovernance,
+		opening.Epoch == uint64(len(log.epochs)) && len(validators) == len(log.hospitals) &&
+			!slices.ContainsFunc(validators, func(validator member) bool {
+				return !bytes.Equal(validator.Key, log.hospitals[validator.Name].Key)
+			}),
+		"round %d opens in epoch %d, expected epoch %d with the keys of the current hospitals",
+		opening.Round, opening.Epoch, len(log.epochs))
 	log.modelDigest, log.hasDecision = opening.ModelDigest, false
 	log.rounds = append(log.rounds, &roundLog{
-		credits: map[string]int{}, hospitals: maps.Clone(log.hospitals), workstations: maps.Clone(log.workstations), hasGenesisSettings: log.hasGenesisSettings,
+		credits:            map[string]int{},
+		hospitals:          maps.Clone(log.hospitals),
+		workstations:       maps.Clone(log.workstations),
+		hasGenesisSettings: log.hasGenesisSettings,
 	})
 }
 
@@ -146,23 +162,30 @@ func (check *checker) replayRoundEntry(log *replayedLog, index int, parsed *entr
 	round := log.rounds[parsed.Round-1]
 	switch parsed.Type {
 	case "roster":
-		check.require(promiseOrder, round.roster == nil && round.result == nil, "entry %d is a second or late roster", index)
+		check.require(promiseOrder, round.roster == nil && round.result == nil, "entry %d is a second or late roster",
+			index)
 		round.roster = parsed
 	case "contribution":
-		check.require(promiseOrder, round.roster != nil && round.result == nil, "entry %d is a contribution outside the submit phase", index)
+		check.require(promiseOrder, round.roster != nil && round.result == nil,
+			"entry %d is a contribution outside the submit phase", index)
 		check.replayContribution(log, round, index, parsed)
 	case "round_result":
 		check.require(promiseOrder, round.result == nil, "entry %d is a second result", index)
-		check.require(promiseAbort, parsed.Outcome == "published" || parsed.ModelDigest == log.modelDigest, "aborted round %d changes the model", parsed.Round)
+		check.require(promiseAbort, parsed.Outcome == "published" || parsed.ModelDigest == log.modelDigest,
+			"aborted round %d changes the model", parsed.Round)
 		round.result, round.resultIndex, log.modelDigest = parsed, index, parsed.ModelDigest
 	case "equivocation":
-		validator := slices.IndexFunc(check.genesis.Membership.Hospitals, func(hospital member) bool { return hospital.Name == parsed.Hospital })
+		validator := slices.IndexFunc(check.genesis.Membership.Hospitals, func(hospital member) bool {
+			return hospital.Name == parsed.Hospital
+		})
 		check.require(promiseAccusation, slices.Contains(check.assumedFaulty, validator) ||
-			check.hasFault(validator, func(period faultPeriod) bool { return period.Kind == "equivocate" }), "entry %d accuses %s", index, parsed.Hospital)
+			check.hasFault(validator, func(period faultPeriod) bool { return period.Kind == "equivocate" }),
+			"entry %d accuses %s", index, parsed.Hospital)
 	case "proposal":
 		log.changeKinds[parsed.Proposal] = parsed.Change.Kind
 	case "decision", "hospital", "workstation", "epoch":
-		check.require(promiseGovernance, round.result != nil, "entry %d of type %s precedes the result of round %d", index, parsed.Type, parsed.Round)
+		check.require(promiseGovernance, round.result != nil, "entry %d of type %s precedes the result of round %d",
+			index, parsed.Type, parsed.Round)
 		check.replayChange(log, round, index, parsed)
 	}
 }
@@ -174,10 +197,14 @@ func (check *checker) replayContribution(log *replayedLog, round *roundLog, inde
 	round.credits[name] = index
 	round.sampleCount += parsed.SampleCount
 	enrolled := round.workstations[name]
-	digest := hashContribution(log.ledger, uint64(len(log.epochs)), uint64(parsed.Round), parsed.SampleCount, parsed.UpdateDigest, parsed.BatchBinding)
-	check.require(promiseSignature, round.isEligible(name) && enrolled.Hospital == parsed.Hospital && parsed.SampleCount <= enrolled.MaxSampleCount &&
-		len(enrolled.Key) == ed25519.PublicKeySize && ed25519.Verify(ed25519.PublicKey(enrolled.Key), digest, parsed.Signature),
-		"entry %d credits %s of %s with %d samples, against its enrollment or without its signature", index, name, parsed.Hospital, parsed.SampleCount)
+	digest := hashContribution(log.ledger, uint64(len(log.epochs)), uint64(parsed.Round), parsed.SampleCount,
+		parsed.UpdateDigest, parsed.BatchBinding)
+	check.require(promiseSignature, round.isEligible(name) && enrolled.Hospital == parsed.Hospital &&
+		parsed.SampleCount <= enrolled.MaxSampleCount &&
+		len(enrolled.Key) == ed25519.PublicKeySize &&
+		ed25519.Verify(ed25519.PublicKey(enrolled.Key), digest, parsed.Signature),
+		"entry %d credits %s of %s with %d samples, against its enrollment or without its signature",
+		index, name, parsed.Hospital, parsed.SampleCount)
 }
 
 func (check *checker) replayChange(log *replayedLog, round *roundLog, index int, parsed *entry) {
@@ -189,7 +216,8 @@ func (check *checker) replayChange(log *replayedLog, round *roundLog, index int,
 		approvers := maps.Clone(round.hospitals)
 		maps.DeleteFunc(approvers, func(name string, _ member) bool { return !slices.Contains(parsed.Approvers, name) })
 		quorum := getQuorum(len(round.hospitals))
-		log.hasDecision = check.require(promiseGovernance, len(approvers) >= quorum, "entry %d applies a proposal with %d approvers, expected %d", index, len(approvers), quorum)
+		log.hasDecision = check.require(promiseGovernance, len(approvers) >= quorum,
+			"entry %d applies a proposal with %d approvers, expected %d", index, len(approvers), quorum)
 		if log.changeKinds[parsed.Proposal] == "set_model" {
 			log.modelDigest = ""
 		}
@@ -197,12 +225,14 @@ func (check *checker) replayChange(log *replayedLog, round *roundLog, index int,
 	case "workstation":
 		log.workstations[parsed.Workstation] = parsed.member
 	case "hospital":
-		check.require(promiseGovernance, log.hasDecision, "entry %d changes %s without a decision", index, parsed.Hospital)
+		check.require(promiseGovernance, log.hasDecision, "entry %d changes %s without a decision",
+			index, parsed.Hospital)
 		if log.hospitals[parsed.Hospital] = parsed.member; parsed.Removed {
 			delete(log.hospitals, parsed.Hospital)
 		}
 	case "epoch":
-		check.require(promiseGovernance, log.hasDecision && parsed.Epoch == uint64(len(log.epochs)+1), "entry %d starts epoch %d out of order or without a decision", index, parsed.Epoch)
+		check.require(promiseGovernance, log.hasDecision && parsed.Epoch == uint64(len(log.epochs)+1),
+			"entry %d starts epoch %d out of order or without a decision", index, parsed.Epoch)
 		for position, validator := range parsed.Validators {
 			parsed.Validators[position].Name = validator.Hospital
 		}

@@ -47,18 +47,21 @@ func runCommand(arguments []string, output io.Writer) (exitCode int) {
 	check := &checker{output: output, checkCounts: map[string]int{}, violations: map[string][]string{}}
 	flags := flag.NewFlagSet("promisecheck [FLAGS] SCENARIO.json OUTPUT_DIRECTORY", flag.ContinueOnError)
 	flags.SetOutput(output)
-	flags.DurationVar(&check.maxCommitGap, "max-commit-gap", 10*time.Second, "longest time between commits while a quorum recovers a round")
-	flags.DurationVar(&check.maxResumeTime, "max-resume", 5*time.Second, "longest time from the end of a split to the next commit")
-	flags.Func("assume-faulty", "comma-separated `indexes` of validators with a fault that report.json does not show", func(list string) error {
-		for text := range strings.SplitSeq(list, ",") {
-			index, err := strconv.Atoi(text)
-			if err != nil {
-				return err
+	flags.DurationVar(&check.maxCommitGap, "max-commit-gap", 10*time.Second,
+		"longest time between commits while a quorum recovers a round")
+	flags.DurationVar(&check.maxResumeTime, "max-resume", 5*time.Second,
+		"longest time from the end of a split to the next commit")
+	flags.Func("assume-faulty", "comma-separated `indexes` of validators with a fault that report.json does not show",
+		func(list string) error {
+			for text := range strings.SplitSeq(list, ",") {
+				index, err := strconv.Atoi(text)
+				if err != nil {
+					return err
+				}
+				check.assumedFaulty = append(check.assumedFaulty, index)
 			}
-			check.assumedFaulty = append(check.assumedFaulty, index)
-		}
-		return nil
-	})
+			return nil
+		})
 	if flags.Parse(arguments) != nil {
 		return 2
 	}
@@ -89,7 +92,8 @@ func (check *checker) printVerdicts() (exitCode int) {
 			continue
 		}
 		exitCode = 1
-		fmt.Fprintf(check.output, "BROKEN  %s (%d of %d checks)\n", promise, len(violations), check.checkCounts[promise])
+		fmt.Fprintf(check.output, "BROKEN  %s (%d of %d checks)\n",
+			promise, len(violations), check.checkCounts[promise])
 		for _, violation := range violations[:min(len(violations), maxListedViolations)] {
 			fmt.Fprintln(check.output, "         ", violation)
 		}

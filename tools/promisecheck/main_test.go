@@ -47,7 +47,12 @@ func deriveKey(name string) ed25519.PrivateKey {
 }
 
 func describeMember(name string, hospital int) object {
-	return object{"name": name, "hospital": fmt.Sprint("hospital-", hospital), "key": hex.EncodeToString(deriveKey(name)[32:]), "max_sample_count": sampleCount}
+	return object{
+		"name":             name,
+		"hospital":         fmt.Sprint("hospital-", hospital),
+		"key":              hex.EncodeToString(deriveKey(name)[32:]),
+		"max_sample_count": sampleCount,
+	}
 }
 
 func listMembers(prefix string, count int) (members []object) {
@@ -59,7 +64,8 @@ func listMembers(prefix string, count int) (members []object) {
 
 func newContribution(round, workstation int) object {
 	name := formatWorkstationName(workstation)
-	signature := ed25519.Sign(deriveKey(name), hashContribution(testLedger, uint64(round), uint64(round), sampleCount, []byte{1}, []byte{2}))
+	signature := ed25519.Sign(deriveKey(name),
+		hashContribution(testLedger, uint64(round), uint64(round), sampleCount, []byte{1}, []byte{2}))
 	return object{
 		"type": "contribution", "round": round, "workstation": name, "hospital": fmt.Sprint("hospital-", workstation),
 		"sample_count": sampleCount, "declared_update_digest": "01", "batch_binding": "02",
@@ -68,14 +74,24 @@ func newContribution(round, workstation int) object {
 }
 
 func newRound(round, rosterCount int) []object {
-	entries := []object{{"type": "round_open", "round": round, "epoch": round}, {"type": "roster", "round": round, "workstation_count": rosterCount, "time": testStart}}
+	entries := []object{
+		{"type": "round_open", "round": round, "epoch": round}, {
+			"type": "roster", "round": round, "workstation_count": rosterCount, "time": testStart,
+		},
+	}
 	for workstation := range 4 {
 		entries = append(entries, newContribution(round, workstation))
 	}
 	digest := sha256.Sum256(testPlan.computeAggregate(round, []int{0, 1, 2, 3}))
 	return append(entries, object{
-		"type": "round_result", "round": round, "outcome": "published", "contribution_count": 4, "dropout_count": rosterCount - 4,
-		"sample_count": 4 * sampleCount, "aggregate_digest": hex.EncodeToString(digest[:]), "time": testStart.Add(time.Minute),
+		"type":               "round_result",
+		"round":              round,
+		"outcome":            "published",
+		"contribution_count": 4,
+		"dropout_count":      rosterCount - 4,
+		"sample_count":       4 * sampleCount,
+		"aggregate_digest":   hex.EncodeToString(digest[:]),
+		"time":               testStart.Add(time.Minute),
 	})
 }
 
@@ -84,8 +100,15 @@ const firstCreditIndex, firstResultIndex, decisionIndex, secondCreditIndex = 3, 
 
 func newFixture() *fixture {
 	return &fixture{
-		entries: slices.Concat([]object{{"type": "genesis", "ledger": hex.EncodeToString(testLedger)}}, newRound(1, 5), []object{
-			{"type": "decision", "round": 1, "outcome": "applied", "approvers": []string{"hospital-0", "hospital-1", "hospital-2", "hospital-3"}},
+		entries: slices.Concat([]object{
+			{"type": "genesis", "ledger": hex.EncodeToString(testLedger)},
+		}, newRound(1, 5), []object{
+			{
+				"type":      "decision",
+				"round":     1,
+				"outcome":   "applied",
+				"approvers": []string{"hospital-0", "hospital-1", "hospital-2", "hospital-3"},
+			},
 			{"type": "hospital", "round": 1, "hospital": "hospital-4", "removed": true},
 			{"type": "epoch", "round": 1, "epoch": 2, "validators": listMembers("hospital-", 4)},
 		}, newRound(2, 4)),
@@ -136,7 +159,10 @@ func (run *fixture) signPrefix(size int) (hashes hashStore, checkpoint string) {
 	var signers []note.Signer
 	for index := range run.signerCount {
 		key := deriveKey(fmt.Sprint("hospital-", index))
-		signers = append(signers, testSigner{requireValue(note.NewVerifier(requireValue(note.NewEd25519VerifierKey(formatKeyName(key[32:]), []byte(key[32:]))))), key})
+		signers = append(signers, testSigner{
+			requireValue(note.NewVerifier(requireValue(note.NewEd25519VerifierKey(formatKeyName(key[32:]),
+				[]byte(key[32:]))))), key,
+		})
 	}
 	text := fmt.Sprintf(checkpointForm, testLedger, size, hashes.computeRoot(int64(size)), epoch)
 	return hashes, string(requireValue(note.Sign(&note.Note{Text: text}, signers...)))
@@ -162,7 +188,9 @@ func (run *fixture) buildHistory() (history []object) {
 
 func (run *fixture) runChecker(t *testing.T) (exitCode int, output string) {
 	files := map[string]string{
-		"history.jsonl": formatJSON(run.buildHistory()...), "scenario.json": formatJSON(run.scenario), "report.json": formatJSON(run.report),
+		"history.jsonl": formatJSON(run.buildHistory()...),
+		"scenario.json": formatJSON(run.scenario),
+		"report.json":   formatJSON(run.report),
 		"genesis.json": formatJSON(object{"membership": object{
 			"hospitals": listMembers("hospital-", 5), "workstations": listMembers("workstation-", 5),
 			"settings": object{"round_period": "1m", "submit_timeout": "10s", "min_survivor_fraction": 0.25},
@@ -174,7 +202,8 @@ func (run *fixture) runChecker(t *testing.T) (exitCode int, output string) {
 		prefix := fmt.Sprintf("validators/%d/", validator)
 		files[prefix+"checkpoint"], files[prefix+"entries.jsonl"] = checkpoint, formatJSON(run.entries...)
 		for round := 1; round <= 2; round++ {
-			files[fmt.Sprintf("%saggregate-%d.bin", prefix, round)] = string(testPlan.computeAggregate(round, []int{0, 1, 2, 3}))
+			files[fmt.Sprintf("%saggregate-%d.bin", prefix, round)] = string(testPlan.computeAggregate(round,
+				[]int{0, 1, 2, 3}))
 		}
 	}
 	maps.Copy(files, run.files)
@@ -182,7 +211,8 @@ func (run *fixture) runChecker(t *testing.T) (exitCode int, output string) {
 	directory := t.TempDir()
 	for name, content := range files {
 		path := filepath.Join(directory, name)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(content), 0o644)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755),
+			os.WriteFile(path, []byte(content), 0o644)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -199,7 +229,12 @@ func (run *fixture) addFault(kind string, scenarioIndex int, validators ...int) 
 	var faults []object
 	for _, validator := range validators {
 		faults = append(faults, object{"validator": validator, "periods": []object{
-			{"kind": kind, "scenario_index": scenarioIndex, "started_at": testStart, "ended_at": testStart.Add(20 * time.Second)},
+			{
+				"kind":           kind,
+				"scenario_index": scenarioIndex,
+				"started_at":     testStart,
+				"ended_at":       testStart.Add(20 * time.Second),
+			},
 		}})
 	}
 	run.report["validator_faults"] = faults
@@ -208,7 +243,8 @@ func (run *fixture) addFault(kind string, scenarioIndex int, validators ...int) 
 // setCommits writes a log with one block in the recovery phase at each of offsets, in seconds.
 func (run *fixture) setCommits(offsets ...int) {
 	for height, offset := range offsets {
-		run.files["logs/validator-0.log"] += fmt.Sprintf("time=%s level=DEBUG msg=\"block executed\" height=%d round=1 phase=recovery has_result=false\n",
+		run.files["logs/validator-0.log"] += fmt.Sprintf("time=%s level=DEBUG msg=\"block executed\" height=%d "+
+			"round=1 phase=recovery has_result=false\n",
 			testStart.Add(time.Duration(offset)*time.Second).Format(time.RFC3339), height)
 	}
 }
@@ -239,44 +275,83 @@ func TestDoctoredRecordFails(t *testing.T) {
 		promise string
 		doctor  func(*fixture)
 	}{
-		"double credit":        {promiseOnce, func(run *fixture) { run.insertEntry(firstResultIndex, newContribution(1, 0)) }},
-		"late update credited": {promiseUncounted, func(run *fixture) { run.insertEntry(firstResultIndex, newContribution(1, 4)) }},
-		"credit after result":  {promiseOrder, func(run *fixture) { run.insertEntry(firstResultIndex+1, newContribution(1, 4)) }},
-		"removed hospital":     {promiseSignature, func(run *fixture) { run.insertEntry(secondCreditIndex, newContribution(2, 4)) }},
+		"double credit": {
+			promiseOnce, func(run *fixture) { run.insertEntry(firstResultIndex, newContribution(1, 0)) },
+		},
+		"late update credited": {
+			promiseUncounted, func(run *fixture) { run.insertEntry(firstResultIndex, newContribution(1, 4)) },
+		},
+		"credit after result": {
+			promiseOrder, func(run *fixture) { run.insertEntry(firstResultIndex+1, newContribution(1, 4)) },
+		},
+		"removed hospital": {
+			promiseSignature, func(run *fixture) { run.insertEntry(secondCreditIndex, newContribution(2, 4)) },
+		},
 		"replayed signature": {promiseSignature, func(run *fixture) {
 			run.entries[secondCreditIndex]["signature"] = run.entries[firstCreditIndex]["signature"]
 		}},
-		"credit to another hospital": {promiseSignature, func(run *fixture) { run.entries[firstCreditIndex]["hospital"] = "hospital-1" }},
+		"credit to another hospital": {
+			promiseSignature, func(run *fixture) { run.entries[firstCreditIndex]["hospital"] = "hospital-1" },
+		},
 		"lost receipt": {promiseReceipt, func(run *fixture) {
-			run.alterFinalLog = func() { run.entries = slices.Delete(run.entries, firstCreditIndex, firstCreditIndex+1) }
+			run.alterFinalLog = func() {
+				run.entries = slices.Delete(run.entries, firstCreditIndex, firstCreditIndex+1)
+			}
 		}},
-		"rewritten history": {promiseReceipt, func(run *fixture) { run.alterFinalLog = func() { run.entries[1]["note"] = "changed" } }},
+		"rewritten history": {
+			promiseReceipt, func(run *fixture) { run.alterFinalLog = func() { run.entries[1]["note"] = "changed" } },
+		},
 		"swapped proof": {promiseReceipt, func(run *fixture) {
-			run.alterHistory = func(history []object) []object { history[0]["proof"] = history[1]["proof"]; return history }
+			run.alterHistory = func(history []object) []object {
+				history[0]["proof"] = history[1]["proof"]
+				return history
+			}
 		}},
-		"truncated history":    {promiseReceipt, func(run *fixture) { run.alterHistory = func(history []object) []object { return history[:9] } }},
+		"truncated history": {
+			promiseReceipt, func(run *fixture) {
+				run.alterHistory = func(history []object) []object { return history[:9] }
+			},
+		},
 		"ended epoch signs":    {promiseReceipt, func(run *fixture) { run.isSignedByFounders = true }},
 		"2f+1 signers":         {promiseReceipt, func(run *fixture) { run.signerCount = 3 }},
 		"no receipt":           {promiseCredit, setOutcome("unknown")},
 		"credit after refusal": {promiseRefusal, setOutcome("round 1: late: closed")},
-		"fork":                 {promiseOneLog, func(run *fixture) { run.files["validators/2/entries.jsonl"] = "{}\n" }},
-		"absent validator":     {promiseOneLog, func(run *fixture) { run.files["validators/2/checkpoint"] = "" }},
-		"wrong served sum":     {promiseSum, func(run *fixture) { run.files["validators/2/aggregate-2.bin"] = string(make([]byte, 36)) }},
-		"wrong certified sum":  {promiseSum, func(run *fixture) { run.entries[firstResultIndex]["aggregate_digest"] = "00" }},
-		"too few survivors":    {promiseAbort, func(run *fixture) { run.entries = slices.Delete(run.entries, firstCreditIndex, firstCreditIndex+2) }},
+		"fork": {
+			promiseOneLog, func(run *fixture) { run.files["validators/2/entries.jsonl"] = "{}\n" },
+		},
+		"absent validator": {promiseOneLog, func(run *fixture) { run.files["validators/2/checkpoint"] = "" }},
+		"wrong served sum": {
+			promiseSum, func(run *fixture) { run.files["validators/2/aggregate-2.bin"] = string(make([]byte, 36)) },
+		},
+		"wrong certified sum": {
+			promiseSum, func(run *fixture) { run.entries[firstResultIndex]["aggregate_digest"] = "00" },
+		},
+		"too few survivors": {
+			promiseAbort, func(run *fixture) {
+				run.entries = slices.Delete(run.entries, firstCreditIndex, firstCreditIndex+2)
+			},
+		},
 		"shares after an abort": {promiseAbort, func(run *fixture) {
 			run.entries[firstResultIndex]["outcome"], run.entries[firstResultIndex]["aggregate_digest"] = "aborted", ""
 			run.report["rounds"] = []object{{"recovery_message_count": 1}, {}}
 		}},
-		"unexpected abort": {promiseOutcome, func(run *fixture) { run.entries[firstResultIndex]["outcome"] = "aborted" }},
+		"unexpected abort": {
+			promiseOutcome, func(run *fixture) { run.entries[firstResultIndex]["outcome"] = "aborted" },
+		},
 		"repeated approver": {promiseGovernance, func(run *fixture) {
 			run.entries[decisionIndex]["approvers"] = slices.Repeat([]string{"hospital-0"}, 4)
 		}},
 		"false accusation": {promiseAccusation, func(run *fixture) {
 			run.insertEntry(firstResultIndex, object{"type": "equivocation", "round": 1, "hospital": "hospital-1"})
 		}},
-		"close before the period": {promisePeriod, func(run *fixture) { run.entries[firstResultIndex]["time"] = testStart.Add(30 * time.Second) }},
-		"slow close":              {promiseClose, func(run *fixture) { run.report["rounds"] = []object{{"close_s": 100}, {}} }},
+		"close before the period": {
+			promisePeriod, func(run *fixture) {
+				run.entries[firstResultIndex]["time"] = testStart.Add(30 * time.Second)
+			},
+		},
+		"slow close": {
+			promiseClose, func(run *fixture) { run.report["rounds"] = []object{{"close_s": 100}, {}} },
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := newFixture()
@@ -300,7 +375,9 @@ func TestDoctoredTimesFail(t *testing.T) {
 }
 
 func TestGrowingResourceUseFails(t *testing.T) {
-	for _, field := range []string{"max_validator_rss_bytes", "max_validator_descriptor_count", "max_validator_disk_bytes"} {
+	for _, field := range []string{
+		"max_validator_rss_bytes", "max_validator_descriptor_count", "max_validator_disk_bytes",
+	} {
 		run, rounds := newFixture(), []object{}
 		for round := range minSoakRounds {
 			rounds = append(rounds, object{field: round << 20})

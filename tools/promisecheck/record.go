@@ -101,12 +101,15 @@ type export struct {
 func loadRecord(scenarioPath, directory string) (*record, error) {
 	loaded := &record{directory: directory, exports: map[int]export{}}
 	history, err := os.ReadFile(filepath.Join(directory, "history.jsonl"))
-	if err = errors.Join(err, readJSON(scenarioPath, &loaded.scenario), readJSON(filepath.Join(directory, "genesis.json"), &loaded.genesis),
+	if err = errors.Join(err, readJSON(scenarioPath, &loaded.scenario),
+		readJSON(filepath.Join(directory, "genesis.json"), &loaded.genesis),
 		readJSON(filepath.Join(directory, "report.json"), &loaded.report)); err != nil {
 		return nil, err
 	}
-	if count := loaded.scenario.Rounds; len(loaded.report.Rounds) != count || len(loaded.scenario.Expect.Outcomes) != count {
-		return nil, fmt.Errorf("the report has %d rounds and the scenario %d outcomes, expected %d", len(loaded.report.Rounds), len(loaded.scenario.Expect.Outcomes), count)
+	if count := loaded.scenario.Rounds; len(loaded.report.Rounds) != count ||
+		len(loaded.scenario.Expect.Outcomes) != count {
+		return nil, fmt.Errorf("the report has %d rounds and the scenario %d outcomes, expected %d",
+			len(loaded.report.Rounds), len(loaded.scenario.Expect.Outcomes), count)
 	}
 	for text := range bytes.Lines(history) {
 		var line historyLine

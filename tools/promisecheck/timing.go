@@ -31,7 +31,8 @@ const (
 	writeBufferBytes = 16 << 20
 )
 
-var commitPattern = regexp.MustCompile(`^time=(\S+) .*msg="block executed" height=(\d+) round=(\d+) phase=(\w+) has_result=(\w+)`)
+var commitPattern = regexp.MustCompile(
+	`^time=(\S+) .*msg="block executed" height=(\d+) round=(\d+) phase=(\w+) has_result=(\w+)`)
 
 // commit is the first execution of a block by any validator.
 type commit struct {
@@ -45,19 +46,24 @@ type commit struct {
 func (check *checker) readCommits() []commit {
 	byHeight := map[int]commit{}
 	for validator := range check.genesis.Membership.Hospitals {
-		text, _ := os.ReadFile(filepath.Join(check.directory, "logs", fmt.Sprintf("validator-%d.log", validator))) // Logs are optional.
+		// Logs are optional.
+		text, _ := os.ReadFile(filepath.Join(check.directory, "logs", fmt.Sprintf("validator-%d.log", validator)))
 		for line := range bytes.Lines(text) {
 			if match := commitPattern.FindStringSubmatch(string(line)); match != nil {
 				executedAt, err := time.Parse(time.RFC3339Nano, match[1])
 				height, _ := strconv.Atoi(match[2]) // The pattern matched digits.
 				round, _ := strconv.Atoi(match[3])
 				if first, isKnown := byHeight[height]; err == nil && (!isKnown || executedAt.Before(first.executedAt)) {
-					byHeight[height] = commit{executedAt, round, match[4] == "recovery" && match[5] == "false", match[5] == "true"}
+					byHeight[height] = commit{
+						executedAt, round, match[4] == "recovery" && match[5] == "false", match[5] == "true",
+					}
 				}
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(byHeight), func(left, right commit) int { return left.executedAt.Compare(right.executedAt) })
+	return slices.SortedFunc(maps.Values(byHeight), func(left, right commit) int {
+		return left.executedAt.Compare(right.executedAt)
+	})
 }
 
 func convertUnixSeconds(seconds float64) time.Time { return time.UnixMicro(int64(seconds * 1e6)) }
@@ -66,10 +72,12 @@ func convertUnixSeconds(seconds float64) time.Time { return time.UnixMicro(int64
 func (check *checker) checkProgress(log *replayedLog) {
 	commits := check.readCommits()
 	if len(commits) == 0 {
-		fmt.Fprintln(check.output, "not checked: commit gaps and time to resume, which need the logs of --log-level debug")
+		fmt.Fprintln(check.output, "not checked: commit gaps and time to resume, which need the logs of "+
+			"--log-level debug")
 	}
 	if len(log.epochs) > 1 {
-		fmt.Fprintln(check.output, "not checked: stalls, commit gaps and time to resume, because the quorum changes during the run")
+		fmt.Fprintln(check.output, "not checked: stalls, commit gaps and time to resume, because the quorum changes "+
+			"during the run")
 		return
 	}
 	for _, loss := range check.listQuorumLosses(func(period faultPeriod) bool { return period.ScenarioIndex >= 0 }) {
@@ -78,13 +86,16 @@ func (check *checker) checkProgress(log *replayedLog) {
 	losses, longestGaps := check.listQuorumLosses(isAnyFault), map[int]time.Duration{}
 	for position := 1; position < len(commits); position++ {
 		previous, current := commits[position-1], commits[position]
-		if span := (interval{previous.executedAt, current.executedAt}); previous.isRecovering && !slices.ContainsFunc(losses, span.overlaps) {
+		if span := (interval{previous.executedAt, current.executedAt}); previous.isRecovering &&
+			!slices.ContainsFunc(losses, span.overlaps) {
 			gap := span.end.Sub(span.start)
 			longestGaps[current.round] = max(longestGaps[current.round], gap)
-			check.require(promiseGap, gap <= check.maxCommitGap, "round %d has a gap of %v, expected at most %v", current.round, gap, check.maxCommitGap)
+			check.require(promiseGap, gap <= check.maxCommitGap, "round %d has a gap of %v, expected at most %v",
+				current.round, gap, check.maxCommitGap)
 		}
 		if current.hasResult && check.scenario.Rounds < minSoakRounds {
-			fmt.Fprintf(check.output, "round %d ended with %d validators connected; longest commit gap in recovery: %v\n",
+			fmt.Fprintf(check.output, "round %d ended with %d validators connected; longest commit gap in "+
+				"recovery: %v\n",
 				current.round, check.countConnected(current.executedAt, isAnyFault), longestGaps[current.round])
 		}
 	}
@@ -101,15 +112,20 @@ func (check *checker) checkQuorumLoss(loss interval, commits []commit) {
 		}
 	}
 	next := slices.IndexFunc(commits, func(each commit) bool { return each.executedAt.After(stall.start) })
-	if next < 1 || !stall.start.Before(stall.end) || !check.require(promiseStall, !commits[next].executedAt.Before(stall.end),
-		"a block was finalized %v after the quorum was lost", commits[next].executedAt.Sub(loss.start)) {
+	if next < 1 || !stall.start.Before(stall.end) ||
+		!check.require(promiseStall, !commits[next].executedAt.Before(stall.end),
+			"a block was finalized %v after the quorum was lost", commits[next].executedAt.Sub(loss.start)) {
 		return
 	}
 	delay := commits[next].executedAt.Sub(loss.end)
-	fmt.Fprintf(check.output, "no quorum for %v in round %d; first commit %v later\n", loss.end.Sub(loss.start).Round(time.Millisecond), commits[next].round, delay.Round(time.Millisecond))
-	isSplit := check.countConnected(loss.end.Add(-drainTime), func(period faultPeriod) bool { return period.Kind != "partition" }) >= getQuorum(len(check.genesis.Membership.Hospitals))
+	fmt.Fprintf(check.output, "no quorum for %v in round %d; first commit %v later\n",
+		loss.end.Sub(loss.start).Round(time.Millisecond), commits[next].round, delay.Round(time.Millisecond))
+	isSplit := check.countConnected(loss.end.Add(-drainTime), func(period faultPeriod) bool {
+		return period.Kind != "partition"
+	}) >= getQuorum(len(check.genesis.Membership.Hospitals))
 	if isSplit && (hasPendingWork || commits[next-1].isRecovering) {
-		check.require(promiseResume, delay <= check.maxResumeTime, "the first commit is %v after the split, expected at most %v", delay, check.maxResumeTime)
+		check.require(promiseResume, delay <= check.maxResumeTime,
+			"the first commit is %v after the split, expected at most %v", delay, check.maxResumeTime)
 	}
 }
 
@@ -118,25 +134,33 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 	settings, losses := check.genesis.Membership.Settings, check.listQuorumLosses(isAnyFault)
 	var longestClose, longestDelay time.Duration
 	for index, round := range log.rounds[:min(len(log.rounds), check.scenario.Rounds)] {
-		if round.roster == nil || round.result == nil || !round.hasGenesisSettings || round.result.Time.Equal(round.roster.Time) {
+		if round.roster == nil || round.result == nil || !round.hasGenesisSettings ||
+			round.result.Time.Equal(round.roster.Time) {
 			continue
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
-		bound := time.Duration(settings.GracePeriod) + 4*time.Duration(getFaultLimit(len(round.hospitals))+1)*16*viewTimeout
-		deadline, period := round.roster.Time.Add(time.Duration(settings.SubmitTimeout)), time.Duration(settings.RoundPeriod).Milliseconds()
+		bound := time.Duration(settings.GracePeriod) +
+			4*time.Duration(getFaultLimit(len(round.hospitals))+1)*16*viewTimeout
+		deadline := round.roster.Time.Add(time.Duration(settings.SubmitTimeout))
+		period := time.Duration(settings.RoundPeriod).Milliseconds()
 		if period > 0 {
-			deadline = slices.MaxFunc([]time.Time{deadline, time.UnixMilli((round.roster.Time.UnixMilli()/period + 1) * period)}, time.Time.Compare)
+			deadline = slices.MaxFunc([]time.Time{
+				deadline, time.UnixMilli((round.roster.Time.UnixMilli()/period + 1) * period),
+			}, time.Time.Compare)
 		}
 		delay := round.result.Time.Sub(deadline)
 		if period > 0 || round.result.DropoutCount > 0 {
-			check.require(promisePeriod, delay >= -clockTolerance, "the uploads of round %d end %v before their deadline", index+1, -delay)
+			check.require(promisePeriod, delay >= -clockTolerance,
+				"the uploads of round %d end %v before their deadline", index+1, -delay)
 		}
 		if !slices.ContainsFunc(losses, interval{round.roster.Time, round.result.Time.Add(closeTime)}.overlaps) {
 			longestClose, longestDelay = max(longestClose, closeTime), max(longestDelay, delay)
-			check.require(promiseClose, max(closeTime, delay) <= bound, "round %d closes in %v, %v after its deadline, expected at most %v", index+1, closeTime, delay, bound)
+			check.require(promiseClose, max(closeTime, delay) <= bound,
+				"round %d closes in %v, %v after its deadline, expected at most %v", index+1, closeTime, delay, bound)
 		}
 	}
-	fmt.Fprintf(check.output, "with a quorum: longest close %v; latest end of uploads %v after the deadline\n", longestClose.Round(time.Millisecond), longestDelay)
+	fmt.Fprintf(check.output, "with a quorum: longest close %v; latest end of uploads %v after the deadline\n",
+		longestClose.Round(time.Millisecond), longestDelay)
 }
 
 // checkResources compares the peaks of the last fifth of a soak with those of the second.
@@ -148,10 +172,14 @@ func (check *checker) checkResources() {
 	var memory, descriptors, disk [5]int64
 	for index, round := range rounds {
 		part := index * 5 / len(rounds)
-		memory[part], descriptors[part], disk[part] = max(memory[part], round.ResidentBytes), max(descriptors[part], round.DescriptorCount), max(disk[part], round.DiskBytes)
+		memory[part], descriptors[part], disk[part] = max(memory[part], round.ResidentBytes),
+			max(descriptors[part], round.DescriptorCount), max(disk[part], round.DiskBytes)
 	}
-	fmt.Fprintf(check.output, "peaks by fifth of the run: resident bytes %v, descriptors %v, disk bytes %v; the log has %d bytes\n", memory, descriptors, disk, logBytes)
+	fmt.Fprintf(check.output, "peaks by fifth of the run: resident bytes %v, descriptors %v, disk bytes %v; the log "+
+		"has %d bytes\n", memory, descriptors, disk, logBytes)
 	check.require(promiseFlat, memory[4] <= memory[1]*5/4, "resident bytes grow from %d to %d", memory[1], memory[4])
-	check.require(promiseFlat, descriptors[4] <= descriptors[1]*5/4, "descriptors grow from %d to %d", descriptors[1], descriptors[4])
-	check.require(promiseFlat, disk[4] <= disk[1]+2*logBytes+writeBufferBytes, "disk bytes grow from %d to %d", disk[1], disk[4])
+	check.require(promiseFlat, descriptors[4] <= descriptors[1]*5/4, "descriptors grow from %d to %d",
+		descriptors[1], descriptors[4])
+	check.require(promiseFlat, disk[4] <= disk[1]+2*logBytes+writeBufferBytes, "disk bytes grow from %d to %d",
+		disk[1], disk[4])
 }

@@ -51,7 +51,8 @@ func hashValues(state uint64, values ...int) uint64 {
 
 func (scenario *scenarioFile) getFault(round, workstation, hospital int) string {
 	for index, fault := range scenario.WorkstationFaults {
-		if (len(fault.Rounds) == 0 || slices.Contains(fault.Rounds, round)) && (len(fault.Hospitals) == 0 || slices.Contains(fault.Hospitals, hospital)) &&
+		if (len(fault.Rounds) == 0 || slices.Contains(fault.Rounds, round)) &&
+			(len(fault.Hospitals) == 0 || slices.Contains(fault.Hospitals, hospital)) &&
 			float64(hashValues(scenario.Seed, round, workstation, index)>>11)/(1<<53) < fault.Fraction {
 			return fault.Kind
 		}
@@ -83,7 +84,8 @@ func (scenario *scenarioFile) computeAggregate(round int, workstations []int) []
 
 // hashContribution returns what a workstation signs.
 func hashContribution(ledger []byte, epoch, round, samples uint64, updateDigest, batchBinding []byte) []byte {
-	digest := sha256.Sum256(encodeArray(1, "fedledger/contribution", []any{ledger, epoch, round}, samples, updateDigest, batchBinding))
+	digest := sha256.Sum256(encodeArray(1, "fedledger/contribution", []any{ledger, epoch, round}, samples, updateDigest,
+		batchBinding))
 	return digest[:]
 }
 

@@ -1,0 +1,130 @@
+// Package demo trains a model on a whole consortium that runs on one machine. Nothing is mocked: each validator is a
+// child process with its own sockets and disk, and each workstation has its own key and TLS connection.
+package demo
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"time"
+
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+)
+
+// minValidatorCount is the smallest consortium that tolerates a faulty validator.
+const minValidatorCount = 4
+
+// Options describes a demo.
+type Options struct {
+	ValidatorCount, WorkstationCount, RoundCount int
+	// Seed selects the dropouts and the order of the scans. Keys and masks are always random.
+	Seed uint64
+	// Directory, which must not exist, receives the keys and data and is kept. The default is a temporary one.
+	Directory string
+	// ExecutablePath is the fedledger binary that runs the validators.
+	ExecutablePath string
+}
+
+// Validate names the first flag whose value is invalid.
+func (options Options) Validate() error {
+	switch {
+	case options.ValidatorCount < minValidatorCount || options.ValidatorCount > membership.MaxHospitals:
+		return fmt.Errorf("--validators is %d, expected %d to %d",
+			options.ValidatorCount, minValidatorCount, membership.MaxHospitals)
+	case options.WorkstationCount < options.ValidatorCount:
+		return fmt.Errorf("--workstations is %d, expected at least one for each of %d validators",
+			options.WorkstationCount, options.ValidatorCount)
+	case options.RoundCount < 1:
+		return fmt.Errorf("--rounds is %d, expected at least 1", options.RoundCount)
+	}
+	return nil
+}
+
+// countWorkstations returns the number of workstations of hospital. No hospital has more than hospital 0.
+func (options Options) countWorkstations(hospital int) int {
+	return (options.WorkstationCount + options.ValidatorCount - 1 - hospital) / options.ValidatorCount
+}
+
+// task is what a consortium trains. Its rounds run back to back.
+type task struct {
+	manifest                      *model.Manifest
+	initialModel                  []byte
+	maxSampleCount                uint32
+	checkInTimeout, submitTimeout time.Duration
+	timeoutFactor                 host.TimeoutFactor
+}
+
+// runConsortium founds a consortium, starts its validators and calls run, whose context also ends if a validator
+// exits. It stops the validators before it returns.
+func runConsortium(
+	ctx context.Context, options Options, task task, output io.Writer,
+	run func(context.Context, localcluster.Layout) error,
+) (err error) {
+	layout := localcluster.Layout{Directory: options.Directory}
+	if options.Directory != "" {
+		err = os.Mkdir(options.Directory, 0o700)
+	} else if layout.Directory, err = os.MkdirTemp("", "fedledger-demo-"); err == nil {
+		defer func() { _ = os.RemoveAll(layout.Directory) }()
+	}
+	if err != nil {
+		return fmt.Errorf("create the consortium's directory: %w", err)
+	}
+	ports, err := localcluster.ReservePorts(options.ValidatorCount + 1)
+	if err != nil {
+		return err
+	}
+	defer ports.Release()
+	consortium := describeConsortium(options, task, ports.Addresses[1:])
+	consortium.Hospitals[0].DashboardAddress = ports.Addresses[0]
+	if _, err := localcluster.Found(layout, consortium); err != nil {
+		return fmt.Errorf("found the consortium: %w", err)
+	}
+	cluster, err := localcluster.Start(ctx,
+		localcluster.Options{Layout: layout, NewCommand: func(index int) (*exec.Cmd, error) {
+			command := localcluster.NewValidatorCommand(options.ExecutablePath, layout, index)
+			// By default each validator would keep 128 MiB of garbage. A later entry wins, so the user's own value
+			// applies.
+			command.Env = append([]string{"GOGC=100"}, os.Environ()...)
+			return command, nil
+		}})
+	if err != nil {
+		return fmt.Errorf("start the validators: %w", err)
+	}
+	defer cluster.Stop()
+	newProgress(output).clearLine()
+	fmt.Fprintf(output, "Dashboard of %s: http://%s\n", localcluster.GetHospitalName(0), ports.Addresses[0])
+	ctx = cluster.GetContext()
+	context.AfterFunc(ctx, cluster.Stop) // On a small machine, running validators would delay the return of run.
+	if err = run(ctx, layout); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func describeConsortium(options Options, task task, addresses []string) localcluster.Consortium {
+	settings := membership.GetDefaultSettings()
+	settings.RoundPeriod = 0
+	settings.CheckInTimeout, settings.SubmitTimeout = membership.Duration(task.checkInTimeout),
+		membership.Duration(task.submitTimeout)
+	settings.GracePeriod = membership.Duration(task.timeoutFactor.Scale(time.Duration(settings.GracePeriod)))
+	consortium := localcluster.Consortium{
+		Name:           "demo",
+		Settings:       settings,
+		Manifest:       task.manifest,
+		Model:          task.initialModel,
+		MaxSampleCount: task.maxSampleCount,
+	}
+	for hospital, address := range addresses {
+		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{
+			Address: address, WorkstationCount: options.countWorkstations(hospital),
+			Configure: func(configuration *config.Config) { configuration.TimeoutFactor = task.timeoutFactor },
+		})
+	}
+	return consortium
+}

@@ -1,0 +1,106 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/cli/synthetic"
+)
+
+const tableRowFormat = "%5v  %8v  %8v  %7v  %8v  %v\n"
+
+// Run trains the synthetic diagnosis model and writes one line for each round to output, and progress to
+// progressOutput. It returns an error if a model of the ledger differs from plain federated averaging.
+func Run(ctx context.Context, options Options, output, progressOutput io.Writer) error {
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	manifest, initialModel := synthetic.NewModel()
+	submitTimeout, err := measureSubmitTimeout(options, initialModel)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "%d hospitals with one validator each, %d workstations, %d scans, %d parameters.\n",
+		options.ValidatorCount, options.WorkstationCount, options.WorkstationCount*synthetic.SampleCount,
+		manifest.CountParameters())
+	fmt.Fprintf(output, "Dropouts in each round: %d. They check in and then stay silent, so uploads end at their "+
+		"deadline, after %v.\n",
+		countDropouts(options.WorkstationCount), submitTimeout)
+	timeoutFactor := computeTimeoutFactor(submitTimeout)
+	if timeoutFactor > 1 {
+		fmt.Fprintf(output, "The validators share too few cores for their default timeouts, so they run with "+
+			"timeout_factor = %d.\n", timeoutFactor)
+	}
+	progress := newProgress(progressOutput)
+	defer progress.clearLine()
+	progress.startStep("founding the consortium and starting its validators", 0)
+	task := task{manifest, initialModel, synthetic.SampleCount, checkInTimeout, submitTimeout, timeoutFactor}
+	return runConsortium(ctx, options, task, output, func(ctx context.Context, layout localcluster.Layout) error {
+		fleet, err := newFleet(options, layout, submitTimeout, progress)
+		if err != nil {
+			return err
+		}
+		defer fleet.closeClients()
+		return trainModel(ctx, fleet, initialModel, output)
+	})
+}
+
+func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output io.Writer) error {
+	accuracy, err := synthetic.MeasureAccuracy(initialModel, fleet.options.ValidatorCount)
+	if err != nil {
+		return err
+	}
+	fleet.progress.clearLine()
+	fmt.Fprintf(output, "\n"+tableRowFormat,
+		"round", "credited", "dropouts", "time", "accuracy", "distance from plain averaging")
+	fmt.Fprintf(output, tableRowFormat, 0, "-", "-", "-", formatPercentage(accuracy), "-")
+	publishedCount := 0
+	for round := range uint64(fleet.options.RoundCount) {
+		record, err := fleet.runRound(ctx, round+1)
+		if err != nil {
+			return fmt.Errorf("round %d: %w", round+1, err)
+		}
+		comment := "aborted: " + record.result.AbortReason
+		if record.result.IsFailed {
+			comment = "failed: " + record.result.AbortReason
+		}
+		if record.result.IsPublished {
+			deviation, err := record.compareWithAverage()
+			if err != nil {
+				return fmt.Errorf("round %d: %w", round+1, err)
+			}
+			comment = fmt.Sprintf("%.1e, within the rounding bound %.1e", deviation.Distance, deviation.Bound)
+			publishedCount++
+		}
+		if accuracy, err = synthetic.MeasureAccuracy(record.nextModel, fleet.options.ValidatorCount); err != nil {
+			return err
+		}
+		fleet.progress.clearLine()
+		fmt.Fprintf(output, tableRowFormat, round+1, record.result.ContributionCount, record.result.DropoutCount,
+			fmt.Sprintf("%.1f s", record.duration.Seconds()), formatPercentage(accuracy), comment)
+	}
+	if publishedCount == 0 {
+		return errors.New("every round aborted")
+	}
+	return compareWithLoneHospital(fleet, publishedCount, accuracy, output)
+}
+
+func compareWithLoneHospital(fleet *fleet, roundCount int, accuracy float64, output io.Writer) error {
+	options, name := fleet.options, localcluster.GetHospitalName(0)
+	fleet.progress.startStep("training "+name+" alone", 0)
+	loneAccuracy, err := synthetic.MeasureAccuracy(synthetic.TrainAlone(0, options.countWorkstations(0), roundCount,
+		options.Seed), options.ValidatorCount)
+	if err != nil {
+		return err
+	}
+	fleet.progress.clearLine()
+	_, err = fmt.Fprintf(output,
+		"\nHeld-out accuracy: %s for the consortium, %s for %s alone after as many passes over its own scans.\n",
+		formatPercentage(accuracy), formatPercentage(loneAccuracy), name)
+	return err
+}
+
+func formatPercentage(fraction float64) string { return fmt.Sprintf("%.1f%%", 100*fraction) }

@@ -1,0 +1,168 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/cli/synthetic"
+	"tavora.example/fedledger/workstation"
+)
+
+const (
+	dropoutFraction   = 0.05
+	minSilenceTimeout = 10 * time.Second
+	// trainersPerCore keeps the handshakes of round 1 from queuing behind all local training.
+	trainersPerCore = 16
+)
+
+// fleet is the simulated workstations of the synthetic task.
+type fleet struct {
+	options  Options
+	progress *progress
+	members  []*member
+}
+
+// member is one workstation. Its last four fields describe the current round.
+type member struct {
+	client                    *workstation.Client
+	hospital, indexInHospital int
+
+	round                 *workstation.Round
+	trainedModel          []byte
+	isDropout, isCredited bool
+}
+
+func countDropouts(workstationCount int) int {
+	return int(math.Round(dropoutFraction * float64(workstationCount)))
+}
+
+func newFleet(
+	options Options, layout localcluster.Layout, submitTimeout time.Duration, progress *progress,
+) (*fleet, error) {
+	genesisFile, err := os.ReadFile(layout.GetGenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	// Validators share the cores, so on a small machine a heartbeat can be late by as long as a phase takes.
+	config := workstation.Config{SilenceTimeout: max(minSilenceTimeout, submitTimeout)}
+	if config.Genesis, err = workstation.ParseGenesis(genesisFile); err != nil {
+		return nil, err
+	}
+	fleet := &fleet{options: options, progress: progress}
+	for hospital := range options.ValidatorCount {
+		for index := range options.countWorkstations(hospital) {
+			if config.Key, err = workstation.LoadKey(layout.GetWorkstationDirectory(len(fleet.members))); err != nil {
+				return nil, err
+			}
+			client, err := workstation.NewClient(config)
+			if err != nil {
+				return nil, err
+			}
+			fleet.members = append(fleet.members, &member{client: client, hospital: hospital, indexInHospital: index})
+		}
+	}
+	return fleet, nil
+}
+
+func (fleet *fleet) closeClients() {
+	for _, member := range fleet.members {
+		member.client.Close()
+	}
+}
+
+// runRound takes all workstations through one round. Unlike real ones they train before their check-in, so that
+// training, which shares the cores with the validators, does not count against a deadline.
+func (fleet *fleet) runRound(ctx context.Context, number uint64) (*roundRecord, error) {
+	startTime, memberCount := time.Now(), len(fleet.members)
+	random := rand.New(rand.NewPCG(fleet.options.Seed, number))
+	for rank, index := range random.Perm(memberCount) {
+		fleet.members[index].isDropout = rank < countDropouts(memberCount)
+	}
+	seed := random.Uint64()
+	for _, step := range []step{
+		{
+			"training", trainersPerCore * runtime.GOMAXPROCS(0), func(member *member, ctx context.Context) error {
+				return member.trainModel(ctx, number, seed)
+			},
+		},
+		{"checking in", memberCount, (*member).checkIn},
+		{"masking and submitting", memberCount, (*member).submitUpdate},
+	} {
+		fleet.progress.startStep(fmt.Sprintf("round %d: %s", number, step.name), memberCount)
+		if err := fleet.runStep(ctx, step); err != nil {
+			return nil, fmt.Errorf("%s: %w", step.name, err)
+		}
+	}
+	fleet.progress.startStep(fmt.Sprintf("round %d: waiting for the deadline, then unmasking", number), 0)
+	record, err := fetchRoundRecord(ctx, fleet.members, number)
+	if err != nil {
+		return nil, err
+	}
+	record.duration = time.Since(startTime)
+	return record, nil
+}
+
+// step is what each workstation does in one phase.
+type step struct {
+	name string
+	// maxConcurrency bounds the workstations in progress. Pacing a ledger phase would only spread it over more blocks.
+	maxConcurrency int
+	run            func(*member, context.Context) error
+}
+
+func (fleet *fleet) runStep(ctx context.Context, step step) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(step.maxConcurrency)
+	for index, member := range fleet.members {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := step.run(member, ctx); err != nil {
+				return fmt.Errorf("%s: %w", localcluster.GetWorkstationName(index), err)
+			}
+			fleet.progress.countCompletion()
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (member *member) trainModel(ctx context.Context, roundNumber, seed uint64) (err error) {
+	member.isCredited = false
+	if member.round, err = member.client.WaitForRound(ctx, roundNumber); err != nil {
+		return err
+	}
+	globalModel, err := member.round.GetModel(ctx)
+	if err != nil {
+		return err
+	}
+	member.trainedModel, err = synthetic.TrainLocal(globalModel, member.hospital, member.indexInHospital, seed)
+	return err
+}
+
+func (member *member) checkIn(ctx context.Context) error {
+	return member.round.CheckIn(ctx, synthetic.SampleCount)
+}
+
+// submitUpdate accepts a missed deadline, which on a busy machine makes one more dropout.
+func (member *member) submitUpdate(ctx context.Context) error {
+	if member.isDropout {
+		return nil
+	}
+	_, err := member.round.Submit(ctx, member.trainedModel)
+	member.isCredited = err == nil
+	if outcome := workstation.GetOutcome(err); outcome == workstation.OutcomeLate ||
+		outcome == workstation.OutcomeRoundAborted {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package demo
+
+import (
+	"strings"
+	"testing"
+
+	"tavora.example/fedledger/internal/cli/synthetic"
+	"tavora.example/fedledger/workstation"
+)
+
+func TestComparisonDetectsWrongModelAndWrongCount(t *testing.T) {
+	_, initialModel := synthetic.NewModel()
+	var trainedModels [][]byte
+	for hospital := range 3 {
+		trainedModel, err := synthetic.TrainLocal(initialModel, hospital, 0, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		trainedModels = append(trainedModels, trainedModel)
+	}
+	for _, test := range []struct {
+		averagedCount, contributionCount int
+		expectedError                    string
+	}{{3, 3, ""}, {2, 3, "differs from plain federated averaging"}, {3, 4, "credits 4 workstations, but 3"}} {
+		nextModel, err := synthetic.AverageModels(trainedModels[:test.averagedCount])
+		if err != nil {
+			t.Fatal(err)
+		}
+		record := roundRecord{
+			result:         &workstation.Result{ContributionCount: test.contributionCount},
+			nextModel:      nextModel,
+			creditedModels: trainedModels,
+		}
+		if _, err := record.compareWithAverage(); (err == nil) != (test.expectedError == "") ||
+			err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}

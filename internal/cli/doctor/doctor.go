@@ -1,0 +1,72 @@
+// Package doctor checks a validator's directory, disk, clock and network, and names the fix for each problem.
+//
+// The validator may be running or stopped. The only change is a temporary file, which is removed again.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/validator"
+)
+
+// Severity grades a Finding.
+type Severity string
+
+// A warning leaves the validator able to work. A failure stops it from working, or exposes its key.
+const (
+	SeverityOK      Severity = "ok"
+	SeverityWarning Severity = "warning"
+	SeverityFailure Severity = "failure"
+)
+
+// Finding is one result of a check. Fix is empty only with SeverityOK.
+type Finding struct {
+	Check    string   `json:"check"`
+	Severity Severity `json:"severity"`
+	Detail   string   `json:"detail"`
+	Fix      string   `json:"fix,omitempty"`
+}
+
+func newSuccess(check, format string, arguments ...any) Finding {
+	return Finding{Check: check, Severity: SeverityOK, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+// RunChecks examines the validator in directory. It omits the checks that a failure makes impossible.
+func RunChecks(ctx context.Context, directory string) []Finding {
+	configPath := filepath.Join(directory, config.FileName)
+	settings, err := config.Load(directory)
+	if err != nil {
+		return []Finding{{"configuration", SeverityFailure, err.Error(),
+			"Correct " + configPath + ", or give the validator's directory with --directory. 'fedledger hospital " +
+				"init' creates a new one."}}
+	}
+	findings := append(checkKeyPermissions(config.GetKeyDirectory(directory)),
+		checkDisk(config.ResolvePath(directory, settings.DataDirectory))...)
+	nodeConfig, err := validator.LoadNodeConfig(directory, settings)
+	if err == nil && nodeConfig.InitialModel != nil {
+		err = founding.CheckFirstModel(&nodeConfig.Genesis.Charter, nodeConfig.InitialModel)
+	}
+	if err != nil {
+		return append(findings, Finding{"configuration", SeverityFailure, err.Error(),
+			"Run this command as the validator's user. Get a lost or damaged key back with 'fedledger validator " +
+				"restore', " +
+				"and the genesis file or the first model with 'fedledger genesis install'."})
+	}
+	findings = append(findings, newSuccess("configuration", "%s, the keys and the genesis file of %q are valid",
+		configPath, nodeConfig.Genesis.Name))
+	findings = append(findings, CheckKernels())
+	findings = append(findings, checkData(ctx, config.ResolvePath(directory, settings.DataDirectory))...)
+
+	findings = append(findings, checkHistory(directory))
+	local := queryLocalValidator(ctx, directory, nodeConfig.Genesis)
+	findings = append(findings, checkLocalValidator(directory, local))
+	if local.status != nil {
+		findings = append(findings, checkDashboard(ctx, settings.DashboardAddress, nodeConfig.Key.GetPublicKey()))
+	}
+	probes := probeHospitals(ctx, nodeConfig.Key, local.hospitals)
+	return append(append(findings, checkPeers(local, probes, settings.ListenAddress)...), checkClock(probes))
+}

@@ -1,0 +1,124 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/validator/dashboard"
+)
+
+// probeTimeout bounds all exchanges with one server.
+const probeTimeout = 10 * time.Second
+
+// localValidator is what the hospital's own validator says.
+type localValidator struct {
+	// status is nil if err is not.
+	status *protocol.Status
+	err    error
+	// hospitals is from the genesis file unless areHospitalsCurrent.
+	hospitals           []membership.Hospital
+	areHospitalsCurrent bool
+}
+
+func queryLocalValidator(ctx context.Context, directory string, genesis *membership.Genesis) (local localValidator) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	local.hospitals = genesis.Membership.Hospitals
+	client, err := operator.NewClient(directory, "")
+	if local.err = err; err != nil {
+		return local
+	}
+	defer client.Close()
+	if local.status, local.err = client.GetStatus(ctx); local.err != nil {
+		return local
+	}
+	if !local.status.IsReady {
+		return local // The overview would wait for a quorum.
+	}
+	if overview, err := client.GetOverview(ctx); err == nil {
+		local.hospitals, local.areHospitalsCurrent = overview.Hospitals, true
+	}
+	return local
+}
+
+func checkLocalValidator(directory string, local localValidator) Finding {
+	const check = "validator"
+	if isVersionMismatch(local.err) {
+		return Finding{check, SeverityFailure, local.err.Error(),
+			"Use one binary for the validator and for this command. After an upgrade, restart the validator."}
+	}
+	if local.err != nil {
+		return Finding{check, SeverityFailure, local.err.Error(),
+			fmt.Sprintf("Start it: fedledger validator run --directory %q. If it exits, its last line of output "+
+				"says why.", directory)}
+	}
+	switch err := dashboard.CheckReadiness(local.status); {
+	case err == nil:
+		return newSuccess(check, "%q is ready, in round %d of epoch %d",
+			local.status.Hospital, local.status.Round, local.status.Epoch)
+	case local.status.HasLostLedger:
+		return Finding{check, SeverityFailure, err.Error(),
+			"Start a peer that has the ledger, or restore a backup that has it with 'fedledger validator restore'. " +
+				"Only if the consortium has never run a round: 'fedledger validator allow-first-start'."}
+	case local.status.Hospital == "":
+		return Finding{
+			check, SeverityFailure, err.Error(),
+			"Send request.json to a member, who runs 'fedledger governance propose add-hospital' or 'replace-key'.",
+		}
+	default:
+		return Finding{
+			check, SeverityFailure, err.Error(),
+			"Fix the findings about peers, then wait with 'fedledger validator status --wait'.",
+		}
+	}
+}
+
+// checkDashboard requires that the running validator with key is the one that answers at address.
+func checkDashboard(ctx context.Context, address string, key identity.PublicKey) Finding {
+	const check = "dashboard"
+	if address == "" {
+		return newSuccess(check, "dashboard_address is empty, so the dashboard, health checks and metrics are off")
+	}
+	host, port, _ := net.SplitHostPort(address) // config.Load has checked it.
+	isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	url := "http://" + net.JoinHostPort(host, port)
+	if err := requireDashboardKey(ctx, url, key); err != nil {
+		return Finding{
+			check, SeverityWarning, err.Error(), "Set dashboard_address to an unused port and restart the validator.",
+		}
+	}
+	if !isLoopback {
+		return Finding{check, SeverityWarning,
+			fmt.Sprintf("dashboard_address %q admits other machines, and the dashboard has no login", address),
+			"Use a loopback address, or let a firewall admit only the monitoring machines."}
+	}
+	return newSuccess(check, "%s answers", url)
+}
+
+func requireDashboardKey(ctx context.Context, url string, key identity.PublicKey) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	// A new transport uses no proxy and follows no redirect.
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("%s: %w", url, err)
+	}
+	if _ = response.Body.Close(); response.Header.Get(dashboard.KeyHeader) != key.String() {
+		return fmt.Errorf("another program or validator answers at %s", url)
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package founding
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const firstModelFileName = "first-model.safetensors"
+
+// InitializeHospital creates the keys and the configuration in directory unless they exist, and writes the request.
+// It returns the paths that it found and left unchanged. An empty listenAddress selects the advertised port.
+func InitializeHospital(
+	directory string, application Application, listenAddress string,
+) (request *Request, keptPaths []string, err error) {
+	if err := errors.Join(membership.ValidateName(application.Name),
+		membership.ValidateAddress(application.Address)); err != nil {
+		return nil, nil, err
+	}
+	if count := len(application.Workstations); application.Quota < count {
+		return nil, nil, fmt.Errorf("quota is %d, expected at least the %d listed workstations",
+			application.Quota, count)
+	}
+	configPath, configuration := filepath.Join(directory, config.FileName), config.GetDefault()
+	_, port, _ := net.SplitHostPort(application.Address)
+	configuration.ListenAddress = cmp.Or(listenAddress, ":"+port)
+	if _, err := os.Stat(configPath); err == nil {
+		keptPaths = append(keptPaths, configPath)
+	} else if err := config.Write(directory, configuration); err != nil {
+		return nil, nil, err
+	}
+	keyDirectory := config.GetKeyDirectory(directory)
+	if err = CreateKeys(directory); errors.Is(err, fs.ErrExist) {
+		keptPaths = append(keptPaths, keyDirectory)
+		if _, err = keyfile.LoadShareKeys(keyDirectory); errors.Is(err, fs.ErrNotExist) {
+			_, err = keyfile.CreateShareKey(keyDirectory)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	request, err = CreateRequest(directory, application)
+	return request, keptPaths, err
+}
+
+// CheckFirstModel requires canonicalFile to be the model that charter names.
+func CheckFirstModel(charter *membership.Charter, canonicalFile []byte) error {
+	if digest := wire.HashBytes(canonicalFile); digest != charter.Model {
+		return fmt.Errorf("the model has digest %v, expected %v from the genesis file", digest, charter.Model)
+	}
+	return nil
+}
+
+// PrepareValidator runs InstallGenesis unless directory already has that ledger's file. It also stores and configures
+// the canonical file firstModel, if not nil, and bootstrapPeer, if not empty.
+func PrepareValidator(directory string, genesis *membership.Genesis, firstModel []byte, bootstrapPeer string) error {
+	loaded, err := config.Load(directory)
+	if err != nil {
+		return err
+	}
+	configuration := loaded
+	configuration.BootstrapPeer = cmp.Or(bootstrapPeer, loaded.BootstrapPeer)
+	if err := errors.Join(configuration.Validate(), genesis.VerifySignatures()); err != nil {
+		return err
+	}
+	if installed, err := LoadDraft(config.ResolvePath(directory, loaded.GenesisPath)); err != nil ||
+		installed.ComputeLedgerID() != genesis.ComputeLedgerID() || installed.VerifySignatures() != nil {
+		if err := InstallGenesis(directory, genesis); err != nil {
+			return err
+		}
+	}
+	if err := installEpochs(directory, genesis); err != nil {
+		return err
+	}
+	if firstModel != nil {
+		configuration.InitialModelPath = firstModelFileName
+		if err := durable.ReplaceFile(filepath.Join(directory, firstModelFileName), firstModel, 0o644); err != nil {
+			return err
+		}
+	}
+	if configuration == loaded {
+		return nil
+	}
+	return config.Write(directory, configuration)
+}

@@ -1,0 +1,191 @@
+package operator
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/trustfile"
+	"tavora.example/fedledger/internal/validator/integrity"
+)
+
+// A backup is a ZIP archive with backupFormat as its comment. It holds no share key and no secret share, so that an
+// old backup opens no recorded ciphertext; the restored validator announces a new share key.
+const (
+	backupFormat = "fedledger-backup v1"
+	dataPrefix   = "data/"
+)
+
+// listFiles returns the path of each file outside the data directory, by its name in a backup.
+func listFiles(directory string, configuration config.Config) map[string]string {
+	paths := map[string]string{
+		config.FileName:          filepath.Join(directory, config.FileName),
+		keyfile.IdentityFileName: filepath.Join(config.GetKeyDirectory(directory), keyfile.IdentityFileName),
+		"genesis.json":           config.ResolvePath(directory, configuration.GenesisPath),
+	}
+	if configuration.InitialModelPath != "" {
+		paths["model.safetensors"] = config.ResolvePath(directory, configuration.InitialModelPath)
+	}
+	return paths
+}
+
+// optionalFileNames lists the files of a validator directory that a backup holds if they exist. They only gain
+// information over time, so a restore keeps an existing one.
+var optionalFileNames = []string{trustfile.EpochsFileName, trustfile.ConflictFileName}
+
+// incompleteDataTimeout is how long a backup waits for a running validator to store the model of the round that has
+// just opened, or to close a gap in its log.
+const incompleteDataTimeout = 10 * time.Second
+
+var errIncompleteData = errors.New("the data is incomplete")
+
+// BackupContents describes the ledger in a backup. Both fields are 0 if it holds none.
+type BackupContents struct {
+	Round      uint64 `json:"round"`
+	EntryCount int64  `json:"entries"`
+}
+
+func (contents BackupContents) String() string {
+	if contents.Round == 0 {
+		return "the key, the configuration and the genesis file, but no ledger"
+	}
+	return fmt.Sprintf("the key and the ledger in round %d, with %d log entries and the retained models",
+		contents.Round, contents.EntryCount)
+}
+
+func readBackupContents(records store.Store) (contents BackupContents, err error) {
+	defer store.RecoverFailure(&err)
+	snapshot, err := node.ReadSnapshot(records)
+	entryCount := logstore.New(records).GetSize()
+	// Every start stores the genesis state and the opening of round 1, also when the ledger is lost.
+	if snapshot == nil || snapshot.Height == 0 && entryCount <= snapshot.Frontier.Size+1 {
+		return contents, err
+	}
+	return BackupContents{Round: snapshot.Domain.Round, EntryCount: entryCount}, nil
+}
+
+// WriteBackup creates the file backupPath from the validator in directory, which may be running.
+func WriteBackup(ctx context.Context, directory, backupPath string, includesData bool) (BackupContents, error) {
+	var contents BackupContents
+	configuration, err := config.Load(directory)
+	if err != nil {
+		return contents, err
+	}
+	if _, err := keyfile.LoadIdentity(config.GetKeyDirectory(directory)); err != nil {
+		return contents, err
+	}
+	paths := listFiles(directory, configuration)
+	for _, name := range optionalFileNames {
+		if _, err := os.Stat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+			paths[name] = filepath.Join(directory, name)
+		}
+	}
+	err = createFile(backupPath, func(output io.Writer) error {
+		archive := zip.NewWriter(output)
+		for _, name := range slices.Sorted(maps.Keys(paths)) {
+			if err := addFile(archive, name, paths[name]); err != nil {
+				return err
+			}
+		}
+		if includesData {
+			dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
+			contents, err = addData(ctx, archive, dataDirectory)
+			if err != nil {
+				return fmt.Errorf("back up %s ('fedledger doctor' names the fix): %w", dataDirectory, err)
+			}
+		}
+		return errors.Join(archive.SetComment(backupFormat), archive.Close())
+	})
+	return contents, err
+}
+
+// addData adds the store in dataDirectory as it is at one time, unless it holds no ledger.
+func addData(ctx context.Context, archive *zip.Writer, dataDirectory string) (BackupContents, error) {
+	view, err := openCompleteView(ctx, dataDirectory)
+	// The timeout starts now, because one check of a large store takes longer than that.
+	deadline := time.Now().Add(incompleteDataTimeout)
+	for errors.Is(err, errIncompleteData) && time.Now().Before(deadline) {
+		view, err = openCompleteView(ctx, dataDirectory)
+	}
+	if err != nil {
+		return BackupContents{}, err
+	}
+	defer view.Close()
+	contents, err := readBackupContents(view)
+	if contents.Round == 0 {
+		return contents, err
+	}
+	return contents, view.CopyFiles(custody.BlobDirectory, func(name string, content io.Reader) error {
+		return addContent(archive, dataPrefix+name, content)
+	})
+}
+
+// openCurrentView gives a running validator the time to sync its latest writes, such as a checkpoint.
+func openCurrentView(dataDirectory string) (*store.View, error) {
+	time.Sleep(2 * store.SyncDelay)
+	return store.OpenView(dataDirectory)
+}
+
+// openCompleteView refuses damaged or incomplete data, so that a bad backup never replaces a good one.
+func openCompleteView(ctx context.Context, dataDirectory string) (*store.View, error) {
+	view, err := openCurrentView(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	report, err := integrity.Check(view, ctx.Err)
+	switch {
+	case err != nil:
+	case report.DamagedEntryCount > 0 || len(report.DamagedBlobs) > 0:
+		err = fmt.Errorf("%d log entries and %d blobs are damaged", report.DamagedEntryCount, len(report.DamagedBlobs))
+	case report.MissingEntryCount > 0:
+		err = fmt.Errorf("%w: %d log entries are missing", errIncompleteData, report.MissingEntryCount)
+	case report.Snapshot != nil && report.Snapshot.Height > 0 &&
+		slices.Contains(report.MissingArtifacts, report.Snapshot.Model):
+		err = fmt.Errorf("%w: the current model %v is missing", errIncompleteData, report.Snapshot.Model)
+	default:
+		return view, nil
+	}
+	view.Close()
+	return nil, err
+}
+
+func addFile(archive *zip.Writer, name, path string) error {
+	source, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(addContent(archive, name, source), source.Close())
+}
+
+func addContent(archive *zip.Writer, name string, content io.Reader) error {
+	header := &zip.FileHeader{Name: name, Method: zip.Store}
+	header.SetMode(0o600)
+	destination, err := archive.CreateHeader(header)
+	if err == nil {
+		_, err = io.Copy(destination, content)
+	}
+	return err
+}
+
+// createFile writes and syncs the new private file path, and removes it if write fails.
+func createFile(path string, write func(io.Writer) error) error {
+	if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return durable.CreateFile(path, 0o600, write)
+}

@@ -1,0 +1,232 @@
+// Package operator is what a hospital's operator does with a validator directory: it sends governance actions to the
+// hospital's own validator, whose key it proves and whose answers it trusts, and it makes and restores backups.
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
+)
+
+const pollInterval = 200 * time.Millisecond
+
+var errNoAnswer = errors.New("no answer from the validator")
+
+// Client talks to one hospital's validator. It is not safe for concurrent use.
+type Client struct {
+	key        *identity.PrivateKey
+	address    string
+	connection *transport.Client
+}
+
+// NewClient returns a client of the validator in directory. An empty address selects its listen_address.
+func NewClient(directory, address string) (*Client, error) {
+	configuration, err := config.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	key, err := keyfile.LoadIdentity(config.GetKeyDirectory(directory))
+	if err != nil {
+		return nil, err
+	}
+	host, port, _ := net.SplitHostPort(configuration.ListenAddress) // Load has checked it.
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return &Client{key: key, address: cmp.Or(address, net.JoinHostPort(host, port))}, nil
+}
+
+// FormatValidator returns the client's validator as KEY@HOST:PORT.
+func (client *Client) FormatValidator() string {
+	return client.key.GetPublicKey().String() + "@" + client.address
+}
+
+// Close closes the connection.
+func (client *Client) Close() {
+	if client.connection != nil {
+		client.connection.Close()
+		client.connection = nil
+	}
+}
+
+// call sends request with body, which may be nil. A refusal is returned as a *protocol.Refusal.
+func (client *Client) call(
+	ctx context.Context, request protocol.Request, body []byte,
+) (response *protocol.Response, err error) {
+	if client.connection == nil {
+		if client.connection, err = (transport.Dialer{Key: client.key}).Dial(ctx, client.address,
+			client.key.GetPublicKey()); err != nil {
+			return nil, fmt.Errorf("connect to the hospital's validator at %s: %w", client.address, err)
+		}
+	}
+	if body == nil {
+		response, err = client.connection.Call(ctx, &request)
+	} else {
+		response, err = client.connection.CallWithBody(ctx, &request, len(body), bytes.NewReader(body))
+	}
+	if err != nil {
+		client.Close()
+		return nil, fmt.Errorf("%w at %s: %w", errNoAnswer, client.address, cmp.Or(context.Cause(ctx), err))
+	}
+	if response.Refusal != nil {
+		return nil, response.Refusal
+	}
+	return response, nil
+}
+
+// GetStatus returns the validator's view of the ledger, also while it catches up.
+func (client *Client) GetStatus(ctx context.Context) (*protocol.Status, error) {
+	response, err := client.call(ctx, protocol.Request{Operation: protocol.GetStatus}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return response.Status, nil
+}
+
+// GetOverview returns the members, settings and proposals.
+func (client *Client) GetOverview(ctx context.Context) (*governance.Overview, error) {
+	return client.getOverview(ctx, 0)
+}
+
+func (client *Client) getOverview(ctx context.Context, proposalID uint64) (*governance.Overview, error) {
+	response, err := client.call(ctx, protocol.Request{Operation: protocol.GetGovernance, Proposal: proposalID}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return response.Overview, nil
+}
+
+// GetProposedModel returns the checked file of the open proposal id.
+func (client *Client) GetProposedModel(ctx context.Context, id uint64) ([]byte, error) {
+	response, err := client.call(ctx, protocol.Request{Operation: protocol.GetProposedModel, Proposal: id}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// Submit waits until the ledger has executed action. modelFile is the canonical file of a proposed model, or nil.
+func (client *Client) Submit(
+	ctx context.Context, action *governance.Action, modelFile []byte,
+) (*governance.Outcome, error) {
+	if err := action.Validate(); err != nil {
+		return nil, err
+	}
+	request := protocol.Request{Operation: protocol.SubmitAction, Action: action}
+	if modelFile != nil {
+		if _, err := client.call(ctx, protocol.Request{Operation: protocol.BeginModelUpload, Action: action},
+			nil); err != nil {
+			return nil, err
+		}
+		request = protocol.Request{Operation: protocol.FinishUpload}
+	}
+	response, err := client.call(ctx, request, modelFile)
+	if errors.Is(err, errNoAnswer) {
+		return nil, fmt.Errorf("%w; the ledger may still execute the action, and 'fedledger governance show' tells",
+			err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if response.Outcome.Refusal != "" {
+		return nil, &protocol.Refusal{Code: protocol.RefusalInvalid, Reason: response.Outcome.Refusal}
+	}
+	return response.Outcome, nil
+}
+
+// poll repeats check, which returns what is still missing, until it returns nil or ctx ends.
+func poll(ctx context.Context, check func() error) error {
+	var missing error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil || missing == nil {
+			missing = err
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), missing)
+		}
+	}
+}
+
+// WaitUntilReady waits until the validator serves clients, and until publishedCount rounds that open after that are
+// published.
+func (client *Client) WaitUntilReady(ctx context.Context, publishedCount int) (status *protocol.Status, err error) {
+	var firstRound uint64
+	published := map[uint64]bool{}
+	err = poll(ctx, func() (err error) {
+		if status, err = client.GetStatus(ctx); err != nil {
+			return err
+		}
+		if !status.IsReady {
+			return errors.New("the validator is catching up, lacks a quorum of peers, or is not in the committee")
+		}
+		firstRound = cmp.Or(firstRound, status.Round+1)
+		for _, round := range status.Rounds {
+			if round.Round >= firstRound && round.Outcome == auditlog.OutcomePublished && !round.ServedAt.IsZero() {
+				published[round.Round] = true
+			}
+		}
+		if len(published) < publishedCount {
+			return fmt.Errorf("%d rounds from round %d on are published, expected %d",
+				len(published), firstRound, publishedCount)
+		}
+		return nil
+	})
+	return status, err
+}
+
+// WaitForRoundEnd waits until round has ended.
+func (client *Client) WaitForRoundEnd(ctx context.Context, round uint64) error {
+	return poll(ctx, func() error {
+		status, err := client.GetStatus(ctx)
+		if err == nil && status.Round <= round {
+			return fmt.Errorf("round %d is still in progress", status.Round)
+		}
+		return err
+	})
+}
+
+// GetProposal returns proposal id and its overview. If waitsForDecision, it first waits until the proposal is closed.
+func (client *Client) GetProposal(
+	ctx context.Context, id uint64, waitsForDecision bool,
+) (proposal *governance.Proposal, overview *governance.Overview, err error) {
+	check := func() (err error) {
+		overview, err = client.getOverview(ctx, id)
+		if err != nil {
+			return err
+		}
+		proposal = governance.FindProposal(overview.Proposals, id)
+		if proposal == nil {
+			return fmt.Errorf("proposal %d is neither open nor recently closed; the audit log holds all earlier ones",
+				id)
+		}
+		if waitsForDecision && proposal.Round == 0 {
+			return fmt.Errorf("proposal %d is open with %d of %d approvals in round %d",
+				id, len(proposal.Approvers), overview.Quorum, overview.Round)
+		}
+		return nil
+	}
+	if waitsForDecision {
+		err = poll(ctx, check)
+	} else {
+		err = check()
+	}
+	return proposal, overview, err
+}

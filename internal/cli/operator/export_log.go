@@ -1,0 +1,136 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tavora.example/fedledger/audit"
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/node/checkpoint"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/validator/integrity"
+)
+
+// LogExport describes an exported log.
+type LogExport struct {
+	EntryCount int64 `json:"entries"`
+	// UncertifiedCount counts the later entries, which are omitted because no stored checkpoint covers them.
+	UncertifiedCount int64 `json:"uncertified_entries"`
+}
+
+// ExportLog writes the certified log of the validator in directory to outputDirectory, in the format of package audit.
+// It needs no key and no network, and the validator may be running.
+func ExportLog(ctx context.Context, directory, outputDirectory string) (*LogExport, error) {
+	configuration, err := config.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
+	export, err := exportStoredLog(ctx, dataDirectory, outputDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("export the log in %s: %w", dataDirectory, err)
+	}
+	return export, nil
+}
+
+// ExportBackupLog is ExportLog for a backup. It temporarily extracts the records beside outputDirectory.
+func ExportBackupLog(ctx context.Context, backupPath, outputDirectory string) (*LogExport, error) {
+	archive, err := openBackup(backupPath)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = archive.Close() }()
+	parentDirectory := filepath.Join(outputDirectory, "..")
+	if err := durable.CreateDirectory(parentDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	dataDirectory, err := os.MkdirTemp(parentDirectory, ".fedledger-export-*")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(dataDirectory) }()
+	for _, file := range archive.File {
+		name, isData := strings.CutPrefix(file.Name, dataPrefix)
+		if !isData || store.IsBlobFile(name) {
+			continue
+		}
+		if err := extractFile(&archive.Reader, file.Name, filepath.Join(dataDirectory, name)); err != nil {
+			return nil, fmt.Errorf("%s: %w", backupPath, err)
+		}
+	}
+	export, err := exportStoredLog(ctx, dataDirectory, outputDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("export the log in %s: %w", backupPath, err)
+	}
+	return export, nil
+}
+
+// exportStoredLog does not require an intact store, because the checkpoint's root shows whether the log is intact.
+func exportStoredLog(ctx context.Context, dataDirectory, outputDirectory string) (_ *LogExport, err error) {
+	view, err := openCurrentView(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	defer store.RecoverFailure(&err)
+	certifier := checkpoint.New(checkpoint.Config{Store: view})
+	text, size := certifier.GetLatest()
+	if size == 0 {
+		return nil, errors.New("it holds no ledger with a checkpoint")
+	}
+	head, err := auditlog.ParseHead(text)
+	if err != nil {
+		return nil, err
+	}
+	log := logstore.New(view)
+	content := audit.Copy{Checkpoint: text, Entries: iterateEntries(ctx, log, head)}
+	for _, proof := range certifier.ListEpochs(0) {
+		content.EpochProofs = append(content.EpochProofs, auditlog.FormatEntry(proof))
+	}
+	if err := audit.WriteCopy(outputDirectory, content); err != nil {
+		return nil, err
+	}
+	return &LogExport{EntryCount: size, UncertifiedCount: log.GetSize() - size}, nil
+}
+
+// iterateEntries yields the entries that head covers, and ends with an error unless they give its root.
+func iterateEntries(ctx context.Context, log *logstore.Log, head auditlog.Head) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		var frontier auditlog.Frontier
+		for frontier.Size < head.Size {
+			entries, err := readEntries(log, frontier.Size, head.Size)
+			if err := errors.Join(err, ctx.Err()); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, entry := range entries {
+				frontier.Append(entry)
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
+		if frontier.GetRoot() != head.Root {
+			yield(nil, logstore.ErrCorrupt)
+		}
+	}
+}
+
+// readEntries returns at least one of the entries in [start, end).
+func readEntries(log *logstore.Log, start, end int64) (entries [][]byte, err error) {
+	defer store.RecoverFailure(&err)
+	entries = log.ReadEntries(start, min(end, start+integrity.StepEntryCount))
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("%w: entry %d of %d is missing; let the validator fetch it, or export from a backup",
+			audit.ErrIncomplete, start, end)
+	}
+	return entries, nil
+}

@@ -1,0 +1,216 @@
+package submission
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/mask"
+	"tavora.example/fedledger/internal/wire"
+)
+
+var (
+	// ErrNotOnRoster reports a certified roster that lacks the session's check-in.
+	ErrNotOnRoster = errors.New("the roster was sealed without this check-in")
+	// ErrAlreadyMasked reports a second update in one session. Two updates under one mask reveal their difference.
+	ErrAlreadyMasked = errors.New("the secrets of this round have already masked an update")
+	// ErrNoCheckIn reports a call that must follow MakeCheckIn.
+	ErrNoCheckIn = errors.New("the workstation has not checked in for this round")
+	// ErrNoRoster reports a call that must follow VerifyRoster.
+	ErrNoRoster = errors.New("the workstation has not received the roster of this round")
+)
+
+// Session is one workstation's participation in one round.
+type Session struct {
+	trust      *Trust
+	key        *identity.PrivateKey
+	opening    *Opening
+	enrollment protocol.Enrollment
+	hospital   uint16
+
+	mutex   sync.Mutex
+	checkIn *protocol.Request
+	// secrets is nil before the check-in and after masking.
+	secrets *escrow.Secrets
+	roster  *verifiedRoster
+}
+
+type verifiedRoster struct {
+	digest   wire.Digest
+	members  []mask.Member
+	position int
+	weight   model.Weight
+}
+
+// NewSession returns the session of the workstation with key in the round of opening. enrollment is a validator's
+// unverified statement; a false one keeps the workstation off the roster and exposes nothing.
+func NewSession(
+	trust *Trust, key *identity.PrivateKey, opening *Opening, enrollment protocol.Enrollment,
+) (*Session, error) {
+	hospital := membership.FindHospital(opening.Hospitals, enrollment.Hospital)
+	if hospital < 0 {
+		return nil, fmt.Errorf("the enrollment names hospital %q, which is not a member in round %d",
+			enrollment.Hospital, opening.Domain.Round)
+	}
+	return &Session{trust: trust, key: key, opening: opening, enrollment: enrollment, hospital: uint16(hospital)}, nil
+}
+
+// MakeCheckIn returns the protocol.SubmitCheckIn request. The first call draws the round's secrets from random;
+// later calls return the same check-in, so that a retry is never a conflict.
+func (session *Session) MakeCheckIn(random io.Reader, sampleCount uint32) (protocol.Request, error) {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	domain := session.opening.Domain
+	if session.checkIn != nil {
+		if previous := session.checkIn.CheckIn.SampleCount; previous != sampleCount {
+			return protocol.Request{}, fmt.Errorf("sample count is %d, but the check-in for round %d was made with %d",
+				sampleCount, domain.Round, previous)
+		}
+		return *session.checkIn, nil
+	}
+	if sampleCount < 1 || sampleCount > session.enrollment.MaxSampleCount {
+		return protocol.Request{}, fmt.Errorf("sample count is %d, expected 1 to the enrolled max_sample_count of %d",
+			sampleCount, session.enrollment.MaxSampleCount)
+	}
+	recipients := make([]escrow.PublicShareKey, len(session.opening.Hospitals))
+	for index, hospital := range session.opening.Hospitals {
+		recipients[index] = hospital.ShareKey
+	}
+	deal, err := escrow.NewDeal(random, domain, session.enrollment.ID,
+		identity.GetThreshold(len(recipients)), recipients)
+	if err != nil {
+		return protocol.Request{}, fmt.Errorf("share the secrets of round %d: %w", domain.Round, err)
+	}
+	checkIn := &protocol.CheckIn{
+		Workstation:    session.enrollment.ID,
+		SampleCount:    sampleCount,
+		Commitments:    deal.Commitments,
+		CiphertextRoot: protocol.BuildCiphertextTree(deal.Ciphertexts).GetRoot(),
+	}
+	checkIn.Signature = session.key.Sign(checkIn.ComputeDigest(domain))
+	session.secrets = &deal.Secrets
+	session.checkIn = &protocol.Request{
+		Operation: protocol.SubmitCheckIn, Round: domain.Round, CheckIn: checkIn, Ciphertexts: deal.Ciphertexts,
+	}
+	return *session.checkIn, nil
+}
+
+// VerifyRoster verifies the answer to protocol.GetRoster and keeps the roster for Mask. It returns the entry and
+// the workstation's weight. ErrNotOnRoster is certified by a quorum; any other error but ErrNoCheckIn is the
+// fault of the validator that answered.
+func (session *Session) VerifyRoster(response *protocol.Response) (*auditlog.Roster, model.Weight, error) {
+	entry, err := verifyEntry[auditlog.Roster](session.trust, response, auditlog.TypeRoster)
+	if err != nil {
+		return nil, model.Weight{}, err
+	}
+	domain := session.opening.Domain
+	if entry.Round != domain.Round || entry.OpeningDigest != session.opening.Digest {
+		return nil, model.Weight{}, fmt.Errorf("the roster is of round %d with opening %s, expected round %d with "+
+			"opening %s",
+			entry.Round, entry.OpeningDigest, domain.Round, session.opening.Digest)
+	}
+	roster, err := decodeCertified[protocol.Roster]("roster", response.Roster, entry.RosterDigest)
+	if err != nil {
+		return nil, model.Weight{}, err
+	}
+	if err := validateRoster(roster, session.opening); err != nil {
+		return nil, model.Weight{}, err
+	}
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	if session.checkIn == nil {
+		return nil, model.Weight{}, ErrNoCheckIn
+	}
+	position := slices.Index(roster.Members, mask.Member{
+		Workstation:   session.enrollment.ID,
+		Hospital:      session.hospital,
+		MaskPublicKey: session.checkIn.CheckIn.Commitments.GetMaskPublicKey(),
+	})
+	if position < 0 {
+		return nil, model.Weight{}, ErrNotOnRoster
+	}
+	weight := roster.GetWeight(session.checkIn.CheckIn.SampleCount)
+	session.roster = &verifiedRoster{entry.RosterDigest, roster.Members, position, weight}
+	return entry, weight, nil
+}
+
+func validateRoster(roster *protocol.Roster, opening *Opening) error {
+	if roster.Domain != opening.Domain {
+		return fmt.Errorf("the roster has domain %v, expected %v", roster.Domain, opening.Domain)
+	}
+	for position, member := range roster.Members {
+		if position > 0 && member.Workstation <= roster.Members[position-1].Workstation {
+			return fmt.Errorf("roster position %d: workstation %d is repeated or out of order",
+				position, member.Workstation)
+		}
+		if int(member.Hospital) >= len(opening.Hospitals) {
+			return fmt.Errorf("roster position %d: hospital index is %d, expected below %d",
+				position, member.Hospital, len(opening.Hospitals))
+		}
+	}
+	return nil
+}
+
+// HasCheckIn reports whether MakeCheckIn has succeeded.
+func (session *Session) HasCheckIn() bool {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	return session.checkIn != nil
+}
+
+// GetWeight returns the workstation's share of the roster's samples, which scales the update that Mask expects.
+// It fails when Mask would, whatever the update.
+func (session *Session) GetWeight() (model.Weight, error) {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	return session.getWeightLocked()
+}
+
+func (session *Session) getWeightLocked() (model.Weight, error) {
+	if session.roster == nil {
+		return model.Weight{}, ErrNoRoster
+	}
+	if session.secrets == nil {
+		return model.Weight{}, ErrAlreadyMasked
+	}
+	return session.roster.weight, nil
+}
+
+// Mask takes ownership of encoded, which becomes the masked update in place, and erases the session's secrets.
+// After an error encoded is unchanged and the secrets are unused. approve, if not nil, runs after all checks and
+// can still refuse the update.
+func (session *Session) Mask(encoded []int32, approve func() error) (*Update, error) {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	weight, err := session.getWeightLocked()
+	if err != nil {
+		return nil, err
+	}
+	if expected := session.opening.Manifest.CountParameters(); len(encoded) != expected {
+		return nil, fmt.Errorf("the update has %d parameters, expected %d", len(encoded), expected)
+	}
+	if err := model.CheckEncoded(encoded, weight); err != nil {
+		return nil, err
+	}
+	graph := mask.NewGraph(session.opening.Domain, session.roster.digest, session.opening.Model, session.roster.members)
+	terms, err := graph.ListMaskTerms(session.roster.position, *session.secrets)
+	if err != nil {
+		return nil, err
+	}
+	if approve != nil {
+		if err := approve(); err != nil {
+			return nil, err
+		}
+	}
+	*session.secrets = escrow.Secrets{}
+	session.secrets, session.roster.members = nil, nil
+	return newUpdate(session, session.checkIn.CheckIn.SampleCount, encoded, terms), nil
+}

@@ -1,0 +1,126 @@
+package submission
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/prg"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// chunkLength elements (256 KiB) stay in the L2 cache from masking through hashing to encryption for the socket.
+const chunkLength = 16 * prg.TileLength
+
+// Update is a masked update. It masks and hashes each chunk when that is first read, and keeps the result for
+// countersigning and for other gateways. No method exposes an element that is not yet masked.
+type Update struct {
+	session     *Session
+	sampleCount uint32
+	vector      []uint32
+
+	mutex sync.Mutex
+	// The first maskedLength elements of vector are masked, hashed and immutable.
+	maskedLength int
+	masks        *prg.MaskSet
+	hasher       wire.BulkHasher
+	digest       wire.Digest
+}
+
+func newUpdate(session *Session, sampleCount uint32, encoded []int32, terms []prg.Term) *Update {
+	return &Update{
+		session:     session,
+		sampleCount: sampleCount,
+		vector:      field.AsVector[uint32](field.AsBytes(encoded)),
+		masks:       prg.NewMaskSet(terms),
+		hasher:      protocol.NewUpdateHasher(session.opening.Domain),
+	}
+}
+
+// maskUpTo makes sure that the elements before end are masked.
+func (update *Update) maskUpTo(end int) {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	for update.maskedLength < end {
+		chunk := update.vector[update.maskedLength:min(update.maskedLength+chunkLength, len(update.vector))]
+		field.ReduceSigned(chunk, field.AsVector[int32](field.AsBytes(chunk)))
+		update.masks.AddTo(chunk, update.maskedLength)
+		_, _ = update.hasher.Write(field.AsBytes(chunk))
+		if update.maskedLength += len(chunk); update.maskedLength == len(update.vector) {
+			update.digest, update.masks = update.hasher.GetDigest(), nil
+		}
+	}
+}
+
+// GetSizeBytes returns the number of bytes that WriteTo writes.
+func (update *Update) GetSizeBytes() int { return len(update.vector) * field.ElementSize }
+
+// WriteTo writes the body of protocol.FinishUpload. Every call writes the same bytes.
+func (update *Update) WriteTo(writer io.Writer) (int64, error) {
+	var total int64
+	for start := 0; start < len(update.vector); start += chunkLength {
+		end := min(start+chunkLength, len(update.vector))
+		update.maskUpTo(end)
+		count, err := writer.Write(field.AsBytes(update.vector[start:end]))
+		if total += int64(count); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// GetVector returns the masked update. The caller must not modify it.
+func (update *Update) GetVector() []uint32 {
+	update.maskUpTo(len(update.vector))
+	return update.vector
+}
+
+// GetDigest returns the digest of the masked update.
+func (update *Update) GetDigest() wire.Digest {
+	update.maskUpTo(len(update.vector))
+	return update.digest
+}
+
+// Countersign returns the protocol.Countersign request for commitment, which must list this update.
+func (update *Update) Countersign(commitment *protocol.BatchCommitment) (protocol.Request, error) {
+	session := update.session
+	own := protocol.BatchMember{Workstation: session.enrollment.ID, UpdateDigest: update.GetDigest()}
+	if commitment.Hospital != session.hospital || !slices.Contains(commitment.Members, own) {
+		return protocol.Request{}, fmt.Errorf("the batch of hospital %d with %d members lacks workstation %d of "+
+			"hospital %d with update %s",
+			commitment.Hospital, len(commitment.Members), own.Workstation, session.hospital, own.UpdateDigest)
+	}
+	for position := 1; position < len(commitment.Members); position++ {
+		if id := commitment.Members[position].Workstation; id <= commitment.Members[position-1].Workstation {
+			return protocol.Request{}, fmt.Errorf("batch position %d: workstation %d is repeated or out of order",
+				position, id)
+		}
+	}
+	domain := session.opening.Domain
+	challenge := commitment.ComputeChallenge(domain)
+	fingerprint := field.AsBytes(session.opening.GetLayout().FingerprintVector(challenge, update.vector))
+	binding := protocol.ComputeBatchBinding(domain, challenge, fingerprint)
+	signature := session.key.Sign(protocol.ComputeContributionDigest(domain, update.sampleCount,
+		own.UpdateDigest, binding))
+	return protocol.Request{
+		Operation: protocol.Countersign, Round: domain.Round, Digest: &challenge,
+		Countersignature: &protocol.Countersignature{Fingerprint: fingerprint, Signature: signature},
+	}, nil
+}
+
+// GetMaxReceiptWithin returns the longest protocol.Response.ReceiptWithin that a workstation honors. Its own gateway
+// may keep its last batch for the deadline. Another gets a quarter of the longest upload phase, so that time remains
+// for further gateways, but at least 30 s, so that load alone causes no failover.
+func GetMaxReceiptWithin(settings *membership.Settings, isOwnGateway bool) time.Duration {
+	const minimum = 30 * time.Second
+	uploadPhase := time.Duration(settings.SubmitTimeout + settings.RoundPeriod)
+	if isOwnGateway {
+		return uploadPhase + max(minimum, uploadPhase/4)
+	}
+	return max(minimum, uploadPhase/4)
+}

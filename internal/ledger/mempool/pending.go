@@ -1,0 +1,129 @@
+package mempool
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"tavora.example/fedledger/internal/ledger/safety"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+type finalization struct{ round, height uint64 }
+
+type authorRound struct {
+	author uint16
+	round  uint64
+}
+
+func getAuthorRound(payload *protocol.Payload) authorRound {
+	return authorRound{payload.Author, payload.Round}
+}
+
+// IsPending reports whether digest is held, of the current round and not finalized. It may still await validation.
+func (pool *Pool) IsPending(digest wire.Digest) bool {
+	entry := pool.entries[digest]
+	return entry != nil && pool.isEntryPending(entry)
+}
+
+func (pool *Pool) isEntryPending(entry *Entry) bool {
+	return entry.Payload.Round == pool.round && pool.isAdmissible(entry.Payload, entry.Digest)
+}
+
+// IteratePending yields the pending entries in order of arrival. The caller must not change the pool meanwhile.
+func (pool *Pool) IteratePending() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, entry := range pool.order {
+			if pool.isEntryPending(entry) && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// FindOldest returns the signed pending entry that arrived first, apart from those in excluded, or nil.
+func (pool *Pool) FindOldest(excluded map[wire.Digest]bool) *Entry {
+	for entry := range pool.IteratePending() {
+		if entry.IsSigned && !excluded[entry.Digest] {
+			return entry
+		}
+	}
+	return nil
+}
+
+// SelectReferences returns the oldest signed pending payloads that fit one block. It leaves out those in ordered,
+// the blocks that are not executed yet, but counts them against their authors' quotas.
+func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Reference {
+	projected := maps.Clone(pool.authorUsage)
+	chargeAuthor := func(entry *Entry) {
+		used := projected[getAuthorRound(entry.Payload)]
+		used.addPayload(entry.Payload, 1)
+		projected[getAuthorRound(entry.Payload)] = used
+	}
+	for entry := range pool.IteratePending() {
+		if ordered[entry.Digest] {
+			chargeAuthor(entry)
+		}
+	}
+	var references []safety.Reference
+	bodyBytes := 0
+	for entry := range pool.IteratePending() {
+		if !entry.IsSigned || ordered[entry.Digest] || projected[getAuthorRound(entry.Payload)].isExhausted() {
+			continue
+		}
+		if bodyBytes += len(entry.Payload.Body); bodyBytes > safety.MaxBlockBodyBytes ||
+			len(references) == safety.MaxBlockPayloadCount {
+			break
+		}
+		chargeAuthor(entry)
+		references = append(references, safety.Reference{
+			Digest: entry.Digest, BodyBytes: uint32(len(entry.Payload.Body)),
+		})
+	}
+	return references
+}
+
+// MarkFinalized records that the block at height holds payload. It returns false if a leader with an up-to-date pool
+// would not have ordered it: a repeat, one beyond its author's quota, or one of a future or long past round.
+// SetRound then removes the entry. A payload of a future round is not recorded, so that the usage of a round depends
+// only on that round's blocks, which every validator executes again after a restart.
+func (pool *Pool) MarkFinalized(payload *protocol.Payload, digest wire.Digest, height uint64) bool {
+	_, isRepeated := pool.finalized[digest]
+	if isRepeated || payload.Round+1 < pool.round || payload.Round > pool.round {
+		return false
+	}
+	used := pool.authorUsage[getAuthorRound(payload)]
+	isExpected := !used.isExhausted()
+	used.addPayload(payload, 1)
+	pool.authorUsage[getAuthorRound(payload)], pool.finalized[digest] = used, finalization{payload.Round, height}
+	return isExpected
+}
+
+// GetFinalizedHeight returns the height at which digest, a payload of a recent round, was finalized.
+func (pool *Pool) GetFinalizedHeight(digest wire.Digest) (height uint64, isFinalized bool) {
+	record, isFinalized := pool.finalized[digest]
+	return record.height, isFinalized
+}
+
+// RecordFinalizedClaim notes that peer saw digest finalized at or below height, which this validator has executed.
+// It believes threshold peers. A validator that started from a snapshot learns of earlier payloads only this way.
+func (pool *Pool) RecordFinalizedClaim(digest wire.Digest, peer, threshold int, height uint64) {
+	entry := pool.entries[digest]
+	if entry == nil || slices.Contains(entry.finalizedClaims, peer) {
+		return
+	}
+	if entry.finalizedClaims = append(entry.finalizedClaims, peer); len(entry.finalizedClaims) == threshold {
+		pool.MarkFinalized(entry.Payload, digest, height)
+	}
+}
+
+// SetRound sets the round of the executed state, and drops the entries that are finalized or of an earlier round.
+func (pool *Pool) SetRound(round uint64) {
+	if round != pool.round {
+		pool.round = round
+		maps.DeleteFunc(pool.finalized, func(_ wire.Digest, record finalization) bool { return record.round+1 < round })
+		maps.DeleteFunc(pool.authorUsage, func(key authorRound, _ usage) bool { return key.round+1 < round })
+	}
+	pool.removeObsoleteEntries()
+}

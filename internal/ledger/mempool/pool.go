@@ -1,0 +1,186 @@
+// Package mempool holds the payloads of one epoch between their arrival and their finalization. It has no I/O or clock.
+//
+// Two quotas bound it. Memory is charged to the peer that delivered a payload, so a faulty author cannot stop an honest
+// validator from forwarding. Ledger space is charged to the author when a payload is finalized, so all validators agree
+// on when an author is exhausted. Every valid payload is therefore finalized, or dropped by all validators alike.
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// The quota of each sender's pending payloads, and of each author's finalized payloads in one round.
+// An honest author makes about 60 payloads in a round, of which one may have the maximum size.
+const (
+	QuotaPayloadCount = 256
+	QuotaBodyBytes    = 3 * protocol.MaxPayloadBodyBytes
+)
+
+// NoSender is the sender of a payload that came from outside the committee. It has no quota.
+const NoSender = -1
+
+type usage struct{ payloadCount, bodyBytes int }
+
+func (used *usage) addPayload(payload *protocol.Payload, sign int) {
+	used.payloadCount += sign
+	used.bodyBytes += sign * len(payload.Body)
+}
+
+func (used usage) isExhausted() bool {
+	return used.payloadCount >= QuotaPayloadCount || used.bodyBytes >= QuotaBodyBytes
+}
+
+// Entry is a payload in the pool. Callers must not modify Payload.
+type Entry struct {
+	Payload   *protocol.Payload
+	Digest    wire.Digest
+	ArrivedAt time.Time
+	// IsValid is true once the body is valid and known to be its author's, which suffices for a vote.
+	IsValid bool
+	// IsSigned is true once the signature is known to be valid too, so that any other validator accepts the payload.
+	IsSigned bool
+	// The next fields belong to the caller: whether it submitted the payload, whether a validation is in progress,
+	// and when it last announced it.
+	IsOwn, IsQueued bool
+	AnnouncedAt     time.Time
+
+	// chargedSender is NoSender while the entry is held only for a block.
+	chargedSender int
+	// deliveries lists the copies until one is verified. The digest excludes the signature,
+	// so a copy with a forged signature must not displace the others.
+	deliveries []delivery
+	// rejectedCount is the length of the prefix of deliveries whose signatures are wrong. They stay listed, so that
+	// each sender has one attempt and faulty senders cannot take turns to keep the entry pending.
+	rejectedCount int
+	// finalizedClaims lists the peers that reported the payload as finalized.
+	finalizedClaims []int
+}
+
+type delivery struct {
+	sender    int
+	signature identity.Signature
+}
+
+// GetSender returns the validator that delivered the signature in Payload. The entry must not be IsSigned.
+func (entry *Entry) GetSender() int { return entry.deliveries[entry.rejectedCount].sender }
+
+// Pool is the set of payloads that one validator holds.
+type Pool struct {
+	self        int
+	round       uint64
+	entries     map[wire.Digest]*Entry
+	order       []*Entry // by arrival
+	senderUsage []usage
+	required    map[wire.Digest]uint32 // body sizes of the payloads that blocks need
+	finalized   map[wire.Digest]finalization
+	authorUsage map[authorRound]usage
+}
+
+// NewPool returns the empty pool of validator self, which has no quota as a sender.
+func NewPool(validatorCount, self int, round uint64) *Pool {
+	return &Pool{
+		self: self, round: round, entries: make(map[wire.Digest]*Entry), senderUsage: make([]usage, validatorCount),
+		finalized: make(map[wire.Digest]finalization), authorUsage: make(map[authorRound]usage),
+	}
+}
+
+// AddPayload admits a payload that a block requires, or one of the current or next round that fits the quotas.
+// It returns the entry if it is new. The caller then validates it and calls AcceptEntry or RejectEntry.
+func (pool *Pool) AddPayload(payload *protocol.Payload, digest wire.Digest, sender int, now time.Time) *Entry {
+	canCharge := pool.canChargeSender(payload, sender) && pool.isAdmissible(payload, digest)
+	entry, isKnown := pool.entries[digest]
+	if !isKnown {
+		if !canCharge && !pool.isRequired(payload, digest) {
+			return nil
+		}
+		entry = &Entry{Payload: payload, Digest: digest, ArrivedAt: now, AnnouncedAt: now, chargedSender: NoSender}
+		pool.entries[digest], pool.order = entry, append(pool.order, entry)
+	}
+	if canCharge && entry.chargedSender == NoSender {
+		entry.chargedSender = sender
+		pool.senderUsage[sender].addPayload(payload, 1)
+	}
+	isRepeated := func(other delivery) bool { return other.sender == sender || other.signature == payload.Signature }
+	if !entry.IsSigned && !slices.ContainsFunc(entry.deliveries, isRepeated) {
+		entry.deliveries = append(entry.deliveries, delivery{sender, payload.Signature})
+	}
+	if isKnown {
+		return nil
+	}
+	return entry
+}
+
+func (pool *Pool) canChargeSender(payload *protocol.Payload, sender int) bool {
+	// A payload of the next round stays until this round ends. If an honest relay were charged for it, a faulty
+	// author could fill that relay's quota and so block its notices.
+	if sender == NoSender || payload.Round > pool.round && sender != int(payload.Author) {
+		return false
+	}
+	return sender == pool.self || !pool.senderUsage[sender].isExhausted()
+}
+
+// AcceptEntry records that entry is valid, and whether its signature is known to be.
+func (pool *Pool) AcceptEntry(entry *Entry, isSigned bool) {
+	if entry.IsValid, entry.IsSigned = true, isSigned; isSigned {
+		entry.deliveries = nil
+	}
+}
+
+// RejectEntry removes an invalid entry. If only its signature was wrong and another copy has arrived,
+// it keeps the entry with that copy's signature and returns true; the caller then validates it again.
+func (pool *Pool) RejectEntry(entry *Entry, isSignatureInvalid bool) bool {
+	if isSignatureInvalid && len(entry.deliveries) > entry.rejectedCount+1 {
+		entry.rejectedCount++
+		payload := *entry.Payload
+		payload.Signature = entry.deliveries[entry.rejectedCount].signature
+		entry.Payload = &payload
+		return true
+	}
+	pool.removeEntries(func(other *Entry) bool { return other == entry })
+	return false
+}
+
+// SetRequired replaces the set of payloads, with their body sizes, that the pool admits and keeps whatever the quotas.
+func (pool *Pool) SetRequired(bodySizes map[wire.Digest]uint32) {
+	pool.required = bodySizes
+	pool.removeObsoleteEntries()
+}
+
+// GetEntry returns the entry of digest, or nil.
+func (pool *Pool) GetEntry(digest wire.Digest) *Entry { return pool.entries[digest] }
+
+func (pool *Pool) isRequired(payload *protocol.Payload, digest wire.Digest) bool {
+	bodyBytes, isListed := pool.required[digest]
+	return isListed && int(bodyBytes) == len(payload.Body)
+}
+
+func (pool *Pool) isAdmissible(payload *protocol.Payload, digest wire.Digest) bool {
+	_, isFinalized := pool.finalized[digest]
+	return !isFinalized && (payload.Round == pool.round || payload.Round == pool.round+1) &&
+		!pool.authorUsage[getAuthorRound(payload)].isExhausted()
+}
+
+func (pool *Pool) removeObsoleteEntries() {
+	pool.removeEntries(func(entry *Entry) bool {
+		return !pool.isRequired(entry.Payload, entry.Digest) &&
+			(entry.chargedSender == NoSender || !pool.isAdmissible(entry.Payload, entry.Digest))
+	})
+}
+
+func (pool *Pool) removeEntries(shouldRemove func(*Entry) bool) {
+	pool.order = slices.DeleteFunc(pool.order, func(entry *Entry) bool {
+		if !shouldRemove(entry) {
+			return false
+		}
+		delete(pool.entries, entry.Digest)
+		if entry.chargedSender != NoSender {
+			pool.senderUsage[entry.chargedSender].addPayload(entry.Payload, -1)
+		}
+		return true
+	})
+}

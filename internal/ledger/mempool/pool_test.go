@@ -1,0 +1,117 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"tavora.example/fedledger/internal/ledger/safety"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+var largestBody = make([]byte, protocol.MaxPayloadBodyBytes)
+
+// addValid offers a payload whose digest is identifier, and returns whether the pool holds it.
+func addValid(pool *Pool, identifier int, payload protocol.Payload, sender int) (wire.Digest, bool) {
+	digest := wire.Digest{byte(identifier), byte(identifier >> 8)}
+	if entry := pool.AddPayload(&payload, digest, sender, time.Time{}); entry != nil {
+		pool.AcceptEntry(entry, true)
+	}
+	return digest, pool.GetEntry(digest) != nil
+}
+
+func TestRounds(t *testing.T) {
+	pool := NewPool(4, 0, 5)
+	digests := make(map[uint64]wire.Digest)
+	for round := uint64(4); round <= 7; round++ {
+		digest, isHeld := addValid(pool, int(round), protocol.Payload{Round: round, Author: 1}, 1)
+		if digests[round] = digest; isHeld != (round == 5 || round == 6) || pool.IsPending(digest) != (round == 5) {
+			t.Errorf("round %d: isHeld=%t, IsPending=%t", round, isHeld, pool.IsPending(digest))
+		}
+	}
+	if pool.SetRound(6); pool.GetEntry(digests[5]) != nil || !pool.IsPending(digests[6]) {
+		t.Error("SetRound did not drop round 5 and release round 6")
+	}
+}
+
+func TestFinalizedPayloadIsNotReadmitted(t *testing.T) {
+	pool, payload := NewPool(4, 0, 1), protocol.Payload{Round: 1}
+	digest, _ := addValid(pool, 1, payload, 1)
+	if !pool.MarkFinalized(&payload, digest, 3) || pool.MarkFinalized(&payload, digest, 4) {
+		t.Fatal("MarkFinalized must accept a payload once")
+	}
+	pool.SetRound(1)
+	if _, isHeld := addValid(pool, 1, payload, 2); isHeld {
+		t.Fatal("a finalized payload was admitted")
+	}
+}
+
+func TestFinalizedClaimsNeedDistinctPeers(t *testing.T) {
+	pool := NewPool(4, 0, 1)
+	digest, _ := addValid(pool, 1, protocol.Payload{Round: 1}, 1)
+	for _, peer := range []int{1, 1, 2} {
+		if pool.RecordFinalizedClaim(digest, peer, 2, 9); pool.IsPending(digest) != (peer == 1) {
+			t.Fatalf("IsPending after the claim of peer %d is %t", peer, pool.IsPending(digest))
+		}
+	}
+}
+
+func TestQuotaIsPerSenderAndYieldsToBlocks(t *testing.T) {
+	pool, payload := NewPool(4, 0, 1), protocol.Payload{Round: 1, Author: 1}
+	for identifier := range QuotaPayloadCount + 1 {
+		if _, isHeld := addValid(pool, identifier, payload, 1); isHeld != (identifier < QuotaPayloadCount) {
+			t.Fatalf("payload %d: isHeld=%t", identifier, isHeld)
+		}
+	}
+	if _, isHeld := addValid(pool, 1000, payload, 2); !isHeld {
+		t.Fatal("the author's flood blocks another validator's forward")
+	}
+	for _, bodyBytes := range []uint32{1, 0} {
+		pool.SetRequired(map[wire.Digest]uint32{{0xff, 0xff}: bodyBytes})
+		if _, isHeld := addValid(pool, 0xffff, payload, 1); isHeld != (bodyBytes == 0) {
+			t.Fatalf("an empty payload that a block lists with %d bytes: isHeld=%t", bodyBytes, isHeld)
+		}
+	}
+	if pool.SetRequired(nil); pool.GetEntry(wire.Digest{0xff, 0xff}) != nil {
+		t.Fatal("a payload beyond the quota outlives its block")
+	}
+}
+
+// Whatever arrives, memory stays within the quotas, and blocks that fit the limits drain the pool.
+func TestPoolIsBoundedAndDrains(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pool := NewPool(4, 0, 1)
+		for identifier := range rapid.IntRange(0, 100).Draw(t, "payloadCount") {
+			bodyBytes := rapid.SampledFrom([]int{0, 300, 1 << 20, len(largestBody)}).Draw(t, "bodyBytes")
+			payload := protocol.Payload{
+				Round: 1, Author: rapid.Uint16Range(0, 3).Draw(t, "author"), Body: largestBody[:bodyBytes],
+			}
+			addValid(pool, identifier, payload, rapid.IntRange(1, 3).Draw(t, "sender"))
+		}
+		heldBytes := 0
+		for entry := range pool.IteratePending() {
+			heldBytes += len(entry.Payload.Body)
+		}
+		if heldBytes > 3*(QuotaBodyBytes+len(largestBody)) {
+			t.Fatalf("3 senders made the pool hold %d bytes", heldBytes)
+		}
+		for height := uint64(1); pool.FindOldest(nil) != nil; height++ {
+			references, blockBytes := pool.SelectReferences(nil), 0
+			for _, reference := range references {
+				blockBytes += int(reference.BodyBytes)
+				if !pool.MarkFinalized(pool.GetEntry(reference.Digest).Payload, reference.Digest, height) {
+					t.Fatalf("height %d holds a payload beyond its author's quota", height)
+				}
+			}
+			if pool.SetRound(1); len(references) == 0 || blockBytes > safety.MaxBlockBodyBytes {
+				t.Fatalf("height %d has %d references of %d bytes", height, len(references), blockBytes)
+			}
+		}
+		if !slices.Equal(pool.senderUsage, make([]usage, 4)) {
+			t.Fatalf("an empty pool charges its senders %v", pool.senderUsage)
+		}
+	})
+}

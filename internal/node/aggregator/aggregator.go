@@ -1,0 +1,204 @@
+// Package aggregator derives a round's aggregate and next model from its finalized batches and recovery messages.
+//
+// Three lines of work overlap and then meet: the sum of this validator's shards (shards.go, repair.go), the masked
+// sum decoded from all validators' shard sums (decode.go), and the sum of the masks (unmask.go, stripes.go).
+package aggregator
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/node/artifact"
+	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/node/deadline"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/dispersal"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/prg"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Config holds the dependencies of an Aggregator.
+type Config struct {
+	Host      host.Host
+	Ledger    deadline.Ledger
+	Peers     *peers.Table
+	Custodian *custody.Custodian
+	Artifacts *artifact.Cache
+	State     *round.State
+	Logger    *slog.Logger
+	// Statistics receives the times of the aggregator's steps.
+	Statistics *protocol.RoundStatistics
+	// Self is this validator's index.
+	Self int
+	// RequestUpdate asks the owner to call Update after delay.
+	RequestUpdate func(delay time.Duration)
+	// TimeoutFactor multiplies local timeouts and retry intervals.
+	TimeoutFactor host.TimeoutFactor
+}
+
+// Aggregator serves one round. It may outlive the round, to finish the artifacts that a quorum finished first.
+type Aggregator struct {
+	Config
+	// closure is nil until the close is finalized.
+	closure  *round.Closure
+	closedAt time.Time
+	// jobCount counts the work in progress outside the event loop, and progressAt is when the last of it ended.
+	jobCount   int
+	progressAt time.Time
+
+	ownSum   shardSummer
+	decoding sumCollector
+	// attemptedMessageCount is the number of recovery messages at the last attempt to recover the secrets.
+	attemptedMessageCount int
+	isRecovering          bool
+	// masks is nil until the secrets are recovered. isExpanding is set while a stripe of their sum is being expanded.
+	masks       *prg.MaskSet
+	stripes     []*stripe
+	isExpanding bool
+	// derivedAt is when masks was set. resumeAt is the end of the pause after the quota of stripes, once that has
+	// begun.
+	derivedAt, resumeAt time.Time
+	// maskedSum and the stripes add up to the aggregate. model is the round's model.
+	maskedSum      []uint32
+	model          []byte
+	isLoadingModel bool
+	isPublishing   bool
+	isAbandoned    bool
+}
+
+// New returns the aggregator of config.State.
+func New(config Config) *Aggregator {
+	validatorCount := len(config.State.Committee.Keys)
+	var secret wire.Digest
+	config.Host.ReadRandom(secret[:])
+	return &Aggregator{
+		Config:  config,
+		stripes: newStripes(config.State.Layout.ParameterCount, validatorCount),
+		ownSum: shardSummer{
+			failureCounts: make([]int, validatorCount), maxDelays: make([]time.Duration, validatorCount),
+		},
+		decoding: sumCollector{
+			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
+				return config.State.Layout.NewSumDecoder(secret)
+			}),
+			received: make([]receivedSum, validatorCount),
+			sentAt:   make([]time.Time, validatorCount),
+		},
+	}
+}
+
+// Update starts whatever the ledger's state and the finished work now allow.
+func (aggregator *Aggregator) Update() {
+	if aggregator.closure == nil && aggregator.State.Result == nil {
+		if aggregator.closure = aggregator.State.GetClosure(); aggregator.closure != nil {
+			aggregator.closedAt = aggregator.Host.Now()
+			aggregator.releaseShares()
+		}
+	}
+	if aggregator.State.Result == nil {
+		aggregator.updateShardSum()
+	}
+	if aggregator.closure == nil || aggregator.isPublishing {
+		return
+	}
+	aggregator.updateDecoding()
+	aggregator.updateUnmasking()
+	aggregator.loadModel()
+	if aggregator.updateStripes() && aggregator.maskedSum != nil && aggregator.model != nil {
+		aggregator.publish()
+	}
+}
+
+// IsMakingProgress reports whether work is running or ended within timeout.
+func (aggregator *Aggregator) IsMakingProgress(timeout time.Duration) bool {
+	return aggregator.jobCount > 0 || aggregator.Host.Now().Sub(aggregator.progressAt) < timeout
+}
+
+// submit hands a payload to the ledger, unless the round has ended.
+func (aggregator *Aggregator) submit(kind protocol.PayloadKind, body any) {
+	if aggregator.State.Result == nil && !aggregator.isAbandoned {
+		aggregator.Ledger.Submit(kind, wire.Encode(body))
+	}
+}
+
+// Abandon stops all submissions, when a snapshot has replaced the round.
+func (aggregator *Aggregator) Abandon() { aggregator.isAbandoned = true }
+
+func (aggregator *Aggregator) loadModel() {
+	digest := aggregator.State.Snapshot.Model
+	if aggregator.model != nil || aggregator.isLoadingModel || !aggregator.Artifacts.Has(digest) {
+		return
+	}
+	aggregator.isLoadingModel = true
+	endJob := aggregator.beginJob()
+	aggregator.Artifacts.Read(digest, func(data []byte) {
+		aggregator.model, aggregator.isLoadingModel = data, false
+		endJob()
+	})
+}
+
+// publish computes the aggregate and the next model, syncs both, and only then votes for them.
+func (aggregator *Aggregator) publish() {
+	aggregator.isPublishing = true
+	sum, maskParts, model := aggregator.maskedSum, aggregator.listStripeValues(), aggregator.model
+	aggregator.masks, aggregator.model = nil, nil
+	manifest, weight := &aggregator.State.Membership.Manifest, aggregator.closure.Weight
+	aggregator.runWork(func() func() {
+		remainder := sum
+		for _, part := range maskParts {
+			field.AddVector(remainder[:len(part)], part)
+			remainder = remainder[len(part):]
+		}
+		aggregate := field.AsVector[int32](field.AsBytes(sum))
+		field.LiftSigned(aggregate, sum)
+		var result protocol.Result
+		var nextModel []byte
+		parallel.ForEach(2, func(index int) {
+			if index == 0 {
+				result.Aggregate = wire.HashBytes(field.AsBytes(aggregate))
+				return
+			}
+			nextModel, result.IsModelApplied = manifest.ApplyAggregate(model, aggregate, weight)
+			result.Model = wire.HashBytes(nextModel)
+		})
+		return func() {
+			aggregator.Statistics.UnmaskedAt = aggregator.Host.Now()
+			endJob, unsyncedCount := aggregator.beginJob(), 2
+			vote := func() {
+				if unsyncedCount--; unsyncedCount == 0 {
+					aggregator.submit(protocol.PayloadResult, result)
+					endJob()
+				}
+			}
+			aggregator.Artifacts.Write(result.Aggregate, field.AsBytes(aggregate), vote)
+			aggregator.Artifacts.Write(result.Model, nextModel, vote)
+		}
+	})
+}
+
+func (aggregator *Aggregator) beginJob() (endJob func()) {
+	aggregator.jobCount++
+	return func() {
+		aggregator.jobCount--
+		aggregator.progressAt = aggregator.Host.Now()
+		aggregator.RequestUpdate(0)
+	}
+}
+
+// runWork is Host.Go for work that counts as progress.
+func (aggregator *Aggregator) runWork(work func() (completion func())) {
+	endJob := aggregator.beginJob()
+	aggregator.Host.Go(func() func() {
+		completion := work()
+		return func() {
+			completion()
+			endJob()
+		}
+	})
+}

@@ -1,0 +1,187 @@
+package aggregator
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/prg"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// stripeAlignment is in elements. The mask generator is fastest on its multiples.
+	stripeAlignment = 4 * prg.TileLength
+	// After its quota a validator pauses once, for 1/pauseDivisor of the time that the quota took and at most maxPause.
+	// Its peers are then finishing theirs, and further expansions would mostly duplicate them.
+	pauseDivisor = 8
+	maxPause     = time.Second
+)
+
+// stripe is a range of the sum of the masks. Validators share the expansion: each starts at a different stripe and
+// announces the digest of each one that it expands. A stripe is known once it is expanded locally, or once f+1
+// validators, and so an honest one, have announced the digest of the bytes that its first validator sent.
+// Nobody depends on a peer: whatever is unknown after a short pause, a validator expands itself.
+type stripe struct {
+	start, end int
+	// announcements holds the first digest from each validator.
+	announcements map[int]wire.Digest
+	// offered is the unverified content from the stripe's first validator, once offeredDigest is computed.
+	offered       []uint32
+	offeredDigest wire.Digest
+	isOffered     bool
+	// isAccepted is set once values holds the offered content. It cancels an expansion in progress.
+	isAccepted atomic.Bool
+	// values is nil until the stripe is known.
+	values []uint32
+}
+
+func newStripes(parameterCount, validatorCount int) []*stripe {
+	length := (parameterCount + validatorCount*stripeAlignment - 1) / (validatorCount * stripeAlignment) *
+		stripeAlignment
+	var stripes []*stripe
+	for start := 0; start < parameterCount; start += length {
+		stripes = append(stripes, &stripe{
+			start: start, end: min(start+length, parameterCount), announcements: map[int]wire.Digest{},
+		})
+	}
+	return stripes
+}
+
+// getFirstStripe returns the index of the stripe at which validator starts.
+func (aggregator *Aggregator) getFirstStripe(validator int) int {
+	return validator * len(aggregator.stripes) / len(aggregator.State.Committee.Keys)
+}
+
+// isStripeSender reports whether validator is the lowest one that starts at the stripe with index.
+func (aggregator *Aggregator) isStripeSender(validator, index int) bool {
+	return aggregator.getFirstStripe(validator) == index &&
+		(validator == 0 || aggregator.getFirstStripe(validator-1) != index)
+}
+
+// updateStripes expands the next unknown stripe, and reports whether all are known.
+func (aggregator *Aggregator) updateStripes() (isComplete bool) {
+	for offset := range aggregator.stripes {
+		index := (aggregator.getFirstStripe(aggregator.Self) + offset) % len(aggregator.stripes)
+		if aggregator.stripes[index].values != nil {
+			continue
+		}
+		if aggregator.masks != nil && !aggregator.isExpanding &&
+			(offset < aggregator.getStripeQuota() || !aggregator.updatePause()) {
+			aggregator.expandStripe(index)
+		}
+		return false
+	}
+	return true
+}
+
+// getStripeQuota returns how many stripes each validator must expand so that every stripe has f+1 announcements.
+func (aggregator *Aggregator) getStripeQuota() int {
+	validatorCount := len(aggregator.State.Committee.Keys)
+	return (aggregator.State.Committee.GetThreshold()*len(aggregator.stripes) + validatorCount - 1) / validatorCount
+}
+
+// updatePause starts the pause at its first call, and reports whether it is in progress.
+func (aggregator *Aggregator) updatePause() (isPaused bool) {
+	now := aggregator.Host.Now()
+	if aggregator.resumeAt.IsZero() {
+		aggregator.resumeAt = now.Add(min(now.Sub(aggregator.derivedAt)/pauseDivisor, maxPause))
+	}
+	if !now.Before(aggregator.resumeAt) {
+		return false
+	}
+	aggregator.RequestUpdate(aggregator.resumeAt.Sub(now))
+	return true
+}
+
+func (aggregator *Aggregator) expandStripe(index int) {
+	part, masks, context := aggregator.stripes[index], aggregator.masks, aggregator.State.Context
+	aggregator.isExpanding = true
+	aggregator.runWork(func() func() {
+		values := make([]uint32, part.end-part.start)
+		masks.AddToParallel(values, part.start, &part.isAccepted)
+		reference := protocol.StripeReference{
+			Round: context.Domain.Round, Index: index, Digest: hashStripe(context.Domain, field.AsBytes(values)),
+		}
+		return func() {
+			if aggregator.isExpanding = false; part.isAccepted.Load() {
+				return // values may be incomplete.
+			}
+			part.values, part.offered = values, nil
+			self := context.Committee.Keys[aggregator.Self]
+			host.Broadcast(aggregator.Host, context.Committee.Keys, self,
+				wire.NewMessage(wire.KindStripeDigest, reference))
+			if aggregator.isStripeSender(aggregator.Self, index) {
+				host.Broadcast(aggregator.Host, context.Committee.Keys, self,
+					wire.NewMessage(wire.KindStripe, reference).WithBody(field.AsBytes(values)))
+			}
+		}
+	})
+}
+
+func hashStripe(domain wire.Domain, data []byte) wire.Digest {
+	return domain.HashBulk("mask-stripe", data)
+}
+
+// HandleStripe records the digest that validator from announces, and with wire.KindStripe the content too.
+func (aggregator *Aggregator) HandleStripe(from int, reference *protocol.StripeReference, message wire.Message) error {
+	if reference.Index < 0 || reference.Index >= len(aggregator.stripes) {
+		return fmt.Errorf("stripe index is %d, expected below %d", reference.Index, len(aggregator.stripes))
+	}
+	part := aggregator.stripes[reference.Index]
+	if part.values != nil {
+		return nil
+	}
+	if _, hasAnnounced := part.announcements[from]; !hasAnnounced {
+		part.announcements[from] = reference.Digest
+		aggregator.acceptOffer(part)
+	}
+	if message.Kind != wire.KindStripe || part.isOffered {
+		return nil
+	}
+	if expected := field.ElementSize * (part.end - part.start); len(message.Body) != expected ||
+		!aggregator.isStripeSender(from, reference.Index) {
+		return fmt.Errorf("stripe %d has %d bytes from validator %d, expected %d from its first validator",
+			reference.Index, len(message.Body), from, expected)
+	}
+	part.isOffered = true
+	domain := aggregator.State.Domain
+	aggregator.runWork(func() func() {
+		digest := hashStripe(domain, message.Body)
+		return func() {
+			part.offered, part.offeredDigest = field.AsVector[uint32](message.Body), digest
+			aggregator.acceptOffer(part)
+		}
+	})
+	return nil
+}
+
+func (aggregator *Aggregator) acceptOffer(part *stripe) {
+	if part.offered == nil || part.values != nil {
+		return
+	}
+	matchCount := 0
+	for _, digest := range part.announcements {
+		if digest == part.offeredDigest {
+			matchCount++
+		}
+	}
+	if matchCount >= aggregator.State.Committee.GetThreshold() {
+		part.values = part.offered
+		part.isAccepted.Store(true)
+		aggregator.RequestUpdate(0)
+	}
+}
+
+// listStripeValues returns the sum of the masks in parts, once all are known.
+func (aggregator *Aggregator) listStripeValues() [][]uint32 {
+	values := slices.Grow([][]uint32(nil), len(aggregator.stripes))
+	for _, part := range aggregator.stripes {
+		values = append(values, part.values)
+	}
+	return values
+}

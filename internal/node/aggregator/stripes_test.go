@@ -1,0 +1,121 @@
+package aggregator_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// With 7 validators, a model of this size has 7 stripes, the last one shorter.
+const stripeLength, stripedParameterCount = 16384, 6*16384 + 1001
+
+// closeStripedRound returns a cluster that has only its close left, and the credited workstations. One drops out.
+func closeStripedRound(
+	t *testing.T, intercept func(*nodetest.Cluster, *nodetest.Envelope),
+) (*nodetest.Cluster, []*nodetest.Workstation) {
+	cluster := nodetest.NewClusterOfSize(t, 7, 2, stripedParameterCount)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	credited := cluster.Workstations[:len(cluster.Workstations)-1]
+	cluster.Upload(credited...)
+	cluster.Intercept = func(envelope *nodetest.Envelope) { intercept(cluster, envelope) }
+	return cluster, credited
+}
+
+func countMessages(cluster *nodetest.Cluster, kind wire.Kind, from, to int) int {
+	return len(slices.DeleteFunc(slices.Clone(cluster.Delivered), func(envelope nodetest.Envelope) bool {
+		return envelope.Message.Kind != kind || envelope.From != from || envelope.To != to
+	}))
+}
+
+// delayLedgerOf lets the other validators expand and announce their stripes before validator recovers the secrets.
+func delayLedgerOf(validator int, envelope *nodetest.Envelope) {
+	if envelope.To == validator && envelope.Message.Kind.IsLedger() {
+		envelope.Delay = 100 * time.Millisecond
+	}
+}
+
+func TestValidatorSkipsStripesThatEnoughPeersAnnounce(t *testing.T) {
+	const slow = 3
+	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
+		delayLedgerOf(slow, envelope)
+		// Without the votes of validators 5 and 6, the result needs that of the slow one.
+		envelope.IsDropped = envelope.From >= 5 && len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+	})
+	cluster.RequirePublished(credited...)
+	if expandedCount := countMessages(cluster, wire.KindStripeDigest, slow, 0); expandedCount != 1 {
+		t.Errorf("the slow validator expanded %d of 7 stripes, expected only the one that it must send", expandedCount)
+	}
+}
+
+func TestStripeThatOnlyFaultyValidatorsAnnounceIsNotUsed(t *testing.T) {
+	const slow, firstFaultyIndex = 3, 5
+	wrongStripe := make([]byte, 4*stripeLength)
+	cluster, credited := closeStripedRound(t, func(cluster *nodetest.Cluster, envelope *nodetest.Envelope) {
+		delayLedgerOf(slow, envelope)
+		if envelope.From < firstFaultyIndex {
+			return
+		}
+		envelope.IsDropped = len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		if kind := envelope.Message.Kind; kind == wire.KindStripe || kind == wire.KindStripeDigest {
+			digest := cluster.Committee.GetDomain(1).HashBulk("mask-stripe", wrongStripe)
+			envelope.Message = wire.NewMessage(kind,
+				protocol.StripeReference{Round: 1, Index: firstFaultyIndex, Digest: digest})
+			if kind == wire.KindStripe {
+				envelope.Message.Body = wrongStripe
+			}
+		}
+	})
+	cluster.RequirePublished(credited...)
+	if countMessages(cluster, wire.KindStripe, firstFaultyIndex, slow) == 0 {
+		t.Fatal("the wrong stripe was never delivered")
+	}
+}
+
+func isStripeMessage(envelope *nodetest.Envelope) bool {
+	return envelope.Message.Kind == wire.KindStripe || envelope.Message.Kind == wire.KindStripeDigest
+}
+
+func TestValidatorExpandsAllStripesWithoutAnnouncements(t *testing.T) {
+	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
+		envelope.IsDropped = isStripeMessage(envelope)
+	})
+	cluster.RequirePublished(credited...)
+}
+
+func TestCanceledExpansionIsNeitherUsedNorAnnounced(t *testing.T) {
+	// An expansion takes 1 ms, so the last announcement of a stripe arrives while other validators expand it.
+	digests := map[int]wire.Digest{}
+	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
+		if !isStripeMessage(envelope) {
+			return
+		}
+		envelope.Delay = 700 * time.Microsecond
+		reference, err := wire.Decode[protocol.StripeReference](envelope.Message.Header)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if expected, isKnown := digests[reference.Index]; isKnown && reference.Digest != expected {
+			t.Fatalf("validator %d announces stripe %d as %s, expected %s",
+				envelope.From, reference.Index, reference.Digest, expected)
+		}
+		digests[reference.Index] = reference.Digest
+	})
+	cluster.RequirePublished(credited...)
+}
+
+func TestEarlyShardSumIsReplacedAfterAStraggler(t *testing.T) {
+	cluster := startSubmitPhase(t, 4, 3)
+	straggler, onTime := cluster.Workstations[0], cluster.Workstations[1:len(cluster.Workstations)-1]
+	cluster.Upload(onTime...)
+	cluster.WaitUntil("an early shard sum", func() bool { return countMessages(cluster, wire.KindShardSum, 1, 2) == 1 })
+	cluster.Upload(straggler)
+	cluster.RequirePublished(append(slices.Clone(onTime), straggler)...)
+	if count := countMessages(cluster, wire.KindShardSum, 1, 2); count != 2 {
+		t.Errorf("validator 1 sent validator 2 %d shard sums, expected the early and the final one", count)
+	}
+}

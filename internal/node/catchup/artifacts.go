@@ -1,0 +1,69 @@
+package catchup
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// fetchArtifact asks for the most urgent artifact that is missing. The header of wire.KindArtifactRequest and of
+// wire.KindArtifact is the digest; an answer without a body says that the peer lacks it.
+func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
+	state := service.GetState()
+	digests, sizeBytes := service.ListArtifacts()
+	missing := slices.DeleteFunc(digests, func(digest wire.Digest) bool {
+		return service.Artifacts.Has(digest) || service.isWriting[digest] || slices.Contains(computedDigests, digest)
+	})
+	if len(missing) == 0 {
+		clear(service.artifactAttemptCounts)
+		return
+	}
+	// An artifact that no peer has can stay missing for good. Each pass over all peers therefore moves it behind the
+	// other artifacts, and after the first pass its requests are spaced.
+	countPasses := func(digest wire.Digest) int {
+		return service.artifactAttemptCounts[digest] / len(state.Committee.Keys)
+	}
+	digest := slices.MinFunc(missing, func(left, right wire.Digest) int {
+		return countPasses(left) - countPasses(right)
+	})
+	now := service.Host.Now()
+	if countPasses(digest) > 0 && now.Sub(service.artifactRequestedAt) < minRepeatInterval {
+		return
+	}
+	if service.request(&service.artifacts, wire.NewMessage(wire.KindArtifactRequest, digest), sizeBytes,
+		func(status peers.Status) bool { return status.Round+1 >= state.Domain.Round }) {
+		service.artifactRequestedAt = now
+		service.artifactAttemptCounts[digest]++
+	}
+}
+
+// HandleArtifactRequest serves a model or an aggregate.
+func (service *Service) HandleArtifactRequest(from identity.PublicKey, message wire.Message, digest wire.Digest) {
+	if finish := service.beginServing(from, message); finish != nil {
+		service.Artifacts.Read(digest, func(data []byte) {
+			finish(new(wire.NewMessage(wire.KindArtifact, digest).WithBody(data)))
+		})
+	}
+}
+
+// HandleArtifact stores a missing artifact whose content matches digest.
+func (service *Service) HandleArtifact(from identity.PublicKey, digest wire.Digest, body []byte) {
+	if digests, _ := service.ListArtifacts(); service.Artifacts.Has(digest) || !slices.Contains(digests, digest) {
+		return
+	}
+	service.checkAnswer(&service.artifacts, from, func() func() {
+		if wire.HashBytes(body) != digest {
+			return nil
+		}
+		return func() {
+			service.isWriting[digest] = true
+			delete(service.artifactAttemptCounts, digest)
+			service.Artifacts.Write(digest, body, func() {
+				delete(service.isWriting, digest)
+				service.RequestUpdate(0)
+			})
+		}
+	})
+}

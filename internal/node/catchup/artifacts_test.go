@@ -1,0 +1,49 @@
+package catchup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// All durations are on the simulated clock.
+func TestArtifactsThatAllValidatorsLostDelayNoOther(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 2)
+	var current wire.Digest
+	for range 6 {
+		current = cluster.RunRound(cluster.Workstations...).ModelDigest
+	}
+	cluster.RunFor(2 * time.Second)
+	for _, validator := range cluster.Validators {
+		validator.Stop()
+		for _, name := range validator.Disk.ListBlobs("artifacts-v1") {
+			if name != current.String() {
+				validator.Disk.DeleteBlob("artifacts-v1/" + name)
+			}
+		}
+	}
+	for _, validator := range cluster.Validators {
+		validator.Start()
+	}
+	cluster.RunFor(30 * time.Second)
+	var requested []wire.Digest
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.From == 3 && envelope.Message.Kind == wire.KindArtifactRequest {
+			requested = append(requested, *nodetest.Decode[wire.Digest](envelope.Message.Header))
+		}
+		// Validator 3 cannot compute the next model, and so must fetch it.
+		envelope.IsDropped = envelope.To == 3 && envelope.Message.Kind == wire.KindShardSum
+	}
+	cluster.RunFor(10 * time.Second)
+	if count := len(requested); count == 0 || count > 21 {
+		t.Errorf("validator 3 sent %d requests in 10s, expected 1 to 21", count)
+	}
+	current = cluster.RunRound(cluster.Workstations[:6]...).ModelDigest
+	cluster.RunFor(3 * time.Second)
+	if !slices.Contains(requested, current) {
+		t.Errorf("validator 3 has not asked for the new model in %d requests", len(requested))
+	}
+}

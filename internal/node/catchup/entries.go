@@ -1,0 +1,60 @@
+package catchup
+
+import (
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// segmentSizeBytes is the size that a request for entries is timed for.
+const segmentSizeBytes = 2 << 20
+
+// EntriesRequest is the header of wire.KindEntriesRequest. The header of wire.KindEntries is a logstore.Segment.
+type EntriesRequest struct{ Start, TreeSize int64 }
+
+// fetchEntries closes the gap that a snapshot left in the log.
+func (service *Service) fetchEntries() {
+	state, start := service.GetState(), service.Log.GetCompleteSize()
+	if start >= state.GetOpeningIndex() {
+		return
+	}
+	// The head stays the same until the log reaches it, so that a late answer still verifies.
+	if start >= service.backfillHead.Size {
+		service.backfillHead = auditlog.Head{
+			Size: state.Snapshot.Frontier.Size, Root: state.Snapshot.Frontier.GetRoot(),
+		}
+	}
+	service.request(&service.entries,
+		wire.NewMessage(wire.KindEntriesRequest, EntriesRequest{start, service.backfillHead.Size}), segmentSizeBytes,
+		func(status peers.Status) bool { return status.Round+1 >= state.Domain.Round })
+}
+
+// HandleEntriesRequest serves a segment of the log.
+func (service *Service) HandleEntriesRequest(from identity.PublicKey, message wire.Message, request *EntriesRequest) {
+	service.serveFromWorker(from, message, func() *wire.Message {
+		segment, err := service.Log.ReadSegment(request.Start, request.TreeSize)
+		if err != nil {
+			return nil
+		}
+		return new(wire.NewMessage(wire.KindEntries, segment))
+	})
+}
+
+// HandleEntries stores a segment that is consistent with the local state.
+func (service *Service) HandleEntries(from identity.PublicKey, segment *logstore.Segment) {
+	// A segment may overlap the stored entries, or a faulty validator could invalidate each honest answer by sending
+	// its first entry.
+	head, size := service.backfillHead, service.Log.GetCompleteSize()
+	if segment.Start > size || segment.Start+int64(len(segment.Entries)) <= size || size >= head.Size {
+		return
+	}
+	service.checkAnswer(&service.entries, from, func() func() {
+		if service.Log.Backfill(segment, head) != nil {
+			return nil
+		}
+		// A faulty validator could otherwise keep its turn by serving one entry at a time.
+		return func() { service.entries.cursor++ }
+	})
+}

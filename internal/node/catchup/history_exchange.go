@@ -1,0 +1,122 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// historyExchange is the state of the comparisons with one peer.
+type historyExchange struct {
+	wasConnected, isRequested, isForgeryLogged bool
+	// awaitedEpoch is the latest epoch of which a proof was expected from the peer, and awaitedUntil ends that wait.
+	awaitedEpoch uint64
+	awaitedUntil time.Time
+}
+
+// GetReportedEpoch returns the latest epoch that this validator has accepted or that a peer has proven.
+func (service *Service) GetReportedEpoch() uint64 { return service.reported.GetEpoch() }
+
+// requestHistories asks each peer that has just connected or claims an unknown epoch, and one more at each heartbeat.
+// That one may be silent, because a validator that has found a conflict sends nothing but its history.
+func (service *Service) requestHistories() {
+	if trusted := service.Certifier.GetVerifier(); trusted != service.mergedTrust {
+		service.mergedTrust = trusted
+		service.recordEpochs(trusted)
+	}
+	now := service.Host.Now()
+	sources := service.ListSources()
+	nextEpoch := service.Certifier.GetProvenEpoch() + 1
+	periodicIndex := -1
+	if period := now.Truncate(peers.IdleInterval); !period.Equal(service.historyPeriod) {
+		service.historyPeriod = period
+		service.historyCursor++
+		periodicIndex = service.historyCursor % len(sources)
+	}
+	for index, key := range sources {
+		exchange := service.exchanges[key]
+		isConnected := service.Peers.IsConnected(key)
+		isDue := index == periodicIndex || isConnected && !exchange.wasConnected
+		// A peer is awaited once for each epoch, so its false claims cannot hold up a snapshot again and again.
+		if isConnected && service.Peers.GetStatus(key).Epoch >= nextEpoch && exchange.awaitedEpoch < nextEpoch {
+			exchange.awaitedEpoch = nextEpoch
+			exchange.awaitedUntil = now.Add(minTimeout)
+			isDue = true
+		}
+		if isDue {
+			exchange.isRequested = true
+			service.Host.Send(key, wire.NewMessage(wire.KindHistoryRequest, service.getLocalHistory().makeRequest()))
+		}
+		exchange.wasConnected = isConnected
+		service.exchanges[key] = exchange
+	}
+}
+
+// isHistoryAwaited reports whether a peer may be about to prove that the latest known epoch has ended. A validator
+// that was offline across the end has no other way to learn that this epoch's keys no longer count.
+func (service *Service) isHistoryAwaited() bool {
+	now := service.Host.Now()
+	isStarting := now.Sub(service.startedAt) <= peers.IdleInterval
+	return slices.ContainsFunc(service.ListSources(), func(key identity.PublicKey) bool {
+		exchange := service.exchanges[key]
+		isUnasked := !exchange.wasConnected && (isStarting || service.Peers.IsConnected(key))
+		return isUnasked || now.Before(exchange.awaitedUntil)
+	})
+}
+
+// HandleHistoryRequest serves the latest checkpoint, with what the peer needs to compare it with its own log.
+func (service *Service) HandleHistoryRequest(from identity.PublicKey, message wire.Message, request *HistoryRequest) {
+	local := service.getLocalHistory()
+	service.serveFromWorker(from, message, func() *wire.Message {
+		return new(wire.NewMessage(wire.KindHistory, local.answerRequest(*request)))
+	})
+}
+
+// HandleHistory compares a requested history with the local one.
+func (service *Service) HandleHistory(from identity.PublicKey, history *History) {
+	exchange := service.exchanges[from]
+	if !exchange.isRequested {
+		return
+	}
+	exchange.isRequested = false
+	service.exchanges[from] = exchange
+	local := service.getLocalHistory()
+	service.Host.Go(func() func() {
+		result := local.compareHistory(history)
+		return func() { service.applyComparison(from, result) }
+	})
+}
+
+func (service *Service) applyComparison(from identity.PublicKey, result comparison) {
+	exchange := service.exchanges[from]
+	exchange.awaitedUntil = time.Time{}
+	_, isBranch := errors.AsType[*auditlog.BranchError](result.err)
+	if (isBranch || errors.Is(result.err, auditlog.ErrEndedEpoch)) && !exchange.isForgeryLogged {
+		exchange.isForgeryLogged = true
+		service.Logger.Warn("a peer serves another history, signed with the keys of an ended epoch",
+			"peer", from, "error", result.err)
+	}
+	service.exchanges[from] = exchange
+	if result.conflict != nil {
+		service.Halt(result.conflict)
+	} else if result.verifier != nil {
+		service.recordEpochs(result.verifier)
+	}
+}
+
+func (service *Service) recordEpochs(verifier *auditlog.Verifier) {
+	if verifier == service.reported {
+		return
+	}
+	merged, conflict := mergeEpochs(service.reported, verifier)
+	if conflict != nil {
+		service.Halt(conflict)
+		return
+	}
+	service.reported = merged
+}

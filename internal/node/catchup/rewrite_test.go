@@ -1,0 +1,126 @@
+package catchup_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func requireHalted(t *testing.T, validator *nodetest.Validator, expectedEntries [][]byte) {
+	t.Helper()
+	status := validator.Node.GetStatus()
+	if status.IsReady || status.Conflict == "" || validator.TrustStore.Conflict == nil {
+		t.Fatalf("ready=%t and conflict=%q, expected a halt with evidence", status.IsReady, status.Conflict)
+	}
+	if actual := readLog(validator); !slices.EqualFunc(actual, expectedEntries, bytes.Equal) {
+		t.Fatalf("the log has %d entries, expected the own %d unchanged", len(actual), len(expectedEntries))
+	}
+}
+
+// newRewrittenCluster runs 3 rounds. Then validator 3 stops, and the others restore their backups from after round 1
+// and run laterRoundCount rounds.
+func newRewrittenCluster(t *testing.T, laterRoundCount int) *nodetest.Cluster {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.RunRound(cluster.Workstations...)
+	var backups []*store.Memory
+	for _, validator := range cluster.Validators[:3] {
+		backups = append(backups, validator.Disk.Clone())
+	}
+	cluster.RunRound(cluster.Workstations...)
+	cluster.RunRound(cluster.Workstations...)
+	for _, validator := range cluster.Validators {
+		validator.Stop()
+	}
+	cluster.RunFor(time.Second)
+	for index, backup := range backups {
+		cluster.Validators[index].Disk = backup
+		cluster.Validators[index].Start()
+	}
+	cluster.WaitForAll("readiness", func(validator *nodetest.Validator) bool {
+		return validator.Node.GetStatus().IsReady
+	})
+	for range laterRoundCount {
+		cluster.RunRound(cluster.Workstations[:3]...)
+	}
+	return cluster
+}
+
+// requireProvenConflict checks the evidence as a third party would, from the genesis.
+func requireProvenConflict(t *testing.T, cluster *nodetest.Cluster, conflict *auditlog.Conflict) {
+	t.Helper()
+	verifier := auditlog.NewVerifier(cluster.Committee)
+	earlier, err := verifier.VerifyCheckpoint(conflict.OwnCheckpoint)
+	cluster.RequireNoError(err)
+	later, err := verifier.VerifyCheckpoint(conflict.OtherCheckpoint)
+	cluster.RequireNoError(err)
+	if later.Size < earlier.Size {
+		later, earlier = earlier, later
+	}
+	if isExtension, err := auditlog.IsExtension(later, earlier, conflict.Prefix); isExtension || err != nil {
+		t.Fatalf("the evidence gives isExtension=%t and error %v, expected a proven contradiction", isExtension, err)
+	}
+}
+
+func TestRewrittenLogHaltsTheValidator(t *testing.T) {
+	// The rewritten log is shorter than the true one, or so much longer that the validator asks for a snapshot.
+	for _, test := range []struct {
+		laterRoundCount   int
+		isHistoryWithheld bool
+	}{{1, false}, {5, false}, {5, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			cluster := newRewrittenCluster(t, test.laterRoundCount)
+			witness := cluster.Validators[3]
+			expected := readLog(witness)
+			cluster.Intercept = func(envelope *nodetest.Envelope) {
+				envelope.IsDropped = test.isHistoryWithheld && envelope.Message.Kind == wire.KindHistory
+			}
+			witness.Start()
+			cluster.RunFor(attackDuration)
+			requireHalted(t, witness, expected)
+			requireProvenConflict(t, cluster, witness.TrustStore.Conflict)
+
+			cluster.Intercept = func(envelope *nodetest.Envelope) {
+				kind := envelope.Message.Kind
+				if envelope.From == witness.Index && kind != wire.KindHistory && kind != wire.KindHistoryRequest {
+					t.Fatalf("the halted validator sends a message of kind %d, expected only histories", kind)
+				}
+			}
+			cluster.RunFor(attackDuration)
+			witness.Start()
+			cluster.RunFor(attackDuration)
+			requireHalted(t, witness, expected)
+			refusal := witness.Call(witness.Key, protocol.Request{Operation: protocol.GetOpening}).Refusal
+			if refusal == nil || refusal.Code != protocol.RefusalUnavailable {
+				t.Fatalf("refusal is %v, expected code %q", refusal, protocol.RefusalUnavailable)
+			}
+			for _, restored := range cluster.Validators[:3] {
+				requireHalted(t, restored, readLog(restored))
+			}
+		})
+	}
+}
+
+func TestContradictingBlockHaltsTheValidatorBeforeAnyCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := newRewrittenCluster(t, 3)
+	witness := cluster.Validators[3]
+	expected := readLog(witness)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindHistory || envelope.Message.Kind == wire.KindSnapshot
+	}
+	witness.Start()
+	cluster.RunFor(attackDuration)
+	requireHalted(t, witness, expected)
+	cluster.Intercept = nil
+	cluster.RunFor(attackDuration)
+	requireProvenConflict(t, cluster, witness.TrustStore.Conflict)
+}

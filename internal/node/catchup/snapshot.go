@@ -1,0 +1,122 @@
+package catchup
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/round/migration"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// stallTimeout is how long block sync may make no progress before a validator one round behind takes a snapshot.
+const stallTimeout = 3 * time.Second
+
+// SnapshotRequest is the header of wire.KindSnapshotRequest. It asks for the snapshot of a round after Round.
+type SnapshotRequest struct {
+	Round   uint64
+	History HistoryRequest
+}
+
+// SnapshotHeader is the header of wire.KindSnapshot, whose body is the encoded snapshot.
+type SnapshotHeader struct {
+	// Opening proves the round_open entry that names the snapshot. Its checkpoint, Epochs and Prefix form a History.
+	// It is empty for an uncertified snapshot of version 1.
+	Opening auditlog.Proof
+	Epochs  []auditlog.Proof
+	Prefix  *auditlog.Prefix
+}
+
+func (service *Service) fetchSnapshot() {
+	state, now := service.GetState(), service.Host.Now()
+	if state.Height != service.height {
+		service.height, service.heightAt = state.Height, now
+	}
+	minRound := state.Domain.Round + 2
+	if now.Sub(service.heightAt) > stallTimeout || state.Domain.Epoch < service.Certifier.GetProvenEpoch() {
+		minRound--
+	}
+	isCandidate := func(status peers.Status) bool {
+		return status.Round >= minRound && status.Epoch >= service.reported.GetEpoch()
+	}
+	isAhead := func(key identity.PublicKey) bool { return isCandidate(service.Peers.GetStatus(key)) }
+	if !slices.ContainsFunc(service.ListSources(), isAhead) || service.isHistoryAwaited() {
+		return
+	}
+	request := SnapshotRequest{Round: state.Domain.Round, History: service.getLocalHistory().makeRequest()}
+	message := wire.NewMessage(wire.KindSnapshotRequest, request)
+	service.request(&service.snapshots, message, len(state.SnapshotBytes), isCandidate)
+}
+
+// HandleSnapshotRequest serves the stored snapshot once a checkpoint covers it.
+func (service *Service) HandleSnapshotRequest(from identity.PublicKey, message wire.Message, request *SnapshotRequest) {
+	context := service.GetStored()
+	local := service.getLocalHistory()
+	isCertified := local.certifiedHead.Size > context.GetOpeningIndex()
+	if context.Domain.Round <= request.Round || !isCertified && context.Snapshot.Version != migration.Version {
+		return
+	}
+	service.serveFromWorker(from, message, func() *wire.Message {
+		if !isCertified {
+			header := local.newUncertifiedHeader(context.Snapshot, request.History)
+			return new(wire.NewMessage(wire.KindSnapshot, header).WithBody(context.SnapshotBytes))
+		}
+		opening := service.Log.RequireProof(context.GetOpeningIndex(), local.checkpoint)
+		history := local.answerRequest(request.History)
+		header := SnapshotHeader{Opening: *opening, Epochs: history.Epochs, Prefix: history.Prefix}
+		return new(wire.NewMessage(wire.KindSnapshot, header).WithBody(context.SnapshotBytes))
+	})
+}
+
+// HandleSnapshot installs a requested snapshot if the latest known epoch certifies it and its log extends the own one.
+func (service *Service) HandleSnapshot(from identity.PublicKey, header *SnapshotHeader, body []byte) {
+	if service.snapshots.expiresAt.IsZero() {
+		return
+	}
+	if header.Opening == (auditlog.Proof{}) {
+		service.handleUncertifiedSnapshot(from, header, body)
+		return
+	}
+	local := service.getLocalHistory()
+	history := &History{Epochs: header.Epochs, Checkpoint: header.Opening.GetCheckpoint(), Prefix: header.Prefix}
+	service.checkAnswer(&service.snapshots, from, func() func() {
+		result := local.compareHistory(history)
+		if result.conflict != nil {
+			return func() { service.Halt(result.conflict) }
+		}
+		if result.err != nil {
+			return nil
+		}
+		snapshot, err := verifySnapshot(result.verifier, header.Opening, body)
+		if err != nil {
+			return nil
+		}
+		return func() {
+			// The verdict holds only for the history that the snapshot was compared with.
+			current := service.getLocalHistory()
+			isUnchanged := current.head.Size == local.head.Size && current.trusted == local.trusted &&
+				current.reported == local.reported
+			if isUnchanged && !service.isHistoryAwaited() && snapshot.Domain.Round > service.GetState().Domain.Round {
+				service.InstallSnapshot(snapshot, result.verifier)
+			} else {
+				service.snapshots.cursor++
+			}
+		}
+	})
+}
+
+func verifySnapshot(verifier *auditlog.Verifier, proof auditlog.Proof, body []byte) (*round.Snapshot, error) {
+	opening, err := auditlog.VerifyEntry[auditlog.RoundOpen](verifier, proof, auditlog.TypeRoundOpen)
+	if err != nil {
+		return nil, err
+	}
+	if digest := wire.HashBytes(body); digest != opening.SnapshotDigest || opening.Epoch != verifier.GetEpoch() {
+		return nil, fmt.Errorf("snapshot has digest %v in epoch %d, expected %v in epoch %d",
+			digest, opening.Epoch, opening.SnapshotDigest, verifier.GetEpoch())
+	}
+	return round.DecodeSnapshot(body)
+}

@@ -1,0 +1,208 @@
+// Package custody is a validator's role as the custodian of other gateways' data. It verifies, stores and acknowledges
+// the secret shares of check-ins and the shards of batches, and releases them when the ledger calls for it.
+package custody
+
+import (
+	"errors"
+	"fmt"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Budgets of one gateway's check-in groups in a round. Those of its batches are settings.
+const (
+	OwnGroupBudget   = 16
+	GuestGroupBudget = 16
+)
+
+// maxReturnsPerSlot bounds the disk and memory that a gateway can fill with batches that it has the ledger reject.
+const maxReturnsPerSlot = 4
+
+// ErrEarly reports a delivery for a phase that this validator has not reached. The caller may offer it again.
+var ErrEarly = errors.New("delivery is for a later phase")
+
+// Config holds the dependencies of a Custodian.
+type Config struct {
+	Host  host.Host
+	Store store.Store
+	Key   *identity.PrivateKey
+	// ShareKey is the private key for the round's share key, or nil if it is lost.
+	ShareKey *escrow.PrivateShareKey
+	State    *round.State
+	// Self is this validator's index.
+	Self int
+	// OnStored is called on the event loop after a shard is stored.
+	OnStored func()
+}
+
+// Custodian holds the shares and shards of one round, in memory and on the disk.
+type Custodian struct {
+	Config
+	holdings map[wire.Digest]*holding
+	// invalidCounts counts the deliveries that failed verification. An honest gateway makes none.
+	invalidCounts map[Account]int
+	// unsynced holds the verified records that wait for the segment in progress, if isSyncing.
+	unsynced  []*record
+	isSyncing bool
+	isClosed  bool
+}
+
+// Account identifies one budget: the own or the guest deliveries of one gateway in one phase.
+type Account struct {
+	Phase   protocol.Phase
+	Gateway uint16
+	IsGuest bool
+}
+
+// holding is one delivery. stored is nil until it is verified and synced.
+type holding struct {
+	account Account
+	stored  *record
+}
+
+// New returns the custodian of config.State, with what an earlier process stored for that round.
+func New(config Config) *Custodian {
+	custodian := &Custodian{Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[Account]int{}}
+	for _, stored := range loadRecords(config.Store, config.State.Domain.Round) {
+		custodian.holdings[stored.Subject] = &holding{account: stored.Account, stored: stored}
+	}
+	return custodian
+}
+
+// Close stops storing deliveries, once the round has ended or a snapshot has replaced it.
+func (custodian *Custodian) Close() { custodian.isClosed = true }
+
+// GetBudget returns how many deliveries of account a validator acknowledges.
+func (custodian *Custodian) GetBudget(account Account) int {
+	switch settings := &custodian.State.Membership.Settings; {
+	case account.Phase == protocol.PhaseCheckIn && account.IsGuest:
+		return GuestGroupBudget
+	case account.Phase == protocol.PhaseCheckIn:
+		return OwnGroupBudget
+	case account.IsGuest:
+		return settings.GuestBatchBudget
+	default:
+		return settings.OwnBatchBudget
+	}
+}
+
+// CountUsedSlots returns how much of the budget of account is spent. A finalized rejection returns its slot.
+func (custodian *Custodian) CountUsedSlots(account Account) int {
+	count, rejectedCount := 0, 0
+	for subject, held := range custodian.holdings {
+		if held.account == account {
+			count++
+			if custodian.State.GetVerdict(subject) == round.VerdictRejected {
+				rejectedCount++
+			}
+		}
+	}
+	return count - min(rejectedCount, maxReturnsPerSlot*custodian.GetBudget(account))
+}
+
+// IsHeld reports whether the delivery with digest subject is stored or is being verified.
+func (custodian *Custodian) IsHeld(subject wire.Digest) bool {
+	return custodian.holdings[subject] != nil
+}
+
+// accept runs verify outside the event loop, syncs what it returns, and only then acknowledges.
+func (custodian *Custodian) accept(account Account, subject wire.Digest, verify func() (*record, error)) {
+	if held := custodian.holdings[subject]; held != nil {
+		custodian.acknowledge(held)
+		return
+	}
+	// A finalized batch is needed for the sum even if this validator saw other batches of its gateway first.
+	// Invalid deliveries are limited in any case: each costs a verification, during which the batch is not repaired.
+	budget := custodian.GetBudget(account)
+	if custodian.invalidCounts[account] >= budget ||
+		custodian.CountUsedSlots(account) >= budget && custodian.State.GetVerdict(subject) != round.VerdictAccepted {
+		custodian.sendReply(int(account.Gateway), protocol.DeliveryReply{
+			Subject: subject, Refusal: fmt.Sprintf("the budget of %d deliveries is spent", budget),
+		})
+		return
+	}
+	custodian.holdings[subject] = &holding{account: account}
+	custodian.Host.Go(func() func() {
+		verified, err := verify()
+		if err != nil {
+			return func() {
+				delete(custodian.holdings, subject)
+				custodian.invalidCounts[account]++
+				custodian.sendReply(int(account.Gateway),
+					protocol.DeliveryReply{Subject: subject, Refusal: err.Error()})
+			}
+		}
+		verified.Subject, verified.Account, verified.ShardSizeBytes = subject, account, len(verified.shard)
+		return func() {
+			custodian.unsynced = append(custodian.unsynced, verified)
+			custodian.syncRecords()
+		}
+	})
+}
+
+// syncRecords writes one segment at a time, so that a burst of deliveries costs a few syncs.
+func (custodian *Custodian) syncRecords() {
+	records := custodian.unsynced
+	if custodian.isSyncing || len(records) == 0 || custodian.isClosed {
+		return
+	}
+	custodian.isSyncing, custodian.unsynced = true, nil
+	custodian.Host.Go(func() func() {
+		writeSegment(custodian.Store, custodian.State.Domain.Round, records)
+		return func() {
+			if custodian.isClosed {
+				// The segment may have reached the disk after the deletion at the end of the round.
+				custodian.Host.Go(func() func() {
+					DeleteEndedRounds(custodian.Store, custodian.State.Domain.Round+1)
+					return nil
+				})
+				return
+			}
+			custodian.isSyncing = false
+			custodian.syncRecords()
+			for _, stored := range records {
+				held := custodian.holdings[stored.Subject]
+				held.stored = stored
+				custodian.acknowledge(held)
+			}
+			custodian.OnStored()
+		}
+	})
+}
+
+// HandleProbe answers a gateway that has no reply to a delivery.
+func (custodian *Custodian) HandleProbe(from int, probe *protocol.DeliveryProbe) {
+	held := custodian.holdings[probe.Subject]
+	switch {
+	case probe.Round != custodian.State.Domain.Round:
+	case held == nil:
+		custodian.sendReply(from, protocol.DeliveryReply{Subject: probe.Subject, IsMissing: true})
+	case int(held.account.Gateway) == from:
+		custodian.acknowledge(held)
+	}
+}
+
+// acknowledge signs for a delivery that is synced. One that is not yet gets its reply later.
+func (custodian *Custodian) acknowledge(held *holding) {
+	stored := held.stored
+	if stored == nil {
+		return
+	}
+	signature := custodian.Key.Sign(protocol.ComputeAcknowledgementDigest(custodian.State.Domain, stored.Subject,
+		stored.Accepted))
+	custodian.sendReply(int(held.account.Gateway),
+		protocol.DeliveryReply{Subject: stored.Subject, Acknowledgement: &protocol.Acknowledgement{
+			Attestation: identity.Attestation{Signer: uint16(custodian.Self), Signature: signature},
+			Accepted:    stored.Accepted,
+		}})
+}
+
+func (custodian *Custodian) sendReply(gateway int, reply protocol.DeliveryReply) {
+	custodian.Host.Send(custodian.State.Committee.Keys[gateway], wire.NewMessage(wire.KindAcknowledgement, reply))
+}

@@ -1,0 +1,108 @@
+package custody
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/merkle"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// HandleCheckIns verifies and stores this validator's shares of a group from gateway from.
+func (custodian *Custodian) HandleCheckIns(from int, delivery *protocol.CheckInDelivery) error {
+	state, group := custodian.State, &delivery.Group
+	if delivery.Round > state.Domain.Round {
+		return ErrEarly
+	}
+	if delivery.Round < state.Domain.Round || state.Phase == protocol.PhaseRecovery {
+		return nil
+	}
+	if count := len(group.CheckIns); int(group.Gateway) != from || len(delivery.Ciphertexts) != count ||
+		len(delivery.Proofs) != count {
+		return fmt.Errorf("group of gateway %d has %d check-ins, %d ciphertexts and %d proofs, expected gateway %d "+
+			"and equal counts",
+			group.Gateway, count, len(delivery.Ciphertexts), len(delivery.Proofs), from)
+	}
+	if err := round.CheckGroupShape(state.Committee, group); err != nil {
+		return err
+	}
+	account := Account{Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsGuest: group.Hospital != group.Gateway}
+	custodian.accept(account, group.ComputeDigest(state.Domain), func() (*record, error) {
+		return custodian.openShares(delivery)
+	})
+	return nil
+}
+
+// openShares judges each check-in separately, so that one bad workstation does not block its group.
+func (custodian *Custodian) openShares(delivery *protocol.CheckInDelivery) (*record, error) {
+	if custodian.ShareKey == nil {
+		return nil, errors.New("the validator lacks its share key")
+	}
+	context, group := custodian.State.Context, &delivery.Group
+	var (
+		positions []int
+		claims    []identity.Claim
+		sealed    []escrow.SealedShares
+	)
+	for position := range group.CheckIns {
+		checkIn, ciphertext := &group.CheckIns[position], delivery.Ciphertexts[position]
+		claim, err := context.GetCheckInClaim(int(group.Hospital), checkIn)
+		if err == nil && merkle.VerifyLeaf(checkIn.CiphertextRoot, len(context.Committee.Keys), custodian.Self,
+			wire.HashBytes(ciphertext), delivery.Proofs[position]) {
+			positions, claims = append(positions, position), append(claims, claim)
+			entry := escrow.SealedShares{
+				Workstation: checkIn.Workstation, Commitments: checkIn.Commitments, Ciphertext: ciphertext,
+			}
+			if position < len(delivery.Hints) {
+				entry.Hints = delivery.Hints[position]
+			}
+			sealed = append(sealed, entry)
+		}
+	}
+	forged := identity.FindInvalidClaims(claims)
+	verified := &record{Accepted: protocol.NewBitmap(len(group.CheckIns))}
+	for index, shares := range escrow.OpenShares(custodian.ShareKey, context.Domain, context.Committee.GetThreshold(),
+		custodian.Self, sealed) {
+		if shares != nil && !slices.Contains(forged, index) {
+			verified.Accepted.Set(positions[index])
+			verified.Shares = append(verified.Shares, storedShares{
+				CheckIn: claims[index].Digest, MaskKey: shares.MaskKey, SelfMaskSeed: shares.SelfMaskSeed,
+			})
+		}
+	}
+	return verified, nil
+}
+
+// ReleaseShares passes use this validator's recovery message: its share of the self-mask seed of each credited
+// workstation and of the mask key of each dropout, never both. It is the only way for a share to leave the validator.
+func (custodian *Custodian) ReleaseShares(closure *round.Closure, use func(*protocol.Recovery)) {
+	var records []*record
+	for _, held := range custodian.holdings {
+		if held.stored != nil {
+			records = append(records, held.stored)
+		}
+	}
+	custodian.Host.Go(func() func() {
+		sharesByCheckIn := map[wire.Digest]storedShares{}
+		for _, stored := range records {
+			for _, shares := range stored.Shares {
+				sharesByCheckIn[shares.CheckIn] = shares
+			}
+		}
+		recovery := &protocol.Recovery{}
+		for position, checkIn := range closure.Roster.CheckIns {
+			shares := sharesByCheckIn[checkIn.ComputeDigest(custodian.State.Domain)]
+			released := shares.MaskKey
+			if closure.IsCredited[position] {
+				released = shares.SelfMaskSeed
+			}
+			recovery.Shares = append(recovery.Shares, released[:]...)
+		}
+		return func() { use(recovery) }
+	})
+}

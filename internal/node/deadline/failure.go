@@ -1,0 +1,44 @@
+package deadline
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+// The timeout of the recovery phase exceeds each term of the close bound in docs/guarantees.md, so that f validators
+// cannot delay a connected quorum until it expires.
+const (
+	// baseRecoveryTimeout covers the unmasking and the terms that do not grow with f.
+	baseRecoveryTimeout = 10 * time.Minute
+	// Each faulty validator can cost four terms as the leader (26 s), its ledger quota, and one wait for a shard,
+	// which lasts for 8 updates on a slow link. Counting these for all n validators leaves a factor of 3.
+	recoveryTimeoutPerValidator = 30 * time.Second
+	updateCountPerValidator     = 8
+)
+
+// computeRecoveryTimeout depends only on the replicated state, so all validators use the same timeout.
+func computeRecoveryTimeout(state *round.State) time.Duration {
+	validatorCount := len(state.Committee.Keys)
+	// The repair of one batch transfers the size of one update.
+	updateCount := len(state.Batches) + updateCountPerValidator*validatorCount
+	return baseRecoveryTimeout + time.Duration(validatorCount)*recoveryTimeoutPerValidator +
+		time.Duration(updateCount)*host.ComputeSlowLinkTime(field.ElementSize*state.Layout.ParameterCount)
+}
+
+// UpdateFailureNotice asks to end the round as failed once the recovery phase is overdue, but only for a reason that no
+// slow link causes: local evidence of a loss, another validator's failure notice, or a pause that a quorum approved.
+//
+// One notice suffices as a reason, because only one honest validator may have the evidence. A validator that has voted
+// for a result joins too, because faulty validators can let some honest ones finish and fewer than a quorum.
+func (timer *Timer) UpdateFailureNotice(hasEvidenceOfLoss func() bool) {
+	if !timer.IsDue() || timer.submittedKind != 0 {
+		return
+	}
+	if hasEvidenceOfLoss() || timer.state.HasFailureNotice() || timer.state.Governance.IsPauseApproved() {
+		timer.submitNotice(protocol.PayloadFailureNotice)
+	}
+}

@@ -1,0 +1,116 @@
+package deadline_test
+
+import (
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// failureTime exceeds the timeout of the recovery phase at 4 validators.
+const failureTime = 13 * time.Minute
+
+// exceedFaultLimit stops the faulty validator and wipes validator 2.
+func exceedFaultLimit(cluster *nodetest.Cluster) {
+	cluster.Validators[faultyIndex].Stop()
+	cluster.Validators[2].Disk = store.NewMemory()
+	restartValidator(cluster, 2)
+}
+
+func requireFailedRound(t *testing.T, cluster *nodetest.Cluster, creditCount int) {
+	t.Helper()
+	workstation := cluster.Workstations[0]
+	result := cluster.WaitForResult(workstation)
+	if result.Outcome != auditlog.OutcomeFailed || result.ContributionCount != creditCount ||
+		result.ModelDigest != cluster.Genesis.Model {
+		t.Fatalf("result is %+v, expected a failure with %d credits and the same model", result, creditCount)
+	}
+	cluster.Upload(workstation) // A repeated upload gets the receipt.
+}
+
+func TestRoundFailsAfterTooManyLostShards(t *testing.T) {
+	t.Parallel()
+	cluster := startSubmitPhase(t)
+	honest := cluster.Workstations[:2*faultyIndex]
+	batch := cluster.MakeBatch(faultyIndex, nil, cluster.Workstations[2*faultyIndex])
+	acknowledgement := cluster.Validators[faultyIndex].Acknowledge(1, batch.Subject, nil)
+	cluster.Certify(1, batch, append(cluster.Deliver(batch, 1, 2), acknowledgement)...)
+	cluster.RunFor(10 * nodetest.Latency)
+	exceedFaultLimit(cluster)
+	cluster.Upload(honest...)
+	for minute := range int(failureTime / time.Minute) {
+		restartValidator(cluster, minute%faultyIndex)
+		cluster.RunFor(time.Minute)
+	}
+	requireFailedRound(t, cluster, len(honest)+1)
+	cluster.RunRound(honest...)
+}
+
+func TestRoundFailsAfterTooManyLostShares(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.To == 0 && envelope.Message.Kind == wire.KindCheckInDelivery
+	}
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	exceedFaultLimit(cluster)
+	cluster.Upload(cluster.Workstations[:faultyIndex]...)
+	cluster.RunFor(failureTime)
+	requireFailedRound(t, cluster, faultyIndex)
+}
+
+// startSlowRecovery returns a cluster in which no shard sum arrives until Intercept is reset.
+func startSlowRecovery(t *testing.T) *nodetest.Cluster {
+	cluster := startSubmitPhase(t)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindShardSum
+	}
+	cluster.Upload(cluster.Workstations...)
+	waitForPhase(cluster, protocol.PhaseRecovery)
+	return cluster
+}
+
+func TestSlowLinksDoNotFailARound(t *testing.T) {
+	t.Parallel()
+	cluster := startSlowRecovery(t)
+	cluster.RunFor(2 * failureTime)
+	cluster.Intercept = nil
+	cluster.RequirePublished(cluster.Workstations...)
+}
+
+func TestApprovedPauseEndsAnOverdueRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := startSlowRecovery(t)
+	cluster.ApproveChange(governance.Change{Kind: governance.PauseTraining})
+	cluster.RunFor(failureTime)
+	requireFailedRound(t, cluster, len(cluster.Workstations))
+}
+
+func TestFaultyValidatorCannotFailARoundBeforeTheTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startSlowRecovery(t)
+	dropShardSums := cluster.Intercept
+	falsifyHeartbeats(cluster, func(status *peers.Status) {
+		status.IsDue = true
+		status.Remaining = -time.Hour
+	})
+	interceptHeartbeat := cluster.Intercept
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		interceptHeartbeat(envelope)
+		dropShardSums(envelope)
+	}
+	for unixMillis := range int64(len(cluster.Validators)) {
+		notice := protocol.Notice{UnixMillis: unixMillis}
+		cluster.Validators[faultyIndex].BroadcastPayload(1, protocol.PayloadFailureNotice, notice)
+	}
+	cluster.RunFor(failureTime - 2*time.Minute)
+	cluster.Intercept = nil
+	cluster.RequirePublished(cluster.Workstations...)
+}

@@ -1,0 +1,118 @@
+package deadline_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const faultyIndex = 3
+
+// falsifyHeartbeats passes the heartbeats of the faulty validator through alter, and drops its dropout notice.
+func falsifyHeartbeats(cluster *nodetest.Cluster, alter func(*peers.Status)) {
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.From != faultyIndex {
+			return
+		}
+		envelope.IsDropped = len(envelope.ListPayloads(protocol.PayloadDropoutNotice)) > 0
+		if envelope.Message.Kind == wire.KindPeerStatus {
+			status := nodetest.Decode[peers.Status](envelope.Message.Header)
+			alter(status)
+			envelope.Message = wire.NewMessage(wire.KindPeerStatus, status)
+		}
+	}
+}
+
+func TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod(t *testing.T) {
+	const submitTimeout, gracePeriod, restartInterval = 30 * time.Second, 20 * time.Second, 5 * time.Second
+	for isBusy, expected := range map[bool]time.Duration{false: submitTimeout, true: submitTimeout + gracePeriod} {
+		t.Run(fmt.Sprint("isBusy=", isBusy), func(t *testing.T) {
+			cluster := startSubmitPhase(t, func(settings *membership.Settings) {
+				settings.SubmitTimeout = membership.Duration(submitTimeout)
+				settings.GracePeriod = membership.Duration(gracePeriod)
+			})
+			start := cluster.GetTime()
+			cluster.Upload(cluster.Workstations[1:]...)
+			falsifyHeartbeats(cluster, func(status *peers.Status) {
+				*status = peers.Status{Epoch: 1, Round: 1, Phase: protocol.PhaseSubmit, IsBusy: isBusy}
+			})
+			for step := 0; cluster.GetTime().Sub(start) < 2*expected; step++ {
+				restartValidator(cluster, step%faultyIndex)
+				cluster.RunFor(restartInterval)
+			}
+			// A restarted validator needs one heartbeat of its peers.
+			actual := cluster.RequirePublished(cluster.Workstations[1:]...).Time.Sub(start)
+			if actual < expected-time.Second || actual > expected+peers.IdleInterval {
+				t.Fatalf("the uploads ended after %v, expected %v", actual, expected)
+			}
+		})
+	}
+}
+
+// The faulty hospital changes its enrollment, so that the idle timeout applies, and claims that its deadline has
+// passed. Its own check-in is finalized after that timeout, but before the notices.
+func TestIdleTimeoutDoesNotShortenARoundWithACheckIn(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	own := cluster.Workstations[faultyIndex]
+	for _, workstation := range cluster.Workstations {
+		workstation.Prepare(workstation.Home)
+	}
+	enrollment := governance.Enrollment{Name: "workstation-3", Key: own.Key.GetPublicKey(), MaxSampleCount: 1}
+	action := governance.Action{Enroll: []governance.Enrollment{enrollment}}
+	own.Home.BroadcastPayload(1, protocol.PayloadGovernance, governance.Submission{Action: action})
+	cluster.RunFor(800 * time.Millisecond)
+	falsifyHeartbeats(cluster, func(status *peers.Status) {
+		*status = peers.Status{Epoch: 1, Round: 1, Phase: protocol.PhaseCheckIn, IsDue: true}
+	})
+	interceptHeartbeat := cluster.Intercept
+	noticeCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		interceptHeartbeat(envelope)
+		if len(envelope.ListPayloads(protocol.PayloadCheckIns)) > 0 {
+			envelope.Delay = 400 * time.Millisecond
+		}
+		if len(envelope.ListPayloads(protocol.PayloadIdleNotice)) > 0 {
+			envelope.Delay = 400 * time.Millisecond
+			noticeCount++
+		}
+	}
+	own.StartCheckIn(own.Home)
+	cluster.RunFor(nodetest.PhaseTimeout / 2)
+	if noticeCount == 0 {
+		t.Fatal("no validator reached the idle timeout")
+	}
+	for _, workstation := range cluster.Workstations[:faultyIndex] {
+		workstation.StartCheckIn(workstation.Home)
+	}
+	cluster.RequireSuccess(cluster.Workstations...)
+}
+
+func TestRestartsOfAllValidatorsExtendAPhaseOnce(t *testing.T) {
+	restartAll := func(cluster *nodetest.Cluster) {
+		for _, validator := range cluster.Validators {
+			validator.Stop()
+		}
+		cluster.RunFor(time.Hour)
+		for _, validator := range cluster.Validators {
+			validator.Start()
+		}
+		cluster.RunFor(nodetest.PhaseTimeout * 3 / 4)
+	}
+	cluster := startSubmitPhase(t)
+	cluster.RunFor(nodetest.PhaseTimeout * 3 / 4)
+	restartAll(cluster)
+	cluster.Upload(cluster.Workstations[1:]...)
+	restartAll(cluster)
+	restartAll(cluster)
+	if status := cluster.Validators[0].Node.GetStatus(); status.Round == 1 {
+		t.Fatalf("round 1 is in phase %v after 3 times submit_timeout of running time, expected its end", status.Phase)
+	}
+	cluster.RequirePublished(cluster.Workstations[1:]...)
+}

@@ -1,0 +1,150 @@
+// Package peers tracks what other validators say about themselves in their heartbeats.
+//
+// A status is an unsigned hint: it affects when this validator acts and whom it asks, never what it accepts.
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+const (
+	// IdleInterval separates the heartbeats of an idle validator.
+	IdleInterval = 2 * time.Second
+	// BusyInterval separates those of one that is busy or due.
+	BusyInterval = time.Second
+	// ContactTimeout is how long after its last heartbeat a peer counts as connected.
+	ContactTimeout = 5 * time.Second
+	// busyTimeout is how long an announcement of work in progress holds without being repeated.
+	busyTimeout = 3 * time.Second
+)
+
+// Status is the header of wire.KindPeerStatus.
+type Status struct {
+	_      struct{} `cbor:",toarray"`
+	Epoch  uint64
+	Height uint64
+	Round  uint64
+	Phase  protocol.Phase
+	// IsDue states that the sender's deadline for Phase has passed.
+	IsDue bool
+	// IsBusy announces that the sender's gateway holds check-ins or updates that are not yet finalized.
+	IsBusy bool
+	// BatchTime is the time from commitment to finalization of the sender's latest batch, in any round, or the age of
+	// a pending one if that is more. It is 0 before the first.
+	BatchTime time.Duration
+	// Remaining is the time until the sender's deadline for Phase, which is 0 or less if IsDue. Otherwise 0 means that
+	// its timer is not running.
+	Remaining time.Duration
+}
+
+type record struct {
+	status     Status
+	receivedAt time.Time
+	// reconnectedAt is the time of the first heartbeat after the latest disconnection, or zero.
+	reconnectedAt time.Time
+}
+
+// Table holds the latest status of each peer.
+type Table struct {
+	host          host.Host
+	self          identity.PublicKey
+	timeoutFactor host.TimeoutFactor
+	records       map[identity.PublicKey]record
+}
+
+// NewTable returns an empty table for the validator with key self.
+func NewTable(host host.Host, self identity.PublicKey, timeoutFactor host.TimeoutFactor) *Table {
+	return &Table{host: host, self: self, timeoutFactor: timeoutFactor, records: map[identity.PublicKey]record{}}
+}
+
+// Record stores a heartbeat from peer.
+func (table *Table) Record(peer identity.PublicKey, status Status) {
+	previous, isKnown := table.records[peer]
+	current := record{status, table.host.Now(), previous.reconnectedAt}
+	if isKnown && !table.IsConnected(peer) {
+		current.reconnectedAt = current.receivedAt
+	}
+	table.records[peer] = current
+}
+
+// GetStatus returns the latest status of peer, or the zero value.
+func (table *Table) GetStatus(peer identity.PublicKey) Status { return table.records[peer].status }
+
+// GetContactTimeout returns ContactTimeout times the timeout factor.
+func (table *Table) GetContactTimeout() time.Duration {
+	return table.timeoutFactor.Scale(ContactTimeout)
+}
+
+// IsConnected reports whether peer is this validator or was heard from within ContactTimeout.
+func (table *Table) IsConnected(peer identity.PublicKey) bool {
+	return peer == table.self || table.host.Now().Sub(table.records[peer].receivedAt) < table.GetContactTimeout()
+}
+
+// HasQuorum reports whether a quorum of committee is connected.
+func (table *Table) HasQuorum(committee *identity.Committee) bool {
+	count := 0
+	for _, key := range committee.Keys {
+		if table.IsConnected(key) {
+			count++
+		}
+	}
+	return count >= committee.GetQuorum()
+}
+
+// GetMedianBatchTime returns the median BatchTime of committee, in which this validator's is ownBatchTime. A validator
+// that states none or is disconnected counts as infinitely slow, and an infinite median is returned as 0. So does one
+// for ContactTimeout after its return, in which the batches that a partition has delayed are finalized.
+// f validators cannot move the median out of the range of the honest ones.
+func (table *Table) GetMedianBatchTime(committee *identity.Committee, ownBatchTime time.Duration) time.Duration {
+	var batchTimes []time.Duration
+	for _, key := range committee.Keys {
+		batchTime := table.records[key].status.BatchTime
+		if key == table.self {
+			batchTime = ownBatchTime
+		}
+		if batchTime > 0 && table.IsConnected(key) &&
+			table.host.Now().Sub(table.records[key].reconnectedAt) >= table.GetContactTimeout() {
+			batchTimes = append(batchTimes, batchTime)
+		}
+	}
+	if slices.Sort(batchTimes); len(batchTimes) > len(committee.Keys)/2 {
+		return batchTimes[len(committee.Keys)/2]
+	}
+	return 0
+}
+
+// FindDeadline returns, on the local clock, the earliest time by which the deadlines of f+1 peers for phase of round
+// pass. One of those is honest, so the result is not before the earliest honest deadline.
+func (table *Table) FindDeadline(
+	committee *identity.Committee, round uint64, phase protocol.Phase,
+) (deadline time.Time, isFound bool) {
+	var deadlines []time.Time
+	for _, key := range committee.Keys {
+		peer := table.records[key]
+		// The timer of a disconnected peer may have paused since its heartbeat.
+		isRunning := peer.status.Remaining > 0 && table.IsConnected(key)
+		if peer.status.Round == round && peer.status.Phase == phase && (peer.status.IsDue || isRunning) {
+			deadlines = append(deadlines, peer.receivedAt.Add(peer.status.Remaining))
+		}
+	}
+	if len(deadlines) < committee.GetThreshold() {
+		return time.Time{}, false
+	}
+	slices.SortFunc(deadlines, time.Time.Compare)
+	return deadlines[committee.GetThreshold()-1], true
+}
+
+// IsAnyBusy reports whether a validator of committee has announced work in progress for phase of round.
+func (table *Table) IsAnyBusy(committee *identity.Committee, round uint64, phase protocol.Phase) bool {
+	now := table.host.Now()
+	return slices.ContainsFunc(committee.Keys, func(key identity.PublicKey) bool {
+		peer := table.records[key]
+		return peer.status.Round == round && peer.status.Phase == phase && peer.status.IsBusy &&
+			now.Sub(peer.receivedAt) < table.timeoutFactor.Scale(busyTimeout)
+	})
+}

@@ -1,0 +1,67 @@
+package dispersal
+
+import (
+	"slices"
+	"sync"
+
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/prg"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// projectionTileLength is the number of columns whose coefficients are expanded at once.
+const projectionTileLength = prg.TileLength
+
+// coefficientPool holds the buffers of projectRows, which runs once for each workstation and each received shard.
+var coefficientPool = sync.Pool{New: func() any { return new([]uint32) }}
+
+// newCoefficients returns the generator of the t pseudorandom vectors. key is already bound to a ledger and round.
+func newCoefficients(purpose string, key wire.Digest) *prg.MaskSet {
+	return prg.NewMaskSet([]prg.Term{{Seed: prg.Seed(wire.Domain{}.Hash(purpose, key))}})
+}
+
+func newChallengeCoefficients(challenge wire.Digest) *prg.MaskSet {
+	return newCoefficients("batch-fingerprint-coefficients", challenge)
+}
+
+// projectRows returns, row after row, the dot products of each row with the t vectors of coefficients.
+// A short row counts as padded with zeros. For each tile of columns, the stream holds the t vectors in sequence.
+func (layout Layout) projectRows(coefficients *prg.MaskSet, rows ...[]uint32) []uint32 {
+	projectionCount, shardLength := layout.getProjectionCount(), layout.GetShardLength()
+	products := make([]uint32, len(rows)*projectionCount)
+	buffer := coefficientPool.Get().(*[]uint32)
+	defer coefficientPool.Put(buffer)
+	for start := 0; start < shardLength; start += projectionTileLength {
+		tileLength := min(projectionTileLength, shardLength-start)
+		*buffer = append((*buffer)[:0], make([]uint32, projectionCount*tileLength)...)
+		coefficients.AddTo(*buffer, start*projectionCount)
+		for rowIndex, row := range rows {
+			tile := row[min(start, len(row)):min(start+tileLength, len(row))]
+			for projection := range projectionCount {
+				product := &products[rowIndex*projectionCount+projection]
+				*product = field.AddElements(*product,
+					field.ComputeDotProduct(tile, (*buffer)[projection*tileLength:][:len(tile)]))
+			}
+		}
+	}
+	return products
+}
+
+// FingerprintVector returns the fingerprint of vector under challenge: t elements for each row. It uses one core.
+func (layout Layout) FingerprintVector(challenge wire.Digest, vector []uint32) []uint32 {
+	return layout.projectRows(newChallengeCoefficients(challenge), layout.splitRows(vector)...)
+}
+
+// MatchesFingerprint reports whether shard is the shard at index of the vector that has fingerprint under challenge.
+// It returns false for a malformed argument.
+func (layout Layout) MatchesFingerprint(challenge wire.Digest, index int, shard, fingerprint []uint32) bool {
+	if index < 0 || index >= layout.ShardCount ||
+		checkElements(fingerprint, layout.GetFingerprintLength()) != nil ||
+		checkElements(shard, layout.GetShardLength()) != nil {
+		return false
+	}
+	projectionCount := len(fingerprint) / layout.RowCount
+	rows := slices.Collect(slices.Chunk(fingerprint, projectionCount))
+	expected := newBasis(findPresent(rows, projectionCount)).interpolateShard(rows, index)
+	return slices.Equal(layout.projectRows(newChallengeCoefficients(challenge), shard), expected)
+}

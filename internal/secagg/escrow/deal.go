@@ -1,0 +1,55 @@
+package escrow
+
+import (
+	"fmt"
+	"io"
+
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Deal is one workstation's sharing for one round. Secrets stay with the workstation; the rest is public.
+type Deal struct {
+	Secrets     Secrets
+	Commitments Commitments
+	// Ciphertexts has CiphertextLength bytes for each validator index.
+	Ciphertexts [][]byte
+}
+
+// NewDeal draws fresh secrets from random and shares them among recipients, which are ordered by validator index.
+// A malformed recipient key gets a ciphertext of zero bytes. HPKE takes its ephemeral keys from crypto/rand, so random
+// determines Secrets and Commitments but not Ciphertexts.
+func NewDeal(
+	random io.Reader, domain wire.Domain, workstation uint32, threshold int, recipients []PublicShareKey,
+) (*Deal, error) {
+	if threshold < 1 || threshold > len(recipients) {
+		return nil, fmt.Errorf("threshold=%d, expected 1 to len(recipients)=%d", threshold, len(recipients))
+	}
+	maskKey, err := newRandomPolynomial(random, threshold)
+	if err != nil {
+		return nil, fmt.Errorf("share the mask key: %w", err)
+	}
+	selfMaskSeed, err := newRandomPolynomial(random, threshold)
+	if err != nil {
+		return nil, fmt.Errorf("share the self-mask seed: %w", err)
+	}
+	return dealPolynomials(domain, workstation, maskKey, selfMaskSeed, recipients)
+}
+
+func dealPolynomials(
+	domain wire.Domain, workstation uint32, maskKey, selfMaskSeed polynomial, recipients []PublicShareKey,
+) (*Deal, error) {
+	deal := &Deal{
+		Secrets:     Secrets{MaskKey: maskKey.getSecret(), SelfMaskSeed: selfMaskSeed.getSecret()},
+		Commitments: selfMaskSeed.appendCommitments(maskKey.appendCommitments(nil)),
+	}
+	context := newEncryptionContext(domain, workstation, deal.Commitments)
+	for index, recipient := range recipients {
+		shares := Shares{MaskKey: maskKey.computeShare(index), SelfMaskSeed: selfMaskSeed.computeShare(index)}
+		ciphertext, err := context.encryptShares(recipient, index, shares)
+		if err != nil {
+			return nil, fmt.Errorf("encrypt shares for validatorIndex=%d: %w", index, err)
+		}
+		deal.Ciphertexts = append(deal.Ciphertexts, ciphertext)
+	}
+	return deal, nil
+}

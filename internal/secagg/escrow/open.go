@@ -1,0 +1,93 @@
+package escrow
+
+import (
+	"crypto/subtle"
+
+	"filippo.io/edwards25519"
+
+	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// SealedShares is the part of a Deal that one validator receives.
+type SealedShares struct {
+	Workstation uint32
+	Commitments Commitments
+	Ciphertext  []byte
+	// Hints are optional.
+	Hints Hints
+}
+
+// OpenShares decrypts each entry of sealed and verifies it against its commitments, in parallel.
+// The result has nil for each invalid entry.
+func OpenShares(
+	key *PrivateShareKey, domain wire.Domain, threshold, validatorIndex int, sealed []SealedShares,
+) []*Shares {
+	candidates := make([]*candidateShares, len(sealed))
+	parallel.ForEach(len(sealed), func(index int) {
+		candidates[index] = sealed[index].decryptCandidate(key, domain, threshold, validatorIndex)
+	})
+	opened := make([]*Shares, len(sealed))
+	parallel.ForEachRange(len(sealed), batchLength, func(start, end int) {
+		var values []edwards25519.Scalar
+		var commitments []*edwards25519.Point
+		for _, candidate := range candidates[start:end] {
+			if candidate != nil {
+				values = append(values, candidate.values[:]...)
+				commitments = append(commitments, candidate.commitments[:]...)
+			}
+		}
+		isBatchValid := verifyCommitments(values, commitments)
+		for offset, candidate := range candidates[start:end] {
+			if candidate != nil && (isBatchValid || candidate.verifyValues()) {
+				opened[start+offset] = candidate.shares
+			}
+		}
+	})
+	return opened
+}
+
+// candidateShares holds decrypted shares, decoded in values, and the commitments that they have yet to match.
+type candidateShares struct {
+	shares      *Shares
+	values      [2]edwards25519.Scalar
+	commitments [2]*edwards25519.Point
+}
+
+func (candidate *candidateShares) verifyValues() bool {
+	return verifyCommitment(&candidate.values[0], candidate.commitments[0]) &&
+		verifyCommitment(&candidate.values[1], candidate.commitments[1])
+}
+
+// decryptCandidate returns nil if sealed is malformed.
+func (sealed SealedShares) decryptCandidate(
+	key *PrivateShareKey, domain wire.Domain, threshold, validatorIndex int,
+) *candidateShares {
+	if len(sealed.Commitments) != GetCommitmentsLength(threshold) {
+		return nil
+	}
+	shares := newEncryptionContext(domain, sealed.Workstation, sealed.Commitments).decryptShares(key, validatorIndex,
+		sealed.Ciphertext)
+	if shares == nil {
+		return nil
+	}
+	candidate := &candidateShares{shares: shares}
+	for index, encoding := range []Scalar{shares.MaskKey, shares.SelfMaskSeed} {
+		// Zero means "absent" in a recovery message, so a dealer could otherwise make its secret unrecoverable
+		// by choosing a polynomial with roots at honest validators.
+		if subtle.ConstantTimeCompare(encoding[:], make([]byte, ScalarLength)) == 1 {
+			return nil
+		}
+		if _, err := candidate.values[index].SetCanonicalBytes(encoding[:]); err != nil {
+			return nil
+		}
+		isSelfMaskSeed := index == 1
+		points, err := decodeCommittedPolynomial(selectPolynomial(sealed.Commitments, isSelfMaskSeed),
+			selectPolynomial(sealed.Hints, isSelfMaskSeed))
+		if err != nil || !isSelfMaskSeed && IsIdentity(new(edwards25519.Point).MultByCofactor(&points[0])) {
+			return nil
+		}
+		candidate.commitments[index] = points.computeShareCommitment(validatorIndex)
+	}
+	return candidate
+}

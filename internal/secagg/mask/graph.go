@@ -1,0 +1,166 @@
+// Package mask derives a round's neighbor graph and the mask terms that cancel in the sum of its updates.
+//
+// A workstation adds a self mask and, for each neighbor, a pair mask that the neighbor subtracts. Neighbors are always
+// in different hospitals. The sum of the credited masked updates and the terms of ListUnmaskTerms is exactly the sum
+// of the credited updates. The package has no I/O or clock.
+package mask
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// targetDegree is the least number of neighbors of a member, if the other hospitals are large enough.
+const targetDegree = 48
+
+// Member is a workstation on the roster. Its position is its index in the roster.
+type Member struct {
+	Workstation   uint32
+	Hospital      uint16
+	MaskPublicKey escrow.Point
+}
+
+// Graph is the neighbor graph of one roster. It stores no edges, is immutable and is safe for concurrent use.
+type Graph struct {
+	context  Context
+	edgeSeed wire.Digest
+	members  []Member
+	// hospitals is sorted by id.
+	hospitals []hospital
+}
+
+type hospital struct {
+	id        uint16
+	positions []int32
+}
+
+// NewGraph returns the graph of members, which the caller must not modify afterwards.
+// The edges depend on domain, rosterDigest and members; the masks depend on modelDigest too.
+func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members []Member) *Graph {
+	positions := make(map[uint16][]int32)
+	for position, member := range members {
+		positions[member.Hospital] = append(positions[member.Hospital], int32(position))
+	}
+	graph := &Graph{context: Context{Domain: domain, Roster: rosterDigest, Model: modelDigest}, members: members}
+	graph.edgeSeed = domain.Hash("neighbor-graph", rosterDigest)
+	for _, id := range slices.Sorted(maps.Keys(positions)) {
+		graph.hospitals = append(graph.hospitals, hospital{id, positions[id]})
+	}
+	return graph
+}
+
+// ListNeighbors returns the positions of the neighbors of position in ascending order.
+func (graph *Graph) ListNeighbors(position int) []int {
+	ownIndex, _ := slices.BinarySearchFunc(graph.hospitals, graph.members[position].Hospital,
+		func(candidate hospital, id uint16) int { return cmp.Compare(candidate.id, id) })
+	var neighbors []int
+	walker := edgeWalker{graph: graph}
+	for otherIndex := range graph.hospitals {
+		if otherIndex == ownIndex {
+			continue
+		}
+		walker.visitPairEdges(min(ownIndex, otherIndex), max(ownIndex, otherIndex), func(first, second int) {
+			if first == position {
+				neighbors = append(neighbors, second)
+			} else if second == position {
+				neighbors = append(neighbors, first)
+			}
+		})
+	}
+	slices.Sort(neighbors)
+	return neighbors
+}
+
+// FindIsolated returns the first credited member that has credited neighbors in fewer than minNeighborHospitals
+// hospitals, and the number of those hospitals. If there is one, no share of the round may be released.
+// isCredited has one element for each position.
+func (graph *Graph) FindIsolated(
+	isCredited []bool, minNeighborHospitals int,
+) (position, hospitalCount int, isFound bool) {
+	hospitalCounts := make([]int, len(graph.members))
+	// The edges of one pair of hospitals are consecutive, so remembering the last hospital counts each once.
+	lastHospitals := slices.Repeat([]int{-1}, len(graph.members))
+	countNeighbor := func(position, neighbor int) {
+		if id := int(graph.members[neighbor].Hospital); lastHospitals[position] != id {
+			lastHospitals[position] = id
+			hospitalCounts[position]++
+		}
+	}
+	graph.visitEdges(func(first, second int) {
+		if isCredited[first] && isCredited[second] {
+			countNeighbor(first, second)
+			countNeighbor(second, first)
+		}
+	})
+	for position, hospitalCount := range hospitalCounts {
+		if isCredited[position] && hospitalCount < minNeighborHospitals {
+			return position, hospitalCount, true
+		}
+	}
+	return 0, 0, false
+}
+
+// visitEdges calls visit once for each edge, one pair of hospitals after another.
+func (graph *Graph) visitEdges(visit func(first, second int)) {
+	walker := edgeWalker{graph: graph}
+	for higherIndex := range graph.hospitals {
+		for lowerIndex := range higherIndex {
+			walker.visitPairEdges(lowerIndex, higherIndex, visit)
+		}
+	}
+}
+
+// edgeWalker holds the buffers that one goroutine reuses between pairs of hospitals.
+type edgeWalker struct {
+	graph           *Graph
+	generator       rand.ChaCha8
+	larger, smaller []int32
+}
+
+// visitPairEdges calls visit for each edge between two hospitals. Both are shuffled; member i of the larger one is
+// then joined to pairDegree consecutive members of the smaller one, from index ⌊i·len(smaller)/len(larger)⌋,
+// cyclically. Within each of the two hospitals, degrees differ by at most one.
+func (walker *edgeWalker) visitPairEdges(lowerIndex, higherIndex int, visit func(first, second int)) {
+	graph := walker.graph
+	larger, smaller := graph.hospitals[lowerIndex], graph.hospitals[higherIndex]
+	pairSeed := graph.edgeSeed
+	binary.BigEndian.PutUint16(pairSeed[0:], larger.id)
+	binary.BigEndian.PutUint16(pairSeed[2:], smaller.id)
+	walker.generator.Seed(pairSeed)
+	if len(larger.positions) < len(smaller.positions) {
+		larger, smaller = smaller, larger
+	}
+	walker.larger = walker.shufflePositions(walker.larger, larger.positions)
+	walker.smaller = walker.shufflePositions(walker.smaller, smaller.positions)
+
+	otherHospitalCount := len(graph.hospitals) - 1
+	pairDegree := min((targetDegree+otherHospitalCount-1)/otherHospitalCount, len(walker.smaller))
+	walker.smaller = append(walker.smaller, walker.smaller[:pairDegree]...) // Unrolls the cycle.
+	start, remainder := 0, 0
+	for _, position := range walker.larger {
+		for _, neighbor := range walker.smaller[start : start+pairDegree] {
+			visit(int(position), int(neighbor))
+		}
+		if remainder += len(smaller.positions); remainder >= len(larger.positions) {
+			start, remainder = start+1, remainder-len(larger.positions)
+		}
+	}
+}
+
+// shufflePositions returns a permutation of positions in the storage of buffer. The permutation is part of the
+// protocol, so it depends on the specified ChaCha8 stream only and not on the algorithm of rand.Shuffle.
+func (walker *edgeWalker) shufflePositions(buffer, positions []int32) []int32 {
+	buffer = append(buffer[:0], positions...)
+	for index := 1; index < len(buffer); index++ {
+		other, _ := bits.Mul64(walker.generator.Uint64(), uint64(index+1))
+		buffer[index], buffer[other] = buffer[other], buffer[index]
+	}
+	return buffer
+}

@@ -1,0 +1,95 @@
+package normproof
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/sketch"
+)
+
+const (
+	// slackCount squares, each the largest that fits, add up to any integer below 2⁶⁴. Eight do not.
+	slackCount    = 9
+	squaredCount  = sketch.RowCount + slackCount
+	witnessLength = squaredCount + sketch.RowCount
+)
+
+// witness is w = (s, t, c), or a vector of nonces or responses in the same layout.
+type witness []*scalar
+
+// buildWitness returns w and ρ.
+func buildWitness(statement *Statement, openings []Opening) (witness, *scalar, error) {
+	blinding := new(scalar)
+	updateSketch := statement.MaskedSketch
+	var edgeSums [sketch.RowCount]int64
+	for index, edge := range statement.Edges {
+		opening := &openings[index]
+		sign := int64(1)
+		if edge.IsNegative {
+			sign = -1
+			updateSketch = updateSketch.Add(opening.Sketch)
+		} else {
+			updateSketch = updateSketch.Subtract(opening.Sketch)
+		}
+		for row, element := range opening.Sketch {
+			edgeSums[row] += sign * int64(element)
+		}
+		blinding.MultiplyAdd(convertInteger(-sign), opening.deriveBlinding(), blinding)
+	}
+	if !updateSketch.IsWithin(statement.Budget) {
+		return nil, nil, ErrOverBudget
+	}
+	var values, carries [sketch.RowCount]int64
+	remainder := int64(sketch.ComputeSquaredLimit(statement.Budget))
+	for row, value := range updateSketch.LiftSigned() {
+		values[row] = int64(value)
+		carries[row] = (int64(statement.MaskedSketch[row]) - edgeSums[row] - values[row]) / field.Modulus
+		remainder -= values[row] * values[row]
+	}
+	return convertIntegers(slices.Concat(values[:], splitIntoSquares(remainder), carries[:])), blinding, nil
+}
+
+// splitIntoSquares returns slackCount integers whose squares add up to remainder, which is not negative. It does not
+// branch on remainder, because that is the secret norm.
+func splitIntoSquares(remainder int64) []int64 {
+	roots := make([]int64, slackCount)
+	for index := range roots {
+		// This is the digit-by-digit square root, which leaves remainder − root² in remainder.
+		var root int64
+		for bit := int64(1) << 62; bit != 0; bit >>= 2 {
+			fitMask := ^((remainder - (root + bit)) >> 63)
+			remainder -= (root + bit) & fitMask
+			root = root>>1 + bit&fitMask
+		}
+		roots[index] = root
+	}
+	return roots
+}
+
+// getSquaredPart returns u = (s, t).
+func (vector witness) getSquaredPart() []*scalar { return vector[:squaredCount] }
+
+// addCarries returns s + p·c.
+func (vector witness) addCarries() []*scalar {
+	modulus := convertInteger(field.Modulus)
+	sums := make([]*scalar, sketch.RowCount)
+	for row := range sums {
+		sums[row] = new(scalar).MultiplyAdd(modulus, vector[squaredCount+row], vector[row])
+	}
+	return sums
+}
+
+// computeProjections returns R·vector. The low bit of each byte of matrix is an entry of R.
+func (vector witness) computeProjections(matrix []byte) []*scalar {
+	var projections []*scalar
+	for row := range slices.Chunk(matrix, witnessLength) {
+		sum := new(scalar)
+		for column, entry := range row {
+			if entry&1 == 1 {
+				sum.Add(sum, vector[column])
+			}
+		}
+		projections = append(projections, sum)
+	}
+	return projections
+}

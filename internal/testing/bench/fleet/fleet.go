@@ -1,0 +1,160 @@
+// Package fleet simulates a scenario's workstations. Each has its own key and connections and uses the public
+// package workstation. Faults are injected from outside: on the connection, or by not making a call.
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/bench/monitor"
+	"tavora.example/fedledger/internal/testing/bench/partition"
+	"tavora.example/fedledger/internal/testing/bench/record"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
+	"tavora.example/fedledger/internal/validator/heap"
+	"tavora.example/fedledger/workstation"
+)
+
+// finalOutcomeTimeout ends the calls of workstations that stay cut off from a quorum, and so never learn an outcome.
+const finalOutcomeTimeout = 30 * time.Second
+
+// minReserveBytes is about what one workstation allocates in a round besides its update.
+const minReserveBytes = 2 << 20
+
+// Options describes the workstations of this machine.
+type Options struct {
+	Scenario     *scenario.Scenario
+	Genesis      *membership.Genesis
+	Layout       localcluster.Layout
+	Workstations []scenario.Workstation
+	// GetGate, if set, returns the gate that a hospital's workstations are behind, or nil.
+	GetGate func(hospital int) *partition.Gate
+	// MemoryBudgetBytes covers the runner and its validators. With 0 it follows the machine.
+	MemoryBudgetBytes int64
+	// Logger receives each failed attempt of a workstation.
+	Logger *slog.Logger
+}
+
+// Fleet runs once.
+type Fleet struct {
+	Options
+	members   []*member
+	admission *admission
+	guests    *guestLimiter
+	progress  *monitor.Monitor
+	// group holds the workstations' loops, and the faulty exchanges that must not delay their next round.
+	group *errgroup.Group
+	// roundContexts holds, by round, a context that ends when the next round opens.
+	roundContexts []context.Context
+	// callContext ends finalOutcomeTimeout after the last round.
+	callContext context.Context
+
+	mutex  sync.Mutex
+	events []record.Event
+}
+
+// New loads the workstations' keys. It makes no connection.
+func New(options Options) (*Fleet, error) {
+	genesisFile, err := options.Genesis.Format()
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := workstation.ParseGenesis(genesisFile)
+	if err != nil {
+		return nil, err
+	}
+	guestLimit, err := computeGuestLimit(len(options.Workstations))
+	if err != nil {
+		return nil, err
+	}
+	fleet := &Fleet{Options: options, guests: newGuestLimiter(guestLimit, options.Logger)}
+	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, options.Scenario.ParameterCount),
+		fleet.countUploaders)
+	// A real workstation has its own machine, on which the update's memory is resident from training.
+	updateBytes := int64(options.Scenario.ParameterCount) * field.ElementSize
+	heap.Reserve(min(int64(fleet.admission.capacity*9/8)*updateBytes,
+		int64(len(options.Workstations)+2)*max(updateBytes, minReserveBytes)))
+	for _, identity := range options.Workstations {
+		member, err := newMember(fleet, genesis, identity)
+		if err != nil {
+			return nil, fmt.Errorf("workstation %d: %w", identity.Index, err)
+		}
+		fleet.members = append(fleet.members, member)
+	}
+	return fleet, nil
+}
+
+// Close ends all connections.
+func (fleet *Fleet) Close() {
+	for _, member := range fleet.members {
+		member.client.Close()
+	}
+}
+
+// Run takes part in all rounds, and returns one event for each workstation and round.
+func (fleet *Fleet) Run(ctx context.Context, progress *monitor.Monitor) ([]record.Event, error) {
+	fleet.progress = progress
+	fleet.group, ctx = errgroup.WithContext(ctx)
+	fleet.followRounds(ctx)
+	for _, member := range fleet.members {
+		fleet.group.Go(func() error { return member.runRounds(ctx) })
+	}
+	if err := fleet.group.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(fleet.events, func(first, second record.Event) int {
+		return cmp.Or(first.Round-second.Round, first.Workstation-second.Workstation)
+	})
+	return fleet.events, nil
+}
+
+func (fleet *Fleet) followRounds(ctx context.Context) {
+	fleet.roundContexts = make([]context.Context, fleet.Scenario.RoundCount+1)
+	cancels := make([]context.CancelCauseFunc, len(fleet.roundContexts))
+	for round := 1; round < len(cancels); round++ {
+		fleet.roundContexts[round], cancels[round] = context.WithCancelCause(ctx)
+	}
+	var endCalls context.CancelCauseFunc
+	fleet.callContext, endCalls = context.WithCancelCause(ctx)
+	fleet.group.Go(func() error {
+		defer func() { time.AfterFunc(finalOutcomeTimeout, func() { endCalls(errRoundOver) }) }()
+		for round := 1; round < len(cancels); round++ {
+			if err := fleet.progress.WaitForPhase(ctx,
+				monitor.Position{Round: round + 1, Phase: protocol.PhaseCheckIn}); err != nil {
+				return err
+			}
+			cancels[round](errRoundOver)
+		}
+		return nil
+	})
+}
+
+func (fleet *Fleet) addEvent(event record.Event) {
+	fleet.mutex.Lock()
+	defer fleet.mutex.Unlock()
+	fleet.events = append(fleet.events, event)
+}
+
+// countUploaders returns how many workstations of a hospital hold an update in the submit phase of a round.
+func (fleet *Fleet) countUploaders(key waveKey) (count int) {
+	for _, identity := range fleet.Workstations {
+		if identity.Hospital == key.hospital && isUploader(fleet.Scenario.GetWorkstationFault(key.round, identity)) {
+			count++
+		}
+	}
+	return count
+}
+
+func isUploader(fault scenario.WorkstationFaultKind) bool {
+	return fault != scenario.Offline && fault != scenario.DropAfterMasking && fault != scenario.Late
+}

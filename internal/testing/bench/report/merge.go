@@ -1,0 +1,124 @@
+// Package report merges the records of a run's machines, checks them against the scenario and writes the output
+// directory: genesis file, validator keys, logs, aggregates, history and figures.
+package report
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/testing/bench/record"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
+)
+
+// Input is everything that a run has recorded.
+type Input struct {
+	Scenario *scenario.Scenario
+	Genesis  *membership.Genesis
+	Parts    []*record.Part
+	// Contents together hold the longest log and every distinct aggregate that the parts name.
+	Contents []*record.ContentStore
+}
+
+// credit identifies one workstation in one round.
+type credit struct{ round, workstation int }
+
+type mergedRun struct {
+	scenario     *scenario.Scenario
+	genesis      *membership.Genesis
+	parts        []*record.Part
+	contents     []*record.ContentStore
+	workstations []scenario.Workstation
+	validators   []*record.Validator
+	exports      []record.Export
+	history      map[credit]*HistoryLine
+	startedAt    time.Time
+	log          *mergedLog
+}
+
+// Merge writes the output of a run into directory. If it returns a report and an error, the output is complete
+// and the error lists the checks that failed.
+func Merge(input Input, directory string) (*Report, error) {
+	run, err := combineParts(input)
+	if err != nil {
+		return nil, err
+	}
+	if run.log, err = run.loadLog(); err != nil {
+		return nil, err
+	}
+	report := &Report{Scenario: run.scenario.Name, Machine: run.parts[0].Machine, Commit: run.parts[0].Machine.Commit}
+	for _, part := range run.parts {
+		report.Machines = append(report.Machines, part.Machine)
+	}
+	for _, validator := range run.validators {
+		if len(validator.Faults) > 0 {
+			report.Faults = append(report.Faults, ValidatorFaults{validator.Index, validator.Faults, validator.Actions})
+		}
+	}
+	for number := 1; number <= run.scenario.RoundCount; number++ {
+		round, err := run.buildRound(number)
+		if err != nil {
+			return nil, err
+		}
+		report.Rounds = append(report.Rounds, round)
+	}
+	if err := run.writeOutput(directory, report); err != nil {
+		return nil, err
+	}
+	return report, run.checkRun(report)
+}
+
+// combineParts requires one record of each validator, and one event for each workstation and round.
+func combineParts(input Input) (*mergedRun, error) {
+	run := &mergedRun{
+		scenario: input.Scenario, genesis: input.Genesis, parts: input.Parts, contents: input.Contents,
+		workstations: input.Scenario.ListWorkstations(), history: map[credit]*HistoryLine{},
+	}
+	ledger, exports := input.Genesis.ComputeLedgerID(), map[int]record.Export{}
+	for _, part := range input.Parts {
+		if part.Ledger != ledger {
+			return nil, fmt.Errorf("a part is of ledger %s, expected %s", part.Ledger, ledger)
+		}
+		if run.startedAt.IsZero() || part.StartedAt.Before(run.startedAt) {
+			run.startedAt = part.StartedAt
+		}
+		run.validators = append(run.validators, part.Validators...)
+		for _, export := range part.Exports {
+			exports[export.Validator] = export
+		}
+		for _, event := range part.Events {
+			run.history[credit{event.Round, event.Workstation}] = &HistoryLine{Event: event}
+		}
+	}
+	slices.SortFunc(run.validators, func(first, second *record.Validator) int { return first.Index - second.Index })
+	var indexes []int
+	for _, validator := range run.validators {
+		indexes = append(indexes, validator.Index)
+		if _, isExported := exports[validator.Index]; !validator.MustExport() {
+			delete(exports, validator.Index)
+		} else if !isExported {
+			return nil, fmt.Errorf("validator %d is healthy at the end but has no export", validator.Index)
+		}
+	}
+	if !slices.Equal(indexes, run.scenario.ListHospitals()) {
+		return nil, fmt.Errorf("the parts cover hospitals %v, expected each of 0 to %d once",
+			indexes, len(run.scenario.Hospitals)-1)
+	}
+	for round := 1; round <= run.scenario.RoundCount; round++ {
+		for _, workstation := range run.workstations {
+			if run.history[credit{round, workstation.Index}] == nil {
+				return nil, fmt.Errorf("no part has an event of workstation %d in round %d", workstation.Index, round)
+			}
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(exports)) {
+		run.exports = append(run.exports, exports[index])
+	}
+	if len(run.exports) == 0 {
+		return nil, errors.New("no validator is healthy at the end, so there is no log to check")
+	}
+	return run, nil
+}

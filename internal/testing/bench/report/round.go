@@ -1,0 +1,173 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"tavora.example/fedledger/internal/testing/bench/record"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
+)
+
+// Report is the content of report.json.
+type Report struct {
+	Scenario string           `json:"scenario"`
+	Commit   string           `json:"commit"`
+	Machine  record.Machine   `json:"machine"`
+	Machines []record.Machine `json:"machines"`
+	Rounds   []Round          `json:"rounds"`
+	// Faults lists when each validator had each fault, and what the Byzantine ones did.
+	Faults []ValidatorFaults `json:"validator_faults"`
+}
+
+// ValidatorFaults is the fault history of one validator.
+type ValidatorFaults struct {
+	Validator int                                                 `json:"validator"`
+	Periods   []record.Fault                                      `json:"periods"`
+	Actions   map[scenario.ValidatorFaultKind]record.ActionCounts `json:"actions,omitempty"`
+}
+
+// Round holds the figures of one round. docs/benchmarks.md defines them.
+type Round struct {
+	Round            int    `json:"round"`
+	Outcome          string `json:"outcome"`
+	CreditedCount    int    `json:"credited_count"`
+	DropoutCount     int    `json:"dropout_count"`
+	FaultyValidators []int  `json:"faulty_validators"`
+
+	CheckInSeconds    float64     `json:"check_in_s"`
+	IngestSeconds     float64     `json:"ingest_s"`
+	CloseSeconds      float64     `json:"close_s"`
+	RoundSeconds      float64     `json:"round_s"`
+	ReceiptP50Seconds float64     `json:"receipt_p50_s"`
+	ReceiptP99Seconds float64     `json:"receipt_p99_s"`
+	Timeline          []Milestone `json:"timeline"`
+
+	MaxEgressBytes              int64   `json:"max_egress_bytes"`
+	MaxValidatorCPUSeconds      float64 `json:"max_validator_cpu_s"`
+	RunnerCPUSeconds            float64 `json:"runner_cpu_s"`
+	TotalCPUSeconds             float64 `json:"total_cpu_s"`
+	MaxValidatorRSSBytes        int64   `json:"max_validator_rss_bytes"`
+	MaxRunnerRSSBytes           int64   `json:"max_runner_rss_bytes"`
+	PeakMemoryBytes             int64   `json:"peak_memory_bytes"`
+	MaxValidatorDescriptorCount int     `json:"max_validator_descriptor_count"`
+	MaxRunnerDescriptorCount    int     `json:"max_runner_descriptor_count"`
+	MaxValidatorDiskBytes       int64   `json:"max_validator_disk_bytes"`
+
+	BatchCount           int    `json:"batch_count"`
+	OrderedBytes         int64  `json:"ordered_bytes"`
+	RecoveryMessageCount int    `json:"recovery_message_count"`
+	ViewChangeCount      uint64 `json:"view_change_count"`
+}
+
+// HistoryLine is one line of history.jsonl.
+type HistoryLine struct {
+	record.Event
+	ReadyAt float64 `json:"ready_at,omitempty"`
+}
+
+// buildRound computes the figures of a round and sets ReadyAt in its history.
+func (run *mergedRun) buildRound(number int) (Round, error) {
+	times, err := run.computeRoundTimes(number)
+	if err != nil {
+		return Round{}, err
+	}
+	result := run.log.results[number]
+	round := Round{
+		Round:            number,
+		Outcome:          result.Outcome,
+		CreditedCount:    result.ContributionCount,
+		DropoutCount:     result.DropoutCount,
+		FaultyValidators: times.faultyValidators,
+		Timeline:         times.buildTimeline(),
+		CheckInSeconds:   times.computeCheckInSeconds(),
+	}
+	var latencies, receiptOffsets []float64
+	var lastReadyAt, lastVerifiedAt float64
+	for _, workstation := range run.workstations {
+		line := run.history[credit{number, workstation.Index}]
+		if line.Outcome != record.OutcomeFinalized {
+			continue
+		}
+		line.ReadyAt = record.GetUnixSeconds(times.rosterAt.Add(run.scenario.GetArrivalDelay(number,
+			workstation.Index)))
+		if run.scenario.GetWorkstationFault(number, workstation) == scenario.NoFault {
+			latencies = append(latencies, line.VerifiedAt-line.ReadyAt)
+			receiptOffsets = append(receiptOffsets, line.VerifiedAt-record.GetUnixSeconds(times.openedAt))
+			lastReadyAt, lastVerifiedAt = max(lastReadyAt, line.ReadyAt), max(lastVerifiedAt, line.VerifiedAt)
+		}
+	}
+	round.Timeline = appendMilestone(round.Timeline, "receipt", receiptOffsets)
+	round.ReceiptP50Seconds, round.ReceiptP99Seconds = getPercentile(latencies, 50), getPercentile(latencies, 99)
+	round.IngestSeconds = lastVerifiedAt - lastReadyAt
+	round.CloseSeconds = times.computeCloseSeconds(result.DropoutCount, lastVerifiedAt)
+	round.RoundSeconds = round.CheckInSeconds + round.IngestSeconds + round.CloseSeconds
+	for _, statistics := range times.all {
+		round.BatchCount = max(round.BatchCount, statistics.BatchCount)
+		round.OrderedBytes = max(round.OrderedBytes, statistics.OrderedBytes)
+		round.RecoveryMessageCount = max(round.RecoveryMessageCount, statistics.RecoveryMessageCount)
+	}
+	for _, statistics := range times.healthy {
+		round.ViewChangeCount = max(round.ViewChangeCount, statistics.ViewChangeCount)
+	}
+	run.addUsage(&round)
+	return round, nil
+}
+
+func (run *mergedRun) addUsage(round *Round) {
+	for _, validator := range run.validators {
+		if usage := validator.Usage[round.Round]; usage != nil {
+			round.TotalCPUSeconds += usage.CPUSeconds
+			round.MaxValidatorCPUSeconds = max(round.MaxValidatorCPUSeconds, usage.CPUSeconds)
+			round.MaxValidatorRSSBytes = max(round.MaxValidatorRSSBytes, usage.MaxRSSBytes)
+			round.MaxValidatorDescriptorCount = max(round.MaxValidatorDescriptorCount, usage.DescriptorCount)
+			round.MaxValidatorDiskBytes = max(round.MaxValidatorDiskBytes, usage.DiskBytes)
+			round.MaxEgressBytes = max(round.MaxEgressBytes, usage.EgressBytes)
+		}
+	}
+	for _, part := range run.parts {
+		round.PeakMemoryBytes = max(round.PeakMemoryBytes, part.PeakMemoryBytes[round.Round])
+		if usage := part.Runner[round.Round]; usage != nil {
+			round.TotalCPUSeconds += usage.CPUSeconds
+			round.RunnerCPUSeconds += usage.CPUSeconds
+			round.MaxRunnerRSSBytes = max(round.MaxRunnerRSSBytes, usage.MaxRSSBytes)
+			round.MaxRunnerDescriptorCount = max(round.MaxRunnerDescriptorCount, usage.DescriptorCount)
+		}
+	}
+}
+
+// PrintSummary writes the figures of each round and the actions of Byzantine validators as text.
+func (report *Report) PrintSummary(output io.Writer) {
+	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(output, format+"\n", arguments...) }
+	toMegabytes := func(bytes int64) float64 { return float64(bytes) / 1e6 }
+	for _, round := range report.Rounds {
+		printLine("round %d %s: round_s=%.2f (check_in %.2f + ingest %.2f + close %.2f) receipt_s p50=%.2f p99=%.2f",
+			round.Round, round.Outcome, round.RoundSeconds, round.CheckInSeconds, round.IngestSeconds,
+			round.CloseSeconds,
+			round.ReceiptP50Seconds, round.ReceiptP99Seconds)
+		printLine("  credited=%d dropouts=%d batches=%d recovery_messages=%d view_changes=%d faulty=%v",
+			round.CreditedCount,
+			round.DropoutCount, round.BatchCount, round.RecoveryMessageCount, round.ViewChangeCount,
+			round.FaultyValidators)
+		printLine("  cpu_s: total=%.1f runner=%.1f max_validator=%.2f; MB: peak_total=%.0f runner=%.0f "+
+			"max_validator=%.0f max_disk=%.0f max_egress=%.1f ordered=%.1f",
+			round.TotalCPUSeconds, round.RunnerCPUSeconds, round.MaxValidatorCPUSeconds,
+			toMegabytes(round.PeakMemoryBytes),
+			toMegabytes(round.MaxRunnerRSSBytes), toMegabytes(round.MaxValidatorRSSBytes),
+			toMegabytes(round.MaxValidatorDiskBytes),
+			toMegabytes(round.MaxEgressBytes), toMegabytes(round.OrderedBytes))
+		printLine("  %-14s %9s %9s %9s", "event (s)", "earliest", "median", "latest")
+		for _, milestone := range slices.SortedStableFunc(slices.Values(round.Timeline), compareMilestones) {
+			printLine("  %-14s %9.3f %9.3f %9.3f",
+				milestone.Event, milestone.Earliest, milestone.Median, milestone.Latest)
+		}
+	}
+	for _, faults := range report.Faults {
+		for kind, counts := range faults.Actions {
+			printLine("validator %d %s: %v", faults.Validator, kind, counts)
+		}
+	}
+}
+
+func compareMilestones(first, second Milestone) int { return cmp.Compare(first.Median, second.Median) }

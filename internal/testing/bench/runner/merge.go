@@ -1,0 +1,156 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/testing/bench/monitor"
+	"tavora.example/fedledger/internal/testing/bench/record"
+)
+
+// MergeOptions names the machines' records. It needs either PartDirectories, or Endpoints or EndpointPort.
+type MergeOptions struct {
+	PlanDirectory, OutputDirectory string
+	// PartDirectories are copies of the machines' output directories.
+	PartDirectories []string
+	// Endpoints are the addresses at which running machines serve their part files.
+	Endpoints []string
+	// EndpointPort, if not 0, adds that port on the host of every validator to Endpoints.
+	EndpointPort int
+	Summary      io.Writer
+}
+
+// Merge writes the output of a run on several machines. It returns an error if one of the run's checks fails.
+func Merge(ctx context.Context, options MergeOptions) error {
+	source, err := loadPlan(options.PlanDirectory)
+	if err != nil {
+		return err
+	}
+	for _, hospital := range source.genesis.Membership.Hospitals {
+		host, _, _ := net.SplitHostPort(hospital.Address) // The genesis file is valid.
+		if endpoint := net.JoinHostPort(host, strconv.Itoa(options.EndpointPort)); options.EndpointPort != 0 &&
+			!slices.Contains(options.Endpoints, endpoint) {
+			options.Endpoints = append(options.Endpoints, endpoint)
+		}
+	}
+	if (len(options.Endpoints) == 0) == (len(options.PartDirectories) == 0) {
+		return fmt.Errorf("%d directories and %d endpoints are given, expected only one of the two kinds",
+			len(options.PartDirectories), len(options.Endpoints))
+	}
+	if len(options.Endpoints) > 0 {
+		return mergeEndpoints(ctx, source, options)
+	}
+	var parts []*record.Part
+	var contents []*record.ContentStore
+	for _, directory := range options.PartDirectories {
+		content, err := os.ReadFile(filepath.Join(directory, record.PartFileName))
+		if err != nil {
+			return err
+		}
+		part, err := record.DecodePart(bytes.NewReader(content))
+		if err != nil {
+			return fmt.Errorf("%s: %w", directory, err)
+		}
+		parts = append(parts, part)
+		contents = append(contents, &record.ContentStore{
+			Directory: filepath.Join(directory, record.ContentDirectoryName),
+		})
+	}
+	return source.mergeParts(parts, contents, options.OutputDirectory, options.Summary)
+}
+
+// mergeEndpoints waits for every machine's part, reads all validators itself, and then lets the machines exit.
+func mergeEndpoints(ctx context.Context, source *plan, options MergeOptions) (err error) {
+	directory, err := os.MkdirTemp("", "fedledger-merge-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	defer readEndMarkers(options.Endpoints)
+	store := &record.ContentStore{Directory: directory}
+	exporters := startExporters(ctx, source, source.scenario.ListHospitals(), store)
+	defer exporters.stopFollowing()
+
+	parts := make([]*record.Part, len(options.Endpoints))
+	group, groupContext := errgroup.WithContext(ctx)
+	for position, endpoint := range options.Endpoints {
+		group.Go(func() (err error) {
+			if parts[position], err = downloadPart(groupContext, endpoint); err != nil {
+				return fmt.Errorf("machine %s: %w", endpoint, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, source.computeStallTimeout())
+	defer cancel()
+	for _, part := range parts {
+		if part.Ledger != source.genesis.ComputeLedgerID() {
+			return fmt.Errorf("a machine ran ledger %s, expected that of the plan", part.Ledger)
+		}
+	}
+	var validators []*record.Validator
+	for _, part := range parts {
+		validators, part.Exports = append(validators, part.Validators...), nil
+	}
+	if parts[0].Exports, err = exporters.finish(ctx, validators); err != nil {
+		return err
+	}
+	return source.mergeParts(parts, []*record.ContentStore{store}, options.OutputDirectory, options.Summary)
+}
+
+func requestFile(ctx context.Context, endpoint, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+endpoint+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	return (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+}
+
+// downloadPart waits for a machine that has not started yet, and then for the end of its run.
+func downloadPart(ctx context.Context, endpoint string) (*record.Part, error) {
+	response, err := requestFile(ctx, endpoint, partPath)
+	for attempt := 0; err != nil && attempt < int(localcluster.ReadyTimeout/exportRetryInterval) &&
+		monitor.Sleep(ctx, exportRetryInterval) == nil; attempt++ {
+		response, err = requestFile(ctx, endpoint, partPath)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16))
+		return nil, fmt.Errorf("status %d: %s", response.StatusCode, reason)
+	}
+	return record.DecodePart(response.Body)
+}
+
+// readEndMarkers ignores errors, because a machine also exits after its linger time.
+func readEndMarkers(endpoints []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), endpointTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, endpoint := range endpoints {
+		group.Go(func() {
+			if response, err := requestFile(ctx, endpoint, endMarkerPath); err == nil {
+				_ = response.Body.Close()
+			}
+		})
+	}
+	group.Wait()
+}

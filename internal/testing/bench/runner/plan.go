@@ -1,0 +1,196 @@
+// Package runner executes scenarios. Prepare founds the consortium, a site runs some hospitals' validators and
+// workstations on one machine, and a merge turns the sites' records into the output. Run does all three on one machine.
+package runner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/bench/injector"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
+)
+
+const (
+	scenarioFileName = "scenario.json"
+	// The default stall timeout allows for unmasking at minUnmaskRate bytes of updates a second, and stallSlack more.
+	stallSlack    = time.Minute
+	minUnmaskRate = 100e6
+)
+
+// plan is a founded consortium with its scenario.
+type plan struct {
+	layout     localcluster.Layout
+	scenario   *scenario.Scenario
+	genesis    *membership.Genesis
+	auditorKey *identity.PrivateKey
+}
+
+// Prepare founds the consortium of a scenario in directory, which can then be copied to every machine. configure,
+// which may be nil, changes the configuration of a validator.
+func Prepare(
+	input *scenario.Scenario, directory string, addresses []string,
+	configure func(index int, configuration *config.Config),
+) error {
+	if len(addresses) != len(input.Hospitals) {
+		return fmt.Errorf("%d addresses are given, expected one for each of %d hospitals",
+			len(addresses), len(input.Hospitals))
+	}
+	settings, settingsError := input.GetSettings()
+	scenarioFile, formatError := input.Format()
+	if err := errors.Join(settingsError, formatError); err != nil {
+		return err
+	}
+	consortium := localcluster.Consortium{
+		Name: cmp.Or(input.Name, "benchmark"), Settings: settings, MaxSampleCount: scenario.SampleCount,
+	}
+	consortium.Manifest, consortium.Model = model.NewFlatModel(input.ParameterCount)
+	for index, address := range addresses {
+		dialAddress, listenAddress, err := deriveAddresses(address, injector.HasPartition(input))
+		if err != nil {
+			return fmt.Errorf("hospital %d: %w", index, err)
+		}
+		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{
+			Address: dialAddress, WorkstationCount: input.Hospitals[index],
+			Configure: func(configuration *config.Config) {
+				if configuration.ListenAddress = listenAddress; configure != nil {
+					configure(index, configuration)
+				}
+			},
+		})
+	}
+	layout := localcluster.Layout{Directory: directory}
+	if _, err := localcluster.Found(layout, consortium); err != nil {
+		return err
+	}
+	// The plan stays small without the files that restoreFiles can make again.
+	problems := []error{
+		os.Remove(layout.GetModelPath()), os.WriteFile(filepath.Join(directory, scenarioFileName), scenarioFile, 0o644),
+	}
+	for index := range addresses {
+		problems = append(problems, os.Remove(config.ResolvePath(layout.GetValidatorDirectory(index),
+			config.GetDefault().GenesisPath)))
+	}
+	return errors.Join(problems...)
+}
+
+// deriveAddresses makes a validator listen on all interfaces, unless address is a loopback one.
+func deriveAddresses(address string, usesProxy bool) (dialAddress, listenAddress string, err error) {
+	host, port, err := net.SplitHostPort(address)
+	switch {
+	case err != nil:
+		return "", "", err
+	case host != "localhost" && !net.ParseIP(host).IsLoopback():
+		return address, ":" + port, nil
+	case usesProxy:
+		// Go never sends a loopback address to a proxy. A connection to the unspecified address goes to 127.0.0.1.
+		return "0.0.0.0:" + port, "127.0.0.1:" + port, nil
+	}
+	return address, address, nil
+}
+
+func loadPlan(directory string) (loaded *plan, err error) {
+	loaded = &plan{layout: localcluster.Layout{Directory: directory}}
+	if loaded.scenario, err = scenario.Load(filepath.Join(directory, scenarioFileName)); err != nil {
+		return nil, err
+	}
+	if loaded.genesis, err = loaded.layout.LoadGenesis(); err != nil {
+		return nil, err
+	}
+	loaded.auditorKey, err = keyfile.LoadIdentity(loaded.layout.GetAuditorDirectory())
+	return loaded, err
+}
+
+// install copies what hospitals need from the plan into directory, which must hold no earlier run, and returns the
+// copy.
+func (source *plan) install(directory string, hospitals []int) (*plan, error) {
+	installed := *source
+	installed.layout = localcluster.Layout{Directory: directory}
+	genesis, err := source.genesis.Format()
+	problems := []error{err, copyKeys(installed.layout.GetAuditorDirectory(), source.layout.GetAuditorDirectory())}
+	for _, index := range hospitals {
+		problems = append(problems, copyKeys(installed.layout.GetValidatorDirectory(index),
+			source.layout.GetValidatorDirectory(index)))
+	}
+	for _, workstation := range source.listWorkstations(hospitals) {
+		problems = append(problems, copyKeys(installed.layout.GetWorkstationDirectory(workstation.Index),
+			source.layout.GetWorkstationDirectory(workstation.Index)))
+	}
+	if err := cmp.Or(problems...); errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("data directory %s holds an earlier run: %w", directory, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return &installed, errors.Join(os.WriteFile(installed.layout.GetGenesisPath(), genesis, 0o644),
+		installed.restoreFiles(hospitals))
+}
+
+// copyKeys makes destination private first, because os.CopyFS creates files that others may read.
+func copyKeys(destination, source string) error {
+	if err := os.MkdirAll(destination, 0o700); err != nil {
+		return err
+	}
+	return os.CopyFS(destination, os.DirFS(source))
+}
+
+// restoreFiles writes the first model, and the genesis file of each of hospitals.
+func (source *plan) restoreFiles(hospitals []int) error {
+	for _, index := range hospitals {
+		if err := founding.InstallGenesis(source.layout.GetValidatorDirectory(index), source.genesis); err != nil {
+			return err
+		}
+	}
+	_, file := model.NewFlatModel(source.scenario.ParameterCount)
+	return os.WriteFile(source.layout.GetModelPath(), file, 0o644)
+}
+
+func (source *plan) listWorkstations(hospitals []int) []scenario.Workstation {
+	return slices.DeleteFunc(source.scenario.ListWorkstations(), func(workstation scenario.Workstation) bool {
+		return !slices.Contains(hospitals, workstation.Hospital)
+	})
+}
+
+func (source *plan) newClient(validator int) *localcluster.Client {
+	return localcluster.NewClient(source.auditorKey, source.genesis.Membership.Hospitals[validator])
+}
+
+// listReferences returns two validators that no fault lists, if there are any. One may be the leader when it fails.
+func (source *plan) listReferences() []int {
+	if len(source.scenario.ValidatorFaults) == 0 {
+		return nil
+	}
+	candidates := slices.DeleteFunc(source.scenario.ListHospitals(), source.scenario.IsListedAsFaulty)
+	return candidates[max(0, len(candidates)-2):]
+}
+
+// computeStallTimeout returns a time that no phase of a working round can exceed.
+func (source *plan) computeStallTimeout() time.Duration {
+	settings := source.genesis.Membership.Settings
+	updateBytes := float64(len(source.genesis.Membership.Workstations)) * float64(source.scenario.ParameterCount) *
+		field.ElementSize
+	timeout := stallSlack + scenario.Seconds(updateBytes/minUnmaskRate).GetDuration() +
+		time.Duration(max(settings.CheckInTimeout, settings.SubmitTimeout)+settings.RoundPeriod+settings.GracePeriod)
+	faultTimes := map[int]time.Duration{}
+	var longest time.Duration
+	for _, fault := range source.scenario.ValidatorFaults {
+		if faultTimes[fault.Round] += fault.Delay.GetDuration(); fault.Duration != nil {
+			faultTimes[fault.Round] += fault.Duration.GetDuration()
+		}
+		longest = max(longest, faultTimes[fault.Round])
+	}
+	return timeout + longest
+}

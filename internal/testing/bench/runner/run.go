@@ -1,0 +1,120 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/testing/bench/record"
+	"tavora.example/fedledger/internal/testing/bench/report"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
+)
+
+const (
+	logDirectoryName   = "logs"
+	workstationLogName = "workstations.log"
+)
+
+// RunOptions describes a run on one machine.
+type RunOptions struct {
+	Options
+	OutputDirectory string
+	// WorkDirectory is the parent of the run's own directory. If it is empty, that is the system's temporary one.
+	WorkDirectory      string
+	KeepsWorkDirectory bool
+	// EnablesPprof gives each validator a pprof address, which is logged.
+	EnablesPprof bool
+	// Configure, if set, changes the configuration of every validator.
+	Configure func(*config.Config)
+	Summary   io.Writer
+}
+
+// Run executes input on this machine. It returns an error if the run or one of its checks fails.
+func Run(ctx context.Context, input *scenario.Scenario, options RunOptions) (err error) {
+	logDirectory := filepath.Join(options.OutputDirectory, logDirectoryName)
+	if err := errors.Join(report.ClearOutput(options.OutputDirectory), os.MkdirAll(logDirectory, 0o755)); err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp(options.WorkDirectory, "fedledger-bench-")
+	if err != nil {
+		return err
+	}
+	options.Logger.Info("founding the consortium", "directory", directory)
+	if !options.KeepsWorkDirectory {
+		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	}
+	ports, err := localcluster.ReservePorts(2 * len(input.Hospitals))
+	if err != nil {
+		return err
+	}
+	defer ports.Release()
+	local, err := prepareLocally(input, directory, ports.Addresses, options)
+	if err != nil {
+		return err
+	}
+	site := &site{
+		Options: options.Options, plan: local, hospitals: input.ListHospitals(),
+		store:              &record.ContentStore{Directory: filepath.Join(directory, record.ContentDirectoryName)},
+		workstationLogPath: filepath.Join(logDirectory, workstationLogName),
+	}
+	var parts []*record.Part
+	err = site.execute(ctx, func(part *record.Part) error {
+		parts = append(parts, part)
+		return nil
+	})
+	if err = errors.Join(err, copyLogs(local, site.hospitals, logDirectory)); err != nil {
+		return err
+	}
+	return local.mergeParts(parts, []*record.ContentStore{site.store}, options.OutputDirectory, options.Summary)
+}
+
+// prepareLocally uses the first half of ports for the validators and the second for their profiles.
+func prepareLocally(input *scenario.Scenario, directory string, ports []string, options RunOptions) (*plan, error) {
+	addresses := ports[:len(input.Hospitals)]
+	if err := Prepare(input, directory, addresses, func(index int, configuration *config.Config) {
+		if options.EnablesPprof {
+			configuration.PprofAddress = ports[len(addresses)+index]
+			options.Logger.Info("profiles", "validator", index,
+				"url", "http://"+configuration.PprofAddress+"/debug/pprof/")
+		}
+		if options.Configure != nil {
+			options.Configure(configuration)
+		}
+	}); err != nil {
+		return nil, err
+	}
+	local, err := loadPlan(directory)
+	if err != nil {
+		return nil, err
+	}
+	return local, local.restoreFiles(input.ListHospitals())
+}
+
+func (source *plan) mergeParts(
+	parts []*record.Part, contents []*record.ContentStore, directory string, summary io.Writer,
+) error {
+	figures, err := report.Merge(report.Input{
+		Scenario: source.scenario, Genesis: source.genesis, Parts: parts, Contents: contents,
+	}, directory)
+	if figures != nil {
+		figures.PrintSummary(summary)
+	}
+	return err
+}
+
+func copyLogs(source *plan, hospitals []int, directory string) error {
+	var problems []error
+	for _, index := range hospitals {
+		// A validator that never started has none.
+		if content, err := os.ReadFile(source.layout.GetLogPath(index)); err == nil {
+			problems = append(problems, os.WriteFile(filepath.Join(directory, fmt.Sprintf("validator-%d.log", index)),
+				content, 0o644))
+		}
+	}
+	return errors.Join(problems...)
+}

@@ -1,0 +1,217 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/bench/fleet"
+	"tavora.example/fedledger/internal/testing/bench/injector"
+	"tavora.example/fedledger/internal/testing/bench/monitor"
+	"tavora.example/fedledger/internal/testing/bench/record"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
+)
+
+const watchdogInterval = 250 * time.Millisecond
+
+// Options applies to every way of running a scenario.
+type Options struct {
+	// ProductPath and BenchPath are the binaries fedledger and fedledger-bench.
+	ProductPath, BenchPath string
+	// MemoryBudgetBytes is what the runner and its validators may use together. With 0 it follows the machine.
+	MemoryBudgetBytes int64
+	// StallTimeout is the longest time that one phase may take. With 0 it follows the scenario.
+	StallTimeout time.Duration
+	Logger       *slog.Logger
+}
+
+// site runs the validators and workstations of some hospitals.
+type site struct {
+	Options
+	plan      *plan
+	hospitals []int
+	// startAt is when the workstations start. With the zero time they start once the validators are ready.
+	startAt time.Time
+	// isExternal leaves the validators and their faults to someone else.
+	isExternal bool
+	// store receives the exported logs and aggregates. With nil only their digests are recorded.
+	store *record.ContentStore
+	// workstationLogPath receives the workstations' failed attempts.
+	workstationLogPath string
+
+	injector *injector.Injector
+}
+
+// execute runs the scenario, and calls finish while the validators still serve.
+func (site *site) execute(ctx context.Context, finish func(*record.Part) error) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	logFile, err := os.Create(site.workstationLogPath)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = logFile.Close() }()
+	fleetOptions := fleet.Options{
+		Scenario: site.plan.scenario, Genesis: site.plan.genesis, Layout: site.plan.layout,
+		Workstations: site.plan.listWorkstations(site.hospitals), MemoryBudgetBytes: site.MemoryBudgetBytes,
+		Logger: slog.New(slog.NewTextHandler(logFile, nil)),
+	}
+	if site.isExternal {
+		err = site.waitForExternalValidators(ctx)
+	} else if site.injector, err = injector.Start(ctx, injector.Options{
+		Scenario: site.plan.scenario, Genesis: site.plan.genesis, Layout: site.plan.layout, Hospitals: site.hospitals,
+		ProductPath: site.ProductPath, BenchPath: site.BenchPath, Logger: site.Logger,
+	}, fail); err == nil {
+		defer site.injector.Stop()
+		ctx, fleetOptions.GetGate = site.injector.Cluster.GetContext(), site.injector.GetGate
+	}
+	if err != nil {
+		return err
+	}
+	workstations, err := fleet.New(fleetOptions)
+	if err != nil {
+		return err
+	}
+	defer workstations.Close()
+	site.Logger.Info("validators are ready", "count", len(site.hospitals))
+	if delay := time.Since(site.startAt); !site.startAt.IsZero() && delay > 0 {
+		site.Logger.Warn("this machine has missed the start time, and the delay counts toward check_in_s of round 1",
+			"delay", delay)
+	}
+	if err := monitor.Sleep(ctx, time.Until(site.startAt)); err != nil {
+		return err
+	}
+	part, err := site.recordRounds(ctx, workstations)
+	if err != nil {
+		return err
+	}
+	return finish(part)
+}
+
+func (site *site) waitForExternalValidators(ctx context.Context) error {
+	var hospitals []membership.Hospital
+	for _, index := range site.hospitals {
+		hospitals = append(hospitals, site.plan.genesis.Membership.Hospitals[index])
+	}
+	ctx, cancel := context.WithTimeout(ctx, localcluster.ReadyTimeout)
+	defer cancel()
+	return localcluster.WaitUntilReady(ctx, site.plan.auditorKey, hospitals)
+}
+
+func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) (*record.Part, error) {
+	part := &record.Part{
+		Ledger: site.plan.genesis.ComputeLedgerID(), Machine: record.DescribeMachine(), StartedAt: time.Now(),
+	}
+	progress := monitor.New(site.listTargets(), part.StartedAt)
+	ctx, fail := context.WithCancelCause(ctx)
+	monitorContext, stopMonitor := context.WithCancel(ctx)
+	var monitoring, watching sync.WaitGroup
+	defer func() { fail(nil); stopMonitor(); monitoring.Wait(); watching.Wait() }()
+	monitoring.Go(func() { progress.Run(monitorContext) })
+	watching.Go(func() { fail(site.watchProgress(ctx, progress)) })
+	exporters := startExporters(ctx, site.plan, site.hospitals, site.store)
+	defer exporters.stopFollowing()
+
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		part.Events, err = workstations.Run(groupContext, progress)
+		return err
+	})
+	if !site.isExternal {
+		group.Go(func() error { return site.injector.Run(groupContext, progress) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	if err := site.waitForLastResult(ctx, progress); err != nil {
+		return nil, err
+	}
+	stopMonitor()
+	monitoring.Wait()
+	progress.FillPart(part, site.plan.scenario.RoundCount)
+	err := site.addFaults(part)
+	if err == nil {
+		part.Exports, err = exporters.finish(ctx, part.Validators)
+	}
+	return part, err
+}
+
+func (site *site) waitForLastResult(ctx context.Context, progress *monitor.Monitor) error {
+	lastRound := site.plan.scenario.RoundCount
+	if err := progress.WaitForPhase(ctx,
+		monitor.Position{Round: lastRound + 1, Phase: protocol.PhaseCheckIn}); err != nil {
+		return err
+	}
+	return progress.WaitUntilServed(ctx, lastRound, func(index int, isDown bool) bool {
+		if !site.isExternal {
+			return !(&record.Validator{Faults: site.injector.GetFaults(index)}).MustExport()
+		}
+		return isDown && slices.ContainsFunc(site.plan.scenario.ValidatorFaults,
+			func(fault scenario.ValidatorFault) bool {
+				return fault.Duration == nil && slices.Contains(fault.Validators.Indexes, index)
+			})
+	})
+}
+
+func (site *site) addFaults(part *record.Part) error {
+	if site.isExternal {
+		return nil
+	}
+	var problems []error
+	for _, validator := range part.Validators {
+		actions, err := site.injector.ReadActions(validator.Index)
+		validator.Faults = site.injector.GetFaults(validator.Index)
+		validator.Actions = actions
+		problems = append(problems, err)
+	}
+	return errors.Join(problems...)
+}
+
+// listTargets puts the references first, so that all machines ask the same validator for the leader.
+func (site *site) listTargets() (targets []monitor.Target) {
+	for _, index := range slices.Concat(site.plan.listReferences(), site.hospitals) {
+		if slices.ContainsFunc(targets, func(target monitor.Target) bool { return target.Index == index }) {
+			continue
+		}
+		client := site.plan.newClient(index)
+		target := monitor.Target{Index: index, IsReference: !slices.Contains(site.hospitals, index)}
+		target.FetchStatus = func(ctx context.Context, position monitor.Position) (*protocol.Status, error) {
+			return client.FetchStatus(ctx, uint64(position.Round), position.Phase)
+		}
+		if !site.isExternal && !target.IsReference {
+			target.GetPID = func() int { return site.injector.Cluster.GetProcess(index).GetPID() }
+			target.DataDirectory = site.plan.layout.GetDataDirectory(index)
+		}
+		targets = append(targets, target)
+	}
+	return targets
+}
+
+// watchProgress logs each phase, and returns an error with the validators' status if one lasts too long.
+func (site *site) watchProgress(ctx context.Context, progress *monitor.Monitor) error {
+	timeout := cmp.Or(site.StallTimeout, site.plan.computeStallTimeout())
+	for logged := (monitor.Position{}); monitor.Sleep(ctx, watchdogInterval) == nil; {
+		position, advancedAt := progress.GetProgress()
+		if position != logged && position.Round <= site.plan.scenario.RoundCount {
+			site.Logger.Info("progress", "round", position.Round, "phase", position.Phase)
+			logged = position
+		}
+		if time.Since(advancedAt) > timeout {
+			return fmt.Errorf("stalled for %v after round %d reached phase %s (the scenario has %d rounds):\n%s",
+				timeout, position.Round, position.Phase, site.plan.scenario.RoundCount,
+				progress.DescribeValidators(ctx))
+		}
+	}
+	return context.Cause(ctx)
+}

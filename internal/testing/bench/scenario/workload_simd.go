@@ -1,0 +1,31 @@
+//go:build goexperiment.simd && amd64
+
+package scenario
+
+import (
+	"simd/archsimd"
+
+	"tavora.example/fedledger/internal/secagg/lanes"
+)
+
+// fillSequence equals fillSequencePortable, with eight coordinates for each step where the CPU has AVX2.
+func fillSequence(destination []int32, word, step uint32) {
+	const laneCount = 8
+	if archsimd.X86.AVX2() {
+		var first [laneCount]uint32
+		for lane := range first {
+			first[lane] = word + uint32(lane)*step
+		}
+		word += step * uint32(len(destination)/laneCount*laneCount)
+		words := *lanes.ViewUint32x8(first[:])
+		steps, multiplier := archsimd.BroadcastUint32x8(laneCount*step), archsimd.BroadcastUint32x8(updateMultiplier)
+		shift := archsimd.BroadcastUint32x8(15)
+		for ; len(destination) >= laneCount; destination = destination[laneCount:] {
+			mixed := words.ShiftRight(shift).Xor(words).Mul(multiplier)
+			*lanes.ViewInt32x8(destination) = mixed.AsInt32x8().ShiftAllRight(21)
+			words = words.Add(steps)
+		}
+		archsimd.ClearAVXUpperBits()
+	}
+	fillSequencePortable(destination, word, step)
+}

@@ -1,0 +1,17 @@
+package mutation
+
+func init() {
+	bugs = append(bugs, bug{
+		name: "missing batches go unnoticed", file: "store/batch_number.go",
+		original: "if numbers[0] != 1 || len(numbers) != 2 {", replacement: "if false {",
+		detectors: []string{"store.TestNoDamagedFileLosesRecordsSilently"},
+	}, bug{
+		name: "the scrub ignores hashes", file: "node/logstore/scrub.go",
+		original: "isFound && hasConsistentHashes(index, entry, hashes)", replacement: "isFound",
+		detectors: []string{"node/logstore.TestEachDamagedRecordIsFoundAndRefilled"},
+	}, bug{
+		name: "a wiped quorum begins the ledger again", file: "node/lost_ledger.go",
+		original: "return node.hasLostLedger &&", replacement: "return false &&",
+		detectors: []string{"validator.TestWipedQuorumWaitsForTheLedger"},
+	})
+}

@@ -1,0 +1,142 @@
+package nodetest
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Validator is one hospital's machine.
+type Validator struct {
+	Index    int
+	Key      *identity.PrivateKey
+	ShareKey *escrow.PrivateShareKey
+	Disk     *store.Memory
+	// TrustStore survives the replacement of Disk.
+	TrustStore node.MemoryTrustStore
+	// Node is nil while the validator is stopped.
+	Node *node.Node
+
+	cluster *Cluster
+}
+
+// Start runs a new node on Disk.
+func (validator *Validator) Start() {
+	cluster := validator.cluster
+	started := &process{
+		Validator: validator, random: rand.NewChaCha8(deriveSeed("process", validator.Index, cluster.now)),
+	}
+	started.node = node.New(node.Config{
+		Host:         started,
+		Store:        validator.Disk,
+		Key:          validator.Key,
+		Genesis:      cluster.Genesis,
+		InitialModel: cluster.initialModel,
+		ShareKeys:    []*escrow.PrivateShareKey{validator.ShareKey},
+		SetAccess:    func(*node.Access) {},
+		TrustStore:   &validator.TrustStore,
+	})
+	validator.Node = started.node
+	cluster.RequireNoError(started.node.Start())
+}
+
+// Stop ends the node. Disk keeps all its writes.
+func (validator *Validator) Stop() { validator.Node = nil }
+
+// BroadcastPayload signs a payload with the validator's key and sends it to all others, without involving its node.
+func (validator *Validator) BroadcastPayload(round uint64, kind protocol.PayloadKind, body any) {
+	committee := validator.cluster.Committee
+	payload := protocol.Payload{
+		Epoch: committee.Epoch, Round: round, Author: uint16(validator.Index), Kind: kind, Body: wire.Encode(body),
+	}
+	payload.Signature = validator.Key.Sign(payload.ComputeDigest(committee.Ledger))
+	for to := range committee.Keys {
+		if to != validator.Index {
+			validator.send(to, consensus.NewMessage(ledger.KindPayloads, committee.Epoch, []protocol.Payload{payload}))
+		}
+	}
+}
+
+// ListPayloads returns the payloads of kind in envelope.
+func (envelope *Envelope) ListPayloads(kind protocol.PayloadKind) (payloads []protocol.Payload) {
+	if envelope.Message.Kind == ledger.KindPayloads {
+		for _, payload := range Decode[consensus.Envelope[[]protocol.Payload]](envelope.Message.Header).Value {
+			if payload.Kind == kind {
+				payloads = append(payloads, payload)
+			}
+		}
+	}
+	return payloads
+}
+
+// Acknowledge returns the validator's acknowledgement of subject, whatever it holds.
+func (validator *Validator) Acknowledge(
+	round uint64, subject wire.Digest, accepted protocol.Bitmap,
+) protocol.Acknowledgement {
+	signature := validator.Key.Sign(protocol.ComputeAcknowledgementDigest(validator.cluster.Committee.GetDomain(round),
+		subject, accepted))
+	return protocol.Acknowledgement{
+		Attestation: identity.Attestation{Signer: uint16(validator.Index), Signature: signature}, Accepted: accepted,
+	}
+}
+
+// Call sends request with key on a new session, and waits for the response.
+func (validator *Validator) Call(key *identity.PrivateKey, request protocol.Request) (response *protocol.Response) {
+	validator.cluster.test.Helper()
+	session := validator.Node.OpenSession(key.GetPublicKey())
+	defer session.Close()
+	session.HandleRequest(&request, func(received *protocol.Response) { response = received })
+	validator.cluster.WaitUntil("a response", func() bool { return response != nil })
+	return response
+}
+
+// process implements host.Host for one run of a node.
+type process struct {
+	*Validator
+	node   *node.Node
+	random *rand.ChaCha8
+}
+
+func (process *process) Now() time.Time { return process.cluster.now }
+
+func (process *process) After(delay time.Duration, callback func()) (cancel func()) {
+	isCanceled := false
+	process.cluster.RunAfter(delay, func() {
+		if !isCanceled && process.Node == process.node {
+			callback()
+		}
+	})
+	return func() { isCanceled = true }
+}
+
+func (process *process) Go(work func() (completion func())) {
+	process.After(jobDuration, func() {
+		if completion := work(); completion != nil {
+			process.After(0, completion)
+		}
+	})
+}
+
+func (process *process) Send(to identity.PublicKey, message wire.Message) {
+	isRecipient := func(validator *Validator) bool { return validator.Key.GetPublicKey() == to }
+	process.send(slices.IndexFunc(process.cluster.Validators, isRecipient), message)
+}
+
+func (validator *Validator) send(to int, message wire.Message) {
+	cluster, envelope := validator.cluster, Envelope{From: validator.Index, To: to, Message: message, Delay: Latency}
+	if cluster.Intercept != nil {
+		cluster.Intercept(&envelope)
+	}
+	cluster.transmit(envelope)
+}
+
+func (process *process) ReadRandom(buffer []byte) { _, _ = process.random.Read(buffer) } // It never fails.

@@ -1,0 +1,141 @@
+package nodetest
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+// Workstation is a client that takes one step of a round at a time. The fields from Trust on describe its last round.
+type Workstation struct {
+	ID   uint32
+	Key  *identity.PrivateKey
+	Home *Validator
+
+	Trust      *submission.Trust
+	Opening    *submission.Opening
+	Enrollment protocol.Enrollment
+	Session    *submission.Session
+	CheckIn    protocol.Request
+	// Plaintext is the update before masking.
+	Plaintext []int32
+	Update    *submission.Update
+	// Response is the final answer to the last StartCheckIn or StartUpload, or nil while there is none.
+	Response *protocol.Response
+
+	cluster *Cluster
+}
+
+// GetRound returns the round of Opening.
+func (workstation *Workstation) GetRound() uint64 { return workstation.Opening.Domain.Round }
+
+// NewSecretSource returns the randomness from which Prepare draws the secrets of the round.
+func (workstation *Workstation) NewSecretSource() io.Reader {
+	return rand.NewChaCha8(deriveSeed("secrets", workstation.ID, workstation.GetRound()))
+}
+
+// Prepare verifies the opening of the current round at validator and makes the check-in.
+func (workstation *Workstation) Prepare(validator *Validator) {
+	cluster := workstation.cluster
+	workstation.Trust = submission.NewTrust(cluster.Committee, cluster.Genesis.Membership.Hospitals)
+	response := validator.Call(workstation.Key, protocol.Request{Operation: protocol.GetOpening})
+	var err error
+	workstation.Opening, err = workstation.Trust.VerifyOpening(response, 1)
+	cluster.RequireNoError(err)
+	workstation.Enrollment, workstation.Update = *response.Enrollment, nil
+	workstation.Session, err = submission.NewSession(workstation.Trust, workstation.Key, workstation.Opening,
+		workstation.Enrollment)
+	cluster.RequireNoError(err)
+	workstation.CheckIn, err = workstation.Session.MakeCheckIn(workstation.NewSecretSource(), SampleCount)
+	cluster.RequireNoError(err)
+}
+
+// SetDeal replaces the commitments and ciphertexts of CheckIn, and signs it again.
+func (workstation *Workstation) SetDeal(commitments []byte, ciphertexts [][]byte) {
+	checkIn := *workstation.CheckIn.CheckIn
+	checkIn.Commitments, checkIn.CiphertextRoot = commitments, protocol.BuildCiphertextTree(ciphertexts).GetRoot()
+	checkIn.Signature = workstation.Key.Sign(checkIn.ComputeDigest(workstation.Opening.Domain))
+	workstation.CheckIn.CheckIn, workstation.CheckIn.Ciphertexts = &checkIn, ciphertexts
+}
+
+// StartCheckIn sends CheckIn to gateway, once.
+func (workstation *Workstation) StartCheckIn(gateway *Validator) {
+	request := workstation.CheckIn
+	workstation.Response = nil
+	gateway.Node.OpenSession(workstation.Key.GetPublicKey()).HandleRequest(&request, func(response *protocol.Response) {
+		workstation.Response = response
+	})
+}
+
+// FetchRoster waits for the roster at validator.
+func (workstation *Workstation) FetchRoster(validator *Validator) *protocol.Response {
+	return validator.Call(workstation.Key, protocol.Request{
+		Operation: protocol.GetRoster, Round: workstation.GetRound(),
+	})
+}
+
+// Mask verifies the roster in response and masks a random update.
+func (workstation *Workstation) Mask(response *protocol.Response) error {
+	_, weight, err := workstation.Session.VerifyRoster(response)
+	if err != nil {
+		return err
+	}
+	random := rand.New(rand.NewChaCha8(deriveSeed("update", workstation.ID, workstation.cluster.now)))
+	plaintext, limit := make([]int32, workstation.cluster.parameterCount), weight.GetEncodedLimit()
+	for index := range plaintext {
+		plaintext[index] = random.Int32N(2*limit+1) - limit
+	}
+	update, err := workstation.Session.Mask(slices.Clone(plaintext), nil)
+	if err == nil {
+		workstation.Plaintext, workstation.Update = plaintext, update
+	}
+	return err
+}
+
+// SendUpdate uploads Update to gateway on a new session. reply gets the first commitment or the final answer.
+func (workstation *Workstation) SendUpdate(gateway *Validator, reply func(*node.Session, *protocol.Response)) {
+	session, cluster := gateway.Node.OpenSession(workstation.Key.GetPublicKey()), workstation.cluster
+	workstation.send(session, protocol.Request{Operation: protocol.BeginUpload}, func(
+		_ *node.Session, response *protocol.Response,
+	) {
+		if session.GetUpload() == nil {
+			reply(session, response)
+			return
+		}
+		_, err := session.GetUpload().ReadFrom(bytes.NewReader(field.AsBytes(workstation.Update.GetVector())))
+		cluster.RequireNoError(err)
+		workstation.send(session, protocol.Request{Operation: protocol.FinishUpload}, reply)
+	})
+}
+
+func (workstation *Workstation) send(
+	session *node.Session, request protocol.Request, reply func(*node.Session, *protocol.Response),
+) {
+	request.Round = workstation.GetRound()
+	session.HandleRequest(&request, func(response *protocol.Response) {
+		workstation.cluster.RunAfter(jobDuration, func() { reply(session, response) })
+	})
+}
+
+// StartUpload uploads Update to gateway, once, and countersigns each commitment.
+func (workstation *Workstation) StartUpload(gateway *Validator) {
+	workstation.Response = nil
+	workstation.SendUpdate(gateway, workstation.countersign)
+}
+
+func (workstation *Workstation) countersign(session *node.Session, response *protocol.Response) {
+	if response.Commitment == nil {
+		workstation.Response = response
+		return
+	}
+	request, err := workstation.Update.Countersign(response.Commitment)
+	workstation.cluster.RequireNoError(err)
+	workstation.send(session, request, workstation.countersign)
+}

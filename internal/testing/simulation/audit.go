@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	auditInterval = 200 * time.Millisecond
+	// custodyDirectory holds the blobs of package custody, whose names start with their round and a dash.
+	custodyDirectory = "custody-v1"
+)
+
+// auditValidators waits until all rounds and faults have ended. It ends the run once every honest validator has
+// served the whole log, its checkpoint and the retained artifacts, and has deleted the shares of ended rounds.
+func (world *world) auditValidators(auditor *actor) {
+	for uint64(len(world.history.rounds)) <= world.history.getLastRound() || world.pendingFaultCount > 0 ||
+		slices.ContainsFunc(world.workstations, func(workstation *workstation) bool { return !workstation.isDone }) {
+		auditor.sleep(auditInterval)
+	}
+	remainingCount := 0
+	for _, target := range world.validators {
+		if !target.hospital.isHonest() || target.hospital.IsDown ||
+			world.history.getCurrentCommittee().FindIndex(target.key.GetPublicKey()) < 0 {
+			continue
+		}
+		remainingCount++
+		world.startActor(func(reader *actor) {
+			for !reader.auditValidator(target) {
+				reader.sleep(auditInterval)
+			}
+			remainingCount--
+			world.isFinished = remainingCount == 0
+		})
+	}
+}
+
+// auditValidator reports whether target has caught up. It fails the run on a wrong answer.
+func (actor *actor) auditValidator(target *validator) bool {
+	opened := actor.connect(&client{key: target.key, home: target, trust: actor.newTrust()}, target, pinnedTimeout)
+	defer opened.close()
+	size := int64(len(actor.history.entries))
+	response := opened.call(protocol.Request{Operation: protocol.GetCheckpoint}, nil)
+	if response.Refusal != nil {
+		return false
+	}
+	requireNoError(opened.client.trust.FollowEpochs(response.Epochs), "follow the epochs")
+	head, err := opened.client.trust.GetVerifier().VerifyCheckpoint(response.Checkpoint)
+	requireNoError(err, "verify a checkpoint")
+	if head.Size < size {
+		return false
+	}
+	var frontier auditlog.Frontier
+	for _, entry := range opened.call(protocol.Request{Operation: protocol.GetEntries, End: head.Size}, nil).Entries {
+		actor.history.recordEntry(target, frontier.Size, entry)
+		frontier.Append(entry)
+	}
+	if frontier.Size != head.Size || frontier.GetRoot() != head.Root {
+		actor.fail("validator %d serves %d entries, which do not match its checkpoint of size %d",
+			target.index, frontier.Size, head.Size)
+	}
+	retained := actor.history.listRetainedArtifacts()
+	for _, digest := range retained {
+		response := opened.call(protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}, nil)
+		if response.Refusal != nil {
+			return false
+		}
+		if !bytes.Equal(response.Body, actor.history.artifacts[digest]) {
+			actor.fail("validator %d serves wrong bytes for artifact %v", target.index, digest)
+		}
+	}
+	prefix := fmt.Sprintf("%d-", len(actor.history.rounds))
+	if slices.ContainsFunc(target.disk.ListBlobs(custodyDirectory), func(name string) bool {
+		return !strings.HasPrefix(name, prefix)
+	}) {
+		actor.printTrace("validator %d holds shares or shards of an ended round", target.index)
+		return false
+	}
+	return true
+}
+
+func (history *history) listRetainedArtifacts() []wire.Digest {
+	digests, publishedCount := []wire.Digest{history.getCurrentRound().opening.ModelDigest}, 0
+	for _, round := range slices.Backward(history.rounds) {
+		if result := round.result; result != nil && result.Outcome == auditlog.OutcomePublished &&
+			publishedCount < history.world.schedule.Settings.RetainedRounds {
+			digests, publishedCount = append(digests, result.AggregateDigest, result.ModelDigest), publishedCount+1
+		}
+	}
+	return digests
+}

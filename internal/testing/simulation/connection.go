@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"bytes"
+	"time"
+
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// heartbeatTimeout is how long a client takes to notice that its validator is dead, paused or cut off.
+const heartbeatTimeout = time.Second
+
+// client is a key at the site of a validator, so a partition puts both on the same side.
+type client struct {
+	key   *identity.PrivateKey
+	home  *validator
+	trust *submission.Trust
+}
+
+// connection is a client's session with one process.
+type connection struct {
+	*actor
+	client  *client
+	process *process
+	session *node.Session
+	// timeout bounds each call.
+	timeout time.Duration
+}
+
+// connect returns nil if target is unreachable.
+func (actor *actor) connect(client *client, target *validator, timeout time.Duration) *connection {
+	opened := &connection{actor: actor, client: client, process: target.running, timeout: timeout}
+	if !opened.isAlive() {
+		return nil
+	}
+	opened.session = target.running.node.OpenSession(client.key.GetPublicKey())
+	return opened
+}
+
+func (connection *connection) isAlive() bool {
+	home, process := connection.client.home, connection.process
+	return process.isResponsive() && !connection.isPartitioned(home, process.validator) &&
+		!connection.isPartitioned(process.validator, home)
+}
+
+func (connection *connection) close() {
+	connection.process.postEvent(connection.schedule.MaxLatency, connection.session.Close)
+}
+
+// send delivers request, with body as the masked update if it is not nil, and later passes use the response.
+func (connection *connection) send(request protocol.Request, body []byte, use func(*protocol.Response)) {
+	request.KnownEpoch = connection.client.trust.GetEpoch()
+	process := connection.process
+	home := connection.client.home
+	handleRequest := func() {
+		connection.recordEvent("validator %d receives operation %d for round %d from hospital %d",
+			process.index, int(request.Operation), int(request.Round), connection.client.home.index)
+		if upload := connection.session.GetUpload(); upload != nil && body != nil {
+			if _, err := upload.ReadFrom(bytes.NewReader(body)); err != nil {
+				return // The workstation stopped during its upload.
+			}
+		}
+		connection.session.HandleRequest(&request, func(response *protocol.Response) {
+			if response.Refusal != nil {
+				connection.count("refusals: " + string(response.Refusal.Code))
+				connection.printTrace("validator %d refuses operation %d from hospital %d: %v",
+					process.index, request.Operation, connection.client.home.index, response.Refusal)
+			}
+			latency := connection.drawLatency()
+			connection.transferBytes(process.validator, home, len(response.Body), latency, func() { use(response) })
+		})
+	}
+	latency := connection.drawLatency()
+	connection.transferBytes(home, process.validator, len(body), latency, func() { process.runEvent(handleRequest) })
+}
+
+// call is send that waits for the response. A timeout or a broken connection gives protocol.RefusalUnavailable.
+func (connection *connection) call(request protocol.Request, body []byte) *protocol.Response {
+	var response *protocol.Response
+	connection.send(request, body, func(received *protocol.Response) {
+		if response == nil && connection.isAlive() {
+			response = received
+			connection.resume()
+		}
+	})
+	for deadline := connection.now + connection.timeout; response == nil; {
+		if connection.sleep(heartbeatTimeout); response == nil &&
+			(connection.now >= deadline || !connection.isAlive()) {
+			response = protocol.Refuse(protocol.RefusalUnavailable, "no response")
+		}
+	}
+	return response
+}

@@ -1,0 +1,216 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// history is the one audit log that all validators must hold, and what an observer with every plaintext expects of it.
+type history struct {
+	world *world
+	// committees holds the validators of each epoch. epochStartRound is the first round of the last one, or 0.
+	committees      []*identity.Committee
+	epochStartRound uint64
+	entries         [][]byte
+	// rounds holds the rounds that have opened, from round 1.
+	rounds    []*roundHistory
+	milestone milestone
+	// updates holds the plaintext of each masked update, by its digest.
+	updates map[wire.Digest]plainUpdate
+	// artifacts holds the expected content of each model and aggregate.
+	artifacts map[wire.Digest][]byte
+}
+
+type plainUpdate struct {
+	workstation *workstation
+	round       uint64
+	values      []int32
+	masked      []uint32
+}
+
+type roundHistory struct {
+	opening  *auditlog.RoundOpen
+	openedAt time.Duration
+	// hospitalCount is the number of validators in the round.
+	hospitalCount int
+	roster        *auditlog.Roster
+	credits       map[*workstation]bool
+	// sum and sampleCount add up the plaintexts of the credited workstations.
+	sum         []int32
+	sampleCount uint64
+	// hasReleasedShares is set when the first recovery message of an honest validator is sent.
+	hasReleasedShares bool
+	result            *auditlog.RoundResult
+}
+
+func newHistory(world *world) history {
+	return history{
+		world:      world,
+		committees: []*identity.Committee{world.genesis.GetCommittee()},
+		updates:    map[wire.Digest]plainUpdate{},
+		artifacts:  map[wire.Digest][]byte{world.genesis.Model: world.initialModel},
+	}
+}
+
+func parseEntry[T any](entry []byte) *T {
+	value := new(T)
+	requireNoError(json.Unmarshal(entry, value), "parse a log entry")
+	return value
+}
+
+// recordEntry requires that entry equals the one that any other validator holds at index, or checks it if it is new.
+func (history *history) recordEntry(source *validator, index int64, entry []byte) {
+	world := history.world
+	if index < int64(len(history.entries)) {
+		if expected := history.entries[index]; !bytes.Equal(entry, expected) {
+			world.fail("fork: validator %d holds %s at index %d, expected %s", source.index, entry, index, expected)
+		}
+		return
+	}
+	header := parseEntry[auditlog.Header](entry)
+	world.recordEvent("log entry %d, %d bytes", int(index), len(entry))
+	world.printTrace("entry: %s", entry)
+	if header.Type == auditlog.TypeRoundOpen {
+		history.openRound(parseEntry[auditlog.RoundOpen](entry))
+	}
+	if index != int64(len(history.entries)) || header.Round != uint64(len(history.rounds)) {
+		world.fail("validator %d appends %s at index %d, expected index %d and round %d",
+			source.index, entry, index, len(history.entries), len(history.rounds))
+	}
+	history.entries = append(history.entries, entry)
+	switch header.Type {
+	case auditlog.TypeRoster:
+		history.getCurrentRound().roster = parseEntry[auditlog.Roster](entry)
+		history.checkAgreedTime(history.getCurrentRound().roster.Time)
+	case auditlog.TypeContribution:
+		history.checkContribution(parseEntry[auditlog.Contribution](entry))
+	case auditlog.TypeRoundResult:
+		history.checkResult(parseEntry[auditlog.RoundResult](entry))
+	case auditlog.TypeEpoch:
+		history.checkEpoch(parseEntry[auditlog.Epoch](entry))
+	case auditlog.TypeEquivocation:
+		history.checkAccusation(parseEntry[auditlog.Equivocation](entry))
+	}
+}
+
+func (history *history) getCurrentRound() *roundHistory { return history.rounds[len(history.rounds)-1] }
+
+func (history *history) openRound(opening *auditlog.RoundOpen) {
+	world, expectedModel := history.world, history.world.genesis.Model
+	if len(history.rounds) > 0 {
+		if history.getCurrentRound().result == nil {
+			world.fail("round %d opens before the previous one has a result", opening.Round)
+		}
+		expectedModel = history.getCurrentRound().result.ModelDigest
+	}
+	if opening.ModelDigest != expectedModel {
+		world.fail("round %d opens with model %v, expected %v", opening.Round, opening.ModelDigest, expectedModel)
+	}
+	history.rounds = append(history.rounds, &roundHistory{
+		opening: opening, openedAt: world.now, hospitalCount: len(history.getCurrentCommittee().Keys),
+		credits: map[*workstation]bool{}, sum: make([]int32, world.schedule.ParameterCount),
+	})
+}
+
+// checkAgreedTime requires a time that an honest clock has shown during the round.
+func (history *history) checkAgreedTime(agreed time.Time) {
+	low := startTime.Add(history.getCurrentRound().openedAt - maxClockSkew).Truncate(time.Millisecond)
+	if high := startTime.Add(history.world.now + maxClockSkew); agreed.Before(low) || agreed.After(high) {
+		history.world.fail("the agreed time is %v, expected %v to %v", agreed, low, high)
+	}
+}
+
+func (history *history) checkContribution(contribution *auditlog.Contribution) {
+	world, round, update := history.world, history.getCurrentRound(), history.updates[contribution.UpdateDigest]
+	switch author := update.workstation; {
+	case author == nil || update.round != contribution.Round || author.name != contribution.Workstation ||
+		author.home.name != contribution.Hospital || author.sampleCount != contribution.SampleCount:
+		world.fail("no workstation made the contribution %+v", contribution)
+	case round.credits[author]:
+		world.fail("%s is credited twice in round %d", author.name, contribution.Round)
+	case round.hasReleasedShares || round.result != nil:
+		world.fail("%s is credited after the close of round %d", author.name, contribution.Round)
+	}
+	world.count("credits")
+	round.credits[update.workstation], round.sampleCount = true, round.sampleCount+uint64(contribution.SampleCount)
+	for index, value := range update.values {
+		round.sum[index] += value
+	}
+}
+
+// checkResult requires the plaintext sum of the credited updates, or an abort that has exposed no share.
+func (history *history) checkResult(result *auditlog.RoundResult) {
+	world, round := history.world, history.getCurrentRound()
+	history.checkAgreedTime(result.Time)
+	world.count("rounds " + result.Outcome)
+	if round.result != nil || result.ContributionCount != len(round.credits) ||
+		result.SampleCount != round.sampleCount {
+		world.fail("result is %+v, expected the first, with %d contributions and %d samples",
+			result, len(round.credits), round.sampleCount)
+	}
+	round.result = result
+	if result.Outcome == auditlog.OutcomeFailed {
+		world.fail("round %d fails within the fault limit", result.Round)
+	}
+	if result.Outcome == auditlog.OutcomeAborted {
+		if round.hasReleasedShares || result.ModelDigest != round.opening.ModelDigest {
+			world.fail("round %d aborts after shares were released or with another model", result.Round)
+		}
+		return
+	}
+	aggregate := round.encodeSum()
+	weight := model.Weight{TotalSampleCount: round.roster.TotalWeight}
+	for workstation := range round.credits {
+		weight.SampleCount += uint64(min(workstation.sampleCount, round.roster.WeightCap))
+	}
+	nextModel, isApplied := world.genesis.Membership.Manifest.ApplyAggregate(
+		history.artifacts[round.opening.ModelDigest], round.sum, weight)
+	if result.AggregateDigest != wire.HashBytes(aggregate) || result.ModelDigest != wire.HashBytes(nextModel) ||
+		result.IsModelApplied != isApplied {
+		world.fail("the aggregate or the model of round %d differs from that of the %d credited plaintexts",
+			result.Round, len(round.credits))
+	}
+	history.artifacts[result.AggregateDigest], history.artifacts[result.ModelDigest] = aggregate, nextModel
+}
+
+func (history *history) checkAccusation(equivocation *auditlog.Equivocation) {
+	history.world.count("equivocations proven")
+	for _, validator := range history.world.validators {
+		isMember := history.getCommittee(equivocation.Epoch).FindIndex(validator.key.GetPublicKey()) >= 0
+		if isMember && validator.name == equivocation.Hospital && validator.hospital.isHonest() {
+			history.world.fail("the honest %s is accused of equivocation in view %d", validator.name, equivocation.View)
+		}
+	}
+}
+
+func (round *roundHistory) encodeSum() []byte { return field.AsBytes(round.sum) }
+
+// checkAbortRule requires credits in more than m hospitals, without which some update has too few neighbors.
+// It also requires that another honest update of comparable weight hides the heaviest honest one.
+func (history *history) checkAbortRule(round *roundHistory) {
+	hospitals := map[string]bool{}
+	var honestWeights []uint32
+	for workstation := range round.credits {
+		hospitals[workstation.home.name] = true
+		if workstation.home.hospital.isHonest() {
+			honestWeights = append(honestWeights, min(workstation.sampleCount, round.roster.WeightCap))
+		}
+	}
+	slices.Sort(honestWeights)
+	if count := len(honestWeights); count < 2 || honestWeights[count-1] > 32*honestWeights[count-2] {
+		history.world.fail("shares of round %d are released with honest weights %v", round.opening.Round, honestWeights)
+	}
+	if expected := history.world.schedule.Settings.GetMinNeighborHospitals(round.hospitalCount) +
+		1; len(hospitals) < expected {
+		history.world.fail("shares of round %d are released with credits in %d hospitals, expected at least %d",
+			round.opening.Round, len(hospitals), expected)
+	}
+}

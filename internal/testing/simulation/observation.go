@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"strings"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/store"
+)
+
+// observedStore tells a process when its node has written.
+type observedStore struct {
+	*store.Memory
+	process *process
+}
+
+// Write implements store.Store.
+func (observed observedStore) Write(batch *store.Batch) {
+	observed.process.hasWritten = true
+	observed.Memory.Write(batch)
+}
+
+// WriteSynced implements store.Store.
+func (observed observedStore) WriteSynced(batch *store.Batch) {
+	observed.process.hasWritten = true
+	observed.Memory.WriteSynced(batch)
+}
+
+// WriteBlob implements store.Store.
+func (observed observedStore) WriteBlob(name string, parts ...[]byte) {
+	observed.process.syncedBlobs = append(observed.process.syncedBlobs, bytes.Join(parts, nil))
+	observed.Memory.WriteBlob(name, parts...)
+}
+
+// getDurableDisk returns what the validator would hold after a power loss. The caller must not modify it.
+func (validator *validator) getDurableDisk() *store.Memory {
+	if validator.disk.GetUnsyncedCount() == 0 {
+		return validator.disk
+	}
+	durable := validator.disk.Clone()
+	durable.Crash()
+	return durable
+}
+
+// checkLog compares the node's new log entries with the history, and notes its progress.
+func (process *process) checkLog() {
+	world, status := process.world, process.node.GetStatus()
+	if process.checkedLogSize < status.LogSize {
+		log := logstore.New(process.disk)
+		for index := process.checkedLogSize; index < status.LogSize; index++ {
+			// A snapshot leaves a gap, which auditValidators reads once it is filled.
+			for _, entry := range log.ReadEntries(index, index+1) {
+				world.history.recordEntry(process.validator, index, entry)
+			}
+		}
+		process.checkedLogSize = status.LogSize
+	}
+	for uint64(len(world.result.CommitTimes)) < status.Height {
+		world.result.CommitTimes = append(world.result.CommitTimes, world.now)
+		world.count("blocks")
+	}
+	if previous, reached := world.history.milestone, newMilestone(status.Round, status.Phase); reached > previous {
+		world.recordEvent("round %d enters phase %d", int(status.Round), int(status.Phase))
+		world.history.milestone, world.progressAt = reached, world.now
+		world.passMilestones(previous, reached)
+	}
+}
+
+// checkStoreSize bounds the disk by the rounds that are retained, apart from the audit log.
+func (validator *validator) checkStoreSize() {
+	const (
+		// A validator keeps the blocks of two ended rounds and of the current one, and one more until it prunes.
+		retainedRoundCount = 4
+		// blocksPerValidator allows for the blocks of one round, and each holds at most two certificates.
+		blocksPerValidator = 40
+		bytesPerEntry      = 1024
+	)
+	world := validator.world
+	validatorCount := len(world.schedule.Hospitals)
+	bytesPerBlock := 512 + 2*validatorCount*len(identity.Signature{})
+	limit := min(len(world.history.rounds),
+		retainedRoundCount)*blocksPerValidator*validatorCount*bytesPerBlock + len(world.history.entries)*bytesPerEntry
+	if sizeBytes := validator.disk.GetSizeBytes(); sizeBytes > limit {
+		world.fail("validator %d stores %d bytes, expected at most %d", validator.index, sizeBytes, limit)
+	}
+}
+
+// logHandler fails the run if an honest node logs an error or rejects the message of an honest node as invalid.
+type logHandler struct{ process *process }
+
+// Enabled implements slog.Handler.
+func (logHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+// WithAttrs implements slog.Handler.
+func (handler logHandler) WithAttrs([]slog.Attr) slog.Handler { return handler }
+
+// WithGroup implements slog.Handler.
+func (handler logHandler) WithGroup(string) slog.Handler { return handler }
+
+// Handle implements slog.Handler.
+func (handler logHandler) Handle(_ context.Context, record slog.Record) error {
+	process, world := handler.process, handler.process.world
+	world.count("log: " + record.Message)
+	if record.Message == "invalid payload" {
+		world.sendCertificates(process.validator, StallInvalidPayloads)
+	}
+	isUnexpected := process.hospital.isHonest() && (record.Level >= slog.LevelError ||
+		record.Message == "invalid message" && process.sender != nil && process.sender.hospital.isHonest())
+	if !isUnexpected && world.trace == nil {
+		return nil
+	}
+	parts := []string{record.Message}
+	record.Attrs(func(attribute slog.Attr) bool {
+		parts = append(parts, attribute.String())
+		return true
+	})
+	if world.printTrace("validator %d logs: %s", process.index, strings.Join(parts, " ")); isUnexpected {
+		world.fail("validator %d logs: %s", process.index, strings.Join(parts, " "))
+	}
+	return nil
+}

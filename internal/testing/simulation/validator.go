@@ -1,0 +1,223 @@
+package simulation
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/byzantine"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// maxTimerDelay bounds how late a timer fires. It also shuffles timers that are due together.
+const maxTimerDelay = 50 * time.Microsecond
+
+// validator is one machine: what survives a crash.
+type validator struct {
+	world    *world
+	index    int
+	hospital *Hospital
+	name     string
+	key      *identity.PrivateKey
+	// shareKeys, like key, survives the loss of disk. firstShareKey is the one that the validator joins with.
+	shareKeys     []*escrow.PrivateShareKey
+	firstShareKey *escrow.PrivateShareKey
+	disk          *store.Memory
+	// trustStore also survives the loss of disk.
+	trustStore node.MemoryTrustStore
+	// backups holds a copy of disk from the start of each phase.
+	backups []*store.Memory
+	// syncedBlobs holds the content of each blob that any process of this validator has written.
+	syncedBlobs [][]byte
+	// trueShards has an element for each batch that was delivered, which is nil unless the true shard was.
+	trueShards map[wire.Digest][]byte
+	// isCutOff is the side of the validator in a flapping partition.
+	isCutOff bool
+	// uplink and downlink also carry the wide-area traffic of the workstations at this site.
+	uplink, downlink link
+	// running is nil while the validator is down.
+	running *process
+}
+
+// process is one run of a validator's node. It implements host.Host.
+type process struct {
+	*validator
+	node   *node.Node
+	access *node.Access
+	// heldEvents holds the events that became due during a pause.
+	heldEvents []func()
+	// sender is the source of the message that the current event handles, or nil.
+	sender *validator
+	// outbox holds the messages of the current event, and hasWritten reports that it changed the records.
+	outbox     []outgoingMessage
+	hasWritten bool
+	// checkedLogSize is the number of log entries that were compared with the history.
+	checkedLogSize int64
+}
+
+type outgoingMessage struct {
+	to      identity.PublicKey
+	message wire.Message
+}
+
+func (validator *validator) start() {
+	if validator.hospital.IsDown {
+		return
+	}
+	world, started := validator.world, &process{validator: validator}
+	config := node.Config{
+		Host:       validator.addBehaviors(started),
+		Store:      observedStore{validator.disk, started},
+		Key:        validator.key,
+		Genesis:    world.genesis,
+		ShareKeys:  slices.Clone(validator.shareKeys),
+		Logger:     slog.New(logHandler{started}),
+		TrustStore: &validator.trustStore,
+		SetAccess:  func(access *node.Access) { started.access = access },
+	}
+	// Twins would replace each other's share keys without end.
+	if !validator.hospital.IsTwin {
+		config.ShareKeyStore, config.ShareKeyLifetime = validator, world.schedule.ShareKeyLifetime
+	}
+	// The first f+1 validators include a correct one, from which the others can fetch the model.
+	if validator.index <= len(world.schedule.Hospitals)/3 || world.random.IntN(4) > 0 {
+		config.InitialModel = world.initialModel
+	}
+	started.node, validator.running = node.New(config), started
+	started.runEvent(func() {
+		world.recordEvent("validator %d starts", validator.index)
+		requireNoError(started.node.Start(), "start a validator")
+		started.connectPeers()
+	})
+}
+
+func (validator *validator) addBehaviors(inner host.Host) host.Host {
+	if validator.hospital.ProposesStaleParent {
+		inner = staleProposer{inner, validator}
+	}
+	if validator.hospital.Stall != "" {
+		inner = &stallingHost{Host: inner, validator: validator}
+	}
+	if len(validator.hospital.Behaviors) == 0 {
+		return inner
+	}
+	workstationKeys := map[uint32]*identity.PrivateKey{}
+	for _, workstation := range validator.world.workstations {
+		if workstation.home.name == validator.name {
+			workstationKeys[uint32(workstation.id)] = workstation.key
+		}
+	}
+	adversary := byzantine.New(validator.world.genesis, validator.key, workstationKeys)
+	adversary.SetFaults(validator.hospital.Behaviors)
+	return adversary.WrapHost(inner)
+}
+
+func (validator *validator) crash() {
+	if validator.running == nil {
+		return
+	}
+	world, unsyncedCount := validator.world, validator.disk.GetUnsyncedCount()
+	keptCount := drawElement(world.random, 0, world.random.IntN(unsyncedCount+1), unsyncedCount)
+	world.count("crashes")
+	world.result.Counts["unsynced writes lost"] += unsyncedCount - keptCount
+	validator.disk.CrashKeeping(keptCount)
+	validator.running = nil
+}
+
+// isResponsive reports whether the process is alive and not paused.
+func (process *process) isResponsive() bool {
+	return process != nil && process.running == process && process.findFault(FaultPause) == nil
+}
+
+// runEvent runs handle on the process's event loop, checks its effects, and sends its messages.
+func (process *process) runEvent(handle func()) {
+	if !process.isResponsive() {
+		process.heldEvents = append(process.heldEvents, handle)
+		return
+	}
+	handle()
+	if conflict := process.trustStore.Conflict; conflict != nil {
+		process.world.fail("validator %d has halted: %s", process.index, conflict.Reason)
+	}
+	if process.hasWritten {
+		process.hasWritten = false
+		process.checkLog()
+	}
+	for index, outgoing := range process.outbox {
+		// The copies of a broadcast share their header.
+		if index == 0 || &outgoing.message.Header[0] != &process.outbox[index-1].message.Header[0] {
+			process.checkMessage(outgoing.message)
+		}
+		if _, isPeer := process.access.Peers[outgoing.to]; isPeer {
+			process.world.transmit(process.validator, outgoing.to, outgoing.message)
+		}
+	}
+	process.outbox = process.outbox[:0]
+}
+
+func (process *process) postEvent(delay time.Duration, handle func()) {
+	process.world.runAfter(delay, func() { process.runEvent(handle) })
+}
+
+func (process *process) resume() {
+	events := process.heldEvents
+	process.heldEvents = nil
+	for _, handle := range events {
+		process.runEvent(handle)
+	}
+}
+
+// Now implements host.Host.
+func (process *process) Now() time.Time {
+	return startTime.Add(process.world.now + process.hospital.ClockOffset)
+}
+
+// After implements host.Host.
+func (process *process) After(delay time.Duration, callback func()) (cancel func()) {
+	isCanceled := false
+	process.postEvent(max(0, delay)+drawDuration(process.world.random, time.Microsecond, maxTimerDelay), func() {
+		if !isCanceled {
+			process.world.recordEvent("validator %d runs a timer", process.index)
+			callback()
+		}
+	})
+	return func() { isCanceled = true }
+}
+
+// Go implements host.Host. The work and its completion are separate events, so a crash can fall before or between them.
+func (process *process) Go(work func() (completion func())) {
+	process.postEvent(process.drawJobDuration(), func() {
+		process.world.recordEvent("validator %d runs a job", process.index)
+		if completion := work(); completion != nil {
+			// A block is executed in the completion of its sync, and need not write anything itself.
+			hasWritten := process.hasWritten
+			process.postEvent(process.drawJobDuration(), func() {
+				process.hasWritten = hasWritten
+				completion()
+			})
+		}
+	})
+}
+
+func (process *process) drawJobDuration() time.Duration {
+	world := process.world
+	if fault := process.findFault(FaultSlowJobs); fault != nil && world.random.Float64() < fault.Rate {
+		return drawDuration(world.random, 10*time.Millisecond, maxFaultDelay)
+	}
+	return drawDuration(world.random, 10*time.Microsecond, world.schedule.MaxJobDuration/2)
+}
+
+// Send implements host.Host.
+func (process *process) Send(to identity.PublicKey, message wire.Message) {
+	process.outbox = append(process.outbox, outgoingMessage{to, message})
+}
+
+// ReadRandom implements host.Host.
+func (process *process) ReadRandom(buffer []byte) {
+	_, _ = randomReader{process.world.random}.Read(buffer) // It never fails.
+}

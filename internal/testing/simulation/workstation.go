@@ -1,0 +1,255 @@
+package simulation
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// pinnedTimeout bounds the calls of a workstation that stays with its own gateway.
+	pinnedTimeout = 30 * time.Second
+	// maxTrainingTime is well below the submit timeout, so that a live workstation is on time.
+	maxTrainingTime = time.Second
+)
+
+// workstation takes part in every round. It uses package submission as the public client does.
+type workstation struct {
+	client
+	id           int
+	name         string
+	sampleCount  uint32
+	secretRandom *rand.Rand
+	// previous is the last participation, whose requests a replay repeats.
+	previous *participation
+	// isAlwaysLive holds for one workstation, because no timer starts before the first check-in.
+	isAlwaysLive, isDone bool
+}
+
+// participation is one workstation's state in one round.
+type participation struct {
+	*workstation
+	round            uint64
+	domain           wire.Domain
+	fault            workstationFault
+	session          *submission.Session
+	checkIn          protocol.Request
+	update           *submission.Update
+	countersignature *protocol.Countersignature
+	// draftCount counts the commitments that a staggering workstation has received.
+	draftCount int
+	// receipt is the verified log entry of the contribution, or empty.
+	receipt string
+}
+
+// isPinned reports whether the workstation is promised a credit: no timed fault or change, and a correct gateway.
+func (workstation *workstation) isPinned() bool {
+	schedule := workstation.home.world.schedule
+	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 && workstation.home.hospital.isCorrect() &&
+		workstation.home.hospital.RestartInterval == 0
+}
+
+// isRevoked reports whether the workstation's hospital has been removed.
+func (workstation *workstation) isRevoked() bool {
+	world := workstation.home.world
+	return slices.Contains(world.schedule.Changes[:len(world.history.committees)-1],
+		Change{governance.RemoveHospital, workstation.home.index, -1})
+}
+
+func (workstation *workstation) runRounds(actor *actor) {
+	workstation.trust = actor.newTrust()
+	for round := uint64(1); round <= actor.history.getLastRound(); round++ {
+		response := workstation.requestWithFailover(actor,
+			protocol.Request{Operation: protocol.GetOpening, Round: round})
+		if response.Refusal != nil && workstation.isRevoked() {
+			break
+		}
+		opening, err := workstation.trust.VerifyOpening(response, round)
+		requireNoError(err, "verify an opening")
+		if opening.Domain.Round > round && workstation.isPinned() && workstation.previous.isLive() {
+			actor.fail("%s misses round %d", workstation.name, round)
+		}
+		if round = opening.Domain.Round; round <= actor.history.getLastRound() {
+			current := &participation{
+				workstation: workstation,
+				round:       round,
+				domain:      opening.Domain,
+				fault:       workstation.drawFault(actor.world),
+			}
+			current.takePart(actor, opening, response.Enrollment)
+			workstation.previous = current
+		}
+	}
+	if workstation.home.hospital.IsFirewalled {
+		// The last round comes first: once it has ended, no later epoch can outdate an answer.
+		for round := actor.history.getLastRound(); round > 0; round-- {
+			workstation.settleRound(actor, round)
+		}
+	}
+	workstation.isDone = true
+}
+
+// runWithFailover repeats exchange, on the own validator and then on others, until its result is final.
+// It returns nil if exchange does, which is a dropout.
+func (workstation *workstation) runWithFailover(
+	actor *actor, exchange func(*connection) *protocol.Response,
+) *protocol.Response {
+	timeout := drawElement(actor.random, time.Second, 3*time.Second)
+	for attempt := 0; ; attempt++ {
+		target := workstation.home
+		if workstation.isPinned() {
+			timeout = pinnedTimeout
+		} else if attempt%3 > 0 && !workstation.home.hospital.IsFirewalled {
+			target = drawElement(actor.random, actor.validators...)
+		}
+		if opened := actor.connect(&workstation.client, target, timeout); opened != nil {
+			response := exchange(opened)
+			// A client that vanishes or stalls leaves its connection open.
+			if response != nil && response.Refusal == nil || actor.random.IntN(2) == 0 {
+				opened.close()
+			}
+			if response == nil || response.Refusal == nil || response.Refusal.Code != protocol.RefusalUnavailable {
+				return response
+			}
+			timeout = min(timeout+time.Second/2, 10*time.Second)
+		}
+		actor.sleep(min(time.Duration(attempt+1)*50*time.Millisecond, 500*time.Millisecond))
+	}
+}
+
+func (workstation *workstation) requestWithFailover(actor *actor, request protocol.Request) *protocol.Response {
+	return workstation.runWithFailover(actor, func(opened *connection) *protocol.Response {
+		return opened.call(request, nil)
+	})
+}
+
+func (current *participation) takePart(actor *actor, opening *submission.Opening, enrollment *protocol.Enrollment) {
+	actor.count("workstation rounds: " + string(current.fault))
+	if current.fault == workstationAbsent {
+		return
+	}
+	current.session, current.checkIn = current.makeCheckIn(opening, enrollment)
+	current.misbehaveAtCheckIn(actor, opening, enrollment)
+	response := current.requestWithFailover(actor, current.checkIn)
+	if current.fault == workstationDropsAfterCheckIn {
+		return
+	}
+	if response.Refusal == nil {
+		response = current.requestWithFailover(actor,
+			protocol.Request{Operation: protocol.GetRoster, Round: current.round})
+	}
+	if response.Refusal == nil && current.maskUpdate(actor, response) {
+		actor.sleep(drawDuration(actor.random, time.Millisecond, maxTrainingTime))
+		current.misbehaveAtUpload(actor)
+		response = current.submitUpdate(actor)
+	}
+	// A round that aborts at its roster credits nobody.
+	if round := actor.history.rounds[current.round-1]; current.isPinned() && current.isLive() &&
+		current.receipt == "" &&
+		(response.Refusal == nil || response.Refusal.Code != protocol.RefusalAborted || len(round.credits) > 0) {
+		actor.fail("the live %s of the correct %s has no receipt in round %d: %v",
+			current.name, current.home.name, current.round, response.Refusal)
+	}
+	if current.fault == workstationReplays && current.receipt != "" {
+		actor.startActor(current.submitAgain)
+	}
+}
+
+func (workstation *workstation) makeCheckIn(
+	opening *submission.Opening, enrollment *protocol.Enrollment,
+) (*submission.Session, protocol.Request) {
+	session, err := submission.NewSession(workstation.trust, workstation.key, opening, *enrollment)
+	requireNoError(err, "open a session")
+	request, err := session.MakeCheckIn(randomReader{workstation.secretRandom}, workstation.sampleCount)
+	requireNoError(err, "make a check-in")
+	return session, request
+}
+
+// maskUpdate verifies the roster in response and masks a random update. It reports whether the check-in is listed.
+func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
+	_, weight, err := current.session.VerifyRoster(response)
+	if errors.Is(err, submission.ErrNotOnRoster) && current.fault == workstationChecksInTwice {
+		return false
+	}
+	requireNoError(err, "verify a roster")
+	values, limit := make([]int32, actor.schedule.ParameterCount), weight.GetEncodedLimit()
+	for index := range values {
+		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
+	}
+	current.update, err = current.session.Mask(slices.Clone(values), nil)
+	requireNoError(err, "mask an update")
+	actor.history.updates[current.update.GetDigest()] = plainUpdate{
+		current.workstation, current.round, values, current.update.GetVector(),
+	}
+	return true
+}
+
+// submitUpdate uploads and countersigns until it has a receipt or a final refusal.
+func (current *participation) submitUpdate(actor *actor) *protocol.Response {
+	response := current.runWithFailover(actor, current.uploadUpdate)
+	if response == nil || response.Refusal != nil {
+		if response != nil && current.receipt != "" && response.Refusal.Code == protocol.RefusalInvalid &&
+			!current.isRevoked() {
+			actor.fail("%s repeats its credited update of round %d and gets: %v",
+				current.name, current.round, response.Refusal)
+		}
+		return response
+	}
+	_, err := current.trust.VerifyReceipt(response, current.round, current.key.GetPublicKey())
+	requireNoError(err, "verify a receipt")
+	actor.requireLogged(response.Proof)
+	if current.receipt != "" && current.receipt != response.Proof.Entry {
+		actor.fail("%s has two different receipts for round %d", current.name, current.round)
+	}
+	actor.count("receipts")
+	current.receipt = response.Proof.Entry
+	return response
+}
+
+// requireLogged requires that the entry of proof is in the history, and so in every later log and in its round's sum.
+func (world *world) requireLogged(proof *auditlog.Proof) {
+	index, _, err := proof.VerifyInclusion()
+	requireNoError(err, "verify an inclusion proof")
+	if index >= int64(len(world.history.entries)) || string(world.history.entries[index]) != proof.Entry {
+		world.fail("the receipt %s is not at index %d of the log", proof.Entry, index)
+	}
+}
+
+func (current *participation) uploadUpdate(opened *connection) *protocol.Response {
+	response := opened.call(protocol.Request{Operation: protocol.BeginUpload, Round: current.round}, nil)
+	if response.Refusal != nil || response.Proof != nil {
+		return response
+	}
+	request, body := protocol.Request{Operation: protocol.FinishUpload, Round: current.round}, current.encodeUpdate()
+	if current.fault == workstationDropsInUpload {
+		opened.send(request, body[:len(body)-1], func(*protocol.Response) {})
+		return nil
+	}
+	for response = opened.call(request, body); response.Commitment != nil; response = opened.call(request, nil) {
+		var err error
+		request, err = current.update.Countersign(response.Commitment)
+		requireNoError(err, "countersign a batch")
+		current.countersignature = request.Countersignature
+		switch current.fault {
+		case workstationDropsBeforeCountersign:
+			return nil
+		case workstationDropsAfterCountersign:
+			opened.send(request, nil, func(*protocol.Response) {})
+			return nil
+		case workstationStaggers:
+			if !current.staggerCountersignature(opened.actor) {
+				return nil
+			}
+		case workstationSignsWrongFingerprint:
+			current.forgeFingerprint(&request)
+		}
+	}
+	return response
+}

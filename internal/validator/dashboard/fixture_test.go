@@ -1,0 +1,156 @@
+package dashboard
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/store"
+)
+
+// markupName is the name of hospital 1.
+const markupName = `<img src=x onerror="document.title='markup'">&amp;`
+
+var startTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// testLedger stands in for a validator, with a real log. Hospital N has one workstation, "workstation-N".
+type testLedger struct {
+	server *httptest.Server
+
+	mutex    sync.Mutex
+	status   protocol.Status
+	members  membership.Membership
+	log      *logstore.Log
+	frontier auditlog.Frontier
+}
+
+func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
+	ledger := &testLedger{log: logstore.New(store.NewMemory())}
+	ledger.status = protocol.Status{
+		Hospital: "hospital-0",
+		IsReady:  true,
+		Epoch:    1,
+		Quorum:   identity.GetQuorum(hospitalCount),
+		Phase:    protocol.PhaseCheckIn,
+	}
+	for index := range hospitalCount {
+		name := fmt.Sprint("hospital-", index)
+		if index == 1 {
+			name = markupName
+		}
+		ledger.members.Hospitals = append(ledger.members.Hospitals, membership.Hospital{Name: name})
+		ledger.members.Workstations = append(ledger.members.Workstations,
+			membership.Workstation{Name: fmt.Sprint("workstation-", index), Hospital: name})
+		ledger.status.Peers = append(ledger.status.Peers, protocol.PeerHealth{Hospital: name, IsConnected: true})
+	}
+	ledger.openRound()
+	ledger.server = httptest.NewServer(NewHandler(Config{
+		Address:        "validator.example:7480",
+		ConsortiumName: markupName,
+		DataDirectory:  t.TempDir(),
+		Inspect:        ledger.inspect,
+	}))
+	t.Cleanup(ledger.server.Close)
+	return ledger
+}
+
+func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	status := ledger.status
+	status.Peers = append([]protocol.PeerHealth{}, status.Peers...)
+	status.Rounds = append([]protocol.RoundStatistics{}, status.Rounds...)
+	checkpoint := auditlog.Head{
+		Epoch: 1, Size: ledger.frontier.Size, Root: ledger.frontier.GetRoot(),
+	}.FormatCheckpoint(&identity.Committee{}, nil)
+	visit(&node.Inspection{Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint})
+}
+
+func (ledger *testLedger) appendEntries(entries ...any) {
+	var lines [][]byte
+	start := ledger.frontier.Clone()
+	for _, entry := range entries {
+		lines = append(lines, auditlog.FormatEntry(entry))
+		ledger.frontier.Append(lines[len(lines)-1])
+	}
+	ledger.log.Append(start, lines)
+}
+
+func (ledger *testLedger) newHeader(entryType string) auditlog.Header {
+	return auditlog.Header{Type: entryType, Round: ledger.status.Round}
+}
+
+func (ledger *testLedger) openRound() {
+	status := &ledger.status
+	status.Time = startTime.Add(time.Duration(status.Round) * 10 * time.Minute)
+	status.Round++
+	status.Rounds = append(status.Rounds, protocol.RoundStatistics{
+		Round: status.Round, OpenedAt: status.Time, EligibleCount: len(status.Peers),
+	})
+	for index := range status.Peers {
+		status.Peers[index].Round = status.Round
+	}
+	ledger.appendEntries(auditlog.RoundOpen{Header: ledger.newHeader(auditlog.TypeRoundOpen)})
+}
+
+// endRound credits the workstations at indexes. Its phases take 60, 530 and 10 seconds.
+func (ledger *testLedger) endRound(outcome string, indexes ...int) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	round := &ledger.status.Rounds[len(ledger.status.Rounds)-1]
+	round.RosterAt, round.ClosedAt, round.EndedAt = round.OpenedAt.Add(time.Minute),
+		round.OpenedAt.Add(590*time.Second), round.OpenedAt.Add(10*time.Minute)
+	round.CheckInDueAt, round.Outcome = round.RosterAt, outcome
+	var entries []any
+	for _, index := range indexes {
+		workstation := ledger.members.Workstations[index]
+		entries = append(entries, auditlog.Contribution{
+			Header:      ledger.newHeader(auditlog.TypeContribution),
+			Workstation: workstation.Name,
+			Hospital:    workstation.Hospital,
+			SampleCount: 1250,
+		})
+	}
+	ledger.appendEntries(append(entries, auditlog.RoundResult{
+		Header: ledger.newHeader(auditlog.TypeRoundResult), Outcome: outcome, Time: round.ClosedAt,
+		ContributionCount: len(indexes), DropoutCount: max(0, len(ledger.status.Peers)-len(indexes)),
+	})...)
+	ledger.openRound()
+}
+
+func (ledger *testLedger) changeStatus(change func(*protocol.Status)) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	change(&ledger.status)
+}
+
+// sendRequest uses the server's address as the Host header if host is empty.
+func (ledger *testLedger) sendRequest(t *testing.T, method, host, path string) (statusCode int, body string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, ledger.server.URL+path, nil)
+	requireSuccess(t, err)
+	request.Host = host
+	response, err := ledger.server.Client().Do(request)
+	requireSuccess(t, err)
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(response.Body)
+	requireSuccess(t, err)
+	return response.StatusCode, string(content)
+}

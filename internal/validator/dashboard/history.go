@@ -1,0 +1,116 @@
+package dashboard
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/logstore"
+)
+
+const (
+	// historyRoundCount is the number of ended rounds that credits cover: one day of 10-minute rounds.
+	historyRoundCount = 144
+	// maxEntriesPerRequest bounds the work of a request that finds the cache empty. Later requests extend the period.
+	maxEntriesPerRequest = 100_000
+)
+
+// roundResult is the part of a round_result entry that the page shows.
+type roundResult struct {
+	Round             uint64    `json:"round"`
+	Outcome           string    `json:"outcome"`
+	ContributionCount int       `json:"contribution_count"`
+	DropoutCount      int       `json:"dropout_count"`
+	AbortReason       string    `json:"abort_reason,omitempty"`
+	Time              time.Time `json:"time"`
+}
+
+// hospitalCredit counts a hospital's contributions by the outcome of their rounds.
+type hospitalCredit struct {
+	Hospital       string `json:"hospital"`
+	PublishedCount int    `json:"published_contributions"`
+	AbortedCount   int    `json:"aborted_contributions"`
+	FailedCount    int    `json:"failed_contributions"`
+}
+
+type roundSummary struct {
+	result           roundResult
+	countsByHospital map[string]int
+}
+
+// history caches the summaries of the latest ended rounds, which never change. The zero value is empty.
+type history struct {
+	mutex     sync.Mutex
+	summaries map[uint64]*roundSummary
+}
+
+// summarize returns the latest consecutive ended rounds, oldest first, and the credits in them: first those of the
+// members in index order, then those of former members.
+func (history *history) summarize(inspection *node.Inspection) ([]roundResult, []hospitalCredit) {
+	results, credits, indexes := []roundResult{}, []hospitalCredit{}, map[string]int{}
+	getCredit := func(hospital string) *hospitalCredit {
+		if _, isListed := indexes[hospital]; !isListed {
+			indexes[hospital], credits = len(credits), append(credits, hospitalCredit{Hospital: hospital})
+		}
+		return &credits[indexes[hospital]]
+	}
+	for _, hospital := range inspection.Membership.Hospitals {
+		getCredit(hospital.Name)
+	}
+	for _, summary := range slices.Backward(history.loadSummaries(inspection.Log, inspection.Status.Round-1)) {
+		results = append(results, summary.result)
+		for _, hospital := range slices.Sorted(maps.Keys(summary.countsByHospital)) {
+			credit := getCredit(hospital)
+			switch summary.result.Outcome {
+			case auditlog.OutcomePublished:
+				credit.PublishedCount += summary.countsByHospital[hospital]
+			case auditlog.OutcomeFailed:
+				credit.FailedCount += summary.countsByHospital[hospital]
+			default:
+				credit.AbortedCount += summary.countsByHospital[hospital]
+			}
+		}
+	}
+	return results, credits
+}
+
+// loadSummaries returns the summaries from lastRound backwards, up to a gap in the log or either limit.
+func (history *history) loadSummaries(log *logstore.Log, lastRound uint64) (summaries []*roundSummary) {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	retained, readCount := map[uint64]*roundSummary{}, 0
+	for round := lastRound; round > 0 && len(summaries) < historyRoundCount; round-- {
+		summary := history.summaries[round]
+		if summary == nil && readCount < maxEntriesPerRequest {
+			_, entries := log.ListRound(round)
+			summary, readCount = summarizeRound(entries), readCount+len(entries)
+		}
+		if summary == nil {
+			break
+		}
+		retained[round], summaries = summary, append(summaries, summary)
+	}
+	history.summaries = retained
+	return summaries
+}
+
+// summarizeRound returns nil unless entries is valid JSON up to the round's result.
+func summarizeRound(entries [][]byte) *roundSummary {
+	summary := &roundSummary{countsByHospital: map[string]int{}}
+	for _, entry := range entries {
+		var fields struct{ Type, Hospital string }
+		if json.Unmarshal(entry, &fields) != nil {
+			return nil
+		}
+		if fields.Type == auditlog.TypeContribution {
+			summary.countsByHospital[fields.Hospital]++
+		} else if fields.Type == auditlog.TypeRoundResult && json.Unmarshal(entry, &summary.result) == nil {
+			return summary
+		}
+	}
+	return nil
+}

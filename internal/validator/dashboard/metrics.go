@@ -1,0 +1,163 @@
+package dashboard
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// getProcessRegistry returns the standard go_ and process_ metrics.
+var getProcessRegistry = sync.OnceValue(func() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+})
+
+// serveMetrics computes every value from one inspection, so the values agree and the validator updates no counter.
+func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) {
+	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(collector{inspection, handler.DataDirectory})
+		return promhttp.HandlerFor(prometheus.Gatherers{getProcessRegistry(), registry},
+			promhttp.HandlerOpts{DisableCompression: true})
+	})
+}
+
+type collector struct {
+	inspection    *node.Inspection
+	dataDirectory string
+}
+
+// Describe implements prometheus.Collector. It describes nothing, because the series depend on the committee.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (collector collector) Collect(metrics chan<- prometheus.Metric) {
+	sink := metricSink(metrics)
+	sink.addLedgerMetrics(collector.inspection.Status)
+	sink.addRoundMetrics(collector.inspection)
+	sink.addLastRoundMetrics(collector.inspection.Status.Rounds)
+	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
+		float64(collector.inspection.Log.CountMissing()))
+	if availableBytes, totalBytes, err := store.MeasureSpace(collector.dataDirectory); err == nil {
+		sink.addGauge("disk_available_bytes", "Free space of the data directory's file system.",
+			float64(availableBytes))
+		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(totalBytes))
+	}
+}
+
+type metricSink chan<- prometheus.Metric
+
+func (sink metricSink) addMetric(
+	valueType prometheus.ValueType, name, help string, value float64, labels prometheus.Labels,
+) {
+	sink <- prometheus.MustNewConstMetric(prometheus.NewDesc("fedledger_"+name, help, nil, labels), valueType, value)
+}
+
+func (sink metricSink) addGauge(name, help string, value float64) {
+	sink.addMetric(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (sink metricSink) addLabeledGauge(name, help, labelName, labelValue string, value float64) {
+	sink.addMetric(prometheus.GaugeValue, name, help, value, prometheus.Labels{labelName: labelValue})
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+func (sink metricSink) addLedgerMetrics(status *protocol.Status) {
+	sink.addGauge("ready", "1 if the validator has caught up and a quorum is connected.",
+		convertBool(CheckReadiness(status) == nil))
+	sink.addGauge("history_conflict", "1 if the validator has halted because the ledger has two certified histories.",
+		convertBool(status.Conflict != ""))
+	sink.addGauge("committee_validators", "Validators of the current epoch.", float64(len(status.Peers)))
+	sink.addGauge("quorum_validators", "Validators that finality needs.", float64(status.Quorum))
+	sink.addGauge("connected_validators", "Validators with a recent heartbeat, this one included.",
+		float64(countConnected(status)))
+	for _, peer := range status.Peers {
+		sink.addLabeledGauge("peer_connected", "1 if the hospital's validator has a recent heartbeat.",
+			"hospital", peer.Hospital, convertBool(peer.IsConnected))
+		sink.addLabeledGauge("peer_round", "The round in the last heartbeat of the hospital's validator.",
+			"hospital", peer.Hospital, float64(peer.Round))
+		if peer.ProtocolVersion != 0 {
+			sink.addLabeledGauge("peer_protocol_version", "The protocol version of the hospital's validator.",
+				"hospital", peer.Hospital, float64(peer.ProtocolVersion))
+		}
+	}
+	sink.addGauge("protocol_version", "The protocol version of this validator.", wire.Version)
+	sink.addGauge("epoch", "Number of the current validator set.", float64(status.Epoch))
+	sink.addGauge("view", "Current consensus view.", float64(status.View))
+	sink.addGauge("height", "Height of the last executed block.", float64(status.Height))
+	sink.addGauge("log_entries", "Finalized entries of the audit log.", float64(status.LogSize))
+	sink.addGauge("certified_log_entries", "Entries under the latest checkpoint.", float64(status.CheckpointSize))
+	sink.addMetric(prometheus.CounterValue, "egress_bytes_total", "Bytes sent to other validators.",
+		float64(status.EgressBytes), nil)
+}
+
+func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
+	status, settings := inspection.Status, inspection.Membership.Settings
+	round := status.Rounds[len(status.Rounds)-1]
+	sink.addGauge("round", "Number of the round in progress.", float64(status.Round))
+	sink.addGauge("paused", "1 if the consortium has paused training.", convertBool(inspection.Membership.IsPaused))
+	for phase := protocol.PhaseCheckIn; phase <= protocol.PhaseRecovery; phase++ {
+		sink.addLabeledGauge("round_phase", "1 for the phase of the round in progress.", "phase", phase.String(),
+			convertBool(phase == status.Phase))
+	}
+	sink.addGauge("round_age_seconds", "Time since this process saw the round open.",
+		status.Time.Sub(round.OpenedAt).Seconds())
+	sink.addGauge("round_schedule_seconds", "Sum of round_period, both timeouts and both grace periods.",
+		time.Duration(settings.RoundPeriod+settings.CheckInTimeout+settings.SubmitTimeout+
+			2*settings.GracePeriod).Seconds())
+	for state, count := range map[string]int{
+		"eligible": round.EligibleCount, "checked_in": round.RosterCount, "credited": round.CreditedCount,
+	} {
+		sink.addLabeledGauge("round_workstations", "Workstations in the round in progress.", "state", state,
+			float64(count))
+	}
+}
+
+// addLastRoundMetrics adds nothing before this process has executed the end of a round.
+func (sink metricSink) addLastRoundMetrics(rounds []protocol.RoundStatistics) {
+	if len(rounds) < 2 || rounds[len(rounds)-2].Outcome == "" {
+		return
+	}
+	last := rounds[len(rounds)-2]
+	sink.addGauge("last_round_published", "1 if the last round was published, 0 if it aborted or failed.",
+		convertBool(last.Outcome == auditlog.OutcomePublished))
+	sink.addGauge("last_round_failed", "1 if the last round could not finish, otherwise 0.",
+		convertBool(last.Outcome == auditlog.OutcomeFailed))
+	sink.addGauge("last_round_eligible_workstations", "Workstations that could take part in the last round.",
+		float64(last.EligibleCount))
+	sink.addGauge("last_round_credited_workstations", "Workstations credited in the last round.",
+		float64(last.CreditedCount))
+	sink.addGauge("last_round_dropouts", "Workstations that checked in for the last round and were not credited.",
+		float64(last.RosterCount-last.CreditedCount))
+	sink.addGauge("last_round_view_changes", "Views of the last round that ended by timeout.",
+		float64(last.ViewChangeCount))
+	if timings := listTimings(rounds); len(timings) > 0 && timings[len(timings)-1].Round == last.Round {
+		timing := timings[len(timings)-1]
+		for phase, seconds := range map[protocol.Phase]float64{
+			protocol.PhaseCheckIn:  timing.CheckInSeconds,
+			protocol.PhaseSubmit:   timing.SubmitSeconds,
+			protocol.PhaseRecovery: timing.RecoverySeconds,
+		} {
+			sink.addLabeledGauge("last_round_phase_seconds", "Wall time of each phase of the last round.",
+				"phase", phase.String(), seconds)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package dashboard
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// state is the body of /api/state.
+type state struct {
+	Consortium string           `json:"consortium"`
+	Status     *protocol.Status `json:"status"`
+	// UnreadyReason is empty while the validator is ready.
+	UnreadyReason string        `json:"unready_reason"`
+	IsPaused      bool          `json:"paused"`
+	Deadline      time.Time     `json:"deadline,omitzero"`
+	Timings       []roundTiming `json:"timings"`
+	// Results lists, oldest first, the consecutive ended rounds that Credits covers.
+	Results []roundResult    `json:"results"`
+	Credits []hospitalCredit `json:"credits"`
+}
+
+// roundTiming holds the wall time of each phase of an ended round, waits for deadlines included.
+type roundTiming struct {
+	Round           uint64  `json:"round"`
+	CheckInSeconds  float64 `json:"check_in_s"`
+	SubmitSeconds   float64 `json:"submit_s"`
+	RecoverySeconds float64 `json:"recovery_s"`
+}
+
+func (handler *handler) serveState(writer http.ResponseWriter, request *http.Request) {
+	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
+		status := inspection.Status
+		body := state{
+			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.Membership.IsPaused,
+			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds),
+		}
+		if err := CheckReadiness(status); err != nil {
+			body.UnreadyReason = err.Error()
+		}
+		body.Results, body.Credits = handler.history.summarize(inspection)
+		return newJSONResponse(body)
+	})
+}
+
+func countConnected(status *protocol.Status) (count int) {
+	for _, peer := range status.Peers {
+		if peer.IsConnected {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckReadiness returns why the validator with status cannot get a contribution finalized now, or nil.
+func CheckReadiness(status *protocol.Status) error {
+	switch count := countConnected(status); {
+	case status.Conflict != "":
+		return fmt.Errorf("the ledger has two certified histories, so the validator has halted: %s", status.Conflict)
+	case status.Hospital == "":
+		return fmt.Errorf("the validator's key is not in the committee of epoch %d", status.Epoch)
+	case count < status.Quorum:
+		return fmt.Errorf("%d of %d validators are connected, expected at least %d",
+			count, len(status.Peers), status.Quorum)
+	case status.HasLostLedger:
+		return errors.New("the data directory holds no ledger, and no peer has supplied it yet")
+	case !status.IsReady:
+		return errors.New("the validator is catching up")
+	}
+	return nil
+}
+
+// listTimings returns the ended rounds that this process followed from their opening. The local times of a round
+// that it replayed, or joined midway, are not durations of that round.
+func listTimings(rounds []protocol.RoundStatistics) []roundTiming {
+	timings, followedRound := []roundTiming{}, uint64(0)
+	for _, round := range rounds {
+		// Only a validator that has caught up records these events.
+		if round.CheckInDueAt.IsZero() && round.SubmitDueAt.IsZero() && round.RecoveredAt.IsZero() {
+			continue
+		}
+		if round.Round == followedRound+1 && !round.EndedAt.IsZero() {
+			rosterAt := round.RosterAt
+			if rosterAt.IsZero() {
+				rosterAt = round.ClosedAt
+			}
+			timings = append(timings, roundTiming{
+				Round:           round.Round,
+				CheckInSeconds:  rosterAt.Sub(round.OpenedAt).Seconds(),
+				SubmitSeconds:   round.ClosedAt.Sub(rosterAt).Seconds(),
+				RecoverySeconds: round.EndedAt.Sub(round.ClosedAt).Seconds(),
+			})
+		}
+		followedRound = round.Round
+	}
+	return timings
+}

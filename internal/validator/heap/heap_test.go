@@ -1,0 +1,94 @@
+package heap
+
+import (
+	"math"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
+
+const childVariable = "FEDLEDGER_HEAP_TEST_CHILD"
+
+// runInChild repeats the calling test in a new process and runs check there, because Manage cannot be undone.
+func runInChild(t *testing.T, environment []string, check func()) {
+	if os.Getenv(childVariable) != "" {
+		check()
+		return
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	command.Env = append(append(os.Environ(), childVariable+"=1", "GOGC=", "GOMEMLIMIT="), environment...)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
+func readMetric(name string) int64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
+}
+
+// waitForLimit collects garbage until the memory limit is sizeBytes plus the slack and the runtime's own memory.
+func waitForLimit(t *testing.T, sizeBytes int64) {
+	t.Helper()
+	const maxOverheadBytes = 32 << 20
+	for deadline := time.Now().Add(20 * time.Second); ; runtime.GC() {
+		actual, expected := debug.SetMemoryLimit(-1), sizeBytes+slackBytes
+		if actual >= expected && actual <= expected+maxOverheadBytes {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the memory limit is %d bytes, expected %d to %d", actual, expected, expected+maxOverheadBytes)
+		}
+	}
+}
+
+func TestLimitFollowsTheLiveHeap(t *testing.T) {
+	runInChild(t, nil, func() {
+		Manage()
+		waitForLimit(t, 0)
+		live := make([]byte, 2*slackBytes) // It exceeds the limit, which is soft.
+		waitForLimit(t, int64(len(live)+len(live)/garbageDivisor))
+		runtime.KeepAlive(live)
+		waitForLimit(t, 0)
+	})
+}
+
+func TestReserveIsReusedWithoutCollections(t *testing.T) {
+	runInChild(t, nil, func() {
+		const sizeBytes, bufferCount = 256 << 20, 16
+		Manage()
+		Reserve(sizeBytes)
+		if freeBytes := readMetric("/memory/classes/heap/free:bytes"); freeBytes < sizeBytes {
+			t.Errorf("the heap retains %d free bytes, expected at least %d", freeBytes, sizeBytes)
+		}
+		cycleCount, buffers := readMetric("/gc/cycles/total:gc-cycles"), make([][]byte, bufferCount)
+		for index := range buffers {
+			buffers[index] = make([]byte, sizeBytes/bufferCount)
+		}
+		if actual := readMetric("/gc/cycles/total:gc-cycles"); actual != cycleCount {
+			t.Errorf("filling the reserve took %d collections, expected 0", actual-cycleCount)
+		}
+		runtime.KeepAlive(buffers)
+		waitForLimit(t, sizeBytes)
+	})
+}
+
+func TestEnvironmentTurnsManagementOff(t *testing.T) {
+	for variable, expectedLimit := range map[string]int64{"GOGC=100": math.MaxInt64, "GOMEMLIMIT=1GiB": 1 << 30} {
+		t.Run(variable, func(t *testing.T) {
+			runInChild(t, []string{variable}, func() {
+				Manage()
+				Reserve(1 << 20)
+				if limit, percent := debug.SetMemoryLimit(-1),
+					debug.SetGCPercent(100); limit != expectedLimit || percent != 100 {
+					t.Errorf("the limit is %d and GOGC is %d, expected %d and 100", limit, percent, expectedLimit)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,143 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// longWaitOperations may wait for most of a round. Every workstation has one pending, so they set the idle cost.
+var longWaitOperations = []protocol.Operation{
+	protocol.GetOpening, protocol.GetRoster, protocol.GetResult, protocol.GetStatus,
+}
+
+// exchange is one request. Its goroutine is the connection's only writer until done is closed.
+type exchange struct {
+	operation protocol.Operation
+	replies   chan reply
+	done      chan struct{}
+	// ctx ends with the exchange, which frees the memory of its response.
+	ctx context.Context
+	// hasMemory belongs to the event loop.
+	hasMemory bool
+	// charge takes the price of the response from the client's budget.
+	charge func(time.Duration)
+	// upload is set before done is closed.
+	upload Upload
+}
+
+type reply struct {
+	response *protocol.Response
+	// header is set if response was already encoded.
+	header []byte
+	upload Upload
+}
+
+func (client *client) startExchange(ctx context.Context, operation protocol.Operation) *exchange {
+	ctx, end := context.WithCancel(ctx)
+	started := &exchange{ctx: ctx, operation: operation, replies: make(chan reply, 1), done: make(chan struct{})}
+	go func() {
+		defer close(started.done)
+		defer end()
+		if client.respond(ctx, started) != nil {
+			client.connection.Close()
+		}
+	}()
+	return started
+}
+
+// waitForResponse returns once the response was written or the connection has failed, with the accepted upload.
+func (exchange *exchange) waitForResponse() Upload {
+	if exchange == nil {
+		return nil
+	}
+	<-exchange.done
+	return exchange.upload
+}
+
+// reserveMemory implements protocol.MemoryReserver. The memory stays reserved until the response is written.
+func (client *client) reserveMemory(size protocol.ResponseSize, build func()) {
+	exchange := client.handled
+	if exchange.hasMemory {
+		build()
+		return
+	}
+	exchange.hasMemory = true
+	go func() {
+		release, err := client.connection.Budget.ReserveMemory(exchange.ctx, size.Bytes, size.IsBulk)
+		if err == nil {
+			context.AfterFunc(exchange.ctx, release)
+			client.post(build)
+		}
+	}()
+}
+
+// handleReply runs on the event loop.
+func (client *client) handleReply(exchange *exchange, response *protocol.Response) {
+	result := reply{response: response}
+	if (exchange.operation == protocol.BeginUpload || exchange.operation == protocol.BeginModelUpload) &&
+		response.Refusal == nil {
+		result.upload = client.session.GetUpload()
+	}
+	if response.Status != nil {
+		// A status may share slices with live state, so it is encoded here.
+		completed, status := *response, *response.Status
+		completed.Status, status.EgressBytes = &status, client.server.GetEgressBytes()
+		result.header = wire.Encode(&completed)
+	}
+	select {
+	case exchange.replies <- result:
+	default:
+		panic("server: a session replied twice to one request")
+	}
+}
+
+// respond writes heartbeats until the reply comes, and then the reply.
+func (client *client) respond(ctx context.Context, exchange *exchange) error {
+	timeouts, startedAt := client.server.Timeouts, time.Now()
+	timer := time.NewTimer(protocol.HeartbeatInterval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case result := <-exchange.replies:
+			response := result.response
+			if result.header == nil {
+				result.header = wire.Encode(response)
+			}
+			headerBytes := len(result.header) + response.ScannedBytes
+			exchange.charge(client.connection.Budget.PriceResponse(headerBytes, len(response.Body)))
+			// A client that reads a byte now and then could otherwise keep the model of each round in memory.
+			client.closeTimer.Reset(timeouts.computeTransferTimeout(len(result.header) + len(response.Body)))
+			err := client.writeResponse(result.header, response.Body)
+			if exchange.upload = result.upload; result.upload != nil {
+				client.closeTimer.Reset(timeouts.UploadStall)
+			} else {
+				client.closeTimer.Reset(timeouts.Idle)
+			}
+			return err
+		case now := <-timer.C:
+			delay := min(client.server.TimeoutFactor.Scale(protocol.HeartbeatInterval), transport.MaxHeartbeatDelay)
+			if now.Sub(startedAt) >= timeouts.SlowHeartbeatAfter &&
+				slices.Contains(longWaitOperations, exchange.operation) {
+				delay = transport.MaxHeartbeatDelay
+			}
+			if err := client.connection.Writer.SendHeartbeat(transport.Heartbeat{NextDelay: delay}); err != nil {
+				return err
+			}
+			// With a common phase, the heartbeats of all connections cost one wake-up of the process.
+			timer.Reset(delay - time.Duration(time.Now().UnixNano())%delay)
+		}
+	}
+}
+
+func (client *client) writeResponse(header, body []byte) error {
+	writer := client.connection.Writer
+	return errors.Join(writer.WriteMessage(wire.Message{Header: header, Body: body}), writer.Flush())
+}

@@ -1,0 +1,307 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	uploadSizeBytes = 300_000
+	testEgressBytes = 42
+)
+
+// testSession accepts uploads and echoes them, answers GetStatus, and hands the reply of other requests to the test.
+type testSession struct {
+	upload  testUpload
+	pending chan func(*protocol.Response)
+	closed  chan struct{}
+	reserve protocol.MemoryReserver
+	// budgets gets the budget of the connection.
+	budgets chan *budget.Client
+}
+
+type testUpload struct{ bytes.Buffer }
+
+func (*testUpload) GetSizeBytes() int { return uploadSizeBytes }
+
+func (session *testSession) GetUpload() Upload { return &session.upload }
+func (session *testSession) Close()            { close(session.closed) }
+
+func (session *testSession) HandleRequest(request *protocol.Request, reply func(*protocol.Response)) {
+	switch request.Operation {
+	case protocol.BeginUpload, protocol.FinishUpload:
+		reply(&protocol.Response{Body: session.upload.Bytes()})
+	case protocol.GetStatus:
+		reply(&protocol.Response{Status: &protocol.Status{Round: request.Round}})
+	case protocol.GetEntries:
+		session.reserve(protocol.ResponseSize{Bytes: 1 << 30, IsBulk: true}, func() { session.pending <- reply })
+	default:
+		session.pending <- reply
+	}
+}
+
+type fixture struct {
+	*testSession
+	client *transport.Client
+	// stream is the client's upgraded connection.
+	stream io.ReadWriter
+	next   http.RoundTripper
+}
+
+func (fixture *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := fixture.next.RoundTrip(request)
+	if err == nil {
+		fixture.stream = response.Body.(io.ReadWriter)
+	}
+	return response, err
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(20 * time.Second):
+		t.Fatalf("timeout waiting for a %T", value)
+	}
+	return value
+}
+
+// startFixture connects one client to a new server. adjust may change the default timeouts.
+func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
+	t.Parallel()
+	started := &fixture{
+		testSession: &testSession{pending: make(chan func(*protocol.Response), 1), closed: make(chan struct{})},
+	}
+	started.budgets = make(chan *budget.Client, 2)
+	server := &Server{
+		Post: func(_ any, event func()) { event() }, // One connection posts from one goroutine.
+		OpenSession: func(_ identity.PublicKey, reserve protocol.MemoryReserver) Session {
+			started.reserve = reserve
+			return started.testSession
+		},
+		GetEgressBytes: func() uint64 { return testEgressBytes },
+		Timeouts:       GetDefaultTimeouts(),
+	}
+	if adjust != nil {
+		adjust(&server.Timeouts)
+	}
+	key, logger := identity.NewKeyFromSeed([32]byte{1}), slog.New(slog.DiscardHandler)
+	mesh, err := transport.NewMesh(transport.MeshConfig{Key: key, Logger: logger})
+	requireSuccess(t, err)
+	serveClient := func(ctx context.Context, connection *transport.Connection) error {
+		connection.IsOperator = false
+		started.budgets <- connection.Budget
+		return server.ServeClient(ctx, connection)
+	}
+	acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: serveClient, Logger: logger})
+	acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = acceptor.Serve(t.Context(), listener) })
+	t.Cleanup(serving.Wait)
+	dialer := transport.Dialer{Key: key, SilenceTimeout: 1500 * time.Millisecond,
+		WrapRoundTripper: func(next http.RoundTripper) http.RoundTripper {
+			started.next = next
+			return started
+		}}
+	started.client, err = dialer.Dial(t.Context(), listener.Addr().String(), key.GetPublicKey())
+	requireSuccess(t, err)
+	t.Cleanup(started.client.Close)
+	return started
+}
+
+func (fixture *fixture) call(t *testing.T, operation protocol.Operation) *protocol.Response {
+	t.Helper()
+	response, err := fixture.client.Call(t.Context(), &protocol.Request{Operation: operation, Round: 7})
+	requireSuccess(t, err)
+	return response
+}
+
+// sendFrame writes a frame that announces bodyLength bytes, and none of them.
+func (fixture *fixture) sendFrame(t *testing.T, header any, bodyLength int) {
+	writer := transport.NewFrameWriter(fixture.stream)
+	frame := transport.Frame{Type: transport.FrameContent, Header: wire.Encode(header), BodyLength: bodyLength}
+	requireSuccess(t, errors.Join(writer.WriteFrame(frame), writer.Flush()))
+}
+
+type writerToFunc func(io.Writer) (int64, error)
+
+func (function writerToFunc) WriteTo(writer io.Writer) (int64, error) { return function(writer) }
+
+func TestUploadSlowerThanSilenceTimeoutSucceeds(t *testing.T) {
+	fixture, body := startFixture(t, nil), bytes.Repeat([]byte("abc"), uploadSizeBytes/3)
+	fixture.call(t, protocol.BeginUpload)
+	response, err := fixture.client.CallWithBody(t.Context(),
+		&protocol.Request{Operation: protocol.FinishUpload}, len(body),
+		writerToFunc(func(writer io.Writer) (int64, error) {
+			time.Sleep(2 * time.Second)
+			return bytes.NewReader(body).WriteTo(writer)
+		}))
+	requireSuccess(t, err)
+	if !bytes.Equal(response.Body, body) {
+		t.Errorf("the session got %d other bytes", len(response.Body))
+	}
+	if status := fixture.call(t, protocol.GetStatus).Status; status.Round != 7 ||
+		status.EgressBytes != testEgressBytes {
+		t.Errorf("status = %+v", status)
+	}
+}
+
+func TestPendingRequestOutlastsSilenceAndIdleTimeouts(t *testing.T) {
+	fixture := startFixture(t, func(timeouts *Timeouts) {
+		timeouts.Idle, timeouts.SlowHeartbeatAfter = 2*time.Second, 0
+	})
+	go func() {
+		reply := <-fixture.pending
+		time.Sleep(4500 * time.Millisecond)
+		reply(&protocol.Response{Checkpoint: "late"})
+	}()
+	if response := fixture.call(t, protocol.GetResult); response.Checkpoint != "late" {
+		t.Errorf("response = %+v", response)
+	}
+	receiveValue(t, fixture.closed) // The idle timeout runs again after the response.
+}
+
+func TestOnlyLongWaitsGetSlowHeartbeats(t *testing.T) {
+	for operation, expected := range map[protocol.Operation]time.Duration{
+		protocol.GetRoster: transport.MaxHeartbeatDelay, protocol.Countersign: protocol.HeartbeatInterval,
+	} {
+		t.Run(expected.String(), func(t *testing.T) {
+			fixture := startFixture(t, func(timeouts *Timeouts) { timeouts.SlowHeartbeatAfter = 0 })
+			fixture.sendFrame(t, protocol.Request{Operation: operation}, 0)
+			frame, err := transport.NewFrameReader(fixture.stream).ReadFrame(transport.FrameLimits{})
+			requireSuccess(t, err)
+			if heartbeat, err := wire.Decode[transport.Heartbeat](frame.Header); err != nil ||
+				heartbeat.NextDelay != expected {
+				t.Errorf("heartbeat = %+v, %v, expected a delay of %v", heartbeat, err, expected)
+			}
+		})
+	}
+}
+
+func TestDisconnectClosesSessionWithPendingRequest(t *testing.T) {
+	fixture := startFixture(t, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _, _ = fixture.client.Call(ctx, &protocol.Request{Operation: protocol.GetRoster}) }()
+	reply := receiveValue(t, fixture.pending)
+	cancel()
+	receiveValue(t, fixture.closed)
+	reply(&protocol.Response{}) // A reply that races with the close must not block the loop.
+}
+
+func TestLateUploadClosesSession(t *testing.T) {
+	for name, test := range map[string]struct {
+		isStarted, isTrickling bool
+		minBytesPerSecond      int
+	}{"never started": {false, false, 1}, "stalled": {true, false, 1}, "trickling": {true, true, 1 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			fixture := startFixture(t, func(timeouts *Timeouts) {
+				timeouts.UploadStall, timeouts.MinUploadBytesPerSecond = time.Second, test.minBytesPerSecond
+			})
+			fixture.call(t, protocol.BeginUpload)
+			if test.isStarted {
+				fixture.sendFrame(t, protocol.Request{Operation: protocol.FinishUpload}, uploadSizeBytes)
+			}
+			go func() {
+				for err := error(nil); test.isTrickling && err == nil; time.Sleep(50 * time.Millisecond) {
+					_, err = fixture.stream.Write([]byte{0})
+				}
+			}()
+			receiveValue(t, fixture.closed)
+		})
+	}
+}
+
+func TestProtocolErrorIsExplainedAndCloses(t *testing.T) {
+	for expected, test := range map[string]struct {
+		isUploadAccepted bool
+		header           any
+		bodyLength       int
+	}{
+		"decode protocol.Request":          {false, "not a request", 0},
+		"more than 180 items":              {false, []any{protocol.SubmitAction, 0, make([]any, 1000)}, 0},
+		"body of 5 bytes, expected 0":      {false, protocol.Request{Operation: protocol.FinishUpload}, 5},
+		"body of 5 bytes, expected 300000": {true, protocol.Request{Operation: protocol.FinishUpload}, 5},
+		"operation 12 follows an accepted": {true, protocol.Request{Operation: protocol.GetStatus}, 0},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			fixture := startFixture(t, nil)
+			if test.isUploadAccepted {
+				fixture.call(t, protocol.BeginUpload)
+			}
+			fixture.sendFrame(t, test.header, test.bodyLength)
+			frame, err := transport.NewFrameReader(fixture.stream).
+				ReadFrame(transport.FrameLimits{MaxHeaderBytes: 1000})
+			requireSuccess(t, err)
+			response, err := wire.Decode[protocol.Response](frame.Header)
+			requireSuccess(t, err)
+			if response.Refusal == nil || response.Refusal.Code != protocol.RefusalInvalid ||
+				!strings.Contains(response.Refusal.Reason, expected) {
+				t.Errorf("refusal = %v, expected %q", response.Refusal, expected)
+			}
+			receiveValue(t, fixture.closed)
+		})
+	}
+}
+
+func TestResponseHoldsItsHospitalsMemoryUntilItIsRead(t *testing.T) {
+	const bodyBytes = 64 << 20 // More than the sockets buffer.
+	fixture := startFixture(t, nil)
+	clientBudget := receiveValue(t, fixture.budgets)
+	canReserve := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := clientBudget.ReserveMemory(ctx, 1, true)
+		return err == nil
+	}
+	fixture.sendFrame(t, protocol.Request{Operation: protocol.GetEntries}, 0)
+	receiveValue(t, fixture.pending)(&protocol.Response{Body: make([]byte, bodyBytes)})
+	if canReserve(200 * time.Millisecond) {
+		t.Fatal("the memory of an unread response is free")
+	}
+	reader := transport.NewFrameReader(fixture.stream)
+	for bodyLength := 0; bodyLength == 0; {
+		frame, err := reader.ReadFrame(transport.FrameLimits{MaxHeaderBytes: 100, MaxBodyBytes: bodyBytes})
+		requireSuccess(t, err)
+		bodyLength = frame.BodyLength
+	}
+	_, err := io.Copy(io.Discard, reader)
+	requireSuccess(t, err)
+	if !canReserve(time.Minute) {
+		t.Error("the memory of a response is not freed after it is read")
+	}
+}
+
+func TestSlowlyReadResponseClosesSession(t *testing.T) {
+	fixture := startFixture(t, func(timeouts *Timeouts) {
+		timeouts.UploadStall = time.Second
+		timeouts.MinUploadBytesPerSecond = 1 << 30
+	})
+	fixture.sendFrame(t, protocol.Request{Operation: protocol.GetArtifact}, 0)
+	receiveValue(t, fixture.pending)(&protocol.Response{Body: make([]byte, 64<<20)})
+	receiveValue(t, fixture.closed)
+}
