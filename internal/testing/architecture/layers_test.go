@@ -3,24 +3,21 @@ package architecture
 import (
 	"go/ast"
 	"go/token"
+	"maps"
 	"regexp"
-	"strings"
 	"testing"
 )
 
 func TestEachPackageImportsOnlyEarlierLayers(t *testing.T) {
 	source := loadSource(t)
-	for name := range source.layers {
-		if source.files[name] == nil && !strings.HasSuffix(name, "/...") {
-			t.Errorf("docs/architecture.md lists package %s, which does not exist", name)
-		}
-	}
+	unusedLayers := maps.Clone(source.layers)
 	for name, files := range source.files {
 		own, isListed := source.findLayer(name)
 		if !isListed {
 			t.Errorf("package %s is missing from the table in docs/architecture.md", name)
 			continue
 		}
+		delete(unusedLayers, own.name)
 		for _, file := range files {
 			for _, importPath := range listImports(file) {
 				imported, isOwn := getPackageName(importPath)
@@ -30,6 +27,9 @@ func TestEachPackageImportsOnlyEarlierLayers(t *testing.T) {
 				}
 			}
 		}
+	}
+	for name := range unusedLayers {
+		t.Errorf("docs/architecture.md lists directory %s, which has no package", name)
 	}
 }
 
@@ -121,5 +121,6 @@ func (source *source) isPure(importPath, member string) bool {
 	if pattern, isRestricted := pureMembers[name]; isRestricted {
 		return regexp.MustCompile("^(" + pattern + ")$").MatchString(member)
 	}
-	return isOwn && source.layers[name].kind == "deterministic" || purePackages.MatchString(importPath)
+	found, _ := source.findLayer(name)
+	return isOwn && found.kind == "deterministic" || purePackages.MatchString(importPath)
 }

@@ -17,8 +17,7 @@ const modulePrefix = "tavora.example/fedledger/"
 
 var (
 	repository = os.DirFS("../../..")
-	layerRow   = regexp.MustCompile(`(?m)^\| ([^|]+) \| (deterministic|product|test) \| (.+) \|$`)
-	codeSpan   = regexp.MustCompile("`([^`]+)`")
+	layerRow   = regexp.MustCompile("(?m)^[|] `([^`]+)` [|] (deterministic|product|test) [|]")
 )
 
 // layer is one row of the table of packages.
@@ -41,9 +40,7 @@ func loadSource(t *testing.T) *source {
 		t.Fatal(err)
 	}
 	for index, row := range layerRow.FindAllStringSubmatch(string(manual), -1) {
-		for _, span := range codeSpan.FindAllStringSubmatch(row[3], -1) {
-			loaded.layers[span[1]] = layer{index: index, name: row[1], kind: row[2]}
-		}
+		loaded.layers[row[1]] = layer{index: index, name: row[1], kind: row[2]}
 	}
 	if err := fs.WalkDir(repository, ".", loaded.parseEntry); err != nil {
 		t.Fatal(err)
@@ -76,14 +73,14 @@ func (source *source) parseEntry(filePath string, entry fs.DirEntry, err error) 
 	return err
 }
 
-// findLayer returns the layer that lists name or its first directory followed by "/...".
+// findLayer returns the layer of the nearest listed directory that contains package name.
 func (source *source) findLayer(name string) (layer, bool) {
-	found, isFound := source.layers[name]
-	if !isFound {
-		directory, _, _ := strings.Cut(name, "/")
-		found, isFound = source.layers[directory+"/..."]
+	for ; name != "."; name = path.Dir(name) {
+		if found, isFound := source.layers[name]; isFound {
+			return found, true
+		}
 	}
-	return found, isFound
+	return layer{}, false
 }
 
 // getPackageName returns the name of the package at importPath, and whether it belongs to this module.

@@ -1,6 +1,6 @@
-// Package mutation checks the tests: it plants known bugs, one at a time, and requires that a test fails on each.
+// Package mutation checks the tests: it introduces known bugs, one at a time, and requires that a test fails on each.
 //
-// `make test-planted` runs it. A bug is applied through `go test -overlay`, so the working tree is never changed.
+// `make test-mutations` runs it. A bug is applied through `go test -overlay`, so the working tree is never changed.
 package mutation
 
 import (
@@ -14,7 +14,9 @@ import (
 	"testing"
 )
 
-var isEnabled = flag.Bool("planted", false, "compile and test each planted bug")
+var isEnabled = flag.Bool("mutations", false, "compile and test each mutation")
+
+var whiteSpace = regexp.MustCompile(`\s+`)
 
 var failureMessage = regexp.MustCompile(`\w+_test\.go:\d+: .*|panic: .*`)
 
@@ -25,29 +27,32 @@ type bug struct {
 	detectors []string
 }
 
-func (planted bug) apply(t *testing.T) string {
-	source, err := os.ReadFile(filepath.Join("..", planted.file))
+func (mutation bug) apply(t *testing.T) string {
+	source, err := os.ReadFile(filepath.Join("../..", mutation.file))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if count := strings.Count(string(source), planted.original); count != 1 {
+	// Any white space matches any other, so that wrapping a line does not break a mutation.
+	pattern := whiteSpace.ReplaceAllLiteralString(regexp.QuoteMeta(mutation.original), `\s+`)
+	matches := regexp.MustCompile(pattern).FindAllIndex(source, -1)
+	if len(matches) != 1 {
 		t.Fatalf("%s has %d occurrences of %q, expected 1; update bug %q",
-			planted.file, count, planted.original, planted.name)
+			mutation.file, len(matches), mutation.original, mutation.name)
 	}
-	return strings.Replace(string(source), planted.original, planted.replacement, 1)
+	return string(source[:matches[0][0]]) + mutation.replacement + string(source[matches[0][1]:])
 }
 
-// writeOverlay returns the path of an overlay file that plants the bug.
-func (planted bug) writeOverlay(t *testing.T) string {
+// writeOverlay returns the path of an overlay file that introduces the bug.
+func (mutation bug) writeOverlay(t *testing.T) string {
 	directory := t.TempDir()
-	sourcePath, overlayPath := filepath.Join(directory, "planted.go"), filepath.Join(directory, "overlay.json")
+	sourcePath, overlayPath := filepath.Join(directory, "mutation.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]map[string]string{
-		"Replace": {filepath.Join("..", planted.file): sourcePath},
+		"Replace": {filepath.Join("../..", mutation.file): sourcePath},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for path, content := range map[string][]byte{sourcePath: []byte(planted.apply(t)), overlayPath: overlay} {
+	for path, content := range map[string][]byte{sourcePath: []byte(mutation.apply(t)), overlayPath: overlay} {
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -60,7 +65,7 @@ func requireVerdict(t *testing.T, detector, verdict string, flags ...string) {
 	separator := strings.LastIndex(detector, ".")
 	directory, test := detector[:separator], detector[separator+1:]
 	arguments := append([]string{
-		"test", "../" + directory, "-v", "-vet=off", "-failfast", "-timeout=2m", "-run=^" + test + "$",
+		"test", "../../" + directory, "-v", "-vet=off", "-failfast", "-timeout=2m", "-run=^" + test + "$",
 	}, flags...)
 	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput() // The verdict is in the output.
 	if !strings.Contains(string(output), "\n--- "+verdict+": "+test+" (") {
@@ -72,20 +77,20 @@ func requireVerdict(t *testing.T, detector, verdict string, flags ...string) {
 }
 
 func TestBugsStillApply(t *testing.T) {
-	for _, planted := range bugs {
-		planted.apply(t)
+	for _, mutation := range bugs {
+		t.Run(mutation.name, func(t *testing.T) { mutation.apply(t) })
 	}
 }
 
 func TestBugsAreDetected(t *testing.T) {
 	if !*isEnabled {
-		t.Skip("run `make test-planted`")
+		t.Skip("run `make test-mutations`")
 	}
-	for _, planted := range bugs {
-		t.Run(planted.name, func(t *testing.T) {
+	for _, mutation := range bugs {
+		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()
-			overlayPath := planted.writeOverlay(t)
-			for _, detector := range planted.detectors {
+			overlayPath := mutation.writeOverlay(t)
+			for _, detector := range mutation.detectors {
 				requireVerdict(t, detector, "PASS")
 				requireVerdict(t, detector, "FAIL", "-overlay="+overlayPath)
 			}
