@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 )
@@ -16,57 +17,105 @@ const maxReasonLength = 500
 
 // attempt is one exchange with one validator, on one connection.
 type attempt struct {
-	client     *Client
-	target     validator
+	client *Client
+	target validator
+	// connection is an idle one at first, or nil.
 	connection connection
 	// maxBodyBytes bounds the body of a response.
 	maxBodyBytes int
-	// failover is nil for a lone attempt, and so are the fields up to stallDoublings.
-	failover *failover
-	// reportStall starts a further attempt elsewhere. stallTimer calls it and closes expired after a stall timeout,
-	// doubled stallDoublings times.
-	reportStall    func()
-	stallTimer     *time.Timer
-	expired        chan struct{}
-	stallDoublings int
-	// hasFailedCall is set once connection is unusable.
-	hasFailedCall bool
-	// followsRefusal reports that target has refused the operation before.
-	followsRefusal bool
+	// callFailure is set once connection is unusable.
+	callFailure error
+	// driver and state are nil for a single call outside an operation. The pool's mutex guards state.
+	driver *operationDriver
+	state  *failover.Attempt
 }
 
 // exchange talks to one validator. Its error is an *OutcomeError if final, a *protocol.Refusal if that is the
 // validator's answer, and anything else if the validator failed.
 type exchange[T any] func(context.Context, *attempt) (T, error)
 
-// runAttempt runs one exchange and tells the pool how the validator did.
+// newAttempt needs the pool's mutex.
+func (driver *operationDriver) newAttempt(state *failover.Attempt) *attempt {
+	return &attempt{
+		client: driver.client, driver: driver, state: state, target: state.Gateway,
+		connection: driver.client.pool.takeIdleConnection(state.Gateway),
+	}
+}
+
+// runAttempt connects if necessary and runs one exchange. The caller must pass its error to reportEnd.
 func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (value T, err error) {
-	pool := attempt.client.pool
-	if attempt.connection, _, err = pool.acquireConnection(ctx, attempt.target); errors.Is(err,
-		transport.ErrKeyRejected) {
-		return value, attempt.client.newEnrollmentRefusal()
-	} else if err == nil {
-		value, err = run(ctx, attempt)
-		_ = attempt.client.saveTrust() // WaitForRound tries again, and reports a failure before the next check-in.
-		switch {
-		case GetOutcome(err) != OutcomeUnknown:
-			pool.keepConnection(attempt.target, attempt.connection)
-			return value, err
-		case asFinalRefusal(err) == nil:
-			attempt.connection.Close()
-		case attempt.hasFailedCall:
-			attempt.connection.Close()
-			return value, err
-		default:
-			pool.releaseConnection(attempt.target, attempt.connection)
-			pool.closeUnusedConnection(attempt.target)
+	client := attempt.client
+	if attempt.connection == nil {
+		opened, err := client.pool.dial(ctx, attempt.target)
+		if errors.Is(err, transport.ErrKeyRejected) {
+			return value, client.newEnrollmentRefusal()
+		}
+		if err != nil {
 			return value, err
 		}
+		attempt.connection = opened
 	}
-	if ctx.Err() == nil {
-		pool.recordFailure(attempt.target, err)
+	if attempt.state.FollowsStall() {
+		client.logger.Warn("validator is slow, trying another", attempt.listLogAttributes()...)
 	}
+	value, err = run(ctx, attempt)
+	_ = client.saveTrust() // WaitForRound tries again, and reports a failure before the next check-in.
 	return value, err
+}
+
+// reportEnd passes err, the end of the attempt, to the state machine. If that settles the operation, it returns the
+// operation's error. Only one attempt of an operation is final.
+func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool, finalErr error) {
+	driver := attempt.driver
+	pool := attempt.client.pool
+	_, isConflict := errors.AsType[*ConflictError](err)
+	isVerified := isConflict || GetOutcome(err) != OutcomeUnknown
+	if !isVerified && ctx.Err() != nil {
+		// A cancellation says nothing about the validator.
+		if attempt.connection != nil {
+			attempt.connection.Close()
+		}
+		return false, nil
+	}
+	if !isVerified {
+		attempt.client.logger.Warn("attempt failed", append(attempt.listLogAttributes(), "error", err)...)
+	}
+	pool.reportEvent(func(now time.Time) {
+		if isVerified {
+			attempt.state.Finish(now, failover.VerdictSucceeded)
+			pool.releaseConnection(attempt.target, attempt.connection, attempt.callFailure)
+			finalErr = err
+		} else {
+			finalErr = attempt.recordFailure(now, err)
+		}
+		isFinal = !driver.isSettled && (isVerified || finalErr != nil)
+		if isFinal {
+			driver.isSettled = true
+		}
+	})
+	return isFinal, finalErr
+}
+
+// recordFailure needs the pool's mutex. It returns an *OutcomeError once enough validators have refused, or else nil.
+func (attempt *attempt) recordFailure(now time.Time, err error) error {
+	pool := attempt.client.pool
+	attempt.driver.lastFailure = fmt.Errorf("last failure: hospital %q: %w", attempt.target.Hospital, err)
+	refusal := asFinalRefusal(err)
+	if refusal == nil {
+		attempt.state.Finish(now, classifyFailure(err))
+		pool.releaseConnection(attempt.target, attempt.connection, err)
+		return nil
+	}
+	pool.releaseConnection(attempt.target, attempt.connection, attempt.callFailure)
+	agreed := attempt.state.FinishWithRefusal(now, *refusal)
+	if agreed == nil {
+		return nil
+	}
+	return &OutcomeError{Outcome: finalOutcomes[agreed.Code], Round: attempt.driver.round, Reason: agreed.Reason}
+}
+
+func (attempt *attempt) listLogAttributes() []any {
+	return []any{"operation", attempt.driver.name, "round", attempt.driver.round, "hospital", attempt.target.Hospital}
 }
 
 // asFinalRefusal returns the refusal in err if no retry could change it, or else nil.
@@ -93,7 +142,7 @@ func (attempt *attempt) callWithBody(
 	attempt.connection.SetMaxResponseBodyBytes(attempt.maxBodyBytes)
 	response, err := attempt.connection.CallWithBody(ctx, &request, bodyLength, body)
 	if err != nil {
-		attempt.hasFailedCall = true
+		attempt.callFailure = err
 		return nil, err
 	}
 	if err := attempt.client.trust.FollowEpochs(response.Epochs); err != nil {
@@ -108,7 +157,5 @@ func (attempt *attempt) callWithBody(
 
 // setStallTimeout starts a further attempt elsewhere unless this one ends within timeout from now.
 func (attempt *attempt) setStallTimeout(timeout time.Duration) {
-	if attempt.stallTimer != nil {
-		attempt.stallTimer.Reset(timeout << attempt.stallDoublings)
-	}
+	attempt.client.pool.reportEvent(func(now time.Time) { attempt.state.SetStallTimeout(now, timeout) })
 }

@@ -20,7 +20,6 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -75,8 +74,6 @@ type Client struct {
 	bootstrapPeer *validator
 	ownAddress    string
 	diagnosis     diagnosisLog
-	// ownBatchNanoseconds is the latest time from countersignature to receipt at the own gateway.
-	ownBatchNanoseconds atomic.Int64
 
 	mutex sync.Mutex
 	// round is the latest round; its secrets must outlive a second WaitForRound.
@@ -120,7 +117,7 @@ func NewClient(config Config) (*Client, error) {
 		}
 		return dialer.Dial(ctx, target.Address, target.Key)
 	}
-	return &Client{
+	client := &Client{
 		genesis:       config.Genesis,
 		key:           config.Key.private,
 		hospital:      hospital,
@@ -129,10 +126,11 @@ func NewClient(config Config) (*Client, error) {
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		trust:         trust,
 		trustSaver:    trustSaver{save: config.SaveTrust},
-		pool:          newPool(dial, hospital, dialer.SilenceTimeout),
 
 		ownAddress: config.Address,
-	}, nil
+	}
+	client.pool = newPool(client, dial, dialer.SilenceTimeout)
+	return client, nil
 }
 
 func findHospital(config Config) (string, error) {

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/transport"
-	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -22,6 +22,10 @@ const (
 	silenceTimeout     = transport.DefaultSilenceTimeout
 	// callLatency is the simulated duration of a dial or a call.
 	callLatency = 10 * time.Millisecond
+	// These values are those of docs/protocol.md.
+	maxBackoff     = 2 * time.Second
+	uploadLeadTime = 2 * time.Second
+	overdueFactor  = 3
 )
 
 func requireValue[T any](value T, err error) T {
@@ -127,9 +131,11 @@ func (cluster *cluster) newClient(id int, config Config) *Client {
 
 // listOrder returns the failover order of hospital 0 in round 1.
 func (cluster *cluster) listOrder() (hospitals []string) {
-	domain := wire.Domain{Ledger: cluster.genesis.committee.Ledger, Round: 1}
-	for _, target := range orderValidators(cluster.genesis.newTrust().GetValidators(), domain,
-		ledgertest.FormatHospital(0)) {
+	hospitals = []string{ledgertest.FormatHospital(0)}
+	topology := failover.Topology{
+		Ledger: cluster.genesis.committee.Ledger, Validators: cluster.genesis.newTrust().GetValidators(),
+	}
+	for _, target := range topology.ListRemoteGateways(1, hospitals[0]) {
 		hospitals = append(hospitals, target.Hospital)
 	}
 	return hospitals

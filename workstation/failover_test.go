@@ -14,7 +14,6 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/ledgertest"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // All durations in this file are on the simulated clock.
@@ -68,29 +67,6 @@ func TestHospitalSharesAGatewayAfterOneSilenceTimeout(t *testing.T) {
 				t.Errorf("check-ins went to %v, expected the last at the recovered own validator", actual)
 			}
 		})
-	}
-}
-
-func TestFailoverOrdersFormALatinSquare(t *testing.T) {
-	const hospitalCount = 13
-	validators := newCluster(t, hospitalCount, 1).genesis.newTrust().GetValidators()
-	type cell struct {
-		index int
-		value validator
-	}
-	rows, columns := map[cell]bool{}, map[cell]bool{}
-	for row, own := range validators {
-		order := orderValidators(validators, wire.Domain{Round: 1}, own.Hospital)
-		if order[0] != own || slices.Equal(order, orderValidators(validators, wire.Domain{Round: 2}, own.Hospital)) {
-			t.Errorf("the order of %s is %v, expected its own validator first and another order in round 2",
-				own.Hospital, order)
-		}
-		for column, value := range order {
-			rows[cell{row, value}], columns[cell{column, value}] = true, true
-		}
-	}
-	if expected := hospitalCount * hospitalCount; len(rows) != expected || len(columns) != expected {
-		t.Errorf("rows have %d and columns %d distinct entries, expected %d each", len(rows), len(columns), expected)
 	}
 }
 
@@ -317,25 +293,4 @@ func TestLostConnectionReturnsToTheOwnGateway(t *testing.T) {
 			t.Errorf("attempts went to %v with %d uploads, expected two to %s with one", begun, len(uploaded), own)
 		}
 	})
-}
-
-func TestFindAgreedRefusal(t *testing.T) {
-	late := protocol.Refusal{Code: protocol.RefusalLate, Reason: "deadline"}
-	aborted := protocol.Refusal{Code: protocol.RefusalAborted}
-	falseReason := protocol.Refusal{Code: protocol.RefusalLate, Reason: "false"}
-	invalid := protocol.Refusal{Code: protocol.RefusalInvalid}
-	for _, test := range []struct {
-		refusals []protocol.Refusal
-		expected *protocol.Refusal
-	}{
-		{nil, nil},
-		{[]protocol.Refusal{invalid, invalid, late, late}, nil},
-		{[]protocol.Refusal{falseReason, late, late}, &late},
-		{[]protocol.Refusal{invalid, late, aborted, late, aborted}, &late},
-	} {
-		if actual := findAgreedRefusal(test.refusals, 3); (actual == nil) != (test.expected == nil) ||
-			actual != nil && *actual != *test.expected {
-			t.Errorf("%v: result is %v, expected %v", test.refusals, actual, test.expected)
-		}
-	}
 }

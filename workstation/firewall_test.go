@@ -168,8 +168,9 @@ func TestSubmitResumesSoonAfterTheOwnValidatorReturns(t *testing.T) {
 			time.AfterFunc(outage, func() { cluster.setBehavior(nil, cluster.ownHospital) })
 			start := time.Now()
 			_, err := update.Submit(cluster.ctx)
-			// One search of the other validators may be in progress, and one jittered backoff follows it.
-			delay, maxDelay := time.Since(start)-outage, silenceTimeout+2*maxBackoff
+			// One backoff, one probe and the three calls of an upload. The dropped probes of others add nothing.
+			const maxDelay = maxBackoff + 4*callLatency
+			delay := time.Since(start) - outage
 			t.Logf("receipt %v after the outage", delay)
 			if err != nil || delay > maxDelay {
 				t.Errorf("error is %v after a delay of %v, expected a receipt within %v", err, delay, maxDelay)

@@ -68,25 +68,3 @@ var finalOutcomes = map[protocol.RefusalCode]Outcome{
 	protocol.RefusalInvalid: OutcomeRefused,
 	protocol.RefusalAborted: OutcomeRoundAborted,
 }
-
-// findAgreedRefusal returns the refusal that settles a request, or nil. refusals are by distinct validators, of
-// which fewer than threshold are Byzantine.
-func findAgreedRefusal(refusals []protocol.Refusal, threshold int) *protocol.Refusal {
-	codeCounts, reasonCounts := map[protocol.RefusalCode]int{}, map[protocol.Refusal]int{}
-	for _, refusal := range refusals {
-		codeCounts[refusal.Code]++
-		reasonCounts[refusal]++
-	}
-	var best *protocol.Refusal
-	for _, refusal := range refusals {
-		if best == nil || codeCounts[refusal.Code] > codeCounts[best.Code] ||
-			refusal.Code == best.Code && reasonCounts[refusal] > reasonCounts[*best] {
-			best = &refusal
-		}
-	}
-	// Honest validators can differ, such as late before an abort and aborted after it. 2f+1 answers end the search.
-	if best == nil || codeCounts[best.Code] < threshold && len(refusals) < 2*threshold-1 {
-		return nil
-	}
-	return best
-}

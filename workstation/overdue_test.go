@@ -83,7 +83,7 @@ func TestOverdueBatchStartsAFailover(t *testing.T) {
 		"failed before its time": {
 			stateLongTime(failAfter(9 * time.Second)), nil, healthyMedian, 9 * time.Second, []int{0, 1},
 		},
-		"silent witness": {
+		"silent status source": {
 			stateLongTime(beStalled), []behavior{beSilent}, healthyMedian, gracePeriod, []int{0, 2},
 		},
 		"false high median": {
@@ -149,25 +149,6 @@ func TestSlowOwnGatewayKeepsItsBatchExclusive(t *testing.T) {
 			t.Errorf("uploads went to %v, expected %v: only round 1 has a second one", actual, expected)
 		}
 	})
-}
-
-func TestMembersOfAnOverdueBatchAreStaggered(t *testing.T) {
-	const sizeBytes, memberCount = 20_000_000, 38
-	for _, test := range []struct {
-		sizeBytes, position int
-		expected            failoverPlan
-	}{
-		{sizeBytes, 0, failoverPlan{minBatchTimeout, 10 * time.Second}},
-		{sizeBytes, 18, failoverPlan{4800 * time.Millisecond, 10 * time.Second}},
-		{sizeBytes, 37, failoverPlan{7840 * time.Millisecond, 10 * time.Second}},
-		{5 * sizeBytes, 37, failoverPlan{33200 * time.Millisecond, 36 * time.Second}},
-	} {
-		if actual := planFailover(10*time.Second, 0, test.sizeBytes,
-			memberCount-test.position); actual != test.expected {
-			t.Errorf("position %d with %d bytes has plan %v, expected %v",
-				test.position, test.sizeBytes, actual, test.expected)
-		}
-	}
 }
 
 func TestNextGatewayLearnsTheTimeInEarlierQueues(t *testing.T) {

@@ -4,51 +4,46 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// concurrentRefusalCount is the number of refusals from which validators are asked concurrently. One false refusal
-// thus causes no second upload, and k of them cause at most k.
-const concurrentRefusalCount = 2
-
-// withProofRequest asks the first validator that claims the end of a phase to prove it, which saves asking f others.
-// The proof may still be forming, so it gets the time that a faulty validator could also cost by silence.
-func withProofRequest[T any](state *failover, run exchange[T]) exchange[T] {
+// withProofRequest extends run: a validator that refuses is asked for a proof if the state machine says so.
+func withProofRequest[T any](run exchange[T]) exchange[T] {
 	return func(ctx context.Context, attempt *attempt) (T, error) {
 		value, err := run(ctx, attempt)
 		refusal := asFinalRefusal(err)
-		if state.proveRefusal == nil || refusal == nil {
+		if attempt.driver.proveRefusal == nil || refusal == nil {
 			return value, err
 		}
-		if attempt.followsRefusal {
-			// No other validator was usable, so only the proof can settle the operation. It may take until the end of
-			// the round, and the search for others continues meanwhile.
-			attempt.setStallTimeout(state.client.pool.silenceTimeout)
-			return value, state.settleRefusal(ctx, attempt, refusal)
-		}
-		if refusal.Code == protocol.RefusalInvalid || state.isProofRequested.Swap(true) {
+		pool := attempt.client.pool
+		var request failover.ProofRequest
+		pool.reportEvent(func(now time.Time) { request = attempt.state.RequestProof(now, *refusal) })
+		if request == failover.ProofSkipped {
 			return value, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, state.client.pool.silenceTimeout)
-		defer cancel()
-		return value, state.settleRefusal(ctx, attempt, refusal)
+		if request == failover.ProofWithTimeout {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, pool.silenceTimeout)
+			defer cancel()
+		}
+		return value, attempt.settleRefusal(ctx, refusal)
 	}
 }
 
 // settleRefusal returns the outcome that the validator of attempt proves, or else its refusal.
-func (state *failover) settleRefusal(ctx context.Context, attempt *attempt, refusal *protocol.Refusal) error {
-	proven := state.proveRefusal(ctx, attempt)
+func (attempt *attempt) settleRefusal(ctx context.Context, refusal *protocol.Refusal) error {
+	proven := attempt.driver.proveRefusal(ctx, attempt)
 	switch {
 	case GetOutcome(proven) == OutcomeUnknown:
 		return refusal
 	case proven != nil && refusal.Code == protocol.RefusalInvalid:
 		// The failure is certified, and only its cause is the validator's statement.
 		reason := fmt.Sprintf("hospital %q states: %s", attempt.target.Hospital, refusal.Reason)
-		return &OutcomeError{Outcome: OutcomeRefused, Round: state.round, Reason: reason}
+		return &OutcomeError{Outcome: OutcomeRefused, Round: attempt.driver.round, Reason: reason}
 	}
 	return proven
 }
@@ -110,38 +105,4 @@ func newUncreditedError(result *Result) error {
 		return newOutcomeError(OutcomeLate, result.Round, errors.New("the round has ended"))
 	}
 	return &OutcomeError{Outcome: OutcomeRoundAborted, Round: result.Round, Reason: result.AbortReason}
-}
-
-// adjustWorkerCount follows a refusal. It returns 1 to add a worker, -1 to end the caller, or 0. So the number of
-// workers doubles with each round trip, and never exceeds that of the refusals that are still needed.
-func (state *failover) adjustWorkerCount() (change int) {
-	threshold := identity.GetThreshold(len(state.client.trust.GetValidators()))
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	switch missingCount := max(1, threshold-len(state.refusals)); {
-	case state.workerCount > missingCount:
-		change = -1
-	case state.workerCount < missingCount && len(state.refusals) >= concurrentRefusalCount:
-		change = 1
-	}
-	state.workerCount += change
-	return change
-}
-
-// reserveCandidate drops the candidates that other workers have reserved, and reserves the first of the rest until
-// release.
-func (state *failover) reserveCandidate(candidates []validator) (remaining []validator, release func()) {
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	remaining = slices.DeleteFunc(candidates, func(candidate validator) bool { return state.reserved[candidate.Key] })
-	if len(remaining) == 0 {
-		return nil, func() {}
-	}
-	key := remaining[0].Key
-	state.reserved[key] = true
-	return remaining, func() {
-		state.mutex.Lock()
-		defer state.mutex.Unlock()
-		delete(state.reserved, key)
-	}
 }

@@ -73,7 +73,7 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	}
 	options := operation{
-		name: "check in", round: round.GetNumber(), needsSharedGateway: true, proveRefusal: round.proveCheckIn,
+		name: "check in", round: round.GetNumber(), proveRefusal: round.proveCheckIn,
 		stallTimeout: max(minStallTimeout, time.Duration(round.opening.Settings.CheckInTimeout)/2),
 	}
 	_, err = runWithFailover(ctx, round.client, options,

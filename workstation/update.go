@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -18,12 +19,9 @@ import (
 // ErrReleased reports a submission of an update after Release.
 var ErrReleased = errors.New("the update has been released")
 
-const (
-	minReceiptWithin = time.Second
-	// maxCountersignCount bounds the work that one gateway can ask for. An honest one rebuilds a batch only to
-	// remove a member or after a rejection.
-	maxCountersignCount = 2 * membership.MaxBatchSize
-)
+// maxCountersignCount bounds the work that one gateway can ask for. An honest one rebuilds a batch only to remove a
+// member or after a rejection.
+const maxCountersignCount = 2 * membership.MaxBatchSize
 
 // Update is a masked update. It holds 4 bytes for each parameter until Release.
 type Update struct {
@@ -78,7 +76,7 @@ func (update *Update) SubmitTo(ctx context.Context, hospital string) (*Receipt, 
 	ctx, cancel := client.pool.bindContext(ctx)
 	defer cancel()
 	return update.upload(func(options operation) (*Receipt, error) {
-		receipt, err := runAttempt(ctx, &attempt{client: client, target: validators[index]}, update.attemptUpload)
+		receipt, err := runAtValidator(ctx, client, options, validators[index], update.attemptUpload)
 		if err != nil {
 			return nil, fmt.Errorf("round %d: %s through hospital %q: %w", options.round, options.name, hospital, err)
 		}
@@ -97,11 +95,8 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 	update.mutex.Unlock()
 	defer update.changeState(func() { update.userCount-- })
 	receipt, err := run(operation{
-		name:               "submit the update",
-		round:              update.round.GetNumber(),
-		needsSharedGateway: true,
-		proveRefusal:       update.round.proveEnd,
-		stallTimeout:       minStallTimeout,
+		name: "submit the update", round: update.round.GetNumber(), proveRefusal: update.round.proveEnd,
+		stallTimeout: minStallTimeout,
 	})
 	if err != nil {
 		return nil, err
@@ -134,7 +129,7 @@ func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Rec
 	response, err := update.beginUpload(ctx, attempt)
 	if err == nil && response.Proof == nil {
 		attempt.setStallTimeout(maxWait)
-		receiptWithin := min(max(response.ReceiptWithin, minReceiptWithin), maxWait)
+		receiptWithin := min(response.ReceiptWithin, maxWait)
 		body := observedBody{update.masked, func() { attempt.setStallTimeout(receiptWithin) }}
 		response, err = attempt.callWithBody(ctx, protocol.Request{Operation: protocol.FinishUpload, Round: round},
 			update.masked.GetSizeBytes(), body)
@@ -151,30 +146,27 @@ func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Rec
 // countersignBatches answers the commitment in response and those that follow it, up to the receipt.
 func (update *Update) countersignBatches(
 	ctx context.Context, attempt *attempt, response *protocol.Response,
-) (receipt *Receipt, err error) {
-	client := update.round.client
-	if err := attempt.waitForOwnBatch(ctx); err != nil {
+) (*Receipt, error) {
+	round := update.round
+	err := attempt.waitToCountersign(ctx, failover.Batch{
+		GracePeriod: time.Duration(round.opening.Settings.GracePeriod), UpdateSizeBytes: update.masked.GetSizeBytes(),
+		Members: response.Commitment.Members, Workstation: round.enrollment.ID,
+	})
+	if err != nil {
 		return nil, err
 	}
-	// Further commitments do not restart the watch, or a gateway could hold the update by rebuilding its batch.
-	committedAt := time.Now()
-	stopWatch := attempt.watchBatch(ctx, update.planFailover(attempt, response.Commitment.Members))
-	defer func() { stopWatch(err) }()
 	for count := 0; response.Proof == nil && response.Commitment != nil && count < maxCountersignCount; count++ {
 		request, err := update.masked.Countersign(response.Commitment)
 		if err != nil {
 			return nil, err
 		}
 		update.hasCountersigned.Store(true)
-		if response, err = attempt.call(ctx, request); err != nil {
+		response, err = attempt.call(ctx, request)
+		if err != nil {
 			return nil, err
 		}
 	}
-	receipt, err = client.verifyReceipt(response, update.round.GetNumber())
-	if err == nil && attempt.isAtOwnGateway() {
-		client.ownBatchNanoseconds.Store(int64(time.Since(committedAt)))
-	}
-	return receipt, err
+	return round.client.verifyReceipt(response, round.GetNumber())
 }
 
 func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*protocol.Response, error) {

@@ -69,7 +69,7 @@ var pureMembers = map[string]string{
 	"fmt":            `Errorf|Sprint.*|Append.*|Sscanf|State|Stringer`,
 	"io":             `.*`,
 	"log/slog":       `Logger|New|DiscardHandler`,
-	"math/rand/v2":   `(New)?ChaCha8`,
+	"math/rand/v2":   `(New)?ChaCha8|New|Rand`,
 	"sync":           `Mutex|RWMutex|Pool|Once.*`,
 	"time":           `Time|Duration|Unix.*|UTC|RFC3339.*|.*[sS]econd|Minute|Hour`,
 	"parallel":       `ForEach.*`,

@@ -2,16 +2,6 @@ package mutation
 
 func init() {
 	bugs = append(bugs, bug{
-		name:        "own validator is not asked after a refusal",
-		file:        "../workstation/failover.go",
-		original:    "state.refused[target.Key] && !isLocal",
-		replacement: "state.refused[target.Key] && (true || isLocal)",
-		detectors:   []string{"../workstation.TestRefusedUploadEndsWithItsRound"},
-	}, bug{
-		name: "repeated refusals count toward f+1", file: "../workstation/failover.go",
-		original: "refusal != nil && !state.refused[target.Key]", replacement: "refusal != nil",
-		detectors: []string{"../workstation.TestOwnValidatorCannotDenyACredit"},
-	}, bug{
 		name: "unverified entries prove a missing credit", file: "client/submission/absence.go",
 		original: "!slices.Equal(frontier.Hashes, expected.Hashes)", replacement: "slices.Equal(frontier.Hashes, nil)",
 		detectors: []string{"../workstation.TestOwnValidatorCannotDenyACredit"},

@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"bytes"
+	"math"
 	"time"
 
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
@@ -12,6 +14,9 @@ import (
 
 // heartbeatTimeout is how long a client takes to notice that its validator is dead, paused or cut off.
 const heartbeatTimeout = time.Second
+
+// noTimeout lets a call wait as long as its validator sends heartbeats.
+const noTimeout = time.Duration(math.MaxInt64)
 
 // client is a key at the site of a validator, so a partition puts both on the same side.
 type client struct {
@@ -28,6 +33,11 @@ type connection struct {
 	session *node.Session
 	// timeout bounds each call.
 	timeout time.Duration
+	// hasTimedOut and isCanceled each make all further calls fail.
+	hasTimedOut, isCanceled bool
+	// attempt is nil outside a workstation's failover.
+	attempt               *failover.Attempt
+	awaitsCountersignTime bool
 }
 
 // connect returns nil if target is unreachable.
@@ -79,18 +89,31 @@ func (connection *connection) send(request protocol.Request, body []byte, use fu
 
 // call is send that waits for the response. A timeout or a broken connection gives protocol.RefusalUnavailable.
 func (connection *connection) call(request protocol.Request, body []byte) *protocol.Response {
+	failure := protocol.Refuse(protocol.RefusalUnavailable, "no response")
+	if connection.hasTimedOut || connection.isCanceled {
+		return failure
+	}
 	var response *protocol.Response
 	connection.send(request, body, func(received *protocol.Response) {
-		if response == nil && connection.isAlive() {
-			response = received
+		// As with TCP, a response outlasts an interruption that is shorter than heartbeatTimeout.
+		response = received
+		if connection.isAlive() && !connection.hasTimedOut && !connection.isCanceled {
 			connection.resume()
 		}
 	})
-	for deadline := connection.now + connection.timeout; response == nil; {
-		if connection.sleep(heartbeatTimeout); response == nil &&
-			(connection.now >= deadline || !connection.isAlive()) {
-			response = protocol.Refuse(protocol.RefusalUnavailable, "no response")
+	for start := connection.now; ; {
+		connection.sleep(heartbeatTimeout)
+		switch {
+		case connection.isCanceled:
+			return failure
+		case !connection.isAlive() || response == nil && connection.now-start >= connection.timeout:
+			connection.hasTimedOut = true
+			return failure
+		case response == nil:
+		case connection.attempt != nil && connection.client.trust.FollowEpochs(response.Epochs) != nil:
+			connection.fail("validator %d sends a workstation invalid epochs", connection.process.index)
+		default:
+			return response
 		}
 	}
-	return response
 }

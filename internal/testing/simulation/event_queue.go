@@ -83,12 +83,23 @@ func (world *world) startActor(run func(*actor)) {
 
 // sleep suspends the actor until duration has passed or an event calls resume.
 func (actor *actor) sleep(duration time.Duration) {
+	actor.endWaitAfter(duration)
+	actor.waitForResume()
+}
+
+// interruptWait ends the actor's current wait in a later event, so another actor may call it.
+func (actor *actor) interruptWait() { actor.endWaitAfter(0) }
+
+func (actor *actor) endWaitAfter(duration time.Duration) {
 	waitCount := actor.waitCount
 	actor.runAfter(duration, func() {
 		if actor.waitCount == waitCount {
 			actor.resume()
 		}
 	})
+}
+
+func (actor *actor) waitForResume() {
 	if !actor.yield(struct{}{}) {
 		panic(actorStop{})
 	}

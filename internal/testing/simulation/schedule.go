@@ -26,6 +26,9 @@ type Schedule struct {
 	MaxLatency, MaxJobDuration time.Duration
 	// WorkstationFaultRate is the probability that a workstation misbehaves in a round.
 	WorkstationFaultRate float64
+	// UsesClientTimeouts gives workstations the stall timeouts of the product. It also lets those that are promised a
+	// credit reach other hospitals, which could otherwise hide a fault of their own gateway.
+	UsesClientTimeouts bool
 	// ShareKeyLifetime is that of node.Config.
 	ShareKeyLifetime time.Duration
 	Changes          []Change

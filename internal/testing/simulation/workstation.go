@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
@@ -14,19 +15,22 @@ import (
 )
 
 const (
-	// pinnedTimeout bounds the calls of a workstation that stays with its own gateway.
+	// pinnedTimeout bounds the calls of a client that does not fail over.
 	pinnedTimeout = 30 * time.Second
 	// maxTrainingTime is well below the submit timeout, so that a live workstation is on time.
 	maxTrainingTime = time.Second
 )
 
-// workstation takes part in every round. It uses package submission as the public client does.
+// workstation takes part in every round. It uses packages submission and failover as the public client does.
 type workstation struct {
 	client
 	id           int
 	name         string
 	sampleCount  uint32
 	secretRandom *rand.Rand
+	failover     *failover.Machine
+	// drivers holds the operations in progress.
+	drivers []*operationDriver
 	// previous is the last participation, whose requests a replay repeats.
 	previous *participation
 	// isAlwaysLive holds for one workstation, because no timer starts before the first check-in.
@@ -65,6 +69,7 @@ func (workstation *workstation) isRevoked() bool {
 
 func (workstation *workstation) runRounds(actor *actor) {
 	workstation.trust = actor.newTrust()
+	workstation.failover = workstation.newFailoverMachine()
 	for round := uint64(1); round <= actor.history.getLastRound(); round++ {
 		response := workstation.requestWithFailover(actor,
 			protocol.Request{Operation: protocol.GetOpening, Round: round})
@@ -94,40 +99,6 @@ func (workstation *workstation) runRounds(actor *actor) {
 		}
 	}
 	workstation.isDone = true
-}
-
-// runWithFailover repeats exchange, on the own validator and then on others, until its result is final.
-// It returns nil if exchange does, which is a dropout.
-func (workstation *workstation) runWithFailover(
-	actor *actor, exchange func(*connection) *protocol.Response,
-) *protocol.Response {
-	timeout := drawElement(actor.random, time.Second, 3*time.Second)
-	for attempt := 0; ; attempt++ {
-		target := workstation.home
-		if workstation.isPinned() {
-			timeout = pinnedTimeout
-		} else if attempt%3 > 0 && !workstation.home.hospital.IsFirewalled {
-			target = drawElement(actor.random, actor.validators...)
-		}
-		if opened := actor.connect(&workstation.client, target, timeout); opened != nil {
-			response := exchange(opened)
-			// A client that vanishes or stalls leaves its connection open.
-			if response != nil && response.Refusal == nil || actor.random.IntN(2) == 0 {
-				opened.close()
-			}
-			if response == nil || response.Refusal == nil || response.Refusal.Code != protocol.RefusalUnavailable {
-				return response
-			}
-			timeout = min(timeout+time.Second/2, 10*time.Second)
-		}
-		actor.sleep(min(time.Duration(attempt+1)*50*time.Millisecond, 500*time.Millisecond))
-	}
-}
-
-func (workstation *workstation) requestWithFailover(actor *actor, request protocol.Request) *protocol.Response {
-	return workstation.runWithFailover(actor, func(opened *connection) *protocol.Response {
-		return opened.call(request, nil)
-	})
 }
 
 func (current *participation) takePart(actor *actor, opening *submission.Opening, enrollment *protocol.Enrollment) {
@@ -193,7 +164,9 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 
 // submitUpdate uploads and countersigns until it has a receipt or a final refusal.
 func (current *participation) submitUpdate(actor *actor) *protocol.Response {
-	response := current.runWithFailover(actor, current.uploadUpdate)
+	response := current.runWithFailover(actor, operation{
+		round: current.round, exchange: current.uploadUpdate, proveRefusal: proveByResult(current.round),
+	})
 	if response == nil || response.Refusal != nil {
 		if response != nil && current.receipt != "" && response.Refusal.Code == protocol.RefusalInvalid &&
 			!current.isRevoked() {
@@ -227,12 +200,14 @@ func (current *participation) uploadUpdate(opened *connection) *protocol.Respons
 	if response.Refusal != nil || response.Proof != nil {
 		return response
 	}
+	current.expectReceipt(opened, response.ReceiptWithin)
 	request, body := protocol.Request{Operation: protocol.FinishUpload, Round: current.round}, current.encodeUpdate()
 	if current.fault == workstationDropsInUpload {
 		opened.send(request, body[:len(body)-1], func(*protocol.Response) {})
 		return nil
 	}
 	for response = opened.call(request, body); response.Commitment != nil; response = opened.call(request, nil) {
+		current.waitToCountersign(opened, response.Commitment)
 		var err error
 		request, err = current.update.Countersign(response.Commitment)
 		requireNoError(err, "countersign a batch")

@@ -1,0 +1,101 @@
+// Package failover decides which gateway a workstation probes, asks and countersigns for, and when. It does no I/O and
+// reads no clock: package workstation drives it with sockets, and the simulator in virtual time.
+//
+// A driver starts an Operation and calls Advance, again after each event that it reports to the Machine or to one of
+// the attempts, and at Output.WakeAt. No type is safe for concurrent use. There are three mechanisms:
+//
+//   - A hedged probe finds the first ready gateway of the order that the hospital shares (selection.go).
+//   - A circuit breaker keeps later operations from waiting for a gateway that was silent (this file).
+//   - A backoff spaces the retries of the own hospital's gateways, and the probes during an outage (selection.go).
+//
+// journal/failover-state-machine.md has the reason for each rule.
+package failover
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Config describes one workstation.
+type Config struct {
+	Hospital string
+	// SilenceTimeout is the time without a heartbeat after which the driver reports VerdictSilent.
+	SilenceTimeout time.Duration
+	// GetTopology returns the gateways that the workstation knows now.
+	GetTopology func() Topology
+	// Random supplies the jitter of the backoff.
+	Random *rand.Rand
+}
+
+// Verdict is the result of a probe or an attempt.
+type Verdict uint8
+
+// Verdicts.
+const (
+	// VerdictSucceeded is a probe of a ready gateway, or an attempt that settled its operation.
+	VerdictSucceeded Verdict = iota
+	// VerdictFailed is a failure that needed no timeout, such as a refused connection or a wrong answer.
+	VerdictFailed
+	// VerdictSilent is a timeout. It opens the gateway's circuit breaker, and any other verdict closes it.
+	VerdictSilent
+)
+
+// Machine holds what the operations of one workstation share.
+type Machine struct {
+	config     Config
+	operations []*Operation
+	// probeStarts has the start of each pending probe. A probe outlives its operation, and later ones join it.
+	probeStarts   map[Gateway]time.Time
+	isBreakerOpen map[Gateway]bool
+	// lastServing is the gateway that settled the latest operation.
+	lastServing Gateway
+	// ownBatchTime is the latest time from commitment to receipt at a gateway of the own hospital.
+	ownBatchTime time.Duration
+}
+
+// NewMachine returns a machine whose circuit breakers are all closed.
+func NewMachine(config Config) *Machine {
+	return &Machine{config: config, probeStarts: map[Gateway]time.Time{}, isBreakerOpen: map[Gateway]bool{}}
+}
+
+// startProbe adds gateway to output.Probes, unless a probe of it is pending.
+func (machine *Machine) startProbe(now time.Time, gateway Gateway, output *Output) {
+	if _, isPending := machine.probeStarts[gateway]; isPending {
+		return
+	}
+	machine.probeStarts[gateway] = now
+	output.Probes = append(output.Probes, gateway)
+}
+
+// FinishProbe reports the end of an element of Output.Probes. medianBatchTime is from the gateway's status, or 0.
+func (machine *Machine) FinishProbe(now time.Time, gateway Gateway, verdict Verdict, medianBatchTime time.Duration) {
+	duration := now.Sub(machine.probeStarts[gateway])
+	delete(machine.probeStarts, gateway)
+	machine.recordVerdict(gateway, verdict)
+	for _, operation := range machine.operations {
+		operation.recordProbe(gateway, verdict, duration)
+		for _, attempt := range operation.attempts {
+			attempt.recordMedian(now, gateway, medianBatchTime)
+		}
+	}
+}
+
+func (machine *Machine) recordVerdict(gateway Gateway, verdict Verdict) {
+	machine.isBreakerOpen[gateway] = verdict == VerdictSilent
+}
+
+// NeedsConnection reports whether the driver should keep an idle connection to gateway. Outside a selection, that holds
+// only for the own hospital's gateways and the one that served last, so probes do not exhaust a validator's sockets.
+func (machine *Machine) NeedsConnection(gateway Gateway) bool {
+	if machine.isOwn(gateway) || gateway == machine.lastServing {
+		return true
+	}
+	return slices.ContainsFunc(machine.operations, func(operation *Operation) bool {
+		return operation.countMissingAttempts() > 0 && !operation.hasRefused[gateway.Key]
+	})
+}
+
+func (machine *Machine) isOwn(gateway Gateway) bool {
+	return gateway.Hospital == machine.config.Hospital
+}

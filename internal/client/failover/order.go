@@ -1,0 +1,65 @@
+package failover
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Gateway is a server that can serve a workstation. A new address or key makes a new Gateway, with no history.
+type Gateway = auditlog.EpochValidator
+
+// Topology lists the gateways that a workstation knows.
+type Topology struct {
+	Ledger wire.Digest
+	// Validators is the current committee. Only the refusal of one of these keys counts toward a final answer.
+	Validators []Gateway
+	// LocalGateways precede all others, and may be the only ones that a firewall admits. They need not be validators.
+	LocalGateways []Gateway
+}
+
+// NewTopology returns a topology whose only local gateway is the validator of hospital, if there is one.
+func NewTopology(ledger wire.Digest, validators []Gateway, hospital string) Topology {
+	topology := Topology{Ledger: ledger, Validators: validators}
+	if index := findHospital(validators, hospital); index >= 0 {
+		topology.LocalGateways = []Gateway{validators[index]}
+	}
+	return topology
+}
+
+func findHospital(gateways []Gateway, hospital string) int {
+	return slices.IndexFunc(gateways, func(gateway Gateway) bool { return gateway.Hospital == hospital })
+}
+
+// ListRemoteGateways returns the validators of other hospitals, in a pseudorandom order that all workstations of
+// hospital share in round. The orders of all hospitals form a Latin square: no two have the same validator at the same
+// index, which halves the collisions at a gateway (journal/failover-throughput.md).
+func (topology Topology) ListRemoteGateways(round uint64, hospital string) []Gateway {
+	domain := wire.Domain{Ledger: topology.Ledger, Round: round}
+	random := rand.New(rand.NewChaCha8(domain.Hash("failover-order")))
+	cycle := slices.Clone(topology.Validators)
+	random.Shuffle(len(cycle), func(left, right int) { cycle[left], cycle[right] = cycle[right], cycle[left] })
+	ownIndex := findHospital(cycle, hospital)
+	if ownIndex < 0 {
+		return cycle
+	}
+	order := make([]Gateway, 0, len(cycle)-1)
+	for _, offset := range random.Perm(len(cycle) - 1) {
+		order = append(order, cycle[(ownIndex+1+offset)%len(cycle)])
+	}
+	return order
+}
+
+// listLocalGateways returns LocalGateways, starting with preferred if that is one of them.
+func (topology Topology) listLocalGateways(preferred Gateway) []Gateway {
+	index := max(0, slices.Index(topology.LocalGateways, preferred))
+	return slices.Concat(topology.LocalGateways[index:], topology.LocalGateways[:index])
+}
+
+func (topology Topology) isValidator(gateway Gateway) bool {
+	return slices.ContainsFunc(topology.Validators, func(validator Gateway) bool {
+		return validator.Key == gateway.Key
+	})
+}

@@ -1,0 +1,81 @@
+package failover
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// ProofRequest states whether the driver asks a gateway that has refused for a certified entry that proves it.
+type ProofRequest uint8
+
+// Proof requests.
+const (
+	// ProofSkipped makes the driver report the refusal at once.
+	ProofSkipped ProofRequest = iota
+	// ProofWithTimeout gives the gateway Config.SilenceTimeout, which a faulty one could also cost by silence.
+	ProofWithTimeout
+	// ProofAwaited gives the gateway until the end of the operation.
+	ProofAwaited
+)
+
+// RequestProof is for a driver that has got a final refusal and knows how to verify a proof of it.
+func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) ProofRequest {
+	operation := attempt.operation
+	if operation.hasRefused[attempt.Gateway.Key] {
+		// No other gateway was usable, so only the proof can settle the operation. It may take until the end of the
+		// round, and the search for others continues meanwhile.
+		attempt.SetStallTimeout(now, operation.machine.config.SilenceTimeout)
+		return ProofAwaited
+	}
+	// One proof of the end of a phase saves asking f others. Only one is requested, so f liars cost one timeout.
+	if refusal.Code == protocol.RefusalInvalid || operation.isProofRequested {
+		return ProofSkipped
+	}
+	operation.isProofRequested = true
+	return ProofWithTimeout
+}
+
+// FinishWithRefusal reports an attempt that ended with a final refusal and no proof. It returns the refusal that
+// settles the operation, or nil while all that have refused may be faulty.
+func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusal) *protocol.Refusal {
+	operation := attempt.operation
+	topology := operation.machine.config.GetTopology()
+	attempt.Finish(now, VerdictFailed)
+	if topology.isValidator(attempt.Gateway) && !operation.hasRefused[attempt.Gateway.Key] {
+		operation.refusals = append(operation.refusals, refusal)
+	}
+	operation.hasRefused[attempt.Gateway.Key] = true
+	return findAgreedRefusal(operation.refusals, identity.GetThreshold(len(topology.Validators)))
+}
+
+// computeConcurrency returns the number of gateways to ask at once: one for each refusal so far, up to the number of
+// refusals that are still needed. It doubles with each round trip, and one false refusal causes no second upload.
+func (operation *Operation) computeConcurrency() int {
+	threshold := identity.GetThreshold(len(operation.machine.config.GetTopology().Validators))
+	return max(1, min(len(operation.refusals), threshold-len(operation.refusals)))
+}
+
+// findAgreedRefusal returns the refusal that settles a request, or nil. refusals are by distinct validators, of
+// which fewer than threshold are Byzantine.
+func findAgreedRefusal(refusals []protocol.Refusal, threshold int) *protocol.Refusal {
+	codeCounts := map[protocol.RefusalCode]int{}
+	reasonCounts := map[protocol.Refusal]int{}
+	for _, refusal := range refusals {
+		codeCounts[refusal.Code]++
+		reasonCounts[refusal]++
+	}
+	var best *protocol.Refusal
+	for _, refusal := range refusals {
+		if best == nil || codeCounts[refusal.Code] > codeCounts[best.Code] ||
+			refusal.Code == best.Code && reasonCounts[refusal] > reasonCounts[*best] {
+			best = &refusal
+		}
+	}
+	// Honest validators can differ, such as late before an abort and aborted after it. 2f+1 answers end the search.
+	if best == nil || codeCounts[best.Code] < threshold && len(refusals) < 2*threshold-1 {
+		return nil
+	}
+	return best
+}

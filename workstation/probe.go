@@ -1,0 +1,69 @@
+package workstation
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tavora.example/fedledger/internal/client/failover"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
+)
+
+var errNotReady = errors.New("the validator is not ready")
+
+// probe asks whether a validator is ready. It outlives the call that starts it, so that later calls know the answer.
+type probe struct {
+	pool   *pool
+	target validator
+	// connection is an idle one at first, or nil.
+	connection      connection
+	medianBatchTime time.Duration
+}
+
+func (probe *probe) checkReadiness() {
+	pool := probe.pool
+	ctx, cancel := context.WithTimeout(pool.ctx, max(failover.MinStallTimeout, pool.silenceTimeout))
+	defer cancel()
+	err := probe.fetchStatus(ctx)
+	verdict := classifyFailure(err)
+	// A rejected key is an answer, which the attempt will count as a refusal.
+	if err == nil || errors.Is(err, transport.ErrKeyRejected) {
+		verdict = failover.VerdictSucceeded
+	}
+	pool.reportEvent(func(now time.Time) {
+		pool.releaseConnection(probe.target, probe.connection, err)
+		pool.machine.FinishProbe(now, probe.target, verdict, probe.medianBatchTime)
+	})
+}
+
+func (probe *probe) fetchStatus(ctx context.Context) error {
+	if probe.connection != nil {
+		err := probe.requestStatus(ctx)
+		if err == nil || errors.Is(err, errNotReady) || classifyFailure(err) == failover.VerdictSilent {
+			return err
+		}
+		// The end of an idle connection does not show that the validator is down.
+		probe.connection.Close()
+		probe.connection = nil
+	}
+	opened, err := probe.pool.dial(ctx, probe.target)
+	if err != nil {
+		return err
+	}
+	probe.connection = opened
+	return probe.requestStatus(ctx)
+}
+
+func (probe *probe) requestStatus(ctx context.Context) error {
+	probe.connection.SetMaxResponseBodyBytes(0)
+	response, err := probe.connection.CallWithBody(ctx, &protocol.Request{Operation: protocol.GetStatus}, 0, nil)
+	if err != nil {
+		return err
+	}
+	if response.Status == nil || !response.Status.IsReady {
+		return errNotReady
+	}
+	probe.medianBatchTime = response.Status.MedianBatchTime
+	return nil
+}
