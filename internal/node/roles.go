@@ -86,9 +86,10 @@ func (node *Node) enterPhase() {
 	roles.timer = deadline.NewTimer(node.Host, node.Store, node.ledger, node.peers, state)
 	if state.Phase != protocol.PhaseRecovery {
 		roles.gateway = gateway.New(gateway.Config{
-			Host: node.Host, Ledger: node.ledger, Peers: node.peers, Timer: roles.timer, Custodian: roles.custodian,
-			State: state, Self: roles.self, RequestUpdate: node.requestUpdate,
-			TimeoutFactor: node.TimeoutFactor,
+			Host: node.Host, Ledger: node.ledger, Progress: state, Timer: roles.timer, Peers: node.peers,
+			RequestUpdate: node.requestUpdate, TimeoutFactor: node.TimeoutFactor,
+			Round: state.Context, Phase: state.Phase, Roster: state.Roster, Index: roles.self, Hospital: roles.self,
+			EarlierDeliveries: roles.custodian.ListDeliveries(roles.self),
 		})
 	}
 	node.Host.After(0, node.handleDeferredMessages)

@@ -138,6 +138,15 @@ func (state *State) FindCredit(workstation uint32) (index int64, isCredited bool
 	return index, isCredited
 }
 
+// HasCompleted reports whether workstation is admitted, for PhaseCheckIn, or credited, for a later phase.
+func (state *State) HasCompleted(phase protocol.Phase, workstation uint32) bool {
+	if phase == protocol.PhaseCheckIn {
+		return state.CheckIns[workstation] != nil
+	}
+	_, isCredited := state.FindCredit(workstation)
+	return isCredited
+}
+
 // CountCredits returns the number of credited workstations.
 func (state *State) CountCredits() int { return len(state.creditIndexes) }
 

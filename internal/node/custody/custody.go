@@ -15,15 +15,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// Budgets of one gateway's check-in groups in a round. Those of its batches are settings.
-const (
-	OwnGroupBudget   = 16
-	GuestGroupBudget = 16
-)
-
-// maxReturnsPerSlot bounds the disk and memory that a gateway can fill with batches that it has the ledger reject.
-const maxReturnsPerSlot = 4
-
 // ErrEarly reports a delivery for a phase that this validator has not reached. The caller may offer it again.
 var ErrEarly = errors.New("delivery is for a later phase")
 
@@ -53,13 +44,6 @@ type Custodian struct {
 	isClosed  bool
 }
 
-// Account identifies one budget: the own or the guest deliveries of one gateway in one phase.
-type Account struct {
-	Phase   protocol.Phase
-	Gateway uint16
-	IsGuest bool
-}
-
 // holding is one delivery. stored is nil until it is verified and synced.
 type holding struct {
 	account Account
@@ -78,34 +62,6 @@ func New(config Config) *Custodian {
 // Close stops storing deliveries, once the round has ended or a snapshot has replaced it.
 func (custodian *Custodian) Close() { custodian.isClosed = true }
 
-// GetBudget returns how many deliveries of account a validator acknowledges.
-func (custodian *Custodian) GetBudget(account Account) int {
-	switch settings := &custodian.State.Membership.Settings; {
-	case account.Phase == protocol.PhaseCheckIn && account.IsGuest:
-		return GuestGroupBudget
-	case account.Phase == protocol.PhaseCheckIn:
-		return OwnGroupBudget
-	case account.IsGuest:
-		return settings.GuestBatchBudget
-	default:
-		return settings.OwnBatchBudget
-	}
-}
-
-// CountUsedSlots returns how much of the budget of account is spent. A finalized rejection returns its slot.
-func (custodian *Custodian) CountUsedSlots(account Account) int {
-	count, rejectedCount := 0, 0
-	for subject, held := range custodian.holdings {
-		if held.account == account {
-			count++
-			if custodian.State.GetVerdict(subject) == round.VerdictRejected {
-				rejectedCount++
-			}
-		}
-	}
-	return count - min(rejectedCount, maxReturnsPerSlot*custodian.GetBudget(account))
-}
-
 // IsHeld reports whether the delivery with digest subject is stored or is being verified.
 func (custodian *Custodian) IsHeld(subject wire.Digest) bool {
 	return custodian.holdings[subject] != nil
@@ -119,12 +75,11 @@ func (custodian *Custodian) accept(account Account, subject wire.Digest, verify 
 	}
 	// A finalized batch is needed for the sum even if this validator saw other batches of its gateway first.
 	// Invalid deliveries are limited in any case: each costs a verification, during which the batch is not repaired.
-	budget := custodian.GetBudget(account)
-	if custodian.invalidCounts[account] >= budget ||
-		custodian.CountUsedSlots(account) >= budget && custodian.State.GetVerdict(subject) != round.VerdictAccepted {
-		custodian.sendReply(int(account.Gateway), protocol.DeliveryReply{
-			Subject: subject, Refusal: fmt.Sprintf("the budget of %d deliveries is spent", budget),
-		})
+	usage := custodian.computeUsage(account)
+	isFinalized := custodian.State.GetVerdict(subject) == round.VerdictAccepted
+	if custodian.invalidCounts[account] >= usage.Budget || usage.CountFreeSlots() <= 0 && !isFinalized {
+		refusal := fmt.Sprintf("the budget of %d deliveries is spent", usage.Budget)
+		custodian.sendReply(int(account.Gateway), protocol.DeliveryReply{Subject: subject, Refusal: refusal})
 		return
 	}
 	custodian.holdings[subject] = &holding{account: account}

@@ -5,49 +5,58 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/secagg/dispersal"
-	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/secagg/merkle"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// draft is a committed batch that waits for its members' countersignatures. Only its times change.
-type draft struct {
-	commitment protocol.BatchCommitment
-	challenge  wire.Digest
-	updates    [][]uint32
-	sum        []uint32
-	shards     [][]uint32
-	tree       *merkle.Tree
-	// progressAt is the time of the latest countersignature or of the commitment.
-	progressAt time.Time
+// batch is a bundle of masked updates. The ledger credits all of its members or none.
+type batch struct {
+	*bundle
+	gateway *Gateway
+	// draft is set in bundleCountersigning.
+	draft *draft
+	// countersignatures is parallel to members. An element is nil until its member has answered.
+	countersignatures []*protocol.Countersignature
+	// committedAt is when the members got the commitment. progressAt is that or the latest countersignature's time.
+	committedAt, progressAt time.Time
 	// firstSignedAt is zero before the first countersignature.
 	firstSignedAt time.Time
 }
 
-// draftBatch sums and encodes the updates of sealed, then sends the commitment to its members.
-func (gateway *Gateway) draftBatch(sealed *bundle) {
-	context := gateway.State.Context
-	batch := &draft{
-		commitment: protocol.BatchCommitment{Gateway: uint16(gateway.Self), Hospital: uint16(sealed.hospital)},
+func newBatch(gateway *Gateway, sealed *bundle) content {
+	sealed.state = bundleSumming
+	countersignatures := make([]*protocol.Countersignature, len(sealed.members))
+	return &batch{bundle: sealed, gateway: gateway, countersignatures: countersignatures}
+}
+
+// GetBatchTimes returns the time from commitment to finalization of the latest batch, and the longest time since the
+// commitment of a batch that is not yet finalized. Each is 0 if there is no such batch.
+func (gateway *Gateway) GetBatchTimes() (last, pending time.Duration) {
+	for _, sealed := range gateway.bundles {
+		batch, isBatch := sealed.content.(*batch)
+		if isBatch && sealed.state != bundleSumming && gateway.hasPendingMember(sealed) {
+			pending = max(pending, gateway.Host.Now().Sub(batch.committedAt))
+		}
 	}
-	for _, member := range sealed.members {
-		batch.updates = append(batch.updates, member.upload.vector)
-		batch.commitment.Members = append(batch.commitment.Members, protocol.BatchMember{
-			Workstation: member.workstation, UpdateDigest: member.upload.digest,
-		})
+	return gateway.lastBatchTime, pending
+}
+
+func (batch *batch) startPreparation() {
+	gateway := batch.gateway
+	commitment := protocol.BatchCommitment{Gateway: uint16(gateway.Index), Hospital: uint16(batch.hospital)}
+	var updates []*maskedUpdate
+	for _, member := range batch.members {
+		update := member.upload.update
+		updates = append(updates, update)
+		entry := protocol.BatchMember{Workstation: member.workstation, UpdateDigest: update.digest}
+		commitment.Members = append(commitment.Members, entry)
 	}
 	gateway.runWork(func() func() {
-		batch.sum = make([]uint32, context.Layout.ParameterCount)
-		field.SumVectors(batch.sum, batch.updates)
-		batch.shards = context.Layout.Encode(batch.sum)
-		batch.tree = dispersal.CommitShards(context.Domain, batch.shards)
-		batch.commitment.Root = batch.tree.GetRoot()
-		batch.challenge = batch.commitment.ComputeChallenge(context.Domain)
+		encoded := newDraft(gateway.Round, commitment, updates)
 		return func() {
-			sealed.draft, sealed.committedAt = batch, gateway.Host.Now()
-			batch.progressAt = sealed.committedAt
+			batch.setState(bundleCountersigning)
+			batch.draft = encoded
+			batch.committedAt = gateway.Host.Now()
+			batch.progressAt = batch.committedAt
 		}
 	})
 }
@@ -56,106 +65,106 @@ func (gateway *Gateway) draftBatch(sealed *bundle) {
 func (gateway *Gateway) Countersign(
 	member *Member, challenge wire.Digest, countersignature *protocol.Countersignature, reply func(*protocol.Response),
 ) {
-	if member.refusal != nil {
+	if member.state == memberDropped {
 		reply(member.refusal)
 		return
 	}
 	member.reply = reply
-	// An answer to a dissolved draft only shows that the member waits for the next one.
-	if sealed := member.bundle; sealed != nil && sealed.draft != nil && member.countersignature == nil {
-		if sealed.draft.challenge == challenge {
-			member.countersignature, sealed.draft.progressAt = countersignature, gateway.Host.Now()
-			if sealed.draft.firstSignedAt.IsZero() {
-				sealed.draft.firstSignedAt = sealed.draft.progressAt
-			}
-		}
-	}
 	gateway.RequestUpdate(0)
+	// An answer to a discarded draft only shows that the member waits for the next one.
+	if member.state != memberSealed || member.bundle.state != bundleCountersigning {
+		return
+	}
+	batch := member.bundle.content.(*batch)
+	position := slices.Index(batch.members, member)
+	if batch.draft.challenge != challenge || batch.countersignatures[position] != nil {
+		return
+	}
+	batch.countersignatures[position] = countersignature
+	batch.progressAt = gateway.Host.Now()
+	if batch.firstSignedAt.IsZero() {
+		batch.firstSignedAt = batch.progressAt
+	}
 }
 
-// updateDraft asks for the missing countersignatures, and rebuilds the batch without any member that has left.
-func (gateway *Gateway) updateDraft(sealed *bundle) {
-	batch, isComplete := sealed.draft, true
-	expiresAt := gateway.computeDraftExpiry(sealed)
-	remaining := expiresAt.Sub(gateway.Host.Now())
-	for _, member := range sealed.members {
+// updatePreparation asks for the missing countersignatures, and discards the batch if one of them will not come.
+func (batch *batch) updatePreparation() {
+	if batch.state != bundleCountersigning {
+		return
+	}
+	gateway := batch.gateway
+	expiresAt := batch.computeExpiry()
+	batch.blameUnresponsiveMembers(expiresAt)
+	switch {
+	case batch.hasUnusableMember():
+		gateway.endBundle(batch.bundle)
+	case slices.Contains(batch.countersignatures, nil):
+		for position, member := range batch.members {
+			if batch.countersignatures[position] == nil {
+				member.respond(&protocol.Response{Commitment: &batch.draft.commitment})
+			}
+		}
+		gateway.RequestUpdate(expiresAt.Sub(gateway.Host.Now()))
+	default:
+		batch.startAssembly()
+	}
+}
+
+func (batch *batch) blameUnresponsiveMembers(expiresAt time.Time) {
+	isExpired := !batch.gateway.Host.Now().Before(expiresAt)
+	for position, member := range batch.members {
 		// A member that disconnects is charged one failure, like one that times out, so it cannot rebuild batches
 		// without limit.
-		if member.countersignature == nil && (remaining <= 0 || member.refusal != nil) {
-			timeout := expiresAt.Sub(sealed.committedAt).Round(time.Millisecond)
-			gateway.blameMember(member, protocol.Refuse(protocol.RefusalUnavailable,
-				"no countersignature arrived within %v", timeout))
-		}
-		if member.refusal != nil && (member.countersignature == nil || gateway.isFinalized(member)) {
-			isComplete = false
+		if batch.countersignatures[position] == nil && (isExpired || member.state == memberDropped) {
+			timeout := expiresAt.Sub(batch.committedAt).Round(time.Millisecond)
+			refusal := refuseAsUnavailable("no countersignature arrived within %v", timeout)
+			batch.gateway.blameMember(batch.bundle, member, refusal)
 		}
 	}
-	if !isComplete {
-		gateway.dissolve(sealed)
-		return
-	}
-	manifest := &protocol.BatchManifest{Commitment: batch.commitment}
-	for _, member := range sealed.members {
-		if member.countersignature == nil {
-			member.respond(&protocol.Response{Commitment: &batch.commitment})
-		} else {
-			manifest.Countersignatures = append(manifest.Countersignatures, *member.countersignature)
-		}
-	}
-	if len(manifest.Countersignatures) < len(sealed.members) {
-		gateway.RequestUpdate(remaining)
-		return
-	}
-	sealed.draft = nil
-	gateway.deliverBatch(sealed, batch, manifest)
 }
 
-func (gateway *Gateway) deliverBatch(sealed *bundle, batch *draft, manifest *protocol.BatchManifest) {
-	context, roster := gateway.State.Context, gateway.State.Roster
+// hasUnusableMember reports whether a member has left without countersigning, or is credited through another gateway.
+func (batch *batch) hasUnusableMember() bool {
+	for position, member := range batch.members {
+		isSigned := batch.countersignatures[position] != nil
+		if member.state == memberDropped && (!isSigned || batch.gateway.isFinalized(member)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (batch *batch) startAssembly() {
+	gateway := batch.gateway
+	encoded := batch.draft
+	batch.setState(bundleAssembling)
+	batch.draft = nil
+	manifest := &protocol.BatchManifest{Commitment: encoded.commitment}
+	for _, countersignature := range batch.countersignatures {
+		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
+	}
 	gateway.runWork(func() func() {
-		if invalid := batch.findInvalidMembers(context, roster, manifest); len(invalid) > 0 {
-			return func() {
-				for _, index := range invalid {
-					gateway.blameMember(sealed.members[index],
-						protocol.Refuse(protocol.RefusalInvalid, "the countersignature or its fingerprint is wrong"))
-				}
-				gateway.dissolve(sealed)
-			}
+		if positions := encoded.findInvalidMembers(gateway.Round, gateway.Roster, manifest); len(positions) > 0 {
+			return func() { batch.rejectCountersignatures(positions) }
 		}
-		outgoing := &delivery{
-			subject:     manifest.ComputeDigest(context.Domain),
-			probeKind:   wire.KindShardProbe,
-			payloadKind: protocol.PayloadBatch,
-			encodeCertificate: func(acknowledgements []protocol.Acknowledgement) []byte {
-				return wire.Encode(protocol.BatchCertificate{Manifest: *manifest, Acknowledgements: acknowledgements})
-			},
-		}
-		for index, shard := range batch.shards {
-			part := protocol.ShardDelivery{
-				Round: context.Domain.Round, Manifest: *manifest, Proof: batch.tree.ProveLeaf(index),
-			}
-			outgoing.recipients = append(outgoing.recipients, recipient{
-				message: wire.NewMessage(wire.KindShardDelivery, part).WithBody(field.AsBytes(shard)),
-			})
-		}
-		return func() { gateway.startDelivery(sealed, outgoing) }
+		outgoing := encoded.assembleDelivery(gateway.Round, manifest)
+		return func() { gateway.startDelivery(batch.bundle, outgoing) }
 	})
 }
 
-// findInvalidMembers checks the fingerprints against the sum, and one by one only on a mismatch.
-func (batch *draft) findInvalidMembers(
-	context *round.Context, roster *round.Roster, manifest *protocol.BatchManifest,
-) []int {
-	invalid := context.FindInvalidCountersignatures(roster, manifest)
-	if len(invalid) > 0 || slices.Equal(context.Layout.FingerprintVector(batch.challenge, batch.sum),
-		manifest.SumFingerprints()) {
-		return invalid
+func (batch *batch) rejectCountersignatures(positions []int) {
+	refusal := protocol.Refuse(protocol.RefusalInvalid, "the countersignature or its fingerprint is wrong")
+	for _, position := range positions {
+		batch.gateway.blameMember(batch.bundle, batch.members[position], refusal)
 	}
-	for index, update := range batch.updates {
-		if !slices.Equal(context.Layout.FingerprintVector(batch.challenge, update),
-			manifest.Countersignatures[index].GetFingerprint()) {
-			invalid = append(invalid, index)
-		}
-	}
-	return invalid
+	batch.gateway.endBundle(batch.bundle)
+}
+
+func (batch *batch) updateCertificate(acknowledgements []protocol.Acknowledgement) {
+	batch.gateway.submitCertificate(batch.bundle, acknowledgements)
+}
+
+func (batch *batch) updateAccepted() (isComplete bool) {
+	batch.gateway.lastBatchTime = batch.gateway.Host.Now().Sub(batch.committedAt)
+	return true
 }

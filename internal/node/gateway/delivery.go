@@ -10,16 +10,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// probeInterval separates the probes of validators that have not acknowledged.
-	probeInterval = time.Second
-	// Of the validators that have had maxResendCount copies, minRepeatCount are probed in each interval, and as many
-	// more for each one that then acknowledges. Otherwise f that keep reporting their parts missing would fill the
-	// link.
-	minRepeatCount = 2
-	// lingerTimeout is how long a finalized delivery is still offered to validators that lack it.
-	lingerTimeout = 30 * time.Second
-)
+// lingerTimeout is how long a finalized delivery is still offered to validators that lack it.
+const lingerTimeout = 30 * time.Second
 
 // delivery sends each validator its part of a bundle and collects the acknowledgements.
 type delivery struct {
@@ -27,13 +19,14 @@ type delivery struct {
 	probeKind         wire.Kind
 	payloadKind       protocol.PayloadKind
 	encodeCertificate func([]protocol.Acknowledgement) []byte
-	recipients        []recipient
+	// recipients is by validator index.
+	recipients []recipient
 
-	startedAt, probedAt, certifiableAt, finalizedAt time.Time
-	isVerifying                                     bool
-	// belowQuorumAt is since when too few validators may acknowledge. isBlocked is set refusalTimeout later.
+	startedAt, probedAt, finalizedAt time.Time
+	// belowQuorumAt is since when too few validators may acknowledge, or zero.
 	belowQuorumAt time.Time
-	isBlocked     bool
+	// isVerifying is set while a worker checks acknowledgements.
+	isVerifying bool
 	// recoveredCount validators have acknowledged after maxResendCount copies.
 	recoveredCount int
 	// payloads holds the digest of each submitted certificate.
@@ -46,22 +39,36 @@ type recipient struct {
 	acknowledgement *protocol.Acknowledgement
 	// isVerified and isForged are the outcome of checking the acknowledgement's signature.
 	isVerified, isForged bool
-	// isProbed permits one more copy of message. refusal is the validator's latest reason.
+	// refusal is the validator's latest reason.
+	refusal string
+	// isProbed permits one more copy of message.
 	isProbed bool
-	refusal  string
 	probedAt time.Time
 	// resendCount counts the copies of message after the first.
 	resendCount int
 }
 
+func (outgoing *delivery) addRecipient(message wire.Message) {
+	outgoing.recipients = append(outgoing.recipients, recipient{message: message})
+}
+
+func (outgoing *delivery) isAcknowledgedByAll() bool {
+	return !slices.ContainsFunc(outgoing.recipients, func(target recipient) bool {
+		return target.acknowledgement == nil
+	})
+}
+
 func (gateway *Gateway) startDelivery(sealed *bundle, outgoing *delivery) {
-	outgoing.startedAt, outgoing.probedAt = gateway.Host.Now(), gateway.Host.Now()
+	outgoing.startedAt = gateway.Host.Now()
+	outgoing.probedAt = outgoing.startedAt
+	sealed.setState(bundleDelivering)
 	sealed.delivery = outgoing
+	gateway.deliveries[outgoing.subject] = gateway.getAccount(sealed.hospital)
 	gateway.histories[sealed.hospital].sealCount++
-	// Each gateway starts at its own index, so that no validator receives from all of them at once.
+	// Each gateway starts at its own hospital's index, so that no validator receives from all of them at once.
 	for offset := range outgoing.recipients {
-		index := (gateway.Self + offset) % len(outgoing.recipients)
-		gateway.Host.Send(gateway.State.Committee.Keys[index], outgoing.recipients[index].message)
+		index := (gateway.Hospital + offset) % len(outgoing.recipients)
+		gateway.Host.Send(gateway.Round.Committee.Keys[index], outgoing.recipients[index].message)
 	}
 }
 
@@ -72,97 +79,88 @@ func (gateway *Gateway) HandleReply(from int, reply *protocol.DeliveryReply) err
 		return nil
 	}
 	sender := &sealed.delivery.recipients[from]
-	switch acknowledgement := reply.Acknowledgement; {
-	case acknowledgement != nil:
-		if int(acknowledgement.Attestation.Signer) != from || len(acknowledgement.Accepted) > protocol.MaxGroupSize/8 {
-			return fmt.Errorf("acknowledgement has signer %d and a bitmap of %d bytes, expected signer %d and at "+
-				"most %d",
-				acknowledgement.Attestation.Signer, len(acknowledgement.Accepted), from, protocol.MaxGroupSize/8)
+	switch {
+	case reply.Acknowledgement != nil:
+		if err := checkAcknowledgementShape(from, reply.Acknowledgement); err != nil {
+			return err
 		}
 		if sender.resendCount >= maxResendCount {
 			sealed.delivery.recoveredCount++
 		}
-		*sender = recipient{acknowledgement: acknowledgement}
+		*sender = recipient{acknowledgement: reply.Acknowledgement}
 		gateway.updateDelivery(sealed)
-	case reply.IsMissing && sender.isProbed:
-		sender.isProbed = false
-		sender.resendCount++
-		gateway.Host.Send(gateway.State.Committee.Keys[from], sender.message)
-	case !reply.IsMissing:
+	case reply.IsMissing:
+		gateway.resendPart(sealed.delivery, from)
+	default:
 		sender.refusal = fmt.Sprintf("%.200s", reply.Refusal)
 	}
 	return nil
 }
 
+func checkAcknowledgementShape(from int, acknowledgement *protocol.Acknowledgement) error {
+	const maxBitmapBytes = protocol.MaxGroupSize / 8
+	if int(acknowledgement.Attestation.Signer) != from || len(acknowledgement.Accepted) > maxBitmapBytes {
+		return fmt.Errorf("acknowledgement has signer %d and a bitmap of %d bytes, expected signer %d and at most %d",
+			acknowledgement.Attestation.Signer, len(acknowledgement.Accepted), from, maxBitmapBytes)
+	}
+	return nil
+}
+
+// findUnacknowledged returns a bundle of subject that validator has not acknowledged, or nil. There may be several,
+// because a repeated group has the same subject.
+func (gateway *Gateway) findUnacknowledged(subject wire.Digest, validator int) *bundle {
+	for _, sealed := range gateway.bundles {
+		if sealed.isDelivered() && sealed.delivery.subject == subject &&
+			sealed.delivery.recipients[validator].acknowledgement == nil {
+			return sealed
+		}
+	}
+	return nil
+}
+
 func (gateway *Gateway) updateDelivery(sealed *bundle) {
-	outgoing, now := sealed.delivery, gateway.Host.Now()
-	switch gateway.State.GetVerdict(outgoing.subject) {
+	outgoing := sealed.delivery
+	switch gateway.Progress.GetVerdict(outgoing.subject) {
 	case round.VerdictRejected:
-		gateway.dissolve(sealed)
-		return
+		gateway.endBundle(sealed)
 	case round.VerdictAccepted:
-		outgoing.isBlocked = false
-		if outgoing.finalizedAt.IsZero() {
-			if gateway.phase == protocol.PhaseCheckIn && !gateway.settleGroup(sealed) {
-				break
-			}
-			if outgoing.finalizedAt = now; gateway.phase == protocol.PhaseSubmit {
-				gateway.lastBatchTime = now.Sub(sealed.committedAt)
-			}
-			gateway.blameUnadmitted(sealed)
-			sealed.release()
-		}
-		// The bundle stays until the local custodian counts its slot.
-		isDelivered := !slices.ContainsFunc(outgoing.recipients, func(target recipient) bool {
-			return target.acknowledgement == nil
-		})
-		if isDelivered || now.Sub(outgoing.finalizedAt) > gateway.TimeoutFactor.Scale(lingerTimeout) &&
-			gateway.Custodian.IsHeld(outgoing.subject) {
-			gateway.dissolve(sealed)
-			return
-		}
+		gateway.updateAcceptedDelivery(sealed)
 	case round.VerdictPending:
 		gateway.updateBlockage(sealed)
 		if len(outgoing.payloads) == 0 && !outgoing.isVerifying {
-			gateway.certify(sealed)
+			gateway.certifyBundle(sealed)
 		}
 	}
-	if now.Sub(outgoing.probedAt) >= gateway.TimeoutFactor.Scale(probeInterval) {
-		outgoing.probedAt = now
+	if sealed.state != bundleEnded {
 		gateway.probeRecipients(outgoing)
 	}
 }
 
-func (gateway *Gateway) probeRecipients(outgoing *delivery) {
-	keys := gateway.State.Committee.Keys
-	var indexes, repeatIndexes []int
-	for index, target := range outgoing.recipients {
-		switch {
-		case target.acknowledgement != nil || !gateway.Peers.IsConnected(keys[index]):
-		case target.resendCount < maxResendCount:
-			indexes = append(indexes, index)
-		default:
-			repeatIndexes = append(repeatIndexes, index)
+func (gateway *Gateway) updateAcceptedDelivery(sealed *bundle) {
+	if sealed.state != bundleFinalized {
+		sealed.clearBlockage()
+		isComplete := sealed.content.updateAccepted()
+		if !isComplete {
+			return
 		}
+		gateway.finalizeBundle(sealed)
 	}
-	slices.SortStableFunc(repeatIndexes, func(left, right int) int {
-		return outgoing.recipients[left].probedAt.Compare(outgoing.recipients[right].probedAt)
-	})
-	indexes = append(indexes, repeatIndexes[:min(len(repeatIndexes), minRepeatCount*(1+outgoing.recoveredCount))]...)
-	probe := wire.NewMessage(outgoing.probeKind, protocol.DeliveryProbe{
-		Round: gateway.State.Domain.Round, Subject: outgoing.subject,
-	})
-	for _, index := range indexes {
-		outgoing.recipients[index].isProbed, outgoing.recipients[index].probedAt = true, outgoing.probedAt
-		gateway.Host.Send(keys[index], probe)
+	age := gateway.Host.Now().Sub(sealed.delivery.finalizedAt)
+	if sealed.delivery.isAcknowledgedByAll() || age > gateway.TimeoutFactor.Scale(lingerTimeout) {
+		gateway.endBundle(sealed)
 	}
 }
 
-func (gateway *Gateway) blameUnadmitted(sealed *bundle) {
+func (gateway *Gateway) finalizeBundle(sealed *bundle) {
+	sealed.setState(bundleFinalized)
+	sealed.delivery.finalizedAt = gateway.Host.Now()
+	quorum := gateway.Round.Committee.GetQuorum()
 	for _, member := range sealed.members {
+		// Only a group can be accepted without one of its members.
 		if !gateway.isFinalized(member) {
-			gateway.blameMember(member, protocol.Refuse(protocol.RefusalUnavailable,
-				"fewer than %d validators accepted the shares", gateway.State.Committee.GetQuorum()))
+			refusal := refuseAsUnavailable("fewer than %d validators accepted the shares", quorum)
+			gateway.blameMember(sealed, member, refusal)
 		}
 	}
+	sealed.releaseMembers()
 }

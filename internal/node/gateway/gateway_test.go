@@ -188,18 +188,18 @@ func TestLargeBatchBudgetCannotSpendTheLedgerQuota(t *testing.T) {
 
 func TestMemberThatLeavesEachDraftIsRefused(t *testing.T) {
 	cluster := startSubmitPhase(t, 2)
-	spoiler, honest, draftCount := cluster.Workstations[0], cluster.Workstations[1], 0
+	faulty, honest, draftCount := cluster.Workstations[0], cluster.Workstations[1], 0
 	var leaveDraft func(*node.Session, *protocol.Response)
 	leaveDraft = func(session *node.Session, response *protocol.Response) {
 		if session.Close(); response.Commitment != nil {
 			draftCount++
-			spoiler.SendUpdate(spoiler.Home, leaveDraft)
+			faulty.SendUpdate(faulty.Home, leaveDraft)
 		}
 	}
-	spoiler.SendUpdate(spoiler.Home, leaveDraft)
+	faulty.SendUpdate(faulty.Home, leaveDraft)
 	cluster.Upload(honest)
 	if draftCount != 3 {
-		t.Fatalf("one workstation dissolved %d drafts, expected 3", draftCount)
+		t.Fatalf("one workstation invalidated %d drafts, expected 3", draftCount)
 	}
 }
 

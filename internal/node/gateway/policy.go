@@ -9,16 +9,16 @@ import (
 
 // Constants of the sealing policy. journal/sealing-policy.md has the alternatives and their figures.
 const (
-	// A pause of quietGapCount mean gaps between arrivals, and of at least minQuietTime, ends a burst.
-	minQuietTime  = 20 * time.Millisecond
-	quietGapCount = 2
-	// Workstations that share a busy host arrive in clumps, so the pause is also at least the length of the burst
-	// over burstDivisor, up to maxClumpGap.
+	// A pause of pauseGapCount mean gaps between arrivals, and of at least minPause, ends a burst.
+	minPause      = 20 * time.Millisecond
+	pauseGapCount = 2
+	// Workstations that share a busy host arrive at irregular intervals, so the pause is also at least the length of
+	// the burst over burstDivisor, up to maxBurstGap.
 	burstDivisor = 4
-	maxClumpGap  = 300 * time.Millisecond
-	// Each bundle that a hospital has sealed multiplies the pause by quietGrowth, so a trickle does not drain the
+	maxBurstGap  = 300 * time.Millisecond
+	// Each bundle that a hospital has sealed multiplies the pause by pauseGrowth, so a trickle does not drain the
 	// budget.
-	quietGrowth = 3
+	pauseGrowth = 3
 	// usualDropoutFraction of a hospital may be missing before the pause grows noticeably.
 	usualDropoutFraction = 0.1
 	// Missing guests may be at another gateway that waits for these. So once minGuestGapCount gaps are known, their
@@ -33,6 +33,13 @@ const (
 type history struct {
 	firstArrival            time.Time
 	arrivalCount, sealCount int
+}
+
+func (arrivals *history) recordArrival(requestedAt time.Time) {
+	if arrivals.arrivalCount == 0 || requestedAt.Before(arrivals.firstArrival) {
+		arrivals.firstArrival = requestedAt
+	}
+	arrivals.arrivalCount++
 }
 
 // backlog describes the unsealed members of one hospital.
@@ -58,6 +65,8 @@ type window struct {
 	isDue           bool
 }
 
+func (phase window) getLength() time.Duration { return phase.deadline.Sub(phase.start) }
+
 // computeSealTime returns when to seal the ready members. The zero time means at once, and isScheduled false means
 // not before the deadline.
 func computeSealTime(waiting backlog, phase window) (sealTime time.Time, isScheduled bool) {
@@ -70,7 +79,7 @@ func computeSealTime(waiting backlog, phase window) (sealTime time.Time, isSched
 	if waiting.readyCount >= waiting.maxSize {
 		return time.Time{}, true
 	}
-	maxWait := phase.deadline.Sub(phase.start) / maxWaitDivisor
+	maxWait := phase.getLength() / maxWaitDivisor
 	sealTime = waiting.oldest.Add(maxWait)
 	if waiting.isRebuilding {
 		sealTime = time.Time{}
@@ -82,12 +91,12 @@ func computeSealTime(waiting backlog, phase window) (sealTime time.Time, isSched
 		if waiting.isGuest && waiting.arrivalCount > minGuestGapCount {
 			excess = min(excess, maxGuestExcess)
 		}
-		quietTime := float64(max(waiting.timeoutFactor.Scale(minQuietTime), quietGapCount*meanGap,
-			min(burstLength/burstDivisor, maxClumpGap))) * (1 + math.Pow(excess, 4)) * math.Pow(quietGrowth,
+		pause := float64(max(waiting.timeoutFactor.Scale(minPause), pauseGapCount*meanGap,
+			min(burstLength/burstDivisor, maxBurstGap))) * (1 + math.Pow(excess, 4)) * math.Pow(pauseGrowth,
 			float64(waiting.sealCount))
-		if quietEnd := waiting.newest.Add(time.Duration(min(quietTime,
-			float64(maxWait/4)))); quietEnd.Before(sealTime) {
-			sealTime = quietEnd
+		if pauseEnd := waiting.newest.Add(time.Duration(min(pause,
+			float64(maxWait/4)))); pauseEnd.Before(sealTime) {
+			sealTime = pauseEnd
 		}
 	}
 	if earliest := computeEarliestUse(waiting.freeSlotCount, phase); !waiting.isGuest && earliest.After(sealTime) {
@@ -107,7 +116,7 @@ func computeEarliestUse(freeSlotCount int, phase window) time.Time {
 	case freeSlotCount > spreadSlotCount:
 		return time.Time{}
 	default:
-		return phase.start.Add(time.Duration(float64(phase.deadline.Sub(phase.start)) * 2 / math.Pow(4,
+		return phase.start.Add(time.Duration(float64(phase.getLength()) * 2 / math.Pow(4,
 			float64(freeSlotCount-1))))
 	}
 }

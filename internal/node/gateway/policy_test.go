@@ -39,10 +39,10 @@ func TestPolicyKeepsTheLastSlotForStragglers(t *testing.T) {
 	})
 }
 
-func TestPolicyWaitsOutAClumpedBurstForABoundedTime(t *testing.T) {
+func TestPolicyWaitsOutAnIrregularBurstForABoundedTime(t *testing.T) {
 	start := time.Unix(1000, 0)
 	for burstLength, expected := range map[time.Duration]time.Duration{
-		40 * time.Millisecond: minQuietTime, time.Second: time.Second / burstDivisor, 4 * time.Second: maxClumpGap,
+		40 * time.Millisecond: minPause, time.Second: time.Second / burstDivisor, 4 * time.Second: maxBurstGap,
 	} {
 		waiting := backlog{
 			history: history{firstArrival: start, arrivalCount: 39}, readyCount: 39, missingCount: 1, expectedCount: 40,

@@ -22,19 +22,17 @@ func TestQueueIsTooSlowOnlyAtALowRate(t *testing.T) {
 		{30 * time.Second, 180, 0, false},          // A large hospital at 1 Gbit/s
 	} {
 		gateway := &Gateway{
-			Config: Config{
-				State: &round.State{Context: &round.Context{Layout: dispersal.NewLayout(parameterCount, 4)}},
-			},
-			histories: []history{{arrivalCount: earlierCount}}, members: []*Member{{upload: &Upload{}}},
+			Config:    Config{Round: &round.Context{Layout: dispersal.NewLayout(parameterCount, 4)}},
+			histories: []history{{arrivalCount: earlierCount}},
+			members:   []*Member{{state: memberUploading, upload: &Upload{}}},
 		}
 		queued := &Member{
-			queuedAt:         time.Unix(1000, 0),
-			queueTimeout:     minQueueTimeout,
-			bytesBeforeQueue: gateway.countReceivedBytes(0),
+			requestedAt: time.Unix(1000, 0),
+			queue:       queueEntry{timeout: minQueueTimeout, initialBytes: gateway.countReceivedBytes(0)},
 		}
 		gateway.histories[0].arrivalCount += test.completeCount
 		gateway.members[0].upload.receivedBytes.Store(int64(test.partialBytes))
-		if actual := gateway.isQueueTooSlow(queued, queued.queuedAt.Add(test.waitTime)); actual != test.expected {
+		if actual := gateway.isQueueTooSlow(queued, queued.requestedAt.Add(test.waitTime)); actual != test.expected {
 			t.Errorf("%+v: the result is %t", test, actual)
 		}
 	}

@@ -3,59 +3,26 @@ package gateway
 import (
 	"cmp"
 	"slices"
-
-	"tavora.example/fedledger/internal/node/custody"
-	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round"
+	"time"
 )
 
-func (gateway *Gateway) getAccount(hospital int) custody.Account {
-	return custody.Account{Phase: gateway.phase, Gateway: uint16(gateway.Self), IsGuest: hospital != gateway.Self}
-}
+// minReceiptAllowance covers the steps from sealing to the receipt, with a failed leader among them.
+const minReceiptAllowance = 6 * time.Second
 
-// countFreeSlots returns how many more bundles of hospital the validators would acknowledge.
-func (gateway *Gateway) countFreeSlots(hospital int) int {
-	account := gateway.getAccount(hospital)
-	if gateway.isExhausted[account] {
-		return 0
-	}
-	count := gateway.Custodian.GetBudget(account) - gateway.Custodian.CountUsedSlots(account)
-	for _, sealed := range gateway.bundles {
-		isCounted := sealed.delivery != nil &&
-			(gateway.Custodian.IsHeld(sealed.delivery.subject) ||
-				gateway.State.GetVerdict(sealed.delivery.subject) == round.VerdictRejected)
-		if !isCounted && gateway.getAccount(sealed.hospital) == account {
-			count--
-		}
-	}
-	return count
-}
-
-// listWaitingHospitals returns the hospitals that have an unsealed member, in order of arrival.
+// listWaitingHospitals returns the hospitals that have an unsealed member, in order of admission.
 func (gateway *Gateway) listWaitingHospitals() []int {
 	var hospitals []int
 	for _, member := range gateway.members {
-		if member.bundle == nil && !slices.Contains(hospitals, member.hospital) {
+		if member.state != memberSealed && !slices.Contains(hospitals, member.hospital) {
 			hospitals = append(hospitals, member.hospital)
 		}
 	}
 	return hospitals
 }
 
-// hasSlotFor reports whether a slot is free for hospital after each other waiting guest hospital has taken one.
-func (gateway *Gateway) hasSlotFor(hospital int) bool {
-	count := gateway.countFreeSlots(hospital)
-	for _, other := range gateway.listWaitingHospitals() {
-		if hospital != gateway.Self && other != gateway.Self && other != hospital {
-			count--
-		}
-	}
-	return count > 0
-}
-
 func (gateway *Gateway) getWindow() window {
 	start, deadline := gateway.Timer.GetWindow()
-	return window{start: start, deadline: deadline, isDue: gateway.Timer.IsDue()}
+	return window{start: start, deadline: deadline, isDue: gateway.isDue()}
 }
 
 func (gateway *Gateway) sealReadyMembers() {
@@ -72,10 +39,8 @@ func (gateway *Gateway) sealOneBundle(hospital int) bool {
 		return false
 	}
 	if waiting.freeSlotCount <= 0 {
-		// A bundle in progress may yet be rejected or dissolved, which returns its slot.
-		if !slices.ContainsFunc(gateway.bundles, func(sealed *bundle) bool {
-			return sealed.hospital == hospital && len(sealed.members) > 0
-		}) {
+		// A bundle in progress may yet be rejected or discarded, which returns its slot.
+		if !gateway.hasBundleInProgress(hospital) {
 			for _, member := range ready {
 				gateway.dropMember(member, gateway.refuseAsExhausted())
 			}
@@ -90,51 +55,54 @@ func (gateway *Gateway) sealOneBundle(hospital int) bool {
 		gateway.RequestUpdate(sealTime.Sub(now))
 		return false
 	}
-	sealed := &bundle{hospital: hospital, members: ready[:min(len(ready), waiting.maxSize)]}
-	slices.SortFunc(sealed.members, func(left, right *Member) int {
-		return cmp.Compare(left.workstation, right.workstation)
+	gateway.sealMembers(hospital, ready[:min(len(ready), gateway.maxBundleSize)])
+	return true
+}
+
+func (gateway *Gateway) hasBundleInProgress(hospital int) bool {
+	return slices.ContainsFunc(gateway.bundles, func(sealed *bundle) bool {
+		return sealed.hospital == hospital && sealed.state != bundleFinalized
 	})
-	for _, member := range sealed.members {
+}
+
+func (gateway *Gateway) sealMembers(hospital int, members []*Member) {
+	slices.SortFunc(members, func(left, right *Member) int { return cmp.Compare(left.workstation, right.workstation) })
+	sealed := &bundle{hospital: hospital, members: members}
+	for _, member := range members {
+		member.setState(memberSealed)
 		member.bundle = sealed
 	}
+	sealed.content = gateway.newContent(gateway, sealed)
 	gateway.bundles = append(gateway.bundles, sealed)
-	if gateway.phase == protocol.PhaseCheckIn {
-		gateway.deliverGroup(sealed)
-	} else {
-		gateway.draftBatch(sealed)
-	}
-	return true
+	sealed.content.startPreparation()
 }
 
 func (gateway *Gateway) describeBacklog(hospital int) (ready []*Member, waiting backlog) {
 	waiting = backlog{
 		timeoutFactor: gateway.TimeoutFactor,
 		history:       gateway.histories[hospital],
-		missingCount:  gateway.State.CountMissing(hospital),
-		expectedCount: gateway.State.CountExpected(hospital),
-		maxSize:       protocol.MaxGroupSize,
+		missingCount:  gateway.Progress.CountMissing(hospital),
+		expectedCount: gateway.Progress.CountExpected(hospital),
+		maxSize:       gateway.maxBundleSize,
 		freeSlotCount: gateway.countFreeSlots(hospital),
-		isGuest:       hospital != gateway.Self,
-	}
-	if gateway.phase == protocol.PhaseSubmit {
-		waiting.maxSize = gateway.State.Membership.Settings.MaxBatchSize
+		isGuest:       gateway.isGuest(hospital),
 	}
 	now := gateway.Host.Now()
 	for _, member := range gateway.members {
 		switch {
 		case member.hospital != hospital:
 			continue
-		case member.bundle != nil:
-		case !member.arrivedAt.IsZero():
-			if len(ready) == 0 || member.arrivedAt.Before(waiting.oldest) {
-				waiting.oldest = member.arrivedAt
+		case member.state == memberSealed:
+		case member.state == memberReady:
+			if len(ready) == 0 || member.readyAt.Before(waiting.oldest) {
+				waiting.oldest = member.readyAt
 			}
-			if member.offeredAt.After(waiting.newest) {
-				waiting.newest = member.offeredAt
+			if member.requestedAt.After(waiting.newest) {
+				waiting.newest = member.requestedAt
 			}
 			waiting.isRebuilding = waiting.isRebuilding || member.isRebuilding
 			ready = append(ready, member)
-		case member.upload == nil || !member.upload.isStalled(now):
+		case member.isArriving(now):
 			waiting.activeCount++
 		default:
 			continue // A stalled upload counts as missing.
@@ -143,4 +111,15 @@ func (gateway *Gateway) describeBacklog(hospital int) (ready []*Member, waiting 
 	}
 	waiting.readyCount = len(ready)
 	return ready, waiting
+}
+
+func (gateway *Gateway) estimateReceiptDelay(hospital int) time.Duration {
+	phase := gateway.getWindow()
+	sealWait := phase.getLength() / maxWaitDivisor
+	if !gateway.isGuest(hospital) {
+		// Another batch may take a slot while this update is uploaded.
+		earliest := computeEarliestUse(gateway.countFreeSlots(hospital)-1, phase)
+		sealWait = max(sealWait, earliest.Sub(gateway.Host.Now()))
+	}
+	return sealWait + max(gateway.TimeoutFactor.Scale(minReceiptAllowance), phase.getLength()/8)
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
@@ -23,15 +22,15 @@ const (
 // Upload receives one masked update. ReadFrom runs on the connection's goroutine, and the event loop reads its
 // results only afterwards.
 type Upload struct {
-	timeoutFactor  host.TimeoutFactor
+	stallTimeout   time.Duration
 	domain         wire.Domain
 	parameterCount int
 	receivedBytes  atomic.Int64
 	// isReleased is set once the gateway has dropped the member.
 	isReleased atomic.Bool
 
-	vector []uint32
-	digest wire.Digest
+	// update is nil until all bytes are read. err is set if one of its values is invalid.
+	update *maskedUpdate
 	err    error
 
 	// observedBytes and observedAt belong to the event loop.
@@ -40,12 +39,12 @@ type Upload struct {
 }
 
 // GetSizeBytes returns the size of the masked update.
-func (upload *Upload) GetSizeBytes() int { return 4 * upload.parameterCount }
+func (upload *Upload) GetSizeBytes() int { return field.ElementSize * upload.parameterCount }
 
 // ReadFrom reads GetSizeBytes bytes from reader. It must be called at most once.
 // It frees the buffer of a dropped member at once, so a workstation cannot hold one for each of its connections.
 func (upload *Upload) ReadFrom(reader io.Reader) (int64, error) {
-	count, err := upload.readVector(progressReader{reader, upload})
+	count, err := upload.readUpdate(progressReader{reader, upload})
 	if errors.Is(err, errReleased) {
 		discardedCount, err := io.CopyN(io.Discard, reader, int64(upload.GetSizeBytes())-count)
 		return count + discardedCount, err
@@ -53,8 +52,9 @@ func (upload *Upload) ReadFrom(reader io.Reader) (int64, error) {
 	return count, err
 }
 
-func (upload *Upload) readVector(source io.Reader) (int64, error) {
-	vector, hasher := make([]uint32, upload.parameterCount), protocol.NewUpdateHasher(upload.domain)
+func (upload *Upload) readUpdate(source io.Reader) (int64, error) {
+	vector := make([]uint32, upload.parameterCount)
+	hasher := protocol.NewUpdateHasher(upload.domain)
 	for start := 0; start < len(vector); start += uploadChunkLength {
 		chunk := vector[start:min(start+uploadChunkLength, len(vector))]
 		if _, err := io.ReadFull(source, field.AsBytes(chunk)); err != nil {
@@ -67,7 +67,7 @@ func (upload *Upload) readVector(source io.Reader) (int64, error) {
 			return upload.receivedBytes.Load(), err
 		}
 	}
-	upload.vector, upload.digest = vector, hasher.GetDigest()
+	upload.update = &maskedUpdate{digest: hasher.GetDigest(), values: vector}
 	return upload.receivedBytes.Load(), nil
 }
 
@@ -88,35 +88,12 @@ func (reader progressReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (member *Member) releaseUpload() {
-	if member.upload != nil {
-		member.upload.isReleased.Store(true)
-		member.upload = nil
-	}
-}
+func (upload *Upload) release() { upload.isReleased.Store(true) }
 
 func (upload *Upload) isStalled(now time.Time) bool {
 	if receivedBytes := upload.receivedBytes.Load(); receivedBytes != upload.observedBytes {
-		upload.observedBytes, upload.observedAt = receivedBytes, now
+		upload.observedBytes = receivedBytes
+		upload.observedAt = now
 	}
-	return now.Sub(upload.observedAt) > upload.timeoutFactor.Scale(stallTimeout)
-}
-
-// FinishUpload queues the update that Upload.ReadFrom has read. reply gets a commitment or a refusal.
-func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Response)) {
-	if member.refusal != nil {
-		reply(member.refusal)
-		return
-	}
-	member.reply = reply
-	switch upload := member.upload; {
-	case upload == nil || upload.vector == nil || !member.arrivedAt.IsZero():
-		gateway.dropMember(member, protocol.Refuse(protocol.RefusalInvalid,
-			"FinishUpload must follow BeginUpload once, with the whole update"))
-	case upload.err != nil:
-		gateway.dropMember(member, protocol.Refuse(protocol.RefusalInvalid, "%v", upload.err))
-	default:
-		gateway.recordArrival(member)
-	}
-	gateway.RequestUpdate(0)
+	return now.Sub(upload.observedAt) > upload.stallTimeout
 }

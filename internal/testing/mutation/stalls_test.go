@@ -49,7 +49,7 @@ var stallBugs = []bug{{
 	original: "if hasEvidenceOfLoss() ||", replacement: "if true ||",
 	detectors: []string{"node/deadline.TestSlowLinksDoNotFailARound"},
 }, {
-	name: "drafts outlast the grace period", file: "node/gateway/draft_expiry.go",
-	original: "if !gateway.Timer.IsDue() ||", replacement: "if true ||",
+	name: "drafts outlast the grace period", file: "node/gateway/batch_expiry.go",
+	original: "if !gateway.isDue() ||", replacement: "if true ||",
 	detectors: []string{"node/gateway.TestStaggeredCountersignaturesCostNoCredit"},
 }}

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/dispersal"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/merkle"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// draft is the encoded sum of a batch that is not yet countersigned. It is immutable, and the functions of this file
+// run outside the event loop.
+type draft struct {
+	commitment protocol.BatchCommitment
+	challenge  wire.Digest
+	updates    []*maskedUpdate
+	sum        []uint32
+	shards     [][]uint32
+	tree       *merkle.Tree
+}
+
+// newDraft sums and encodes updates, and completes commitment with the root of the shards.
+func newDraft(context *round.Context, commitment protocol.BatchCommitment, updates []*maskedUpdate) *draft {
+	encoded := &draft{commitment: commitment, updates: updates, sum: sumUpdates(context.Layout, updates)}
+	encoded.shards = context.Layout.Encode(encoded.sum)
+	encoded.tree = dispersal.CommitShards(context.Domain, encoded.shards)
+	encoded.commitment.Root = encoded.tree.GetRoot()
+	encoded.challenge = encoded.commitment.ComputeChallenge(context.Domain)
+	return encoded
+}
+
+// findInvalidMembers returns the positions of the members whose countersignature is wrong. It checks the fingerprints
+// against the sum, and one by one only on a mismatch.
+func (encoded *draft) findInvalidMembers(
+	context *round.Context, roster *round.Roster, manifest *protocol.BatchManifest,
+) []int {
+	positions := context.FindInvalidCountersignatures(roster, manifest)
+	if len(positions) > 0 {
+		return positions
+	}
+	if slices.Equal(context.Layout.FingerprintVector(encoded.challenge, encoded.sum), manifest.SumFingerprints()) {
+		return nil
+	}
+	for position, update := range encoded.updates {
+		actual := update.computeFingerprint(context.Layout, encoded.challenge)
+		if !slices.Equal(actual, manifest.Countersignatures[position].GetFingerprint()) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+// assembleDelivery returns the delivery that sends each validator manifest and its own shard.
+func (encoded *draft) assembleDelivery(context *round.Context, manifest *protocol.BatchManifest) *delivery {
+	outgoing := &delivery{
+		subject:     manifest.ComputeDigest(context.Domain),
+		probeKind:   wire.KindShardProbe,
+		payloadKind: protocol.PayloadBatch,
+		encodeCertificate: func(acknowledgements []protocol.Acknowledgement) []byte {
+			return wire.Encode(protocol.BatchCertificate{Manifest: *manifest, Acknowledgements: acknowledgements})
+		},
+	}
+	for index, shard := range encoded.shards {
+		proof := encoded.tree.ProveLeaf(index)
+		part := protocol.ShardDelivery{Round: context.Domain.Round, Manifest: *manifest, Proof: proof}
+		outgoing.addRecipient(wire.NewMessage(wire.KindShardDelivery, part).WithBody(field.AsBytes(shard)))
+	}
+	return outgoing
+}

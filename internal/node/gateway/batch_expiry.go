@@ -1,0 +1,58 @@
+package gateway
+
+import "time"
+
+const (
+	// countersignTimeout is the longest that a draft waits without any new countersignature.
+	countersignTimeout = 3 * time.Second
+	// minCountersignTimeout is how much slower than the fastest member any member may be.
+	minCountersignTimeout = 250 * time.Millisecond
+)
+
+// computeExpiry returns when the batch drops the members that have not countersigned.
+func (batch *batch) computeExpiry() time.Time {
+	gateway := batch.gateway
+	minTimeout := gateway.TimeoutFactor.Scale(minCountersignTimeout)
+	timeout := gateway.TimeoutFactor.Scale(countersignTimeout)
+	if batch.isDelayedByFailedMembers() {
+		timeout = minTimeout
+	}
+	expiresAt := batch.progressAt.Add(timeout)
+	if !gateway.isDue() || batch.firstSignedAt.IsZero() {
+		return expiresAt
+	}
+	// Each faulty member can invalidate one more draft after the deadline. So the drafts share the first half of the
+	// grace period: each gets half of what remains of it, and further countersignatures do not extend that.
+	dueAt := gateway.Timer.GetDueTime()
+	budgetEnd := dueAt.Add(time.Duration(gateway.Round.Membership.Settings.GracePeriod) / 2)
+	start := getLater(dueAt, batch.firstSignedAt)
+	return getEarlier(expiresAt, start.Add(max(minTimeout, budgetEnd.Sub(start)/2)))
+}
+
+// isDelayedByFailedMembers reports whether the batch has members without a failure in this phase, and all have signed.
+func (batch *batch) isDelayedByFailedMembers() bool {
+	isAnyWaiting := false
+	for position, member := range batch.members {
+		if batch.gateway.failureCounts[member.workstation] == 0 {
+			if batch.countersignatures[position] == nil {
+				return false
+			}
+			isAnyWaiting = true
+		}
+	}
+	return isAnyWaiting
+}
+
+func getEarlier(left, right time.Time) time.Time {
+	if right.Before(left) {
+		return right
+	}
+	return left
+}
+
+func getLater(left, right time.Time) time.Time {
+	if right.After(left) {
+		return right
+	}
+	return left
+}

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// bundle is a check-in group or a batch, from sealing until its delivery ends.
+type bundle struct {
+	state    bundleState
+	hospital int
+	// members is sorted by workstation and keeps those that are dropped. It is nil from bundleFinalized on.
+	members []*Member
+	content content
+	// delivery is set from bundleDelivering on.
+	delivery *delivery
+}
+
+// content is the behavior in which a group and a batch differ.
+type content interface {
+	// startPreparation begins the work that leads to Gateway.startDelivery or Gateway.endBundle.
+	startPreparation()
+	// updatePreparation advances that work.
+	updatePreparation()
+	// updateCertificate is called with a quorum of acknowledgements until it has submitted a certificate.
+	updateCertificate(acknowledgements []protocol.Acknowledgement)
+	// updateAccepted is called from the ledger's acceptance until it reports that no more members can be finalized.
+	updateAccepted() (isComplete bool)
+}
+
+func (sealed *bundle) isDelivered() bool {
+	return sealed.state == bundleDelivering || sealed.state == bundleBlocked || sealed.state == bundleFinalized
+}
+
+// hasPendingMember is false once the members of sealed are finalized, through this gateway or another.
+func (gateway *Gateway) hasPendingMember(sealed *bundle) bool {
+	return slices.ContainsFunc(sealed.members, func(member *Member) bool { return !gateway.isFinalized(member) })
+}
+
+func (gateway *Gateway) dropMembers(sealed *bundle, refusal *protocol.Response) {
+	for _, member := range sealed.members {
+		gateway.dropMember(member, refusal)
+	}
+}
+
+// releaseMembers makes the members of sealed that are not dropped ready again.
+func (sealed *bundle) releaseMembers() {
+	for _, member := range sealed.members {
+		if member.state == memberSealed {
+			member.setState(memberReady)
+			member.bundle = nil
+		}
+	}
+	sealed.members = nil
+}
+
+// endBundle discards sealed. Its remaining members wait to be sealed again.
+func (gateway *Gateway) endBundle(sealed *bundle) {
+	sealed.setState(bundleEnded)
+	sealed.releaseMembers()
+	gateway.bundles = slices.DeleteFunc(gateway.bundles, func(other *bundle) bool { return other == sealed })
+	gateway.RequestUpdate(0)
+}

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Config is all that a Gateway needs from the process that runs it. That process need not be a validator.
+type Config struct {
+	// Host sends to the validators. Their replies go to Gateway.HandleReply.
+	Host     host.Host
+	Ledger   Ledger
+	Progress Progress
+	Timer    Timer
+	Peers    Peers
+	// RequestUpdate asks the owner to call Update after delay. The owner also calls it after each change of Progress,
+	// and several times a second.
+	RequestUpdate func(delay time.Duration)
+	// TimeoutFactor multiplies local timeouts and retry intervals.
+	TimeoutFactor host.TimeoutFactor
+
+	Round *round.Context
+	// Phase is PhaseCheckIn or PhaseSubmit. Roster is nil in the former.
+	Phase  protocol.Phase
+	Roster *round.Roster
+	// Index names the gateway in its groups and batches.
+	Index int
+	// Hospital is the index of the gateway's own hospital. The workstations of all others are guests.
+	Hospital int
+	// EarlierDeliveries holds, by subject, what is known to have been delivered before a restart. It may be nil: the
+	// gateway then learns from the validators' refusals that a budget is spent.
+	EarlierDeliveries map[wire.Digest]custody.Account
+}
+
+// Ledger orders the gateway's certificates.
+type Ledger interface {
+	// Submit returns the digest of the payload that it makes of body.
+	Submit(kind protocol.PayloadKind, body []byte) wire.Digest
+	// IsPending reports whether the payload with digest still waits to be finalized.
+	IsPending(digest wire.Digest) bool
+}
+
+// Progress is what the ledger has finalized in the gateway's phase. A *round.State implements it. Stale answers cost
+// time, never a wrong credit.
+type Progress interface {
+	// GetVerdict returns the decision on the group or batch with digest subject.
+	GetVerdict(subject wire.Digest) round.Verdict
+	// HasCompleted reports whether workstation is admitted (PhaseCheckIn) or credited (PhaseSubmit).
+	HasCompleted(phase protocol.Phase, workstation uint32) bool
+	// CountExpected returns how many workstations of hospital the phase started with.
+	CountExpected(hospital int) int
+	// CountMissing returns how many of those have not completed it.
+	CountMissing(hospital int) int
+}
+
+// Timer is the local deadline of the gateway's phase.
+type Timer interface {
+	// GetWindow returns the start and the deadline of the phase.
+	GetWindow() (start, deadline time.Time)
+	// GetDueTime returns when the deadline passed, or zero.
+	GetDueTime() time.Time
+}
+
+// Peers tells which validators are reachable.
+type Peers interface {
+	IsConnected(validator identity.PublicKey) bool
+	HasQuorum(committee *identity.Committee) bool
+}

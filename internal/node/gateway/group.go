@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/merkle"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// maxHintBytes bounds the hints that one hospital's check-ins add to a gateway's egress: 2 s at 100 Mbit/s.
+	// A larger hospital's check-ins go without, and cost each validator twice the time (journal/share-escrow.md).
+	maxHintBytes = 24 << 20
+	// undecidedTimeout is how long a group with an accepted check-in waits for the answers that decide the rest.
+	undecidedTimeout = 300 * time.Millisecond
+)
+
+// group is a bundle of check-ins. Validators accept or reject each of them separately.
+type group struct {
+	*bundle
+	gateway *Gateway
+	// certifiableAt is when a quorum had first accepted one check-in while another was undecided, or zero.
+	certifiableAt time.Time
+}
+
+func newGroup(gateway *Gateway, sealed *bundle) content {
+	sealed.state = bundleAssembling
+	return &group{bundle: sealed, gateway: gateway}
+}
+
+func (group *group) startPreparation() {
+	gateway := group.gateway
+	header := protocol.CheckInGroup{Gateway: uint16(gateway.Index), Hospital: uint16(group.hospital)}
+	var requests []*checkInRequest
+	for _, member := range group.members {
+		header.CheckIns = append(header.CheckIns, *member.checkIn.signed)
+		requests = append(requests, member.checkIn)
+	}
+	hintBytesPerCheckIn := len(gateway.Round.Committee.Keys) * len(header.CheckIns[0].Commitments)
+	hasHints := gateway.Progress.CountExpected(group.hospital)*hintBytesPerCheckIn <= maxHintBytes
+	gateway.runWork(func() func() {
+		outgoing := assembleGroup(gateway.Round, header, requests, hasHints)
+		return func() { gateway.startDelivery(group.bundle, outgoing) }
+	})
+}
+
+// updatePreparation has nothing to do, because one worker prepares a group.
+func (*group) updatePreparation() {}
+
+// assembleGroup returns the delivery that sends each validator the check-ins with its own ciphertexts.
+func assembleGroup(
+	context *round.Context, header protocol.CheckInGroup, requests []*checkInRequest, hasHints bool,
+) *delivery {
+	trees := make([]*merkle.Tree, len(requests))
+	var hints []escrow.Hints
+	if hasHints {
+		hints = make([]escrow.Hints, len(requests))
+	}
+	parallel.ForEach(len(requests), func(position int) {
+		trees[position] = protocol.BuildCiphertextTree(requests[position].ciphertexts)
+		if hasHints {
+			hints[position] = requests[position].signed.Commitments.ComputeHints()
+		}
+	})
+	outgoing := &delivery{
+		subject:     header.ComputeDigest(context.Domain),
+		probeKind:   wire.KindCheckInProbe,
+		payloadKind: protocol.PayloadCheckIns,
+		encodeCertificate: func(acknowledgements []protocol.Acknowledgement) []byte {
+			return wire.Encode(protocol.CheckInCertificate{Group: header, Acknowledgements: acknowledgements})
+		},
+	}
+	for index := range context.Committee.Keys {
+		part := protocol.CheckInDelivery{Round: context.Domain.Round, Group: header, Hints: hints}
+		for position, tree := range trees {
+			part.Ciphertexts = append(part.Ciphertexts, requests[position].ciphertexts[index])
+			part.Proofs = append(part.Proofs, tree.ProveLeaf(index))
+		}
+		outgoing.addRecipient(wire.NewMessage(wire.KindCheckInDelivery, part))
+	}
+	return outgoing
+}
+
+// updateCertificate waits a short time for undecided check-ins. Faulty validators may acknowledge a group and reject
+// its check-ins, and a workstation may have sent valid shares to some validators only.
+func (group *group) updateCertificate(acknowledgements []protocol.Acknowledgement) {
+	gateway := group.gateway
+	acceptedCount, undecidedCount := group.countOpenCheckIns(acknowledgements)
+	if undecidedCount > 0 {
+		if acceptedCount == 0 {
+			return
+		}
+		if group.certifiableAt.IsZero() {
+			group.certifiableAt = gateway.Host.Now()
+		}
+		remaining := gateway.TimeoutFactor.Scale(undecidedTimeout) - gateway.Host.Now().Sub(group.certifiableAt)
+		if remaining > 0 {
+			gateway.RequestUpdate(remaining)
+			return
+		}
+	}
+	gateway.submitCertificate(group.bundle, acknowledgements)
+}
+
+// updateAccepted submits one more certificate for the check-ins that the finalized one left undecided. That one may
+// rest on faulty validators that answered first and rejected valid check-ins, or be a faulty validator's copy with its
+// own rejection in it.
+func (group *group) updateAccepted() (isComplete bool) {
+	gateway := group.gateway
+	outgoing := group.delivery
+	acknowledgements, _ := outgoing.listAnswers()
+	acceptedCount, undecidedCount := group.countOpenCheckIns(acknowledgements)
+	switch {
+	case acceptedCount+undecidedCount == 0:
+		return true
+	case outgoing.isVerifying || slices.ContainsFunc(outgoing.payloads, gateway.Ledger.IsPending):
+	case len(outgoing.payloads) > 1:
+		return true
+	case acceptedCount > 0 && (undecidedCount == 0 || gateway.isDue()):
+		gateway.submitCertificate(group.bundle, acknowledgements)
+	}
+	return false
+}
+
+// countOpenCheckIns returns how many of the members that are not finalized a quorum of acknowledgements accepts, and
+// how many the missing acknowledgements may still decide.
+func (group *group) countOpenCheckIns(acknowledgements []protocol.Acknowledgement) (acceptedCount, undecidedCount int) {
+	quorum := group.gateway.Round.Committee.GetQuorum()
+	missingCount := len(group.delivery.recipients) - len(acknowledgements)
+	for position, member := range group.members {
+		count := protocol.CountAcceptances(acknowledgements, position)
+		switch {
+		case group.gateway.isFinalized(member):
+		case count >= quorum:
+			acceptedCount++
+		case count+missingCount >= quorum:
+			undecidedCount++
+		}
+	}
+	return acceptedCount, undecidedCount
+}

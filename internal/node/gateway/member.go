@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// maxFailureCount is how many groups or batches one workstation may invalidate in a phase before it is refused.
+const maxFailureCount = 3
+
+// Member is one workstation's check-in or update at the gateway.
+type Member struct {
+	state       memberState
+	workstation uint32
+	hospital    int
+	// reply answers the workstation's pending request. It is nil while there is none.
+	reply func(*protocol.Response)
+	// requestedAt is the time of admission, and readyAt the time at which the member first became ready.
+	requestedAt, readyAt time.Time
+	// isRebuilding is set once another member has invalidated a bundle of this one.
+	isRebuilding bool
+	// bundle is set in memberSealed, and refusal in memberDropped.
+	bundle  *bundle
+	refusal *protocol.Response
+
+	// checkIn is set in PhaseCheckIn.
+	checkIn *checkInRequest
+	// queue is valid in memberQueued. upload is set from memberUploading until memberDropped.
+	queue  queueEntry
+	upload *Upload
+}
+
+// Withdraw drops member because its workstation has disconnected. A delivered check-in or update is still credited.
+func (gateway *Gateway) Withdraw(member *Member) {
+	member.reply = nil
+	gateway.dropMember(member, refuseAsUnavailable("the connection was closed"))
+	gateway.RequestUpdate(0)
+}
+
+func (member *Member) respond(response *protocol.Response) {
+	if reply := member.reply; reply != nil {
+		member.reply = nil
+		reply(response)
+	}
+}
+
+func (gateway *Gateway) isFinalized(member *Member) bool {
+	return gateway.Progress.HasCompleted(gateway.Phase, member.workstation)
+}
+
+func (gateway *Gateway) markReady(member *Member) {
+	member.setState(memberReady)
+	member.readyAt = gateway.Host.Now()
+	gateway.histories[member.hospital].recordArrival(member.requestedAt)
+}
+
+func (member *Member) markDropped(refusal *protocol.Response) {
+	member.setState(memberDropped)
+	member.refusal = refusal
+	member.bundle = nil
+	if member.upload != nil {
+		member.upload.release()
+		member.upload = nil
+	}
+}
+
+// dropMember answers the pending request of member, and each later one, with refusal.
+func (gateway *Gateway) dropMember(member *Member, refusal *protocol.Response) {
+	if member.state == memberDropped {
+		return
+	}
+	member.markDropped(refusal)
+	gateway.members = slices.DeleteFunc(gateway.members, func(other *Member) bool { return other == member })
+	member.respond(refusal)
+}
+
+func (gateway *Gateway) dropWorkstation(workstation uint32, refusal *protocol.Response) {
+	index := slices.IndexFunc(gateway.members, func(member *Member) bool { return member.workstation == workstation })
+	if index >= 0 {
+		gateway.dropMember(gateway.members[index], refusal)
+	}
+}
+
+// blameMember drops a member that has invalidated sealed, and charges its workstation one failure.
+func (gateway *Gateway) blameMember(sealed *bundle, member *Member, refusal *protocol.Response) {
+	gateway.failureCounts[member.workstation]++
+	for _, other := range sealed.members {
+		other.isRebuilding = true
+	}
+	gateway.dropMember(member, refusal)
+	if gateway.failureCounts[member.workstation] >= maxFailureCount {
+		// The workstation may have been admitted again before this failure was counted.
+		gateway.dropWorkstation(member.workstation, refusal)
+	}
+}

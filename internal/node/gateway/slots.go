@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/round"
+)
+
+func (gateway *Gateway) getAccount(hospital int) custody.Account {
+	return custody.Account{Phase: gateway.Phase, Gateway: uint16(gateway.Index), IsGuest: gateway.isGuest(hospital)}
+}
+
+// countFreeSlots returns how many more bundles of hospital the validators would acknowledge.
+func (gateway *Gateway) countFreeSlots(hospital int) int {
+	account := gateway.getAccount(hospital)
+	if gateway.isExhausted[account] {
+		return 0
+	}
+	usage := custody.Usage{Budget: account.GetBudget(&gateway.Round.Membership.Settings)}
+	for subject, charged := range gateway.deliveries {
+		if charged == account {
+			usage.Add(gateway.Progress.GetVerdict(subject))
+		}
+	}
+	for _, sealed := range gateway.bundles {
+		if !sealed.isDelivered() && gateway.getAccount(sealed.hospital) == account {
+			usage.Add(round.VerdictPending)
+		}
+	}
+	return usage.CountFreeSlots()
+}
+
+// hasSlotFor reports whether a slot is free for hospital after each other waiting guest hospital has taken one.
+func (gateway *Gateway) hasSlotFor(hospital int) bool {
+	count := gateway.countFreeSlots(hospital)
+	if gateway.isGuest(hospital) {
+		for _, other := range gateway.listWaitingHospitals() {
+			if gateway.isGuest(other) && other != hospital {
+				count--
+			}
+		}
+	}
+	return count > 0
+}

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+const (
+	// maxGuestUploadCount uploads of a guest hospital run at once. When 38 shared one wide-area link, congestion
+	// control starved some of them for longer than all the others took (journal/failover-throughput.md).
+	maxGuestUploadCount = 8
+	// A guest that has waited for minQueueTimeout, with uploads at less than minQueueRateFactor times the rate of a
+	// slow link, is sent to the next gateway. There it waits queueTimeoutGrowth times as long as it has so far, since
+	// the slow link may be its own hospital's.
+	minQueueTimeout    = 6 * time.Second
+	minQueueRateFactor = 3
+	queueTimeoutGrowth = 2
+)
+
+// queueEntry describes a guest that waits for its turn to upload.
+type queueEntry struct {
+	timeout time.Duration
+	// initialBytes is what the gateway had received from the guest's hospital when it admitted the guest.
+	initialBytes int
+}
+
+// BeginUpload admits a workstation that is on the roster and not credited, and returns nil if it refuses it at once.
+// reply gets a refusal or, when the workstation may send its update to Member.GetUpload, ReceiptWithin.
+// queuedFor is how long the workstation says that other gateways have queued this update.
+func (gateway *Gateway) BeginUpload(
+	workstation uint32, queuedFor time.Duration, reply func(*protocol.Response),
+) *Member {
+	member := gateway.admit(workstation, memberQueued, reply)
+	if member != nil && gateway.isGuest(member.hospital) {
+		queuedFor = min(max(0, queuedFor), gateway.getWindow().getLength())
+		member.queue = queueEntry{
+			timeout:      max(gateway.TimeoutFactor.Scale(minQueueTimeout), queueTimeoutGrowth*queuedFor),
+			initialBytes: gateway.countReceivedBytes(member.hospital),
+		}
+	}
+	return member
+}
+
+// GetUpload returns the receiver of the member's update, or nil while it is queued and after it is dropped.
+func (member *Member) GetUpload() *Upload { return member.upload }
+
+// FinishUpload queues the update that Upload.ReadFrom has read. reply gets a commitment or a refusal.
+func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Response)) {
+	if member.state == memberDropped {
+		reply(member.refusal)
+		return
+	}
+	member.reply = reply
+	switch {
+	case member.state != memberUploading || member.upload.update == nil:
+		gateway.dropMember(member,
+			protocol.Refuse(protocol.RefusalInvalid,
+				"FinishUpload must follow BeginUpload once, with the whole update"))
+	case member.upload.err != nil:
+		gateway.dropMember(member, protocol.Refuse(protocol.RefusalInvalid, "%v", member.upload.err))
+	default:
+		gateway.markReady(member)
+	}
+	gateway.RequestUpdate(0)
+}
+
+func (member *Member) isTransferring(now time.Time) bool {
+	return member.state == memberUploading && !member.upload.isStalled(now)
+}
+
+// isArriving reports whether the member is expected to become ready soon.
+func (member *Member) isArriving(now time.Time) bool {
+	return member.state == memberVerifying || member.state == memberQueued || member.isTransferring(now)
+}
+
+// findGuestUploadRefusal returns why the gateway cannot take an update of the guest hospital now, or nil.
+func (gateway *Gateway) findGuestUploadRefusal(hospital int) *protocol.Response {
+	now := gateway.Host.Now()
+	for _, member := range gateway.members {
+		// One hospital's updates fill a wide-area link for seconds, so a second one is faster at its next gateway.
+		if gateway.isGuest(member.hospital) && member.hospital != hospital && member.isArriving(now) {
+			return refuseAsUnavailable("the gateway's link is busy with the uploads of another hospital")
+		}
+	}
+	return nil
+}
+
+// startQueuedUploads lets the own hospital's workstations upload at once, and guests a few at a time.
+func (gateway *Gateway) startQueuedUploads() {
+	now := gateway.Host.Now()
+	guestCount := 0
+	for _, member := range slices.Clone(gateway.members) {
+		isGuest := gateway.isGuest(member.hospital)
+		switch {
+		case member.state != memberQueued:
+		case !isGuest || guestCount < maxGuestUploadCount:
+			gateway.startUpload(member)
+		case gateway.isQueueTooSlow(member, now):
+			refusal := refuseAsUnavailable("the upload has waited %v for the gateway's link", member.queue.timeout)
+			gateway.dropMember(member, refusal)
+		}
+		if isGuest && member.isTransferring(now) {
+			guestCount++
+		}
+	}
+}
+
+func (gateway *Gateway) startUpload(member *Member) {
+	member.setState(memberUploading)
+	member.upload = &Upload{
+		domain:         gateway.Round.Domain,
+		parameterCount: gateway.Round.Layout.ParameterCount,
+		stallTimeout:   gateway.TimeoutFactor.Scale(stallTimeout),
+		observedAt:     gateway.Host.Now(),
+	}
+	member.respond(&protocol.Response{ReceiptWithin: gateway.estimateReceiptDelay(member.hospital)})
+}
+
+func (gateway *Gateway) isQueueTooSlow(member *Member, now time.Time) bool {
+	waitTime := now.Sub(member.requestedAt)
+	if waitTime <= member.queue.timeout {
+		return false
+	}
+	receivedBytes := gateway.countReceivedBytes(member.hospital) - member.queue.initialBytes
+	return host.ComputeSlowLinkTime(receivedBytes) < minQueueRateFactor*waitTime
+}
+
+// countReceivedBytes returns the size of the complete uploads of hospital, and the progress of its others.
+func (gateway *Gateway) countReceivedBytes(hospital int) int {
+	count := gateway.histories[hospital].arrivalCount * field.ElementSize * gateway.Round.Layout.ParameterCount
+	for _, member := range gateway.members {
+		if member.hospital == hospital && member.state == memberUploading {
+			count += int(member.upload.receivedBytes.Load())
+		}
+	}
+	return count
+}

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"tavora.example/fedledger/internal/secagg/dispersal"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// maskedUpdate is a complete upload. It is immutable, so workers may read it. Only this file and Upload.readUpdate know
+// where its values are kept.
+type maskedUpdate struct {
+	digest wire.Digest
+	values []uint32
+}
+
+// sumUpdates returns the sum of updates. It runs outside the event loop.
+func sumUpdates(layout dispersal.Layout, updates []*maskedUpdate) []uint32 {
+	vectors := make([][]uint32, len(updates))
+	for index, update := range updates {
+		vectors[index] = update.values
+	}
+	sum := make([]uint32, layout.ParameterCount)
+	field.SumVectors(sum, vectors)
+	return sum
+}
+
+// computeFingerprint runs outside the event loop.
+func (update *maskedUpdate) computeFingerprint(layout dispersal.Layout, challenge wire.Digest) []uint32 {
+	return layout.FingerprintVector(challenge, update.values)
+}
