@@ -47,10 +47,9 @@ type Config struct {
 	WrapRoundTripper func(http.RoundTripper) http.RoundTripper
 	// Logger receives a record for each failed attempt. The default discards them.
 	Logger *slog.Logger
-	// History is the latest argument of SaveHistory in an earlier process.
+	// Deprecated: History is ignored.
 	History []byte
-	// SaveHistory durably stores the digests with which the client refuses a repeated update (ErrRepeatedUpdate).
-	// If it fails, the update is not masked. Without it the client forgets them when the process ends.
+	// Deprecated: SaveHistory is never called.
 	SaveHistory func(history []byte) error
 	// Trust is the latest argument of SaveTrust in an earlier process.
 	Trust []byte
@@ -70,7 +69,6 @@ type Client struct {
 	trust         *submission.Trust
 	trustSaver    trustSaver
 	pool          *pool
-	history       *history
 	bootstrapPeer *validator
 	ownAddress    string
 	diagnosis     diagnosisLog
@@ -92,10 +90,6 @@ func NewClient(config Config) (*Client, error) {
 			config.SilenceTimeout)
 	}
 	hospital, err := findHospital(config)
-	if err != nil {
-		return nil, err
-	}
-	history, err := newHistory(config.History, config.SaveHistory)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +115,6 @@ func NewClient(config Config) (*Client, error) {
 		genesis:       config.Genesis,
 		key:           config.Key.private,
 		hospital:      hospital,
-		history:       history,
 		bootstrapPeer: bootstrapPeer,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		trust:         trust,
@@ -278,6 +271,8 @@ func (client *Client) verifyResult(response *protocol.Response, round uint64) (*
 		ContributionCount: entry.ContributionCount, DropoutCount: entry.DropoutCount, SampleCount: entry.SampleCount,
 		ModelDigest: entry.ModelDigest.String(), IsModelApplied: entry.IsModelApplied,
 		IsFailed: entry.Outcome == auditlog.OutcomeFailed,
+
+		NormLimit: entry.NormLimit.GetValue(), AggregateNorm: entry.AggregateNorm, NormBudget: entry.NormBudget,
 	}
 	if result.IsPublished {
 		result.AggregateDigest = entry.AggregateDigest.String()

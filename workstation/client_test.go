@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 )
@@ -91,21 +90,17 @@ func TestReceiptVerifiesOfflineAcrossEpochs(t *testing.T) {
 func TestRefusedUpdateLeavesTheSecretsUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
-		saveErr := errors.New("disk full")
-		client := cluster.newClient(0, Config{SaveHistory: func([]byte) error { return saveErr }})
+		client := cluster.newClient(0, Config{})
 		round := cluster.joinRound(1, client)[0]
 		for reason, trained := range map[string][]byte{
-			"not finite":        trainModel(cluster.Model, float32(math.NaN())),
-			"exceeds the bound": trainModel(cluster.Model, 2),
-			"trained model":     []byte("no safetensors file"),
-			"disk full":         cluster.Model,
+			"not finite":    trainModel(cluster.Model, float32(math.NaN())),
+			"trained model": []byte("no safetensors file"),
 		} {
 			if _, err := round.Submit(t.Context(), trained); GetOutcome(err) != OutcomeRefused ||
 				!strings.Contains(err.Error(), reason) {
 				t.Errorf("error is %v, expected a refusal with %q", err, reason)
 			}
 		}
-		saveErr = nil
 		requireValue(round.Submit(t.Context(), cluster.Model))
 		if _, err := requireValue(client.WaitForRound(t.Context(), 0)).MaskEncoded(fillOnes); !errors.Is(err,
 			ErrAlreadyMasked) {
@@ -116,51 +111,6 @@ func TestRefusedUpdateLeavesTheSecretsUnused(t *testing.T) {
 			t.Errorf("%d uploads and %d downloads, expected 1 of each", uploadCount, downloadCount)
 		}
 	})
-}
-
-func TestRepeatedUpdate(t *testing.T) {
-	for name, test := range map[string]struct {
-		isSubmitted, isLedgerMute, isRefused bool
-		outcome                              string
-	}{
-		"summed":       {isSubmitted: true, outcome: auditlog.OutcomePublished, isRefused: true},
-		"aborted":      {isSubmitted: true, outcome: auditlog.OutcomeAborted},
-		"failed":       {isSubmitted: true, outcome: auditlog.OutcomeFailed, isRefused: true},
-		"not credited": {outcome: auditlog.OutcomePublished},
-		"unknown":      {outcome: auditlog.OutcomePublished, isLedgerMute: true, isRefused: true},
-	} {
-		runSimulated(t, name, func(t *testing.T) {
-			cluster := newCluster(t, 4, 2)
-			var saved []byte
-			save := func(history []byte) error {
-				saved = history
-				return nil
-			}
-			trained := trainModel(cluster.Model, 0.5)
-			round := cluster.joinRound(1, cluster.newClient(0, Config{SaveHistory: save}))[0]
-			if err := round.SetModel(cluster.Model); err != nil {
-				t.Fatal(err)
-			}
-			if update := requireValue(round.Mask(trained)); test.isSubmitted {
-				requireValue(update.Submit(t.Context()))
-			}
-			if cluster.EndRound(test.outcome); test.isLedgerMute {
-				cluster.setBehavior(restrictTo(beStalled, protocol.GetReceipt), cluster.listOrder()...)
-			}
-			// The repeat follows a restart, has another scale since the roster is larger, and has other metadata.
-			round = cluster.joinRound(2, cluster.newClient(0, Config{History: saved}),
-				cluster.newClient(1, Config{}))[0]
-			file := requireValue(safetensors.Parse(trained))
-			file.Metadata["saved_at"] = "later"
-			_, err := round.Submit(t.Context(), requireValue(safetensors.Encode(file)))
-			if errors.Is(err, ErrRepeatedUpdate) != test.isRefused || (err == nil) == test.isRefused {
-				t.Fatalf("error is %v, expected isRefused=%t", err, test.isRefused)
-			}
-			if test.isRefused {
-				requireValue(round.Submit(t.Context(), trainModel(cluster.Model, 0.25)))
-			}
-		})
-	}
 }
 
 func TestConcurrentSubmissionsShareAReceipt(t *testing.T) {
@@ -223,8 +173,6 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		"Hospital is required": {Genesis: genesis, Key: requireValue(GenerateKey())},
 		`in "hospital-0"`:      {Genesis: genesis, Key: key, Hospital: "hospital-1"},
 		"SilenceTimeout":       {Genesis: genesis, Key: key, SilenceTimeout: -1},
-		"parse Config.History": {Genesis: genesis, Key: key, History: []byte("{")},
-		"is 1, expected 2":     {Genesis: genesis, Key: key, History: []byte(`{"version":1}`)},
 	} {
 		if _, err := NewClient(config); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("error is %v, expected %q", err, reason)

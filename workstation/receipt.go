@@ -23,6 +23,11 @@ type Result struct {
 	// ModelDigest is that of the model after the round, which is unchanged unless IsModelApplied.
 	ModelDigest    string `json:"model_digest"`
 	IsModelApplied bool   `json:"model_applied"`
+	// NormLimit is the limit on the L2 norm of each update of a published round, in the model's units.
+	NormLimit float64 `json:"norm_limit,omitempty"`
+	// AggregateNorm is the L2 norm of the aggregate's integers, and NormBudget the most that honest updates reach.
+	AggregateNorm uint64 `json:"aggregate_norm,omitempty"`
+	NormBudget    uint64 `json:"norm_budget,omitempty"`
 }
 
 // IsAborted reports that the round ended without the release of any share of any secret.

@@ -27,7 +27,11 @@ type Roster struct {
 	TotalSampleCount uint64
 	// Deadline is the local time at which uploads end, as one validator stated it.
 	Deadline time.Time
-	// EncodedLimit is the largest absolute value that Round.MaskEncoded accepts.
+	// NormLimit is the L2 norm to which Round.Mask clips an update, and NoiseRatio the relative norm of its noise.
+	NormLimit, NoiseRatio float64
+	// NormBudget is the largest L2 norm that Round.MaskEncoded accepts.
+	NormBudget uint64
+	// EncodedLimit is an absolute value that all coordinates may have within NormBudget.
 	EncodedLimit int32
 	// Weight is the workstation's sample count, at most the roster's weight cap. Its share of the aggregate is
 	// Weight/TotalWeight.
@@ -142,7 +146,6 @@ func (round *Round) WaitForRoster(ctx context.Context) (*Roster, error) {
 	if !round.session.HasCheckIn() {
 		return nil, submission.ErrNoCheckIn
 	}
-	round.client.resolveHistory(ctx, round.opening)
 	options := operation{
 		name: "get the roster", round: round.GetNumber(), proveRefusal: round.proveEnd,
 		stallTimeout: minStallTimeout + time.Duration(round.opening.Settings.CheckInTimeout),
@@ -162,9 +165,12 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 	} else if err != nil {
 		return nil, err
 	}
+	encoding := round.session.GetEncoding()
 	return &Roster{
 		WorkstationCount: entry.WorkstationCount, TotalSampleCount: entry.SampleCount, Deadline: deadline,
-		EncodedLimit: weight.GetEncodedLimit(), Weight: weight.SampleCount, TotalWeight: weight.TotalSampleCount,
+		NormLimit: encoding.NormLimit, NoiseRatio: encoding.NoiseRatio,
+		NormBudget: round.session.GetBudget(), EncodedLimit: round.session.GetCoordinateLimit(),
+		Weight: weight.SampleCount, TotalWeight: weight.TotalSampleCount,
 	}, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -25,8 +26,9 @@ const maxCountersignCount = 2 * membership.MaxBatchSize
 
 // Update is a masked update. It holds 4 bytes for each parameter until Release.
 type Update struct {
-	round  *Round
-	masked *submission.Update
+	round    *Round
+	masked   *submission.Update
+	clipping *Clipping
 	// hasCountersigned is false as long as no batch can credit the update.
 	hasCountersigned atomic.Bool
 	receipt          atomic.Pointer[Receipt]
@@ -173,11 +175,15 @@ func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*proto
 	if !attempt.isAtOwnGateway() {
 		defer func(startedAt time.Time) { update.queuedNanoseconds.Add(int64(time.Since(startedAt))) }(time.Now())
 	}
-	return attempt.call(ctx, protocol.Request{
-		Operation: protocol.BeginUpload,
-		Round:     update.round.GetNumber(),
+	request := protocol.Request{
+		Operation: protocol.BeginUpload, Round: update.round.GetNumber(),
 		QueuedFor: time.Duration(update.queuedNanoseconds.Load()),
-	})
+	}
+	// The norm says something about the training data, so only the own hospital learns it, and only if it is needed.
+	if update.clipping != nil && attempt.isAtOwnGateway() && update.round.opening.Settings.NormLimit == 0 {
+		request.NormLevel = model.ComputeNormLevel(update.clipping.Norm)
+	}
+	return attempt.call(ctx, request)
 }
 
 // observedBody calls onWritten after the last byte of body.

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
@@ -23,7 +22,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -118,10 +116,6 @@ func newAgent(options Options) (*agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	history, err := os.ReadFile(directory.getHistoryPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	trust, lastReceipt, err := directory.loadTrust()
 	if err != nil {
 		return nil, err
@@ -139,10 +133,6 @@ func newAgent(options Options) (*agent, error) {
 		Trust:         trust,
 		SaveTrust:     options.saveTrust,
 		LastReceipt:   lastReceipt,
-		History:       history,
-		SaveHistory: func(history []byte) error {
-			return durable.ReplaceFile(directory.getHistoryPath(), history, 0o600)
-		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory.joinPath(config.FileName), err)

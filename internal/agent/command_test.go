@@ -37,8 +37,8 @@ func TestFaultyCommandCostsOneRound(t *testing.T) {
 			`"weight", index 1: value NaN is not finite`,
 		},
 		{
-			writeOutput(encodeModel("", 1000, 2)), workstation.OutcomeRefused,
-			"value 1000 differs from the global value 0 by 1000, which exceeds the bound 64",
+			writeOutput(encodeModel("", math.Inf(1), 2)), workstation.OutcomeRefused,
+			`"weight", index 0: value +Inf is not finite`,
 		},
 		{writeOutput(encodeModel("0", 1, 2)), workstation.OutcomeRefused, `"fedledger.sample_count" is "0"`},
 		{writeOutput(nil), workstation.OutcomeRefused, "truncated file: 0 bytes"},

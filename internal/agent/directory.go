@@ -24,7 +24,6 @@ const configVersion = 1
 // Directory is the path of a workstation's files.
 //
 //	config.toml, identity.key, genesis.json
-//	history.json       digests with which a repeated update is refused
 //	trust.json         the verified epochs, the validators' addresses and the checkpoint of the last receipt
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	rounds/ROUND.json  a Record, with the receipt
@@ -114,8 +113,8 @@ func (directory Directory) GetSocketPath() string {
 }
 
 func (directory Directory) getExchangePath() string { return directory.joinPath("exchange") }
-func (directory Directory) getHistoryPath() string  { return directory.joinPath("history.json") }
-func (directory Directory) getRoundsPath() string   { return directory.joinPath("rounds") }
+
+func (directory Directory) getRoundsPath() string { return directory.joinPath("rounds") }
 
 func (directory Directory) joinPath(name string) string {
 	return filepath.Join(string(directory), name)

@@ -38,6 +38,8 @@ type Record struct {
 	ReportedSampleCount uint32               `json:"reported_sample_count,omitempty"`
 	UpdatedAt           time.Time            `json:"updated_at,omitzero"`
 	Receipt             *workstation.Receipt `json:"receipt,omitempty"`
+	// Clipping is set once the update is masked.
+	Clipping *workstation.Clipping `json:"clipping,omitempty"`
 	// Result is nil until the round has ended and Outcome is final.
 	Result *workstation.Result `json:"result,omitempty"`
 	// PendingRounds lists the earlier rounds whose records had no Result when this round started.

@@ -168,7 +168,11 @@ func (work *participation) prepareUpdate() (*workstation.Update, error) {
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("%w before the roster arrived", context.Cause(ctx))
 	}
-	return work.round.Mask(trained)
+	update, err := work.round.Mask(trained)
+	if err == nil {
+		work.record.Clipping = update.GetClipping()
+	}
+	return update, err
 }
 
 // trainModel returns the trainer's file and notes the sample count that it reports.

@@ -2,6 +2,8 @@ package auditlog
 
 import (
 	"cmp"
+	"fmt"
+	"strconv"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -108,6 +110,26 @@ type RoundResult struct {
 	// AbortReason explains OutcomeAborted or OutcomeFailed.
 	AbortReason string    `json:"abort_reason,omitempty"`
 	Time        time.Time `json:"time"`
+	// Seed selects the matrix of the norm test. Only a published round of format version 2 has it and the norm fields.
+	Seed wire.Digest `json:"seed,omitzero"`
+	// NormLimit is the limit on the L2 norm of each update, in the model's units.
+	NormLimit Decimal `json:"norm_limit,omitempty"`
+	// AggregateNorm is the L2 norm of the aggregate's integers, rounded up, and NormBudget the most that honest updates
+	// reach. An aggregate above its budget was scaled down to it if IsModelApplied, and skipped otherwise.
+	AggregateNorm uint64 `json:"aggregate_norm,omitempty"`
+	NormBudget    uint64 `json:"norm_budget,omitempty"`
+}
+
+// Decimal is a number in a JSON string, because entries hold no floats.
+type Decimal string
+
+// FormatDecimal uses a fixed precision, which unlike the shortest form has only one correct result.
+func FormatDecimal(value float64) Decimal { return Decimal(fmt.Sprintf("%.15g", value)) }
+
+// GetValue returns the number, or 0 for an absent one.
+func (decimal Decimal) GetValue() float64 {
+	value, _ := strconv.ParseFloat(string(decimal), 64)
+	return value
 }
 
 // Equivocation records that a validator signed two conflicting proposals or votes in View.

@@ -19,8 +19,8 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Train a diagnosis model on a whole consortium that runs on this machine",
 		Long: `Found a consortium, start one validator process for each hospital, and train a small diagnosis model on
-generated scans, with 5% dropouts. Each round's model is checked against plain federated averaging of the same
-updates. Everything stops on exit or Ctrl-C.`,
+generated scans, with 5% dropouts. Each round's model is checked against the mean of the same updates,
+after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
 		Example: "  fedledger demo\n  fedledger demo --validators 4 --workstations 20",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -42,6 +42,8 @@ updates. Everything stops on exit or Ctrl-C.`,
 	flags.Uint64Var(&options.Seed, "seed", 1, "selects the dropouts and the order of the scans")
 	flags.StringVar(&options.Directory,
 		"directory", "", "create and keep the keys, data and logs in this new directory (default: a temporary one)")
+	flags.StringToStringVar(&options.Settings, "set", nil,
+		"`NAME=VALUE` changes a setting of the ledger, such as noise_ratio=0; repeatable")
 	addOwnModelMode(command, &options)
 	return command
 }

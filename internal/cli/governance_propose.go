@@ -16,7 +16,7 @@ import (
 )
 
 // changeParser fills change, whose Kind is set, from a command's arguments. It returns the file of a proposed model,
-// whose rules and bounds carry over from current.
+// whose rules carry over from current.
 type changeParser func(change *governance.Change, arguments []string, current *model.Manifest) ([]byte, error)
 
 func newProposeCommand() *cobra.Command {

@@ -37,7 +37,7 @@ func runModelCommand(arguments ...string) (string, error) {
 func TestModelInspectListsTensors(t *testing.T) {
 	path := writeFlatModel(t, 1, 0)
 	if output, err := runModelCommand("inspect", path); err != nil ||
-		!strings.Contains(output, "F32    [4]    4         averaged, bound 64") {
+		!strings.Contains(output, "F32    [4]    4         averaged") {
 		t.Errorf("output is %q with error %v, expected one averaged F32 tensor", output, err)
 	}
 	output, err := runModelCommand("inspect", "--json", path)
@@ -48,15 +48,24 @@ func TestModelInspectListsTensors(t *testing.T) {
 	}
 }
 
-func TestModelCheckReportsRangeAndRoundingError(t *testing.T) {
-	output, err := runModelCommand("check", "--json", writeFlatModel(t, 1, 0), writeFlatModel(t, 1.3, 0))
-	var result struct{ Tensors []model.TensorReport }
-	if err != nil || json.Unmarshal([]byte(output), &result) != nil || len(result.Tensors) != 1 {
+func TestModelCheckReportsRangeAndNorm(t *testing.T) {
+	output, err := runModelCommand("check", "--json", writeFlatModel(t, 1, 0), writeFlatModel(t, 1.375, 0))
+	var report updateReport
+	if err != nil || json.Unmarshal([]byte(output), &report) != nil || len(report.Tensors) != 1 {
 		t.Fatalf("output is %q with error %v, expected 1 tensor", output, err)
 	}
-	if report := result.Tensors[0]; math.Abs(report.MaxDifference-0.3) > 1e-6 || report.MaxRoundingError <= 0 ||
-		report.MaxRoundingError > report.Resolution/2 {
-		t.Errorf("report is %+v, expected a difference of 0.3 and an error of at most half the resolution", report)
+	tensor := report.Tensors[0]
+	if tensor.MaxDifference != 0.375 || tensor.IsUnchanged || report.NormLimit != 0.5 ||
+		tensor.NoiseDeviation != 0.125 {
+		t.Errorf("report is %+v, expected the difference 0.375, the limit 0.5 and noise of 0.125", report)
+	}
+}
+
+func TestModelCheckNamesUnchangedTensors(t *testing.T) {
+	path := writeFlatModel(t, 1, 0)
+	output, err := runModelCommand("check", path, path)
+	if err != nil || !strings.Contains(output, `"parameters" is unchanged`) {
+		t.Errorf("output is %q with error %v, expected the name of the tensor", output, err)
 	}
 }
 
@@ -65,12 +74,11 @@ func TestModelCommandsNameTheDefect(t *testing.T) {
 	truncatedPath := writeFlatModel(t, 0, 1)
 	nanPath := writeFlatModel(t, float32(math.NaN()), 0)
 	for expected, arguments := range map[string][]string{
-		"truncated":                         {"inspect", truncatedPath},
-		"NaN":                               {"inspect", nanPath},
-		"no such file":                      {"inspect", validPath + ".missing"},
-		truncatedPath:                       {"check", validPath, truncatedPath},
-		"1 non-finite":                      {"check", validPath, nanPath},
-		"1 differences beyond its bound 64": {"check", validPath, writeFlatModel(t, 65, 0)},
+		"truncated":                        {"inspect", truncatedPath},
+		"NaN":                              {"inspect", nanPath},
+		"no such file":                     {"inspect", validPath + ".missing"},
+		truncatedPath:                      {"check", validPath, truncatedPath},
+		"index 3: value NaN is not finite": {"check", validPath, nanPath},
 	} {
 		if _, err := runModelCommand(arguments...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("model %v: error is %v, expected %q in it", arguments, err, expected)

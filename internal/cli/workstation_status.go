@@ -60,7 +60,7 @@ func writeWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 
 func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, error]) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\treason")
+	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\tclipping factor\treason")
 	for record, err := range records {
 		if err != nil {
 			return err
@@ -69,8 +69,12 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 		if record.Receipt != nil {
 			sampleCount = record.Receipt.SampleCount
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\n",
-			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), record.Reason)
+		factor := "-"
+		if record.Clipping != nil {
+			factor = fmt.Sprintf("%.3g", record.Clipping.Factor)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\n",
+			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), factor, record.Reason)
 	}
 	return table.Flush()
 }

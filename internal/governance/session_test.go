@@ -40,9 +40,9 @@ func TestChangeNeedsAQuorumAndARoundBoundary(t *testing.T) {
 
 func TestUnsafeChangesAreRefused(t *testing.T) {
 	manifest, file := model.NewFlatModel(3)
-	wrongDigest, unbounded := NewModelChange(manifest, file), model.Manifest{Tensors: slices.Clone(manifest.Tensors)}
+	wrongDigest, invalid := NewModelChange(manifest, file), model.Manifest{Tensors: slices.Clone(manifest.Tensors)}
 	wrongDigest.ManifestDigest[0]++
-	unbounded.Tensors[0].Bound = 0
+	invalid.Tensors[0].Rule = "summed"
 	takenKey, takenAddress := newAddition("new"), newAddition("new")
 	takenKey.Key, takenAddress.Address = deriveKey("hospital-1"), "hospital-1:1"
 	for expected, change := range map[string]Change{
@@ -74,7 +74,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		"change has":                         {Kind: SuspendHospital, Name: strings.Repeat("x", maxChangeBytes)},
 		"manifest has":                       wrongDigest,
 		"manifest is missing":                NewModelChange(nil, file),
-		"bound=0":                            NewModelChange(&unbounded, file),
+		`rule="summed"`:                      NewModelChange(&invalid, file),
 	} {
 		t.Run(expected, func(t *testing.T) {
 			newTestLedger(t, 4).requireRefused(0, newProposeAction(change), expected)

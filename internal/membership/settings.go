@@ -32,6 +32,12 @@ type Settings struct {
 	GuestBatchBudget int `json:"guest_batch_budget"`
 	// RetainedRounds is the number of rounds whose aggregate and model a validator keeps.
 	RetainedRounds int `json:"retained_rounds"`
+	// NormLimit fixes the limit on the L2 norm of an update. With 0 the limit follows the hospitals' reports.
+	NormLimit float64 `json:"norm_limit,omitempty"`
+	// StatisticsLimit is model.Encoding.StatisticsLimit, or 0 for the default.
+	StatisticsLimit float64 `json:"statistics_limit,omitempty"`
+	// NoiseRatio points to model.Encoding.NoiseRatio, which is never modified, or is nil for the default.
+	NoiseRatio *float64 `json:"noise_ratio,omitempty"`
 }
 
 // Limits on settings.
@@ -84,6 +90,7 @@ func (settings *Settings) Validate(hospitalCount int) error {
 		checkRange("own_batch_budget", settings.OwnBatchBudget, 2, maxBatchBudget),
 		checkRange("guest_batch_budget", settings.GuestBatchBudget, 0, maxBatchBudget),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
+		settings.validateEncoding(),
 	)
 }
 

@@ -19,6 +19,8 @@ func (settings *Settings) ListValues() map[string]string {
 	for name, field := range settings.indexFields() {
 		values[name] = fmt.Sprint(field.Interface())
 	}
+	values["statistics_limit"] = fmt.Sprint(settings.getStatisticsLimit())
+	values["noise_ratio"] = fmt.Sprint(settings.getNoiseRatio())
 	return values
 }
 
@@ -58,6 +60,10 @@ func parseSetting(target any, text string) (isValid bool) {
 		*target, err = strconv.Atoi(text)
 	case *float64:
 		*target, err = strconv.ParseFloat(text, 64)
+	case **float64:
+		// Copies of the settings share the old pointer.
+		*target = new(float64)
+		return parseSetting(*target, text)
 	default:
 		panic(fmt.Sprintf("membership: a setting of type %T has no parser", target))
 	}

@@ -2,58 +2,41 @@ package model
 
 import "tavora.example/fedledger/internal/model/safetensors"
 
-// ApplyAggregate returns the canonical file of the weighted mean of the credited workstations' trained models.
-// aggregate is the sum of their updates and credited.SampleCount the sum of their sample counts.
+// ApplyAggregate returns the canonical file of global plus the weighted mean of the credited workstations' updates.
+// aggregate is the sum of those, credited their weight, and test the result of RunNormTest. An aggregate above its
+// budget is scaled down to it.
 //
 // A result beyond the range of its dtype saturates, and a variance stays positive and at least half its global value.
-// Refusing such a result instead would let one workstation block the model with an update within its limit.
+// Refusing such a result instead would let one workstation block the model with an update within its budget.
 //
-// It returns global itself and false if a coordinate exceeds credited.GetEncodedLimit, or if an argument does not
-// match the manifest. It never modifies global.
+// It returns global itself and false if the test failed, or if an argument does not match the manifest. It never
+// modifies global.
 func (manifest *Manifest) ApplyAggregate(
-	global []byte, aggregate []int32, credited Weight,
+	global []byte, aggregate []int32, encoding Encoding, credited Weight, test NormTest,
 ) (next []byte, isApplied bool) {
 	layout := requireValue(manifest.newLayout())
 	globalTensors, err := manifest.splitCanonical(layout, global)
-	if err != nil || len(aggregate) != manifest.CountParameters() {
+	if !test.IsPassed || err != nil || credited.validate() != nil || len(aggregate) != manifest.CountParameters() {
 		return global, false
+	}
+	scale := encoding.getScale(credited, len(aggregate))
+	if test.Norm > test.Budget {
+		scale *= float64(test.Norm) / float64(test.Budget)
 	}
 	next, nextTensors := manifest.newFile(layout)
-	isVariance := make([]bool, len(manifest.Tensors))
+	steps := make([]tensorStep, len(manifest.Tensors))
+	for index, units := range manifest.listStatisticUnits(globalTensors, encoding) {
+		steps[index] = tensorStep{
+			dtype: manifest.Tensors[index].DType, global: globalTensors[index], next: nextTensors[index],
+			normLimit: encoding.NormLimit, statisticUnits: units, scale: scale,
+		}
+	}
 	for _, layer := range manifest.ListStatistics() {
-		isVariance[layer.VarianceIndex] = true
+		steps[layer.VarianceIndex].isVariance = true
 	}
-	err = manifest.forEachChunk(func(chunk chunk) error {
-		sums := aggregate[chunk.updateOffset:]
-		if err := CheckEncoded(sums[chunk.start:chunk.end], credited); err != nil {
-			return err
-		}
-		spec := manifest.Tensors[chunk.tensorIndex]
-		unit := 1 / credited.getScale(spec.Bound)
-		hasFloor := isVariance[chunk.tensorIndex]
-		if spec.DType == safetensors.F32 && !hasFloor && tryApplyF32(nextTensors[chunk.tensorIndex][4*chunk.start:],
-			globalTensors[chunk.tensorIndex][4*chunk.start:], sums[chunk.start:chunk.end], unit) {
-			return nil
-		}
-		smallest, largest := spec.DType.GetPositiveRange()
-		var buffer tile
-		for start := chunk.start; start < chunk.end; start += tileLength {
-			values := buffer.load(spec.DType, globalTensors[chunk.tensorIndex], start, chunk.end)
-			for index, sum := range sums[start:][:len(values)] {
-				lowest := -largest
-				if hasFloor {
-					lowest = max(values[index]/2, smallest)
-				}
-				// The outer conversion forbids a fused multiply-add.
-				values[index] = clampValue(values[index]+float64(float64(sum)*unit), lowest, largest)
-			}
-			spec.DType.EncodeFloats(nextTensors[chunk.tensorIndex][start*spec.DType.GetSize():], values)
-		}
-		return nil
+	forEachChunk(manifest.listChunks(), func(_ int, chunk chunk) {
+		steps[chunk.tensorIndex].applyChunk(chunk, aggregate[chunk.updateOffset:])
 	})
-	if err != nil {
-		return global, false
-	}
 	indexes := manifest.indexByName()
 	for index, spec := range manifest.Tensors {
 		if spec.Rule == Kept {
@@ -63,6 +46,41 @@ func (manifest *Manifest) ApplyAggregate(
 		}
 	}
 	return next, true
+}
+
+// tensorStep computes the next values of one tensor.
+type tensorStep struct {
+	dtype            safetensors.DType
+	global, next     []byte
+	normLimit, scale float64
+	// statisticUnits replaces normLimit for a mean or a variance.
+	statisticUnits []float64
+	isVariance     bool
+}
+
+func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
+	resolution := step.normLimit / step.scale
+	if step.dtype == safetensors.F32 && step.statisticUnits == nil &&
+		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums[chunk.start:chunk.end], resolution) {
+		return
+	}
+	smallest, largest := step.dtype.GetPositiveRange()
+	lowest := -largest
+	var buffer tile
+	for start := chunk.start; start < chunk.end; start += tileLength {
+		values := buffer.load(step.dtype, step.global, start, chunk.end)
+		for index, sum := range sums[start:][:len(values)] {
+			if step.statisticUnits != nil {
+				resolution = step.statisticUnits[start+index] / step.scale
+			}
+			if step.isVariance {
+				lowest = max(values[index]/2, smallest)
+			}
+			// The outer conversion forbids a fused multiply-add.
+			values[index] = clampValue(values[index]+float64(float64(sum)*resolution), lowest, largest)
+		}
+		step.dtype.EncodeFloats(step.next[start*step.dtype.GetSize():], values)
+	}
 }
 
 // clampValue returns the nearest value in [lowest, largest], and lowest for NaN.
@@ -77,18 +95,14 @@ func clampValue(value, lowest, largest float64) float64 {
 }
 
 // GetRoundingBound returns the largest distance between a coordinate of Tensors[tensorIndex] after ApplyAggregate and
-// the exact weighted mean of the creditedCount trained models, for a mean of at most magnitude in absolute value.
-// It is one integer unit for each workstation, plus the final rounding to the dtype. It is 0 for a kept tensor.
-// It does not hold for a variance whose mean is below half its global value.
+// the exact result of the creditedCount clipped updates with their noise, for a result of at most magnitude in absolute
+// value. It is one integer unit for each workstation, plus the final rounding to the dtype. The tensor must be
+// averaged, and neither a mean nor a variance.
 func (manifest *Manifest) GetRoundingBound(
-	tensorIndex int, credited Weight, creditedCount int, magnitude float64,
+	tensorIndex int, encoding Encoding, credited Weight, creditedCount int, magnitude float64,
 ) float64 {
-	spec := manifest.Tensors[tensorIndex]
-	if spec.Rule == Kept {
-		return 0
-	}
-	quantizationError := float64(creditedCount) / credited.getScale(spec.Bound)
-	arithmeticError := float64((spec.Bound + magnitude + quantizationError) * 0x1p-48) // under 32 float64 roundings
-	return quantizationError + arithmeticError +
-		float64(spec.DType.GetSpacing(magnitude+quantizationError+arithmeticError)/2)
+	bound := float64(creditedCount) * encoding.NormLimit / encoding.getScale(credited, manifest.CountParameters())
+	// The computation has fewer than 32 roundings to float64.
+	bound += float64((encoding.NormLimit + magnitude + bound) * 0x1p-48)
+	return bound + float64(manifest.Tensors[tensorIndex].DType.GetSpacing(magnitude+bound)/2)
 }

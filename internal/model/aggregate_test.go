@@ -10,26 +10,15 @@ import (
 	"tavora.example/fedledger/internal/model/safetensors"
 )
 
-// applyTrained returns the next model of a round whose only workstation sends trained.
-func applyTrained(t *testing.T, manifest *Manifest, global, trained []byte) []byte {
-	t.Helper()
-	weight := Weight{1, 1}
-	update := requireValue(encodeUpdate(manifest, global, trained, weight))
-	next, isApplied := manifest.ApplyAggregate(global, update, weight)
-	if !isApplied {
-		t.Fatal("isApplied=false for an update within the bounds")
-	}
-	return next
-}
-
 func TestVarianceAtMostHalvesAndStaysPositive(t *testing.T) {
 	for dtype, smallest := range map[safetensors.DType]float64{
 		safetensors.F16: 0x1p-24, safetensors.BF16: 0x1p-133, safetensors.F32: 0x1p-149, safetensors.F64: 0x1p-1074,
 	} {
 		manifest, global := inferModel(buildFile(nil, newTensor("bn.running_var", dtype, 0, -2, smallest, 1, 1, 1)))
 		trained := buildFile(nil, newTensor("bn.running_var", dtype, -1, -2, -1, -1, 0.75, 3))
-		actual := readValues(applyTrained(t, manifest, global, trained), "bn.running_var")
-		if expected := []float64{smallest, smallest, smallest, 0.5, 0.75, 3}; !slices.Equal(actual, expected) {
+		actual := readValues(applyTrained(manifest, global, trained), "bn.running_var")
+		expected := []float64{smallest, smallest, smallest, 0.5, 0.75, 3}
+		if !slices.Equal(actual[:4], expected[:4]) || computeDistance(actual, expected) > 1e-4 {
 			t.Errorf("%s: variances=%g, expected %g", dtype, actual, expected)
 		}
 	}
@@ -38,7 +27,7 @@ func TestVarianceAtMostHalvesAndStaysPositive(t *testing.T) {
 func TestVarianceThatIsTiedToAnotherTensorStaysPositive(t *testing.T) {
 	ties := map[string]string{TiedKey: `{"bn.running_var": "shared"}`}
 	manifest, global := inferModel(buildFile(ties, newF32("shared", 1)))
-	next := applyTrained(t, manifest, global, buildFile(nil, newF32("shared", -1)))
+	next := applyTrained(manifest, global, buildFile(nil, newF32("shared", -1)))
 	if actual := readValues(next, "bn.running_var")[0]; actual != 0.5 {
 		t.Errorf("variance=%g, expected 0.5", actual)
 	}
@@ -49,7 +38,7 @@ func TestNumberedBiasIsNotTakenForAVariance(t *testing.T) {
 	for _, bias := range [][]float64{{0, 0}, {0.5, -0.5}} {
 		manifest, global := inferModel(buildFile(nil, newF32("0", 1, 1), newF32("1", bias...), newCounter("2", 0)))
 		trained := buildFile(nil, newF32("0", 1, 1), newF32("1", -1, -1), newCounter("2", 0))
-		if actual := readValues(applyTrained(t, manifest, global, trained), "1"); actual[0] != -1 || actual[1] != -1 {
+		if actual := readValues(applyTrained(manifest, global, trained), "1"); actual[0] != -1 || actual[1] != -1 {
 			t.Errorf("initial bias %g: next bias=%g, expected -1", bias, actual)
 		}
 	}
@@ -57,14 +46,15 @@ func TestNumberedBiasIsNotTakenForAVariance(t *testing.T) {
 
 func TestOverflowSaturates(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newTensor("a", safetensors.F16, 0, 65504, 1)))
-	next, isApplied := manifest.ApplyAggregate(global, []int32{-1 << 28, 1 << 26, 1 << 12}, Weight{1, 2})
+	aggregate := []int32{-1 << 25, 1 << 23, 1 << 9}
+	next, isApplied := manifest.ApplyAggregate(global, aggregate, newPlainEncoding(1<<16, 2), Weight{1, 2}, passedTest)
 	actual := readValues(next, "a")
 	if expected := []float64{-65504, 65504, 2}; !isApplied || !slices.Equal(actual, expected) {
 		t.Errorf("isApplied=%t, values=%g, expected %g", isApplied, actual, expected)
 	}
 }
 
-func TestAnyReachableAggregateGivesAFiniteModelWithPositiveVariances(t *testing.T) {
+func TestAnyAggregateGivesAFiniteModelWithPositiveVariances(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		dtype := rapid.SampledFrom(floatTypes).Draw(t, "dtype")
 		drawTensor := func(name string) safetensors.Tensor {
@@ -73,12 +63,11 @@ func TestAnyReachableAggregateGivesAFiniteModelWithPositiveVariances(t *testing.
 			}).Draw(t, name)
 			return safetensors.Tensor{Name: name, DType: dtype, Shape: []int{1}, Data: data}
 		}
-		override := Override{Pattern: "*", Bound: math.Ldexp(1, rapid.IntRange(-99, 99).Draw(t, "boundExponent"))}
-		manifest, global := inferModel(buildFile(nil, drawTensor("weight"), drawTensor("running_var")), override)
+		encoding := newPlainEncoding(math.Ldexp(1, rapid.IntRange(-40, 40).Draw(t, "limitExponent")), 1)
+		manifest, global := inferModel(buildFile(nil, drawTensor("weight"), drawTensor("running_var")))
 		credited := Weight{1, rapid.Uint64Range(1, 2400).Draw(t, "totalSampleCount")}
-		limit := credited.GetEncodedLimit()
-		aggregate := rapid.SliceOfN(rapid.Int32Range(-limit, limit), 2, 2).Draw(t, "aggregate")
-		next, isApplied := manifest.ApplyAggregate(global, aggregate, credited)
+		aggregate := rapid.SliceOfN(rapid.Int32(), 2, 2).Draw(t, "aggregate")
+		next, isApplied := manifest.ApplyAggregate(global, aggregate, encoding, credited, passedTest)
 		weight := readValues(next, "weight")[0]
 		variance := readValues(next, "running_var")[0]
 		if !isApplied || !isFinite(weight) || !isFinite(variance) || variance <= 0 {

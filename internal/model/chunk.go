@@ -17,8 +17,8 @@ type chunk struct {
 	tensorIndex, start, end, updateOffset int
 }
 
-// forEachChunk visits all coordinates of an update in parallel and returns the error of the first chunk that has one.
-func (manifest *Manifest) forEachChunk(visit func(chunk) error) error {
+// listChunks divides all coordinates of an update.
+func (manifest *Manifest) listChunks() []chunk {
 	var chunks []chunk
 	updateOffset := 0
 	for index, spec := range manifest.Tensors {
@@ -31,14 +31,12 @@ func (manifest *Manifest) forEachChunk(visit func(chunk) error) error {
 		}
 		updateOffset += count
 	}
-	chunkErrors := make([]error, len(chunks))
-	parallel.ForEach(len(chunks), func(index int) { chunkErrors[index] = visit(chunks[index]) })
-	for _, err := range chunkErrors {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return chunks
+}
+
+// forEachChunk visits chunks in parallel.
+func forEachChunk(chunks []chunk, visit func(index int, chunk chunk)) {
+	parallel.ForEach(len(chunks), func(index int) { visit(index, chunks[index]) })
 }
 
 // tile is a buffer for widened coordinates.

@@ -3,7 +3,6 @@ package model
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -125,7 +124,7 @@ func (manifest *Manifest) Canonicalize(file []byte) ([]byte, error) {
 	canonicalFile, tensors := manifest.newFile(requireValue(manifest.newLayout()))
 	for index, spec := range manifest.Tensors {
 		if spec.isEncoded() {
-			if _, err := spec.getMaxMagnitude(sources[index]); err != nil {
+			if err := spec.checkFinite(sources[index]); err != nil {
 				return nil, err
 			}
 		}
@@ -134,30 +133,24 @@ func (manifest *Manifest) Canonicalize(file []byte) ([]byte, error) {
 	return canonicalFile, nil
 }
 
-// getMaxMagnitude returns the largest absolute value in data, or an error for a non-finite value.
-func (spec TensorSpec) getMaxMagnitude(data []byte) (float64, error) {
+func (spec TensorSpec) checkFinite(data []byte) error {
 	var buffer tile
-	magnitude := 0.0
 	for start, count := 0, spec.CountElements(); start < count; start += tileLength {
 		for offset, value := range buffer.load(spec.DType, data, start, count) {
-			if math.Abs(value) <= magnitude {
-				continue
-			}
 			if !isFinite(value) {
-				return 0, fmt.Errorf("tensor %q, index %d: value %g is not finite; such a tensor needs rule %q",
+				return fmt.Errorf("tensor %q, index %d: value %g is not finite; such a tensor needs rule %q",
 					spec.Name, start+offset, value, Kept)
 			}
-			magnitude = math.Abs(value)
 		}
 	}
-	return magnitude, nil
+	return nil
 }
 
-// NewFlatModel returns the manifest and canonical file of one F32 tensor of zeros with bound 1, for benchmarks.
+// NewFlatModel returns the manifest and canonical file of one F32 tensor of zeros, for benchmarks.
 // It panics unless parameterCount is in [1, MaxParameterCount].
 func NewFlatModel(parameterCount int) (*Manifest, []byte) {
 	manifest := &Manifest{Tensors: []TensorSpec{
-		{Name: "parameters", DType: safetensors.F32, Shape: []int{parameterCount}, Bound: 1, Rule: Averaged},
+		{Name: "parameters", DType: safetensors.F32, Shape: []int{parameterCount}, Rule: Averaged},
 	}}
 	file, _ := manifest.newFile(requireValue(requireValue(manifest, manifest.Validate()).newLayout()))
 	return manifest, file

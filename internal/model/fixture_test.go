@@ -3,10 +3,12 @@ package model
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/wire"
 )
 
 var floatTypes = []safetensors.DType{safetensors.F16, safetensors.BF16, safetensors.F32, safetensors.F64}
@@ -50,9 +52,40 @@ func readValues(file []byte, name string) []float64 {
 	return values
 }
 
-func encodeUpdate(manifest *Manifest, global, trained []byte, weight Weight) ([]int32, error) {
+// newPlainEncoding has no noise, and clips statistics only at a hundred times their size.
+func newPlainEncoding(normLimit float64, memberCount int) Encoding {
+	return Encoding{NormLimit: normLimit, StatisticsLimit: 100, MemberCount: memberCount}
+}
+
+var passedTest = NormTest{IsPassed: true}
+
+func encodeUpdate(manifest *Manifest, global, trained []byte, encoding Encoding, weight Weight) ([]int32, error) {
 	update := make([]int32, manifest.CountParameters())
-	return update, manifest.EncodeUpdate(update, global, trained, weight)
+	_, err := manifest.EncodeUpdate(update, global, trained, encoding, weight, rand.NewChaCha8([32]byte{}))
+	return update, err
+}
+
+// runRound returns the next model of a round in which all members have equal weight and send trained.
+func runRound(manifest *Manifest, global, trained []byte, encoding Encoding) (next []byte, clipping Clipping) {
+	random := rand.NewChaCha8([32]byte{})
+	count := uint64(encoding.MemberCount)
+	update := make([]int32, manifest.CountParameters())
+	aggregate := make([]int32, len(update))
+	for range count {
+		clipping = requireValue(manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, count}, random))
+		for index, value := range update {
+			aggregate[index] += value
+		}
+	}
+	test := RunNormTest(aggregate, count*ComputeBudget(Weight{1, count}, int(count), len(update)), wire.Digest{})
+	next, _ = manifest.ApplyAggregate(global, aggregate, encoding, Weight{count, count}, test)
+	return next, clipping
+}
+
+// applyTrained returns the next model of a round without noise whose only workstation sends trained.
+func applyTrained(manifest *Manifest, global, trained []byte) []byte {
+	next, _ := runRound(manifest, global, trained, newPlainEncoding(64, 1))
+	return next
 }
 
 func checkError(t *testing.T, err error, expected string) {

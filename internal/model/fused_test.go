@@ -13,25 +13,14 @@ import (
 func TestFusedKernelsMatchGeneralPath(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		globalValue := float64(rapid.Float32Range(-100, 100).Draw(t, "global"))
-		trainedValue := float64(rapid.Float32Range(-100, 100).Draw(t, "trained"))
-		boundFactor := rapid.SampledFrom([]float64{0.5, 1 - 0x1p-40, 1, 1 + 0x1p-40, 3}).Draw(t, "boundFactor")
-		override := Override{Pattern: "a", Bound: max(minBound, boundFactor*math.Abs(trainedValue-globalValue))}
-		weight := Weight{1, rapid.Uint64Range(1, 1<<30).Draw(t, "totalSampleCount")}
-		type result struct {
-			isRefused bool
-			encoded   int32
-			next      float32
+		aggregate := []int32{rapid.Int32().Draw(t, "sum")}
+		encoding := newPlainEncoding(rapid.Float64Range(MinNormLimit, MaxNormLimit).Draw(t, "normLimit"), 1)
+		applySum := func(dtype safetensors.DType) float32 {
+			manifest, global := inferModel(buildFile(nil, newTensor("a", dtype, globalValue)))
+			next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{1, 3}, passedTest)
+			return float32(readValues(next, "a")[0])
 		}
-		runRound := func(dtype safetensors.DType) result {
-			manifest, global := inferModel(buildFile(nil, newTensor("a", dtype, globalValue)), override)
-			update, err := encodeUpdate(manifest, global, buildFile(nil, newTensor("a", dtype, trainedValue)), weight)
-			if err != nil {
-				return result{isRefused: true}
-			}
-			next, _ := manifest.ApplyAggregate(global, update, weight)
-			return result{encoded: update[0], next: float32(readValues(next, "a")[0])}
-		}
-		if actual, expected := runRound(safetensors.F32), runRound(safetensors.F64); actual != expected {
+		if actual, expected := applySum(safetensors.F32), applySum(safetensors.F64); actual != expected {
 			t.Fatalf("F32 gives %+v, expected %+v", actual, expected)
 		}
 	})

@@ -1,8 +1,9 @@
 // Package model converts between safetensors models and the integer vectors that a round adds up.
 //
 // A Manifest fixes the tensors of a model. An update has one int32 for each coordinate of the averaged tensors, in
-// manifest order: the difference from the global model, scaled by the workstation's share of the roster's samples.
-// Honest sums stay within ±2^29. All results are bit-identical on every CPU. The package has no I/O and no clock.
+// manifest order: the difference from the global model, clipped to a norm limit, with noise, and scaled by the
+// workstation's share of the roster's samples. The next model is bit-identical on every CPU. The package has no I/O and
+// no clock.
 //
 // All methods except Validate require a manifest that passed Validate, and are safe for concurrent use.
 package model
@@ -23,8 +24,6 @@ const (
 	MaxManifestSize = 1 << 20
 
 	maxRank = 32 // NumPy 1 supports no more
-	// Bounds in this range keep every scale factor a normal float64.
-	minBound, maxBound = 1e-30, 1e30
 )
 
 // Rule states how a round changes a tensor.
@@ -42,11 +41,10 @@ type TensorSpec struct {
 	Name  string            `json:"name"`
 	DType safetensors.DType `json:"dtype"`
 	Shape []int             `json:"shape"`
-	// Bound limits |trained - global| for each coordinate. It is 0 for a kept tensor.
+	// Bound has no effect. Manifests of format version 1 have one, and their digests cover it.
 	Bound float64 `json:"bound"`
 	Rule  Rule    `json:"rule"`
-	// RoundsTowardZero marks a variance. Its differences are truncated instead of rounded to nearest, so that the
-	// mean stays between the global and trained values.
+	// RoundsTowardZero marks a variance. Its name is that of format version 1, which rounded variances so.
 	RoundsTowardZero bool `json:"rounds_toward_zero,omitempty"`
 	// TiedTo names the tensor whose values this one shares. A tied tensor adds no coordinate to an update.
 	TiedTo string `json:"tied_to,omitempty"`
@@ -94,17 +92,16 @@ func (spec TensorSpec) validate() error {
 		return errors.New("name is empty")
 	case len(spec.Shape) > maxRank:
 		return fmt.Errorf("shape has %d dimensions, expected at most %d", len(spec.Shape), maxRank)
-	case spec.Rule == Kept && (spec.Bound != 0 || spec.RoundsTowardZero):
-		return fmt.Errorf("bound=%g, rounds_toward_zero=%t, expected 0 and false for rule %q",
-			spec.Bound, spec.RoundsTowardZero, Kept)
+	case !isFinite(spec.Bound):
+		return fmt.Errorf("bound=%g, expected a finite value", spec.Bound)
+	case spec.Rule == Kept && spec.RoundsTowardZero:
+		return fmt.Errorf("rounds_toward_zero=true, expected false for rule %q", Kept)
 	case spec.Rule == Kept:
 		return nil
 	case spec.Rule != Averaged:
 		return fmt.Errorf("rule=%q, expected %q or %q", spec.Rule, Averaged, Kept)
 	case !spec.DType.IsFloat():
 		return fmt.Errorf("dtype %s cannot be averaged, expected F16, BF16, F32 or F64", spec.DType)
-	case !(spec.Bound >= minBound && spec.Bound <= maxBound):
-		return fmt.Errorf("bound=%g, expected a value in [%g, %g]", spec.Bound, minBound, maxBound)
 	}
 	return nil
 }
@@ -116,7 +113,7 @@ func (manifest *Manifest) validateTie(spec TensorSpec, indexes map[string]int) e
 	}
 	target := manifest.Tensors[index]
 	if spec.DType != target.DType || !slices.Equal(spec.Shape, target.Shape) || spec.Rule != target.Rule ||
-		spec.Bound != target.Bound || spec.RoundsTowardZero != target.RoundsTowardZero {
+		spec.RoundsTowardZero != target.RoundsTowardZero {
 		return fmt.Errorf("tied to %q but differs from it: %+v, expected the settings of %+v",
 			spec.TiedTo, spec, target)
 	}

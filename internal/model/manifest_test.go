@@ -20,12 +20,9 @@ func readReferenceFile() []byte {
 
 func TestValidateNamesCause(t *testing.T) {
 	for expected, mutate := range map[string]func(first, second *TensorSpec){
-		"bound=0,":               func(first, _ *TensorSpec) { first.Bound = 0 },
-		"bound=-1":               func(first, _ *TensorSpec) { first.Bound = -1 },
 		"bound=NaN":              func(first, _ *TensorSpec) { first.Bound = math.NaN() },
 		"bound=+Inf":             func(first, _ *TensorSpec) { first.Bound = math.Inf(1) },
-		"bound=1e-300":           func(first, _ *TensorSpec) { first.Bound = 1e-300 },
-		"expected 0 and false":   func(first, _ *TensorSpec) { first.Rule = Kept },
+		"expected false":         func(first, _ *TensorSpec) { first.Rule, first.RoundsTowardZero = Kept, true },
 		`rule="median"`:          func(first, _ *TensorSpec) { first.Rule = "median" },
 		"I64 cannot be averaged": func(first, _ *TensorSpec) { first.DType = safetensors.I64 },
 		"unsupported dtype":      func(first, _ *TensorSpec) { first.DType = "float" },
@@ -42,8 +39,8 @@ func TestValidateNamesCause(t *testing.T) {
 		"differs from it":        func(first, _ *TensorSpec) { first.TiedTo, first.Shape = "b", []int{1} },
 	} {
 		manifest := &Manifest{Tensors: []TensorSpec{
-			{Name: "a", DType: safetensors.F32, Bound: 1, Rule: Averaged},
-			{Name: "b", DType: safetensors.F32, Bound: 1, Rule: Averaged},
+			{Name: "a", DType: safetensors.F32, Rule: Averaged},
+			{Name: "b", DType: safetensors.F32, Rule: Averaged},
 		}}
 		requireValue(0, manifest.Validate())
 		mutate(&manifest.Tensors[0], &manifest.Tensors[1])
@@ -59,12 +56,11 @@ func TestReferenceFileSurvivesRound(t *testing.T) {
 		t.Errorf("CountParameters=%d, GetFileSize=%d, expected 25 and %d",
 			manifest.CountParameters(), manifest.GetFileSize(), len(global))
 	}
-	next, isApplied := manifest.ApplyAggregate(global, requireValue(encodeUpdate(manifest, global, file, Weight{1, 1})),
-		Weight{1, 1})
+	next := applyTrained(manifest, global, file)
 	actual := requireValue(safetensors.Parse(next)).IndexByName()
 	expected := requireValue(safetensors.Parse(file)).IndexByName()
-	if !isApplied || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("isApplied=%t, next=%q", isApplied, next)
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("next=%q", next)
 	}
 	var fromJSON Manifest
 	requireValue(0, json.Unmarshal(requireValue(json.Marshal(manifest)), &fromJSON))
@@ -99,35 +95,20 @@ func TestInferDefaults(t *testing.T) {
 		manifest, _ := inferModel(buildFile(map[string]string{OrderKey: string(requireValue(json.Marshal(names)))},
 			newF32(names[0], make([]float64, 20_000)...), newF32(names[1], 0), newF32(names[2], 1),
 			newCounter(names[3], 0), newF32(names[4], -20)))
-		for index, expected := range []float64{4, 64, 1024, 0, 32} {
-			if spec := manifest.Tensors[index]; spec.Bound != expected || spec.RoundsTowardZero != (index == 2) ||
-				(spec.Rule == Kept) != (index == 3) {
-				t.Errorf("spec=%+v, expected bound %g", spec, expected)
+		for index, spec := range manifest.Tensors {
+			if spec.RoundsTowardZero != (index == 2) || (spec.Rule == Kept) != (index == 3) {
+				t.Errorf("tensor %d has spec=%+v, expected only 2 as a variance and only 3 as kept", index, spec)
 			}
 		}
-	}
-	if manifest, _ := inferModel(buildFile(nil,
-		newTensor("coef", safetensors.F64, make([]float64, 30)...))); manifest.Tensors[0].Bound != 64 {
-		t.Errorf("linear model: %+v, expected bound 64", manifest)
-	}
-}
-
-// The largest initial values and differences are those measured when fine-tuning two pretrained ResNets.
-func TestDefaultsAdmitFineTunedBatchNorm(t *testing.T) {
-	manifest, global := inferModel(buildFile(nil, newF32("norm.running_mean", 63.5), newF32("norm.running_var", 887)))
-	trained := buildFile(nil, newF32("norm.running_mean", 63.5-74.9), newF32("norm.running_var", 887+1140))
-	if err := manifest.EncodeUpdate(make([]int32, 2), global, trained, Weight{1, 1}); err != nil {
-		t.Error(err)
 	}
 }
 
 func TestInferOverrides(t *testing.T) {
 	file := buildFile(nil, newF32("a.bias", 0), newF32("a.weight", 0), newF32("b[0]", 0), newF32("mask", math.Inf(-1)))
-	manifest, _ := inferModel(file, Override{Pattern: "*", Bound: 2}, Override{Pattern: "a.*t", Bound: 3},
-		Override{Pattern: "b[0]", Bound: 5}, Override{Pattern: "mask", Rule: Kept})
-	for index, expected := range []float64{2, 3, 5, 0} {
-		if spec := manifest.Tensors[index]; spec.Bound != expected {
-			t.Errorf("spec=%+v, expected bound %g", spec, expected)
+	manifest, _ := inferModel(file, Override{"*", Kept}, Override{"a.*t", Averaged}, Override{"b[0]", Averaged})
+	for index, expected := range []Rule{Kept, Averaged, Averaged, Kept} {
+		if spec := manifest.Tensors[index]; spec.Rule != expected {
+			t.Errorf("spec=%+v, expected rule %q", spec, expected)
 		}
 	}
 }
@@ -143,9 +124,7 @@ func TestInferNamesCause(t *testing.T) {
 		{map[string]string{OrderKey: `["a","step","b"]`}, nil, "lists 3 names"},
 		{map[string]string{TiedKey: `[]`}, nil, "JSON object"},
 		{map[string]string{TiedKey: `{"b":"c"}`}, nil, "not in the file"},
-		{nil, []Override{{Pattern: "ste", Bound: 1}}, "matches no tensor"},
-		{nil, []Override{{Pattern: "a"}}, "bound=0"},
-		{nil, []Override{{Pattern: "a", Bound: -1}}, "bound=-1"},
+		{nil, []Override{{Pattern: "ste", Rule: Kept}}, "matches no tensor"},
 		{nil, []Override{{Pattern: "step", Rule: Averaged}}, "cannot be averaged"},
 		{nil, []Override{{Pattern: "a", Rule: Kept}}, "no averaged coordinate"},
 	} {
@@ -169,14 +148,14 @@ func TestTiedTensors(t *testing.T) {
 	for _, tensors := range [][]safetensors.Tensor{
 		{newF32(source, 3, 4)}, {newF32(alias, 3, 4)}, {newF32(source, 3, 4), newF32(alias, 3, 4)},
 	} {
-		update := requireValue(encodeUpdate(manifest, global, buildFile(nil, tensors...), Weight{1, 1}))
-		next, _ := manifest.ApplyAggregate(global, update, Weight{1, 1})
+		next := applyTrained(manifest, global, buildFile(nil, tensors...))
 		if actual := slices.Concat(readValues(next, source), readValues(next, alias)); !slices.Equal(actual,
 			[]float64{3, 4, 3, 4}) {
 			t.Errorf("next=%v, expected [3 4 3 4]", actual)
 		}
 	}
-	_, err := encodeUpdate(manifest, global, buildFile(nil, newF32(source, 3, 4), newF32(alias, 3, 5)), Weight{1, 1})
+	trained := buildFile(nil, newF32(source, 3, 4), newF32(alias, 3, 5))
+	_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1})
 	checkError(t, err, "are tied, but their values differ")
 }
 
@@ -205,9 +184,7 @@ func FuzzValidate(f *testing.F) {
 			return
 		}
 		global, _ := manifest.newFile(requireValue(manifest.newLayout()))
-		update := requireValue(encodeUpdate(manifest, global, global, Weight{1, 3}))
-		if next, isApplied := manifest.ApplyAggregate(global, update, Weight{1, 3}); !isApplied ||
-			!bytes.Equal(next, global) {
+		if len(manifest.ListStatistics()) == 0 && !bytes.Equal(applyTrained(manifest, global, global), global) {
 			t.Fatalf("a zero update changed the model of %+v", manifest)
 		}
 	})

@@ -2,21 +2,21 @@ package model
 
 import "fmt"
 
-// listInheritedOverrides returns, by source name, the rule and bound that each float tensor has in previous, which may
-// be nil. The rule of any other dtype was not a choice, so it does not carry over.
-func (manifest *Manifest) listInheritedOverrides(previous *Manifest) map[string]Override {
-	overrides := map[string]Override{}
+// listInheritedRules returns, by source name, the rule that each float tensor has in previous, which may be nil. The
+// rule of any other dtype was not a choice, so it does not carry over.
+func (manifest *Manifest) listInheritedRules(previous *Manifest) map[string]Rule {
+	rules := map[string]Rule{}
 	if previous == nil {
-		return overrides
+		return rules
 	}
 	indexes := previous.indexByName()
 	for _, spec := range manifest.Tensors {
 		index, isFound := indexes[spec.Name]
 		if isFound && spec.TiedTo == "" && spec.DType.IsFloat() && previous.Tensors[index].DType.IsFloat() {
-			overrides[spec.Name] = Override{Rule: previous.Tensors[index].Rule, Bound: previous.Tensors[index].Bound}
+			rules[spec.Name] = previous.Tensors[index].Rule
 		}
 	}
-	return overrides
+	return rules
 }
 
 // ListDifferences returns one line of text for each tensor that was added, removed or changed since previous, and one
@@ -54,9 +54,6 @@ func (manifest *Manifest) ListDifferences(previous *Manifest) []string {
 // describeSettings states every field of spec except its name.
 func (spec TensorSpec) describeSettings() string {
 	text := fmt.Sprintf("%s %v %s", spec.DType, spec.Shape, spec.Rule)
-	if spec.Rule == Averaged {
-		text += fmt.Sprintf(" with bound %g", spec.Bound)
-	}
 	if spec.RoundsTowardZero {
 		text += ", as a variance"
 	}

@@ -21,23 +21,23 @@ func encodeScalarModel(names ...string) []byte {
 	return requireValue(safetensors.Encode(&file))
 }
 
-func TestRulesAndBoundsCarryOverAndDifferencesAreListed(t *testing.T) {
+func TestRulesCarryOverAndDifferencesAreListed(t *testing.T) {
 	previous := requireValue(InferManifest(encodeScalarModel("bias", "frozen", "head", "mask", "old"), InferOptions{
 		Overrides: []Override{
-			{Pattern: "*", Bound: 0.5}, {Pattern: "frozen", Rule: Kept}, {Pattern: "mask", Rule: Kept},
+			{Pattern: "frozen", Rule: Kept}, {Pattern: "mask", Rule: Kept},
 		},
 	}))
 	next, err := InferManifest(encodeScalarModel("bias", "frozen", "head", "mask", "new"), InferOptions{
-		Previous: previous, Overrides: []Override{{Pattern: "frozen", Rule: Averaged}, {Pattern: "head", Bound: 2}},
+		Previous: previous, Overrides: []Override{{Pattern: "frozen", Rule: Averaged}, {Pattern: "head", Rule: Kept}},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	expected := []string{
-		`"frozen" changes from F32 [1] kept to F32 [1] averaged with bound 64`,
-		`"head" changes from F32 [1] averaged with bound 0.5 to F32 [1] averaged with bound 2`,
-		`"new" is added: F32 [1] averaged with bound 64`,
-		`"old" is removed: F32 [1] averaged with bound 0.5`,
+		`"frozen" changes from F32 [1] kept to F32 [1] averaged`,
+		`"head" changes from F32 [1] averaged to F32 [1] kept`,
+		`"new" is added: F32 [1] averaged`,
+		`"old" is removed: F32 [1] averaged`,
 	}
 	if actual := next.ListDifferences(previous); !slices.Equal(actual, expected) {
 		t.Errorf("differences are %q, expected %q", actual, expected)

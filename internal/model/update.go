@@ -1,104 +1,172 @@
 package model
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"math"
-
-	"tavora.example/fedledger/internal/model/safetensors"
+	"math/rand/v2"
+	"slices"
 )
 
-// Adding roundingAddend rounds a float64 to the nearest integer and leaves its two's complement in the low bits.
-const roundingAddend = 0x1.8p52
-
-// quantizer converts the differences of one tensor to integers for one workstation.
-type quantizer struct {
-	bound, scale     float64
-	limit            int32
-	roundsTowardZero bool
+// Clipping states how far an update was scaled down. A factor of 1 leaves it unchanged.
+type Clipping struct {
+	// Norm is the L2 norm of the differences before clipping and noise, apart from normalization statistics.
+	Norm float64 `json:"norm"`
+	// Factor multiplies those differences, and StatisticsFactor the others.
+	Factor           float64 `json:"factor"`
+	StatisticsFactor float64 `json:"statistics_factor"`
 }
 
-func newQuantizer(spec TensorSpec, weight Weight) quantizer {
-	return quantizer{spec.Bound, weight.getScale(spec.Bound), weight.GetEncodedLimit(), spec.RoundsTowardZero}
+// update is the difference between two models, whose tensors are in manifest order.
+type update struct {
+	manifest        *Manifest
+	global, trained [][]byte
+	encoding        Encoding
+	weight          Weight
+	// statisticUnits is the result of listStatisticUnits.
+	statisticUnits [][]float64
 }
 
-// quantize returns an integer within the limit that is less than one unit from the scaled difference, which must be
-// within the bound. The limit is the scaled bound rounded down, so it selects the rounding direction and never clips.
-func (quantizer quantizer) quantize(difference float64) int32 {
-	scaled := float64(difference * quantizer.scale) // the conversion forbids a fused multiply-add
-	value := int32(math.Float64bits(scaled + roundingAddend))
-	if quantizer.roundsTowardZero {
-		value = int32(scaled)
+// EncodeUpdate clips the update from the canonical file global to the safetensors file trained, adds noise, and
+// writes integers within the budget of weight to destination, whose length must be CountParameters. The noise is as
+// secret as random. It refuses a file that does not match the manifest or has a non-finite value. After an error, the
+// content of destination is unspecified.
+func (manifest *Manifest) EncodeUpdate(
+	destination []int32, global, trained []byte, encoding Encoding, weight Weight, random io.Reader,
+) (Clipping, error) {
+	count := manifest.CountParameters()
+	if len(destination) != count {
+		return Clipping{}, fmt.Errorf("len(destination)=%d, expected %d", len(destination), count)
 	}
-	return max(-quantizer.limit, min(value, quantizer.limit))
-}
-
-// quantizeTile encodes trained - global and returns the index of the first difference outside the bound, or -1.
-func (quantizer quantizer) quantizeTile(destination []int32, global, trained []float64) int {
-	destination, global = destination[:len(trained)], global[:len(trained)]
-	for index, value := range trained {
-		difference := value - global[index]
-		if !(math.Abs(difference) <= quantizer.bound) {
-			return index
-		}
-		destination[index] = quantizer.quantize(difference)
-	}
-	return -1
-}
-
-// EncodeUpdate writes the update from the canonical file global to the safetensors file trained into destination,
-// whose length must be CountParameters. It refuses a file that does not match the manifest and names the first
-// coordinate that is non-finite or out of bound. After an error, the content of destination is unspecified.
-func (manifest *Manifest) EncodeUpdate(destination []int32, global, trained []byte, weight Weight) error {
-	if count := manifest.CountParameters(); len(destination) != count {
-		return fmt.Errorf("len(destination)=%d, expected %d", len(destination), count)
-	}
-	globalTensors, trainedTensors, err := manifest.parseUpdate(global, trained, weight)
+	update, err := manifest.parseUpdate(global, trained, encoding, weight)
 	if err != nil {
-		return err
+		return Clipping{}, err
 	}
-	return manifest.forEachChunk(func(chunk chunk) error {
-		spec := manifest.Tensors[chunk.tensorIndex]
-		quantizer := newQuantizer(spec, weight)
-		if spec.DType == safetensors.F32 &&
-			quantizer.tryQuantizeF32(destination[chunk.updateOffset:][chunk.start:chunk.end],
-				globalTensors[chunk.tensorIndex][4*chunk.start:], trainedTensors[chunk.tensorIndex][4*chunk.start:]) {
-			return nil
+	clipping, err := update.computeClipping()
+	if err != nil {
+		return Clipping{}, err
+	}
+	// The expected squared norm is within the budget, so about every second draw fits at worst. Scaling a draw down
+	// instead would shrink the update with it.
+	for {
+		if err := update.drawIntegers(destination, clipping, random); err != nil {
+			return Clipping{}, err
 		}
-		var globalBuffer, trainedBuffer tile
-		for start := chunk.start; start < chunk.end; start += tileLength {
-			globalValues := globalBuffer.load(spec.DType, globalTensors[chunk.tensorIndex], start, chunk.end)
-			trainedValues := trainedBuffer.load(spec.DType, trainedTensors[chunk.tensorIndex], start, chunk.end)
-			if offset := quantizer.quantizeTile(destination[chunk.updateOffset+start:], globalValues,
-				trainedValues); offset >= 0 {
-				return spec.newCoordinateError(start+offset, globalValues[offset], trainedValues[offset])
+		if ComputeNorm(destination) <= ComputeBudget(weight, encoding.MemberCount, count) {
+			return clipping, nil
+		}
+	}
+}
+
+func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding, weight Weight) (*update, error) {
+	if err := weight.validate(); err != nil {
+		return nil, err
+	}
+	globalTensors, err := manifest.splitCanonical(requireValue(manifest.newLayout()), global)
+	if err != nil {
+		return nil, fmt.Errorf("global model: %w", err)
+	}
+	trainedTensors, err := manifest.matchTensors(trained)
+	if err != nil {
+		return nil, fmt.Errorf("trained model: %w", err)
+	}
+	units := manifest.listStatisticUnits(globalTensors, encoding)
+	return &update{manifest, globalTensors, trainedTensors, encoding, weight, units}, nil
+}
+
+// forEachTile visits trained - global for the coordinates of chunk. Statistics are divided by their units.
+func (update *update) forEachTile(chunk chunk, visit func(start int, differences []float64)) {
+	var globalBuffer, trainedBuffer tile
+	dtype := update.manifest.Tensors[chunk.tensorIndex].DType
+	units := update.statisticUnits[chunk.tensorIndex]
+	for start := chunk.start; start < chunk.end; start += tileLength {
+		differences := trainedBuffer.load(dtype, update.trained[chunk.tensorIndex], start, chunk.end)
+		for index, value := range globalBuffer.load(dtype, update.global[chunk.tensorIndex], start, chunk.end) {
+			differences[index] -= value
+		}
+		if units != nil {
+			for index := range differences {
+				differences[index] /= units[start+index]
 			}
 		}
-		return nil
+		visit(start, differences)
+	}
+}
+
+func (update *update) computeClipping() (Clipping, error) {
+	chunks := update.manifest.listChunks()
+	squaredNorms := make([]float64, len(chunks))
+	forEachChunk(chunks, func(index int, chunk chunk) {
+		update.forEachTile(chunk, func(_ int, differences []float64) {
+			sum := 0.0
+			for _, difference := range differences {
+				sum += float64(difference * difference)
+			}
+			squaredNorms[index] += sum
+		})
 	})
+	var weightSum, statisticSum float64
+	for index, chunk := range chunks {
+		if update.statisticUnits[chunk.tensorIndex] == nil {
+			weightSum += squaredNorms[index]
+		} else {
+			statisticSum += squaredNorms[index]
+		}
+		if !isFinite(weightSum + statisticSum) {
+			return Clipping{}, update.newNonFiniteError(chunk)
+		}
+	}
+	statisticsFactor := min(1, statisticsShare/math.Sqrt(statisticSum))
+	limit := update.encoding.NormLimit
+	relativeNorm := math.Sqrt(weightSum/limit/limit + min(statisticSum, statisticsShare*statisticsShare))
+	factor := min(1, update.encoding.getMaxRelativeNorm(update.weight, update.manifest.CountParameters())/relativeNorm)
+	return Clipping{Norm: math.Sqrt(weightSum), Factor: factor, StatisticsFactor: factor * statisticsFactor}, nil
 }
 
-// parseUpdate validates the arguments that describe an update and returns both files' tensors in manifest order.
-func (manifest *Manifest) parseUpdate(
-	global, trained []byte, weight Weight,
-) (globalTensors, trainedTensors [][]byte, err error) {
-	if err := weight.validate(); err != nil {
-		return nil, nil, err
+func (update *update) newNonFiniteError(chunk chunk) error {
+	spec := update.manifest.Tensors[chunk.tensorIndex]
+	values := make([]float64, chunk.end-chunk.start)
+	spec.DType.DecodeFloats(values, update.trained[chunk.tensorIndex][chunk.start*spec.DType.GetSize():])
+	index := slices.IndexFunc(values, func(value float64) bool { return !isFinite(value) })
+	if index < 0 {
+		return errors.New("trained model: the squared norm of the update is not finite in float64")
 	}
-	if globalTensors, err = manifest.splitCanonical(requireValue(manifest.newLayout()), global); err != nil {
-		return nil, nil, fmt.Errorf("global model: %w", err)
-	}
-	if trainedTensors, err = manifest.matchTensors(trained); err != nil {
-		return nil, nil, fmt.Errorf("trained model: %w", err)
-	}
-	return globalTensors, trainedTensors, nil
+	return fmt.Errorf("trained model: tensor %q, index %d: value %g is not finite",
+		spec.Name, chunk.start+index, values[index])
 }
 
-func (spec TensorSpec) newCoordinateError(index int, global, trained float64) error {
-	if !isFinite(trained) {
-		return fmt.Errorf("trained model: tensor %q, index %d: value %g is not finite (bound %g)",
-			spec.Name, index, trained, spec.Bound)
+// drawIntegers scales the clipped update, adds fresh noise and rounds.
+func (update *update) drawIntegers(destination []int32, clipping Clipping, random io.Reader) error {
+	chunks := update.manifest.listChunks()
+	seeds := make([][32]byte, len(chunks))
+	for index := range seeds {
+		if _, err := io.ReadFull(random, seeds[index][:]); err != nil {
+			return fmt.Errorf("read a seed for the noise: %w", err)
+		}
 	}
-	return fmt.Errorf("trained model: tensor %q, index %d: value %g differs from the global value %g by %g, which "+
-		"exceeds the bound %g",
-		spec.Name, index, trained, global, math.Abs(trained-global), spec.Bound)
+	scale := update.encoding.getScale(update.weight, len(destination))
+	noiseNorm := update.encoding.NoiseRatio * update.encoding.getMaxRelativeNorm(update.weight, len(destination))
+	deviation := scale * noiseNorm / math.Sqrt(float64(len(destination)))
+	forEachChunk(chunks, func(index int, chunk chunk) {
+		factor := scale * clipping.Factor / update.encoding.NormLimit
+		if update.statisticUnits[chunk.tensorIndex] != nil {
+			factor = scale * clipping.StatisticsFactor
+		}
+		source := rand.NewChaCha8(seeds[index])
+		update.forEachTile(chunk, func(start int, differences []float64) {
+			roundWithNoise(destination[chunk.updateOffset+start:], differences, factor, deviation, source)
+		})
+	})
+	return nil
+}
+
+// roundWithNoise rounds up with a probability equal to the fraction. The expected integer is thus the exact value, so
+// differences far below one unit still add up over the members of a roster.
+func roundWithNoise(destination []int32, differences []float64, factor, deviation float64, source *rand.ChaCha8) {
+	generator := rand.New(source)
+	for index, difference := range differences {
+		value := float64(difference*factor) + float64(generator.NormFloat64()*deviation)
+		destination[index] = int32((int64(value*0x1p32) + int64(source.Uint64()>>32)) >> 32)
+	}
 }

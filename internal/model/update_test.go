@@ -13,58 +13,24 @@ import (
 	"pgregory.net/rapid"
 
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/wire"
 )
-
-func TestEncodedLimits(t *testing.T) {
-	if limit := (Weight{1250, 10_000 * 1250}).GetEncodedLimit(); limit != 53687 {
-		t.Errorf("limit=%d, expected 53687", limit)
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		sampleCounts := rapid.SliceOfN(rapid.Uint64Range(1, 1<<57), 1, 100).Draw(t, "sampleCounts")
-		var subset Weight
-		for _, count := range sampleCounts {
-			subset.TotalSampleCount += count
-		}
-		limitSum := int64(0)
-		for _, count := range sampleCounts {
-			subset.SampleCount += count
-			limitSum += int64(Weight{count, subset.TotalSampleCount}.GetEncodedLimit())
-			if limit := subset.GetEncodedLimit(); limitSum > int64(limit) || limit > 1<<29 {
-				t.Fatalf("limitSum=%d, subset limit=%d", limitSum, limit)
-			}
-		}
-	})
-}
-
-func TestCheckEncoded(t *testing.T) {
-	weight := Weight{1, 1 << 19}
-	if err := CheckEncoded([]int32{-1024, 0, 1024}, weight); err != nil {
-		t.Error(err)
-	}
-	for _, value := range []int32{1025, -1025, math.MinInt32, math.MaxInt32} {
-		checkError(t, CheckEncoded([]int32{0, value}, weight),
-			fmt.Sprintf("update[1]=%d exceeds the limit of ±1024", value))
-	}
-	for _, invalid := range []Weight{{0, 5}, {0, 0}, {6, 5}} {
-		checkError(t, CheckEncoded([]int32{0}, invalid), "sample count")
-	}
-}
 
 func TestMeanIsWithinRoundingBound(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		dtype := rapid.SampledFrom(floatTypes).Draw(t, "dtype")
 		valueGenerator := rapid.Float64Range(-1000, 1000)
 		manifest, global := inferModel(buildFile(nil, newTensor("a", dtype, valueGenerator.Draw(t, "global"))))
-		spec, globalValue := &manifest.Tensors[0], readValues(global, "a")[0]
-		spec.RoundsTowardZero, spec.Bound = rapid.Bool().Draw(t, "roundsTowardZero"), minBound
+		globalValue := readValues(global, "a")[0]
 		sampleCounts := rapid.SliceOfN(rapid.Uint64Range(1, 1<<32), 1, 20).Draw(t, "sampleCounts")
+		encoding := newPlainEncoding(MinNormLimit, len(sampleCounts)+1)
 		credited := Weight{TotalSampleCount: rapid.Uint64Range(0, 1<<34).Draw(t, "dropoutSampleCount")}
 		trainedFiles, weightedSum := make([][]byte, len(sampleCounts)), new(big.Rat)
 		for index, count := range sampleCounts {
 			trainedFiles[index] = buildFile(nil,
 				newTensor("a", dtype, globalValue+valueGenerator.Draw(t, "difference")))
 			value := readValues(trainedFiles[index], "a")[0]
-			spec.Bound = max(spec.Bound, math.Abs(value-globalValue)) // one workstation is exactly at the bound
+			encoding.NormLimit = max(encoding.NormLimit, math.Abs(value-globalValue)) // One is exactly at the limit.
 			credited.SampleCount += count
 			credited.TotalSampleCount += count
 			weightedSum.Add(weightedSum,
@@ -73,50 +39,23 @@ func TestMeanIsWithinRoundingBound(t *testing.T) {
 		aggregate := []int32{0}
 		for index, count := range sampleCounts {
 			weight := Weight{count, credited.TotalSampleCount}
-			update := requireValue(encodeUpdate(manifest, global, trainedFiles[index], weight))
-			requireValue(0, CheckEncoded(update, weight))
+			update := requireValue(encodeUpdate(manifest, global, trainedFiles[index], encoding, weight))
 			aggregate[0] += update[0]
 		}
-		next, isApplied := manifest.ApplyAggregate(global, aggregate, credited)
+		next, isApplied := manifest.ApplyAggregate(global, aggregate, encoding, credited, passedTest)
 		mean := weightedSum.Quo(weightedSum, new(big.Rat).SetUint64(credited.SampleCount))
-		smallest, _ := dtype.GetPositiveRange()
-		floor := new(big.Rat).SetFloat64(max(globalValue/2, smallest))
-		if spec.RoundsTowardZero && mean.Cmp(floor) < 0 {
-			mean = floor
-		}
 		expected, _ := mean.Float64()
 		distance, _ := mean.Sub(mean, new(big.Rat).SetFloat64(readValues(next, "a")[0])).Float64()
-		if bound := manifest.GetRoundingBound(0, credited, len(sampleCounts), math.Abs(expected)); !isApplied ||
-			math.Abs(distance) > bound {
+		bound := manifest.GetRoundingBound(0, encoding, credited, len(sampleCounts), math.Abs(expected))
+		if !isApplied || math.Abs(distance) > bound {
 			t.Fatalf("isApplied=%t, mean=%g, distance=%g, bound=%g", isApplied, expected, distance, bound)
 		}
 	})
 }
 
-func TestFullRoster(t *testing.T) {
-	const rosterSize = 2400
-	manifest, global := inferModel(buildFile(nil, newF32("a", 0, 0, 0), newF32("running_var", 0.003),
-		newCounter("step", 5)))
-	trained := buildFile(nil, newF32("a", 0.05, 64, -64), newF32("running_var", 0), newCounter("step", 9))
-	aggregate := requireValue(encodeUpdate(manifest, global, trained, Weight{1250, rosterSize * 1250}))
-	for index := range aggregate {
-		aggregate[index] *= rosterSize
-	}
-	credited := Weight{rosterSize * 1250, rosterSize * 1250}
-	next, isApplied := manifest.ApplyAggregate(global, aggregate, credited)
-	bound := manifest.GetRoundingBound(0, credited, rosterSize, 64)
-	if !isApplied || bound > 3e-4 {
-		t.Fatalf("isApplied=%t, bound=%g", isApplied, bound)
-	}
-	for index, expected := range []float64{0.05, 64, -64} {
-		if actual := readValues(next, "a")[index]; math.Abs(actual-expected) > bound {
-			t.Errorf("a[%d]=%g, expected %g", index, actual, expected)
-		}
-	}
-	// One unit is 0.0046, so rounding to nearest would give -0.0016.
-	if variance := readValues(next, "running_var")[0]; variance < 0 {
-		t.Errorf("running_var=%g is negative", variance)
-	}
+func TestKeptTensorIgnoresTheTrainedValue(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("a", 0), newCounter("step", 5)))
+	next := applyTrained(manifest, global, buildFile(nil, newF32("a", 1), newCounter("step", 9)))
 	if step := requireValue(safetensors.Parse(next)).IndexByName()["step"]; step.Data[0] != 5 || len(step.Shape) != 0 {
 		t.Errorf("kept tensor=%+v, expected the scalar 5", step)
 	}
@@ -124,57 +63,51 @@ func TestFullRoster(t *testing.T) {
 
 func TestEncodeUpdateNamesCause(t *testing.T) {
 	step := newCounter("step", 0)
-	manifest, global := inferModel(buildFile(nil, newF32("a", 0, 1), step), Override{Pattern: "a", Bound: 2})
+	manifest, global := inferModel(buildFile(nil, newF32("a", 0, 1), step))
+	encoding := newPlainEncoding(1, 2)
 	reshapedStep := step
 	reshapedStep.Shape = []int{1}
 	for expected, trained := range map[string][]byte{
-		`"a", index 1: value NaN is not finite`: buildFile(nil,
-			newF32("a", 0, math.NaN()), step),
-		`"a", index 0: value -Inf is not finite`: buildFile(nil,
-			newF32("a", math.Inf(-1), 9), step),
-		`"a", index 1: value 3.5 differs from the global value 1 by 2.5, which exceeds the bound 2`: buildFile(nil,
-			newF32("a", 2, 3.5), step),
-		`"a" has shape [3], expected [2]`: buildFile(nil,
-			newF32("a", 0, 1, 2), step),
-		`"step" has shape [1], expected []`: buildFile(nil,
-			newF32("a", 0, 1), reshapedStep),
-		`"a" has dtype F64, expected F32`: buildFile(nil,
-			newTensor("a", safetensors.F64, 0, 1), step),
-		`"b" is not in the model`: buildFile(nil,
-			newF32("b", 0, 1), step),
-		`"a" is missing`: buildFile(nil,
-			step),
-		"trained model: truncated file": global[:len(
-			global)-1],
+		`"a", index 1: value NaN is not finite`:  buildFile(nil, newF32("a", 0, math.NaN()), step),
+		`"a", index 0: value -Inf is not finite`: buildFile(nil, newF32("a", math.Inf(-1), 9), step),
+		`"a" has shape [3], expected [2]`:        buildFile(nil, newF32("a", 0, 1, 2), step),
+		`"step" has shape [1], expected []`:      buildFile(nil, newF32("a", 0, 1), reshapedStep),
+		`"a" has dtype F64, expected F32`:        buildFile(nil, newTensor("a", safetensors.F64, 0, 1), step),
+		`"b" is not in the model`:                buildFile(nil, newF32("b", 0, 1), step),
+		`"a" is missing`:                         buildFile(nil, step),
+		"trained model: truncated file":          global[:len(global)-1],
 	} {
-		_, err := encodeUpdate(manifest, global, trained, Weight{1, 2})
+		_, err := encodeUpdate(manifest, global, trained, encoding, Weight{1, 2})
 		checkError(t, err, expected)
 	}
-	update := make([]int32, 2)
-	checkError(t, manifest.EncodeUpdate(update, global, global, Weight{0, 2}), "sample count is 0")
-	checkError(t, manifest.EncodeUpdate(update[:1], global, global, Weight{1, 2}), "len(destination)=1, expected 2")
-	checkError(t, manifest.EncodeUpdate(update, bytes.ReplaceAll(global, []byte("step"), []byte("stop")), global,
-		Weight{1, 2}), "global model: not a canonical")
+	_, err := encodeUpdate(manifest, global, global, encoding, Weight{0, 2})
+	checkError(t, err, "sample count is 0")
+	_, err = manifest.EncodeUpdate([]int32{0}, global, global, encoding, Weight{1, 2}, nil)
+	checkError(t, err, "len(destination)=1, expected 2")
+	renamed := bytes.ReplaceAll(global, []byte("step"), []byte("stop"))
+	_, err = encodeUpdate(manifest, renamed, global, encoding, Weight{1, 2})
+	checkError(t, err, "global model: not a canonical")
+	manifest, global = inferModel(buildFile(nil, newTensor("a", safetensors.F64, 0)))
+	huge := buildFile(nil, newTensor("a", safetensors.F64, 1e200))
+	_, err = encodeUpdate(manifest, global, huge, encoding, Weight{1, 2})
+	checkError(t, err, "the squared norm of the update is not finite")
 }
 
 func TestApplyAggregateKeepsGlobal(t *testing.T) {
-	manifest, global := inferModel(buildFile(nil, newTensor("a", safetensors.F16, 0, 65504)))
-	original, half := slices.Clone(global), Weight{1, 2}
-	manifest.Tensors[0].Bound = 64
-	if _, isApplied := manifest.ApplyAggregate(global, []int32{-1 << 28, -1 << 28}, half); !isApplied {
-		t.Error("refused an aggregate at the limit")
-	}
+	manifest, global := inferModel(buildFile(nil, newF32("a", 0, 1)))
+	original := slices.Clone(global)
 	for name, test := range map[string]struct {
 		aggregate []int32
 		credited  Weight
+		result    NormTest
 	}{
-		"unreachable": {[]int32{1<<28 + 1, 0}, half},
-		"minimum":     {[]int32{math.MinInt32, 0}, half},
-		"length":      {[]int32{0}, half},
-		"no samples":  {[]int32{0, 0}, Weight{0, 2}},
+		"failed test": {[]int32{1, 1}, Weight{1, 2}, NormTest{}},
+		"length":      {[]int32{1}, Weight{1, 2}, passedTest},
+		"no samples":  {[]int32{1, 1}, Weight{0, 2}, passedTest},
 	} {
-		if next, isApplied := manifest.ApplyAggregate(global, test.aggregate, test.credited); isApplied ||
-			!bytes.Equal(next, original) {
+		encoding := newPlainEncoding(1, 2)
+		next, isApplied := manifest.ApplyAggregate(global, test.aggregate, encoding, test.credited, test.result)
+		if isApplied || !bytes.Equal(next, original) {
 			t.Errorf("%s: isApplied=%t, next=%q", name, isApplied, next)
 		}
 	}
@@ -192,35 +125,44 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 			}
 			tensors = append(tensors, newTensor(string(dtype), dtype, values...))
 		}
+		for _, name := range []string{"z.running_mean", "z.running_var"} {
+			tensors = append(tensors, newTensor(name, safetensors.F64, 1+random.Float64(), 1+random.Float64()))
+		}
 		return buildFile(nil, tensors...)
 	}
-	manifest, global := inferModel(drawFile(), Override{Pattern: "*", Bound: 1.7})
-	trained, weight := drawFile(), Weight{7, 23}
-	next, _ := manifest.ApplyAggregate(global, requireValue(encodeUpdate(manifest, global, trained, weight)), weight)
-	for tensorIndex, spec := range manifest.Tensors {
-		actual, bound := readValues(next, spec.Name), manifest.GetRoundingBound(tensorIndex, weight, 1, 0.6)
+	manifest, global := inferModel(drawFile())
+	trained := drawFile()
+	weight := Weight{7, 23}
+	encoding := newPlainEncoding(345.6, 3)
+	update := requireValue(encodeUpdate(manifest, global, trained, encoding, weight))
+	next, _ := manifest.ApplyAggregate(global, update, encoding, weight, passedTest)
+	for tensorIndex, spec := range manifest.Tensors[:len(floatTypes)] {
+		actual := readValues(next, spec.Name)
+		bound := manifest.GetRoundingBound(tensorIndex, encoding, weight, 1, 0.6)
 		for index, expected := range readValues(trained, spec.Name) {
 			if math.Abs(actual[index]-expected) > bound {
 				t.Fatalf("%s[%d]=%g, expected %g", spec.Name, index, actual[index], expected)
 			}
 		}
 	}
-	const expected = "69d72f337a0a2b86043fd236fcd53ef9d440d216c16e05d9de2516f45f63795e"
-	if actual := fmt.Sprintf("%x", sha256.Sum256(next)); actual != expected {
+	encoding.NoiseRatio = 0.5
+	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
+		NormTest{Norm: 13, Budget: 11, IsPassed: true})
+	const expected = "23a4526133e7edfcba8d9c4e9a680afb08d678ce17a9254e56eda3a927c25fd9"
+	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}
 }
 
 func TestReportUpdate(t *testing.T) {
-	manifest, global := inferModel(buildFile(nil, newF32("a", 1, 1, 1, 1, 1), newF32("empty"), newCounter("step", 0)))
-	trained := buildFile(nil, newF32("a", 1.25, 1, -2.125, 101, math.NaN()), newF32("empty"), newCounter("step", 1))
-	actual := requireValue(manifest.ReportUpdate(global, trained, Weight{1, 1 << 23}))
+	manifest, global := inferModel(buildFile(nil, newF32("a", 1, 1, 1), newF32("empty"), newF32("frozen", 2)))
+	trained := buildFile(nil, newF32("a", -2.125, 101, math.NaN()), newF32("empty"), newF32("frozen", 2))
+	actual, _, err := manifest.ReportUpdate(global, trained, newPlainEncoding(8, 2), Weight{1, 1 << 23})
+	checkError(t, err, "value NaN is not finite")
 	expected := []TensorReport{
-		{
-			Name: "a", ElementCount: 5, Bound: 64, MinDifference: -3.125, MaxDifference: 100, Resolution: 1,
-			MaxRoundingError: 0.25, UnderflowCount: 1, OutOfBoundCount: 1, NonFiniteCount: 1,
-		},
-		{Name: "empty", Bound: 64, Resolution: 1},
+		{Name: "a", ElementCount: 3, MinDifference: -3.125, MaxDifference: 100, Resolution: 1, NonFiniteCount: 1},
+		{Name: "empty", Resolution: 1},
+		{Name: "frozen", ElementCount: 1, Resolution: 1, IsUnchanged: true},
 	}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("reports=%+v, expected %+v", actual, expected)
@@ -245,15 +187,18 @@ func BenchmarkRound(b *testing.B) {
 			}
 			manifest, global := inferModel(drawFile())
 			trained, weight := drawFile(), Weight{1, 2400}
-			update := requireValue(encodeUpdate(manifest, global, trained, weight))
+			encoding := Encoding{NormLimit: 1, StatisticsLimit: 1, NoiseRatio: 0.5, MemberCount: 2400}
+			random := rand.NewChaCha8([32]byte{})
+			update := requireValue(encodeUpdate(manifest, global, trained, encoding, weight))
 			b.Run("EncodeUpdate", func(b *testing.B) {
 				for b.Loop() {
-					requireValue(0, manifest.EncodeUpdate(update, global, trained, weight))
+					requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 				}
 			})
 			b.Run("ApplyAggregate", func(b *testing.B) {
 				for b.Loop() {
-					if _, isApplied := manifest.ApplyAggregate(global, update, weight); !isApplied {
+					result := RunNormTest(update, maxScale, wire.Digest{})
+					if _, isApplied := manifest.ApplyAggregate(global, update, encoding, weight, result); !isApplied {
 						b.Fatal("not applied")
 					}
 				}

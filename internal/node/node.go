@@ -108,6 +108,7 @@ type Node struct {
 	statusSentAt time.Time
 	// lastBatchTime outlives the gateway that measured it.
 	lastBatchTime time.Duration
+	normReports   normReports
 	// updateAt is when the scheduled update runs. It is zero during an update.
 	updateAt     time.Time
 	cancelUpdate func()

@@ -84,6 +84,8 @@ func (node *Node) enterPhase() {
 	roles.close()
 	roles.phase = state.Phase
 	roles.timer = deadline.NewTimer(node.Host, node.Store, node.ledger, node.peers, state)
+	node.normReports.expireLevels(state)
+	roles.timer.GetNormLevel = node.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {
 		roles.gateway = gateway.New(gateway.Config{
 			Host: node.Host, Ledger: node.ledger, Progress: state, Timer: roles.timer, Peers: node.peers,

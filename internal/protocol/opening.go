@@ -21,6 +21,8 @@ type Opening struct {
 	Manifest  model.Manifest
 	Model     wire.Digest
 	IsPaused  bool
+	// NormLevel is the argument of Settings.GetEncoding.
+	NormLevel model.NormLevel `cbor:",omitempty"`
 }
 
 // GetCommittee returns the validators of the round.

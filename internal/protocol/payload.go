@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -76,6 +77,8 @@ type FinalizedBlock struct {
 // notice that the recovery phase is overdue and that there is a reason to end it.
 type Notice struct {
 	UnixMillis int64
+	// NormLevel is, in a dropout notice, the median of what the workstations of the author's hospital have reported.
+	NormLevel model.NormLevel `cbor:",omitempty"`
 }
 
 // Recovery holds its author's share for each roster member, in roster order, 32 bytes each: of the self-mask seed
@@ -89,6 +92,9 @@ type Result struct {
 	Aggregate      wire.Digest
 	Model          wire.Digest
 	IsModelApplied bool
+	// Seed and AggregateNorm are as in auditlog.RoundResult.
+	Seed          wire.Digest
+	AggregateNorm uint64
 }
 
 // Equivocation accuses Offender of two conflicting proposals or votes in View. The ledger verifies Evidence.

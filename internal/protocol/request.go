@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/answer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -95,6 +96,8 @@ type Request struct {
 	KnownSize int64 `cbor:",omitempty"`
 	// QueuedFor is the time that earlier BeginUpload requests for the same update have waited at other hospitals.
 	QueuedFor time.Duration `cbor:",omitempty"`
+	// NormLevel is that of the update before clipping and noise. Only BeginUpload at the own hospital has it.
+	NormLevel model.NormLevel `cbor:",omitempty"`
 }
 
 // Response is the header of a validator's answer. Only what Proof and Checkpoint certify can be trusted.

@@ -38,7 +38,7 @@ var requestTypes = map[Operation]requestType{
 	GetOpening:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.KnownSize} }},
 	SubmitCheckIn:    {MemberRequestLimits, listCheckIn},
 	GetRoster:        {scalarLimits, listRound},
-	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.QueuedFor} }},
+	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.QueuedFor, &r.NormLevel} }},
 	FinishUpload:     {scalarLimits, listRound},
 	Countersign:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Digest, &r.Countersignature} }},
 	GetReceipt:       {scalarLimits, listRound},

@@ -5,6 +5,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
@@ -13,7 +14,22 @@ type Closure struct {
 	Roster *Roster
 	// IsCredited is parallel to Roster.Members.
 	IsCredited []bool
-	Weight     model.Weight
+	// Weight and Budget are the sums over the credited members.
+	Weight model.Weight
+	Budget uint64
+}
+
+// ComputeSeed returns the seed of the norm test from the recovered secrets, which are parallel to Roster.Members.
+// Check-ins fix the self-mask seeds, and honest ones are secret until the close, so nobody can choose or predict it.
+func (closure *Closure) ComputeSeed(secrets []escrow.Scalar) wire.Digest {
+	var selfMaskSeeds []byte
+	for position, isCredited := range closure.IsCredited {
+		if isCredited {
+			selfMaskSeeds = append(selfMaskSeeds, secrets[position][:]...)
+		}
+	}
+	roster := closure.Roster
+	return roster.Domain.Hash("norm-test-seed", wire.HashBytes(roster.Bytes), closure.IsCredited, selfMaskSeeds)
 }
 
 // GetClosure returns nil until the close is finalized, and for an aborted round. No share may be released without it.
@@ -26,6 +42,7 @@ func (state *State) GetClosure() *Closure {
 		Roster:     state.Roster,
 		IsCredited: isCredited,
 		Weight:     state.Roster.sumWeights(isCredited),
+		Budget:     state.Roster.sumBudgets(isCredited),
 	}
 }
 
@@ -65,10 +82,9 @@ func (state *State) countResultVote(author uint16, result protocol.Result) {
 	}
 	if matchCount >= state.Committee.GetQuorum() {
 		state.endRound(auditlog.RoundResult{
-			Outcome:         auditlog.OutcomePublished,
-			AggregateDigest: result.Aggregate,
-			ModelDigest:     result.Model,
-			IsModelApplied:  result.IsModelApplied,
+			Outcome: auditlog.OutcomePublished, AggregateDigest: result.Aggregate, ModelDigest: result.Model,
+			IsModelApplied: result.IsModelApplied, Seed: result.Seed, AggregateNorm: result.AggregateNorm,
+			NormBudget: state.GetClosure().Budget, NormLimit: auditlog.FormatDecimal(state.GetNormLimit()),
 		})
 	}
 }

@@ -50,6 +50,7 @@ func (state *State) executePayload(payload *protocol.Payload) {
 	case payload.Kind == protocol.PayloadBatch && phase == protocol.PhaseSubmit:
 		state.creditBatch(decodeValidated[protocol.BatchCertificate](payload))
 	case payload.Kind == protocol.PayloadDropoutNotice && phase == protocol.PhaseSubmit:
+		state.recordNormLevel(payload)
 		if state.countNotice(payload) {
 			state.closeUploads()
 		}
@@ -126,6 +127,7 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock) *Snapshot 
 		UnixMillis: state.UnixMillis,
 	}
 	isModelReplaced := state.applyGovernance(next)
+	next.NormLevel = state.computeNextNormLevel(isModelReplaced)
 	state.retainArtifacts(next, isModelReplaced)
 	next.Frontier = state.Frontier.Clone()
 	return next

@@ -22,6 +22,7 @@ type Roster struct {
 
 	positions      map[uint32]int
 	hospitalCounts []int
+	parameterCount int
 }
 
 // FindPosition returns the position of workstation in Members.
@@ -52,6 +53,7 @@ func (state *State) sealRoster() {
 	}
 	roster := &Roster{positions: map[uint32]int{}, hospitalCounts: state.completedCounts}
 	roster.Domain = state.Domain
+	roster.parameterCount = state.Layout.ParameterCount
 	var sampleCount uint64
 	for position, workstation := range slices.Sorted(maps.Keys(state.CheckIns)) {
 		checkIn := state.CheckIns[workstation]

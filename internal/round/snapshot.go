@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/wire"
@@ -44,6 +45,8 @@ type Snapshot struct {
 	Departed []auditlog.EpochValidator
 	// Models is read through ListModels.
 	Models []protocol.RetainedModel `cbor:",omitempty"`
+	// NormLevel is the adaptive norm limit. It is 0 until hospitals have reported on Model or its predecessors.
+	NormLevel model.NormLevel `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/secagg/dispersal"
@@ -63,6 +64,7 @@ type State struct {
 	verdicts        map[wire.Digest]Verdict
 	noticeTimes     map[protocol.PayloadKind]map[uint16]int64
 	resultVotes     map[uint16]protocol.Result
+	normLevels      map[uint16]model.NormLevel
 	equivocators    map[uint16]bool
 	newEntries      [][]byte
 	// migrated is nil unless protocol version 1 opened the round.
@@ -84,7 +86,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	members := &snapshot.Membership
 	opening := protocol.Opening{
 		Domain: snapshot.Domain, Hospitals: members.Hospitals, Settings: members.Settings,
-		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsPaused,
+		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsPaused, NormLevel: snapshot.NormLevel,
 	}
 	state = &State{
 		Context: &Context{
@@ -108,6 +110,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		creditIndexes:    map[uint32]int64{},
 		verdicts:         map[wire.Digest]Verdict{},
 		resultVotes:      map[uint16]protocol.Result{},
+		normLevels:       map[uint16]model.NormLevel{},
 		equivocators:     map[uint16]bool{},
 	}
 	state.Governance.SetRetainedModels(listModelDigests(state.Models))

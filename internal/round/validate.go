@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
@@ -42,6 +43,9 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 			if notice.UnixMillis < 0 || notice.UnixMillis > auditlog.MaxUnixMillis {
 				return fmt.Errorf("notice time is %d ms, expected 0 to %d",
 					notice.UnixMillis, int64(auditlog.MaxUnixMillis))
+			}
+			if notice.NormLevel > model.MaxNormLevel {
+				return fmt.Errorf("notice has norm level %d, expected at most %d", notice.NormLevel, model.MaxNormLevel)
 			}
 			return nil
 		})

@@ -15,6 +15,21 @@ func (roster *Roster) GetMemberWeight(position int) model.Weight {
 	return roster.GetWeight(roster.CheckIns[position].SampleCount)
 }
 
+// GetMemberBudget returns the largest L2 norm of the encoded update of the member at position.
+func (roster *Roster) GetMemberBudget(position int) uint64 {
+	return model.ComputeBudget(roster.GetMemberWeight(position), len(roster.Members), roster.parameterCount)
+}
+
+// sumBudgets returns the budget of the members whose position isSelected marks.
+func (roster *Roster) sumBudgets(isSelected []bool) (sum uint64) {
+	for position := range roster.Members {
+		if isSelected[position] {
+			sum += roster.GetMemberBudget(position)
+		}
+	}
+	return sum
+}
+
 // sumWeights returns the weight of the members whose position isSelected marks.
 func (roster *Roster) sumWeights(isSelected []bool) model.Weight {
 	sum := model.Weight{TotalSampleCount: roster.TotalWeight}

@@ -24,6 +24,7 @@ MODEL: dict[str, fedledger.Array] = {
 }
 MODEL["head"] = MODEL["weight"]
 SAMPLE_COUNTS = [4, 2, 1, 1]
+PLAIN_AVERAGING_FLAGS = ["--set", "norm_limit=16", "--set", "noise_ratio=0"]
 
 
 @pytest.fixture
@@ -54,12 +55,12 @@ def train_workstation(index: int, directory: Path) -> list[int]:
 
 
 def test_socket_trainers_average_a_model(model_path: Path, tmp_path: Path) -> None:
-    flags = ["--rounds", "2", "--output", str(tmp_path / "trained")]
+    flags = ["--rounds", "2", "--output", str(tmp_path / "trained"), *PLAIN_AVERAGING_FLAGS]
     with ThreadPoolExecutor() as pool, run_consortium(model_path, *flags) as directories:
         seeds = [seed for seeds in pool.map(train_workstation, range(4), directories) for seed in seeds]
         status = subprocess.check_output(["fedledger", "workstation", "status", "--json"], cwd=directories[0])
         table = subprocess.check_output(["fedledger", "workstation", "status"], cwd=directories[0], text=True)
-    assert " ".join(table.splitlines()[1].split()) == "1 finalized 4 published, 4 credited, 0 dropped"
+    assert " ".join(table.splitlines()[1].split()) == "1 finalized 4 published, 4 credited, 0 dropped 1"
     assert len(set(seeds)) == 8
     assert [record["outcome"] for record in json.loads(status)["rounds"]] == ["finalized"] * 2
     for name, actual in safetensors.numpy.load_file(tmp_path / "trained").items():
@@ -87,6 +88,7 @@ for task in fedledger.receive_tasks():
     assert outcome.status == "unknown"
 """
     flags = ["--model", str(model_path), "--rounds", "2", "--output", str(tmp_path / "trained")]
+    flags += PLAIN_AVERAGING_FLAGS
     subprocess.run(["fedledger", "demo", *flags, "--", sys.executable, "-c", script], check=True, timeout=120)
     np.testing.assert_array_equal(fedledger.load_arrays(tmp_path / "trained")["head"], np.full((2, 3), 3))
 

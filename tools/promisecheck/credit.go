@@ -145,7 +145,7 @@ func (check *checker) checkAggregate(log *replayedLog, number int, round *roundL
 			credited = append(credited, workstation)
 		}
 	}
-	expected := check.scenario.computeAggregate(number, credited)
+	expected := check.scenario.computeAggregate(number, credited, check.report.ValueBits)
 	digest := sha256.Sum256(expected)
 	check.require(promiseSum, round.result.AggregateDigest == hex.EncodeToString(digest[:]) &&
 		len(credited) == len(round.credits),

@@ -82,7 +82,7 @@ func newRound(round, rosterCount int) []object {
 	for workstation := range 4 {
 		entries = append(entries, newContribution(round, workstation))
 	}
-	digest := sha256.Sum256(testPlan.computeAggregate(round, []int{0, 1, 2, 3}))
+	digest := sha256.Sum256(testPlan.computeAggregate(round, []int{0, 1, 2, 3}, defaultValueBits))
 	return append(entries, object{
 		"type":               "round_result",
 		"round":              round,
@@ -203,7 +203,7 @@ func (run *fixture) runChecker(t *testing.T) (exitCode int, output string) {
 		files[prefix+"checkpoint"], files[prefix+"entries.jsonl"] = checkpoint, formatJSON(run.entries...)
 		for round := 1; round <= 2; round++ {
 			files[fmt.Sprintf("%saggregate-%d.bin", prefix, round)] = string(testPlan.computeAggregate(round,
-				[]int{0, 1, 2, 3}))
+				[]int{0, 1, 2, 3}, defaultValueBits))
 		}
 	}
 	maps.Copy(files, run.files)

@@ -62,8 +62,11 @@ type genesisFile struct {
 	}
 }
 
+const minValueBits, defaultValueBits = 2, 11
+
 type reportFile struct {
-	Rounds []struct {
+	ValueBits uint8 `json:"value_bits"`
+	Rounds    []struct {
 		FaultyValidators     []int   `json:"faulty_validators"`
 		CloseSeconds         float64 `json:"close_s"`
 		RecoveryMessageCount int     `json:"recovery_message_count"`
@@ -99,12 +102,15 @@ type export struct {
 }
 
 func loadRecord(scenarioPath, directory string) (*record, error) {
-	loaded := &record{directory: directory, exports: map[int]export{}}
+	loaded := &record{directory: directory, exports: map[int]export{}, report: reportFile{ValueBits: defaultValueBits}}
 	history, err := os.ReadFile(filepath.Join(directory, "history.jsonl"))
 	if err = errors.Join(err, readJSON(scenarioPath, &loaded.scenario),
 		readJSON(filepath.Join(directory, "genesis.json"), &loaded.genesis),
 		readJSON(filepath.Join(directory, "report.json"), &loaded.report)); err != nil {
 		return nil, err
+	}
+	if valueBits := loaded.report.ValueBits; valueBits < minValueBits || valueBits > defaultValueBits {
+		return nil, fmt.Errorf("value_bits is %d, expected %d to %d", valueBits, minValueBits, defaultValueBits)
 	}
 	if count := loaded.scenario.Rounds; len(loaded.report.Rounds) != count ||
 		len(loaded.scenario.Expect.Outcomes) != count {

@@ -61,7 +61,7 @@ func (scenario *scenarioFile) getFault(round, workstation, hospital int) string 
 }
 
 // computeAggregate returns the file that holds the plaintext sum of the updates of workstations.
-func (scenario *scenarioFile) computeAggregate(round int, workstations []int) []byte {
+func (scenario *scenarioFile) computeAggregate(round int, workstations []int, valueBits uint8) []byte {
 	sum := make([]int32, scenario.Parameters)
 	chunkLength := len(sum)/runtime.GOMAXPROCS(0) + 1
 	var workers sync.WaitGroup
@@ -72,7 +72,7 @@ func (scenario *scenarioFile) computeAggregate(round int, workstations []int) []
 				key := hashValues(scenario.Seed, round, workstation)
 				for offset := range chunk {
 					word := uint32(key) + (uint32(key>>32)|1)*uint32(start+offset)
-					chunk[offset] += int32((word^word>>15)*0x2c1b3c6d) >> 21
+					chunk[offset] += int32((word^word>>15)*0x2c1b3c6d) >> (32 - valueBits)
 				}
 			}
 		})

@@ -24,10 +24,14 @@ expect_output '^south .* 4000 \(50.0%\) +2000$' fedledger governance show --dire
 grep south-pet south.csv | sed s/south-pet/west-ct/ > replayed.csv
 expect_failure 'no valid possession_proof' fedledger hospital enroll replayed.csv --directory west
 
-# A proposed model keeps the current bounds, and a proposal lists what it changes.
-expect_output '"w" changes from .* bound 64 to .* bound 3' apply_change model model.safetensors --tensor w=3
-output=$(fedledger governance propose model model.safetensors --directory north)
-grep 'averaged, bound 3' <<< "$output"
+# A proposed model keeps the current rules, and a proposal lists what it changes.
+{
+  printf '\153\0\0\0\0\0\0\0{"v":{"dtype":"F32","shape":[1],"data_offsets":[0,4]},'
+  printf '"w":{"dtype":"F32","shape":[1],"data_offsets":[4,8]}}\0\0\0\0\0\0\0\0'
+} > pair.safetensors
+expect_output '"w" changes from .* averaged to .* kept' apply_change model pair.safetensors --tensor w=kept
+output=$(fedledger governance propose model pair.safetensors --directory north)
+grep -E '"w" .* kept' <<< "$output"
 grep 'No difference from the current manifest' <<< "$output"
 
 audit_log

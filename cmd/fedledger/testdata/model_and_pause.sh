@@ -10,7 +10,7 @@ paused_round=$(get_field round fedledger governance show --directory north)
   head -c 68000000 /dev/zero
 } > large.safetensors
 id=$(get_field id fedledger governance propose model large.safetensors --tensor 'w=0.5' --directory north)
-expect_output 'averaged, bound 0.5' fedledger governance show "$id" --save-model saved.safetensors --directory south
+expect_output '17000000 +averaged' fedledger governance show "$id" --save-model saved.safetensors --directory south
 digest=$(get_field model_digest fedledger model inspect large.safetensors)
 [ "$(get_field model_digest fedledger model inspect saved.safetensors)" = "$digest" ]
 holds_model() { test -e "$1"/data/blobs/*"$digest"*; }

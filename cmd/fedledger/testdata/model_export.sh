@@ -28,7 +28,9 @@ apply_change pin-model "$pinned"
 apply_change resume
 train_and_pause 1
 replaced=$(get_current_digest)
-apply_change model model.safetensors --tensor '*=3'
+sed -i 's/"w"/"v"/' train.sh
+sh train.sh > second.safetensors
+apply_change model second.safetensors
 apply_change resume
 train_and_pause 3
 

@@ -29,6 +29,16 @@ type Options struct {
 	Directory string
 	// ExecutablePath is the fedledger binary that runs the validators.
 	ExecutablePath string
+	// Settings overrides the ledger's settings by name.
+	Settings map[string]string
+}
+
+// overrideSettings requires options that passed Validate.
+func (options Options) overrideSettings(settings membership.Settings) membership.Settings {
+	if err := settings.Update(options.Settings); err != nil {
+		panic(err)
+	}
+	return settings
 }
 
 // Validate names the first flag whose value is invalid.
@@ -43,7 +53,11 @@ func (options Options) Validate() error {
 	case options.RoundCount < 1:
 		return fmt.Errorf("--rounds is %d, expected at least 1", options.RoundCount)
 	}
-	return nil
+	settings := membership.GetDefaultSettings()
+	if err := settings.Update(options.Settings); err != nil {
+		return fmt.Errorf("--set: %w", err)
+	}
+	return settings.Validate(options.ValidatorCount)
 }
 
 // countWorkstations returns the number of workstations of hospital. No hospital has more than hospital 0.
@@ -115,7 +129,7 @@ func describeConsortium(options Options, task task, addresses []string) localclu
 	settings.GracePeriod = membership.Duration(task.timeoutFactor.Scale(time.Duration(settings.GracePeriod)))
 	consortium := localcluster.Consortium{
 		Name:           "demo",
-		Settings:       settings,
+		Settings:       options.overrideSettings(settings),
 		Manifest:       task.manifest,
 		Model:          task.initialModel,
 		MaxSampleCount: task.maxSampleCount,

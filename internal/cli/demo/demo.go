@@ -8,12 +8,13 @@ import (
 
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/cli/synthetic"
+	"tavora.example/fedledger/internal/membership"
 )
 
 const tableRowFormat = "%5v  %8v  %8v  %7v  %8v  %v\n"
 
 // Run trains the synthetic diagnosis model and writes one line for each round to output, and progress to
-// progressOutput. It returns an error if a model of the ledger differs from plain federated averaging.
+// progressOutput. It returns an error if a model of the ledger is not the mean of the clipped updates plus noise.
 func Run(ctx context.Context, options Options, output, progressOutput io.Writer) error {
 	if err := options.Validate(); err != nil {
 		return err
@@ -55,7 +56,7 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 	}
 	fleet.progress.clearLine()
 	fmt.Fprintf(output, "\n"+tableRowFormat,
-		"round", "credited", "dropouts", "time", "accuracy", "distance from plain averaging")
+		"round", "credited", "dropouts", "time", "accuracy", "distance from the mean of the clipped updates")
 	fmt.Fprintf(output, tableRowFormat, 0, "-", "-", "-", formatPercentage(accuracy), "-")
 	publishedCount := 0
 	for round := range uint64(fleet.options.RoundCount) {
@@ -68,11 +69,12 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 			comment = "failed: " + record.result.AbortReason
 		}
 		if record.result.IsPublished {
-			deviation, err := record.compareWithAverage()
+			deviation, err := record.compareWithAverage(fleet.options.overrideSettings(membership.Settings{}))
 			if err != nil {
 				return fmt.Errorf("round %d: %w", round+1, err)
 			}
-			comment = fmt.Sprintf("%.1e, within the rounding bound %.1e", deviation.Distance, deviation.Bound)
+			comment = fmt.Sprintf("%.3f, within the noise bound %.3f at norm limit %g",
+				deviation.Distance, deviation.Bound, record.result.NormLimit)
 			publishedCount++
 		}
 		if accuracy, err = synthetic.MeasureAccuracy(record.nextModel, fleet.options.ValidatorCount); err != nil {

@@ -34,7 +34,8 @@ func TestOwnModelIsWeightedBySampleCount(t *testing.T) {
 	for index, sampleCount := range []int{100, 2, 1, 1} {
 		writeOwnModel(t, filepath.Join(directory, fmt.Sprint(index)), sampleCount, float64(index))
 	}
-	command := newDemoCommand(t, t.TempDir(), "--model", "0", "--rounds", "1", "--output", "trained", "--", "sh", "-c",
+	command := newDemoCommand(t, t.TempDir(), "--model", "0", "--rounds", "1", "--output", "trained",
+		"--set", "norm_limit=4", "--set", "noise_ratio=0", "--", "sh", "-c",
 		`cp "$FEDLEDGER_PARTITION_INDEX" "$FEDLEDGER_OUTPUT"`)
 	command.Dir = directory
 	output, err := command.CombinedOutput()

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/cli/synthetic"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/workstation"
 )
 
 // roundRecord holds what the ledger made of a round, beside the plain updates that only the demo can see.
 type roundRecord struct {
-	result    *workstation.Result
-	nextModel []byte
+	result                 *workstation.Result
+	globalModel, nextModel []byte
 	// creditedModels holds the trained model of each workstation that has a receipt.
 	creditedModels [][]byte
 	duration       time.Duration
@@ -21,6 +22,10 @@ type roundRecord struct {
 func fetchRoundRecord(ctx context.Context, members []*member, number uint64) (_ *roundRecord, err error) {
 	record, client := &roundRecord{}, members[0].client
 	if record.result, err = client.WaitForResult(ctx, number); err != nil {
+		return nil, err
+	}
+	record.globalModel, err = members[0].round.GetModel(ctx)
+	if err != nil {
 		return nil, err
 	}
 	nextRound, err := client.WaitForRound(ctx, number+1)
@@ -38,18 +43,20 @@ func fetchRoundRecord(ctx context.Context, members []*member, number uint64) (_ 
 	return record, nil
 }
 
-// compareWithAverage returns an error unless the next model of a published round is, within the rounding bound,
-// the mean of exactly the models that have a receipt.
-func (record *roundRecord) compareWithAverage() (synthetic.Deviation, error) {
+// compareWithAverage returns an error unless a published round has moved the model by the mean of the clipped updates
+// that have a receipt, within the bound on noise and rounding.
+func (record *roundRecord) compareWithAverage(settings membership.Settings) (synthetic.Deviation, error) {
 	result := record.result
 	if result.ContributionCount != len(record.creditedModels) {
 		return synthetic.Deviation{}, fmt.Errorf("the ledger credits %d workstations, but %d have a receipt",
 			result.ContributionCount, len(record.creditedModels))
 	}
-	deviation, err := synthetic.CompareWithAverage(record.nextModel, record.creditedModels,
-		result.ContributionCount+result.DropoutCount)
+	settings.NormLimit = result.NormLimit
+	encoding := settings.GetEncoding(0, result.ContributionCount+result.DropoutCount)
+	deviation, err := synthetic.CompareWithAverage(record.globalModel, record.nextModel,
+		record.creditedModels, encoding)
 	if err == nil && deviation.Distance > deviation.Bound {
-		err = fmt.Errorf("the ledger's model differs from plain federated averaging by %g, expected at most %g",
+		err = fmt.Errorf("the ledger's model differs from the mean of the clipped updates by %g, expected at most %g",
 			deviation.Distance, deviation.Bound)
 	}
 	return deviation, err

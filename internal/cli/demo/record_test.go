@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/cli/synthetic"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -21,17 +22,17 @@ func TestComparisonDetectsWrongModelAndWrongCount(t *testing.T) {
 	for _, test := range []struct {
 		averagedCount, contributionCount int
 		expectedError                    string
-	}{{3, 3, ""}, {2, 3, "differs from plain federated averaging"}, {3, 4, "credits 4 workstations, but 3"}} {
+	}{{3, 3, ""}, {2, 3, "differs from the mean"}, {3, 4, "credits 4 workstations, but 3"}} {
 		nextModel, err := synthetic.AverageModels(trainedModels[:test.averagedCount])
 		if err != nil {
 			t.Fatal(err)
 		}
 		record := roundRecord{
-			result:         &workstation.Result{ContributionCount: test.contributionCount},
-			nextModel:      nextModel,
-			creditedModels: trainedModels,
+			result:      &workstation.Result{ContributionCount: test.contributionCount, NormLimit: 16},
+			globalModel: initialModel, nextModel: nextModel, creditedModels: trainedModels,
 		}
-		if _, err := record.compareWithAverage(); (err == nil) != (test.expectedError == "") ||
+		_, err = record.compareWithAverage(membership.Settings{NoiseRatio: new(0.1)})
+		if (err == nil) != (test.expectedError == "") ||
 			err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%+v: error is %v", test, err)
 		}

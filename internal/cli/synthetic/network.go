@@ -13,7 +13,6 @@ import (
 const (
 	hiddenCount  = 24
 	learningRate = 0.04
-	updateBound  = 16 // several times the largest change that a round of training makes
 )
 
 // network is a perceptron with one hidden ReLU layer. Its output is the log-odds of a lesion.
@@ -49,7 +48,7 @@ func newManifest() *model.Manifest {
 	manifest := &model.Manifest{}
 	for _, tensor := range new(network).getTensors() {
 		manifest.Tensors = append(manifest.Tensors, model.TensorSpec{
-			Name: tensor.name, DType: safetensors.F32, Shape: tensor.shape, Bound: updateBound, Rule: model.Averaged,
+			Name: tensor.name, DType: safetensors.F32, Shape: tensor.shape, Rule: model.Averaged,
 		})
 	}
 	return manifest

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"tavora.example/fedledger/internal/model"
@@ -84,41 +85,50 @@ func AverageModels(trainedFiles [][]byte) ([]byte, error) {
 	return average.encode(), nil
 }
 
-// Deviation is the distance of one coordinate from plain federated averaging, with its stated rounding bound.
+// Deviation is the L2 distance of a model from the mean of the clipped updates, with the most that noise and rounding
+// can explain.
 type Deviation struct {
 	Distance, Bound float64
 }
 
-// CompareWithAverage compares next with the exact mean of the credited workstations' trainedFiles, for a roster of
-// rosterSize workstations. It returns the coordinate with the largest Distance relative to its Bound, so the models
-// match if and only if Distance <= Bound.
-func CompareWithAverage(next []byte, trainedFiles [][]byte, rosterSize int) (Deviation, error) {
-	if rosterSize < len(trainedFiles) {
-		return Deviation{}, fmt.Errorf("rosterSize=%d, expected at least len(trainedFiles)=%d",
-			rosterSize, len(trainedFiles))
+// CompareWithAverage compares next with global plus the exact mean of the clipped updates of the credited
+// workstations' trainedFiles. For a correct next, Distance exceeds Bound with a probability below 10⁻⁹.
+func CompareWithAverage(global, next []byte, trainedFiles [][]byte, encoding model.Encoding) (Deviation, error) {
+	count := len(trainedFiles)
+	if count < 1 || count > encoding.MemberCount {
+		return Deviation{}, fmt.Errorf("len(trainedFiles)=%d, expected 1 to %d", count, encoding.MemberCount)
 	}
-	means, err := computeMeans(trainedFiles)
-	if err != nil {
-		return Deviation{}, err
+	models := make([][]float64, count+2)
+	for index, file := range append([][]byte{global, next}, trainedFiles...) {
+		tensors, err := computeMeans([][]byte{file})
+		if err != nil {
+			return Deviation{}, err
+		}
+		models[index] = slices.Concat(tensors...)
 	}
-	network, err := decodeNetwork(next)
-	if err != nil {
-		return Deviation{}, err
-	}
-	credited := model.Weight{
-		SampleCount: uint64(len(trainedFiles)) * SampleCount, TotalSampleCount: uint64(rosterSize) * SampleCount,
-	}
-	manifest, worst, worstRatio := newManifest(), Deviation{}, -1.0
-	for tensorIndex, tensor := range network.getTensors() {
-		for index, mean := range means[tensorIndex] {
-			distance := math.Abs(float64(tensor.values[index]) - mean)
-			bound := manifest.GetRoundingBound(tensorIndex, credited, len(trainedFiles), math.Abs(mean))
-			if distance/bound > worstRatio {
-				worst, worstRatio = Deviation{distance, bound}, distance/bound
-			}
+	globalValues, nextValues := models[0], models[1]
+	expected := slices.Clone(globalValues)
+	for _, trained := range models[2:] {
+		factor := min(1, encoding.NormLimit/computeDistance(trained, globalValues)) / float64(count)
+		for index, value := range trained {
+			expected[index] += factor * (value - globalValues[index])
 		}
 	}
-	return worst, nil
+	credited := model.Weight{SampleCount: uint64(count), TotalSampleCount: uint64(encoding.MemberCount)}
+	magnitude := max(slices.Max(nextValues), -slices.Min(nextValues))
+	rootLength := math.Sqrt(float64(len(expected)))
+	roundingBound := rootLength * newManifest().GetRoundingBound(0, encoding, credited, count, magnitude)
+	// The norm of d standard normal values exceeds √d + t with a probability of at most exp(-t²/2).
+	noiseBound := encoding.NoiseRatio * encoding.NormLimit / math.Sqrt(float64(count)) * (1 + 6.5/rootLength)
+	return Deviation{computeDistance(nextValues, expected), noiseBound + roundingBound}, nil
+}
+
+func computeDistance(left, right []float64) float64 {
+	sum := 0.0
+	for index, value := range left {
+		sum += (value - right[index]) * (value - right[index])
+	}
+	return math.Sqrt(sum)
 }
 
 // computeMeans returns the mean of each coordinate, by tensor in manifest order.

@@ -3,58 +3,114 @@ package synthetic
 import (
 	"bytes"
 	"flag"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/round"
 )
 
 var isFullCount = flag.Bool("full-count", false, "train with 60 hospitals of 40 workstations (minutes of CPU time)")
 
-// trainRound runs one round through the integer encoding, with every 20th workstation dropping out.
-func trainRound(t *testing.T, global []byte, hospitalCount, workstationCount, roundNumber int) []byte {
-	manifest, rosterSize := newManifest(), hospitalCount*workstationCount
-	trainedFiles := make([][]byte, rosterSize)
-	parallel.ForEach(rosterSize, func(index int) {
-		if (index+roundNumber)%20 != 0 {
-			trainedFiles[index] = requireValue(TrainLocal(global, index/workstationCount, index%workstationCount,
-				uint64(roundNumber)))
+// federation trains without a network, with every 20th workstation dropping out.
+type federation struct {
+	hospitalCount, workstationCount int
+	global                          []byte
+	level                           model.NormLevel
+}
+
+func newFederation() *federation {
+	_, global := NewModel()
+	if *isFullCount {
+		return &federation{hospitalCount: 60, workstationCount: 40, global: global}
+	}
+	return &federation{hospitalCount: 4, workstationCount: 5, global: global}
+}
+
+// trainLocally returns the trained files of each hospital.
+func (federation *federation) trainLocally(roundNumber int) [][][]byte {
+	files := make([][][]byte, federation.hospitalCount)
+	parallel.ForEach(len(files), func(hospital int) {
+		for index := range federation.workstationCount {
+			if (hospital*federation.workstationCount+index+roundNumber)%20 != 0 {
+				trained := requireValue(TrainLocal(federation.global, hospital, index, uint64(roundNumber)))
+				files[hospital] = append(files[hospital], trained)
+			}
 		}
 	})
-	trainedFiles = slices.DeleteFunc(trainedFiles, func(file []byte) bool { return file == nil })
-	weight := model.Weight{SampleCount: SampleCount, TotalSampleCount: uint64(rosterSize) * SampleCount}
-	update, aggregate := make([]int32, manifest.CountParameters()), make([]int32, manifest.CountParameters())
-	for _, trained := range trainedFiles {
-		if err := manifest.EncodeUpdate(update, global, trained, weight); err != nil {
-			t.Fatal(err)
+	return files
+}
+
+// runRound clips, adds noise and adapts the norm limit as a ledger with the default settings does.
+func (federation *federation) runRound(t *testing.T, roundNumber int) {
+	manifest := newManifest()
+	rosterSize := federation.hospitalCount * federation.workstationCount
+	encoding := new(membership.Settings).GetEncoding(federation.level, rosterSize)
+	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(rosterSize)}
+	update := make([]int32, manifest.CountParameters())
+	aggregate := make([]int32, len(update))
+	random := rand.NewChaCha8([32]byte{byte(roundNumber)})
+	files := federation.trainLocally(roundNumber)
+	var levels []model.NormLevel
+	for _, hospitalFiles := range files {
+		var norms []float64
+		for _, trained := range hospitalFiles {
+			clipping := requireValue(manifest.EncodeUpdate(update, federation.global, trained, encoding,
+				weight, random))
+			norms = append(norms, clipping.Norm)
+			for index, value := range update {
+				aggregate[index] += value
+			}
 		}
-		for index, value := range update {
-			aggregate[index] += value
-		}
+		slices.Sort(norms)
+		levels = append(levels, model.ComputeNormLevel(norms[len(norms)/2]))
 	}
-	weight.SampleCount *= uint64(len(trainedFiles))
-	next, isApplied := manifest.ApplyAggregate(global, aggregate, weight)
-	deviation := requireValue(CompareWithAverage(next, trainedFiles, rosterSize))
-	if !isApplied || deviation.Distance > deviation.Bound {
-		t.Fatalf("round %d: isApplied=%t, deviation=%+v", roundNumber, isApplied, deviation)
+	trainedFiles := slices.Concat(files...)
+	weight.SampleCount = uint64(len(trainedFiles))
+	next, _ := manifest.ApplyAggregate(federation.global, aggregate, encoding, weight, model.NormTest{IsPassed: true})
+	deviation := requireValue(CompareWithAverage(federation.global, next, trainedFiles, encoding))
+	if deviation.Distance > deviation.Bound {
+		t.Fatalf("round %d: deviation=%+v", roundNumber, deviation)
 	}
-	t.Logf("round %d: accuracy %.3f, deviation %+v",
-		roundNumber, requireValue(MeasureAccuracy(next, hospitalCount)), deviation)
-	return next
+	t.Logf("round %d: accuracy %.3f, norm limit %g, deviation %+v",
+		roundNumber, requireValue(MeasureAccuracy(next, federation.hospitalCount)), encoding.NormLimit, deviation)
+	federation.global = next
+	federation.level = round.AdaptNormLevel(federation.level, levels, identity.GetThreshold(federation.hospitalCount))
+}
+
+func TestClippingAndNoiseCostAtMostOnePoint(t *testing.T) {
+	const roundCount, extraRoundCount = 8, 2
+	plain, encoded := newFederation(), newFederation()
+	for index := range roundCount {
+		plain.global = requireValue(AverageModels(slices.Concat(plain.trainLocally(index + 1)...)))
+		t.Logf("round %d: plain accuracy %.3f",
+			index+1, requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)))
+	}
+	for index := range roundCount + extraRoundCount {
+		encoded.runRound(t, index+1)
+	}
+	expected := requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)) - 0.01
+	if actual := requireValue(MeasureAccuracy(encoded.global, encoded.hospitalCount)); actual < expected {
+		t.Errorf("accuracy=%.3f, expected at least %.3f", actual, expected)
+	}
 }
 
 func TestFederationBeatsEveryHospital(t *testing.T) {
-	hospitalCount, workstationCount, roundCounts := 4, 5, []int{5}
+	federation := newFederation()
+	hospitalCount, workstationCount := federation.hospitalCount, federation.workstationCount
+	roundCounts := []int{5}
 	if *isFullCount {
-		hospitalCount, workstationCount, roundCounts = 60, 40, []int{5, 8}
+		roundCounts = []int{5, 8}
 	}
-	_, global := NewModel()
 	roundNumber := 1
 	for _, roundCount := range roundCounts {
 		for ; roundNumber <= roundCount; roundNumber++ {
-			global = trainRound(t, global, hospitalCount, workstationCount, roundNumber)
+			federation.runRound(t, roundNumber)
 		}
 		baselines := make([]float64, hospitalCount)
 		parallel.ForEach(hospitalCount, func(hospital int) {
@@ -62,7 +118,8 @@ func TestFederationBeatsEveryHospital(t *testing.T) {
 				hospitalCount))
 		})
 		t.Logf("alone for %d rounds: accuracy %.3f to %.3f", roundCount, slices.Min(baselines), slices.Max(baselines))
-		if accuracy := requireValue(MeasureAccuracy(global, hospitalCount)); accuracy < slices.Max(baselines)+0.05 {
+		if accuracy := requireValue(MeasureAccuracy(federation.global,
+			hospitalCount)); accuracy < slices.Max(baselines)+0.05 {
 			t.Errorf("accuracy=%.3f after %d rounds, expected 5 points above the best hospital", accuracy, roundCount)
 		}
 		if slices.Min(baselines) < 0.6 {
@@ -93,8 +150,9 @@ func TestCompareWithAverageDetectsMissingUpdate(t *testing.T) {
 	_, global := NewModel()
 	trainedFiles := [][]byte{global, requireValue(TrainLocal(global, 0, 0, 0))}
 	for count := 1; count <= 2; count++ {
-		deviation := requireValue(CompareWithAverage(requireValue(AverageModels(trainedFiles[:count])),
-			trainedFiles, 2))
+		next := requireValue(AverageModels(trainedFiles[:count]))
+		encoding := model.Encoding{NormLimit: 64, MemberCount: 2}
+		deviation := requireValue(CompareWithAverage(global, next, trainedFiles, encoding))
 		if (deviation.Distance <= deviation.Bound) != (count == 2) {
 			t.Errorf("average of %d files: deviation=%+v", count, deviation)
 		}

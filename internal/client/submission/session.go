@@ -48,6 +48,8 @@ type verifiedRoster struct {
 	members  []mask.Member
 	position int
 	weight   model.Weight
+	encoding model.Encoding
+	budget   uint64
 }
 
 // NewSession returns the session of the workstation with key in the round of opening. enrollment is a validator's
@@ -138,7 +140,11 @@ func (session *Session) VerifyRoster(response *protocol.Response) (*auditlog.Ros
 		return nil, model.Weight{}, ErrNotOnRoster
 	}
 	weight := roster.GetWeight(session.checkIn.CheckIn.SampleCount)
-	session.roster = &verifiedRoster{entry.RosterDigest, roster.Members, position, weight}
+	session.roster = &verifiedRoster{
+		digest: entry.RosterDigest, members: roster.Members, position: position, weight: weight,
+		encoding: session.opening.Settings.GetEncoding(session.opening.NormLevel, len(roster.Members)),
+		budget:   model.ComputeBudget(weight, len(roster.Members), session.opening.Manifest.CountParameters()),
+	}
 	return entry, weight, nil
 }
 
@@ -174,6 +180,25 @@ func (session *Session) GetWeight() (model.Weight, error) {
 	return session.getWeightLocked()
 }
 
+// GetEncoding returns the encoding of the round's updates. VerifyRoster must have succeeded.
+func (session *Session) GetEncoding() model.Encoding {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	return session.roster.encoding
+}
+
+// GetBudget returns the largest L2 norm that Mask accepts. VerifyRoster must have succeeded.
+func (session *Session) GetBudget() uint64 {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	return session.roster.budget
+}
+
+// GetCoordinateLimit returns an absolute value that all coordinates may have within GetBudget.
+func (session *Session) GetCoordinateLimit() int32 {
+	return model.ComputeCoordinateLimit(session.GetBudget(), session.opening.Manifest.CountParameters())
+}
+
 func (session *Session) getWeightLocked() (model.Weight, error) {
 	if session.roster == nil {
 		return model.Weight{}, ErrNoRoster
@@ -190,14 +215,13 @@ func (session *Session) getWeightLocked() (model.Weight, error) {
 func (session *Session) Mask(encoded []int32, approve func() error) (*Update, error) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	weight, err := session.getWeightLocked()
-	if err != nil {
+	if _, err := session.getWeightLocked(); err != nil {
 		return nil, err
 	}
 	if expected := session.opening.Manifest.CountParameters(); len(encoded) != expected {
 		return nil, fmt.Errorf("the update has %d parameters, expected %d", len(encoded), expected)
 	}
-	if err := model.CheckEncoded(encoded, weight); err != nil {
+	if err := model.CheckEncoded(encoded, session.roster.budget); err != nil {
 		return nil, err
 	}
 	graph := mask.NewGraph(session.opening.Domain, session.roster.digest, session.opening.Model, session.roster.members)

@@ -116,10 +116,12 @@ func newMemberOfRoster(t testing.TB, parameterCount int) (*ledgertest.Ledger, *p
 
 func TestSecretsMaskOneUpdate(t *testing.T) {
 	_, member := newMemberOfRoster(t, 2)
-	limit, veto := requireValue(member.GetWeight()).GetEncodedLimit(), errors.New("veto")
-	for _, encoded := range [][]int32{{0}, {0, limit + 1}, {-limit - 1, 0}} {
+	limit := member.GetCoordinateLimit()
+	budget := int32(member.GetBudget())
+	veto := errors.New("veto")
+	for _, encoded := range [][]int32{{0}, {0, budget + 1}, {-budget, 1}} {
 		if _, err := member.Mask(encoded, nil); err == nil {
-			t.Fatalf("update %v is accepted with limit %d", encoded, limit)
+			t.Fatalf("update %v is accepted with budget %d", encoded, budget)
 		}
 	}
 	if _, err := member.Mask([]int32{0, 0}, func() error { return veto }); !errors.Is(err, veto) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/deadline"
@@ -57,6 +58,8 @@ type Aggregator struct {
 	// attemptedMessageCount is the number of recovery messages at the last attempt to recover the secrets.
 	attemptedMessageCount int
 	isRecovering          bool
+	// seed is that of the norm test. It is set with masks.
+	seed wire.Digest
 	// masks is nil until the secrets are recovered. isExpanding is set while a stripe of their sum is being expanded.
 	masks       *prg.MaskSet
 	stripes     []*stripe
@@ -110,7 +113,9 @@ func (aggregator *Aggregator) Update() {
 	aggregator.updateDecoding()
 	aggregator.updateUnmasking()
 	aggregator.loadModel()
-	if aggregator.updateStripes() && aggregator.maskedSum != nil && aggregator.model != nil {
+	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
+	hasSeed := aggregator.masks != nil
+	if aggregator.updateStripes() && hasSeed && aggregator.maskedSum != nil && aggregator.model != nil {
 		aggregator.publish()
 	}
 }
@@ -146,9 +151,12 @@ func (aggregator *Aggregator) loadModel() {
 // publish computes the aggregate and the next model, syncs both, and only then votes for them.
 func (aggregator *Aggregator) publish() {
 	aggregator.isPublishing = true
-	sum, maskParts, model := aggregator.maskedSum, aggregator.listStripeValues(), aggregator.model
+	sum, maskParts, global := aggregator.maskedSum, aggregator.listStripeValues(), aggregator.model
 	aggregator.masks, aggregator.model = nil, nil
-	manifest, weight := &aggregator.State.Membership.Manifest, aggregator.closure.Weight
+	manifest := &aggregator.State.Membership.Manifest
+	encoding := aggregator.State.GetEncoding()
+	closure := aggregator.closure
+	result := protocol.Result{Seed: aggregator.seed}
 	aggregator.runWork(func() func() {
 		remainder := sum
 		for _, part := range maskParts {
@@ -157,14 +165,16 @@ func (aggregator *Aggregator) publish() {
 		}
 		aggregate := field.AsVector[int32](field.AsBytes(sum))
 		field.LiftSigned(aggregate, sum)
-		var result protocol.Result
 		var nextModel []byte
 		parallel.ForEach(2, func(index int) {
 			if index == 0 {
 				result.Aggregate = wire.HashBytes(field.AsBytes(aggregate))
 				return
 			}
-			nextModel, result.IsModelApplied = manifest.ApplyAggregate(model, aggregate, weight)
+			test := model.RunNormTest(aggregate, closure.Budget, result.Seed)
+			result.AggregateNorm = test.Norm
+			nextModel, result.IsModelApplied = manifest.ApplyAggregate(global, aggregate, encoding,
+				closure.Weight, test)
 			result.Model = wire.HashBytes(nextModel)
 		})
 		return func() {

@@ -53,6 +53,11 @@ func (aggregator *Aggregator) deriveMasks(secrets []escrow.Scalar) {
 			}
 		}
 		masks := prg.NewMaskSet(terms)
-		return func() { aggregator.masks, aggregator.derivedAt = masks, aggregator.Host.Now() }
+		seed := closure.ComputeSeed(secrets)
+		return func() {
+			aggregator.masks = masks
+			aggregator.seed = seed
+			aggregator.derivedAt = aggregator.Host.Now()
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -24,6 +25,9 @@ type Ledger interface {
 
 // Timer is the local deadline of one phase. After a restart, the peers' heartbeats restore it.
 type Timer struct {
+	// GetNormLevel, if not nil, returns protocol.Notice.NormLevel for the dropout notice.
+	GetNormLevel func() model.NormLevel
+
 	host   host.Host
 	store  store.Store
 	ledger Ledger

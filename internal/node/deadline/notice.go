@@ -42,5 +42,9 @@ func (timer *Timer) SubmitIdleNotice() {
 
 func (timer *Timer) submitNotice(kind protocol.PayloadKind) {
 	timer.submittedKind = kind
-	timer.ledger.Submit(kind, wire.Encode(protocol.Notice{UnixMillis: timer.host.Now().UnixMilli()}))
+	notice := protocol.Notice{UnixMillis: timer.host.Now().UnixMilli()}
+	if kind == protocol.PayloadDropoutNotice && timer.GetNormLevel != nil {
+		notice.NormLevel = timer.GetNormLevel()
+	}
+	timer.ledger.Submit(kind, wire.Encode(notice))
 }

@@ -32,6 +32,6 @@ func init() {
 	}, bug{
 		name: "proposed model gets default rules", file: "model/succession.go",
 		original: "if previous == nil {", replacement: "if true {",
-		detectors: []string{"model.TestRulesAndBoundsCarryOverAndDifferencesAreListed"},
+		detectors: []string{"model.TestRulesCarryOverAndDifferencesAreListed"},
 	})
 }

@@ -7,7 +7,7 @@ func init() {
 		detectors: []string{"membership.TestNameRuleDoesNotFollowTheUnicodeVersion"},
 	}, bug{
 		name: "variances have no floor", file: "model/aggregate.go",
-		original: "if hasFloor {", replacement: "if false {",
+		original: "if step.isVariance {", replacement: "if false {",
 		detectors: []string{"model.TestVarianceAtMostHalvesAndStaysPositive"},
 	})
 }

@@ -83,12 +83,12 @@ func (workstation *Workstation) FetchRoster(validator *Validator) *protocol.Resp
 
 // Mask verifies the roster in response and masks a random update.
 func (workstation *Workstation) Mask(response *protocol.Response) error {
-	_, weight, err := workstation.Session.VerifyRoster(response)
+	_, _, err := workstation.Session.VerifyRoster(response)
 	if err != nil {
 		return err
 	}
 	random := rand.New(rand.NewChaCha8(deriveSeed("update", workstation.ID, workstation.cluster.now)))
-	plaintext, limit := make([]int32, workstation.cluster.parameterCount), weight.GetEncodedLimit()
+	plaintext, limit := make([]int32, workstation.cluster.parameterCount), workstation.Session.GetCoordinateLimit()
 	for index := range plaintext {
 		plaintext[index] = random.Int32N(2*limit+1) - limit
 	}

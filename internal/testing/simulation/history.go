@@ -8,7 +8,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -167,12 +166,7 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 		return
 	}
 	aggregate := round.encodeSum()
-	weight := model.Weight{TotalSampleCount: round.roster.TotalWeight}
-	for workstation := range round.credits {
-		weight.SampleCount += uint64(min(workstation.sampleCount, round.roster.WeightCap))
-	}
-	nextModel, isApplied := world.genesis.Membership.Manifest.ApplyAggregate(
-		history.artifacts[round.opening.ModelDigest], round.sum, weight)
+	nextModel, isApplied := history.computeNextModel(round)
 	if result.AggregateDigest != wire.HashBytes(aggregate) || result.ModelDigest != wire.HashBytes(nextModel) ||
 		result.IsModelApplied != isApplied {
 		world.fail("the aggregate or the model of round %d differs from that of the %d credited plaintexts",

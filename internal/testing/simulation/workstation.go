@@ -145,12 +145,12 @@ func (workstation *workstation) makeCheckIn(
 
 // maskUpdate verifies the roster in response and masks a random update. It reports whether the check-in is listed.
 func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
-	_, weight, err := current.session.VerifyRoster(response)
+	_, _, err := current.session.VerifyRoster(response)
 	if errors.Is(err, submission.ErrNotOnRoster) && current.fault == workstationChecksInTwice {
 		return false
 	}
 	requireNoError(err, "verify a roster")
-	values, limit := make([]int32, actor.schedule.ParameterCount), weight.GetEncodedLimit()
+	values, limit := make([]int32, actor.schedule.ParameterCount), current.session.GetCoordinateLimit()
 	for index := range values {
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
 	}

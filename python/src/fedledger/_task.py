@@ -33,7 +33,7 @@ class Task:
     deadline: float
     """Unix time by which to call `send`. It is conservative: an update counts until the round closes."""
     seed: int
-    """A fresh 32-bit seed. The agent refuses an update that repeats an earlier one for the same model."""
+    """A fresh 32-bit seed, for shuffling and augmentation."""
     _model: dict[str, StoredTensor] = field(repr=False)
     _send_file: Callable[[list[memoryview]], Outcome] = field(repr=False)
     _is_sent: bool = field(default=False, repr=False)

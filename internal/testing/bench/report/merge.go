@@ -50,6 +50,7 @@ func Merge(input Input, directory string) (*Report, error) {
 		return nil, err
 	}
 	report := &Report{Scenario: run.scenario.Name, Machine: run.parts[0].Machine, Commit: run.parts[0].Machine.Commit}
+	report.ValueBits = run.scenario.GetValueBits()
 	for _, part := range run.parts {
 		report.Machines = append(report.Machines, part.Machine)
 	}

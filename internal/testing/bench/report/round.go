@@ -17,6 +17,8 @@ type Report struct {
 	Machine  record.Machine   `json:"machine"`
 	Machines []record.Machine `json:"machines"`
 	Rounds   []Round          `json:"rounds"`
+	// ValueBits is the number of bits in each value of an update.
+	ValueBits int `json:"value_bits"`
 	// Faults lists when each validator had each fault, and what the Byzantine ones did.
 	Faults []ValidatorFaults `json:"validator_faults"`
 }

@@ -103,8 +103,9 @@ func TestFillSequenceEqualsPortableVersion(t *testing.T) {
 		word := rapid.Uint32().Draw(t, "word")
 		step := rapid.Uint32().Draw(t, "step")
 		actual, expected := make([]int32, length), make([]int32, length)
-		fillSequence(actual, word, step)
-		if fillSequencePortable(expected, word, step); !slices.Equal(actual, expected) {
+		droppedBits := rapid.Uint8Range(2, 30).Draw(t, "droppedBits")
+		fillSequence(actual, word, step, droppedBits)
+		if fillSequencePortable(expected, word, step, droppedBits); !slices.Equal(actual, expected) {
 			t.Fatalf("sequence is %v, expected %v", actual, expected)
 		}
 	})

@@ -57,7 +57,10 @@ func (scenario *Scenario) Validate() error {
 	for index, fault := range scenario.ValidatorFaults {
 		problems = append(problems, scenario.validateFault(fmt.Sprintf("validator_faults[%d].", index), fault))
 	}
-	return errors.Join(problems...)
+	if err := errors.Join(problems...); err != nil {
+		return err
+	}
+	return scenario.checkValueBits()
 }
 
 func (scenario *Scenario) validateFault(prefix string, fault ValidatorFault) error {

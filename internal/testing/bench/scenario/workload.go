@@ -61,17 +61,17 @@ func (scenario *Scenario) GetArrivalDelay(round, workstation int) time.Duration 
 	return (scenario.Arrival.Spread * Seconds(fraction)).GetDuration()
 }
 
-// FillUpdate writes the coordinates from start on of the encoded update of workstation, each in [-1024, 1023].
+// FillUpdate writes the coordinates from start on of the encoded update of workstation, of GetValueBits bits each.
 func (scenario *Scenario) FillUpdate(destination []int32, round, workstation, start int) {
 	key := scenario.deriveKey(round, workstation)
 	step := uint32(key>>32) | 1
-	fillSequence(destination, uint32(key)+step*uint32(start), step)
+	fillSequence(destination, uint32(key)+step*uint32(start), step, uint8(32-scenario.GetValueBits()))
 }
 
 // fillSequencePortable hashes the arithmetic sequence that starts at word.
-func fillSequencePortable(destination []int32, word, step uint32) {
+func fillSequencePortable(destination []int32, word, step uint32, droppedBits uint8) {
 	for index := range destination {
-		destination[index] = int32((word>>15^word)*updateMultiplier) >> 21
+		destination[index] = int32((word>>15^word)*updateMultiplier) >> (droppedBits % 32)
 		word += step
 	}
 }

@@ -2,6 +2,6 @@
 
 package scenario
 
-func fillSequence(destination []int32, word, step uint32) {
-	fillSequencePortable(destination, word, step)
+func fillSequence(destination []int32, word, step uint32, droppedBits uint8) {
+	fillSequencePortable(destination, word, step, droppedBits)
 }

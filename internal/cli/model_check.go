@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+)
+
+// updateReport is the output of "model check".
+type updateReport struct {
+	Tensors   []model.TensorReport `json:"tensors"`
+	NormLimit float64              `json:"norm_limit"`
+	Clipping  model.Clipping       `json:"clipping,omitzero"`
+	// refusal is why a workstation would refuse the update, or nil.
+	refusal error
+}
+
+func newModelCheckCommand() *cobra.Command {
+	var isJSON bool
+	var genesisPath string
+	var weight model.Weight
+	command := &cobra.Command{
+		Use:   "check GLOBAL_FILE TRAINED_FILE",
+		Short: "Dry run: report the norm of an update, and the range, resolution and noise of each tensor",
+		Long: `Encode the difference between two models as a workstation would, without a network, and report each
+averaged tensor. Unless the genesis file fixes the norm limit, it is the one that a ledger reaches if all updates
+are like this one. The exit code is 1 if a workstation would refuse the update.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			report, err := reportModelUpdate(genesisPath, arguments[0], arguments[1], weight)
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				return errors.Join(writeJSON(command.OutOrStdout(), report), report.refusal)
+			}
+			return errors.Join(report.writeTable(command.OutOrStdout()), report.refusal)
+		},
+	}
+	flags := command.Flags()
+	flags.BoolVar(&isJSON, "json", false, "print JSON")
+	flags.StringVar(&genesisPath, "genesis", "", "take rules and settings from this genesis file, not the defaults")
+	flags.Uint64Var(&weight.SampleCount, "samples", 1250, "sample count of this workstation")
+	flags.Uint64Var(&weight.TotalSampleCount, "total-samples", 3_000_000, "sample count of all workstations in a round")
+	return command
+}
+
+func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model.Weight) (*updateReport, error) {
+	var manifest *model.Manifest
+	settings := membership.GetDefaultSettings()
+	if genesisPath != "" {
+		genesis, err := loadGenesisFile(genesisPath)
+		if err != nil {
+			return nil, err
+		}
+		manifest = &genesis.Membership.Manifest
+		settings = genesis.Membership.Settings
+	}
+	manifest, global, err := loadCanonicalModel(globalPath, manifest)
+	if err != nil {
+		return nil, err
+	}
+	trained, err := os.ReadFile(trainedPath)
+	if err != nil {
+		return nil, err
+	}
+	memberCount := int(min(weight.TotalSampleCount/max(1, weight.SampleCount), membership.MaxWorkstations))
+	// The first pass measures the norm, which sets the limit of the second.
+	report := &updateReport{}
+	for range 2 {
+		encoding := settings.GetEncoding(model.ComputeNormLevel(report.Clipping.Norm), memberCount)
+		report.NormLimit = encoding.NormLimit
+		report.Tensors, report.Clipping, err = manifest.ReportUpdate(global, trained, encoding, weight)
+	}
+	if report.Tensors == nil {
+		return nil, fmt.Errorf("check %s: %w", trainedPath, err)
+	}
+	if err != nil {
+		report.refusal = fmt.Errorf("a workstation would refuse this update: %w", err)
+	}
+	return report, nil
+}
+
+func (report *updateReport) writeTable(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "tensor\telements\tmin difference\tmax difference\tresolution\tnoise\tnon-finite")
+	for _, tensor := range report.Tensors {
+		fmt.Fprintf(table, "%q\t%d\t%.3g\t%.3g\t%.2g\t%.2g\t%d\n", tensor.Name, tensor.ElementCount,
+			tensor.MinDifference, tensor.MaxDifference, tensor.Resolution, tensor.NoiseDeviation, tensor.NonFiniteCount)
+	}
+	if report.refusal == nil {
+		fmt.Fprintf(table, "\nThe norm is %.4g. At the limit %g, the clipping factor is %.3g (%.3g for statistics).\n",
+			report.Clipping.Norm, report.NormLimit, report.Clipping.Factor, report.Clipping.StatisticsFactor)
+	}
+	for _, tensor := range report.Tensors {
+		if tensor.IsUnchanged {
+			fmt.Fprintf(table, "%q is unchanged. If it is frozen, give it the rule kept, or noise will change it.\n",
+				tensor.Name)
+		}
+	}
+	return table.Flush()
+}

@@ -1,0 +1,113 @@
+package model
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"math/bits"
+
+	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/sketch"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// maxScale is the norm of the sum of a roster's largest updates, before rounding. At a larger scale, wraparound in
+// the field would defeat the norm test.
+const maxScale = 1 << 26
+
+// Weight is the share of a workstation, or of a set of workstations, in the samples of a roster. Both counts take
+// each workstation's samples only up to the roster's weight cap.
+type Weight struct {
+	SampleCount, TotalSampleCount uint64
+}
+
+func (weight Weight) validate() error {
+	if weight.SampleCount == 0 || weight.SampleCount > weight.TotalSampleCount {
+		return fmt.Errorf("sample count is %d, expected a value from 1 to the roster's total of %d",
+			weight.SampleCount, weight.TotalSampleCount)
+	}
+	return nil
+}
+
+// splitMaxBudget divides sketch.MaxBudget into a scale, which the members share by weight, and an allowance for the
+// rounding error of each. The allowance is ⌈√parameterCount/2⌉, unless all of those would exceed half the budget.
+func splitMaxBudget(memberCount, parameterCount int) (scale, allowance uint64) {
+	count := uint64(memberCount)
+	allowance = min(uint64(math.Ceil(math.Sqrt(float64(parameterCount))/2)), sketch.MaxBudget/2/count)
+	// Each member's part of the scale is rounded up, which takes one more unit.
+	return min(maxScale, sketch.MaxBudget-count*(allowance+1)), allowance
+}
+
+// ComputeBudget returns the largest L2 norm of the encoded update of one of a roster's memberCount members, or 0 for
+// an invalid weight. The budgets of all members add up to at most sketch.MaxBudget.
+func ComputeBudget(weight Weight, memberCount, parameterCount int) uint64 {
+	if weight.validate() != nil {
+		return 0
+	}
+	scale, allowance := splitMaxBudget(memberCount, parameterCount)
+	high, low := bits.Mul64(weight.SampleCount, scale)
+	share, remainder := bits.Div64(high, low, weight.TotalSampleCount)
+	return share + min(remainder, 1) + allowance
+}
+
+// ComputeCoordinateLimit returns an absolute value that all coordinates of an update may have within budget.
+func ComputeCoordinateLimit(budget uint64, parameterCount int) int32 {
+	return int32(budget / uint64(math.Ceil(math.Sqrt(float64(parameterCount)))))
+}
+
+// ComputeNorm returns the L2 norm of vector, rounded up.
+func ComputeNorm(vector []int32) uint64 {
+	parts := make([]big.Int, (len(vector)+chunkLength-1)/chunkLength)
+	parallel.ForEachRange(len(vector), chunkLength, func(start, end int) {
+		high, low := sumSquares(vector[start:end])
+		part := &parts[start/chunkLength]
+		part.Add(part.Lsh(part.SetUint64(high), 64), new(big.Int).SetUint64(low))
+	})
+	var sum big.Int
+	for index := range parts {
+		sum.Add(&sum, &parts[index])
+	}
+	if sum.Sign() == 0 {
+		return 0
+	}
+	return sum.Sqrt(sum.Sub(&sum, big.NewInt(1))).Uint64() + 1
+}
+
+// sumSquares needs 128 bits, because the squares of sixteen coordinates of 2³⁰ add up to 2⁶⁴.
+func sumSquares(vector []int32) (high, low uint64) {
+	for _, value := range vector {
+		var carry uint64
+		low, carry = bits.Add64(low, uint64(int64(value)*int64(value)), 0)
+		high, _ = bits.Add64(high, 0, carry)
+	}
+	return high, low
+}
+
+// CheckEncoded returns an error if the L2 norm of update exceeds budget.
+func CheckEncoded(update []int32, budget uint64) error {
+	if norm := ComputeNorm(update); norm > budget {
+		return fmt.Errorf("the encoded update has norm %d, expected at most its budget of %d", norm, budget)
+	}
+	return nil
+}
+
+// NormTest is the decision on an aggregate.
+type NormTest struct {
+	// Norm is the aggregate's L2 norm, rounded up. Honest updates cannot raise it above Budget.
+	Norm, Budget uint64
+	// IsPassed is false if the aggregate must not be applied. Some update in it then fails the test of its own budget.
+	IsPassed bool
+}
+
+// RunNormTest tests aggregate against the summed budgets of its updates. seed must have been unknown until those
+// were fixed. Only an aggregate above budget is sketched.
+func RunNormTest(aggregate []int32, budget uint64, seed wire.Digest) NormTest {
+	test := NormTest{Norm: ComputeNorm(aggregate), Budget: budget, IsPassed: true}
+	if test.Norm > budget {
+		source := func(tile []uint32, offset int) { field.ReduceSigned(tile, aggregate[offset:][:len(tile)]) }
+		sketches := sketch.NewMatrix(seed).ComputeSketches([]sketch.Source{source}, 0, len(aggregate))
+		test.IsPassed = sketches[0].IsWithin(budget)
+	}
+	return test
+}

@@ -1,0 +1,42 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+
+	"tavora.example/fedledger/internal/model"
+)
+
+const minValueBits, maxValueBits = 2, 11
+
+// GetValueBits returns the most bits of a value that keep every update within its norm budget in a full roster, where
+// budgets are smallest. It is below minValueBits if the scenario is too large.
+func (scenario *Scenario) GetValueBits() int {
+	memberCount := 0
+	for _, count := range scenario.Hospitals {
+		memberCount += count
+	}
+	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(memberCount)}
+	budget := float64(model.ComputeBudget(weight, memberCount, scenario.ParameterCount))
+	length := float64(scenario.ParameterCount)
+	bitCount := maxValueBits
+	for ; bitCount >= minValueBits; bitCount-- {
+		// The square of a uniform value has a standard deviation of at most 3/8 of its maximum. The sum of the squares
+		// gets six standard deviations, because computing the norm of every update would take as long as the run.
+		maxSquare := math.Ldexp(1, 2*bitCount-2)
+		squaredNorm := length*(maxSquare+0.5)/3 + 6*math.Sqrt(length)*maxSquare*3/8
+		if min(squaredNorm, length*maxSquare) <= budget*budget {
+			break
+		}
+	}
+	return bitCount
+}
+
+// checkValueBits requires valid hospitals and parameters.
+func (scenario *Scenario) checkValueBits() error {
+	if scenario.GetValueBits() < minValueBits {
+		return fmt.Errorf("parameters is %d: with these hospitals, an update of %d-bit values exceeds its norm budget",
+			scenario.ParameterCount, minValueBits)
+	}
+	return nil
+}

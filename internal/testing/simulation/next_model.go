@@ -1,0 +1,26 @@
+package simulation
+
+import "tavora.example/fedledger/internal/model"
+
+// computeNextModel checks the norm fields of the result of round, and applies the sum of the credited plaintexts.
+func (history *history) computeNextModel(round *roundHistory) (nextModel []byte, isApplied bool) {
+	world := history.world
+	result := round.result
+	credited := model.Weight{TotalSampleCount: round.roster.TotalWeight}
+	var budget uint64
+	for workstation := range round.credits {
+		weight := credited
+		weight.SampleCount = uint64(min(workstation.sampleCount, round.roster.WeightCap))
+		budget += model.ComputeBudget(weight, round.roster.WorkstationCount, len(round.sum))
+		credited.SampleCount += weight.SampleCount
+	}
+	// Simulated workstations report no norm, so the faulty hospitals alone must not move the limit.
+	encoding := world.schedule.Settings.GetEncoding(0, round.roster.WorkstationCount)
+	test := model.RunNormTest(round.sum, budget, result.Seed)
+	if result.AggregateNorm != test.Norm || result.NormBudget != budget ||
+		result.NormLimit.GetValue() != encoding.NormLimit {
+		world.fail("result is %+v, expected the norm test %+v and the limit %g", result, test, encoding.NormLimit)
+	}
+	global := history.artifacts[round.opening.ModelDigest]
+	return world.genesis.Membership.Manifest.ApplyAggregate(global, round.sum, encoding, credited, test)
+}
