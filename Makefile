@@ -14,7 +14,7 @@ WITHOUT_SIMD := GOEXPERIMENT=nosimd
 KERNEL_PACKAGES = $(sort $(dir $(shell grep -rl --include='*.go' '^//go:build.*goexperiment.simd' ./internal)))
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: help build simulator demo test test-go test-mutations lint lint-go cross race fuzz install dist clean
+.PHONY: help build simulator demo test test-go test-mutations golden lint lint-go cross race fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -38,6 +38,9 @@ test-go: ## Run the Go tests, and those of the kernels again without GOEXPERIMEN
 
 test-mutations: ## Introduce known bugs one at a time, and require that the tests detect each
 	go test ./internal/testing/mutation -count 1 -v -parallel 3 -timeout 30m -mutations
+
+golden: ## Rewrite the golden vectors after an intended change of a format
+	go test $$(find audit internal workstation -name golden.txt | sed 's|^|./|; s|/testdata/.*||') -run GoldenVectors -update-golden
 
 race: ## Run the Go tests under the race detector (needs a C compiler)
 	CGO_ENABLED=1 go test -race -timeout 20m ./...

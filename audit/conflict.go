@@ -34,9 +34,13 @@ func (conflict *ConflictError) Error() string {
 
 func (conflict *ConflictError) Unwrap() error { return conflict.cause }
 
+func hashHeads(accepted, refused auditlog.Head) wire.Digest {
+	return wire.Domain{Ledger: accepted.Ledger}.Hash("audit-conflict", accepted, refused)
+}
+
 // saveConflict writes the checkpoints of two sources to a directory that only this pair of heads uses.
 func (directory *logDirectory) saveConflict(kind error, accepted, refused *source) error {
-	pairDigest := wire.Domain{Ledger: accepted.head.Ledger}.Hash("audit-conflict", accepted.head, refused.head)
+	pairDigest := hashHeads(accepted.head, refused.head)
 	name := filepath.Join(conflictDirectoryName,
 		fmt.Sprintf("%v-%d-%d-%.4x", kind, accepted.head.Size, refused.head.Size, pairDigest[:]))
 	explanation := "neither extends the other"

@@ -54,3 +54,9 @@ A validator now stores and serves a snapshot only once a checkpoint covers it.
 
 One of 204 cases still stalled: version 1 had synced a snapshot and lost its checkpoint. A validator that has not yet
 passed the upgrade therefore also accepts a version 1 snapshot that f+1 validators of its latest known epoch send.
+
+## Golden vectors
+
+A sender and a receiver of one build agree on any label or message kind, so no behavioral test pins them. Package
+`golden` fills each wire type by reflection, which makes a new field change a vector without a new test. The product's
+own tables say which kinds and operations need a vector, and a scan of the source says which hash labels do.

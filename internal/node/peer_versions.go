@@ -26,8 +26,8 @@ func (node *Node) HandlePeerVersion(key identity.PublicKey, version int) {
 	if now := node.Host.Now(); version != wire.Version && now.Sub(peer.warnedAt) >= versionWarningInterval {
 		peer.warnedAt = now
 		node.Logger.Warn("a peer has another protocol version, so the two validators refuse each other",
-			"hospital", node.state.Membership.Hospitals[index].Name, "peer_protocol", version,
-			"own_protocol", wire.Version)
+			"hospital", node.state.Membership.Hospitals[index].Name,
+			"peer_protocol", version, "own_protocol", wire.Version)
 	}
 	node.peerVersions[key] = peer
 }

@@ -72,8 +72,8 @@ func TestUpgradeAppliesAChangeThatWaitsInAnIdleRound(t *testing.T) {
 	upgrade := &protocol.Payload{Epoch: 1, Round: 1, Kind: protocol.PayloadUpgrade}
 	entries, next := state.ExecuteBlock(&protocol.FinalizedBlock{Height: 2, Payloads: []*protocol.Payload{upgrade}})
 	result := requireValue(auditlog.ParseEntry[auditlog.RoundResult](entries[1], auditlog.TypeRoundResult))
-	if workstation := next.Membership.Workstations[0]; result.Outcome != auditlog.OutcomeAborted ||
-		!workstation.IsRevoked {
+	workstation := next.Membership.Workstations[0]
+	if result.Outcome != auditlog.OutcomeAborted || !workstation.IsRevoked {
 		t.Fatalf("outcome is %q and the workstation is %+v, expected aborted and revoked", result.Outcome, workstation)
 	}
 }

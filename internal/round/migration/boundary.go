@@ -164,9 +164,8 @@ func (round *Round) logEpoch(next *snapshot) {
 	}
 	round.appendEntry(entry)
 	for _, hospital := range round.members.Hospitals {
-		if !slices.ContainsFunc(entry.Validators, func(other epochValidator) bool {
-			return other.Key == hospital.Key
-		}) {
+		hasKey := func(other epochValidator) bool { return other.Key == hospital.Key }
+		if !slices.ContainsFunc(entry.Validators, hasKey) {
 			next.Departed = append(next.Departed, epochValidator{hospital.Name, hospital.Address, hospital.Key})
 		}
 	}

@@ -31,8 +31,8 @@ type recording struct {
 
 type stop struct {
 	Name string
-	// Disks holds the indexes in Values of each validator's records and blobs, and SyncedDisks those after a power
-	// loss.
+	// Disks holds the indexes in Values of each validator's records and blobs, and SyncedDisks those that
+	// survive a power loss.
 	Disks, SyncedDisks [][]int
 	// LogSize is the size of the longest log, which a single validator may hold.
 	LogSize int
@@ -83,9 +83,7 @@ func findEntry(entries [][]byte, format string, arguments ...any) int {
 func TestUpgradeFromEachStop(t *testing.T) {
 	recorded := readFixture[recording]("disks.cbor.gz")
 	emptyDisks := make([][]int, recordedHospitalCount)
-	stops := append([]stop{
-		{Name: "genesis", Disks: emptyDisks, SyncedDisks: emptyDisks, LogSize: 2},
-	}, recorded.Stops...)
+	stops := append([]stop{{"genesis", emptyDisks, emptyDisks, 2}}, recorded.Stops...)
 	for index, stop := range stops {
 		for offset, disks := range [][][]int{stop.Disks, stop.SyncedDisks} {
 			t.Run(fmt.Sprintf("%d,%s,powerLoss=%t", index, stop.Name, offset == 1), func(t *testing.T) {

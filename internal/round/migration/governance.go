@@ -78,8 +78,8 @@ func (round *Round) openProposal(proposer string, proposed *motion) {
 		}
 		openCount++
 	}
-	if _, err := editMembership(round.nextMembers, proposed.Change.applyTo); err != nil ||
-		openCount >= maxOpenProposals {
+	_, err := editMembership(round.nextMembers, proposed.Change.applyTo)
+	if err != nil || openCount >= maxOpenProposals {
 		return
 	}
 	round.governance.ProposalCount++

@@ -15,13 +15,13 @@ const projectionTileLength = prg.TileLength
 // coefficientPool holds the buffers of projectRows, which runs once for each workstation and each received shard.
 var coefficientPool = sync.Pool{New: func() any { return new([]uint32) }}
 
-// newCoefficients returns the generator of the t pseudorandom vectors. key is already bound to a ledger and round.
-func newCoefficients(purpose string, key wire.Digest) *prg.MaskSet {
-	return prg.NewMaskSet([]prg.Term{{Seed: prg.Seed(wire.Domain{}.Hash(purpose, key))}})
+// newCoefficients returns the generator of the t pseudorandom vectors. seed is already bound to a ledger and round.
+func newCoefficients(seed wire.Digest) *prg.MaskSet {
+	return prg.NewMaskSet([]prg.Term{{Seed: prg.Seed(seed)}})
 }
 
 func newChallengeCoefficients(challenge wire.Digest) *prg.MaskSet {
-	return newCoefficients("batch-fingerprint-coefficients", challenge)
+	return newCoefficients(wire.Domain{}.Hash("batch-fingerprint-coefficients", challenge))
 }
 
 // projectRows returns, row after row, the dot products of each row with the t vectors of coefficients.

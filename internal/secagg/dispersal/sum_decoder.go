@@ -16,7 +16,7 @@ type SumDecoder struct {
 
 // NewSumDecoder returns a decoder keyed by secret, which must be random and unknown to the senders of the shards.
 func (layout Layout) NewSumDecoder(secret wire.Digest) *SumDecoder {
-	return &SumDecoder{layout, newCoefficients("sum-fingerprint-coefficients", secret)}
+	return &SumDecoder{layout, newCoefficients(wire.Domain{}.Hash("sum-fingerprint-coefficients", secret))}
 }
 
 // Fingerprint returns the fingerprint of shard, which must stay secret, or ErrInvalidShard if shard is malformed.

@@ -6,6 +6,10 @@ func init() {
 		original: "[]any{hashDomain,", replacement: "[]any{Version,",
 		detectors: []string{"membership.TestVersion1GenesisKeepsItsLedgerID"},
 	}, bug{
+		name: "a hash label changes", file: "ledger/safety/certificate.go",
+		original: `Hash("timeout",`, replacement: `Hash("time-out",`,
+		detectors: []string{"testing/golden.TestGoldenVectors"},
+	}, bug{
 		name: "the upgrade precedes blocks of version 1", file: "round/migration.go",
 		original: "return !payload.Kind.IsVersion1()", replacement: "return true",
 		detectors: []string{

@@ -5,6 +5,6 @@ set -euo pipefail
 fixture_directory=$(dirname "$(realpath "$0")")
 checkout=$(mktemp -d)
 trap 'rm -rf "$checkout"' EXIT
-git -C "$fixture_directory/../../.." archive ca54d32 | tar -x -C "$checkout"
+git -C "$(git -C "$fixture_directory" rev-parse --show-toplevel)" archive ca54d32 | tar -x -C "$checkout"
 cp -R "$fixture_directory/recorder" "$checkout/internal/"
 go test -C "$checkout" -trimpath ./internal/recorder -output "$fixture_directory" "$@"

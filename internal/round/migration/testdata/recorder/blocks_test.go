@@ -168,9 +168,8 @@ func (generator *generator) listPhasePayloads(checkInRate, creditRate float64) (
 			}
 			if generator.Float64() < checkInRate {
 				commitments := append(make([]byte, 31), byte(hospital), 1)
-				checkIn := protocol.CheckIn{
-					Workstation: id, SampleCount: 1 + generator.Uint32N(2), Commitments: commitments,
-				}
+				sampleCount := 1 + generator.Uint32N(2)
+				checkIn := protocol.CheckIn{Workstation: id, SampleCount: sampleCount, Commitments: commitments}
 				group.Group.CheckIns = append(group.Group.CheckIns, checkIn)
 			}
 			if state.CheckIns[id] != nil && generator.Float64() < creditRate {
@@ -181,8 +180,8 @@ func (generator *generator) listPhasePayloads(checkInRate, creditRate float64) (
 			}
 		}
 		for range state.Committee.GetQuorum() {
-			group.Acknowledgements = append(group.Acknowledgements,
-				protocol.Acknowledgement{Accepted: []byte{255, 255}})
+			acknowledgement := protocol.Acknowledgement{Accepted: []byte{255, 255}}
+			group.Acknowledgements = append(group.Acknowledgements, acknowledgement)
 		}
 		group.Acknowledgements[0].Accepted[0] = pickElement[byte](generator, 255, 255, 254)
 		switch {

@@ -1,0 +1,12 @@
+package aggregator
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/testing/golden"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestGoldenVectors(t *testing.T) {
+	golden.Compare(t, golden.Vectors{"hash/mask-stripe": hashStripe(*golden.NewSample[wire.Domain](), []byte{1})})
+}
