@@ -43,6 +43,9 @@ type Timer struct {
 	startedAt, deadline time.Time
 	updatedAt, dueAt    time.Time
 	isPaused            bool
+	// gracePause is the time without a quorum from dueAt to graceUpdatedAt.
+	gracePause     time.Duration
+	graceUpdatedAt time.Time
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
 	isCertificatePending func() bool
 	// submittedKind is the kind of the last notice that was submitted, or 0.
@@ -100,7 +103,7 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 		timer.pauseWithoutQuorum(now)
 	}
 	timer.adoptPeerDeadline(now)
-	if !timer.IsDue() && (timer.isRunning() && !now.Before(timer.deadline) || timer.canEndEarly()) {
+	if !timer.IsDue() && (timer.hasExpired(now) || timer.canEndEarly()) {
 		timer.dueAt = now
 	}
 }
@@ -120,6 +123,11 @@ func (timer *Timer) adoptPeerDeadline(now time.Time) {
 		timer.startedAt = timer.startedAt.Add(deadline.Sub(timer.deadline))
 		timer.deadline = deadline
 	}
+}
+
+// hasExpired waits for overdue heartbeats. An expiry is final, and the quorum may have been lost before the deadline.
+func (timer *Timer) hasExpired(now time.Time) bool {
+	return timer.isRunning() && !now.Before(timer.deadline) && timer.peers.HasRecentQuorum(timer.state.Committee)
 }
 
 func (timer *Timer) isRunning() bool { return !timer.startedAt.IsZero() && !timer.isPaused }

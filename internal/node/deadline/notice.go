@@ -19,8 +19,8 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 	}
 	if state := timer.state; !state.IsNobodyMissing() {
 		if timer.isCertificatePending == nil {
-			isBusy = isBusy || timer.peers.IsAnyBusy(state.Committee, state.Domain.Round, timer.phase)
-			if isBusy && timer.host.Now().Sub(timer.dueAt) < time.Duration(state.Membership.Settings.GracePeriod) {
+			isWaiting := timer.updateGracePeriod(isBusy)
+			if isWaiting {
 				return
 			}
 			timer.isCertificatePending = timer.ledger.WatchPending(certificateKind)
@@ -30,6 +30,20 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 		}
 	}
 	timer.submitNotice(noticeKind)
+}
+
+// updateGracePeriod reports whether the notice still waits for work in progress. The grace period pauses without a
+// quorum, because no batch can be certified then, and a gateway beyond the partition cannot announce one.
+func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
+	state := timer.state
+	now := timer.host.Now()
+	hasQuorum := timer.peers.HasRecentQuorum(state.Committee)
+	if !hasQuorum && !timer.graceUpdatedAt.IsZero() {
+		timer.gracePause += now.Sub(timer.graceUpdatedAt)
+	}
+	timer.graceUpdatedAt = now
+	isBusy = isBusy || !hasQuorum || timer.peers.IsAnyBusy(state.Committee, state.Domain.Round, timer.phase)
+	return isBusy && now.Sub(timer.dueAt)-timer.gracePause < time.Duration(state.Membership.Settings.GracePeriod)
 }
 
 // SubmitIdleNotice asks to end a round in which nobody has checked in. It leaves the deadline as it is, because a

@@ -21,6 +21,8 @@ const (
 	ContactTimeout = 5 * time.Second
 	// busyTimeout is how long an announcement of work in progress holds without being repeated.
 	busyTimeout = 3 * time.Second
+	// overdueTimeout is how long after its last heartbeat a peer's next one is overdue.
+	overdueTimeout = IdleInterval + time.Second
 )
 
 // Status is the header of wire.KindPeerStatus.
@@ -96,6 +98,16 @@ func (table *Table) HasQuorum(committee *identity.Committee) bool {
 	return count >= committee.GetQuorum()
 }
 
+// HasRecentQuorum is HasQuorum without the peers whose heartbeat is overdue.
+func (table *Table) HasRecentQuorum(committee *identity.Committee) bool {
+	return len(slices.DeleteFunc(slices.Clone(committee.Keys), table.isOverdue)) >= committee.GetQuorum()
+}
+
+func (table *Table) isOverdue(peer identity.PublicKey) bool {
+	silence := table.host.Now().Sub(table.records[peer].receivedAt)
+	return peer != table.self && silence >= table.timeoutFactor.Scale(overdueTimeout)
+}
+
 // GetMedianBatchTime returns the median BatchTime of committee, in which this validator's is ownBatchTime. A validator
 // that states none or is disconnected counts as infinitely slow, and an infinite median is returned as 0. So does one
 // for ContactTimeout after its return, in which the batches that a partition has delayed are finalized.
@@ -127,7 +139,7 @@ func (table *Table) FindDeadline(
 	for _, key := range committee.Keys {
 		peer := table.records[key]
 		// The timer of a disconnected peer may have paused since its heartbeat.
-		isRunning := peer.status.Remaining > 0 && table.IsConnected(key)
+		isRunning := peer.status.Remaining > 0 && !table.isOverdue(key)
 		if peer.status.Round == round && peer.status.Phase == phase && (peer.status.IsDue || isRunning) {
 			deadlines = append(deadlines, peer.receivedAt.Add(peer.status.Remaining))
 		}
