@@ -3,11 +3,16 @@ package auditlog
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// TrustPeriod is how long a node may be out of contact before it asks all validators whether its epoch has ended. It
+// exceeds the default round period, so a restart or a failover within a running consortium waits for nobody.
+const TrustPeriod = time.Hour
 
 // epochChange is the verified end of one epoch.
 type epochChange struct {

@@ -153,7 +153,7 @@ func (node *Node) Start() error {
 	})
 	node.catchup = catchup.New(catchup.Config{
 		Host: scaledHost, Self: node.self, Logger: node.Logger,
-		Peers: node.peers, Log: node.log, Certifier: node.certifier,
+		Peers: node.peers, Log: node.log, Certifier: node.certifier, IsStateStale: node.isStateStale,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
 		GetStored:       func() *round.Context { return node.stored },

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -137,7 +138,22 @@ func (node *Node) isKindBlocked(kind wire.Kind) bool {
 	if node.conflict != nil {
 		return kind != wire.KindHistoryRequest && kind != wire.KindHistory
 	}
-	// Consecutive epochs differ in one key, so the faulty keys of the reported epoch are too few for a quorum of the
-	// one before it. A validator that lags by one change may therefore go on with its blocks.
-	return kind.IsLedger() && (node.isEpochEnded() || node.state.Domain.Epoch+1 < node.catchup.GetReportedEpoch())
+	return kind.IsLedger() && !node.isLedgerKindSafe(kind)
+}
+
+// isLedgerKindSafe reports whether the keys of an ended epoch can gain nothing from ledger messages of kind.
+func (node *Node) isLedgerKindSafe(kind wire.Kind) bool {
+	epoch := node.state.Domain.Epoch
+	reportedEpoch := node.catchup.GetReportedEpoch()
+	if node.isEpochEnded() || epoch+1 < reportedEpoch || node.catchup.IsReturning() {
+		return false
+	}
+	// Consecutive epochs differ in one key, so that key and the faulty ones are too few for a quorum of the earlier
+	// epoch. A validator that lags by one change may therefore fetch its blocks, but its vote could complete a quorum.
+	carriesVote := kind == consensus.KindProposal || kind == consensus.KindVote || kind == consensus.KindTimeout
+	return epoch >= reportedEpoch || !carriesVote
+}
+
+func (node *Node) isStateStale() bool {
+	return node.Host.Now().Sub(node.state.GetTime()) > auditlog.TrustPeriod
 }

@@ -39,6 +39,8 @@ type Config struct {
 	Artifacts *artifact.Cache
 	// GetState returns the round in progress.
 	GetState func() *round.State
+	// IsStateStale reports whether the state's agreed time is older than auditlog.TrustPeriod.
+	IsStateStale func() bool
 	// GetStored returns the round of the stored snapshot, after which the validator holds all blocks.
 	GetStored func() *round.Context
 	// ListSources returns the validators that may be asked.
@@ -77,6 +79,8 @@ type Service struct {
 	historyCursor int
 	historyPeriod time.Time
 	startedAt     time.Time
+	// hasAskedPeers is set once the wait that began at startedAt has ended.
+	hasAskedPeers bool
 }
 
 // fetcher has one request outstanding, and moves to the next peer when that fails.
@@ -123,6 +127,7 @@ func New(config Config) *Service {
 // Update sends the requests that are due. It does not ask for computedDigests, which may yet be computed locally.
 func (service *Service) Update(computedDigests []wire.Digest) {
 	service.requestHistories()
+	service.updateReturning()
 	service.fetchSnapshot()
 	service.fetchEntries()
 	service.fetchArtifact(computedDigests)

@@ -244,6 +244,14 @@ func TestLostArtifactIsFetchedAgain(t *testing.T) {
 		target.Disk.DeleteBlob("artifacts-v1/" + name)
 	}
 	requireCaughtUp(t, cluster, target, []*auditlog.RoundResult{result})
+	for _, name := range names {
+		var expected wire.Digest
+		cluster.RequireNoError(expected.UnmarshalText([]byte(name)))
+		response := target.Call(target.Key, protocol.Request{Operation: protocol.GetArtifact, Digest: &expected})
+		if actual := wire.HashBytes(response.Body); actual != expected {
+			t.Errorf("the served artifact has digest %v, expected %v", actual, expected)
+		}
+	}
 }
 
 func TestLostArtifactIsFetchedDuringShortRounds(t *testing.T) {

@@ -61,7 +61,11 @@ func (service *Service) requestHistories() {
 // that was offline across the end has no other way to learn that this epoch's keys no longer count.
 func (service *Service) isHistoryAwaited() bool {
 	now := service.Host.Now()
-	isStarting := now.Sub(service.startedAt) <= peers.IdleInterval
+	connectTimeout := peers.IdleInterval
+	if service.IsReturning() {
+		connectTimeout = peers.ContactTimeout
+	}
+	isStarting := now.Sub(service.startedAt) <= connectTimeout
 	return slices.ContainsFunc(service.ListSources(), func(key identity.PublicKey) bool {
 		exchange := service.exchanges[key]
 		isUnasked := !exchange.wasConnected && (isStarting || service.Peers.IsConnected(key))

@@ -44,7 +44,9 @@ func (service *Service) hasThreshold(verifier *auditlog.Verifier, digest wire.Di
 			senderCount++
 		}
 	}
-	return senderCount >= verifier.GetCommittee().GetThreshold()
+	// If the epoch has ended, f+1 of its keys may all be faulty. Each connected peer is asked for later epochs first,
+	// so misleading this validator takes a quorum, as it does with a checkpoint. The ledger needs one to resume anyway.
+	return senderCount >= verifier.GetCommittee().GetThreshold() && service.Peers.HasQuorum(verifier.GetCommittee())
 }
 
 func (service *Service) installUncertifiedSnapshot(verifier *auditlog.Verifier, prefix *auditlog.Prefix, body []byte) {
