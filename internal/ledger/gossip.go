@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -16,6 +17,9 @@ const (
 	// maxInventoryLength limits an announcement to the oldest payloads. Under overload all validators announce to all,
 	// and longer lists add to the overload. See journal/payload-dissemination.md.
 	maxInventoryLength = 32
+	// maxWatchedInventoryLength applies to the payloads for which a notice waits. Faulty validators can give their
+	// whole quotas to this validator alone, and a peer accepts one quota from it at a time.
+	maxWatchedInventoryLength = mempool.QuotaPayloadCount
 )
 
 // gossip spreads payloads. An author broadcasts its payload once. Whoever still holds it after half a timeout announces
@@ -87,8 +91,11 @@ func (session *session) announceStalePayloads(now time.Time) {
 	var ordered map[wire.Digest]bool
 	inventory, minInterval, isDue := Inventory{Height: session.chain.executed.Height}, session.getBaseTimeout()/2, false
 	for entry := range session.pool.IteratePending() {
-		if now.Sub(entry.ArrivedAt) < minInterval || len(inventory.Digests) == maxInventoryLength {
+		if now.Sub(entry.ArrivedAt) < minInterval || len(inventory.Digests) == maxWatchedInventoryLength {
 			break
+		}
+		if len(inventory.Digests) >= maxInventoryLength && !entry.IsWatched {
+			continue
 		}
 		if ordered == nil {
 			ordered = session.collectOrderedDigests()

@@ -152,7 +152,9 @@ func (ledger *Ledger) ListPending(kind protocol.PayloadKind) []wire.Digest {
 func (ledger *Ledger) WatchPending(kind protocol.PayloadKind) (isAnyPending func() bool) {
 	var entries []*mempool.Entry
 	for _, digest := range ledger.ListPending(kind) {
-		entries = append(entries, ledger.session.pool.GetEntry(digest))
+		entry := ledger.session.pool.GetEntry(digest)
+		entry.IsWatched = true
+		entries = append(entries, entry)
 	}
 	return func() bool {
 		entries = slices.DeleteFunc(entries, func(entry *mempool.Entry) bool {

@@ -48,6 +48,8 @@ type Entry struct {
 	// and when it last announced it.
 	IsOwn, IsQueued bool
 	AnnouncedAt     time.Time
+	// IsWatched also belongs to the caller, whose notice waits for the payload.
+	IsWatched bool
 
 	// chargedSender is NoSender while the entry is held only for a block.
 	chargedSender int

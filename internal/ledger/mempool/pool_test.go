@@ -37,6 +37,16 @@ func TestRounds(t *testing.T) {
 	}
 }
 
+func TestRelayedPayloadIsHeldOnlyInItsRound(t *testing.T) {
+	pool := NewPool(4, 0, 5)
+	for round := uint64(4); round <= 7; round++ {
+		_, isHeld := addValid(pool, int(round), protocol.Payload{Round: round, Author: 2}, 1)
+		if isHeld != (round == 5) {
+			t.Errorf("round %d: isHeld=%t, expected true only in round 5", round, isHeld)
+		}
+	}
+}
+
 func TestFinalizedPayloadIsNotReadmitted(t *testing.T) {
 	pool, payload := NewPool(4, 0, 1), protocol.Payload{Round: 1}
 	digest, _ := addValid(pool, 1, payload, 1)
