@@ -45,6 +45,12 @@ func (driver *operationDriver) newAttempt(state *failover.Attempt) *attempt {
 // runAttempt connects if necessary and runs one exchange. The caller must pass its error to reportEnd.
 func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (value T, err error) {
 	client := attempt.client
+	if !attempt.isAtOwnGateway() {
+		err = client.confirmEpoch(ctx)
+		if err != nil {
+			return value, err
+		}
+	}
 	if attempt.connection == nil {
 		opened, err := client.pool.dial(ctx, attempt.target)
 		if errors.Is(err, transport.ErrKeyRejected) {
@@ -79,6 +85,9 @@ func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool,
 	}
 	if !isVerified {
 		attempt.client.logger.Warn("attempt failed", append(attempt.listLogAttributes(), "error", err)...)
+	}
+	if isVerified && attempt.isAtOwnGateway() {
+		attempt.client.recordEpochConfirmation()
 	}
 	pool.reportEvent(func(now time.Time) {
 		if isVerified {

@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -72,6 +73,8 @@ type Client struct {
 	bootstrapPeer *validator
 	ownAddress    string
 	diagnosis     diagnosisLog
+	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
+	epochConfirmedUnixNanos atomic.Int64
 
 	mutex sync.Mutex
 	// round is the latest round; its secrets must outlive a second WaitForRound.

@@ -101,8 +101,12 @@ func VerifyReceipt(genesis *Genesis, receipt *Receipt) error {
 	if err != nil {
 		return fmt.Errorf("verify the receipt's validators: %w", err)
 	}
-	entry, err := auditlog.VerifyEntry[auditlog.Contribution](verifier,
-		auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}, auditlog.TypeContribution)
+	// A receipt of version 1 may list epochs after that of its checkpoint. Only those of genesis outdate it, since a
+	// forger would leave the others out.
+	proof := auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}
+	head, _ := auditlog.ParseHead(proof.GetCheckpoint()) // VerifyEntry reports a malformed checkpoint.
+	verifier = verifier.Rewind(max(head.Epoch, genesis.verifier.GetEpoch()))
+	entry, err := auditlog.VerifyEntry[auditlog.Contribution](verifier, proof, auditlog.TypeContribution)
 	if err != nil {
 		return fmt.Errorf("verify receipt: %w", err)
 	}

@@ -68,3 +68,23 @@ func TestRestartedClientKeepsItsEpochs(t *testing.T) {
 		}
 	})
 }
+
+// Version 1 stored all epochs that the client knew, also if a lagging validator had served an earlier checkpoint.
+func TestVersion1ReceiptWithLaterEpochsVerifiesWithTheFoundingFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newCluster(t, 4, 1)
+		receipt := requireValue(cluster.prepareUpdate().Submit(t.Context()))
+		cluster.EndEpoch()
+		cluster.EndEpoch()
+		receipt.Epochs = requireValue(cluster.newClient(0, Config{}).GetReceipt(t.Context(), 1)).Epochs
+		if err := VerifyReceipt(cluster.genesis, receipt); err != nil {
+			t.Error(err)
+		}
+		file := *cluster.Genesis
+		file.Epochs = []membership.EpochProof{membership.EpochProof(receipt.listEpochProofs()[0])}
+		exported := requireValue(ParseGenesis(requireValue(file.Format())))
+		if err := VerifyReceipt(exported, receipt); !errors.Is(err, ErrEndedEpoch) {
+			t.Errorf("a genesis file of epoch 2 gives %v, expected %v", err, ErrEndedEpoch)
+		}
+	})
+}

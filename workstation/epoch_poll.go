@@ -1,0 +1,92 @@
+package workstation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
+)
+
+// confirmEpoch precedes an exchange with another hospital's validator. A client that has been out of contact may trust
+// an epoch that has ended, and whose quorum may be faulty by now. It therefore first asks all validators of that epoch
+// for later ones, so that one honest answer is enough.
+func (client *Client) confirmEpoch(ctx context.Context) error {
+	// The wall clock also counts the time for which the machine was suspended.
+	age := time.Since(time.Unix(0, client.epochConfirmedUnixNanos.Load()))
+	if age.Abs() < auditlog.TrustPeriod {
+		return nil
+	}
+	for polledEpoch := uint64(0); polledEpoch < client.trust.GetEpoch(); {
+		polledEpoch = client.trust.GetEpoch()
+		verifier, err := client.pollEpochs(ctx)
+		if err != nil {
+			return err
+		}
+		err = client.trust.FollowEpochs(verifier.ListEpochProofs(0))
+		if err != nil {
+			return err
+		}
+	}
+	client.recordEpochConfirmation()
+	return nil
+}
+
+func (client *Client) recordEpochConfirmation() {
+	client.epochConfirmedUnixNanos.Store(time.Now().UnixNano())
+}
+
+// pollEpochs returns the longest chain of epochs that any validator proves within the silence timeout. Two chains that
+// contradict each other are an error, and the client follows neither until its own validator answers.
+func (client *Client) pollEpochs(ctx context.Context) (*auditlog.Verifier, error) {
+	trusted := client.trust.GetVerifier()
+	validators := client.trust.GetValidators()
+	answers := make([]*auditlog.Verifier, len(validators))
+	var group sync.WaitGroup
+	for index, target := range validators {
+		// A validator that fails or sends an invalid proof counts as silent.
+		group.Go(func() { answers[index], _ = client.fetchEpochs(ctx, target, trusted) })
+	}
+	group.Wait()
+	longest := trusted
+	for index, answer := range answers {
+		if answer == nil {
+			continue
+		}
+		var err error
+		longest, err = longest.Extend(answer.ListEpochProofs(0))
+		if err != nil {
+			return nil, fmt.Errorf("hospital %q and another contradict each other, so this workstation needs its own "+
+				"validator or a recent genesis file: %w", validators[index].Hospital, err)
+		}
+	}
+	return longest, ctx.Err()
+}
+
+func (client *Client) fetchEpochs(
+	ctx context.Context, target validator, trusted *auditlog.Verifier,
+) (*auditlog.Verifier, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.pool.silenceTimeout)
+	defer cancel()
+	opened, err := client.pool.dial(ctx, target)
+	// An honest hospital may have replaced its key. Its answer is verified, whoever sends it.
+	if mismatch, isMismatch := errors.AsType[*transport.WrongServerKeyError](err); isMismatch {
+		target.Key = mismatch.Actual
+		opened, err = client.pool.dial(ctx, target)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	opened.SetMaxResponseBodyBytes(0)
+	request := &protocol.Request{Operation: protocol.GetCheckpoint, KnownEpoch: trusted.GetEpoch()}
+	response, err := opened.CallWithBody(ctx, request, 0, nil)
+	if err != nil {
+		return nil, err
+	}
+	return trusted.Extend(response.Epochs)
+}
