@@ -92,10 +92,13 @@ func (check *checker) checkResults(log *replayedLog) {
 			result.SampleCount == round.sampleCount && round.sampleCount == uint64(sampleCount*len(round.credits)),
 			"the counts in the result of round %d differ from its %d credits and its roster of %d",
 			number, len(round.credits), rosterCount)
-		if result.Outcome == "published" {
+		switch result.Outcome {
+		case "published":
 			check.checkSurvivors(number, round)
 			check.checkAggregate(log, number, round)
-		} else {
+		case "failed":
+			check.checkFailure(number, round)
+		default:
 			messageCount := check.report.Rounds[index].RecoveryMessageCount
 			check.require(promiseAbort, messageCount == 0 && result.AggregateDigest == "",
 				"aborted round %d has %d recovery messages and aggregate %q",

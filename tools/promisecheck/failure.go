@@ -1,0 +1,17 @@
+package main
+
+import "slices"
+
+const promiseFailure = "a round fails only beyond the fault limit, and publishes nothing"
+
+// checkFailure checks a round that ended as failed. Its shares have been released, so the abort rule applies to it.
+func (check *checker) checkFailure(number int, round *roundLog) {
+	faulty := slices.Concat(check.report.Rounds[number-1].FaultyValidators, check.assumedFaulty)
+	slices.Sort(faulty)
+	faultyCount := len(slices.Compact(faulty))
+	faultLimit := getFaultLimit(len(round.hospitals))
+	check.require(promiseFailure, faultyCount > faultLimit && round.result.AggregateDigest == "",
+		"round %d fails with %d faulty validators and aggregate %q, expected more than %d and none",
+		number, faultyCount, round.result.AggregateDigest, faultLimit)
+	check.checkSurvivors(number, round)
+}
