@@ -51,4 +51,5 @@ staggered countersignatures in 3 of 48. It does not simulate the idle timeout.
 ## Left as it is
 
 f validators can give their whole quotas of valid payloads to one honest validator, which must pass them on, 32 at a
-time, before its notice. The quota bounds that, but it is slower than the term Q of the close bound. It is not measured.
+time, before its notice. The quota bounds that, but it is slower than the term Q of the close bound. [A second review](second-review-of-epochs-and-stalls.md)
+measured and shortened it.

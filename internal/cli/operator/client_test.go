@@ -178,4 +178,10 @@ func TestEarlyApprovalCountsOnlyWithTheProposalsDigest(t *testing.T) {
 	_, err := proposer.Submit(ctx, action, nil)
 	requireNoError(t, errors.Join(err, <-withDigest))
 	requireError(t, <-withWrongDigest, "proposal 1 has digest")
+	overview, err := connectOperator(ctx, t, layout, 3).GetOverview(ctx)
+	requireNoError(t, err)
+	approvers := governance.FindProposal(overview.Proposals, expected.ID).Approvers
+	if !slices.Equal(approvers, []string{"hospital-0", "hospital-3"}) {
+		t.Errorf("the approvers are %v, expected hospital-0 and hospital-3", approvers)
+	}
 }

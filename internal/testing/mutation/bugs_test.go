@@ -57,7 +57,10 @@ var bugs = []bug{{
 }, {
 	name: "no neighbor rule", file: "round/abort_rule.go",
 	original: "FindIsolated(isSurvivor, expected)", replacement: "FindIsolated(isSurvivor, 0)",
-	detectors: []string{"round.TestIsolatedWorkstationAbortsARoundWithEnoughSurvivors"},
+	detectors: []string{
+		"testing/privacy.TestChosenDropoutsAroundAVictim",
+		"round.TestIsolatedWorkstationAbortsARoundWithEnoughSurvivors",
+	},
 }, {
 	name: "no duplicate check", file: "round/batch.go",
 	original: "return isCredited\n", replacement: "return isCredited && false\n",

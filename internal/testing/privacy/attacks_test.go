@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/mask"
@@ -145,17 +146,20 @@ func TestCopiedCiphertexts(t *testing.T) {
 	})
 }
 
-// The coalition controls the network and lets only the victim and its own workstations be credited. In the control it
-// has the workstations of f+1 hospitals, but still the shares of only f validators.
+// The coalition controls the network and lets only its own workstations and the victim's hospital be credited, which
+// satisfies the survivor count. In the control it has the workstations of f+1 hospitals, but the shares of only f.
 func TestChosenDropoutsAroundAVictim(t *testing.T) {
 	runWithControl(t, "the workstations of f+1 hospitals", func(t *testing.T, isControl bool) bool {
-		attacker, victim := newCoalition(t, faultLimit)
+		attacker, victim := newCoalition(t, faultLimit, func(settings *membership.Settings) {
+			settings.MinSurvivorFraction = 0.2
+		})
 		roster := attacker.startUploads()
 		accomplices := attacker.Workstations[:selectValue(isControl, faultLimit+1, faultLimit)*workstationsPerHospital]
 		for _, workstation := range accomplices {
 			attacker.addScalar(attacker.repeatDeal(workstation, workstation.ID).Secrets.MaskKey)
 		}
-		attacker.Upload(append(slices.Clone(accomplices), victim)...)
+		victimHospital := attacker.Workstations[len(attacker.Workstations)-workstationsPerHospital:]
+		attacker.Upload(slices.Concat(accomplices, victimHospital)...)
 		attacker.WaitForResult(victim)
 		return attacker.canUnmask(victim, roster, victim.Update.GetVector())
 	})

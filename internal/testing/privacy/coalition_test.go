@@ -7,6 +7,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -36,8 +37,10 @@ type coalition struct {
 }
 
 // newCoalition returns the coalition and its victim, the last workstation.
-func newCoalition(t *testing.T, size int) (*coalition, *nodetest.Workstation) {
-	cluster := nodetest.NewCluster(t, hospitalCount, workstationsPerHospital)
+func newCoalition(
+	t *testing.T, size int, adjustments ...func(*membership.Settings),
+) (*coalition, *nodetest.Workstation) {
+	cluster := nodetest.NewCluster(t, hospitalCount, workstationsPerHospital, adjustments...)
 	return &coalition{
 			Cluster: cluster, size: size, scalars: map[escrow.Point]escrow.Scalar{}, isSeen: map[escrow.Scalar]bool{},
 		},
