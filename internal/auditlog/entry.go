@@ -38,7 +38,8 @@ const (
 	OutcomeFailed = "failed"
 )
 
-// Header starts every entry. A round's entries are contiguous and begin with its RoundOpen.
+// Header starts every entry. A round's entries are contiguous and begin with its RoundOpen, except for
+// those that IsOfEarlierRound names.
 type Header struct {
 	Type  string `json:"type"`
 	Round uint64 `json:"round"`

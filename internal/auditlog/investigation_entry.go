@@ -17,6 +17,15 @@ const (
 	TypeInvestigationEnd = "investigation_end"
 )
 
+// IsOfEarlierRound reports whether an entry of entryType is logged in a later round than that of its header.
+func IsOfEarlierRound(entryType string) bool {
+	switch entryType {
+	case TypeAnswer, TypeRefutation, TypeDisputeEnd, TypeClearance, TypeVerdict, TypeInvestigationEnd:
+		return true
+	}
+	return false
+}
+
 // Values of Investigation.Trigger.
 const (
 	TriggerSkipped      = "skipped"

@@ -57,6 +57,7 @@ func (change *Change) applyTo(members *membership.Membership) error {
 		return change.applySettings(members)
 	case SetModel:
 		members.Manifest = *change.Manifest
+	case CancelInvestigation: // It changes no member.
 	case PinModel, UnpinModel:
 		return change.applyPin(members)
 	case PauseTraining, ResumeTraining:

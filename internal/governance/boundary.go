@@ -16,6 +16,8 @@ type Transition struct {
 	Membership *membership.Membership
 	// Model is the digest of the model that replaces the round's result, or nil.
 	Model *wire.Digest
+	// CanceledRounds lists the rounds whose investigation is canceled.
+	CanceledRounds []uint64
 	// StartsEpoch reports that the validators' keys have changed.
 	StartsEpoch bool
 	// Entries follow the round's result in the log.
@@ -75,6 +77,9 @@ func (transition *Transition) applyProposal(proposal *Proposal) {
 	}
 	proposal.Outcome, transition.Membership, transition.StartsEpoch = auditlog.OutcomeApplied, members,
 		proposal.Change.changesCommittee()
+	if proposal.Change.Kind == CancelInvestigation {
+		transition.CanceledRounds = append(transition.CanceledRounds, proposal.Change.Round)
+	}
 	if proposal.Change.Kind == SetModel {
 		transition.Model = new(proposal.Change.Model)
 	}

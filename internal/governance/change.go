@@ -35,6 +35,8 @@ const (
 	RemoveAuditor   Kind = "remove_auditor" // Name
 	PinModel        Kind = "pin_model"      // Model
 	UnpinModel      Kind = "unpin_model"    // Model
+
+	CancelInvestigation Kind = "cancel_investigation" // Round
 )
 
 const (
@@ -56,6 +58,8 @@ type Change struct {
 	Quota    int                   `json:"quota,omitzero"`
 	// SampleQuota may be 0 for AddHospital, which then applies the default.
 	SampleQuota uint64 `json:"sample_quota,omitzero"`
+	// Round is an investigated round.
+	Round uint64 `json:"round,omitzero"`
 	// Settings holds only the settings that change, so that concurrent proposals do not undo each other.
 	Settings map[string]string `json:"settings,omitempty"`
 	// Model is the digest of the model's canonical file.
@@ -123,6 +127,9 @@ func (change *Change) describe() (text string, stated Change) {
 		return fmt.Sprintf("%s %q", strings.ReplaceAll(string(change.Kind), "_", " "), change.Name), stated
 	case PauseTraining, ResumeTraining:
 		return strings.ReplaceAll(string(change.Kind), "_", " "), Change{Kind: change.Kind}
+	case CancelInvestigation:
+		text = fmt.Sprintf("cancel the investigation of round %d", change.Round)
+		return text, Change{Kind: change.Kind, Round: change.Round}
 	case PinModel, UnpinModel:
 		text = fmt.Sprintf("%s %v", strings.ReplaceAll(string(change.Kind), "_", " "), change.Model)
 		return text, Change{Kind: change.Kind, Model: change.Model}

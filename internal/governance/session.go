@@ -21,6 +21,8 @@ type Session struct {
 	outcomes      map[outcomeKey]Outcome
 	// retainedModels holds the digests that a proposal may pin.
 	retainedModels []wire.Digest
+	// investigatedRounds holds the rounds whose investigation a proposal may cancel.
+	investigatedRounds []uint64
 }
 
 type outcomeKey struct {
@@ -128,6 +130,9 @@ func (session *Session) openProposal(proposer string, motion *Motion) (id uint64
 		return 0, nil, err
 	}
 	if err := session.checkPinProposal(proposer, &motion.Change); err != nil {
+		return 0, nil, err
+	}
+	if err := session.checkCancellation(&motion.Change); err != nil {
 		return 0, nil, err
 	}
 	session.state.ProposalCount++

@@ -53,9 +53,15 @@ type Attestation struct {
 // VerifyQuorum requires valid attestations by at least a quorum, in strictly increasing order of signer.
 // getDigest returns what the attestation at a position signs.
 func (committee *Committee) VerifyQuorum(attestations []Attestation, getDigest func(position int) wire.Digest) error {
-	if len(attestations) < committee.GetQuorum() {
-		return fmt.Errorf("%w: %d signatures, expected at least %d",
-			ErrInvalidCertificate, len(attestations), committee.GetQuorum())
+	return committee.VerifyAttestations(attestations, committee.GetQuorum(), getDigest)
+}
+
+// VerifyAttestations is VerifyQuorum for at least minCount signers.
+func (committee *Committee) VerifyAttestations(
+	attestations []Attestation, minCount int, getDigest func(position int) wire.Digest,
+) error {
+	if len(attestations) < minCount {
+		return fmt.Errorf("%w: %d signatures, expected at least %d", ErrInvalidCertificate, len(attestations), minCount)
 	}
 	var claims []Claim
 	for position, attestation := range attestations {

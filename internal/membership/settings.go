@@ -32,6 +32,8 @@ type Settings struct {
 	GuestBatchBudget int `json:"guest_batch_budget"`
 	// RetainedRounds is the number of rounds whose aggregate and model a validator keeps.
 	RetainedRounds int `json:"retained_rounds"`
+	// InvestigationInterval is the mean number of rounds for each sampled investigation, or 0 for the default.
+	InvestigationInterval int `json:"investigation_interval,omitempty"`
 	// NormLimit fixes the limit on the L2 norm of an update. With 0 the limit follows the hospitals' reports.
 	NormLimit float64 `json:"norm_limit,omitempty"`
 	// StatisticsLimit is model.Encoding.StatisticsLimit, or 0 for the default.
@@ -89,6 +91,7 @@ func (settings *Settings) Validate(hospitalCount int) error {
 		checkRange("max_batch_size", settings.MaxBatchSize, 1, MaxBatchSize),
 		checkRange("own_batch_budget", settings.OwnBatchBudget, 2, maxBatchBudget),
 		checkRange("guest_batch_budget", settings.GuestBatchBudget, 0, maxBatchBudget),
+		checkRange("investigation_interval", settings.GetInvestigationInterval(), 1, MaxInvestigationInterval),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
 		settings.validateEncoding(),
 	)

@@ -21,6 +21,7 @@ func (settings *Settings) ListValues() map[string]string {
 	}
 	values["statistics_limit"] = fmt.Sprint(settings.getStatisticsLimit())
 	values["noise_ratio"] = fmt.Sprint(settings.getNoiseRatio())
+	values["investigation_interval"] = fmt.Sprint(settings.GetInvestigationInterval())
 	return values
 }
 

@@ -190,6 +190,24 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 				return target.HandleShardSum(from, reference.BatchCount, message.Body)
 			})
 		})
+	case wire.KindSketchShardRequest, wire.KindSketchShard:
+		return decodeAndHandle(message, func(reference *protocol.SketchShardReference) error {
+			return node.routeToAggregator(key, reference.Round, func(target *aggregator.Aggregator, from int) error {
+				if message.Kind == wire.KindSketchShard {
+					return target.HandleSketchShard(from, message.Body)
+				}
+				target.HandleSketchShardRequest(from)
+				return nil
+			})
+		})
+	case wire.KindAnswerDelivery:
+		return decodeAndApply(message, func(delivery *protocol.AnswerDelivery) {
+			node.attester.HandleDelivery(key, delivery)
+		})
+	case wire.KindAnswerAttestation:
+		return decodeAndApply(message, func(attestation *protocol.AnswerAttestation) {
+			node.relay.HandleAttestation(key, attestation)
+		})
 	case wire.KindStripeDigest, wire.KindStripe:
 		return decodeAndHandle(message, func(reference *protocol.StripeReference) error {
 			return node.routeToAggregator(key, reference.Round, func(target *aggregator.Aggregator, from int) error {

@@ -116,7 +116,9 @@ func (node *Node) updateRoles() {
 		if lastTime, _ := roles.gateway.GetBatchTimes(); lastTime > 0 {
 			node.lastBatchTime = lastTime
 		}
-		roles.timer.UpdateNotice(roles.gateway.IsBusy())
+		if !state.Investigations.IsRosterBlocked(state.Domain.Round) {
+			roles.timer.UpdateNotice(roles.gateway.IsBusy())
+		}
 		if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(node.Host.Now()) {
 			node.requestUpdate(deadline.Sub(node.Host.Now()))
 		}
@@ -124,6 +126,8 @@ func (node *Node) updateRoles() {
 		roles.timer.UpdateDeadline(true)
 		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss)
 	}
+	node.relay.Update()
+	node.notifier.Update(state)
 	roles.aggregator.Update()
 	if roles.phase == protocol.PhaseSubmit && !roles.gateway.IsBusy() {
 		_, deadline := roles.timer.GetWindow()

@@ -29,6 +29,8 @@ const (
 	PayloadGovernance                           // governance.Submission
 	PayloadIdleNotice                           // Notice
 	PayloadFailureNotice                        // Notice
+	PayloadAnswers                              // AnswerCertificate
+	PayloadAnswerNotice                         // AnswerNotice
 )
 
 // MaxPayloadBodyBytes holds a Recovery for the largest enrollment.
@@ -95,6 +97,9 @@ type Result struct {
 	// Seed and AggregateNorm are as in auditlog.RoundResult.
 	Seed          wire.Digest
 	AggregateNorm uint64
+	// HospitalSketches is empty unless the round is investigated. By hospital index, it holds the sketch of the sum of
+	// the credited updates and of their masks with credited neighbors.
+	HospitalSketches SketchList
 }
 
 // Equivocation accuses Offender of two conflicting proposals or votes in View. The ledger verifies Evidence.

@@ -4,6 +4,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/internal/wire/canonical"
@@ -17,6 +18,8 @@ type Closure struct {
 	// Weight and Budget are the sums over the credited members.
 	Weight model.Weight
 	Budget uint64
+
+	policy *investigation.Policy
 }
 
 // ComputeSeed returns the seed of the norm test from the recovered secrets, which are parallel to Roster.Members.
@@ -43,6 +46,7 @@ func (state *State) GetClosure() *Closure {
 		IsCredited: isCredited,
 		Weight:     state.Roster.sumWeights(isCredited),
 		Budget:     state.Roster.sumBudgets(isCredited),
+		policy:     state.policy,
 	}
 }
 
@@ -59,6 +63,7 @@ func (state *State) closeUploads() {
 		state.abortRound(err)
 		return
 	}
+	state.fixInvestigationPolicy()
 	state.enterPhase(protocol.PhaseRecovery)
 }
 
@@ -85,7 +90,11 @@ func (state *State) countResultVote(author uint16, result protocol.Result) {
 			Outcome: auditlog.OutcomePublished, AggregateDigest: result.Aggregate, ModelDigest: result.Model,
 			IsModelApplied: result.IsModelApplied, Seed: result.Seed, AggregateNorm: result.AggregateNorm,
 			NormBudget: state.GetClosure().Budget, NormLimit: auditlog.FormatDecimal(state.GetNormLimit()),
+			IsInvestigated: !result.HospitalSketches.IsEmpty(),
 		})
+		if state.Result.IsInvestigated {
+			state.startInvestigation(&result)
+		}
 	}
 }
 
@@ -97,6 +106,7 @@ func (state *State) abortRound(reason error) {
 
 // failRound ends a round that cannot finish. Its credits stand and the model is unchanged.
 func (state *State) failRound(reason error) {
+	state.Investigations.RecordFailure()
 	state.endRound(auditlog.RoundResult{
 		Outcome: auditlog.OutcomeFailed, AbortReason: canonical.FormatError(reason), ModelDigest: state.Snapshot.Model,
 	})

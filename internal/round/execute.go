@@ -27,6 +27,7 @@ func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]by
 			state.executePayload(payload)
 		}
 	}
+	state.excludedCounts = state.countExcludedAbsent()
 	if state.Result != nil {
 		next = state.buildNextSnapshot(block)
 	}
@@ -62,6 +63,10 @@ func (state *State) executePayload(payload *protocol.Payload) {
 		if state.countNotice(payload) {
 			state.failRound(errRecoveryOverdue)
 		}
+	case payload.Kind == protocol.PayloadAnswers:
+		state.Investigations.RecordSummary(&decodeValidated[protocol.AnswerCertificate](payload).Summary)
+	case payload.Kind == protocol.PayloadAnswerNotice:
+		state.Investigations.CountNotice(payload.Author, decodeValidated[protocol.AnswerNotice](payload).Round)
 	case payload.Kind == protocol.PayloadGovernance:
 		state.executeGovernance(payload)
 	case payload.Kind == protocol.PayloadEquivocation:

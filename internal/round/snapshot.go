@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -44,7 +45,8 @@ type Snapshot struct {
 	// signatures.
 	Departed []auditlog.EpochValidator
 	// Models is read through ListModels.
-	Models []protocol.RetainedModel `cbor:",omitempty"`
+	Models         []protocol.RetainedModel `cbor:",omitempty"`
+	Investigations investigation.State      `cbor:",omitempty"`
 	// NormLevel is the adaptive norm limit. It is 0 until hospitals have reported on Model or its predecessors.
 	NormLevel model.NormLevel `cbor:",omitempty"`
 }

@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/wire"
@@ -55,6 +56,8 @@ type State struct {
 	ResultIndex  int64
 	OrderedBytes int64
 	Governance   *governance.Session
+	// Investigations holds those of earlier rounds.
+	Investigations *investigation.Session
 
 	// creditIndexes holds the log index of each credited workstation's entry.
 	creditIndexes       map[uint32]int64
@@ -67,6 +70,10 @@ type State struct {
 	normLevels      map[uint16]model.NormLevel
 	equivocators    map[uint16]bool
 	newEntries      [][]byte
+	// excludedCounts is the result of countExcludedAbsent after the last block.
+	excludedCounts []int
+	// policy is fixed at the close.
+	policy *investigation.Policy
 	// migrated is nil unless protocol version 1 opened the round.
 	migrated *migration.Round
 }
@@ -87,6 +94,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	opening := protocol.Opening{
 		Domain: snapshot.Domain, Hospitals: members.Hospitals, Settings: members.Settings,
 		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsPaused, NormLevel: snapshot.NormLevel,
+		InvestigatedRounds: snapshot.Investigations.ListAnswerableRounds(),
 	}
 	state = &State{
 		Context: &Context{
@@ -114,6 +122,9 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		equivocators:     map[uint16]bool{},
 	}
 	state.Governance.SetRetainedModels(listModelDigests(state.Models))
+	state.Governance.SetInvestigatedRounds(snapshot.Investigations.ListOpenRounds())
+	state.Investigations = investigation.NewSession(snapshot.Investigations, members, state.appendEntry)
+	state.excludedCounts = state.countExcludedAbsent()
 	state.enterPhase(protocol.PhaseCheckIn)
 	if snapshot.Version == migration.Version {
 		return state, state.openVersion1Round()
@@ -156,7 +167,7 @@ func (state *State) CountCredits() int { return len(state.creditIndexes) }
 // CountExpected returns how many workstations of hospital may check in or, after the roster, be credited.
 func (state *State) CountExpected(hospital int) int {
 	if state.Roster == nil {
-		return state.Directory.GetEligibleCounts()[hospital]
+		return state.Directory.GetEligibleCounts()[hospital] - state.excludedCounts[hospital]
 	}
 	return state.Roster.hospitalCounts[hospital]
 }

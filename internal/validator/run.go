@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -168,7 +169,13 @@ func runNode(
 	if options.WrapHost != nil {
 		nodeConfig.Host = options.WrapHost(loop)
 	}
+	// The acceptor admits no client before the first access.
+	var latestAccess atomic.Pointer[node.Access]
+	clients.GetRequestLimits = func(key identity.PublicKey) wire.Limits {
+		return latestAccess.Load().GetRequestLimits(key)
+	}
 	nodeConfig.SetAccess = func(access *node.Access) {
+		latestAccess.Store(access)
 		acceptor.SetPolicy(newBudgetPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		heap.Reserve(min(access.EstimateWorkingSetBytes(), maxReserveBytes))

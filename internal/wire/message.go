@@ -34,6 +34,8 @@ const (
 	KindArtifactRequest
 	KindStripeDigest
 	KindHistoryRequest
+	KindSketchShardRequest
+	KindAnswerAttestation
 )
 
 // Kinds on LanePayload.
@@ -53,6 +55,8 @@ const (
 	KindArtifact
 	KindStripe
 	KindHistory
+	KindSketchShard
+	KindAnswerDelivery
 )
 
 // GetLane returns the lane that carries messages of kind.

@@ -42,6 +42,7 @@ func (session *Session) NewObligation() (*Obligation, error) {
 		Workstation:          session.enrollment.ID,
 		Hospital:             session.enrollment.Hospital,
 		ParameterCount:       opening.Manifest.CountParameters(),
+		Budget:               session.roster.budget,
 		MinNeighborHospitals: opening.Settings.GetMinNeighborHospitals(len(opening.Hospitals)),
 		MaskKey:              session.secrets.MaskKey,
 	}, nil

@@ -17,7 +17,7 @@ import (
 // The quota of each sender's pending payloads, and of each author's finalized payloads in one round.
 // An honest author makes about 60 payloads in a round, of which one may have the maximum size.
 const (
-	QuotaPayloadCount = 256
+	QuotaPayloadCount = 384
 	QuotaBodyBytes    = 3 * protocol.MaxPayloadBodyBytes
 )
 

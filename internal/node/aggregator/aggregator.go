@@ -2,6 +2,7 @@
 //
 // Three lines of work overlap and then meet: the sum of this validator's shards (shards.go, repair.go), the masked
 // sum decoded from all validators' shard sums (decode.go), and the sum of the masks (unmask.go, stripes.go).
+// An investigated round then needs the sketch of each hospital's sum too (sketches.go).
 package aggregator
 
 import (
@@ -55,6 +56,7 @@ type Aggregator struct {
 
 	ownSum   shardSummer
 	decoding sumCollector
+	sketches sketchCollector
 	// attemptedMessageCount is the number of recovery messages at the last attempt to recover the secrets.
 	attemptedMessageCount int
 	isRecovering          bool
@@ -86,6 +88,7 @@ func New(config Config) *Aggregator {
 		ownSum: shardSummer{
 			failureCounts: make([]int, validatorCount), maxDelays: make([]time.Duration, validatorCount),
 		},
+		sketches: newSketchCollector(newSketchCode(config.State.Layout)),
 		decoding: sumCollector{
 			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
 				return config.State.Layout.NewSumDecoder(secret)
@@ -107,6 +110,7 @@ func (aggregator *Aggregator) Update() {
 	if aggregator.State.Result == nil {
 		aggregator.updateShardSum()
 	}
+	aggregator.updateSketches()
 	if aggregator.closure == nil || aggregator.isPublishing {
 		return
 	}
@@ -182,7 +186,7 @@ func (aggregator *Aggregator) publish() {
 			endJob, unsyncedCount := aggregator.beginJob(), 2
 			vote := func() {
 				if unsyncedCount--; unsyncedCount == 0 {
-					aggregator.submit(protocol.PayloadResult, result)
+					aggregator.submitVote(result, aggregate)
 					endJob()
 				}
 			}

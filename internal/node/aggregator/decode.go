@@ -117,14 +117,7 @@ func (aggregator *Aggregator) updateDecoding() {
 	collector.isDecoding, collector.attemptedCount = true, checkedCount
 	getDecoder := collector.getDecoder
 	aggregator.runWork(func() func() {
-		var maskedSum []uint32
-		if indexes, isFound := getDecoder().FindConsistent(fingerprints); isFound {
-			consistent := make([][]uint32, len(sums))
-			for _, index := range indexes {
-				consistent[index] = sums[index]
-			}
-			maskedSum = layout.Decode(consistent)
-		}
+		maskedSum := decodeConsistent(layout, getDecoder(), sums, fingerprints)
 		return func() {
 			if collector.isDecoding, aggregator.maskedSum = false, maskedSum; maskedSum != nil {
 				aggregator.Statistics.DecodedAt = aggregator.Host.Now()
@@ -132,6 +125,21 @@ func (aggregator *Aggregator) updateDecoding() {
 			}
 		}
 	})
+}
+
+// decodeConsistent returns the vector of the codeword on which k+f of shards lie, or nil.
+func decodeConsistent(
+	layout dispersal.Layout, decoder *dispersal.SumDecoder, shards, fingerprints [][]uint32,
+) []uint32 {
+	indexes, isFound := decoder.FindConsistent(fingerprints)
+	if !isFound {
+		return nil
+	}
+	consistent := make([][]uint32, len(shards))
+	for _, index := range indexes {
+		consistent[index] = shards[index]
+	}
+	return layout.Decode(consistent)
 }
 
 func (aggregator *Aggregator) requestShardSums() {

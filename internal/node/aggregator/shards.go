@@ -107,6 +107,8 @@ func (aggregator *Aggregator) addShards() {
 	summer.missing = slices.DeleteFunc(summer.missing, func(missing *missingShard) bool {
 		if missing.shard != nil {
 			shards = append(shards, missing.shard)
+			batchShards := &aggregator.sketches.batchShards[missing.batch.Certificate.Manifest.Commitment.Hospital]
+			*batchShards = append(*batchShards, missing.shard)
 		}
 		return missing.shard != nil
 	})

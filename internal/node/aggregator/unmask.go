@@ -1,6 +1,8 @@
 package aggregator
 
 import (
+	"slices"
+
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/prg"
@@ -44,7 +46,7 @@ func (aggregator *Aggregator) updateUnmasking() {
 func (aggregator *Aggregator) deriveMasks(secrets []escrow.Scalar) {
 	closure := aggregator.closure
 	aggregator.runWork(func() func() {
-		terms, err := closure.Roster.Graph.ListUnmaskTerms(closure.IsCredited, secrets)
+		terms, err := closure.Roster.Graph.ListUnmaskTermsByMember(closure.IsCredited, secrets)
 		if err != nil {
 			// A quorum verified every mask public key, so more than f validators are Byzantine. No result is better
 			// than a wrong one.
@@ -52,11 +54,16 @@ func (aggregator *Aggregator) deriveMasks(secrets []escrow.Scalar) {
 				aggregator.Logger.Error("cannot unmask the round", "round", aggregator.State.Domain.Round, "error", err)
 			}
 		}
-		masks := prg.NewMaskSet(terms)
+		hospitalTerms := make([][]prg.Term, len(aggregator.State.Committee.Keys))
+		for position, member := range closure.Roster.Members {
+			hospitalTerms[member.Hospital] = append(hospitalTerms[member.Hospital], terms[position]...)
+		}
+		masks := prg.NewMaskSet(slices.Concat(terms...))
 		seed := closure.ComputeSeed(secrets)
 		return func() {
 			aggregator.masks = masks
 			aggregator.seed = seed
+			aggregator.sketches.unmaskTerms = hospitalTerms
 			aggregator.derivedAt = aggregator.Host.Now()
 		}
 	})

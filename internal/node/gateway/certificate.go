@@ -14,7 +14,7 @@ const (
 	refusalTimeout = 3 * time.Second
 	// A validator that spends its ledger quota gets no notice, share or vote ordered in that round. So the certificates
 	// of a phase stop at maxCertificateCount, and those for guests also at maxGuestBytes.
-	maxCertificateCount = mempool.QuotaPayloadCount * 3 / 8
+	maxCertificateCount = mempool.QuotaPayloadCount / 4
 	maxGuestBytes       = mempool.QuotaBodyBytes / 6
 )
 

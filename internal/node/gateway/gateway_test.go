@@ -172,9 +172,9 @@ func TestLargeBatchBudgetCannotSpendTheLedgerQuota(t *testing.T) {
 	})
 	// With validator 3 stopped, the round needs the notice and the vote of gateway 0.
 	cluster.Validators[3].Stop()
-	// The abort rule needs 8 survivors outside hospital 0.
-	workstations := slices.Concat(cluster.Workstations[:workstationCount+4],
-		cluster.Workstations[2*workstationCount:][:4])
+	// The abort rule needs 12 survivors outside hospital 0.
+	workstations := slices.Concat(cluster.Workstations[:workstationCount+6],
+		cluster.Workstations[2*workstationCount:][:6])
 	cluster.CheckIn(workstations...)
 	cluster.Mask(workstations...)
 	for _, workstation := range workstations {

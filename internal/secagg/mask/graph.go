@@ -58,8 +58,7 @@ func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members
 
 // ListNeighbors returns the positions of the neighbors of position in ascending order.
 func (graph *Graph) ListNeighbors(position int) []int {
-	ownIndex, _ := slices.BinarySearchFunc(graph.hospitals, graph.members[position].Hospital,
-		func(candidate hospital, id uint16) int { return cmp.Compare(candidate.id, id) })
+	ownIndex := graph.findHospital(position)
 	var neighbors []int
 	walker := edgeWalker{graph: graph}
 	for otherIndex := range graph.hospitals {
@@ -76,6 +75,32 @@ func (graph *Graph) ListNeighbors(position int) []int {
 	}
 	slices.Sort(neighbors)
 	return neighbors
+}
+
+// getPairDegree returns the number of neighbors that each member of a hospital has in one of smallerCount members.
+func (graph *Graph) getPairDegree(smallerCount int) int {
+	otherHospitalCount := len(graph.hospitals) - 1
+	return min((targetDegree+otherHospitalCount-1)/otherHospitalCount, smallerCount)
+}
+
+// ComputeDegreeBound returns an upper bound on the number of neighbors of each member of the hospital of position.
+func (graph *Graph) ComputeDegreeBound(position int) (bound int) {
+	ownIndex := graph.findHospital(position)
+	ownCount := len(graph.hospitals[ownIndex].positions)
+	for otherIndex, other := range graph.hospitals {
+		if otherIndex != ownIndex {
+			edgeCount := max(ownCount, len(other.positions)) * graph.getPairDegree(min(ownCount, len(other.positions)))
+			bound += (edgeCount + ownCount - 1) / ownCount
+		}
+	}
+	return bound
+}
+
+// findHospital returns the index in graph.hospitals of the hospital of position.
+func (graph *Graph) findHospital(position int) int {
+	index, _ := slices.BinarySearchFunc(graph.hospitals, graph.members[position].Hospital,
+		func(candidate hospital, id uint16) int { return cmp.Compare(candidate.id, id) })
+	return index
 }
 
 // FindIsolated returns the first credited member that has credited neighbors in fewer than minNeighborHospitals
@@ -140,8 +165,7 @@ func (walker *edgeWalker) visitPairEdges(lowerIndex, higherIndex int, visit func
 	walker.larger = walker.shufflePositions(walker.larger, larger.positions)
 	walker.smaller = walker.shufflePositions(walker.smaller, smaller.positions)
 
-	otherHospitalCount := len(graph.hospitals) - 1
-	pairDegree := min((targetDegree+otherHospitalCount-1)/otherHospitalCount, len(walker.smaller))
+	pairDegree := graph.getPairDegree(len(walker.smaller))
 	walker.smaller = append(walker.smaller, walker.smaller[:pairDegree]...) // Unrolls the cycle.
 	start, remainder := 0, 0
 	for _, position := range walker.larger {

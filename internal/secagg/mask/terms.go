@@ -39,6 +39,12 @@ func (graph *Graph) ListMaskTerms(position int, secrets escrow.Secrets) ([]prg.T
 // ListUnmaskTerms returns the terms to add to the sum of the credited masked updates to remove every mask.
 // secrets holds, by position, the published self-mask seed of a credited member and the mask key of any other.
 func (graph *Graph) ListUnmaskTerms(isCredited []bool, secrets []escrow.Scalar) ([]prg.Term, error) {
+	terms, err := graph.ListUnmaskTermsByMember(isCredited, secrets)
+	return slices.Concat(terms...), err
+}
+
+// ListUnmaskTermsByMember splits the result of ListUnmaskTerms by the position whose masked update each term is in.
+func (graph *Graph) ListUnmaskTermsByMember(isCredited []bool, secrets []escrow.Scalar) ([][]prg.Term, error) {
 	memberCount := len(graph.members)
 	if len(isCredited) != memberCount || len(secrets) != memberCount {
 		return nil, fmt.Errorf("len(isCredited)=%d and len(secrets)=%d, expected %d",
@@ -73,7 +79,7 @@ func (graph *Graph) ListUnmaskTerms(isCredited []bool, secrets []escrow.Scalar) 
 	}); err != nil {
 		return nil, err
 	}
-	return slices.Concat(terms...), nil
+	return terms, nil
 }
 
 // listDropoutNeighbors returns, for each credited position, its neighbors that are not credited.

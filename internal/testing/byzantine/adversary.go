@@ -162,7 +162,8 @@ func (faulty *faultyHost) Send(to identity.PublicKey, message wire.Message) {
 		faulty.sendPayloads(peer, message)
 	case wire.KindShardDelivery:
 		faulty.sendShardDelivery(peer, message)
-	case wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindArtifact:
+	case wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindArtifact,
+		wire.KindSketchShard:
 		faulty.serveData(peer, message)
 	default:
 		faulty.Host.Send(to, message)

@@ -80,7 +80,8 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 	if header.Type == auditlog.TypeRoundOpen {
 		history.openRound(parseEntry[auditlog.RoundOpen](entry))
 	}
-	if index != int64(len(history.entries)) || header.Round != uint64(len(history.rounds)) {
+	isInOrder := header.Round == uint64(len(history.rounds)) || auditlog.IsOfEarlierRound(header.Type)
+	if index != int64(len(history.entries)) || !isInOrder {
 		world.fail("validator %d appends %s at index %d, expected index %d and round %d",
 			source.index, entry, index, len(history.entries), len(history.rounds))
 	}
@@ -93,6 +94,10 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 		history.checkContribution(parseEntry[auditlog.Contribution](entry))
 	case auditlog.TypeRoundResult:
 		history.checkResult(parseEntry[auditlog.RoundResult](entry))
+	case auditlog.TypeClearance:
+		world.count("clearances")
+	case auditlog.TypeVerdict:
+		world.count("verdicts " + parseEntry[auditlog.Verdict](entry).Verdict)
 	case auditlog.TypeEpoch:
 		history.checkEpoch(parseEntry[auditlog.Epoch](entry))
 	case auditlog.TypeEquivocation:

@@ -46,6 +46,8 @@ type participation struct {
 	session          *submission.Session
 	checkIn          protocol.Request
 	update           *submission.Update
+	plaintext        []int32
+	obligation       *submission.Obligation
 	countersignature *protocol.Countersignature
 	// draftCount counts the commitments that a staggering workstation has received.
 	draftCount int
@@ -78,6 +80,7 @@ func (workstation *workstation) runRounds(actor *actor) {
 		}
 		opening, err := workstation.trust.VerifyOpening(response, round)
 		requireNoError(err, "verify an opening")
+		workstation.previous.startAnswering(actor.world, opening)
 		if opening.Domain.Round > round && workstation.isPinned() && workstation.previous.isLive() {
 			actor.fail("%s misses round %d", workstation.name, round)
 		}
@@ -154,6 +157,9 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	for index := range values {
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
 	}
+	current.plaintext = values
+	current.obligation, err = current.session.NewObligation()
+	requireNoError(err, "keep an obligation")
 	current.update, err = current.session.Mask(slices.Clone(values), nil)
 	requireNoError(err, "mask an update")
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{

@@ -70,6 +70,8 @@ type Server struct {
 	// OpenSession is called on the loop.
 	OpenSession    func(key identity.PublicKey, reserve protocol.MemoryReserver) Session
 	GetEgressBytes func() uint64
+	// GetRequestLimits, if not nil, replaces protocol.MemberRequestLimits. It is called on the connections' goroutines.
+	GetRequestLimits func(key identity.PublicKey) wire.Limits
 	// TimeoutFactor multiplies the interval between heartbeats, up to transport.MaxHeartbeatDelay.
 	TimeoutFactor host.TimeoutFactor
 	Timeouts      Timeouts
@@ -116,8 +118,9 @@ func (client *client) post(event func()) { client.server.Post(client.connection.
 // serveRequest reads one request and hands it to the loop. It does not wait for the response, so that the next read
 // notices at once if the connection drops.
 func (client *client) serveRequest(ctx context.Context) error {
-	limits := transport.FrameLimits{MaxHeaderBytes: client.getRequestLimits().MaxBytes, MaxBodyBytes: math.MaxInt32}
-	frame, err := client.connection.Reader.ReadFrame(limits)
+	frame, err := client.connection.Reader.ReadFrameWithin(func() transport.FrameLimits {
+		return transport.FrameLimits{MaxHeaderBytes: client.getRequestLimits().MaxBytes, MaxBodyBytes: math.MaxInt32}
+	})
 	if err != nil {
 		return err
 	}
@@ -155,6 +158,9 @@ func (client *client) serveRequest(ctx context.Context) error {
 func (client *client) getRequestLimits() wire.Limits {
 	if client.connection.IsOperator {
 		return protocol.OperatorRequestLimits
+	}
+	if client.server.GetRequestLimits != nil {
+		return client.server.GetRequestLimits(client.connection.Key)
 	}
 	return protocol.MemberRequestLimits
 }

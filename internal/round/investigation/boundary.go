@@ -1,0 +1,69 @@
+package investigation
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// ExpiryCount later investigations end one whose aggregate was within its budget. Lost disks would otherwise give
+	// every honest hospital three strikes in time. It exceeds MaxStrikeCount, so that constant silence reaches that.
+	ExpiryCount = 8
+	// MaxOverdueBytes bounds the part of a snapshot that lets workstations answer after their deadline.
+	MaxOverdueBytes = 16 << 20
+)
+
+// Finish ends the round, and returns the state of the next. canceledRounds lists the investigations that a quorum has
+// canceled.
+func (session *Session) Finish(canceledRounds []uint64) State {
+	next := session.state
+	next.Open = nil
+	for _, investigation := range session.state.Open {
+		outcome := session.findOutcome(investigation, canceledRounds)
+		if outcome == "" {
+			next.Open = append(next.Open, investigation)
+			continue
+		}
+		header := investigation.newHeader(auditlog.TypeInvestigationEnd)
+		session.appendEntry(auditlog.InvestigationEnd{Header: header, Outcome: outcome})
+	}
+	evictOldest(next.Open)
+	return next
+}
+
+// findOutcome returns the auditlog.InvestigationEnd.Outcome of investigation, or "" if it stays open.
+func (session *Session) findOutcome(investigation *Investigation, canceledRounds []uint64) string {
+	trigger := investigation.Trigger
+	isWithinBudget := trigger == auditlog.TriggerSampled || trigger == auditlog.TriggerAfterFailure
+	switch {
+	case !investigation.IsPending() && !investigation.hasStatus(StatusOverdue):
+		return auditlog.OutcomeCompleted
+	case slices.Contains(canceledRounds, investigation.Round):
+		return auditlog.OutcomeCanceled
+	case isWithinBudget && !investigation.IsPending() &&
+		session.state.StartedCount >= investigation.Ordinal+ExpiryCount:
+		return auditlog.OutcomeExpired
+	}
+	return ""
+}
+
+// evictOldest reduces the oldest overdue investigations to their strikes, so that the rest fit MaxOverdueBytes.
+func evictOldest(open []*Investigation) {
+	sizeBytes := 0
+	for _, investigation := range slices.Backward(open) {
+		if investigation.Scope == nil || investigation.IsPending() {
+			continue
+		}
+		sizeBytes += len(wire.Encode(investigation))
+		if sizeBytes <= MaxOverdueBytes {
+			continue
+		}
+		investigation.Scope = nil
+		for index := range investigation.Cases {
+			investigation.Cases[index].Items = nil
+			investigation.Cases[index].Remainder = nil
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package investigation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+)
+
+// MaxStrikeCount overdue investigations keep a hospital off rosters.
+const MaxStrikeCount = 3
+
+// CountNotice counts the notice of author for round. A quorum makes each pending hospital overdue.
+func (session *Session) CountNotice(author uint16, round uint64) {
+	investigation := session.FindAnswerable(round)
+	if investigation == nil || !investigation.IsPending() {
+		return
+	}
+	if session.noticeAuthors[round] == nil {
+		session.noticeAuthors[round] = map[uint16]bool{}
+	}
+	session.noticeAuthors[round][author] = true
+	if session.GetNoticeCount(round) < identity.GetQuorum(len(session.members.Hospitals)) {
+		return
+	}
+	session.exclusions = nil
+	for index := range investigation.Cases {
+		if hospital := &investigation.Cases[index]; hospital.Status == StatusPending {
+			session.markOverdue(investigation, hospital)
+		}
+	}
+}
+
+// GetNoticeCount returns the number of validators whose notice for round this session has counted.
+func (session *Session) GetNoticeCount(round uint64) int { return len(session.noticeAuthors[round]) }
+
+func (session *Session) markOverdue(investigation *Investigation, hospital *Case) {
+	hospital.Status = StatusOverdue
+	for index := range hospital.Items {
+		if item := &hospital.Items[index]; !item.IsComplete() {
+			item.OverdueKey = new(session.members.Workstations[item.Workstation].Key)
+		}
+	}
+	_, incompleteCount := hospital.CountMissing()
+	session.appendEntry(auditlog.Verdict{
+		Header:   investigation.newHeader(auditlog.TypeVerdict),
+		Hospital: hospital.Hospital, Verdict: auditlog.VerdictOverdue, Reason: auditlog.ReasonMissingAnswers,
+		MissingCount: incompleteCount, StrikeCount: session.CountStrikes(hospital.Hospital),
+	})
+}
+
+// CountStrikes returns the number of open investigations in which the hospital called name is overdue.
+func (session *Session) CountStrikes(name string) (count int) {
+	for _, investigation := range session.state.Open {
+		if hospital := investigation.FindCase(name); hospital != nil && hospital.Status == StatusOverdue {
+			count++
+		}
+	}
+	return count
+}
+
+// IsRosterBlocked reports that round must get no roster yet, because a round that was skipped at least two rounds
+// earlier lacks its verdicts. Without this, short rounds would be skipped without limit until the deadline.
+func (session *Session) IsRosterBlocked(round uint64) bool {
+	return slices.ContainsFunc(session.state.Open, func(investigation *Investigation) bool {
+		isSkipped := investigation.Trigger == auditlog.TriggerSkipped
+		return isSkipped && investigation.Round+2 <= round && investigation.IsPending()
+	})
+}
+
+// exclusions holds the reasons why hospitals, by name, and workstations, by ID, are kept off rosters.
+type exclusions struct {
+	hospitals    map[string]error
+	workstations map[uint32]error
+}
+
+// CheckEligibility returns the reason why investigations keep workstation off the next roster, or nil.
+func (session *Session) CheckEligibility(workstation uint32) error {
+	excluded := session.getExclusions()
+	hospital := session.members.Workstations[workstation].Hospital
+	return cmp.Or(excluded.hospitals[hospital], excluded.workstations[workstation])
+}
+
+// HasExclusions reports whether CheckEligibility fails for any workstation.
+func (session *Session) HasExclusions() bool {
+	excluded := session.getExclusions()
+	return len(excluded.hospitals)+len(excluded.workstations) > 0
+}
+
+func (session *Session) getExclusions() *exclusions {
+	if session.exclusions != nil {
+		return session.exclusions
+	}
+	excluded := &exclusions{hospitals: map[string]error{}, workstations: map[uint32]error{}}
+	overdueRounds := map[string][]uint64{}
+	for _, investigation := range session.state.Open {
+		for _, hospital := range investigation.Cases {
+			if hospital.Status == StatusOverdue {
+				overdueRounds[hospital.Hospital] = append(overdueRounds[hospital.Hospital], investigation.Round)
+				session.excludeWorkstations(excluded, investigation.Round, hospital.Items)
+			}
+		}
+	}
+	for name, rounds := range overdueRounds {
+		if len(rounds) >= MaxStrikeCount {
+			excluded.hospitals[name] = fmt.Errorf("hospital %q owes answers for rounds %v", name, rounds)
+		}
+	}
+	for _, name := range session.convicted {
+		excluded.hospitals[name] = fmt.Errorf("an investigation has found hospital %q guilty", name)
+	}
+	session.exclusions = excluded
+	return excluded
+}
+
+func (session *Session) excludeWorkstations(excluded *exclusions, round uint64, items []Item) {
+	for _, item := range items {
+		// A workstation that has lost its update returns when its hospital gives it a new key. The strike stays.
+		enrolled := &session.members.Workstations[item.Workstation]
+		if !item.IsComplete() && *item.OverdueKey == enrolled.Key {
+			excluded.workstations[item.Workstation] = fmt.Errorf(
+				"workstation %q owes an answer for round %d; if its update is lost, enroll it with a new key",
+				enrolled.Name, round)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package investigation
+
+import (
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// Session holds the investigations during one round.
+type Session struct {
+	state   State
+	members *membership.Membership
+	// appendEntry adds an entry to the log and returns its index.
+	appendEntry func(entry any) int64
+	// verifiers and noticeAuthors are by investigated round. Notices count only within one round of the ledger.
+	verifiers     map[uint64]*Verifier
+	noticeAuthors map[uint64]map[uint16]bool
+	convicted     []string
+	// exclusions is nil until it is needed, and after each change.
+	exclusions *exclusions
+}
+
+// NewSession starts a round from state and members, and modifies neither.
+func NewSession(state State, members *membership.Membership, appendEntry func(entry any) int64) *Session {
+	session := &Session{
+		state: state, members: members, appendEntry: appendEntry,
+		verifiers: map[uint64]*Verifier{}, noticeAuthors: map[uint64]map[uint16]bool{},
+	}
+	session.state.Open = nil
+	for _, investigation := range state.Open {
+		session.state.Open = append(session.state.Open, investigation.clone())
+		if investigation.Scope != nil {
+			session.verifiers[investigation.Round] = NewVerifier(investigation.Scope)
+		}
+	}
+	return session
+}
+
+// ListOpenRounds returns the round of each open investigation.
+func (state *State) ListOpenRounds() (rounds []uint64) {
+	for _, investigation := range state.Open {
+		rounds = append(rounds, investigation.Round)
+	}
+	return rounds
+}
+
+// ListAnswerableRounds returns protocol.Opening.InvestigatedRounds.
+func (state *State) ListAnswerableRounds() (rounds []uint64) {
+	for _, investigation := range state.Open {
+		if investigation.Scope != nil {
+			rounds = append(rounds, investigation.Round)
+		}
+	}
+	return rounds
+}
+
+// ListOpen returns the open investigations in order of round. The caller must not modify them.
+func (session *Session) ListOpen() []*Investigation { return session.state.Open }
+
+// FindAnswerable returns the investigation of round if it accepts answers, or nil. The caller must not modify it.
+func (session *Session) FindAnswerable(round uint64) *Investigation {
+	for _, investigation := range session.state.Open {
+		if investigation.Round == round && investigation.Scope != nil {
+			return investigation
+		}
+	}
+	return nil
+}
+
+// FindVerifier returns the verifier for the answers of round, or nil.
+func (session *Session) FindVerifier(round uint64) *Verifier { return session.verifiers[round] }
+
+// Demand is what the ledger needs next from one workstation in one investigation. The zero value is nothing.
+type Demand struct {
+	NeedsAnswer bool
+	// NeedsRefutation refers to the dispute with Neighbor, which has DisputeIndex in the answer entry.
+	NeedsRefutation bool
+	DisputeIndex    int
+	Neighbor        uint32
+}
+
+// GetDemand returns what the investigation of round needs from workstation.
+func (session *Session) GetDemand(round uint64, workstation uint32) Demand {
+	investigation, _, item := session.FindItem(round, workstation)
+	if item == nil {
+		return Demand{}
+	}
+	if index := investigation.FindOpenDispute(item); index >= 0 {
+		return Demand{NeedsRefutation: true, DisputeIndex: index, Neighbor: item.Disputes[index].Earlier.Neighbor}
+	}
+	return Demand{NeedsAnswer: !item.IsAnswered()}
+}
+
+// FindItem returns the answerable investigation of round, the case of the hospital of workstation, and its item.
+// Each is nil if it does not exist. The caller must not modify them.
+func (session *Session) FindItem(round uint64, workstation uint32) (*Investigation, *Case, *Item) {
+	investigation := session.FindAnswerable(round)
+	if investigation == nil || int(workstation) >= len(session.members.Workstations) {
+		return investigation, nil, nil
+	}
+	hospital := investigation.FindCase(session.members.Workstations[workstation].Hospital)
+	if hospital == nil {
+		return investigation, nil, nil
+	}
+	return investigation, hospital, hospital.FindItem(workstation)
+}
+
+func (investigation *Investigation) newHeader(entryType string) auditlog.Header {
+	return auditlog.Header{Type: entryType, Round: investigation.Round}
+}

@@ -1,0 +1,27 @@
+package simulation_test
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/testing/simulation"
+)
+
+func generateSampledSchedule(seed uint64, validatorCount int) *simulation.Schedule {
+	schedule := simulation.GenerateSchedule(seed, validatorCount)
+	schedule.Settings.InvestigationInterval = 1
+	schedule.RoundCount = max(schedule.RoundCount, 3)
+	return schedule
+}
+
+func TestInvestigationsUnderGeneratedFaultsConvictNobody(t *testing.T) {
+	t.Parallel()
+	counts := simulation.Sweep(generateSampledSchedule, 1, 6, []int{4, 7}, 2, func(result simulation.Result) {
+		if result.Err != nil {
+			t.Error(result.Err)
+		}
+	})
+	if counts["clearances"] == 0 || counts["verdicts guilty"] != 0 {
+		t.Errorf("%d hospitals are cleared and %d guilty, expected some and none",
+			counts["clearances"], counts["verdicts guilty"])
+	}
+}
