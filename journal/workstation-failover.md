@@ -1,5 +1,7 @@
 # Workstation failover
 
+[failover-state-machine.md](failover-state-machine.md) supersedes the rules for selecting a gateway.
+
 ## Problem
 
 Up to 19 of 60 validators can be dead, silent or lying, the workstation's own among them. Silence takes 3 s to detect,

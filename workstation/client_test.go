@@ -77,7 +77,8 @@ func TestReceiptVerifiesOfflineAcrossEpochs(t *testing.T) {
 			"epochs":       func(receipt *Receipt) { receipt.Epochs = receipt.Epochs[1:] },
 		} {
 			falsified := *second
-			if falsify(&falsified); VerifyReceipt(cluster.genesis, &falsified) == nil {
+			falsify(&falsified)
+			if VerifyReceipt(cluster.genesis, &falsified) == nil {
 				t.Errorf("a receipt with false %s verifies", name)
 			}
 		}

@@ -159,6 +159,6 @@ func runAtValidator[T any](
 	var single *attempt
 	client.pool.reportEvent(func(now time.Time) { single = driver.newAttempt(driver.state.StartAttempt(now, target)) })
 	value, err := runAttempt(ctx, single, run)
-	_, _ = single.reportEnd(ctx, err) // One validator's word is never final.
+	_, _ = single.reportEnd(ctx, err) // One validator's refusal is never final.
 	return value, err
 }

@@ -42,7 +42,7 @@ func TestOwnValidatorProvesAMissingCredit(t *testing.T) {
 	for roundOutcome, expected := range outcomes {
 		runFirewalled(t, roundOutcome, func(t *testing.T, cluster firewalledCluster) {
 			rounds := cluster.joinRound(1, cluster.newClient(0, Config{}), cluster.newClient(10, Config{}))
-			requireValue(rounds[1].Submit(cluster.ctx, cluster.Model)) // A colleague in the same hospital is credited.
+			requireValue(rounds[1].Submit(cluster.ctx, cluster.Model)) // It is in the same hospital, and is credited.
 			cluster.EndRound(roundOutcome)
 			cluster.EndEpoch()
 			if _, err := cluster.newClient(0, Config{}).GetReceipt(cluster.ctx, 1); GetOutcome(err) != expected {

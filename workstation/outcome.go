@@ -32,7 +32,7 @@ var ErrReceiptDenied = errors.New("the validators refuse the request for the rec
 	"be credited")
 
 // OutcomeError is a final negative answer. It rests on a local check, on an entry that a quorum has signed, or on
-// the refusals of more validators than can be Byzantine; one validator's word never causes it. Behind a firewall, the
+// the refusals of more validators than can be Byzantine; one validator's claim never causes it. Behind a firewall, the
 // cause of a certified failure may be the own validator's statement, and Reason then says so.
 type OutcomeError struct {
 	Outcome Outcome

@@ -92,8 +92,8 @@ func (client *Client) refreshValidators(ctx context.Context, own validator) erro
 		return err
 	}
 	defer opened.Close()
-	lone := &attempt{client: client, target: own, connection: opened}
-	response, err := lone.call(ctx, protocol.Request{Operation: protocol.GetOpening})
+	single := &attempt{client: client, target: own, connection: opened}
+	response, err := single.call(ctx, protocol.Request{Operation: protocol.GetOpening})
 	if err != nil {
 		return err
 	}

@@ -100,8 +100,7 @@ func (round *Round) proveEnd(ctx context.Context, attempt *attempt) error {
 
 // newUncreditedError returns the outcome of a workstation that the round of result has not credited.
 func newUncreditedError(result *Result) error {
-	switch {
-	case !result.IsAborted():
+	if !result.IsAborted() {
 		return newOutcomeError(OutcomeLate, result.Round, errors.New("the round has ended"))
 	}
 	return &OutcomeError{Outcome: OutcomeRoundAborted, Round: result.Round, Reason: result.AbortReason}

@@ -127,7 +127,8 @@ func (round *Round) SetModel(model []byte) error {
 	}
 	round.client.mutex.Lock()
 	defer round.client.mutex.Unlock()
-	round.client.model, round.client.modelDigest = model, round.opening.Model
+	round.client.model = model
+	round.client.modelDigest = round.opening.Model
 	return nil
 }
 

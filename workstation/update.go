@@ -47,7 +47,8 @@ func (update *Update) Submit(ctx context.Context) (*Receipt, error) {
 	if receipt := update.receipt.Load(); receipt != nil {
 		return receipt, nil
 	}
-	client, round := update.round.client, update.round.GetNumber()
+	client := update.round.client
+	round := update.round.GetNumber()
 	receipt, err := update.upload(func(options operation) (*Receipt, error) {
 		return runWithFailover(ctx, client, options, update.attemptUpload)
 	})
@@ -66,7 +67,7 @@ func (update *Update) Submit(ctx context.Context) (*Receipt, error) {
 	}
 }
 
-// SubmitTo makes one attempt through the validator of hospital. Its error is that validator's word and so never an
+// SubmitTo makes one attempt through the validator of hospital. Its error is that validator's claim and so never an
 // *OutcomeError; Submit and Client.GetReceipt give the outcome.
 func (update *Update) SubmitTo(ctx context.Context, hospital string) (*Receipt, error) {
 	client := update.round.client
@@ -117,9 +118,11 @@ func (update *Update) Release() { update.changeState(func() { update.isReleased 
 func (update *Update) changeState(change func()) {
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
-	if change(); update.isReleased && update.userCount == 0 && update.buffer != nil {
+	change()
+	if update.isReleased && update.userCount == 0 && update.buffer != nil {
 		bufferPool.Put(update.buffer)
-		update.buffer, update.masked = nil, nil
+		update.buffer = nil
+		update.masked = nil
 	}
 }
 
@@ -127,10 +130,11 @@ func (update *Update) changeState(change func()) {
 func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Receipt, error) {
 	round := update.round.GetNumber()
 	maxWait := submission.GetMaxReceiptWithin(&update.round.opening.Settings, attempt.isAtOwnGateway())
-	attempt.setStallTimeout(maxWait) // A guest may wait for its turn.
+	attempt.setStallTimeout(maxWait) // Another hospital's gateway may queue the upload.
 	response, err := update.beginUpload(ctx, attempt)
 	if err == nil && response.Proof == nil {
 		attempt.setStallTimeout(maxWait)
+		// The stated time counts from the last byte, and is capped so that a faulty gateway cannot hold the update.
 		receiptWithin := min(response.ReceiptWithin, maxWait)
 		body := observedBody{update.masked, func() { attempt.setStallTimeout(receiptWithin) }}
 		response, err = attempt.callWithBody(ctx, protocol.Request{Operation: protocol.FinishUpload, Round: round},

@@ -32,7 +32,7 @@ func TestSearchContinuesWhileAProofIsAwaited(t *testing.T) {
 	driver := newScriptedDriver(4)
 	operation := driver.machine.StartOperation(1, time.Hour)
 	refusal := protocol.Refusal{Code: protocol.RefusalLate}
-	operation.StartAttempt(startTime, driver.order[0]).FinishWithRefusal(startTime, refusal)
+	_ = operation.StartAttempt(startTime, driver.order[0]).FinishWithRefusal(startTime, refusal)
 	request := operation.StartAttempt(startTime, driver.order[0]).RequestProof(startTime, refusal)
 	probes := operation.Advance(startTime.Add(silenceTimeout)).Probes
 	if request != ProofAwaited || len(probes) == 0 {

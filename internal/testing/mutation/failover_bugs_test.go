@@ -3,7 +3,12 @@ package mutation
 // failoverBug removes one rule of package failover.
 type failoverBug struct{ name, original, replacement, detector string }
 
-// failoverBugs is keyed by the file in that package.
+const (
+	driverDirectory = "../../../workstation/"
+	probeDetector   = "../workstation.TestProbeRedialsAnIdleConnectionAndSkipsAValidatorThatIsNotReady"
+)
+
+// failoverBugs is keyed by the file's path from that package.
 var failoverBugs = map[string][]failoverBug{
 	"selection.go": {
 		{"healthy own gateway is probed", "index == 0 &&", "index < 0 &&", "client/failover.TestSelection"},
@@ -261,6 +266,31 @@ var failoverBugs = map[string][]failoverBug{
 		{
 			"requests for the median are rare", " / pollIntervalDivisor", "",
 			"../workstation.TestOverdueBatchStartsAFailover",
+		},
+	},
+	driverDirectory + "probe.go": {
+		{
+			"closed idle connection fails a probe", "if err == nil || errors.Is(err, errNotReady)",
+			"if true || errors.Is(err, errNotReady)", probeDetector,
+		},
+		{"validator that is not ready is used", "return errNotReady", "return nil", probeDetector},
+		{
+			"probe has no timeout", "max(failover.MinStallTimeout,", "max(time.Hour,",
+			"../workstation.TestUnansweredProbeIsRepeated",
+		},
+		{
+			"rejected key fails a probe", "errors.Is(err, transport.ErrKeyRejected)",
+			"errors.Is(nil, transport.ErrKeyRejected)", "../workstation.TestKeyThatAllHandshakesRejectIsRefused",
+		},
+	},
+	driverDirectory + "update.go": {
+		{
+			"countersignatures are unlimited", "count < maxCountersignCount", "count >= 0",
+			"../workstation.TestGatewayGetsALimitedNumberOfCountersignatures",
+		},
+		{
+			"stated time is not capped", "response.ReceiptWithin, maxWait", "response.ReceiptWithin, 10*maxWait",
+			"../workstation.TestMissedReceiptTimeAddsAnAttempt",
 		},
 	},
 }

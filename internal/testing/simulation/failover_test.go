@@ -61,3 +61,21 @@ func TestHospitalOfALyingGatewayIsCredited(t *testing.T) {
 		})
 	}
 }
+
+func TestGeneratedSchedulesWithClientTimeouts(t *testing.T) {
+	t.Parallel()
+	const seedCount, workerCount = 10, 2
+	generate := func(seed uint64, validatorCount int) *simulation.Schedule {
+		schedule := simulation.GenerateSchedule(seed, validatorCount)
+		schedule.UsesClientTimeouts = true
+		return schedule
+	}
+	counts := simulation.Sweep(generate, 1, seedCount, []int{4}, workerCount, func(result simulation.Result) {
+		if result.Err != nil {
+			t.Error(result.Err)
+		}
+	})
+	if counts["failover: remote uploads"] == 0 {
+		t.Errorf("no upload went to another hospital in %d schedules", seedCount)
+	}
+}
