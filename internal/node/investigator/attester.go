@@ -82,7 +82,7 @@ func (attester *Attester) verifyDelivery(next *delivery) {
 	attester.running = next
 	attester.Host.Go(func() func() {
 		var err error
-		digest := committee.GetDomain(next.Round).Hash("answer-delivery", next.AnswerDelivery)
+		digest := wire.HashBytes(wire.Encode([]any{committee.Epoch, next.AnswerDelivery}))
 		if digest != reply.delivery {
 			var summary *protocol.AnswerSummary
 			summary, err = verifier.VerifyDelivery(next.AnswerDelivery)

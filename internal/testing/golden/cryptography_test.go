@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/mask"
@@ -104,6 +105,12 @@ func addSeeds(vectors golden.Vectors) {
 	closure := round.Closure{Roster: &round.Roster{Bytes: []byte{7}}, IsCredited: []bool{true, false}}
 	closure.Roster.Domain = domain
 	vectors["hash/norm-test-seed"] = closure.ComputeSeed([]escrow.Scalar{{8}, {9}})
+	var isSampled []bool
+	for index := range byte(32) {
+		result := &protocol.Result{IsModelApplied: true, Seed: wire.Digest{index}}
+		isSampled = append(isSampled, investigation.Policy{Interval: 2}.FindTrigger(result) != "")
+	}
+	vectors["hash/investigation-sample"] = isSampled
 	topology := failover.Topology{Ledger: domain.Ledger}
 	for _, name := range "abcdefghij" {
 		topology.Validators = append(topology.Validators, failover.Gateway{Hospital: string(name)})

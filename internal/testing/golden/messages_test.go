@@ -97,6 +97,10 @@ var messageKinds = map[string]wire.Kind{
 	"Artifact":            wire.KindArtifact,
 	"Stripe":              wire.KindStripe,
 	"History":             wire.KindHistory,
+	"SketchShardRequest":  wire.KindSketchShardRequest,
+	"SketchShard":         wire.KindSketchShard,
+	"AnswerDelivery":      wire.KindAnswerDelivery,
+	"AnswerAttestation":   wire.KindAnswerAttestation,
 }
 
 func addMessages(t *testing.T, vectors golden.Vectors) {
@@ -136,6 +140,8 @@ func addPayloads(t *testing.T, vectors golden.Vectors) {
 	addPayload("Governance", protocol.PayloadGovernance, new(governance.Submission))
 	addPayload("IdleNotice", protocol.PayloadIdleNotice, new(protocol.Notice))
 	addPayload("FailureNotice", protocol.PayloadFailureNotice, new(protocol.Notice))
+	addPayload("Answers", protocol.PayloadAnswers, new(protocol.AnswerCertificate))
+	addPayload("AnswerNotice", protocol.PayloadAnswerNotice, new(protocol.AnswerNotice))
 	requireComplete(t, kinds, func(kind protocol.PayloadKind) bool {
 		err := round.ValidatePayload(&identity.Committee{}, &protocol.Payload{Kind: kind})
 		return !strings.Contains(fmt.Sprint(err), "is unknown")
