@@ -31,6 +31,7 @@ var (
 func addDigests(vectors golden.Vectors) {
 	references := *golden.NewSample[[]safety.Reference]()
 	vectors["hash/acknowledgement"] = protocol.ComputeAcknowledgementDigest(domain, firstDigest, protocol.Bitmap{7})
+	vectors["hash/answer-summary"] = golden.NewSample[protocol.AnswerSummary]().ComputeDigest(committee)
 	vectors["hash/batch-binding"] = protocol.ComputeBatchBinding(domain, firstDigest, []byte{7})
 	vectors["hash/block"] = golden.NewSample[safety.Header]().ComputeDigest(committee)
 	vectors["hash/block-contents"] = safety.NewBlock(committee, safety.Header{}, 1, references).Header.Contents
