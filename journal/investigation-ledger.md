@@ -21,6 +21,7 @@ A certificate is valid for a whole epoch, so the end of a round costs only a new
   lists the open investigations, so no validator keeps an index of ended ones, and an ordinary round needs no further request.
 - A verdict can follow a check-in of the same round. Exclusions therefore apply when the roster is sealed; applying them
   at the next opening would allow a fifth skipped round.
+- Rounds over their budget block the roster after next too. With 5 s rounds, 60 of them would precede the first verdict.
 - The snapshot keeps a commitment only until the other end has answered, and a cleared hospital keeps no items.
 - A request limit that follows the enrollment would allow 776 KB on each connection at 24,000 workstations. The limit rises
   only for a workstation in an open case, to the degree bound of its hospital.

@@ -15,7 +15,8 @@ import (
 )
 
 // The quota of each sender's pending payloads, and of each author's finalized payloads in one round.
-// An honest author makes about 60 payloads in a round, of which one may have the maximum size.
+// An honest author makes about 60 payloads in a round, of which one may have the maximum size. The count leaves room
+// for its notices, shares and vote after 192 certificates of its gateway, 96 of its relay and 64 governance actions.
 const (
 	QuotaPayloadCount = 384
 	QuotaBodyBytes    = 3 * protocol.MaxPayloadBodyBytes

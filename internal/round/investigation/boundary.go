@@ -35,15 +35,13 @@ func (session *Session) Finish(canceledRounds []uint64) State {
 
 // findOutcome returns the auditlog.InvestigationEnd.Outcome of investigation, or "" if it stays open.
 func (session *Session) findOutcome(investigation *Investigation, canceledRounds []uint64) string {
-	trigger := investigation.Trigger
-	isWithinBudget := trigger == auditlog.TriggerSampled || trigger == auditlog.TriggerAfterFailure
+	isOld := session.state.StartedCount >= investigation.Ordinal+ExpiryCount
 	switch {
 	case !investigation.IsPending() && !investigation.hasStatus(StatusOverdue):
 		return auditlog.OutcomeCompleted
 	case slices.Contains(canceledRounds, investigation.Round):
 		return auditlog.OutcomeCanceled
-	case isWithinBudget && !investigation.IsPending() &&
-		session.state.StartedCount >= investigation.Ordinal+ExpiryCount:
+	case investigation.isWithinBudget() && isOld && !investigation.IsPending():
 		return auditlog.OutcomeExpired
 	}
 	return ""

@@ -61,12 +61,11 @@ func (session *Session) CountStrikes(name string) (count int) {
 	return count
 }
 
-// IsRosterBlocked reports that round must get no roster yet, because a round that was skipped at least two rounds
-// earlier lacks its verdicts. Without this, short rounds would be skipped without limit until the deadline.
+// IsRosterBlocked reports that round must get no roster yet, because one that exceeded its budget at least two rounds
+// earlier lacks its verdicts. Without this, short rounds would be skipped or scaled without limit until the deadline.
 func (session *Session) IsRosterBlocked(round uint64) bool {
 	return slices.ContainsFunc(session.state.Open, func(investigation *Investigation) bool {
-		isSkipped := investigation.Trigger == auditlog.TriggerSkipped
-		return isSkipped && investigation.Round+2 <= round && investigation.IsPending()
+		return !investigation.isWithinBudget() && investigation.Round+2 <= round && investigation.IsPending()
 	})
 }
 

@@ -82,6 +82,18 @@ func TestSessionLeavesItsSnapshotUnchanged(t *testing.T) {
 	}
 }
 
+func TestOnlyRoundsOverTheirBudgetBlockARoster(t *testing.T) {
+	for trigger, expected := range map[string]bool{
+		auditlog.TriggerSampled: false, auditlog.TriggerSkipped: true, auditlog.TriggerOverBudget: true,
+	} {
+		ledger := newLedger(t)
+		ledger.endRound(trigger)
+		if second, third := ledger.IsRosterBlocked(2), ledger.IsRosterBlocked(3); second || third != expected {
+			t.Errorf("%s: rosters 2 and 3 are blocked: %t, %t; expected false, %t", trigger, second, third, expected)
+		}
+	}
+}
+
 func TestTriggers(t *testing.T) {
 	ledger := newLedger(t)
 	policy := ledger.GetPolicy(100)

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/answer"
@@ -155,6 +156,11 @@ func (investigation *Investigation) FindOpenDispute(item *Item) int {
 
 // IsPending reports that a hospital has neither a clearance nor a verdict.
 func (investigation *Investigation) IsPending() bool { return investigation.hasStatus(StatusPending) }
+
+// isWithinBudget reports that honest updates alone could have given the round's aggregate.
+func (investigation *Investigation) isWithinBudget() bool {
+	return investigation.Trigger == auditlog.TriggerSampled || investigation.Trigger == auditlog.TriggerAfterFailure
+}
 
 func (investigation *Investigation) hasStatus(status Status) bool {
 	return slices.ContainsFunc(investigation.Cases, func(hospital Case) bool { return hospital.Status == status })

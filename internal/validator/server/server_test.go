@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,6 +62,8 @@ type fixture struct {
 	// stream is the client's upgraded connection.
 	stream io.ReadWriter
 	next   http.RoundTripper
+	// neighborCount sets the request limits.
+	neighborCount atomic.Int32
 }
 
 func (fixture *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -103,6 +106,9 @@ func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
 		},
 		GetEgressBytes: func() uint64 { return testEgressBytes },
 		Timeouts:       GetDefaultTimeouts(),
+		GetRequestLimits: func(identity.PublicKey) wire.Limits {
+			return protocol.GetMemberRequestLimits(int(started.neighborCount.Load()))
+		},
 	}
 	if adjust != nil {
 		adjust(&server.Timeouts)
