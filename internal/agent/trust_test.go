@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -84,4 +85,18 @@ func TestAgentStopsWhenTheLedgerLosesItsReceipt(t *testing.T) {
 		}
 		requireNoError(t, errors.Join(os.Remove(witness.getTrustPath()), os.Remove(witness.getConflictPath())))
 	}
+}
+
+// The agent has confirmed no epoch yet, so it polls all validators before it uses one.
+func TestAgentThatStartsWithoutItsOwnValidatorIsCredited(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+	cluster.applyChange(governance.Change{Kind: governance.PauseTraining})
+	cluster.applyChange(governance.Change{Kind: governance.ResumeTraining})
+	cluster.firewalls[0].AllowedAddresses = cluster.addresses
+	cluster.stopValidators[0]()
+	for index := range hospitalCount {
+		cluster.startTrainingAgent(index)
+	}
+	cluster.waitForCredit(0)
 }
