@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// maxOtherGuestBytes bounds the updates that a gateway holds besides those of its own hospital and of one guest.
+	maxOtherGuestBytes = 128 << 20
 	// maxGuestUploadCount uploads of a guest hospital run at once. When 38 shared one wide-area link, congestion
 	// control starved some of them for longer than all the others took (journal/failover-throughput.md).
 	maxGuestUploadCount = 8
@@ -80,11 +82,20 @@ func (member *Member) isArriving(now time.Time) bool {
 // findGuestUploadRefusal returns why the gateway cannot take an update of the guest hospital now, or nil.
 func (gateway *Gateway) findGuestUploadRefusal(hospital int) *protocol.Response {
 	now := gateway.Host.Now()
+	heldBytes := 0
 	for _, member := range gateway.members {
+		if !gateway.isGuest(member.hospital) || member.hospital == hospital {
+			continue
+		}
 		// One hospital's updates fill a wide-area link for seconds, so a second one is faster at its next gateway.
-		if gateway.isGuest(member.hospital) && member.hospital != hospital && member.isArriving(now) {
+		if member.isArriving(now) {
 			return refuseAsUnavailable("the gateway's link is busy with the uploads of another hospital")
 		}
+		// A stalled upload leaves the link free, but holds a whole buffer.
+		heldBytes += field.ElementSize * gateway.Round.Layout.ParameterCount
+	}
+	if heldBytes >= maxOtherGuestBytes {
+		return refuseAsUnavailable("the gateway holds %d bytes of updates of other hospitals", heldBytes)
 	}
 	return nil
 }
