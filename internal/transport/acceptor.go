@@ -134,6 +134,7 @@ func (acceptor *Acceptor) SetPolicy(policy budget.Policy) {
 	acceptor.config.Mesh.maxShardBytes.Store(int64(policy.ShardBytes))
 	isNewRound := acceptor.accounts.SetPolicy(policy)
 	if isNewRound {
+		acceptor.config.Mesh.refundRound(policy.ShardBytes)
 		for _, state := range acceptor.keys {
 			acceptor.accounts.RenewAllowance(state.budget)
 		}

@@ -38,7 +38,11 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 				return
 			}
 		}
-		if link.sendingWork.WaitAndCharge(ctx, budget.RequestCost) != nil {
+		cost := budget.FetchCost
+		if isShard {
+			cost = budget.RequestCost
+		}
+		if link.sendingWork.WaitAndCharge(ctx, cost) != nil {
 			return
 		}
 		handled := newSignal()

@@ -14,6 +14,7 @@ var (
 	testMessageTypes = wire.MessageTypes{
 		wire.KindPeerStatus:      {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindShardSum:        {Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyShard},
+		wire.KindCheckInProbe:    {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindShardProbe:      {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindCheckInDelivery: {Decode: wire.DecodeAs[any], Limits: testLimits, ItemCost: time.Hour},
 		wire.KindArtifactRequest: {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindArtifact},
@@ -79,15 +80,21 @@ func TestMessagesBeyondTheirTypeNeverReachTheHandler(t *testing.T) {
 
 func TestLaneIsNotReadWhileItsPeerIsInDebt(t *testing.T) {
 	victim, flooder := startVictim(t)
-	// Each message costs a whole burst, which takes over a second to earn.
-	headers, startedAt := []string{"spends the burst", "overdraws", "waits"}, time.Now()
-	for _, header := range headers {
+	// Each message costs a whole burst, which takes 17 s to earn.
+	for _, header := range []string{"spends the burst", "overdraws"} {
 		flooder.Send(victim.key, wire.NewMessage(wire.KindCheckInDelivery, header))
 		victim.requireHeader(t, header)
 	}
-	if elapsed := time.Since(startedAt); elapsed < time.Second {
-		t.Errorf("the messages were delivered within %v, expected at least 1 s", elapsed)
+	flooder.Send(victim.key, wire.NewMessage(wire.KindCheckInProbe, "waits"))
+	victim.requireNoMessage(t)
+	// Each round refunds the price of an honest one.
+	for round := range uint64(100) {
+		victim.acceptor.SetPolicy(budget.Policy{Round: round})
 	}
+	if delay := victim.getPeer(flooder.key).budgets[wire.LanePayload].work.GetDelay(); delay > 0 {
+		t.Errorf("the debt takes %v to pay after 100 rounds, expected 0", delay)
+	}
+	victim.requireHeader(t, "waits")
 }
 
 func TestFetchRequestWaitsWhileEarlierAnswersAreUnread(t *testing.T) {

@@ -164,6 +164,22 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 	}
 }
 
+// refundRound gives each peer the price of an honest round, so that the budgets do not limit the rate of rounds.
+func (mesh *Mesh) refundRound(shardBytes int) {
+	// A usual round sends a peer the shards of two batches, two shard sums and a stripe.
+	const shardCount = 5
+	for _, peer := range *mesh.peers.Load() {
+		for lane, link := range peer.links {
+			amount := budget.RoundCost
+			if link.lane == wire.LaneBulk {
+				amount += budget.ComputeFrameCost(0, shardCount*shardBytes)
+			}
+			peer.budgets[lane].work.Refund(amount)
+			link.sendingWork.Refund(amount)
+		}
+	}
+}
+
 func (peer *peer) setShare(share budget.Share) {
 	for lane := range wire.LaneCount {
 		peer.budgets[lane].work.SetShare(share)

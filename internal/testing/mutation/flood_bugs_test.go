@@ -13,7 +13,7 @@ func init() {
 		detectors: []string{"transport.TestMessagesBeyondTheirTypeNeverReachTheHandler"},
 	}, bug{
 		name: "work is free", file: "transport/budget/work.go",
-		original: "min(int(cost), work.limiter.Burst())", replacement: "0",
+		original: "-cost", replacement: "0",
 		detectors: []string{
 			"transport.TestLaneIsNotReadWhileItsPeerIsInDebt",
 			"transport/budget.TestFloodingKeyDelaysNeitherColleaguesNorOtherHospitals",

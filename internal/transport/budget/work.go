@@ -6,9 +6,9 @@ package budget
 
 import (
 	"context"
+	"math"
+	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"tavora.example/fedledger/internal/identity"
 )
@@ -18,6 +18,10 @@ const (
 	MessageCost   = 20 * time.Microsecond
 	RequestCost   = 100 * time.Microsecond
 	HandshakeCost = time.Millisecond
+	// FetchCost is that of a peer's request that reads the store, where one lookup can load a block of megabytes.
+	FetchCost = 2 * time.Millisecond
+	// RoundCost is that of the small messages that an honest validator sends a peer on one lane in a round.
+	RoundCost = 5 * time.Millisecond
 	// ItemCost is that of decoding one CBOR item.
 	ItemCost = 100 * time.Nanosecond
 	// A body passes through TLS and at most one hash. A header is also encoded or decoded, and read from the store.
@@ -29,7 +33,7 @@ const (
 	// faultyCoreCount is the share of a core that f hospitals together get from each kind of Work.
 	faultyCoreCount = 0.25
 	// minShareCount keeps one hospital of a small consortium from getting far more than it can honestly use.
-	minShareCount = 4
+	minShareCount = 16
 )
 
 // ComputeFrameCost returns the price of receiving or producing a frame, without that of its items.
@@ -52,37 +56,51 @@ func ComputeShare(hospitalCount, maxBodyBytes int) Share {
 	}
 }
 
-func (share Share) getLimit() rate.Limit { return rate.Limit(share.coreCount * float64(time.Second)) }
-
 // Work is a token bucket of processor time that can be overdrawn, because most prices are known only afterwards.
 // It is safe for concurrent use.
 type Work struct {
-	// limiter counts nanoseconds.
-	limiter *rate.Limiter
 	// turn admits one waiter at a time, in order of arrival.
 	turn chan struct{}
+
+	mutex     sync.Mutex
+	share     Share
+	balance   time.Duration
+	updatedAt time.Time
 }
 
 // NewWork returns a full bucket.
 func NewWork(share Share) *Work {
-	return &Work{limiter: rate.NewLimiter(share.getLimit(), int(share.burst)), turn: make(chan struct{}, 1)}
+	return &Work{turn: make(chan struct{}, 1), share: share, balance: share.burst, updatedAt: time.Now()}
 }
 
 // SetShare changes the rate and the burst, and keeps any debt.
 func (work *Work) SetShare(share Share) {
-	work.limiter.SetLimit(share.getLimit())
-	work.limiter.SetBurst(int(share.burst))
+	work.mutex.Lock()
+	defer work.mutex.Unlock()
+	work.share = share
+}
+
+// addToBalance adds amount and what was earned since the last call, and returns the time until any debt is paid.
+func (work *Work) addToBalance(amount time.Duration) (delay time.Duration) {
+	work.mutex.Lock()
+	defer work.mutex.Unlock()
+	now := time.Now()
+	burst := work.share.burst
+	earned := time.Duration(float64(now.Sub(work.updatedAt)) * work.share.coreCount)
+	work.balance = min(work.balance+earned, burst)
+	work.balance = min(work.balance+max(amount, -burst), burst)
+	work.updatedAt = now
+	return time.Duration(math.Ceil(float64(max(0, -work.balance)) / work.share.coreCount))
 }
 
 // Charge takes cost, at most one burst, from the bucket.
-func (work *Work) Charge(cost time.Duration) {
-	work.limiter.ReserveN(time.Now(), min(int(cost), work.limiter.Burst()))
-}
+func (work *Work) Charge(cost time.Duration) { work.addToBalance(-cost) }
+
+// Refund puts amount into the bucket, up to its burst.
+func (work *Work) Refund(amount time.Duration) { work.addToBalance(amount) }
 
 // GetDelay returns the time until the bucket is out of debt.
-func (work *Work) GetDelay() time.Duration {
-	return time.Duration(max(0, -work.limiter.Tokens()) / float64(work.limiter.Limit()) * float64(time.Second))
-}
+func (work *Work) GetDelay() time.Duration { return work.addToBalance(0) }
 
 // WaitAndCharge charges cost once the bucket is out of debt.
 func (work *Work) WaitAndCharge(ctx context.Context, cost time.Duration) error {
