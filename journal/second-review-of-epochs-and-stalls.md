@@ -14,7 +14,7 @@ Each has a test that failed before its fix.
 | A version 1 snapshot needed only f+1 keys of an ended epoch, 20 of 60 | No checkpoint covers it | A quorum must also be connected, and is asked for later epochs. Tested on the rule, not on a cluster |
 | A workstation whose own validator was down accepted an opening of an ended epoch | It believed the first answer | It asks all validators first, and follows neither of two chains |
 | A true version 1 receipt failed with the founding file | Version 1 could attach epochs after that of the checkpoint, which now outdated it | Only the genesis file outdates a receipt |
-| Three quotas, given to one of 10 validators, delayed the roster to 6.09 s | Inventories held the 32 oldest payloads, so even one certificate waited behind all others | Awaited certificates are announced 256 at a time: 0.85 s, and 0.59 s for the single one |
+| Three quotas, given to one of 10 validators, delayed the roster to 6.09 s | Inventories held the 32 oldest payloads, so even one certificate waited behind all others | Awaited certificates are announced one quota (then 256) at a time: 0.85 s, and 0.59 s for the single one |
 | A partition aborted a round that it should only have paused | The deadline passed in the 5 s before the loss of the quorum showed | A timer expires only if no heartbeat of a quorum is overdue |
 | A partition cost a punctual batch its credit | The grace period ran on, so the notices were ready first | It pauses too |
 | `promisecheck` refused a rightly failed round, and had no rule against a wrongly failed one | It took `failed` for `aborted` | A promise of its own |

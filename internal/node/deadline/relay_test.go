@@ -56,7 +56,7 @@ func TestQuotasGivenToOneValidatorDelayItsNoticeByOneTimeoutEach(t *testing.T) {
 // encodeVariant returns a valid certificate whose digest depends on index. It uses the signers' keys for brevity;
 // in a larger committee, the subsets of the acknowledgements give a faulty validator as many variants.
 func encodeVariant(cluster *nodetest.Cluster, certificate *protocol.CheckInCertificate, index int) []byte {
-	certificate.Group.CheckIns[0].CiphertextRoot[0] = byte(index)
+	certificate.Group.CheckIns[0].CiphertextRoot = wire.HashBytes(wire.Encode(index))
 	subject := certificate.Group.ComputeDigest(cluster.Committee.GetDomain(1))
 	for position, original := range certificate.Acknowledgements {
 		signer := cluster.Validators[original.Attestation.Signer]
