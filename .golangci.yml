@@ -17,9 +17,9 @@ linters:
   exclusions:
     rules:
       # Go 1.27 deprecates conversions of simd/archsimd whose replacements Go 1.26 lacks.
-      - linters: [staticcheck]
+      - linters: [govet, staticcheck]
         path: (kernel|workload)_\w+\.go
-        text: SA1019
+        text: "SA1019|^inline: "
   settings:
     errcheck:
       exclude-functions:

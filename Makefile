@@ -12,9 +12,13 @@ GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 WITHOUT_SIMD := GOEXPERIMENT=nosimd
 # The packages whose files depend on the experiment.
 KERNEL_PACKAGES = $(sort $(dir $(shell grep -rl --include='*.go' '^//go:build.*goexperiment.simd' ./internal)))
+GO_TOOLCHAINS ?= go1.26.8 go1.27.3
+# The state machine with its dependencies, which include the kernels, and the packages that check its results.
+TOOLCHAIN_PACKAGES = $(shell go list -deps ./internal/round | grep "^$$(go list -m)/") \
+	./internal/testing/replay ./internal/testing/golden ./internal/testing/architecture ./audit
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: help build simulator demo test test-go test-mutations golden lint lint-go cross race fuzz install dist clean
+.PHONY: help build simulator demo test test-go test-mutations test-toolchains golden record-ledger lint lint-go cross race fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -41,6 +45,14 @@ test-mutations: ## Introduce known bugs one at a time, and require that the test
 
 golden: ## Rewrite the golden vectors after an intended change of a format
 	go test $$(find audit internal workstation -name golden.txt | sed 's|^|./|; s|/testdata/.*||') -run GoldenVectors -update-golden
+
+test-toolchains: ## Test the kernels and formats, and replay the stored ledger, with each supported Go version
+	@set -e; for toolchain in $(GO_TOOLCHAINS); do \
+		echo "$$toolchain"; GOTOOLCHAIN=$$toolchain go build ./...; GOTOOLCHAIN=$$toolchain go test $(TOOLCHAIN_PACKAGES); \
+	done
+
+record-ledger: ## Record the stored ledger again, after an intended change of the execution rules
+	go test ./internal/testing/replay -count 1 -run TestRecordLedger -record
 
 race: ## Run the Go tests under the race detector (needs a C compiler)
 	CGO_ENABLED=1 go test -race -timeout 20m ./...

@@ -36,4 +36,4 @@ Nothing mechanical keeps a library's error text out of a reason; the replay cove
 Go 1.27 renamed all loads and stores of `simd/archsimd`, and gave the old array names to the slice forms. A wrapper for each
 version would have had a dozen functions twice. Dereferencing a vector pointer works in both, which leaves one
 multiplication for each version. With Go 1.26 the kernels have the same counts of each vector instruction as before; Go 1.27
-drops 35 of their 637, all moves.
+drops 35 of their 637, all moves. The kernels were not timed again, because the machine was overloaded.
