@@ -49,6 +49,21 @@ func (buffer *tile) load(dtype safetensors.DType, data []byte, start, end int) [
 	return values
 }
 
+// loadDifferences is load for trained - global.
+func (buffer *tile) loadDifferences(dtype safetensors.DType, global, trained []byte, start, end int) []float64 {
+	if dtype == safetensors.F32 {
+		differences := buffer[:min(tileLength, end-start)]
+		subtractF32(differences, global[4*start:], trained[4*start:])
+		return differences
+	}
+	var globalBuffer tile
+	differences := buffer.load(dtype, trained, start, end)
+	for index, value := range globalBuffer.load(dtype, global, start, end) {
+		differences[index] -= value
+	}
+	return differences
+}
+
 func isFinite(value float64) bool {
 	return math.Abs(value) <= math.MaxFloat64
 }

@@ -108,3 +108,21 @@ func TestEncodedUpdateFitsItsBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestInterpolatedQuantilesAreAccurate(t *testing.T) {
+	table := getQuantileTable()
+	for cell := uint32(tailCellCount); cell < cellCount-tailCellCount; cell++ {
+		actual := float64(table[cell].start + table[cell].slope*cellWidth/2)
+		if expected := computeNormalQuantile(cell*cellWidth + cellWidth/2); math.Abs(actual-expected) > 1e-3 {
+			t.Fatalf("cell %d: quantile=%g, expected %g", cell, actual, expected)
+		}
+	}
+}
+
+func TestVariancesOfZeroCanGrow(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("bn.running_var", 0)))
+	next := applyTrained(manifest, global, buildFile(nil, newF32("bn.running_var", 1)))
+	if actual := readValues(next, "bn.running_var"); actual[0] < 1e-6 {
+		t.Errorf("variance=%g, expected at least 1e-6", actual[0])
+	}
+}

@@ -11,6 +11,14 @@ func widenF32(element *[4]byte) float64 {
 	return float64(math.Float32frombits(binary.LittleEndian.Uint32(element[:])))
 }
 
+func subtractF32(differences []float64, globalData, trainedData []byte) {
+	global := safetensors.SplitElements[[4]byte](globalData, len(differences))[:len(differences)]
+	trained := safetensors.SplitElements[[4]byte](trainedData, len(differences))[:len(differences)]
+	for index := range differences {
+		differences[index] = widenF32(&trained[index]) - widenF32(&global[index])
+	}
+}
+
 // tryApplyF32 processes the common dtype in one pass (journal/model-encoding.md). It fails if a result exceeds the
 // largest F32 value. The caller then repeats the chunk on the general path, whose other results are identical.
 func tryApplyF32(nextData, globalData []byte, sums []int32, unit float64) bool {

@@ -45,14 +45,13 @@ func (manifest *Manifest) ReportUpdate(
 }
 
 func (spec TensorSpec) reportDifferences(global, trained []byte) TensorReport {
-	var globalBuffer, trainedBuffer tile
+	var buffer tile
 	count := spec.CountElements()
 	report := TensorReport{Name: spec.Name, ElementCount: count}
 	lowest, highest := math.Inf(1), math.Inf(-1)
 	for start := 0; start < count; start += tileLength {
-		globalValues := globalBuffer.load(spec.DType, global, start, count)
-		for index, value := range trainedBuffer.load(spec.DType, trained, start, count) {
-			if difference := value - globalValues[index]; isFinite(difference) {
+		for _, difference := range buffer.loadDifferences(spec.DType, global, trained, start, count) {
+			if isFinite(difference) {
 				lowest, highest = min(lowest, difference), max(highest, difference)
 			} else {
 				report.NonFiniteCount++

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -77,14 +76,12 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 
 // forEachTile visits trained - global for the coordinates of chunk. Statistics are divided by their units.
 func (update *update) forEachTile(chunk chunk, visit func(start int, differences []float64)) {
-	var globalBuffer, trainedBuffer tile
+	var buffer tile
+	global, trained := update.global[chunk.tensorIndex], update.trained[chunk.tensorIndex]
 	dtype := update.manifest.Tensors[chunk.tensorIndex].DType
 	units := update.statisticUnits[chunk.tensorIndex]
 	for start := chunk.start; start < chunk.end; start += tileLength {
-		differences := trainedBuffer.load(dtype, update.trained[chunk.tensorIndex], start, chunk.end)
-		for index, value := range globalBuffer.load(dtype, update.global[chunk.tensorIndex], start, chunk.end) {
-			differences[index] -= value
-		}
+		differences := buffer.loadDifferences(dtype, global, trained, start, chunk.end)
 		if units != nil {
 			for index := range differences {
 				differences[index] /= units[start+index]
@@ -153,20 +150,10 @@ func (update *update) drawIntegers(destination []int32, clipping Clipping, rando
 		if update.statisticUnits[chunk.tensorIndex] != nil {
 			factor = scale * clipping.StatisticsFactor
 		}
-		source := rand.NewChaCha8(seeds[index])
+		source := newNoiseSource(seeds[index])
 		update.forEachTile(chunk, func(start int, differences []float64) {
-			roundWithNoise(destination[chunk.updateOffset+start:], differences, factor, deviation, source)
+			source.roundWithNoise(destination[chunk.updateOffset+start:], differences, factor, deviation)
 		})
 	})
 	return nil
-}
-
-// roundWithNoise rounds up with a probability equal to the fraction. The expected integer is thus the exact value, so
-// differences far below one unit still add up over the members of a roster.
-func roundWithNoise(destination []int32, differences []float64, factor, deviation float64, source *rand.ChaCha8) {
-	generator := rand.New(source)
-	for index, difference := range differences {
-		value := float64(difference*factor) + float64(generator.NormFloat64()*deviation)
-		destination[index] = int32((int64(value*0x1p32) + int64(source.Uint64()>>32)) >> 32)
-	}
 }

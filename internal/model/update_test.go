@@ -148,7 +148,7 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	encoding.NoiseRatio = 0.5
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "23a4526133e7edfcba8d9c4e9a680afb08d678ce17a9254e56eda3a927c25fd9"
+	const expected = "0394273b4eefa8bd8461fd87bacc5620417796227b455a0ea5c3f78731e16864"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}
