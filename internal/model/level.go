@@ -5,8 +5,10 @@ import "math"
 const (
 	// InitialNormLimit applies to a new, replaced or migrated model until enough hospitals have reported their norms.
 	InitialNormLimit = 1
-	// MinNormLimit and MaxNormLimit are the range of a norm limit.
-	MinNormLimit, MaxNormLimit = 0x1p-40, 0x1p40
+	// MinNormLimit is the smallest norm limit.
+	MinNormLimit = 0x1p-40
+	// MaxNormLimit is the largest norm limit.
+	MaxNormLimit = 0x1p40
 	// unitLevel is the level of the norm 1.
 	unitLevel = 41
 	// MaxNormLevel is the level of MaxNormLimit.

@@ -72,15 +72,6 @@ func findMeanName(name string) (meanName string, isVariance bool) {
 	return "", false
 }
 
-func isMeanName(name string) bool {
-	for _, suffixes := range statisticSuffixes {
-		if strings.HasSuffix(name, suffixes.mean) {
-			return true
-		}
-	}
-	return false
-}
-
 // hasBatchNormShapes reports whether the tensors from meanIndex have the form of PyTorch's running_mean, running_var
 // and num_batches_tracked in a positional model, whose names are only numbered.
 func (manifest *Manifest) hasBatchNormShapes(meanIndex int) bool {

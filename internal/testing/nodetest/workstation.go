@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -18,6 +19,8 @@ type Workstation struct {
 	ID   uint32
 	Key  *identity.PrivateKey
 	Home *Validator
+	// NormLevel is sent with each upload, to any gateway.
+	NormLevel model.NormLevel
 
 	Trust      *submission.Trust
 	Opening    *submission.Opening
@@ -133,6 +136,7 @@ func (workstation *Workstation) send(
 	session *node.Session, request protocol.Request, reply func(*node.Session, *protocol.Response),
 ) {
 	request.Round = workstation.GetRound()
+	request.NormLevel = workstation.NormLevel
 	session.HandleRequest(&request, func(response *protocol.Response) {
 		workstation.cluster.RunAfter(jobDuration, func() { reply(session, response) })
 	})
