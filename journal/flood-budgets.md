@@ -1,0 +1,62 @@
+# Budgets against floods by members
+
+## Problem
+
+A model review crashed a validator with two workstation keys, whose pending requests each held 216,000 decoded tensors in
+an unused field. It also turned a 6 s round into 57 s with 16 MiB frames of CBOR nulls, decoded on the event loop. All
+limits counted encoded bytes or messages of one connection. None counted decoded size, caused work, or a hospital's sum.
+
+The simulator missed both, because an event takes no time in it and it has no transport. The promise check's faulty
+validators lie, but send no more than honest ones. The simulator now delivers costly messages and applies each kind's
+limits, which checks logic only. Time and memory are checked by `scenarios/floods.json`, on real processes.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Bound on decoding | Count the CBOR items before decoding, with a limit for each operation and kind | The library's limit is for each array, so nested arrays multiply it |
+| Request types | One array of arguments for each operation on the wire, and one Go struct in memory | One Go type each accepts the same bytes, and changes over 100 call sites |
+| Cost of work | Prices from sizes and counts | Measured time grows when the validator lacks CPU, and would then throttle an honest leader. It only orders the event loop's queue, which never idles |
+| Excess | Delay | A ban needs proof, and an honest validator that catches up looks like a flooder |
+| Clients | An allowance for each key and round, then the hospital's bucket | A rate for each key lets 800 keys add up. A bucket for the hospital alone lets one key starve its colleagues |
+| Large answers | Read only on request; the oldest is closed when memory is short | If they wait for a shared pool, f stalled answers block the honest one |
+| Surcharge while in debt | None | It would beat our flooder, but not one that stays just under the rate |
+
+## Measurements
+
+`floods`: 7 hospitals of 40 workstations, 5 million parameters, 2 flooders whose workstations take no part in the rounds.
+Four rounds without the flood, then four with it. One machine with 32 cores, shared with unrelated builds and tests, so
+every ratio is noisy. Memory is the largest peak of any validator, flooders included. No run lost a credit.
+
+| Version | Load average | Mean `round_s` without | With | Ratio | Peak MB |
+|---|---|---|---|---|---|
+| Request types only | 53 to 52 | 2.17 | 52.57 | 24.3 | 3,172 (an honest one: 2,485 MiB) |
+| First budgets: 1/(4f) core, three free models for each key | 52 to 96 | 4.23 | 9.60 | 2.27 | 1,471 |
+| 1/16 core at most, one free model, one store miss for each request | 83 to 87 | 2.91 | 5.15 | 1.77 | 1,468 |
+| The same | 52 to 38 | 1.35 | 3.14 | 2.33 | 1,470 |
+| 1/64 core at most with a refund for each round, fetches at 2 ms | 109 to 87 | 3.84 | 3.41 | 0.89 | 1,456 |
+| The same | 78 to 102 | 6.40 | 4.77 | 0.74 | 1,457 |
+| The same | 130 to 77 | 2.23 | 2.35 | 1.05 | 1,397 |
+
+The second row's flooder wrote each request separately, and took more of the machine itself. The changes within a row
+were not measured one by one. Ratios below 1 are noise. The least loaded run had the worst ratio of its version, so the
+last version still needs a quiet machine.
+
+Without a flood, the busiest validator used 2.1 to 2.6 CPU seconds a round before the budgets, and 2.1 to 2.8 after.
+
+## Wrong guesses
+
+- A lookup in the store was priced at 3 µs. Next to a 4 MiB payload it loads that whole block: block and payload
+  requests allocated 1.6 GB in 9 s. Hence the flat 2 ms, and the stop at the first miss.
+- 1 KiB seemed enough for a request without arrays. A fingerprint for 148 validators is larger. A test now builds the
+  largest honest messages.
+- The gateway's rule of one guest hospital at a time seemed to bound upload buffers. Stalled uploads did not count.
+
+## Misses
+
+- 13 hospitals of 20 workstations, 2 million parameters, 4 flooders, load 102 to 130: `round_s` went from 1.87 to 7.86,
+  a ratio of 4.2, with no lost credit and 786 MB. All processes together used 63 to 133 CPU seconds a round instead of
+  17, on an overloaded machine. Separate machines would show how much of that is the victims' own cost.
+- If the flooders' own workstations take part, the others wait for them while their throttled gateways fail them over:
+  3.04 to 16.46 s, measured before the last version. Only the flooders' workstations lost credit.
+- A flooder can have its ledger quota of valid junk ordered in every round. A quota for each payload kind would end that.
