@@ -25,6 +25,8 @@ type validationQueue struct {
 	jobCount int
 	// isLeaderCurrent is true while this validator leads and has queued all deferred signatures.
 	isLeaderCurrent bool
+	// warnedAt is the time of the last warning of an invalid payload.
+	warnedAt time.Time
 }
 
 // validationTask is the work on one payload. Outside the event loop, only the digest of entry may be read.
@@ -201,6 +203,12 @@ func (session *session) rejectPayload(entry *mempool.Entry, verdict error) {
 		session.validation.addEntry(entry)
 		return
 	}
-	session.logger.Warn("invalid payload",
+	// One warning a minute keeps a flood of forged payloads from filling the disk with log lines.
+	writeLog := session.logger.Debug
+	if now := session.host.Now(); now.Sub(session.validation.warnedAt) >= time.Minute {
+		session.validation.warnedAt = now
+		writeLog = session.logger.Warn
+	}
+	writeLog("invalid payload",
 		"sender", sender, "author", payload.Author, "kind", payload.Kind, "error", verdict)
 }
