@@ -27,7 +27,7 @@ type Settings struct {
 	MaxSampleCount int `json:"max_sample_count"`
 	// MaxBatchSize is the most updates that a gateway sums into one batch.
 	MaxBatchSize int `json:"max_batch_size"`
-	// OwnBatchBudget and GuestBatchBudget bound the batches of one gateway in a round, and so disk and repair.
+	// OwnBatchBudget and GuestBatchBudget bound the batches of one gateway in a round, and so disk and memory.
 	OwnBatchBudget   int `json:"own_batch_budget"`
 	GuestBatchBudget int `json:"guest_batch_budget"`
 	// RetainedRounds is the number of rounds whose aggregate and model a validator keeps.
@@ -62,7 +62,7 @@ func GetDefaultSettings() Settings {
 		MinSurvivorFraction: 0.25,
 		MaxSampleCount:      100_000,
 		MaxBatchSize:        MaxBatchSize,
-		OwnBatchBudget:      6,
+		OwnBatchBudget:      12,
 		GuestBatchBudget:    4,
 		RetainedRounds:      16,
 	}

@@ -176,6 +176,9 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 	case wire.KindShardResponse:
 		return decodeAndApply(message, func(response *protocol.ShardReference) {
 			roles.aggregator.HandleShardResponse(from, response, message.Body)
+			if roles.gateway != nil {
+				roles.gateway.HandleShardResponse(from, response, message.Body)
+			}
 		})
 	case wire.KindShardSumRequest:
 		return decodeAndHandle(message, func(reference *protocol.ShardSumReference) error {

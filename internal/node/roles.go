@@ -106,6 +106,7 @@ func (node *Node) updateRoles() {
 	if roles == nil {
 		return
 	}
+	roles.custodian.Update()
 	if roles.gateway != nil {
 		canStart := node.updateIdleRound()
 		if state.Roster != nil {

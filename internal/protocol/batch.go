@@ -23,11 +23,16 @@ type BatchMember struct {
 type BatchCommitment struct {
 	Gateway  uint16
 	Hospital uint16
-	// Root is that of dispersal.CommitShards over the sum of the members' masked updates.
+	// Parent is the digest of the previous batch of Gateway for Hospital in this round, or zero.
+	Parent wire.Digest `cbor:",omitzero"`
+	// Root is that of dispersal.CommitShards over the cumulative sum: the parent's plus the members' masked updates.
 	Root wire.Digest
 	// Members are in increasing order of workstation ID.
 	Members []BatchMember
 }
+
+// HasParent is false for the first batch of a chain.
+func (commitment *BatchCommitment) HasParent() bool { return commitment.Parent != wire.Digest{} }
 
 // ComputeChallenge returns the seed of the batch's fingerprint vectors.
 func (commitment *BatchCommitment) ComputeChallenge(domain wire.Domain) wire.Digest {
@@ -45,9 +50,13 @@ type Countersignature struct {
 
 // GetFingerprint returns the elements of Fingerprint.
 func (countersignature *Countersignature) GetFingerprint() []uint32 {
-	elements := make([]uint32, len(countersignature.Fingerprint)/4)
+	return decodeFingerprint(countersignature.Fingerprint)
+}
+
+func decodeFingerprint(encoded []byte) []uint32 {
+	elements := make([]uint32, len(encoded)/4)
 	for index := range elements {
-		elements[index] = binary.LittleEndian.Uint32(countersignature.Fingerprint[4*index:])
+		elements[index] = binary.LittleEndian.Uint32(encoded[4*index:])
 	}
 	return elements
 }
@@ -68,6 +77,8 @@ func ComputeContributionDigest(
 type BatchManifest struct {
 	Commitment        BatchCommitment
 	Countersignatures []Countersignature
+	// CumulativeFingerprint is the little-endian fingerprint of the cumulative sum. It is empty without a parent.
+	CumulativeFingerprint []byte `cbor:",omitempty"`
 }
 
 // ComputeDigest returns the subject of the batch's acknowledgements. It covers the fingerprints.
@@ -82,6 +93,14 @@ func (manifest *BatchManifest) SumFingerprints() []uint32 {
 		field.AddVector(sum, countersignature.GetFingerprint())
 	}
 	return sum
+}
+
+// GetCumulativeFingerprint returns the fingerprint that the batch's shards must match.
+func (manifest *BatchManifest) GetCumulativeFingerprint() []uint32 {
+	if manifest.Commitment.HasParent() {
+		return decodeFingerprint(manifest.CumulativeFingerprint)
+	}
+	return manifest.SumFingerprints()
 }
 
 // ShardDelivery is the header of wire.KindShardDelivery, whose body is the receiver's shard.
@@ -106,7 +125,7 @@ type ShardReference struct {
 }
 
 // ShardSumReference is the header of wire.KindShardSumRequest and of wire.KindShardSum, whose body is the sum of
-// the sender's shards of the round's first BatchCount finalized batches. A request is for all of them.
+// the sender's shards of the heads after the round's first BatchCount batches. A request is for the last sum.
 type ShardSumReference struct {
 	Round      uint64
 	BatchCount int `cbor:",omitempty"`

@@ -58,8 +58,13 @@ func (fixture *fixture) closeUploads(isCredited func(position int) bool) string 
 		}
 		members := []protocol.BatchMember{{Workstation: member.Workstation}}
 		manifest := protocol.BatchManifest{
-			Commitment:        protocol.BatchCommitment{Hospital: member.Hospital, Members: members},
+			Commitment: protocol.BatchCommitment{
+				Gateway: member.Hospital, Hospital: member.Hospital, Members: members,
+			},
 			Countersignatures: make([]protocol.Countersignature, 1),
+		}
+		if head := fixture.GetHead(int(member.Hospital), int(member.Hospital)); head != nil {
+			manifest.Commitment.Parent = head.Digest
 		}
 		fixture.execute(newPayload(0, protocol.PayloadBatch, protocol.BatchCertificate{Manifest: manifest}))
 	}

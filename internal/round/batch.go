@@ -17,22 +17,32 @@ type Batch struct {
 	Certificate *protocol.BatchCertificate
 }
 
-// creditBatch credits every member of a batch, or none if one is already credited: a shard holds only their sum.
+// GetCommitment returns the commitment of the batch.
+func (batch *Batch) GetCommitment() *protocol.BatchCommitment {
+	return &batch.Certificate.Manifest.Commitment
+}
+
+// IsSignedBy reports whether the certificate has the acknowledgement of validator.
+func (batch *Batch) IsSignedBy(validator int) bool {
+	return slices.ContainsFunc(batch.Certificate.Acknowledgements, func(acknowledgement protocol.Acknowledgement) bool {
+		return int(acknowledgement.Attestation.Signer) == validator
+	})
+}
+
+// creditBatch credits every member of a batch or none, because a shard holds only their sum.
 func (state *State) creditBatch(certificate *protocol.BatchCertificate) {
-	manifest := &certificate.Manifest
-	digest, members := manifest.ComputeDigest(state.Domain), manifest.Commitment.Members
-	if state.verdicts[digest] != VerdictPending {
-		return
-	}
-	if slices.ContainsFunc(members, func(member protocol.BatchMember) bool {
+	state.decideBatch(&Batch{Digest: certificate.Manifest.ComputeDigest(state.Domain), Certificate: certificate})
+}
+
+func (state *State) hasCreditedMember(commitment *protocol.BatchCommitment) bool {
+	return slices.ContainsFunc(commitment.Members, func(member protocol.BatchMember) bool {
 		_, isCredited := state.FindCredit(member.Workstation)
 		return isCredited
-	}) {
-		state.verdicts[digest] = VerdictRejected
-		return
-	}
-	state.verdicts[digest] = VerdictAccepted
-	state.Batches = append(state.Batches, &Batch{Digest: digest, Certificate: certificate})
+	})
+}
+
+func (state *State) creditMembers(manifest *protocol.BatchManifest) {
+	members := manifest.Commitment.Members
 	state.completedCounts[manifest.Commitment.Hospital] += len(members)
 	challenge := manifest.Commitment.ComputeChallenge(state.Domain)
 	for position, member := range members {
@@ -58,6 +68,14 @@ func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.Bat
 	if len(members) == 0 || len(members) > limit || len(manifest.Countersignatures) != len(members) {
 		return fmt.Errorf("batch has %d members and %d countersignatures, expected 1 to %d of each",
 			len(members), len(manifest.Countersignatures), limit)
+	}
+	fingerprintBytes := 0
+	if manifest.Commitment.HasParent() {
+		fingerprintBytes = field.ElementSize * context.Layout.GetFingerprintLength()
+	}
+	if len(manifest.CumulativeFingerprint) != fingerprintBytes {
+		return fmt.Errorf("CumulativeFingerprint has %d bytes, expected %d",
+			len(manifest.CumulativeFingerprint), fingerprintBytes)
 	}
 	for index, member := range members {
 		position, isFound := roster.FindPosition(member.Workstation)
@@ -95,8 +113,8 @@ func (context *Context) FindInvalidCountersignatures(roster *Roster, manifest *p
 	return append(malformed, identity.FindInvalidClaims(claims)...)
 }
 
-// CheckShard requires shard to be the one that manifest commits to at index, and to encode the sum of its members'
-// updates. manifest has no invalid countersignature.
+// CheckShard requires shard to be the one that manifest commits to at index, and to match its cumulative
+// fingerprint. manifest has no invalid countersignature. A child that is not finalized also needs CheckShardIncrement.
 func (context *Context) CheckShard(manifest *protocol.BatchManifest, index int, body, proof []byte) error {
 	if expected := 4 * context.Layout.GetShardLength(); len(body) != expected {
 		return fmt.Errorf("shard has %d bytes, expected %d", len(body), expected)
@@ -106,8 +124,23 @@ func (context *Context) CheckShard(manifest *protocol.BatchManifest, index int, 
 		return err
 	}
 	if !context.Layout.MatchesFingerprint(manifest.Commitment.ComputeChallenge(context.Domain), index, shard,
-		manifest.SumFingerprints()) {
-		return fmt.Errorf("shard %d does not match the members' fingerprints", index)
+		manifest.GetCumulativeFingerprint()) {
+		return fmt.Errorf("shard %d does not match the batch's fingerprint", index)
+	}
+	return nil
+}
+
+// CheckShardIncrement requires shard to exceed parentShard by the shard of the sum of the members' updates. Both shards
+// are at index, and have passed CheckShard.
+func (context *Context) CheckShardIncrement(
+	manifest *protocol.BatchManifest, index int, shard, parentShard []uint32,
+) error {
+	increment := slices.Clone(shard)
+	field.SubtractVector(increment, parentShard)
+	challenge := manifest.Commitment.ComputeChallenge(context.Domain)
+	isMatch := context.Layout.MatchesFingerprint(challenge, index, increment, manifest.SumFingerprints())
+	if !isMatch {
+		return fmt.Errorf("shard %d minus that of its parent does not match the members' fingerprints", index)
 	}
 	return nil
 }

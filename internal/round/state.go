@@ -49,6 +49,8 @@ type State struct {
 	Roster *Roster
 	// Batches lists the accepted batches in ledger order.
 	Batches []*Batch
+	// Heads lists the last batch of each chain. The masked sum of the round is their sum.
+	Heads []*Batch
 	// RecoveryMessages holds each validator's ordered shares by index, or nil.
 	RecoveryMessages [][]byte
 	// Result and its log index are set once the round has ended.
@@ -62,6 +64,8 @@ type State struct {
 	// creditIndexes holds the log index of each credited workstation's entry.
 	creditIndexes       map[uint32]int64
 	creditedSampleCount uint64
+	// earlyBatches holds the batches that were ordered before their parent, by its digest.
+	earlyBatches map[wire.Digest][]*Batch
 	// completedCounts counts, by hospital, the workstations that have finished the current phase.
 	completedCounts []int
 	verdicts        map[wire.Digest]Verdict
@@ -116,6 +120,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		RecoveryMessages: make([][]byte, len(members.Hospitals)),
 		Governance:       governance.NewSession(snapshot.Domain.Round, snapshot.Governance, members),
 		creditIndexes:    map[uint32]int64{},
+		earlyBatches:     map[wire.Digest][]*Batch{},
 		verdicts:         map[wire.Digest]Verdict{},
 		resultVotes:      map[uint16]protocol.Result{},
 		normLevels:       map[uint16]model.NormLevel{},

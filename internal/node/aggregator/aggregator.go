@@ -1,6 +1,6 @@
 // Package aggregator derives a round's aggregate and next model from its finalized batches and recovery messages.
 //
-// Three lines of work overlap and then meet: the sum of this validator's shards (shards.go, repair.go), the masked
+// Three lines of work overlap and then meet: the sum of this validator's shards (shards.go), the masked
 // sum decoded from all validators' shard sums (decode.go), and the sum of the masks (unmask.go, stripes.go).
 // An investigated round then needs the sketch of each hospital's sum too (sketches.go).
 package aggregator
@@ -82,12 +82,9 @@ func New(config Config) *Aggregator {
 	validatorCount := len(config.State.Committee.Keys)
 	var secret wire.Digest
 	config.Host.ReadRandom(secret[:])
-	return &Aggregator{
-		Config:  config,
-		stripes: newStripes(config.State.Layout.ParameterCount, validatorCount),
-		ownSum: shardSummer{
-			failureCounts: make([]int, validatorCount), maxDelays: make([]time.Duration, validatorCount),
-		},
+	aggregator := &Aggregator{
+		Config:   config,
+		stripes:  newStripes(config.State.Layout.ParameterCount, validatorCount),
 		sketches: newSketchCollector(newSketchCode(config.State.Layout)),
 		decoding: sumCollector{
 			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
@@ -97,6 +94,8 @@ func New(config Config) *Aggregator {
 			sentAt:   make([]time.Time, validatorCount),
 		},
 	}
+	aggregator.ownSum.fetcher = aggregator.newFetcher()
+	return aggregator
 }
 
 // Update starts whatever the ledger's state and the finished work now allow.

@@ -66,27 +66,84 @@ func TestFaultyValidatorsThatServeShardsSlowlyLoseTheirTurn(t *testing.T) {
 	}
 }
 
-func TestSlowestSourcesAreAskedLast(t *testing.T) {
-	// 4 repairs run at once. The faulty validators answer just within the timeout, so they never count as failed.
-	const faultyCount, batchCount, repairCount = 4, 6, 4
-	cluster, requestCount := startSubmitPhase(t, 3*faultyCount+1, batchCount), 0
+func TestSlowSourcesDelayNoRepair(t *testing.T) {
+	// The faulty validators answer just within the timeout, so none of their requests counts as lost.
+	const faultyCount, batchCount, answerDelay = 4, 6, 900 * time.Millisecond
+	cluster := startSubmitPhase(t, 3*faultyCount+1, batchCount)
+	var responseTimes []time.Time
+	slowCount := 0
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		if envelope.Message.Kind == wire.KindShardResponse && envelope.To == 0 && envelope.From <= faultyCount {
-			envelope.Delay, requestCount = 900*time.Millisecond, requestCount+1
+		if envelope.Message.Kind != wire.KindShardResponse || envelope.To != 0 {
+			return
+		}
+		if envelope.From <= faultyCount {
+			envelope.Delay = answerDelay
+			slowCount++
+		} else {
+			responseTimes = append(responseTimes, cluster.GetTime())
 		}
 	}
 	withholdFromValidatorZero(cluster, cluster.Workstations[batchCount:2*batchCount])
-	if cluster.RunFor(nodetest.PhaseTimeout / 2); requestCount == 0 || requestCount > faultyCount*repairCount {
-		t.Fatalf("the faulty validators got %d requests, expected 1 to %d", requestCount, faultyCount*repairCount)
+	cluster.RunFor(nodetest.PhaseTimeout / 2)
+	if minCount := batchCount * (faultyCount + 1); slowCount != faultyCount || len(responseTimes) < minCount {
+		t.Fatalf("faulty validators served %d shards and honest ones %d, expected %d and at least %d",
+			slowCount, len(responseTimes), faultyCount, minCount)
+	}
+	if elapsed := responseTimes[len(responseTimes)-1].Sub(responseTimes[0]); elapsed >= answerDelay {
+		t.Errorf("the repairs took %v, expected less than one slow answer of %v", elapsed, answerDelay)
 	}
 }
 
-// withholdFromValidatorZero has gateway 1 of 13 validators certify a batch of each of workstations.
+func TestSourceOfAnInvalidShardIsNotAskedAgain(t *testing.T) {
+	const faultyIndex, batchCount = 12, 6
+	cluster := startSubmitPhase(t, 13, batchCount)
+	invalidCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardResponse && envelope.From == faultyIndex {
+			envelope.Message.Body = make([]byte, len(envelope.Message.Body))
+			invalidCount++
+		}
+	}
+	withholdFromValidatorZero(cluster, cluster.Workstations[batchCount:2*batchCount])
+	cluster.RunFor(nodetest.PhaseTimeout / 2)
+	if invalidCount != 1 {
+		t.Errorf("the faulty validator served %d shards, expected 1", invalidCount)
+	}
+}
+
+func TestOnlyTheHeadOfAChainIsRepairedEvenIfAnswersAreLost(t *testing.T) {
+	const batchCount = 6
+	cluster := startSubmitPhase(t, 4, batchCount)
+	own := cluster.Workstations[3*batchCount:]
+	var head *nodetest.Batch
+	for _, workstation := range own {
+		head = cluster.MakeBatch(3, nil, workstation)
+		ownAcknowledgement := cluster.Validators[3].Acknowledge(1, head.Subject, nil)
+		cluster.Certify(1, head, append(cluster.Deliver(head, 1, 2), ownAcknowledgement)...)
+	}
+	// The round now needs the shard sum of validator 0.
+	cluster.Validators[3].Stop()
+	responseCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardResponse {
+			responseCount++
+			envelope.IsDropped = responseCount == 1
+		}
+	}
+	cluster.Upload(cluster.Workstations[:3*batchCount]...)
+	cluster.RequirePublished(cluster.Workstations...)
+	if expected := cluster.Committee.GetThreshold() + 1; responseCount != expected {
+		t.Errorf("%d shards were served, expected %d", responseCount, expected)
+	}
+}
+
+// withholdFromValidatorZero certifies each of workstations at another gateway of 13, so that each batch is a head.
 func withholdFromValidatorZero(cluster *nodetest.Cluster, workstations []*nodetest.Workstation) {
-	for _, workstation := range workstations {
-		batch := cluster.MakeBatch(1, nil, workstation)
-		acknowledgements := cluster.Deliver(batch, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
-		cluster.Certify(1, batch, append(acknowledgements, cluster.Validators[1].Acknowledge(1, batch.Subject, nil))...)
+	for index, workstation := range workstations {
+		batch := cluster.MakeBatch(1+index, nil, workstation)
+		acknowledgements := cluster.Deliver(batch, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
+		own := cluster.Validators[1+index].Acknowledge(1, batch.Subject, nil)
+		cluster.Certify(1, batch, append(acknowledgements, own)...)
 	}
 }
 

@@ -3,7 +3,6 @@ package aggregator
 import (
 	"slices"
 
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )
 
@@ -16,13 +15,7 @@ func (aggregator *Aggregator) HasEvidenceOfLoss() bool {
 	if !aggregator.isRecovering && aggregator.attemptedMessageCount >= aggregator.State.Committee.GetQuorum() {
 		return true
 	}
-	return slices.ContainsFunc(aggregator.State.Batches, func(batch *round.Batch) bool {
-		return hasAcknowledged(batch, aggregator.Self) && !aggregator.Custodian.IsHeld(batch.Digest)
-	})
-}
-
-func hasAcknowledged(batch *round.Batch, validator int) bool {
-	return slices.ContainsFunc(batch.Certificate.Acknowledgements, func(acknowledgement protocol.Acknowledgement) bool {
-		return int(acknowledgement.Attestation.Signer) == validator
+	return slices.ContainsFunc(aggregator.State.Heads, func(batch *round.Batch) bool {
+		return batch.IsSignedBy(aggregator.Self) && !aggregator.Custodian.IsHeld(batch.Digest)
 	})
 }

@@ -4,126 +4,166 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/node/repair"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
 
-// maxRepairCount bounds the repairs in progress, each of which holds k shards.
-const maxRepairCount = 4
-
-// shardSummer adds up this validator's shards of the finalized batches.
+// shardSummer adds up this validator's shards of the heads of all chains.
 type shardSummer struct {
-	sum []uint32
-	// missing lists the batches that are not yet in sum, of the first seenCount of the round.
-	missing   []*missingShard
+	fetcher *repair.Fetcher
+	// heads holds the heads after the first seenCount batches of the round.
+	heads     []*headShard
 	seenCount int
-	// lastBatchAt is when the last of them was finalized. sentBatchCount of them were in the last sum that was
-	// broadcast.
-	lastBatchAt    time.Time
+	// lastBatchAt is when the last of those batches was finalized.
+	lastBatchAt time.Time
+	// sentBatchCount batches were finalized at the last broadcast of a sum.
 	sentBatchCount int
-	// isAdding is set while a worker owns sum.
-	isAdding, isComplete bool
-	// failureCounts counts, by validator, the requests for a shard that it failed. Repairs ask those last.
-	failureCounts []int
-	// maxDelays holds each validator's slowest answer, so that a faulty validator can answer just within the timeout
-	// only once.
-	maxDelays []time.Duration
-	// repairProgressAt is when the last valid shard arrived. No request times out while the link is in use.
-	repairProgressAt time.Time
+	isAdding       bool
+	// sum is the last one that was broadcast. isComplete is set once it is that of the closed round.
+	sum        []uint32
+	isComplete bool
 }
 
-type missingShard struct {
-	batch        *round.Batch
-	finalizedAt  time.Time
-	isRebuilding bool
-	repair       *repair
+type headShard struct {
+	batch       *round.Batch
+	finalizedAt time.Time
+	// isRepairing is never cleared, so that a gateway cannot restart a repair with an invalid delivery.
+	isRepairing bool
 	// shard is set once it is stored or repaired.
 	shard []uint32
 }
 
+func (aggregator *Aggregator) newFetcher() *repair.Fetcher {
+	return repair.NewFetcher(repair.Config{
+		Host:          aggregator.Host,
+		Round:         aggregator.State.Context,
+		TimeoutFactor: aggregator.TimeoutFactor,
+		RunWork:       aggregator.runWork,
+		UseShards:     aggregator.rebuildShard,
+	})
+}
+
 func (aggregator *Aggregator) updateShardSum() {
-	summer, batches := &aggregator.ownSum, aggregator.State.Batches
-	for ; summer.seenCount < len(batches); summer.seenCount++ {
-		summer.lastBatchAt = aggregator.Host.Now()
-		summer.missing = append(summer.missing, &missingShard{
-			batch: batches[summer.seenCount], finalizedAt: aggregator.Host.Now(),
-		})
-	}
-	repairCount := 0
-	for _, missing := range summer.missing {
-		if missing.shard != nil || missing.isRebuilding {
-			continue
+	summer := &aggregator.ownSum
+	aggregator.updateHeads()
+	var repairs []*round.Batch
+	for _, head := range summer.heads {
+		if head.shard == nil {
+			head.shard = aggregator.Custodian.FindShard(head.batch.Digest)
 		}
-		missing.shard = aggregator.Custodian.FindShard(missing.batch.Digest)
-		if missing.shard == nil && repairCount < maxRepairCount &&
-			(missing.repair != nil || aggregator.needsRepair(missing)) {
-			repairCount++
-			aggregator.updateRepair(missing)
+		if head.shard == nil && (head.isRepairing || aggregator.needsRepair(head)) {
+			head.isRepairing = true
+			repairs = append(repairs, head.batch)
 		}
 	}
-	aggregator.addShards()
-	if aggregator.closure != nil && len(summer.missing) == 0 && !summer.isAdding && !summer.isComplete {
+	summer.fetcher.Update(repairs)
+	switch {
+	case aggregator.closure == nil:
+	case summer.sentBatchCount == summer.seenCount:
 		summer.isComplete = true
-		if summer.sentBatchCount != len(batches) {
-			aggregator.broadcastShardSum(summer.sum)
-		}
+	default:
+		aggregator.addAndBroadcastShards()
+	}
+}
+
+func (aggregator *Aggregator) updateHeads() {
+	summer := &aggregator.ownSum
+	for _, batch := range aggregator.State.Batches[summer.seenCount:] {
+		parent := batch.GetCommitment().Parent
+		summer.seenCount++
+		summer.lastBatchAt = aggregator.Host.Now()
+		summer.heads = slices.DeleteFunc(summer.heads, func(head *headShard) bool {
+			return head.batch.Digest == parent
+		})
+		summer.heads = append(summer.heads, &headShard{batch: batch, finalizedAt: summer.lastBatchAt})
 	}
 }
 
 // SendEarlySum uses the idle links shortly before deadline to exchange the shard sums, once in a round, if uploads
 // appear to be over. A sum of masked updates reveals nothing. If another batch follows, the close sends the sum again.
 func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
-	summer, state, now := &aggregator.ownSum, aggregator.State, aggregator.Host.Now()
-	if summer.sentBatchCount > 0 || summer.sum == nil || len(summer.missing) > 0 || summer.isAdding ||
-		summer.seenCount < len(state.Batches) ||
-		now.Sub(summer.lastBatchAt) < aggregator.TimeoutFactor.Scale(minRetryDelay) ||
-		deadline.Sub(now) > aggregator.computeRetryDelay(len(state.Committee.Keys)) {
+	state := aggregator.State
+	now := aggregator.Host.Now()
+	isIdle := now.Sub(aggregator.ownSum.lastBatchAt) >= aggregator.TimeoutFactor.Scale(minRetryDelay)
+	isDeadlineNear := deadline.Sub(now) <= aggregator.computeRetryDelay(len(state.Committee.Keys))
+	if aggregator.ownSum.sentBatchCount == 0 && isIdle && isDeadlineNear &&
+		!aggregator.Peers.IsAnyBusy(state.Committee, state.Domain.Round, state.Phase) {
+		aggregator.addAndBroadcastShards()
+	}
+}
+
+// addAndBroadcastShards does nothing while a shard is missing or a worker is adding them.
+func (aggregator *Aggregator) addAndBroadcastShards() {
+	summer := &aggregator.ownSum
+	var shards [][]uint32
+	for _, head := range summer.heads {
+		if head.shard == nil {
+			return
+		}
+		shards = append(shards, head.shard)
+	}
+	if summer.isAdding || len(shards) == 0 {
 		return
 	}
-	if !aggregator.Peers.IsAnyBusy(state.Committee, state.Domain.Round, state.Phase) {
-		aggregator.broadcastShardSum(slices.Clone(summer.sum))
+	summer.isAdding = true
+	batchCount := summer.seenCount
+	aggregator.runWork(func() func() {
+		sum := make([]uint32, len(shards[0]))
+		field.SumVectors(sum, shards)
+		return func() {
+			summer.isAdding = false
+			// A batch that was finalized meanwhile has made the sum obsolete.
+			if batchCount == len(aggregator.State.Batches) {
+				summer.sum = sum
+				aggregator.broadcastShardSum(sum)
+			}
+		}
+	})
+}
+
+// listShardsByHospital returns the shards of each hospital's heads, once ownSum.isComplete. Earlier batches are left
+// out: the sketch of the difference of two batches could be that of a single update.
+func (aggregator *Aggregator) listShardsByHospital() [][][]uint32 {
+	shards := make([][][]uint32, len(aggregator.State.Committee.Keys))
+	for _, head := range aggregator.ownSum.heads {
+		hospital := head.batch.GetCommitment().Hospital
+		shards[hospital] = append(shards[hospital], head.shard)
 	}
+	return shards
 }
 
 // needsRepair reports whether the gateway has had its time to deliver the shard. A repair costs k times the bytes.
-func (aggregator *Aggregator) needsRepair(missing *missingShard) bool {
-	if aggregator.Custodian.IsHeld(missing.batch.Digest) {
+func (aggregator *Aggregator) needsRepair(head *headShard) bool {
+	if aggregator.Custodian.IsHeld(head.batch.Digest) {
 		return false
 	}
-	delay := aggregator.computeRetryDelay(len(aggregator.State.Committee.Keys))
-	if gateway := missing.batch.Certificate.Manifest.Commitment.Gateway; aggregator.closure != nil ||
-		!aggregator.Peers.IsConnected(aggregator.State.Committee.Keys[gateway]) {
-		delay = aggregator.TimeoutFactor.Scale(minRetryDelay)
+	committee := aggregator.State.Committee
+	shardCount := len(committee.Keys)
+	switch {
+	case !aggregator.Peers.IsConnected(committee.Keys[head.batch.GetCommitment().Gateway]):
+		shardCount = 0
+	case aggregator.closure != nil:
+		// The round now waits for this shard, so the gateway gets only the time for the recipients beyond its quorum.
+		shardCount -= committee.GetQuorum()
 	}
-	return aggregator.Host.Now().Sub(missing.finalizedAt) >= delay
+	return aggregator.Host.Now().Sub(head.finalizedAt) >= aggregator.computeRetryDelay(shardCount)
 }
 
-func (aggregator *Aggregator) addShards() {
-	summer := &aggregator.ownSum
-	if summer.isAdding {
-		return
-	}
-	var shards [][]uint32
-	summer.missing = slices.DeleteFunc(summer.missing, func(missing *missingShard) bool {
-		if missing.shard != nil {
-			shards = append(shards, missing.shard)
-			batchShards := &aggregator.sketches.batchShards[missing.batch.Certificate.Manifest.Commitment.Hospital]
-			*batchShards = append(*batchShards, missing.shard)
+// HandleShardResponse passes the shard of validator from to the repair that has asked for it.
+func (aggregator *Aggregator) HandleShardResponse(from int, response *protocol.ShardReference, body []byte) {
+	aggregator.ownSum.fetcher.HandleResponse(from, response, body)
+}
+
+// rebuildShard does not compare its result with the root: a Byzantine gateway may have committed to garbage there.
+func (aggregator *Aggregator) rebuildShard(batch *round.Batch, shards [][]uint32) (completion func()) {
+	shard := aggregator.State.Layout.RepairShard(shards, aggregator.Self)
+	return func() {
+		for _, head := range aggregator.ownSum.heads {
+			if head.batch == batch {
+				head.shard = shard
+			}
 		}
-		return missing.shard != nil
-	})
-	if len(shards) == 0 {
-		return
 	}
-	if summer.sum == nil {
-		summer.sum = make([]uint32, aggregator.State.Layout.GetShardLength())
-	}
-	summer.isAdding = true
-	sum := summer.sum
-	aggregator.runWork(func() func() {
-		for _, shard := range shards {
-			field.AddVector(sum, shard)
-		}
-		return func() { summer.isAdding = false }
-	})
 }

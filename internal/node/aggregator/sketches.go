@@ -16,16 +16,16 @@ import (
 // sketchCollector derives the hospitals' sketches for the result vote of an investigated round.
 type sketchCollector struct {
 	code sketchCode
-	// batchShards and unmaskTerms are by hospital. The terms never include a mask between two credited members.
-	batchShards [][][]uint32
+	// unmaskTerms is by hospital. The terms never include a mask between two credited members.
 	unmaskTerms [][]prg.Term
-	// vote is the result that waits for the sketches. aggregate and batchShards are nil once a worker has them.
+	// vote is the result that waits for the sketches. aggregate is nil once a worker has it.
 	vote      *protocol.Result
 	aggregate []int32
 	// ownShard, and then corrections, are set as workers finish. corrections holds the sketch of each hospital's
 	// unmaskTerms, followed by that of the aggregate.
-	ownShard    []uint32
-	corrections []sketch.Sketch
+	ownShard       []uint32
+	corrections    []sketch.Sketch
+	isShardStarted bool
 
 	// received and sentAt are by validator.
 	received    [][]uint32
@@ -40,7 +40,7 @@ type sketchCollector struct {
 func newSketchCollector(code sketchCode) sketchCollector {
 	count := code.update.ShardCount
 	return sketchCollector{
-		code: code, batchShards: make([][][]uint32, count),
+		code:     code,
 		received: make([][]uint32, count), sentAt: make([]time.Time, count),
 	}
 }
@@ -64,7 +64,7 @@ func (aggregator *Aggregator) updateSketches() {
 	if collector.aggregate != nil {
 		aggregator.computeCorrections()
 	}
-	if aggregator.ownSum.isComplete && collector.batchShards != nil {
+	if aggregator.ownSum.isComplete && !collector.isShardStarted {
 		aggregator.computeSketchShard()
 	}
 	switch {
@@ -103,10 +103,10 @@ func sketchTermsAndAggregate(matrix sketch.Matrix, unmaskTerms [][]prg.Term, agg
 func (aggregator *Aggregator) computeSketchShard() {
 	collector := &aggregator.sketches
 	matrix := sketch.NewMatrix(collector.vote.Seed)
-	batchShards := collector.batchShards
-	collector.batchShards = nil
+	headShards := aggregator.listShardsByHospital()
+	collector.isShardStarted = true
 	aggregator.runWork(func() func() {
-		shard := collector.code.computeShard(matrix, batchShards)
+		shard := collector.code.computeShard(matrix, headShards)
 		return func() {
 			collector.ownShard = shard
 			for offset := range collector.sentAt {

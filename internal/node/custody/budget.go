@@ -3,7 +3,6 @@ package custody
 import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -43,24 +42,24 @@ type Usage struct {
 	deliveryCount, rejectedCount int
 }
 
-// Add counts one delivery with the ledger's verdict on it.
-func (usage *Usage) Add(verdict round.Verdict) {
+// Add counts one delivery. isRejected states that the ledger has rejected it, or can no longer accept it.
+func (usage *Usage) Add(isRejected bool) {
 	usage.deliveryCount++
-	if verdict == round.VerdictRejected {
+	if isRejected {
 		usage.rejectedCount++
 	}
 }
 
-// CountFreeSlots returns how much of the budget is left. A finalized rejection returns its slot.
+// CountFreeSlots returns how much of the budget is left. A rejection returns its slot.
 func (usage *Usage) CountFreeSlots() int {
 	return usage.Budget - usage.deliveryCount + min(usage.rejectedCount, maxReturnsPerSlot*usage.Budget)
 }
 
 func (custodian *Custodian) computeUsage(account Account) Usage {
 	usage := Usage{Budget: account.GetBudget(&custodian.State.Membership.Settings)}
-	for subject, held := range custodian.holdings {
+	for _, held := range custodian.holdings {
 		if held.account == account {
-			usage.Add(custodian.State.GetVerdict(subject))
+			usage.Add(held.isUnacceptable)
 		}
 	}
 	return usage

@@ -36,6 +36,9 @@ type Config struct {
 type Custodian struct {
 	Config
 	holdings map[wire.Digest]*holding
+	// liveBatches lists the holdings whose shard is in memory, in order of arrival, as of updatedHeight.
+	liveBatches   []*holding
+	updatedHeight uint64
 	// invalidCounts counts the deliveries that failed verification. An honest gateway makes none.
 	invalidCounts map[Account]int
 	// unsynced holds the verified records that wait for the segment in progress, if isSyncing.
@@ -46,15 +49,27 @@ type Custodian struct {
 
 // holding is one delivery. stored is nil until it is verified and synced.
 type holding struct {
+	subject wire.Digest
 	account Account
 	stored  *record
+
+	// The other fields describe a batch. unverified is set while its shard waits for that of its parent.
+	commitment *protocol.BatchCommitment
+	unverified *record
+	// isUnacceptable is set once the ledger cannot accept the batch, and isReleased once its shard is freed.
+	isUnacceptable, isReleased bool
 }
 
 // New returns the custodian of config.State, with what an earlier process stored for that round.
 func New(config Config) *Custodian {
 	custodian := &Custodian{Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[Account]int{}}
 	for _, stored := range loadRecords(config.Store, config.State.Domain.Round) {
-		custodian.holdings[stored.Subject] = &holding{account: stored.Account, stored: stored}
+		held := &holding{subject: stored.Subject, account: stored.Account, stored: stored}
+		custodian.holdings[stored.Subject] = held
+		if stored.Manifest != nil {
+			held.commitment = &stored.Manifest.Commitment
+			custodian.liveBatches = append(custodian.liveBatches, held)
+		}
 	}
 	return custodian
 }
@@ -67,11 +82,11 @@ func (custodian *Custodian) IsHeld(subject wire.Digest) bool {
 	return custodian.holdings[subject] != nil
 }
 
-// accept runs verify outside the event loop, syncs what it returns, and only then acknowledges.
-func (custodian *Custodian) accept(account Account, subject wire.Digest, verify func() (*record, error)) {
+// reserveSlot returns a new holding for subject. It answers a repeated or refused delivery, and returns nil.
+func (custodian *Custodian) reserveSlot(account Account, subject wire.Digest) *holding {
 	if held := custodian.holdings[subject]; held != nil {
 		custodian.acknowledge(held)
-		return
+		return nil
 	}
 	// A finalized batch is needed for the sum even if this validator saw other batches of its gateway first.
 	// Invalid deliveries are limited in any case: each costs a verification, during which the batch is not repaired.
@@ -80,9 +95,17 @@ func (custodian *Custodian) accept(account Account, subject wire.Digest, verify 
 	if custodian.invalidCounts[account] >= usage.Budget || usage.CountFreeSlots() <= 0 && !isFinalized {
 		refusal := fmt.Sprintf("the budget of %d deliveries is spent", usage.Budget)
 		custodian.sendReply(int(account.Gateway), protocol.DeliveryReply{Subject: subject, Refusal: refusal})
-		return
+		return nil
 	}
-	custodian.holdings[subject] = &holding{account: account}
+	held := &holding{subject: subject, account: account}
+	custodian.holdings[subject] = held
+	return held
+}
+
+// verifyAndStore runs verify outside the event loop, syncs what it returns, and only then acknowledges.
+func (custodian *Custodian) verifyAndStore(held *holding, verify func() (*record, error)) {
+	subject := held.subject
+	account := held.account
 	custodian.Host.Go(func() func() {
 		verified, err := verify()
 		if err != nil {
@@ -93,7 +116,9 @@ func (custodian *Custodian) accept(account Account, subject wire.Digest, verify 
 					protocol.DeliveryReply{Subject: subject, Refusal: err.Error()})
 			}
 		}
-		verified.Subject, verified.Account, verified.ShardSizeBytes = subject, account, len(verified.shard)
+		verified.Subject = subject
+		verified.Account = account
+		verified.ShardSizeBytes = len(verified.shard)
 		return func() {
 			custodian.unsynced = append(custodian.unsynced, verified)
 			custodian.syncRecords()
@@ -126,6 +151,7 @@ func (custodian *Custodian) syncRecords() {
 				held.stored = stored
 				custodian.acknowledge(held)
 			}
+			custodian.updateBatches()
 			custodian.OnStored()
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -121,7 +122,7 @@ func TestShardsOfTwoCodewordsAreNotCertifiedTogether(t *testing.T) {
 }
 
 func TestBudgetBoundsTheDiskAcrossARestart(t *testing.T) {
-	cluster, own := startSubmitPhase(t, 8)
+	cluster, own := startSubmitPhase(t, membership.GetDefaultSettings().OwnBatchBudget+2)
 	acknowledgedCount, holder := 0, cluster.Validators[0]
 	for index, workstation := range own {
 		if index == 3 {

@@ -21,34 +21,53 @@ func (custodian *Custodian) HandleShard(from int, delivery *protocol.ShardDelive
 	if int(manifest.Commitment.Gateway) != from {
 		return fmt.Errorf("batch names gateway %d, expected its sender %d", manifest.Commitment.Gateway, from)
 	}
-	context, roster := state.Context, state.Roster
-	if err := context.CheckBatchMembers(roster, manifest); err != nil {
+	if err := state.CheckBatchMembers(state.Roster, manifest); err != nil {
 		return err
 	}
 	subject := manifest.ComputeDigest(state.Domain)
-	if verdict := state.GetVerdict(subject); verdict == round.VerdictRejected ||
-		verdict == round.VerdictPending && state.Phase == protocol.PhaseRecovery {
+	custodian.Update() // A rejection that was just finalized returns its slot.
+	status := round.GetBatchStatus(state, subject, &manifest.Commitment)
+	isNeeded := status == round.BatchHead || status == round.BatchPending && state.Phase == protocol.PhaseSubmit
+	if !isNeeded {
 		return nil
 	}
 	account := Account{
 		Phase: protocol.PhaseSubmit, Gateway: uint16(from), IsGuest: int(manifest.Commitment.Hospital) != from,
 	}
-	custodian.accept(account, subject, func() (*record, error) {
-		if invalid := context.FindInvalidCountersignatures(roster, manifest); len(invalid) > 0 {
-			return nil, fmt.Errorf("the countersignature of workstation %d is invalid",
-				manifest.Commitment.Members[invalid[0]].Workstation)
-		}
-		if err := context.CheckShard(manifest, custodian.Self, shard, delivery.Proof); err != nil {
-			return nil, err
-		}
-		return &record{Manifest: manifest, Proof: delivery.Proof, shard: shard}, nil
-	})
+	held := custodian.reserveSlot(account, subject)
+	if held != nil {
+		held.commitment = &manifest.Commitment
+		held.unverified = &record{Manifest: manifest, Proof: delivery.Proof, shard: shard}
+		custodian.liveBatches = append(custodian.liveBatches, held)
+		custodian.updateBatch(held)
+	}
 	return nil
+}
+
+// verifyShard checks held.unverified, and also its difference from parentShard if that is not nil.
+func (custodian *Custodian) verifyShard(held *holding, parentShard []uint32) {
+	context := custodian.State.Context
+	roster := custodian.State.Roster
+	received := held.unverified
+	manifest := received.Manifest
+	held.unverified = nil
+	custodian.verifyAndStore(held, func() (*record, error) {
+		if invalid := context.FindInvalidCountersignatures(roster, manifest); len(invalid) > 0 {
+			workstation := manifest.Commitment.Members[invalid[0]].Workstation
+			return nil, fmt.Errorf("the countersignature of workstation %d is invalid", workstation)
+		}
+		err := context.CheckShard(manifest, custodian.Self, received.shard, received.Proof)
+		if err == nil && parentShard != nil {
+			shard := field.AsVector[uint32](received.shard)
+			err = context.CheckShardIncrement(manifest, custodian.Self, shard, parentShard)
+		}
+		return received, err
+	})
 }
 
 // FindShard returns this validator's verified and synced shard of batch, or nil. The caller must not modify it.
 func (custodian *Custodian) FindShard(batch wire.Digest) []uint32 {
-	if held := custodian.holdings[batch]; held != nil && held.stored != nil && held.stored.Manifest != nil {
+	if held := custodian.holdings[batch]; held != nil && held.stored != nil && len(held.stored.shard) > 0 {
 		return field.AsVector[uint32](held.stored.shard)
 	}
 	return nil

@@ -32,9 +32,10 @@ func (custodian *Custodian) HandleCheckIns(from int, delivery *protocol.CheckInD
 		return err
 	}
 	account := Account{Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsGuest: group.Hospital != group.Gateway}
-	custodian.accept(account, group.ComputeDigest(state.Domain), func() (*record, error) {
-		return custodian.openShares(delivery)
-	})
+	held := custodian.reserveSlot(account, group.ComputeDigest(state.Domain))
+	if held != nil {
+		custodian.verifyAndStore(held, func() (*record, error) { return custodian.openShares(delivery) })
+	}
 	return nil
 }
 

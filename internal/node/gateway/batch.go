@@ -12,6 +12,11 @@ import (
 type batch struct {
 	*bundle
 	gateway *Gateway
+	// commitment and sum, the cumulative one, are set from bundleCountersigning on, and digest from bundleDelivering
+	// on.
+	commitment *protocol.BatchCommitment
+	sum        []uint32
+	digest     wire.Digest
 	// draft is set in bundleCountersigning.
 	draft *draft
 	// countersignatures is parallel to members. An element is nil until its member has answered.
@@ -24,9 +29,14 @@ type batch struct {
 
 func newBatch(gateway *Gateway, sealed *bundle) content {
 	sealed.state = bundleSumming
+	if last := gateway.findLastBatch(sealed.hospital); last != nil {
+		sealed.parent = last.bundle
+	}
 	countersignatures := make([]*protocol.Countersignature, len(sealed.members))
 	return &batch{bundle: sealed, gateway: gateway, countersignatures: countersignatures}
 }
+
+func getBatch(sealed *bundle) *batch { return sealed.content.(*batch) }
 
 // GetBatchTimes returns the time from commitment to finalization of the latest batch, and the longest time since the
 // commitment of a batch that is not yet finalized. Each is 0 if there is no such batch.
@@ -43,6 +53,11 @@ func (gateway *Gateway) GetBatchTimes() (last, pending time.Duration) {
 func (batch *batch) startPreparation() {
 	gateway := batch.gateway
 	commitment := protocol.BatchCommitment{Gateway: uint16(gateway.Index), Hospital: uint16(batch.hospital)}
+	var parentSum []uint32
+	if batch.parent != nil {
+		commitment.Parent = getBatch(batch.parent).digest
+		parentSum = getBatch(batch.parent).sum
+	}
 	var updates []*maskedUpdate
 	for _, member := range batch.members {
 		update := member.upload.update
@@ -51,10 +66,12 @@ func (batch *batch) startPreparation() {
 		commitment.Members = append(commitment.Members, entry)
 	}
 	gateway.runWork(func() func() {
-		encoded := newDraft(gateway.Round, commitment, updates)
+		encoded := newDraft(gateway.Round, commitment, parentSum, updates)
 		return func() {
 			batch.setState(bundleCountersigning)
 			batch.draft = encoded
+			batch.commitment = encoded.commitment
+			batch.sum = encoded.sum
 			batch.committedAt = gateway.Host.Now()
 			batch.progressAt = batch.committedAt
 		}
@@ -75,7 +92,7 @@ func (gateway *Gateway) Countersign(
 	if member.state != memberSealed || member.bundle.state != bundleCountersigning {
 		return
 	}
-	batch := member.bundle.content.(*batch)
+	batch := getBatch(member.bundle)
 	position := slices.Index(batch.members, member)
 	if batch.draft.challenge != challenge || batch.countersignatures[position] != nil {
 		return
@@ -101,7 +118,7 @@ func (batch *batch) updatePreparation() {
 	case slices.Contains(batch.countersignatures, nil):
 		for position, member := range batch.members {
 			if batch.countersignatures[position] == nil {
-				member.respond(&protocol.Response{Commitment: &batch.draft.commitment})
+				member.respond(&protocol.Response{Commitment: batch.commitment})
 			}
 		}
 		gateway.RequestUpdate(expiresAt.Sub(gateway.Host.Now()))
@@ -139,16 +156,20 @@ func (batch *batch) startAssembly() {
 	encoded := batch.draft
 	batch.setState(bundleAssembling)
 	batch.draft = nil
-	manifest := &protocol.BatchManifest{Commitment: encoded.commitment}
+	manifest := &protocol.BatchManifest{Commitment: *encoded.commitment}
 	for _, countersignature := range batch.countersignatures {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}
 	gateway.runWork(func() func() {
+		encoded.setCumulativeFingerprint(gateway.Round, manifest)
 		if positions := encoded.findInvalidMembers(gateway.Round, gateway.Roster, manifest); len(positions) > 0 {
 			return func() { batch.rejectCountersignatures(positions) }
 		}
 		outgoing := encoded.assembleDelivery(gateway.Round, manifest)
-		return func() { gateway.startDelivery(batch.bundle, outgoing) }
+		return func() {
+			batch.digest = outgoing.subject
+			gateway.startDelivery(batch.bundle, outgoing)
+		}
 	})
 }
 

@@ -14,22 +14,42 @@ import (
 // draft is the encoded sum of a batch that is not yet countersigned. It is immutable, and the functions of this file
 // run outside the event loop.
 type draft struct {
-	commitment protocol.BatchCommitment
+	commitment *protocol.BatchCommitment
 	challenge  wire.Digest
 	updates    []*maskedUpdate
-	sum        []uint32
-	shards     [][]uint32
-	tree       *merkle.Tree
+	// sum is that of updates and parentSum, which is nil for the first batch of a chain.
+	sum, parentSum []uint32
+	shards         [][]uint32
+	tree           *merkle.Tree
 }
 
-// newDraft sums and encodes updates, and completes commitment with the root of the shards.
-func newDraft(context *round.Context, commitment protocol.BatchCommitment, updates []*maskedUpdate) *draft {
-	encoded := &draft{commitment: commitment, updates: updates, sum: sumUpdates(context.Layout, updates)}
+// newDraft encodes the sum of parentSum and updates, and completes commitment with the root of the shards.
+func newDraft(
+	context *round.Context, commitment protocol.BatchCommitment, parentSum []uint32, updates []*maskedUpdate,
+) *draft {
+	encoded := &draft{commitment: &commitment, updates: updates, parentSum: parentSum}
+	encoded.sum = sumUpdates(context.Layout, parentSum, updates)
 	encoded.shards = context.Layout.Encode(encoded.sum)
 	encoded.tree = dispersal.CommitShards(context.Domain, encoded.shards)
 	encoded.commitment.Root = encoded.tree.GetRoot()
 	encoded.challenge = encoded.commitment.ComputeChallenge(context.Domain)
 	return encoded
+}
+
+func (encoded *draft) setCumulativeFingerprint(context *round.Context, manifest *protocol.BatchManifest) {
+	if encoded.parentSum != nil {
+		manifest.CumulativeFingerprint = field.AsBytes(context.Layout.FingerprintVector(encoded.challenge, encoded.sum))
+	}
+}
+
+// computeIncrementFingerprint returns the fingerprint of the sum of the members' updates.
+func (encoded *draft) computeIncrementFingerprint(context *round.Context, manifest *protocol.BatchManifest) []uint32 {
+	if encoded.parentSum == nil {
+		return context.Layout.FingerprintVector(encoded.challenge, encoded.sum)
+	}
+	fingerprint := manifest.GetCumulativeFingerprint()
+	field.SubtractVector(fingerprint, context.Layout.FingerprintVector(encoded.challenge, encoded.parentSum))
+	return fingerprint
 }
 
 // findInvalidMembers returns the positions of the members whose countersignature is wrong. It checks the fingerprints
@@ -41,7 +61,7 @@ func (encoded *draft) findInvalidMembers(
 	if len(positions) > 0 {
 		return positions
 	}
-	if slices.Equal(context.Layout.FingerprintVector(encoded.challenge, encoded.sum), manifest.SumFingerprints()) {
+	if slices.Equal(encoded.computeIncrementFingerprint(context, manifest), manifest.SumFingerprints()) {
 		return nil
 	}
 	for position, update := range encoded.updates {

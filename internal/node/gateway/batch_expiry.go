@@ -2,18 +2,11 @@ package gateway
 
 import "time"
 
-const (
-	// countersignTimeout is the longest that a draft waits without any new countersignature.
-	countersignTimeout = 3 * time.Second
-	// minCountersignTimeout is how much slower than the fastest member any member may be.
-	minCountersignTimeout = 250 * time.Millisecond
-)
-
 // computeExpiry returns when the batch drops the members that have not countersigned.
 func (batch *batch) computeExpiry() time.Time {
 	gateway := batch.gateway
-	minTimeout := gateway.TimeoutFactor.Scale(minCountersignTimeout)
-	timeout := gateway.TimeoutFactor.Scale(countersignTimeout)
+	minTimeout := gateway.TimeoutFactor.Scale(maxLag)
+	timeout := gateway.TimeoutFactor.Scale(responseTimeout)
 	if batch.isDelayedByFailedMembers() {
 		timeout = minTimeout
 	}
@@ -24,7 +17,7 @@ func (batch *batch) computeExpiry() time.Time {
 	// Each faulty member can invalidate one more draft after the deadline. So the drafts share the first half of the
 	// grace period: each gets half of what remains of it, and further countersignatures do not extend that.
 	dueAt := gateway.Timer.GetDueTime()
-	budgetEnd := dueAt.Add(time.Duration(gateway.Round.Membership.Settings.GracePeriod) / 2)
+	budgetEnd := dueAt.Add(gateway.getGracePeriod() / 2)
 	start := getLater(dueAt, batch.firstSignedAt)
 	return getEarlier(expiresAt, start.Add(max(minTimeout, budgetEnd.Sub(start)/2)))
 }

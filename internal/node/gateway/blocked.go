@@ -5,18 +5,21 @@ import (
 	"time"
 )
 
-// updateBlockage refuses the members of sealed if, for refusalTimeout, a quorum is connected but too few of it may
+// updateBlockage refuses the members of sealed if, for responseTimeout, a quorum is connected but too few of it may
 // still acknowledge. The delivery goes on, so it is credited after all if the absent validators return first.
 func (gateway *Gateway) updateBlockage(sealed *bundle) {
 	outgoing := sealed.delivery
 	committee := gateway.Round.Committee
 	now := gateway.Host.Now()
+	isParentBlocked := sealed.parent != nil && sealed.parent.state == bundleBlocked
+	isCertifiable := gateway.countPossibleSigners(outgoing) >= committee.GetQuorum() && !isParentBlocked
 	switch {
-	case gateway.countPossibleSigners(outgoing) >= committee.GetQuorum() || !gateway.Peers.HasQuorum(committee):
+	case isCertifiable || !gateway.Peers.HasQuorum(committee):
 		sealed.clearBlockage()
 	case outgoing.belowQuorumAt.IsZero():
 		outgoing.belowQuorumAt = now
-	case sealed.state != bundleBlocked && now.Sub(outgoing.belowQuorumAt) > gateway.TimeoutFactor.Scale(refusalTimeout):
+	case sealed.state != bundleBlocked &&
+		now.Sub(outgoing.belowQuorumAt) > gateway.TimeoutFactor.Scale(responseTimeout):
 		sealed.setState(bundleBlocked)
 		gateway.dropMembers(sealed, gateway.refuseAsBlocked())
 	}

@@ -13,6 +13,8 @@ type bundle struct {
 	// members is sorted by workstation and keeps those that are dropped. It is nil from bundleFinalized on.
 	members []*Member
 	content content
+	// parent is the batch that this one extends, or nil. A validator acknowledges a child only if it holds the parent.
+	parent *bundle
 	// delivery is set from bundleDelivering on.
 	delivery *delivery
 }
@@ -58,6 +60,7 @@ func (sealed *bundle) releaseMembers() {
 // endBundle discards sealed. Its remaining members wait to be sealed again.
 func (gateway *Gateway) endBundle(sealed *bundle) {
 	sealed.setState(bundleEnded)
+	sealed.parent = nil
 	sealed.releaseMembers()
 	gateway.bundles = slices.DeleteFunc(gateway.bundles, func(other *bundle) bool { return other == sealed })
 	gateway.RequestUpdate(0)

@@ -2,20 +2,9 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/protocol"
-)
-
-const (
-	// refusalTimeout is how long a delivery that validators refuse is retried: they may lag behind the ledger.
-	refusalTimeout = 3 * time.Second
-	// A validator that spends its ledger quota gets no notice, share or vote ordered in that round. So the certificates
-	// of a phase stop at maxCertificateCount, and those for guests also at maxGuestBytes.
-	maxCertificateCount = mempool.QuotaPayloadCount / 4
-	maxGuestBytes       = mempool.QuotaBodyBytes / 6
 )
 
 // listAnswers returns the acknowledgements that are not known to be forged, and the reasons of the refusals.
@@ -37,7 +26,7 @@ func (gateway *Gateway) certifyBundle(sealed *bundle) {
 	acknowledgements, refusals := outgoing.listAnswers()
 	isRefused := len(outgoing.recipients)-len(refusals) < quorum
 	switch {
-	case isRefused && gateway.Host.Now().Sub(outgoing.startedAt) > gateway.TimeoutFactor.Scale(refusalTimeout):
+	case isRefused && gateway.Host.Now().Sub(outgoing.startedAt) > gateway.TimeoutFactor.Scale(responseTimeout):
 		refusal := refuseAsUnavailable("%d validators refused the gateway's delivery: %s", len(refusals), refusals[0])
 		gateway.abandonBundle(sealed, refusal)
 	case len(acknowledgements) >= quorum:

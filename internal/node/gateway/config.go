@@ -13,7 +13,7 @@ import (
 
 // Config is all that a Gateway needs from the process that runs it. That process need not be a validator.
 type Config struct {
-	// Host sends to the validators. Their replies go to Gateway.HandleReply.
+	// Host sends to the validators. Their replies go to Gateway.HandleReply and Gateway.HandleShardResponse.
 	Host     host.Host
 	Ledger   Ledger
 	Progress Progress
@@ -49,8 +49,7 @@ type Ledger interface {
 // Progress is what the ledger has finalized in the gateway's phase. A *round.State implements it. Stale answers cost
 // time, never a wrong credit.
 type Progress interface {
-	// GetVerdict returns the decision on the group or batch with digest subject.
-	GetVerdict(subject wire.Digest) round.Verdict
+	round.ChainView
 	// HasCompleted reports whether workstation is admitted (PhaseCheckIn) or credited (PhaseSubmit).
 	HasCompleted(phase protocol.Phase, workstation uint32) bool
 	// CountExpected returns how many workstations of hospital the phase started with.

@@ -10,9 +10,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// lingerTimeout is how long a finalized delivery is still offered to validators that lack it.
-const lingerTimeout = 30 * time.Second
-
 // delivery sends each validator its part of a bundle and collects the acknowledgements.
 type delivery struct {
 	subject           wire.Digest
@@ -64,7 +61,6 @@ func (gateway *Gateway) startDelivery(sealed *bundle, outgoing *delivery) {
 	sealed.setState(bundleDelivering)
 	sealed.delivery = outgoing
 	gateway.deliveries[outgoing.subject] = gateway.getAccount(sealed.hospital)
-	gateway.histories[sealed.hospital].sealCount++
 	// Each gateway starts at its own hospital's index, so that no validator receives from all of them at once.
 	for offset := range outgoing.recipients {
 		index := (gateway.Hospital + offset) % len(outgoing.recipients)
@@ -131,7 +127,7 @@ func (gateway *Gateway) updateDelivery(sealed *bundle) {
 			gateway.certifyBundle(sealed)
 		}
 	}
-	if sealed.state != bundleEnded {
+	if sealed.state != bundleEnded && gateway.isOffered(sealed) {
 		gateway.probeRecipients(outgoing)
 	}
 }
@@ -145,14 +141,25 @@ func (gateway *Gateway) updateAcceptedDelivery(sealed *bundle) {
 		}
 		gateway.finalizeBundle(sealed)
 	}
-	age := gateway.Host.Now().Sub(sealed.delivery.finalizedAt)
-	if sealed.delivery.isAcknowledgedByAll() || age > gateway.TimeoutFactor.Scale(lingerTimeout) {
+	if !gateway.isOffered(sealed) && !gateway.mayBeExtended(sealed) {
 		gateway.endBundle(sealed)
 	}
 }
 
+// isOffered reports whether validators that lack their part of sealed are still sent it. After the finalization that
+// lasts for the grace period, and resumes when they need the part to acknowledge a child.
+func (gateway *Gateway) isOffered(sealed *bundle) bool {
+	if sealed.state != bundleFinalized {
+		return true
+	}
+	age := gateway.Host.Now().Sub(sealed.delivery.finalizedAt)
+	isRecent := age <= gateway.TimeoutFactor.Scale(gateway.getGracePeriod())
+	return !sealed.delivery.isAcknowledgedByAll() && (isRecent || gateway.hasChild(sealed))
+}
+
 func (gateway *Gateway) finalizeBundle(sealed *bundle) {
 	sealed.setState(bundleFinalized)
+	sealed.parent = nil
 	sealed.delivery.finalizedAt = gateway.Host.Now()
 	quorum := gateway.Round.Committee.GetQuorum()
 	for _, member := range sealed.members {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/node/repair"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -21,6 +22,7 @@ import (
 // Gateway serves one phase of one round.
 type Gateway struct {
 	Config
+	createdAt time.Time
 	// members holds the members that are not dropped, in order of admission.
 	members []*Member
 	// bundles holds the bundles that have not ended, in order of sealing.
@@ -28,6 +30,8 @@ type Gateway struct {
 	// newContent and maxBundleSize depend on the phase.
 	newContent    func(*Gateway, *bundle) content
 	maxBundleSize int
+	// fetcher gets the shards of the heads that were made before a restart.
+	fetcher *repair.Fetcher
 
 	// failureCounts is by workstation, and histories by hospital index.
 	failureCounts map[uint32]int
@@ -47,6 +51,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	gateway := &Gateway{
 		Config:        config,
+		createdAt:     config.Host.Now(),
 		newContent:    newGroup,
 		maxBundleSize: protocol.MaxGroupSize,
 		failureCounts: map[uint32]int{},
@@ -54,6 +59,7 @@ func New(config Config) *Gateway {
 		deliveries:    map[wire.Digest]custody.Account{},
 		isExhausted:   map[custody.Account]bool{},
 	}
+	gateway.fetcher = gateway.newFetcher()
 	maps.Copy(gateway.deliveries, config.EarlierDeliveries)
 	if config.Phase == protocol.PhaseSubmit {
 		gateway.newContent = newBatch
@@ -92,6 +98,9 @@ func (gateway *Gateway) Update() {
 			gateway.dropMember(member, gateway.refuseAsLate())
 		}
 	}
+	if gateway.Phase == protocol.PhaseSubmit {
+		gateway.updateChains()
+	}
 	for _, sealed := range slices.Clone(gateway.bundles) {
 		if sealed.isDelivered() {
 			gateway.updateDelivery(sealed)
@@ -104,6 +113,10 @@ func (gateway *Gateway) Update() {
 }
 
 func (gateway *Gateway) isDue() bool { return !gateway.Timer.GetDueTime().IsZero() }
+
+func (gateway *Gateway) getGracePeriod() time.Duration {
+	return time.Duration(gateway.Round.Membership.Settings.GracePeriod)
+}
 
 func (gateway *Gateway) isGuest(hospital int) bool { return hospital != gateway.Hospital }
 

@@ -4,20 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/merkle"
 	"tavora.example/fedledger/internal/wire"
-)
-
-const (
-	// maxHintBytes bounds the hints that one hospital's check-ins add to a gateway's egress: 2 s at 100 Mbit/s.
-	// A larger hospital's check-ins go without, and cost each validator twice the time (journal/share-escrow.md).
-	maxHintBytes = 24 << 20
-	// undecidedTimeout is how long a group with an accepted check-in waits for the answers that decide the rest.
-	undecidedTimeout = 300 * time.Millisecond
 )
 
 // group is a bundle of check-ins. Validators accept or reject each of them separately.
@@ -42,7 +35,10 @@ func (group *group) startPreparation() {
 		requests = append(requests, member.checkIn)
 	}
 	hintBytesPerCheckIn := len(gateway.Round.Committee.Keys) * len(header.CheckIns[0].Commitments)
-	hasHints := gateway.Progress.CountExpected(group.hospital)*hintBytesPerCheckIn <= maxHintBytes
+	// Without hints a check-in costs each validator twice the time (journal/share-escrow.md). They are left out if
+	// those of the whole hospital would hold a slow link for longer than responseTimeout.
+	hintBytes := gateway.Progress.CountExpected(group.hospital) * hintBytesPerCheckIn
+	hasHints := host.ComputeSlowLinkTime(hintBytes) <= responseTimeout
 	gateway.runWork(func() func() {
 		outgoing := assembleGroup(gateway.Round, header, requests, hasHints)
 		return func() { gateway.startDelivery(group.bundle, outgoing) }
@@ -98,7 +94,7 @@ func (group *group) updateCertificate(acknowledgements []protocol.Acknowledgemen
 		if group.certifiableAt.IsZero() {
 			group.certifiableAt = gateway.Host.Now()
 		}
-		remaining := gateway.TimeoutFactor.Scale(undecidedTimeout) - gateway.Host.Now().Sub(group.certifiableAt)
+		remaining := gateway.TimeoutFactor.Scale(maxLag) - gateway.Host.Now().Sub(group.certifiableAt)
 		if remaining > 0 {
 			gateway.RequestUpdate(remaining)
 			return

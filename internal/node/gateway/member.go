@@ -7,9 +7,6 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// maxFailureCount is how many groups or batches one workstation may invalidate in a phase before it is refused.
-const maxFailureCount = 3
-
 // Member is one workstation's check-in or update at the gateway.
 type Member struct {
 	state       memberState

@@ -28,7 +28,7 @@ func TestQueueIsTooSlowOnlyAtALowRate(t *testing.T) {
 		}
 		queued := &Member{
 			requestedAt: time.Unix(1000, 0),
-			queue:       queueEntry{timeout: minQueueTimeout, initialBytes: gateway.countReceivedBytes(0)},
+			queue:       queueEntry{timeout: 6 * time.Second, initialBytes: gateway.countReceivedBytes(0)},
 		}
 		gateway.histories[0].arrivalCount += test.completeCount
 		gateway.members[0].upload.receivedBytes.Store(int64(test.partialBytes))

@@ -2,27 +2,15 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// probeInterval separates the probes of validators that have not acknowledged.
-	probeInterval = time.Second
-	// maxResendCount is how often a validator may report its part missing before its acknowledgement is not expected.
-	maxResendCount = 2
-	// Of the validators that have had maxResendCount copies, minRepeatCount are probed in each interval, and as many
-	// more for each one that then acknowledges. Otherwise f that keep reporting their parts missing would fill the
-	// link.
-	minRepeatCount = 2
-)
-
 // probeRecipients asks the connected validators that have not acknowledged outgoing whether they have their part.
 func (gateway *Gateway) probeRecipients(outgoing *delivery) {
 	now := gateway.Host.Now()
-	if now.Sub(outgoing.probedAt) < gateway.TimeoutFactor.Scale(probeInterval) {
+	if now.Sub(outgoing.probedAt) < gateway.TimeoutFactor.Scale(stallTimeout) {
 		return
 	}
 	outgoing.probedAt = now
@@ -49,7 +37,9 @@ func (gateway *Gateway) selectProbeTargets(outgoing *delivery) []int {
 	slices.SortStableFunc(repeatIndexes, func(left, right int) int {
 		return outgoing.recipients[left].probedAt.Compare(outgoing.recipients[right].probedAt)
 	})
-	repeatCount := min(len(repeatIndexes), minRepeatCount*(1+outgoing.recoveredCount))
+	// Validators that keep reporting their parts missing share maxResendCount copies for each probe, or f of them would
+	// fill the link. Each one that then acknowledges shows that the losses were real, and adds as many.
+	repeatCount := min(len(repeatIndexes), maxResendCount*(1+outgoing.recoveredCount))
 	return append(indexes, repeatIndexes[:repeatCount]...)
 }
 

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"time"
-)
 
-// minReceiptAllowance covers the steps from sealing to the receipt, with a failed leader among them.
-const minReceiptAllowance = 6 * time.Second
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+)
 
 // listWaitingHospitals returns the hospitals that have an unsealed member, in order of admission.
 func (gateway *Gateway) listWaitingHospitals() []int {
@@ -20,9 +21,9 @@ func (gateway *Gateway) listWaitingHospitals() []int {
 	return hospitals
 }
 
-func (gateway *Gateway) getWindow() window {
+func (gateway *Gateway) getPhaseLength() time.Duration {
 	start, deadline := gateway.Timer.GetWindow()
-	return window{start: start, deadline: deadline, isDue: gateway.isDue()}
+	return deadline.Sub(start)
 }
 
 func (gateway *Gateway) sealReadyMembers() {
@@ -32,13 +33,13 @@ func (gateway *Gateway) sealReadyMembers() {
 	}
 }
 
-// sealOneBundle seals ready members of hospital if the policy says so, and reports whether it did.
+// sealOneBundle seals ready members of hospital if the sealing rule says so, and reports whether it did.
 func (gateway *Gateway) sealOneBundle(hospital int) bool {
 	ready, waiting := gateway.describeBacklog(hospital)
-	if len(ready) == 0 {
+	if len(ready) == 0 || gateway.isParentUnknown(hospital) {
 		return false
 	}
-	if waiting.freeSlotCount <= 0 {
+	if gateway.countFreeSlots(hospital) <= 0 {
 		// A bundle in progress may yet be rejected or discarded, which returns its slot.
 		if !gateway.hasBundleInProgress(hospital) {
 			for _, member := range ready {
@@ -47,7 +48,7 @@ func (gateway *Gateway) sealOneBundle(hospital int) bool {
 		}
 		return false
 	}
-	sealTime, isScheduled := computeSealTime(waiting, gateway.getWindow())
+	sealTime, isScheduled := gateway.getSealingRule(hospital).computeSealTime(waiting)
 	if !isScheduled {
 		return false
 	}
@@ -78,32 +79,24 @@ func (gateway *Gateway) sealMembers(hospital int, members []*Member) {
 }
 
 func (gateway *Gateway) describeBacklog(hospital int) (ready []*Member, waiting backlog) {
-	waiting = backlog{
-		timeoutFactor: gateway.TimeoutFactor,
-		history:       gateway.histories[hospital],
-		missingCount:  gateway.Progress.CountMissing(hospital),
-		expectedCount: gateway.Progress.CountExpected(hospital),
-		maxSize:       gateway.maxBundleSize,
-		freeSlotCount: gateway.countFreeSlots(hospital),
-		isGuest:       gateway.isGuest(hospital),
-	}
 	now := gateway.Host.Now()
+	waiting = backlog{
+		history:       gateway.histories[hospital],
+		expectedCount: gateway.Progress.CountExpected(hospital),
+		missingCount:  gateway.Progress.CountMissing(hospital),
+		oldestReadyAt: now,
+	}
 	for _, member := range gateway.members {
 		switch {
 		case member.hospital != hospital:
 			continue
 		case member.state == memberSealed:
 		case member.state == memberReady:
-			if len(ready) == 0 || member.readyAt.Before(waiting.oldest) {
-				waiting.oldest = member.readyAt
-			}
-			if member.requestedAt.After(waiting.newest) {
-				waiting.newest = member.requestedAt
-			}
+			waiting.oldestReadyAt = getEarlier(waiting.oldestReadyAt, member.readyAt)
 			waiting.isRebuilding = waiting.isRebuilding || member.isRebuilding
 			ready = append(ready, member)
 		case member.isArriving(now):
-			waiting.activeCount++
+			waiting.arrivingCount++
 		default:
 			continue // A stalled upload counts as missing.
 		}
@@ -113,13 +106,39 @@ func (gateway *Gateway) describeBacklog(hospital int) (ready []*Member, waiting 
 	return ready, waiting
 }
 
-func (gateway *Gateway) estimateReceiptDelay(hospital int) time.Duration {
-	phase := gateway.getWindow()
-	sealWait := phase.getLength() / maxWaitDivisor
-	if !gateway.isGuest(hospital) {
-		// Another batch may take a slot while this update is uploaded.
-		earliest := computeEarliestUse(gateway.countFreeSlots(hospital)-1, phase)
-		sealWait = max(sealWait, earliest.Sub(gateway.Host.Now()))
+func (gateway *Gateway) getSealingRule(hospital int) sealingRule {
+	return sealingRule{
+		origin:        gateway.createdAt,
+		interval:      gateway.computeSealInterval(hospital),
+		minPause:      gateway.TimeoutFactor.Scale(maxLag),
+		maxSize:       gateway.maxBundleSize,
+		lastBatchTime: gateway.lastBatchTime,
+		isDue:         gateway.isDue(),
+		isLastOwnSlot: !gateway.isGuest(hospital) && gateway.countFreeSlots(hospital) == 1,
 	}
-	return sealWait + max(gateway.TimeoutFactor.Scale(minReceiptAllowance), phase.getLength()/8)
+}
+
+// computeSealInterval returns an interval at which the budget lasts for the whole phase, and a slow link keeps up.
+func (gateway *Gateway) computeSealInterval(hospital int) time.Duration {
+	budget := max(1, gateway.getAccount(hospital).GetBudget(&gateway.Round.Membership.Settings))
+	interval := max(minSealInterval, gateway.getPhaseLength()/time.Duration(budget))
+	if gateway.Phase == protocol.PhaseSubmit {
+		layout := gateway.Round.Layout
+		batchBytes := layout.ShardCount * layout.GetShardLength() * field.ElementSize
+		interval = max(interval, host.ComputeSlowLinkTime(batchBytes))
+	}
+	return interval
+}
+
+// estimateReceiptDelay returns the longest time from the end of an upload to its receipt that is no fault.
+func (gateway *Gateway) estimateReceiptDelay(hospital int) time.Duration {
+	_, deadline := gateway.Timer.GetWindow()
+	interval := gateway.computeSealInterval(hospital)
+	sealDelay := max(0, deadline.Sub(gateway.Host.Now()))
+	// Another batch may take a slot during this upload, and the last own slot waits for the deadline.
+	if gateway.isGuest(hospital) || gateway.countFreeSlots(hospital) > 2 {
+		sealDelay = min(sealDelay, interval)
+	}
+	// One more interval covers the delivery on a slow link.
+	return sealDelay + interval + gateway.TimeoutFactor.Scale(gateway.getGracePeriod())
 }

@@ -18,12 +18,12 @@ func (gateway *Gateway) countFreeSlots(hospital int) int {
 	usage := custody.Usage{Budget: account.GetBudget(&gateway.Round.Membership.Settings)}
 	for subject, charged := range gateway.deliveries {
 		if charged == account {
-			usage.Add(gateway.Progress.GetVerdict(subject))
+			usage.Add(gateway.Progress.GetVerdict(subject) == round.VerdictRejected)
 		}
 	}
 	for _, sealed := range gateway.bundles {
 		if !sealed.isDelivered() && gateway.getAccount(sealed.hospital) == account {
-			usage.Add(round.VerdictPending)
+			usage.Add(false)
 		}
 	}
 	return usage.CountFreeSlots()

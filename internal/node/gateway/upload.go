@@ -12,13 +12,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// uploadChunkLength is in elements. A chunk is checked and hashed while it is still in the cache.
-	uploadChunkLength = 64 << 10
-	// stallTimeout is how long an upload may make no progress before the batch stops waiting for it.
-	stallTimeout = time.Second
-)
-
 // Upload receives one masked update. ReadFrom runs on the connection's goroutine, and the event loop reads its
 // results only afterwards.
 type Upload struct {

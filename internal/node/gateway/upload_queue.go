@@ -6,21 +6,8 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
-)
-
-const (
-	// maxOtherGuestBytes bounds the updates that a gateway holds besides those of its own hospital and of one guest.
-	maxOtherGuestBytes = 128 << 20
-	// maxGuestUploadCount uploads of a guest hospital run at once. When 38 shared one wide-area link, congestion
-	// control starved some of them for longer than all the others took (journal/failover-throughput.md).
-	maxGuestUploadCount = 8
-	// A guest that has waited for minQueueTimeout, with uploads at less than minQueueRateFactor times the rate of a
-	// slow link, is sent to the next gateway. There it waits queueTimeoutGrowth times as long as it has so far, since
-	// the slow link may be its own hospital's.
-	minQueueTimeout    = 6 * time.Second
-	minQueueRateFactor = 3
-	queueTimeoutGrowth = 2
 )
 
 // queueEntry describes a guest that waits for its turn to upload.
@@ -38,9 +25,9 @@ func (gateway *Gateway) BeginUpload(
 ) *Member {
 	member := gateway.admit(workstation, memberQueued, reply)
 	if member != nil && gateway.isGuest(member.hospital) {
-		queuedFor = min(max(0, queuedFor), gateway.getWindow().getLength())
+		queuedFor = min(queuedFor, gateway.getPhaseLength())
 		member.queue = queueEntry{
-			timeout:      max(gateway.TimeoutFactor.Scale(minQueueTimeout), queueTimeoutGrowth*queuedFor),
+			timeout:      queueTimeoutGrowth * max(gateway.TimeoutFactor.Scale(responseTimeout), queuedFor),
 			initialBytes: gateway.countReceivedBytes(member.hospital),
 		}
 	}
@@ -81,6 +68,10 @@ func (member *Member) isArriving(now time.Time) bool {
 
 // findGuestUploadRefusal returns why the gateway cannot take an update of the guest hospital now, or nil.
 func (gateway *Gateway) findGuestUploadRefusal(hospital int) *protocol.Response {
+	if !gateway.hasChainFor(hospital) {
+		return refuseAsUnavailable("the gateway serves %d other guest hospitals in this round",
+			round.MaxGuestChainCount)
+	}
 	now := gateway.Host.Now()
 	heldBytes := 0
 	for _, member := range gateway.members {

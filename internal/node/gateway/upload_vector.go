@@ -13,11 +13,14 @@ type maskedUpdate struct {
 	values []uint32
 }
 
-// sumUpdates returns the sum of updates. It runs outside the event loop.
-func sumUpdates(layout dispersal.Layout, updates []*maskedUpdate) []uint32 {
-	vectors := make([][]uint32, len(updates))
-	for index, update := range updates {
-		vectors[index] = update.values
+// sumUpdates returns the sum of initial, which may be nil, and updates. It runs outside the event loop.
+func sumUpdates(layout dispersal.Layout, initial []uint32, updates []*maskedUpdate) []uint32 {
+	var vectors [][]uint32
+	if initial != nil {
+		vectors = append(vectors, initial)
+	}
+	for _, update := range updates {
+		vectors = append(vectors, update.values)
 	}
 	sum := make([]uint32, layout.ParameterCount)
 	field.SumVectors(sum, vectors)

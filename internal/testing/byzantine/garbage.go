@@ -18,8 +18,10 @@ import (
 // validators. The other shards are right, so it can be certified, and those f must repair against a wrong root.
 func (faulty *faultyHost) deliverWithGarbage(peer int, message wire.Message) {
 	delivery := decodeOwn[protocol.ShardDelivery](message.Header)
-	if delivery.Manifest.Commitment.Hospital != faulty.self || !faulty.takeOpportunity(scenario.CommitGarbage) {
-		faulty.sendTo(peer, message) // The keys of a guest are not at hand.
+	commitment := &delivery.Manifest.Commitment
+	isForgeable := commitment.Hospital == faulty.self && faulty.findParentSum(delivery) != nil
+	if !isForgeable || !faulty.takeOpportunity(scenario.CommitGarbage) {
+		faulty.sendTo(peer, message) // The adversary lacks the keys of a guest, or the sum of the parent.
 		return
 	}
 	batch, recipients := faulty.getBatch(delivery.Round, &delivery.Manifest), []int{peer}
@@ -43,6 +45,22 @@ func (faulty *faultyHost) deliverWithGarbage(peer int, message wire.Message) {
 	}
 }
 
+// findParentSum returns the sum that the batch of delivery extends, or nil if its parent is not a forged batch.
+func (faulty *faultyHost) findParentSum(delivery *protocol.ShardDelivery) []uint32 {
+	commitment := &delivery.Manifest.Commitment
+	if !commitment.HasParent() {
+		return make([]uint32, faulty.layout.ParameterCount)
+	}
+	domain := faulty.committee.GetDomain(delivery.Round)
+	for _, batch := range faulty.batches {
+		isForged := batch.shards != nil && batch.forged != nil
+		if isForged && batch.forged.manifest.ComputeDigest(domain) == commitment.Parent {
+			return faulty.layout.Decode(batch.shards)
+		}
+	}
+	return nil
+}
+
 func listPresentShards(shards [][]uint32) (indexes []int) {
 	for index, shard := range shards {
 		if shard != nil {
@@ -64,8 +82,12 @@ func (faulty *faultyHost) commitGarbage(delivery *protocol.ShardDelivery, shards
 	manifest := delivery.Manifest
 	manifest.Commitment.Root, manifest.Countersignatures = forged.tree.GetRoot(),
 		slices.Clone(manifest.Countersignatures)
-	fingerprint := faulty.layout.FingerprintVector(manifest.Commitment.ComputeChallenge(domain),
-		faulty.layout.Decode(shards))
+	challenge := manifest.Commitment.ComputeChallenge(domain)
+	fingerprint := faulty.layout.FingerprintVector(challenge, faulty.layout.Decode(shards))
+	if manifest.Commitment.HasParent() {
+		manifest.CumulativeFingerprint = field.AsBytes(slices.Clone(fingerprint))
+	}
+	field.SubtractVector(fingerprint, faulty.layout.FingerprintVector(challenge, faulty.findParentSum(delivery)))
 	for _, other := range manifest.Countersignatures[1:] {
 		field.SubtractVector(fingerprint, other.GetFingerprint())
 	}

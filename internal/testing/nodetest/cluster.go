@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -55,6 +56,8 @@ type Cluster struct {
 	parameterCount int
 	initialModel   []byte
 	now            time.Time
+	// scriptedBatches holds what Certify was called with, by round.
+	scriptedBatches map[uint64][]protocol.BatchManifest
 	// events is sorted by time, and then by order of creation.
 	events []event
 }
@@ -77,10 +80,11 @@ func NewClusterOfSize(
 ) *Cluster {
 	manifest, initialModel := model.NewFlatModel(parameterCount)
 	cluster := &Cluster{
-		test:           test,
-		parameterCount: parameterCount,
-		initialModel:   initialModel,
-		now:            time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
+		scriptedBatches: map[uint64][]protocol.BatchManifest{},
+		test:            test,
+		parameterCount:  parameterCount,
+		initialModel:    initialModel,
+		now:             time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
 	}
 	members := membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
 	members.Settings.RoundPeriod = 0

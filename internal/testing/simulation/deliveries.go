@@ -4,23 +4,28 @@ import (
 	"bytes"
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// noteShardDelivery records whether the validator has received its true shard of the batch in message: that of the
-// sum of the masked updates that the members have made.
-func (validator *validator) noteShardDelivery(message wire.Message) {
-	history, delivery := &validator.world.history, decode[protocol.ShardDelivery](message.Header)
-	if len(delivery.Manifest.Commitment.Members) == 0 {
-		return // A flooder's delivery has no true shard, and may name a round that has not opened.
+// noteBatch records the true cumulative sum of the batch in message: that of its parent plus the masked updates that
+// its members have made. It returns the batch's digest and validators, or a nil committee if there is no batch.
+func (history *history) noteBatch(message wire.Message) (wire.Digest, *identity.Committee) {
+	delivery := decode[protocol.ShardDelivery](message.Header)
+	commitment := &delivery.Manifest.Commitment
+	if len(commitment.Members) == 0 {
+		return wire.Digest{}, nil // A flooder's delivery may name a round that has not opened.
 	}
 	committee := history.getCommittee(history.rounds[delivery.Round-1].opening.Epoch)
 	subject := delivery.Manifest.ComputeDigest(committee.GetDomain(delivery.Round))
-	sum := make([]uint32, validator.world.schedule.ParameterCount)
-	for _, member := range delivery.Manifest.Commitment.Members {
+	if history.batchSums[subject] != nil || history.batchSums[commitment.Parent] == nil {
+		return subject, committee
+	}
+	sum := slices.Clone(history.batchSums[commitment.Parent])
+	for _, member := range commitment.Members {
 		masked := history.updates[member.UpdateDigest].masked
 		if masked == nil {
 			// Nobody made this update. A stand-in changes every shard but a row of padding, which is zero for any
@@ -29,9 +34,24 @@ func (validator *validator) noteShardDelivery(message wire.Message) {
 		}
 		field.AddVector(sum, masked)
 	}
-	expected := dispersal.NewLayout(len(sum),
-		len(committee.Keys)).Encode(sum)[committee.FindIndex(validator.key.GetPublicKey())]
-	if bytes.Equal(message.Body, field.AsBytes(expected)) {
+	if commitment.HasParent() {
+		history.world.count("child batches")
+	}
+	history.batchSums[subject] = sum
+	history.batchShards[subject] = dispersal.NewLayout(len(sum), len(committee.Keys)).Encode(sum)
+	return subject, committee
+}
+
+// noteShardDelivery records whether the validator has received its true shard of the batch in message. A batch whose
+// parent was never sent has none.
+func (validator *validator) noteShardDelivery(message wire.Message) {
+	subject, committee := validator.world.history.noteBatch(message)
+	if committee == nil {
+		return
+	}
+	shards := validator.world.history.batchShards[subject]
+	index := committee.FindIndex(validator.key.GetPublicKey())
+	if shards != nil && bytes.Equal(message.Body, field.AsBytes(shards[index])) {
 		validator.trueShards[subject] = message.Body
 	} else if validator.trueShards[subject] == nil {
 		validator.trueShards[subject] = nil

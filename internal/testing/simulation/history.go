@@ -24,6 +24,9 @@ type history struct {
 	milestone milestone
 	// updates holds the plaintext of each masked update, by its digest.
 	updates map[wire.Digest]plainUpdate
+	// batchSums and batchShards hold the true content of each batch. The zero digest is the parent of all chains.
+	batchSums   map[wire.Digest][]uint32
+	batchShards map[wire.Digest][][]uint32
 	// artifacts holds the expected content of each model and aggregate.
 	artifacts map[wire.Digest][]byte
 }
@@ -52,10 +55,12 @@ type roundHistory struct {
 
 func newHistory(world *world) history {
 	return history{
-		world:      world,
-		committees: []*identity.Committee{world.genesis.GetCommittee()},
-		updates:    map[wire.Digest]plainUpdate{},
-		artifacts:  map[wire.Digest][]byte{world.genesis.Model: world.initialModel},
+		world:       world,
+		committees:  []*identity.Committee{world.genesis.GetCommittee()},
+		updates:     map[wire.Digest]plainUpdate{},
+		batchSums:   map[wire.Digest][]uint32{{}: make([]uint32, world.schedule.ParameterCount)},
+		batchShards: map[wire.Digest][][]uint32{},
+		artifacts:   map[wire.Digest][]byte{world.genesis.Model: world.initialModel},
 	}
 }
 

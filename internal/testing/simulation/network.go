@@ -25,6 +25,9 @@ func (world *world) isPartitioned(from, to *validator) bool {
 // transmit sends message to each instance with key to. A twin misses a quarter of its messages, so the two diverge.
 func (world *world) transmit(from *validator, to identity.PublicKey, message wire.Message) {
 	message = from.exaggerateStatus(message)
+	if message.Kind == wire.KindShardDelivery {
+		world.history.noteBatch(message) // Its child may arrive first.
+	}
 	for _, receiver := range world.validatorsByKey[to] {
 		if world.isPartitioned(from, receiver) || receiver.hospital.IsTwin && world.random.IntN(4) == 0 {
 			continue

@@ -1,0 +1,53 @@
+package custody
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/round"
+)
+
+// Update follows the ledger's decisions. It verifies the shards that have waited for their parent, and frees the memory
+// of those that will not be summed. All shards stay on the disk until the round ends.
+func (custodian *Custodian) Update() {
+	if custodian.updatedHeight != custodian.State.Height {
+		custodian.updatedHeight = custodian.State.Height
+		custodian.updateBatches()
+	}
+}
+
+func (custodian *Custodian) updateBatches() {
+	for _, held := range custodian.liveBatches {
+		custodian.updateBatch(held)
+	}
+	custodian.liveBatches = slices.DeleteFunc(custodian.liveBatches, func(held *holding) bool {
+		return held.isReleased || custodian.holdings[held.subject] != held
+	})
+}
+
+func (custodian *Custodian) updateBatch(held *holding) {
+	status := round.GetBatchStatus(custodian.State, held.subject, held.commitment)
+	parent := custodian.holdings[held.commitment.Parent]
+	held.isUnacceptable = status == round.BatchUnacceptable || parent != nil && parent.isUnacceptable
+	parentShard := custodian.FindShard(held.commitment.Parent)
+	switch {
+	case held.isUnacceptable || status == round.BatchSuperseded:
+		held.releaseShard()
+	case held.unverified == nil:
+	case status == round.BatchHead || !held.commitment.HasParent():
+		// The signers of a finalized batch have compared it with its parent.
+		custodian.verifyShard(held, nil)
+	case parentShard != nil:
+		custodian.verifyShard(held, parentShard)
+	}
+}
+
+// releaseShard frees the shard, unless a worker has it.
+func (held *holding) releaseShard() {
+	held.isReleased = held.unverified != nil || held.stored != nil
+	held.unverified = nil
+	if held.stored != nil {
+		withoutShard := *held.stored
+		withoutShard.shard = nil
+		held.stored = &withoutShard
+	}
+}

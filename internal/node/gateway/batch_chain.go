@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/node/repair"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+// updateChains discards the batches that the ledger no longer needs, and fetches each head that the next batch must
+// extend and that this process did not make.
+func (gateway *Gateway) updateChains() {
+	// A parent precedes its children, so one pass discards all of its descendants.
+	for _, sealed := range slices.Clone(gateway.bundles) {
+		if sealed.isDelivered() || sealed.state == bundleCountersigning {
+			getBatch(sealed).endIfObsolete()
+		}
+	}
+	var heads []*round.Batch
+	for _, hospital := range gateway.listWaitingHospitals() {
+		head := gateway.Progress.GetHead(gateway.Index, hospital)
+		if head != nil && gateway.findLastBatch(hospital) == nil {
+			heads = append(heads, head)
+		}
+	}
+	gateway.fetcher.Update(heads)
+}
+
+func (batch *batch) endIfObsolete() {
+	gateway := batch.gateway
+	status := round.GetBatchStatus(gateway.Progress, batch.digest, batch.commitment)
+	isParentDiscarded := batch.parent != nil && batch.parent.state == bundleEnded
+	switch {
+	case status == round.BatchSuperseded:
+		gateway.endBundle(batch.bundle)
+	case status == round.BatchUnacceptable, status == round.BatchPending && isParentDiscarded:
+		if gateway.Progress.GetVerdict(batch.digest) == round.VerdictPending {
+			// The validators return the slot without a verdict.
+			delete(gateway.deliveries, batch.digest)
+		}
+		gateway.endBundle(batch.bundle)
+	}
+}
+
+// findLastBatch returns the batch that the next one of hospital will extend, or nil.
+func (gateway *Gateway) findLastBatch(hospital int) *batch {
+	for _, sealed := range slices.Backward(gateway.bundles) {
+		last, isBatch := sealed.content.(*batch)
+		if isBatch && sealed.hospital == hospital {
+			return last
+		}
+	}
+	return nil
+}
+
+// isParentUnknown reports whether the next bundle of hospital must wait for the digest or the sum of its parent. It
+// need not wait for the parent's finalization, which a leader could delay past the grace period.
+func (gateway *Gateway) isParentUnknown(hospital int) bool {
+	if last := gateway.findLastBatch(hospital); last != nil {
+		return !last.isDelivered()
+	}
+	return gateway.Progress.GetHead(gateway.Index, hospital) != nil
+}
+
+// mayBeExtended reports whether sealed is a batch whose sum and shards a later one may need.
+func (gateway *Gateway) mayBeExtended(sealed *bundle) bool {
+	return gateway.Phase == protocol.PhaseSubmit && gateway.Progress.CountMissing(sealed.hospital) > 0
+}
+
+func (gateway *Gateway) hasChild(sealed *bundle) bool {
+	return slices.ContainsFunc(gateway.bundles, func(other *bundle) bool { return other.parent == sealed })
+}
+
+// hasChainFor reports whether the guest hospital can have a chain besides those that other guests have or will start.
+func (gateway *Gateway) hasChainFor(hospital int) bool {
+	otherCount := 0
+	for other := range gateway.Round.Committee.Keys {
+		if other != hospital && gateway.isGuest(other) && gateway.isChainInUse(other) {
+			otherCount++
+		}
+	}
+	return otherCount < round.MaxGuestChainCount
+}
+
+func (gateway *Gateway) isChainInUse(hospital int) bool {
+	return gateway.Progress.GetHead(gateway.Index, hospital) != nil || gateway.findLastBatch(hospital) != nil ||
+		slices.ContainsFunc(gateway.members, func(member *Member) bool { return member.hospital == hospital })
+}
+
+func (gateway *Gateway) newFetcher() *repair.Fetcher {
+	return repair.NewFetcher(repair.Config{
+		Host:          gateway.Host,
+		Round:         gateway.Round,
+		TimeoutFactor: gateway.TimeoutFactor,
+		RunWork:       gateway.runWork,
+		UseShards:     gateway.restoreHead,
+	})
+}
+
+// HandleShardResponse takes the answer of validator from to a wire.KindShardRequest.
+func (gateway *Gateway) HandleShardResponse(from int, response *protocol.ShardReference, body []byte) {
+	gateway.fetcher.HandleResponse(from, response, body)
+}
+
+// restoreHead decodes a head that was made before a restart, and offers its shards to the validators that lack them.
+func (gateway *Gateway) restoreHead(head *round.Batch, shards [][]uint32) (completion func()) {
+	encoded := newDraft(gateway.Round, *head.GetCommitment(), gateway.Round.Layout.Decode(shards), nil)
+	outgoing := encoded.assembleDelivery(gateway.Round, &head.Certificate.Manifest)
+	hospital := int(head.GetCommitment().Hospital)
+	return func() {
+		if gateway.findLastBatch(hospital) != nil {
+			return // A later head was restored first.
+		}
+		outgoing.finalizedAt = gateway.Host.Now()
+		sealed := &bundle{state: bundleFinalized, hospital: hospital, delivery: outgoing}
+		sealed.content = &batch{
+			bundle: sealed, gateway: gateway, commitment: head.GetCommitment(), digest: head.Digest, sum: encoded.sum,
+		}
+		gateway.bundles = append(gateway.bundles, sealed)
+	}
+}

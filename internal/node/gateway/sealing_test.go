@@ -1,0 +1,206 @@
+package gateway_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const hospitalSize = 40
+
+func limitBatchSize(size int) func(*membership.Settings) {
+	return func(settings *membership.Settings) { settings.MaxBatchSize = size }
+}
+
+func usePhaseLength(length time.Duration) func(*membership.Settings) {
+	return func(settings *membership.Settings) { settings.SubmitTimeout = membership.Duration(length) }
+}
+
+// startHospital starts an upload phase of 45 s, in which the workstations of hospital 0 have masked their updates.
+func startHospital(t *testing.T, adjustments ...func(*membership.Settings)) *nodetest.Cluster {
+	adjustments = slices.Insert(adjustments, 0, usePhaseLength(45*time.Second),
+		func(settings *membership.Settings) { settings.MinSurvivorFraction = 0.01 })
+	cluster := nodetest.NewCluster(t, 4, hospitalSize, adjustments...)
+	all := cluster.Workstations
+	cluster.CheckIn(append(slices.Clone(all[:hospitalSize+1]), all[2*hospitalSize], all[3*hospitalSize])...)
+	cluster.Mask(all[:hospitalSize]...)
+	return cluster
+}
+
+// runArrivals uploads one update at each of the sorted times, and returns the longest wait for a receipt.
+func runArrivals(cluster *nodetest.Cluster, times []time.Duration) (maxWait time.Duration) {
+	start := cluster.GetTime()
+	for index, delay := range times {
+		cluster.Workstations[index].Response = nil
+		cluster.RunAfter(delay, func() { cluster.Workstations[index].StartUpload(cluster.Validators[0]) })
+	}
+	for index, delay := range times {
+		cluster.RequireSuccess(cluster.Workstations[index])
+		maxWait = max(maxWait, cluster.GetTime().Sub(start)-delay)
+	}
+	return maxWait
+}
+
+func listTimes(count int, first, gap time.Duration) (times []time.Duration) {
+	for index := range count {
+		times = append(times, first+time.Duration(index)*gap)
+	}
+	return times
+}
+
+// emulateSlowLink gives the batches of gateway 0 the times of 40 MB to a quorum and 59 MB to all, at 90 Mbit/s.
+func emulateSlowLink(cluster *nodetest.Cluster) {
+	const quorumTime, totalTime = 3556 * time.Millisecond, 5244 * time.Millisecond
+	var idleAt time.Time
+	quorumTimes := map[wire.Digest]time.Time{}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind != wire.KindShardDelivery {
+			return
+		}
+		root := nodetest.Decode[protocol.ShardDelivery](envelope.Message.Header).Manifest.Commitment.Root
+		if quorumTimes[root].IsZero() {
+			start := cluster.GetTime().Add(max(0, idleAt.Sub(cluster.GetTime())))
+			quorumTimes[root] = start.Add(quorumTime)
+			idleAt = start.Add(totalTime)
+		}
+		envelope.Delay += max(0, quorumTimes[root].Sub(cluster.GetTime()))
+	}
+}
+
+func TestStragglersOnASlowLinkTakeFourBatches(t *testing.T) {
+	const spread = 20 * time.Second
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			times := make([]time.Duration, hospitalSize-int(seed))
+			for index := range times {
+				times[index] = min(spread, time.Duration(float64(spread/4)*math.Exp(random.NormFloat64())))
+			}
+			slices.Sort(times)
+			cluster := startHospital(t)
+			emulateSlowLink(cluster)
+			maxWait := runArrivals(cluster, times)
+			if sizes := listBatchSizes(cluster); len(sizes) > 4 || maxWait > 9*time.Second {
+				t.Errorf("batches have %v members and a receipt took %v, expected at most 4 and 9s", sizes, maxWait)
+			}
+		})
+	}
+}
+
+func TestSealingRule(t *testing.T) {
+	const millisecond, second = time.Millisecond, time.Second
+	for name, test := range map[string]struct {
+		adjust        func(*membership.Settings)
+		isLinkSlow    bool
+		times         []time.Duration
+		expectedSizes []int
+		maxWait       time.Duration
+	}{
+		"nobody missing": {times: listTimes(40, 0, 0), expectedSizes: []int{40}, maxWait: 100 * millisecond},
+		"burst with dropouts": {
+			times: listTimes(38, 0, 10*millisecond), expectedSizes: []int{38}, maxWait: 800 * millisecond,
+		},
+		"burst with a short pause": {
+			times: append(listTimes(38, 0, 0), 200*millisecond), expectedSizes: []int{39}, maxWait: 600 * millisecond,
+		},
+		"long pause while most are missing": {
+			times:         append(listTimes(4, 0, 0), listTimes(34, 2*second, 0)...),
+			expectedSizes: []int{38}, maxWait: 2500 * millisecond,
+		},
+		"straggler on a fast link": {
+			times: append(listTimes(38, 0, 0), second), expectedSizes: []int{38, 1}, maxWait: 400 * millisecond,
+		},
+		"stragglers on a slow link": {
+			isLinkSlow: true, times: append(listTimes(37, 0, 0), 6*second, 10*second),
+			expectedSizes: []int{37, 2}, maxWait: 9 * second,
+		},
+		"steady arrivals": {
+			times: listTimes(14, second/2, second), expectedSizes: []int{5, 5, 4}, maxWait: 5400 * millisecond,
+		},
+		"steady arrivals in a long phase": {
+			adjust: usePhaseLength(2 * time.Minute),
+			times:  listTimes(14, second/2, second), expectedSizes: []int{10, 4}, maxWait: 10 * second,
+		},
+		"full batch": {
+			adjust:        limitBatchSize(3),
+			times:         listTimes(6, 0, 0),
+			expectedSizes: []int{3, 3},
+			maxWait:       150 * millisecond,
+		},
+		"last slot": {
+			adjust:        func(settings *membership.Settings) { settings.OwnBatchBudget = 2 },
+			times:         append(listTimes(37, 0, 0), second, 44*second),
+			expectedSizes: []int{37, 2},
+			maxWait:       44100 * millisecond,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.adjust == nil {
+				test.adjust = func(*membership.Settings) {}
+			}
+			cluster := startHospital(t, test.adjust)
+			if test.isLinkSlow {
+				emulateSlowLink(cluster)
+			}
+			if actual := runArrivals(cluster, test.times); actual > test.maxWait {
+				t.Errorf("a receipt took %v, expected at most %v", actual, test.maxWait)
+			}
+			requireBatchSizes(t, cluster, test.expectedSizes...)
+		})
+	}
+}
+
+func beginUpload(workstation *nodetest.Workstation, gateway *nodetest.Validator) {
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}
+	gateway.Node.OpenSession(workstation.Key.GetPublicKey()).HandleRequest(&request, func(*protocol.Response) {})
+}
+
+func TestPauseWaitsForAnUploadUntilItStalls(t *testing.T) {
+	cluster := startHospital(t)
+	beginUpload(cluster.Workstations[38], cluster.Validators[0])
+	if actual := runArrivals(cluster, listTimes(38, 0, 0)); actual < time.Second || actual > 2*time.Second {
+		t.Errorf("the receipts took %v, expected 1s to 2s", actual)
+	}
+}
+
+func TestRebuiltBatchDoesNotWaitForTheMemberThatFailed(t *testing.T) {
+	cluster := startSubmitPhase(t, 2, useLongPhase)
+	silent := cluster.Workstations[1]
+	startDelayedUpload(cluster, silent, func(int) time.Duration { return -1 })
+	// The new request replaces the member, so the batch is rebuilt.
+	cluster.RunAfter(time.Second, func() { beginUpload(silent, silent.Home) })
+	if actual := runArrivals(cluster, listTimes(1, 0, 0)); actual > 1200*time.Millisecond {
+		t.Errorf("the receipt took %v, expected at most 1.2s", actual)
+	}
+}
+
+func TestLastGuestSlotDoesNotWaitForTheDeadline(t *testing.T) {
+	cluster := startSubmitPhase(t, 2, useLongPhase, func(settings *membership.Settings) {
+		settings.GuestBatchBudget = 1
+	})
+	cluster.Workstations[0].StartUpload(cluster.Validators[1])
+	cluster.RequireSuccess(cluster.Workstations[0])
+}
+
+func TestStatedReceiptTimeCoversTheWaitForTheLastSlot(t *testing.T) {
+	cluster := startHospital(t, limitBatchSize(1))
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}
+	getStatedTime := func() time.Duration {
+		return cluster.Validators[0].Call(cluster.Workstations[hospitalSize-1].Key, request).ReceiptWithin
+	}
+	if actual := getStatedTime(); actual < 10*time.Second || actual > 25*time.Second {
+		t.Errorf("with all slots free the stated time is %v, expected 10s to 25s", actual)
+	}
+	runArrivals(cluster, listTimes(cluster.Genesis.Membership.Settings.OwnBatchBudget-2, 0, 0))
+	if actual := getStatedTime(); actual < 45*time.Second {
+		t.Errorf("with 2 slots free the stated time is %v, expected more than the phase of 45s", actual)
+	}
+}
