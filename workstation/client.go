@@ -8,7 +8,12 @@
 // others when that one is unreachable, unavailable, slow or wrong. A call that takes a context keeps trying until
 // it succeeds, its outcome is final (*OutcomeError) or the context ends.
 //
-// The secrets of a round live in memory only, so a workstation that restarts after its check-in skips that round.
+// The ledger investigates some rounds, and keeps a credited workstation off later rosters until it has proved that its
+// update was within the norm limit. So the client stores each update before the upload (Config.UpdateDirectory), and
+// answers in the background when WaitForRound or WaitForResult shows an investigation, or at its first call after a
+// restart. A program that stops for good calls WaitForAnswers first.
+//
+// The other secrets of a round live in memory only, so a workstation that restarts after its check-in skips that round.
 // All types are safe for concurrent use.
 package workstation
 
@@ -26,6 +31,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
@@ -59,6 +65,15 @@ type Config struct {
 	SaveTrust func(trust []byte) error
 	// LastReceipt, if not nil, is the latest receipt of an earlier process that had no SaveTrust.
 	LastReceipt *Receipt
+	// UpdateDirectory holds each update, unmasked and with its mask key, until no investigation can ask about it. The
+	// default is "updates" in the directory of Key, or memory if Key has no directory or that cannot be written.
+	UpdateDirectory string
+	// KeepsUpdatesInMemory writes no update to a disk. A restart then loses the answers that the workstation owes.
+	KeepsUpdatesInMemory bool
+	// RegenerateUpdate, if not nil, replaces the stored copy of each update. A restart loses the owed answers.
+	RegenerateUpdate UpdateLoader
+	// OnAnswerChange receives the states of each round's answer, in order. It must not call the client.
+	OnAnswerChange func(AnswerStatus)
 }
 
 // Client is one workstation's access to a ledger.
@@ -70,6 +85,7 @@ type Client struct {
 	trust         *submission.Trust
 	trustSaver    trustSaver
 	pool          *pool
+	answers       *answerSet
 	bootstrapPeer *validator
 	ownAddress    string
 	diagnosis     diagnosisLog
@@ -104,6 +120,10 @@ func NewClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bootstrap peer: %w", err)
 	}
+	answers, err := loadAnswerSet(config)
+	if err != nil {
+		return nil, err
+	}
 	dialer := transport.Dialer{
 		Key: config.Key.private, WrapRoundTripper: config.WrapRoundTripper,
 		SilenceTimeout: cmp.Or(config.SilenceTimeout, transport.DefaultSilenceTimeout),
@@ -121,6 +141,7 @@ func NewClient(config Config) (*Client, error) {
 		bootstrapPeer: bootstrapPeer,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		trust:         trust,
+		answers:       answers,
 		trustSaver:    trustSaver{save: config.SaveTrust},
 
 		ownAddress: config.Address,
@@ -147,7 +168,13 @@ func findHospital(config Config) (string, error) {
 }
 
 // Close ends all calls with ErrClosed and closes all connections.
-func (client *Client) Close() { client.pool.close() }
+func (client *Client) Close() {
+	// With this mutex, no answer starts between the cancellation and the wait.
+	client.answers.mutex.Lock()
+	client.pool.close()
+	client.answers.mutex.Unlock()
+	client.answers.workers.Wait()
+}
 
 // WaitForRound waits until a round of at least minRound is open and returns the latest one. Its check-in phase may
 // be over. Rounds are numbered from 1 and never go back, and calls that see the same round return the same value.
@@ -178,6 +205,7 @@ func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round
 	if err != nil {
 		return nil, err
 	}
+	client.applyOpening(round.opening)
 	return round, nil
 }
 
@@ -214,14 +242,19 @@ func (client *Client) enterRound(opening *submission.Opening, response *protocol
 	return client.round, nil
 }
 
-// getRoundTimeout returns a time that no wait within a healthy round exceeds.
-func (client *Client) getRoundTimeout() time.Duration {
+// getSettings returns the latest settings that the client has verified.
+func (client *Client) getSettings() *membership.Settings {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	settings := &client.genesis.membership.Settings
 	if client.round != nil {
-		settings = &client.round.opening.Settings
+		return &client.round.opening.Settings
 	}
+	return &client.genesis.membership.Settings
+}
+
+// getRoundTimeout returns a time that no wait within a healthy round exceeds.
+func (client *Client) getRoundTimeout() time.Duration {
+	settings := client.getSettings()
 	return minStallTimeout + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout+settings.RoundPeriod+
 		settings.GracePeriod)
 }
@@ -251,9 +284,13 @@ func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, e
 // WaitForResult waits until round has ended. An aborted round is a Result, not an error.
 func (client *Client) WaitForResult(ctx context.Context, round uint64) (*Result, error) {
 	options := operation{name: "get the result", round: round, stallTimeout: client.getRoundTimeout()}
-	return runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Result, error) {
+	result, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Result, error) {
 		return client.fetchResult(ctx, attempt, round)
 	})
+	if err == nil {
+		client.applyRoundEnd(round, result.IsInvestigated)
+	}
+	return result, err
 }
 
 func (client *Client) fetchResult(ctx context.Context, attempt *attempt, round uint64) (*Result, error) {
@@ -273,7 +310,7 @@ func (client *Client) verifyResult(response *protocol.Response, round uint64) (*
 		Round: round, IsPublished: entry.Outcome == auditlog.OutcomePublished, AbortReason: entry.AbortReason,
 		ContributionCount: entry.ContributionCount, DropoutCount: entry.DropoutCount, SampleCount: entry.SampleCount,
 		ModelDigest: entry.ModelDigest.String(), IsModelApplied: entry.IsModelApplied,
-		IsFailed: entry.Outcome == auditlog.OutcomeFailed,
+		IsFailed: entry.Outcome == auditlog.OutcomeFailed, IsInvestigated: entry.IsInvestigated,
 
 		NormLimit: entry.NormLimit.GetValue(), AggregateNorm: entry.AggregateNorm, NormBudget: entry.NormBudget,
 	}

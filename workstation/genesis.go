@@ -3,6 +3,7 @@ package workstation
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"path/filepath"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
@@ -45,7 +46,11 @@ func (genesis *Genesis) newTrust() *submission.Trust {
 }
 
 // Key is the Ed25519 identity key of a workstation.
-type Key struct{ private *identity.PrivateKey }
+type Key struct {
+	private *identity.PrivateKey
+	// directory is empty unless the key is from LoadKey.
+	directory string
+}
 
 // GenerateKey returns a new random key.
 func GenerateKey() (*Key, error) {
@@ -53,11 +58,13 @@ func GenerateKey() (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Key{private}, nil
+	return &Key{private: private}, nil
 }
 
 // NewKeyFromSeed returns the key that RFC 8032 derives from the secret seed.
-func NewKeyFromSeed(seed [ed25519.SeedSize]byte) *Key { return &Key{identity.NewKeyFromSeed(seed)} }
+func NewKeyFromSeed(seed [ed25519.SeedSize]byte) *Key {
+	return &Key{private: identity.NewKeyFromSeed(seed)}
+}
 
 // LoadKey reads the file identity.key in keyDirectory.
 func LoadKey(keyDirectory string) (*Key, error) {
@@ -65,7 +72,11 @@ func LoadKey(keyDirectory string) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Key{private}, nil
+	directory, err := filepath.Abs(keyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return &Key{private: private, directory: directory}, nil
 }
 
 // GetPublicKey returns the hexadecimal public key, which the hospital enrolls.

@@ -121,7 +121,7 @@ func newAgent(options Options) (*agent, error) {
 		return nil, err
 	}
 	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
-	client, err := workstation.NewClient(workstation.Config{
+	client, err := workstation.NewClient(options.configureAnswers(workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
 		Genesis:       genesis,
@@ -133,7 +133,7 @@ func newAgent(options Options) (*agent, error) {
 		Trust:         trust,
 		SaveTrust:     options.saveTrust,
 		LastReceipt:   lastReceipt,
-	})
+	}))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory.joinPath(config.FileName), err)
 	}
@@ -153,17 +153,21 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	finished := make(chan struct{})
-	group.Go(func() error { return agent.runBacklog(ctx, finished) })
+	group.Go(func() error { return agent.runBacklog(groupContext, finished) })
 	group.Go(func() error {
-		if err := agent.runRoundsAfter(ctx, previousRound); err != nil {
+		if err := agent.runRoundsAfter(groupContext, previousRound); err != nil {
 			return err
 		}
 		close(finished)
 		return nil
 	})
-	return group.Wait()
+	err = group.Wait()
+	if err != nil {
+		return err
+	}
+	return agent.waitForLastAnswers(ctx)
 }
 
 func (agent *agent) runRoundsAfter(ctx context.Context, previousRound uint64) error {

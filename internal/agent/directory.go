@@ -27,6 +27,8 @@ const configVersion = 1
 //	trust.json         the verified epochs, the validators' addresses and the checkpoint of the last receipt
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	rounds/ROUND.json  a Record, with the receipt
+//	rounds/*.answer    the Answer of an investigated round's Record
+//	updates/           mode 0700: each unmasked update, until no investigation can ask about it
 //	exchange/          mode 0700: the trainer's socket or files, deleted when the agent starts and stops
 type Directory string
 

@@ -72,6 +72,7 @@ type testCluster struct {
 
 func newTestCluster(
 	t *testing.T, workstationsPerHospital int, checkInTimeout, submitTimeout time.Duration,
+	changes ...func(*membership.Settings),
 ) *testCluster {
 	// The path of t.TempDir is too long for a socket.
 	directory, err := os.MkdirTemp("", "agent-")
@@ -86,6 +87,9 @@ func newTestCluster(
 	settings := &consortium.Settings
 	settings.RoundPeriod, settings.CheckInTimeout, settings.SubmitTimeout = 0, membership.Duration(checkInTimeout),
 		membership.Duration(submitTimeout)
+	for _, change := range changes {
+		change(settings)
+	}
 	consortium.Manifest, err = model.InferManifest(consortium.Model, model.InferOptions{})
 	requireNoError(t, err)
 	for _, address := range ports.Addresses {

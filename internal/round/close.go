@@ -19,7 +19,7 @@ type Closure struct {
 	Weight model.Weight
 	Budget uint64
 
-	policy *investigation.Policy
+	policy investigation.Policy
 }
 
 // ComputeSeed returns the seed of the norm test from the recovered secrets, which are parallel to Roster.Members.

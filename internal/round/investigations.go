@@ -10,18 +10,12 @@ import (
 
 // FindTrigger returns the reason why the round with result is investigated, or "".
 func (closure *Closure) FindTrigger(result *protocol.Result) string {
-	if closure.policy == nil {
-		return ""
-	}
 	return closure.policy.FindTrigger(result)
 }
 
 // fixInvestigationPolicy runs at the close.
 func (state *State) fixInvestigationPolicy() {
-	// Remove this condition, and the nil check of Closure.FindTrigger, once package workstation answers.
-	if state.Membership.Settings.InvestigationInterval != 0 {
-		state.policy = new(state.Investigations.GetPolicy(state.Roster.sumBudgets(state.listCredited())))
-	}
+	state.policy = state.Investigations.GetPolicy(state.Roster.sumBudgets(state.listCredited()))
 }
 
 // startInvestigation follows the entry of result, for which a quorum has voted with the hospitals' sketches.

@@ -77,7 +77,7 @@ type State struct {
 	// excludedCounts is the result of countExcludedAbsent after the last block.
 	excludedCounts []int
 	// policy is fixed at the close.
-	policy *investigation.Policy
+	policy investigation.Policy
 	// migrated is nil unless protocol version 1 opened the round.
 	migrated *migration.Round
 }

@@ -48,10 +48,11 @@ type Options struct {
 // Fleet runs once.
 type Fleet struct {
 	Options
-	members   []*member
-	admission *admission
-	guests    *guestLimiter
-	progress  *monitor.Monitor
+	members       []*member
+	admission     *admission
+	guests        *guestLimiter
+	progress      *monitor.Monitor
+	answerBuffers answerBuffers
 	// group holds the workstations' loops, and the faulty exchanges that must not delay their next round.
 	group *errgroup.Group
 	// roundContexts holds, by round, a context that ends when the next round opens.
@@ -78,6 +79,7 @@ func New(options Options) (*Fleet, error) {
 		return nil, err
 	}
 	fleet := &Fleet{Options: options, guests: newGuestLimiter(guestLimit, options.Logger)}
+	fleet.answerBuffers = newAnswerBuffers(options.Scenario.ParameterCount)
 	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, options.Scenario.ParameterCount),
 		fleet.countUploaders)
 	// A real workstation has its own machine, on which the update's memory is resident from training.

@@ -35,6 +35,7 @@ func newMember(fleet *Fleet, genesis *workstation.Genesis, identity scenario.Wor
 		Genesis:          genesis,
 		Key:              key,
 		WrapRoundTripper: simulated.wrapLink,
+		RegenerateUpdate: simulated.regenerateUpdate,
 		Logger:           fleet.Logger.With("workstation", identity.Index),
 	}
 	for round := 1; round <= fleet.Scenario.RoundCount; round++ {
@@ -101,11 +102,13 @@ func (current *turn) run(ctx context.Context) {
 }
 
 func (current *turn) checkIn(ctx context.Context) (err error) {
+	roundContext := current.fleet.roundContexts[current.number]
+	// An offline workstation gets the opening too, which makes it answer the investigation of an earlier round.
+	current.round, err = current.client.WaitForRound(roundContext, uint64(current.number))
 	if current.fault == scenario.Offline {
 		return nil
 	}
-	roundContext := current.fleet.roundContexts[current.number]
-	if current.round, err = current.client.WaitForRound(roundContext, uint64(current.number)); err != nil {
+	if err != nil {
 		return err
 	}
 	if current.round.GetNumber() != uint64(current.number) {
