@@ -29,6 +29,7 @@ func (check *checker) checkHistory(log *replayedLog) {
 	hospitals, uncreditedCount := check.scenario.listHospitals(), 0
 	check.require(promiseReceipt, len(check.history) == len(hospitals)*check.scenario.Rounds,
 		"the history has %d lines, expected %d", len(check.history), len(hospitals)*check.scenario.Rounds)
+	penaltyRounds := check.findFirstPenaltyRounds(log)
 	for position, line := range check.history {
 		if line.Round > min(len(log.rounds), check.scenario.Rounds) ||
 			(line.Round-1)*len(hospitals)+line.Workstation != position || line.Workstation < 0 ||
@@ -44,7 +45,7 @@ func (check *checker) checkHistory(log *replayedLog) {
 		index, isCredited := round.credits[name]
 		subject := fmt.Sprintf("round %d, %s of hospital %d (fault %q, outcome %q)",
 			line.Round, name, hospital, fault, line.Outcome)
-		isCorrect := fault == "" || fault == "replay" || fault == "double_submit"
+		isCorrect := fault == "" || fault == "replay" || fault == "double_submit" || fault == garbageFault
 		if !isCorrect && fault != "drop_after_upload" {
 			check.require(promiseUncounted, !isCredited, "%s is credited", subject)
 		}
@@ -57,7 +58,9 @@ func (check *checker) checkHistory(log *replayedLog) {
 			err := check.verifyReceipt(log, line, index)
 			check.require(promiseReceipt, err == nil, "%s: %v", subject, err)
 		}
+		penaltyRound, hasPenalty := penaltyRounds[formatHospitalName(hospital)]
 		switch {
+		case hasPenalty && line.Round >= penaltyRound:
 		case !isCorrect || !round.isEligible(name) || round.result == nil || round.result.Outcome != "published":
 		case !slices.Contains(check.report.Rounds[line.Round-1].FaultyValidators, hospital) &&
 			!slices.Contains(check.assumedFaulty, hospital):

@@ -35,6 +35,8 @@ type entry struct {
 	DropoutCount               int      `json:"dropout_count"`
 	AggregateDigest            string   `json:"aggregate_digest"`
 	ModelDigest                string   `json:"model_digest"`
+	IsModelApplied             bool     `json:"model_applied"`
+	Verdict                    string
 	Time                       time.Time
 	Change                     struct{ Kind string }
 	Approvers                  []string
@@ -50,6 +52,7 @@ type roundLog struct {
 	hospitals, workstations map[string]member
 	// hasGenesisSettings is false once a proposal has changed the settings.
 	hasGenesisSettings bool
+	isInvestigated     bool
 }
 
 // epochLog holds the validators that may sign a log of minSize to maxSize entries.
@@ -65,6 +68,7 @@ type replayedLog struct {
 	rounds                  []*roundLog
 	epochs                  []*epochLog
 	hospitals, workstations map[string]member
+	verdicts                []loggedVerdict
 	changeKinds             map[uint64]string
 	// modelDigest is empty after a decision to replace the model.
 	modelDigest                     string
@@ -127,6 +131,8 @@ func (check *checker) replayLog() *replayedLog {
 			log.ledger = parsed.Ledger
 		case parsed.Type == "round_open":
 			check.openRound(log, &parsed)
+		case slices.Contains(earlierRoundTypes, parsed.Type):
+			check.replayInvestigationEntry(log, index, &parsed)
 		case check.require(promiseOrder, parsed.Round == len(log.rounds) && parsed.Round > 0,
 			"entry %d is of round %d, expected %d", index, parsed.Round, len(log.rounds)):
 			check.replayRoundEntry(log, index, &parsed)
@@ -173,7 +179,12 @@ func (check *checker) replayRoundEntry(log *replayedLog, index int, parsed *entr
 		check.require(promiseOrder, round.result == nil, "entry %d is a second result", index)
 		check.require(promiseAbort, parsed.Outcome == "published" || parsed.ModelDigest == log.modelDigest,
 			"aborted round %d changes the model", parsed.Round)
+		check.require(promiseSkip, parsed.IsModelApplied || parsed.ModelDigest == log.modelDigest,
+			"round %d changes the model without model_applied", parsed.Round)
 		round.result, round.resultIndex, log.modelDigest = parsed, index, parsed.ModelDigest
+	case "investigation":
+		round.isInvestigated = check.require(promiseOrder, round.result != nil && round.result.Outcome == "published",
+			"entry %d investigates a round that is not published", index)
 	case "equivocation":
 		validator := slices.IndexFunc(check.genesis.Membership.Hospitals, func(hospital member) bool {
 			return hospital.Name == parsed.Hospital
@@ -225,8 +236,8 @@ func (check *checker) replayChange(log *replayedLog, round *roundLog, index int,
 	case "workstation":
 		log.workstations[parsed.Workstation] = parsed.member
 	case "hospital":
-		check.require(promiseGovernance, log.hasDecision, "entry %d changes %s without a decision",
-			index, parsed.Hospital)
+		check.require(promiseGovernance, log.hasDecision || log.isPenalty(parsed),
+			"entry %d changes %s without a decision or a guilty verdict", index, parsed.Hospital)
 		if log.hospitals[parsed.Hospital] = parsed.member; parsed.Removed {
 			delete(log.hospitals, parsed.Hospital)
 		}

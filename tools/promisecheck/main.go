@@ -78,6 +78,7 @@ func runCommand(arguments []string, output io.Writer) (exitCode int) {
 	check.checkExports(log)
 	check.checkHistory(log)
 	check.checkResults(log)
+	check.checkVerdicts(log)
 	check.checkDeadlines(log)
 	check.checkProgress(log)
 	check.checkResources()

@@ -38,7 +38,7 @@ type fixture struct {
 var (
 	testLedger = make([]byte, 32)
 	testStart  = time.Unix(1_800_000_000, 0).UTC()
-	testPlan   = scenarioFile{Seed: 1, Parameters: 9}
+	testPlan   = scenarioFile{Seed: 1, Parameters: 9, Hospitals: []int{1, 1, 1, 1, 1}}
 )
 
 func deriveKey(name string) ed25519.PrivateKey {
@@ -87,6 +87,7 @@ func newRound(round, rosterCount int) []object {
 		"type":               "round_result",
 		"round":              round,
 		"outcome":            "published",
+		"model_applied":      true,
 		"contribution_count": 4,
 		"dropout_count":      rosterCount - 4,
 		"sample_count":       4 * sampleCount,

@@ -60,9 +60,10 @@ func (scenario *scenarioFile) getFault(round, workstation, hospital int) string 
 	return ""
 }
 
-// computeAggregate returns the file that holds the plaintext sum of the updates of workstations.
+// computeAggregate returns the file that holds the plaintext sum of the updates of workstations, in the field.
 func (scenario *scenarioFile) computeAggregate(round int, workstations []int, valueBits uint8) []byte {
-	sum := make([]int32, scenario.Parameters)
+	hospitals := scenario.listHospitals()
+	sum := make([]int64, scenario.Parameters)
 	chunkLength := len(sum)/runtime.GOMAXPROCS(0) + 1
 	var workers sync.WaitGroup
 	for start := 0; start < len(sum); start += chunkLength {
@@ -70,16 +71,36 @@ func (scenario *scenarioFile) computeAggregate(round int, workstations []int, va
 			chunk := sum[start:min(start+chunkLength, len(sum))]
 			for _, workstation := range workstations {
 				key := hashValues(scenario.Seed, round, workstation)
+				bitCount := valueBits
+				if scenario.getFault(round, workstation, hospitals[workstation]) == garbageFault {
+					bitCount = garbageValueBits
+				}
 				for offset := range chunk {
 					word := uint32(key) + (uint32(key>>32)|1)*uint32(start+offset)
-					chunk[offset] += int32((word^word>>15)*0x2c1b3c6d) >> (32 - valueBits)
+					chunk[offset] += int64(int32((word^word>>15)*0x2c1b3c6d) >> (32 - bitCount))
 				}
 			}
 		})
 	}
 	workers.Wait()
-	file, _ := binary.Append(nil, binary.LittleEndian, sum) // It fails only for a type without a fixed size.
+	file := make([]byte, 0, 4*len(sum))
+	for _, value := range sum {
+		file = binary.LittleEndian.AppendUint32(file, uint32(centerValue(value)))
+	}
 	return file
+}
+
+// centerValue returns the integer nearest to zero that equals value modulo 2³¹−1.
+func centerValue(value int64) int64 {
+	const modulus = 1<<31 - 1
+	switch remainder := value % modulus; {
+	case remainder > modulus/2:
+		return remainder - modulus
+	case remainder < -modulus/2:
+		return remainder + modulus
+	default:
+		return remainder
+	}
 }
 
 // hashContribution returns what a workstation signs.

@@ -60,8 +60,10 @@ type Fleet struct {
 	// callContext ends finalOutcomeTimeout after the last round.
 	callContext context.Context
 
-	mutex  sync.Mutex
-	events []record.Event
+	mutex        sync.Mutex
+	events       []record.Event
+	openAnswers  map[answerKey]bool
+	lastAnswerAt map[int]float64
 }
 
 // New loads the workstations' keys. It makes no connection.
@@ -79,6 +81,8 @@ func New(options Options) (*Fleet, error) {
 		return nil, err
 	}
 	fleet := &Fleet{Options: options, guests: newGuestLimiter(guestLimit, options.Logger)}
+	fleet.openAnswers = map[answerKey]bool{}
+	fleet.lastAnswerAt = map[int]float64{}
 	fleet.answerBuffers = newAnswerBuffers(options.Scenario.ParameterCount)
 	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, options.Scenario.ParameterCount),
 		fleet.countUploaders)

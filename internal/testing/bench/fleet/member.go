@@ -36,6 +36,7 @@ func newMember(fleet *Fleet, genesis *workstation.Genesis, identity scenario.Wor
 		Key:              key,
 		WrapRoundTripper: simulated.wrapLink,
 		RegenerateUpdate: simulated.regenerateUpdate,
+		OnAnswerChange:   simulated.observeAnswer,
 		Logger:           fleet.Logger.With("workstation", identity.Index),
 	}
 	for round := 1; round <= fleet.Scenario.RoundCount; round++ {
@@ -139,6 +140,9 @@ func (current *turn) prepareUpdate(ctx context.Context) (*workstation.Update, er
 	if err != nil {
 		return nil, err
 	}
+	if current.fault == scenario.GarbageUpdate {
+		return current.maskGarbage()
+	}
 	return current.round.MaskEncoded(func(encoded []int32) {
 		fleet.Scenario.FillUpdate(encoded, current.number, current.Index, 0)
 	})
@@ -150,7 +154,7 @@ func (current *turn) submit(ctx context.Context) (*workstation.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if current.fault == scenario.NoFault {
+	if current.fault == scenario.NoFault || current.fault == scenario.GarbageUpdate {
 		defer update.Release()
 		return update.Submit(ctx)
 	}

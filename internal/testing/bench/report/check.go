@@ -32,6 +32,7 @@ func (run *mergedRun) checkRun(report *Report) error {
 	check := &checker{mergedRun: run}
 	check.checkCheckpoints()
 	check.checkFaults()
+	check.checkVerdicts()
 	check.checkMemory()
 	check.checkSlowdown(report.Rounds)
 	for _, round := range report.Rounds {
@@ -74,14 +75,15 @@ func (check *checker) checkCredits(round Round) (credited []int) {
 		if entry != "" {
 			credited = append(credited, workstation.Index)
 		}
+		mayBeExcluded, mustBeExcluded := check.findPenalty(round.Round, workstation)
 		switch {
-		case entry != "" && !fault.MayBeCredited():
+		case entry != "" && (!fault.MayBeCredited() || mustBeExcluded):
 			check.addProblem("%s is credited", describe())
 		case event.Outcome == record.OutcomeFinalized:
 			if err := check.verifyReceipt(event.Event, entry); err != nil {
 				check.addProblem("%s: %w", describe(), err)
 			}
-		case !fault.MustBeCredited() || round.Outcome != auditlog.OutcomePublished:
+		case !fault.MustBeCredited() || mayBeExcluded || round.Outcome != auditlog.OutcomePublished:
 		case slices.Contains(round.FaultyValidators, workstation.Hospital):
 			check.uncredited = append(check.uncredited, describe())
 		default:
@@ -117,6 +119,7 @@ func (check *checker) checkResult(round Round, credited []int) {
 	var expected wire.Digest
 	isPublished := result.Outcome == auditlog.OutcomePublished
 	if isPublished {
+		check.checkGarbage(round.Round)
 		expected = wire.HashBytes(field.AsBytes(check.scenario.ComputeSum(round.Round, credited)))
 	}
 	if isPublished != (round.RecoveryMessageCount > 0) || round.RecoveryMessageCount > len(check.validators) {

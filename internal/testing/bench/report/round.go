@@ -46,6 +46,9 @@ type Round struct {
 	ReceiptP99Seconds float64     `json:"receipt_p99_s"`
 	Timeline          []Milestone `json:"timeline"`
 
+	OverlapsInvestigation bool    `json:"overlaps_investigation"`
+	InvestigationSeconds  float64 `json:"investigation_s,omitempty"`
+
 	MaxEgressBytes              int64   `json:"max_egress_bytes"`
 	MaxValidatorCPUSeconds      float64 `json:"max_validator_cpu_s"`
 	RunnerCPUSeconds            float64 `json:"runner_cpu_s"`
@@ -114,6 +117,7 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 		round.ViewChangeCount = max(round.ViewChangeCount, statistics.ViewChangeCount)
 	}
 	run.addUsage(&round)
+	run.addInvestigation(&round, times)
 	return round, nil
 }
 
@@ -152,6 +156,9 @@ func (report *Report) PrintSummary(output io.Writer) {
 			round.CreditedCount,
 			round.DropoutCount, round.BatchCount, round.RecoveryMessageCount, round.ViewChangeCount,
 			round.FaultyValidators)
+		if round.OverlapsInvestigation {
+			printLine("  overlaps_investigation=true investigation_s=%.2f", round.InvestigationSeconds)
+		}
 		printLine("  cpu_s: total=%.1f runner=%.1f max_validator=%.2f; MB: peak_total=%.0f runner=%.0f "+
 			"max_validator=%.0f max_disk=%.0f max_egress=%.1f ordered=%.1f",
 			round.TotalCPUSeconds, round.RunnerCPUSeconds, round.MaxValidatorCPUSeconds,

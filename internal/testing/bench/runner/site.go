@@ -126,6 +126,9 @@ func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) (
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		part.Events, err = workstations.Run(groupContext, progress)
+		if err == nil {
+			part.LastAnswerAt = workstations.WaitForAnswers(groupContext)
+		}
 		return err
 	})
 	if !site.isExternal {

@@ -23,6 +23,8 @@ const (
 	DropAfterUpload  WorkstationFaultKind = "drop_after_upload"
 	Replay           WorkstationFaultKind = "replay"
 	DoubleSubmit     WorkstationFaultKind = "double_submit"
+	// GarbageUpdate is never drawn at random, because the prediction of outcomes does not follow verdicts.
+	GarbageUpdate WorkstationFaultKind = "garbage_update"
 )
 
 var workstationFaultKinds = []WorkstationFaultKind{
@@ -32,7 +34,7 @@ var workstationFaultKinds = []WorkstationFaultKind{
 
 // MustBeCredited reports whether a workstation of a healthy hospital must get a receipt despite kind.
 func (kind WorkstationFaultKind) MustBeCredited() bool {
-	return kind == NoFault || kind == Replay || kind == DoubleSubmit
+	return kind == NoFault || kind == Replay || kind == DoubleSubmit || kind == GarbageUpdate
 }
 
 // MayBeCredited reports whether the ledger may credit a workstation with kind.

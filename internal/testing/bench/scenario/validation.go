@@ -49,7 +49,7 @@ func (scenario *Scenario) Validate() error {
 	for index, fault := range scenario.WorkstationFaults {
 		prefix := fmt.Sprintf("workstation_faults[%d].", index)
 		problems = append(problems,
-			checkChoice(prefix+"kind", fault.Kind, workstationFaultKinds...),
+			checkChoice(prefix+"kind", fault.Kind, append(slices.Clone(workstationFaultKinds), GarbageUpdate)...),
 			checkRange(prefix+"fraction", fault.Fraction, 0, 1),
 			checkEach(prefix+"hospitals", fault.Hospitals, 0, len(scenario.Hospitals)-1),
 			checkEach(prefix+"rounds", fault.Rounds, 1, scenario.RoundCount))

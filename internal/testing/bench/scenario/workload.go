@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/secagg/field"
 )
 
 // SampleCount is the sample count of every simulated workstation.
@@ -14,8 +15,9 @@ const SampleCount = 1250
 const (
 	updateMultiplier = 0x2c1b3c6d
 	// arrivalStream separates arrival times from the draws of faults, which use their index.
-	arrivalStream = -1
-	sumTileLength = 4096
+	arrivalStream    = -1
+	sumTileLength    = 4096
+	garbageValueBits = 30
 )
 
 // deriveKey absorbs values into the seed, one SplitMix64 step each.
@@ -63,9 +65,18 @@ func (scenario *Scenario) GetArrivalDelay(round, workstation int) time.Duration 
 
 // FillUpdate writes the coordinates from start on of the encoded update of workstation, of GetValueBits bits each.
 func (scenario *Scenario) FillUpdate(destination []int32, round, workstation, start int) {
+	scenario.fillValues(destination, round, workstation, start, scenario.GetValueBits())
+}
+
+// FillGarbage is FillUpdate for the fault GarbageUpdate.
+func (scenario *Scenario) FillGarbage(destination []int32, round, workstation, start int) {
+	scenario.fillValues(destination, round, workstation, start, garbageValueBits)
+}
+
+func (scenario *Scenario) fillValues(destination []int32, round, workstation, start, bitCount int) {
 	key := scenario.deriveKey(round, workstation)
 	step := uint32(key>>32) | 1
-	fillSequence(destination, uint32(key)+step*uint32(start), step, uint8(32-scenario.GetValueBits()))
+	fillSequence(destination, uint32(key)+step*uint32(start), step, uint8(32-bitCount))
 }
 
 // fillSequencePortable hashes the arithmetic sequence that starts at word.
@@ -76,16 +87,28 @@ func fillSequencePortable(destination []int32, word, step uint32, droppedBits ui
 	}
 }
 
-// ComputeSum returns the plaintext sum of the updates of workstations in round.
+// ComputeSum returns the plaintext sum of the updates of workstations in round, centered modulo field.Modulus.
 func (scenario *Scenario) ComputeSum(round int, workstations []int) []int32 {
+	identities := scenario.ListWorkstations()
+	bitCounts := slices.Repeat([]int{scenario.GetValueBits()}, len(workstations))
+	for position, workstation := range workstations {
+		if scenario.GetWorkstationFault(round, identities[workstation]) == GarbageUpdate {
+			bitCounts[position] = garbageValueBits
+		}
+	}
 	sum := make([]int32, scenario.ParameterCount)
 	parallel.ForEachRange(len(sum), sumTileLength, func(start, end int) {
-		tile, update := sum[start:end], make([]int32, end-start)
-		for _, workstation := range workstations {
-			scenario.FillUpdate(update, round, workstation, start)
+		tile := make([]int64, end-start)
+		update := make([]int32, end-start)
+		for position, workstation := range workstations {
+			scenario.fillValues(update, round, workstation, start, bitCounts[position])
 			for index := range tile {
-				tile[index] += update[index]
+				tile[index] += int64(update[index])
 			}
+		}
+		const modulus = int64(field.Modulus)
+		for index, value := range tile {
+			sum[start+index] = int32((value%modulus+modulus+modulus/2)%modulus - modulus/2)
 		}
 	})
 	return sum
