@@ -21,7 +21,7 @@ func newDemoCommand() *cobra.Command {
 		Long: `Found a consortium, start one validator process for each hospital, and train a small diagnosis model on
 generated scans, with 5% dropouts. Each round's model is checked against the mean of the same updates,
 after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
-		Example: "  fedledger demo\n  fedledger demo --validators 4 --workstations 20",
+		Example: "  fedledger demo\n  fedledger demo --validators 4 --workstations 20 --malicious",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.ExecutablePath, err = os.Executable(); err != nil {
@@ -44,6 +44,8 @@ after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
 		"directory", "", "create and keep the keys, data and logs in this new directory (default: a temporary one)")
 	flags.StringToStringVar(&options.Settings, "set", nil,
 		"`NAME=VALUE` changes a setting of the ledger, such as noise_ratio=0; repeatable")
+	flags.BoolVar(&options.HasMaliciousWorkstation, "malicious", false,
+		"one workstation sends garbage in round 2 and lies about it, and an investigation names its hospital")
 	addOwnModelMode(command, &options)
 	return command
 }

@@ -36,6 +36,8 @@ func addOwnModelMode(command *cobra.Command, options *demo.Options) {
 		case *modelPath == "" && (len(arguments) > 0 || flags.Changed("output") || flags.Changed("tensor") ||
 			flags.Changed("training-timeout")):
 			return errors.New("a command, --output, --tensor and --training-timeout need --model")
+		case *modelPath != "" && options.HasMaliciousWorkstation:
+			return errors.New("--malicious does not apply to --model, in which every workstation is a real agent")
 		case *modelPath != "" && flags.Changed("seed"):
 			return errors.New("--seed does not apply to --model: each trainer gets a fresh seed in each round")
 		}

@@ -29,6 +29,8 @@ type Options struct {
 	Directory string
 	// ExecutablePath is the fedledger binary that runs the validators.
 	ExecutablePath string
+	// HasMaliciousWorkstation makes the last workstation send garbage in attackRound, and lie about it.
+	HasMaliciousWorkstation bool
 	// Settings overrides the ledger's settings by name.
 	Settings map[string]string
 }
@@ -50,6 +52,8 @@ func (options Options) Validate() error {
 	case options.WorkstationCount < options.ValidatorCount:
 		return fmt.Errorf("--workstations is %d, expected at least one for each of %d validators",
 			options.WorkstationCount, options.ValidatorCount)
+	case options.HasMaliciousWorkstation && options.RoundCount < attackRound:
+		return fmt.Errorf("--rounds is %d, expected at least %d with --malicious", options.RoundCount, attackRound)
 	case options.RoundCount < 1:
 		return fmt.Errorf("--rounds is %d, expected at least 1", options.RoundCount)
 	}

@@ -58,24 +58,18 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 	fmt.Fprintf(output, "\n"+tableRowFormat,
 		"round", "credited", "dropouts", "time", "accuracy", "distance from the mean of the clipped updates")
 	fmt.Fprintf(output, tableRowFormat, 0, "-", "-", "-", formatPercentage(accuracy), "-")
-	publishedCount := 0
+	appliedCount := 0
 	for round := range uint64(fleet.options.RoundCount) {
 		record, err := fleet.runRound(ctx, round+1)
 		if err != nil {
 			return fmt.Errorf("round %d: %w", round+1, err)
 		}
-		comment := "aborted: " + record.result.AbortReason
-		if record.result.IsFailed {
-			comment = "failed: " + record.result.AbortReason
+		comment, err := record.checkResult(fleet.options.overrideSettings(membership.Settings{}))
+		if err != nil {
+			return fmt.Errorf("round %d: %w", round+1, err)
 		}
-		if record.result.IsPublished {
-			deviation, err := record.compareWithAverage(fleet.options.overrideSettings(membership.Settings{}))
-			if err != nil {
-				return fmt.Errorf("round %d: %w", round+1, err)
-			}
-			comment = fmt.Sprintf("%.3f, within the noise bound %.3f at norm limit %g",
-				deviation.Distance, deviation.Bound, record.result.NormLimit)
-			publishedCount++
+		if record.result.IsModelApplied {
+			appliedCount++
 		}
 		if accuracy, err = synthetic.MeasureAccuracy(record.nextModel, fleet.options.ValidatorCount); err != nil {
 			return err
@@ -83,11 +77,17 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 		fleet.progress.clearLine()
 		fmt.Fprintf(output, tableRowFormat, round+1, record.result.ContributionCount, record.result.DropoutCount,
 			fmt.Sprintf("%.1f s", record.duration.Seconds()), formatPercentage(accuracy), comment)
+		if record.result.IsInvestigated {
+			err = fleet.followInvestigation(ctx, round+1, output)
+		}
+		if err != nil {
+			return fmt.Errorf("investigation of round %d: %w", round+1, err)
+		}
 	}
-	if publishedCount == 0 {
+	if appliedCount == 0 {
 		return errors.New("every round aborted")
 	}
-	return compareWithLoneHospital(fleet, publishedCount, accuracy, output)
+	return compareWithLoneHospital(fleet, appliedCount, accuracy, output)
 }
 
 func compareWithLoneHospital(fleet *fleet, roundCount int, accuracy float64, output io.Writer) error {

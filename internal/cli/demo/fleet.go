@@ -26,18 +26,19 @@ const (
 // fleet is the simulated workstations of the synthetic task.
 type fleet struct {
 	options  Options
+	layout   localcluster.Layout
 	progress *progress
 	members  []*member
 }
 
-// member is one workstation. Its last four fields describe the current round.
+// member is one workstation. Its last five fields describe the current round.
 type member struct {
 	client                    *workstation.Client
 	hospital, indexInHospital int
 
-	round                 *workstation.Round
-	trainedModel          []byte
-	isDropout, isCredited bool
+	round                              *workstation.Round
+	trainedModel                       []byte
+	isDropout, isMalicious, isCredited bool
 }
 
 func countDropouts(workstationCount int) int {
@@ -56,7 +57,7 @@ func newFleet(
 	if config.Genesis, err = workstation.ParseGenesis(genesisFile); err != nil {
 		return nil, err
 	}
-	fleet := &fleet{options: options, progress: progress}
+	fleet := &fleet{options: options, layout: layout, progress: progress}
 	for hospital := range options.ValidatorCount {
 		for index := range options.countWorkstations(hospital) {
 			if config.Key, err = workstation.LoadKey(layout.GetWorkstationDirectory(len(fleet.members))); err != nil {
@@ -83,7 +84,14 @@ func (fleet *fleet) closeClients() {
 func (fleet *fleet) runRound(ctx context.Context, number uint64) (*roundRecord, error) {
 	startTime, memberCount := time.Now(), len(fleet.members)
 	random := rand.New(rand.NewPCG(fleet.options.Seed, number))
-	for rank, index := range random.Perm(memberCount) {
+	honestCount := memberCount
+	if fleet.options.HasMaliciousWorkstation && number == attackRound {
+		honestCount--
+		fleet.members[honestCount].isMalicious = true
+		fleet.members[honestCount].isDropout = false
+	}
+	for rank, index := range random.Perm(honestCount) {
+		fleet.members[index].isMalicious = false
 		fleet.members[index].isDropout = rank < countDropouts(memberCount)
 	}
 	seed := random.Uint64()
@@ -158,7 +166,14 @@ func (member *member) submitUpdate(ctx context.Context) error {
 	if member.isDropout {
 		return nil
 	}
-	_, err := member.round.Submit(ctx, member.trainedModel)
+	var err error
+	if member.isMalicious {
+		_, err = member.submitGarbage(ctx)
+	} else {
+		_, err = member.round.Submit(ctx, member.trainedModel)
+	}
+	// An attacker that missed the deadline has sent nothing.
+	member.isMalicious = member.isMalicious && err == nil
 	member.isCredited = err == nil
 	if outcome := workstation.GetOutcome(err); outcome == workstation.OutcomeLate ||
 		outcome == workstation.OutcomeRoundAborted {

@@ -1,7 +1,9 @@
 package demo
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +18,7 @@ type roundRecord struct {
 	globalModel, nextModel []byte
 	// creditedModels holds the trained model of each workstation that has a receipt.
 	creditedModels [][]byte
+	hasGarbage     bool
 	duration       time.Duration
 }
 
@@ -36,11 +39,31 @@ func fetchRoundRecord(ctx context.Context, members []*member, number uint64) (_ 
 		return nil, err
 	}
 	for _, member := range members {
+		record.hasGarbage = record.hasGarbage || member.isMalicious
 		if member.isCredited {
 			record.creditedModels = append(record.creditedModels, member.trainedModel)
 		}
 	}
 	return record, nil
+}
+
+// checkResult describes the result, or returns an error if the next model is not the expected one.
+func (record *roundRecord) checkResult(settings membership.Settings) (comment string, err error) {
+	result := record.result
+	switch {
+	case result.IsFailed:
+		return "failed: " + result.AbortReason, nil
+	case !result.IsPublished:
+		return "aborted: " + result.AbortReason, nil
+	case record.hasGarbage && !bytes.Equal(record.nextModel, record.globalModel):
+		return "", errors.New("the garbage update has changed the model")
+	case record.hasGarbage:
+		return fmt.Sprintf("skipped: the aggregate's norm is %d times its budget, so the model stays",
+			result.AggregateNorm/result.NormBudget), nil
+	}
+	deviation, err := record.compareWithAverage(settings)
+	return fmt.Sprintf("%.3f, within the noise bound %.3f at norm limit %g",
+		deviation.Distance, deviation.Bound, result.NormLimit), err
 }
 
 // compareWithAverage returns an error unless a published round has moved the model by the mean of the clipped updates
