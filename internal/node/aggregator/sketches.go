@@ -82,7 +82,9 @@ func (aggregator *Aggregator) computeCorrections() {
 	unmaskTerms := collector.unmaskTerms
 	aggregate := collector.aggregate
 	collector.aggregate = nil
-	collector.requestedAt = aggregator.Host.Now()
+	// The wait counts from the close, like that for the shard sums. A validator that has restarted has lost both
+	// broadcasts, and with one wait after the other it could restart again before it ever votes.
+	collector.requestedAt = aggregator.closedAt
 	aggregator.runWork(func() func() {
 		corrections := sketchTermsAndAggregate(matrix, unmaskTerms, aggregate)
 		return func() { collector.corrections = corrections }
