@@ -206,7 +206,7 @@ func (log *testLog) signFrontier(frontier *auditlog.Frontier) string {
 	for index, name := range log.signers {
 		committee.Keys = append(committee.Keys, deriveKey(name).GetPublicKey())
 		attestations = append(attestations, identity.Attestation{
-			Signer: uint16(index), Signature: head.Sign(deriveKey(name)),
+			Signer: identity.ValidatorIndex(index), Signature: head.Sign(deriveKey(name)),
 		})
 	}
 	return head.FormatCheckpoint(committee, attestations)

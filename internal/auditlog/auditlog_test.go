@@ -34,7 +34,9 @@ func newTestCommittee(epoch uint64, size int) testCommittee {
 
 func (committee testCommittee) attest(head Head, signerCount int) (attestations []identity.Attestation) {
 	for index, key := range committee.privateKeys[:signerCount] {
-		attestations = append(attestations, identity.Attestation{Signer: uint16(index), Signature: head.Sign(key)})
+		attestations = append(attestations, identity.Attestation{
+			Signer: identity.ValidatorIndex(index), Signature: head.Sign(key),
+		})
 	}
 	return attestations
 }

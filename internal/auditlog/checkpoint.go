@@ -118,7 +118,7 @@ func (committee signingCommittee) parseCheckpoint(checkpoint string) (Head, []id
 	var attestations []identity.Attestation
 	collectors := make([]note.Verifier, len(committee.Keys))
 	for index, verifier := range committee.noteVerifiers {
-		collectors[index] = signatureCollector{verifier, uint16(index), &attestations}
+		collectors[index] = signatureCollector{verifier, identity.ValidatorIndex(index), &attestations}
 	}
 	opened, err := note.Open([]byte(checkpoint), note.VerifierList(collectors...))
 	if err != nil {
@@ -137,7 +137,7 @@ func (committee signingCommittee) parseCheckpoint(checkpoint string) (Head, []id
 // signatureCollector defers verification, so that note.Open only parses. note.Open passes it one signature at most.
 type signatureCollector struct {
 	note.Verifier
-	signer       uint16
+	signer       identity.ValidatorIndex
 	attestations *[]identity.Attestation
 }
 

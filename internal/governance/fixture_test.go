@@ -81,21 +81,21 @@ func newTestLedger(t failer, hospitalCount int) *testLedger {
 // submit executes action, after its validation and a round trip through the wire format.
 func (ledger *testLedger) submit(hospital int, action Action) Outcome {
 	ledger.t.Helper()
-	checkErr := ledger.session.Check(hospital, &action)
+	checkErr := ledger.session.Check(identity.HospitalIndex(hospital), &action)
 	if err := action.Validate(); err != nil {
 		return Outcome{Refusal: err.Error()}
 	}
 	ledger.nonceCount++
 	submission, err := wire.Decode[Submission](wire.Encode(Submission{
-		Index:  ledger.session.GetActionCount(hospital),
+		Index:  ledger.session.GetActionCount(identity.HospitalIndex(hospital)),
 		Nonce:  wire.HashBytes(wire.Encode(ledger.nonceCount)),
 		Action: action,
 	}))
 	if err != nil {
 		ledger.t.Fatalf("decode a submission: %v", err)
 	}
-	ledger.entries = append(ledger.entries, ledger.session.Execute(hospital, submission)...)
-	outcome, isFound := ledger.session.FindOutcome(hospital, submission.Nonce)
+	ledger.entries = append(ledger.entries, ledger.session.Execute(identity.HospitalIndex(hospital), submission)...)
+	outcome, isFound := ledger.session.FindOutcome(identity.HospitalIndex(hospital), submission.Nonce)
 	if !isFound || (checkErr == nil) != (outcome.Refusal == "") {
 		ledger.t.Fatalf("outcome is %+v (found: %t), but Check returned %v", outcome, isFound, checkErr)
 	}

@@ -26,7 +26,7 @@ type Session struct {
 }
 
 type outcomeKey struct {
-	hospital int
+	hospital identity.HospitalIndex
 	nonce    wire.Digest
 }
 
@@ -40,10 +40,14 @@ func NewSession(round uint64, state State, members *membership.Membership) *Sess
 }
 
 // GetActionCount returns the Submission.Index that the round expects next from hospital.
-func (session *Session) GetActionCount(hospital int) int { return session.actionCounts[hospital] }
+func (session *Session) GetActionCount(hospital identity.HospitalIndex) int {
+	return session.actionCounts[hospital]
+}
 
 // FindOutcome returns the outcome of the submission of hospital with nonce, if this round has executed it.
-func (session *Session) FindOutcome(hospital int, nonce wire.Digest) (outcome Outcome, isFound bool) {
+func (session *Session) FindOutcome(
+	hospital identity.HospitalIndex, nonce wire.Digest,
+) (outcome Outcome, isFound bool) {
 	outcome, isFound = session.outcomes[outcomeKey{hospital, nonce}]
 	return outcome, isFound
 }
@@ -59,7 +63,7 @@ func (session *Session) isApproved(proposal Proposal) bool {
 }
 
 // Execute applies submission, whose action has passed Validate, and returns the entries to append to the log.
-func (session *Session) Execute(hospital int, submission *Submission) (entries []any) {
+func (session *Session) Execute(hospital identity.HospitalIndex, submission *Submission) (entries []any) {
 	if count := session.actionCounts[hospital]; submission.Index != count || count == MaxActionsPerRound {
 		return nil
 	}
@@ -76,7 +80,7 @@ func (session *Session) Execute(hospital int, submission *Submission) (entries [
 }
 
 // Check returns the reason why the round would refuse action now, or nil.
-func (session *Session) Check(hospital int, action *Action) error {
+func (session *Session) Check(hospital identity.HospitalIndex, action *Action) error {
 	if err := action.Validate(); err != nil {
 		return err
 	}
@@ -87,7 +91,9 @@ func (session *Session) Check(hospital int, action *Action) error {
 }
 
 // executeAction changes nothing if it fails. Repeating an action that succeeded changes nothing either.
-func (session *Session) executeAction(hospital int, action *Action) (proposalID uint64, entry any, err error) {
+func (session *Session) executeAction(
+	hospital identity.HospitalIndex, action *Action,
+) (proposalID uint64, entry any, err error) {
 	name := session.current.Hospitals[hospital].Name
 	switch {
 	case action.Propose != nil:

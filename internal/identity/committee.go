@@ -46,7 +46,7 @@ func (committee *Committee) GetDomain(round uint64) wire.Domain {
 // Attestation is one validator's signature in a certificate.
 type Attestation struct {
 	_         struct{} `cbor:",toarray"`
-	Signer    uint16
+	Signer    ValidatorIndex
 	Signature Signature
 }
 

@@ -29,7 +29,7 @@ func TestVerifyQuorumCountsDistinctValidSigners(t *testing.T) {
 	for index := range 60 {
 		key := NewKeyFromSeed([32]byte{byte(index)})
 		committee.Keys = append(committee.Keys, key.GetPublicKey())
-		valid = append(valid, Attestation{Signer: uint16(index), Signature: key.Sign(digest)})
+		valid = append(valid, Attestation{Signer: ValidatorIndex(index), Signature: key.Sign(digest)})
 	}
 	verify := func(attestations []Attestation) error {
 		return committee.VerifyQuorum(attestations, func(int) wire.Digest { return digest })

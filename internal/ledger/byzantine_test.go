@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/ledger/safety"
@@ -18,7 +19,7 @@ func (node *node) signPayload(round uint64, body string) protocol.Payload {
 	payload := protocol.Payload{
 		Epoch:  committee.Epoch,
 		Round:  round,
-		Author: uint16(node.ledger.session.self),
+		Author: identity.ValidatorIndex(node.ledger.session.self),
 		Kind:   protocol.PayloadBatch,
 		Body:   []byte(body),
 	}
@@ -290,7 +291,7 @@ func TestForgedAuthorIsRejectedUnderLoad(t *testing.T) {
 	leader, replica := order[0], order[0].ledger.session.replica
 	leader.alterMessage = func(*node, *wire.Message) bool { return false }
 	justification, forged := *replica.GetCertificates(), leader.signPayload(1, "forged")
-	forged.Author = uint16(order[2].index)
+	forged.Author = identity.ValidatorIndex(order[2].index)
 	order[1].submitBody("data")
 	view := replica.GetView()
 	cluster.runFor(50 * time.Millisecond)

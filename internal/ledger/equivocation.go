@@ -55,7 +55,7 @@ func (session *session) submitAccusations(now time.Time) {
 	if !session.accuser.hasOpenCase() {
 		return
 	}
-	isPending := make(map[uint16]bool)
+	isPending := make(map[identity.ValidatorIndex]bool)
 	for entry := range session.pool.IteratePending() {
 		if entry.Payload.Kind == protocol.PayloadEquivocation && (entry.IsSigned || entry.IsOwn) {
 			if body, err := wire.Decode[protocol.Equivocation](entry.Payload.Body); err == nil {
@@ -66,12 +66,12 @@ func (session *session) submitAccusations(now time.Time) {
 	for offender := range session.accuser.cases {
 		switch accused := &session.accuser.cases[offender]; {
 		case accused.evidence == nil:
-		case isPending[uint16(offender)]:
+		case isPending[identity.ValidatorIndex(offender)]:
 			// The round may end before that accusation is finalized.
 			accused.dueAt = session.getAccusationTime(offender)
 		case !now.Before(accused.dueAt):
 			body := protocol.Equivocation{
-				Offender: uint16(offender),
+				Offender: identity.ValidatorIndex(offender),
 				View:     accused.evidence.First.Header.View,
 				Evidence: wire.Encode(accused.evidence),
 			}

@@ -96,7 +96,9 @@ func TestAccusationOfAFutureViewDoesNotCoverLaterOffenses(t *testing.T) {
 	}
 	const futureView = math.MaxUint64 - 1
 	offender.ledger.Submit(protocol.PayloadEquivocation, wire.Encode(protocol.Equivocation{
-		Offender: uint16(offender.index), View: futureView, Evidence: wire.Encode(newEvidence(futureView)),
+		Offender: identity.ValidatorIndex(offender.index),
+		View:     futureView,
+		Evidence: wire.Encode(newEvidence(futureView)),
 	}))
 	cluster.runFor(time.Second)
 	cluster.requireExecuted(order[0].submitBody(bodyEndRound), order[0], time.Second)

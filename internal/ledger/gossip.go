@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/protocol"
@@ -39,7 +40,11 @@ func (session *session) submitPayload(kind protocol.PayloadKind, body []byte) wi
 	}
 	pool := session.getPool()
 	payload := &protocol.Payload{
-		Epoch: session.committee.Epoch, Round: session.round, Author: uint16(session.self), Kind: kind, Body: body,
+		Epoch:  session.committee.Epoch,
+		Round:  session.round,
+		Author: identity.ValidatorIndex(session.self),
+		Kind:   kind,
+		Body:   body,
 	}
 	digest := payload.ComputeDigest(session.committee.Ledger)
 	if err := session.checkPayload(payload); err != nil {

@@ -19,7 +19,9 @@ type submissionPosition struct {
 // submitAction submits action unless another is in progress. The caller repeats the call until it sees the effect,
 // because a submission is void once its round has ended.
 func (node *Node) submitAction(nonce wire.Digest, action *governance.Action) {
-	position := submissionPosition{node.state.Domain.Round, node.state.Governance.GetActionCount(node.roles.self)}
+	position := submissionPosition{
+		node.state.Domain.Round, node.state.Governance.GetActionCount(node.roles.self.GetHospital()),
+	}
 	if position != node.submitted && position.index < governance.MaxActionsPerRound {
 		node.submitted = position
 		node.ledger.Submit(protocol.PayloadGovernance,
@@ -33,7 +35,7 @@ func (node *Node) recordActionOutcomes() {
 		return
 	}
 	for task := range node.iterateOperatorTasks {
-		if outcome, isFound := node.state.Governance.FindOutcome(node.roles.self, task.nonce); isFound &&
+		if outcome, isFound := node.state.Governance.FindOutcome(node.roles.self.GetHospital(), task.nonce); isFound &&
 			task.outcome == nil {
 			task.outcome = &outcome
 		}

@@ -147,21 +147,25 @@ func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status)
 // routeRoundMessage passes a message to one of the round's roles.
 func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message) error {
 	node.enterPhase()
-	roles, from := node.roles, node.state.Committee.FindIndex(key)
-	if roles == nil || from < 0 {
+	roles := node.roles
+	index := node.state.Committee.FindIndex(key)
+	if roles == nil || index < 0 {
 		return nil
 	}
+	from := identity.ValidatorIndex(index)
 	switch message.Kind {
 	case wire.KindCheckInDelivery:
 		return decodeAndHandle(message, func(delivery *protocol.CheckInDelivery) error {
-			return roles.custodian.HandleCheckIns(from, delivery)
+			return roles.custodian.HandleCheckIns(from.GetGateway(), delivery)
 		})
 	case wire.KindShardDelivery:
 		return decodeAndHandle(message, func(delivery *protocol.ShardDelivery) error {
-			return roles.custodian.HandleShard(from, delivery, message.Body)
+			return roles.custodian.HandleShard(from.GetGateway(), delivery, message.Body)
 		})
 	case wire.KindCheckInProbe, wire.KindShardProbe:
-		return decodeAndApply(message, func(probe *protocol.DeliveryProbe) { roles.custodian.HandleProbe(from, probe) })
+		return decodeAndApply(message, func(probe *protocol.DeliveryProbe) {
+			roles.custodian.HandleProbe(from.GetGateway(), probe)
+		})
 	case wire.KindAcknowledgement:
 		if roles.gateway == nil {
 			return nil
@@ -182,20 +186,26 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 		})
 	case wire.KindShardSumRequest:
 		return decodeAndHandle(message, func(reference *protocol.ShardSumReference) error {
-			return node.routeToAggregator(key, reference.Round, func(target *aggregator.Aggregator, from int) error {
+			return node.routeToAggregator(key, reference.Round, func(
+				target *aggregator.Aggregator, from identity.ValidatorIndex,
+			) error {
 				target.HandleShardSumRequest(from)
 				return nil
 			})
 		})
 	case wire.KindShardSum:
 		return decodeAndHandle(message, func(reference *protocol.ShardSumReference) error {
-			return node.routeToAggregator(key, reference.Round, func(target *aggregator.Aggregator, from int) error {
+			return node.routeToAggregator(key, reference.Round, func(
+				target *aggregator.Aggregator, from identity.ValidatorIndex,
+			) error {
 				return target.HandleShardSum(from, reference.BatchCount, message.Body)
 			})
 		})
 	case wire.KindSketchShardRequest, wire.KindSketchShard:
 		return decodeAndHandle(message, func(reference *protocol.SketchShardReference) error {
-			return node.routeToAggregator(key, reference.Round, func(target *aggregator.Aggregator, from int) error {
+			return node.routeToAggregator(key, reference.Round, func(
+				target *aggregator.Aggregator, from identity.ValidatorIndex,
+			) error {
 				if message.Kind == wire.KindSketchShard {
 					return target.HandleSketchShard(from, message.Body)
 				}
@@ -213,7 +223,9 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 		})
 	case wire.KindStripeDigest, wire.KindStripe:
 		return decodeAndHandle(message, func(reference *protocol.StripeReference) error {
-			return node.routeToAggregator(key, reference.Round, func(target *aggregator.Aggregator, from int) error {
+			return node.routeToAggregator(key, reference.Round, func(
+				target *aggregator.Aggregator, from identity.ValidatorIndex,
+			) error {
 				return target.HandleStripe(from, reference, message)
 			})
 		})
@@ -224,12 +236,12 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 
 // routeToAggregator calls handle with the aggregator of roundNumber, which may have ended, and the index of key in it.
 func (node *Node) routeToAggregator(
-	key identity.PublicKey, roundNumber uint64, handle func(*aggregator.Aggregator, int) error,
+	key identity.PublicKey, roundNumber uint64, handle func(*aggregator.Aggregator, identity.ValidatorIndex) error,
 ) error {
 	for _, target := range []*aggregator.Aggregator{node.roles.aggregator, node.finishing} {
 		if target != nil && target.State.Domain.Round == roundNumber {
 			if from := target.State.Committee.FindIndex(key); from >= 0 {
-				return handle(target, from)
+				return handle(target, identity.ValidatorIndex(from))
 			}
 		}
 	}

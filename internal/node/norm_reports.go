@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/round"
 )
@@ -19,8 +20,10 @@ type normReports struct {
 }
 
 // addLevel ignores guests, or a faulty hospital's workstations could outnumber those of an honest one.
-func (reports *normReports) addLevel(state *round.State, self int, workstation uint32, level model.NormLevel) {
-	if level == 0 || level > model.MaxNormLevel || state.Directory.GetEligibleHospital(workstation) != self {
+func (reports *normReports) addLevel(
+	state *round.State, self identity.HospitalIndex, workstation uint32, level model.NormLevel,
+) {
+	if level == 0 || level > model.MaxNormLevel || state.Directory.GetEligibleHospital(workstation) != int(self) {
 		return
 	}
 	if reports.round != state.Domain.Round {

@@ -113,7 +113,7 @@ func (session *Session) startOperatorTask() error {
 		return fmt.Errorf("operation %d needs an action, and the validator alone rotates its share key",
 			request.Operation)
 	}
-	if err := votes.Check(node.roles.self, action); err != nil {
+	if err := votes.Check(node.roles.self.GetHospital(), action); err != nil {
 		return err
 	}
 	var change *governance.Change

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/aggregator"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/deadline"
@@ -11,7 +12,7 @@ import (
 
 // roles is what a validator does in one round besides ordering.
 type roles struct {
-	self       int
+	self       identity.ValidatorIndex
 	custodian  *custody.Custodian
 	aggregator *aggregator.Aggregator
 	// timer and gateway serve phase. gateway is nil in PhaseRecovery.
@@ -44,11 +45,11 @@ func (node *Node) startRoles() {
 		Key:      node.Key,
 		ShareKey: node.findShareKey(state.Membership.Hospitals[self].ShareKey),
 		State:    state,
-		Self:     self,
+		Self:     identity.ValidatorIndex(self),
 		OnStored: func() { node.requestUpdate(0) },
 	})
 	node.roles = &roles{
-		self:      self,
+		self:      identity.ValidatorIndex(self),
 		custodian: custodian,
 		aggregator: aggregator.New(aggregator.Config{
 			Host:          node.Host,
@@ -59,7 +60,7 @@ func (node *Node) startRoles() {
 			State:         state,
 			Logger:        node.Logger,
 			Statistics:    &node.getCurrentRecord().RoundStatistics,
-			Self:          self,
+			Self:          identity.ValidatorIndex(self),
 			RequestUpdate: node.requestUpdate,
 			TimeoutFactor: node.TimeoutFactor,
 		}),
@@ -88,10 +89,19 @@ func (node *Node) enterPhase() {
 	roles.timer.GetNormLevel = node.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {
 		roles.gateway = gateway.New(gateway.Config{
-			Host: node.Host, Ledger: node.ledger, Progress: state, Timer: roles.timer, Peers: node.peers,
-			RequestUpdate: node.requestUpdate, TimeoutFactor: node.TimeoutFactor,
-			Round: state.Context, Phase: state.Phase, Roster: state.Roster, Index: roles.self, Hospital: roles.self,
-			EarlierDeliveries: roles.custodian.ListDeliveries(roles.self),
+			Host:              node.Host,
+			Ledger:            node.ledger,
+			Progress:          state,
+			Timer:             roles.timer,
+			Peers:             node.peers,
+			RequestUpdate:     node.requestUpdate,
+			TimeoutFactor:     node.TimeoutFactor,
+			Round:             state.Context,
+			Phase:             state.Phase,
+			Roster:            state.Roster,
+			Index:             roles.self.GetGateway(),
+			Hospital:          roles.self.GetHospital(),
+			EarlierDeliveries: roles.custodian.ListDeliveries(roles.self.GetGateway()),
 		})
 	}
 	node.Host.After(0, node.handleDeferredMessages)

@@ -61,7 +61,7 @@ func (session *Session) forwardToGateway(workstation uint32, roles *roles) {
 	case protocol.SubmitCheckIn:
 		session.member = roles.gateway.AddCheckIn(request.CheckIn, request.Ciphertexts, reply)
 	case protocol.BeginUpload:
-		session.node.normReports.addLevel(session.node.state, roles.self, workstation, request.NormLevel)
+		session.node.normReports.addLevel(session.node.state, roles.self.GetHospital(), workstation, request.NormLevel)
 		session.member = roles.gateway.BeginUpload(workstation, request.QueuedFor, func(response *protocol.Response) {
 			if response.Refusal == nil && session.pending == request {
 				session.upload = session.member.GetUpload()

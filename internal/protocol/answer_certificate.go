@@ -46,7 +46,7 @@ type VerifiedAnswer struct {
 	_           struct{} `cbor:",toarray"`
 	Workstation uint32
 	// Hospital is an index as of the investigated round.
-	Hospital     uint16
+	Hospital     identity.HospitalIndex
 	MaskedSketch sketch.Sketch
 	Edges        EdgeList
 }
@@ -78,7 +78,7 @@ type AnswerNotice struct {
 // Edge is a commitment to the edge between a workstation and Neighbor of Hospital.
 type Edge struct {
 	Neighbor   uint32
-	Hospital   uint16
+	Hospital   identity.HospitalIndex
 	Commitment normproof.Commitment
 }
 
@@ -90,7 +90,7 @@ const edgeSizeBytes = 4 + 2 + answer.CommitmentLength
 // AppendEdge returns list with edge at its end.
 func (list EdgeList) AppendEdge(edge Edge) EdgeList {
 	list = binary.LittleEndian.AppendUint32(list, edge.Neighbor)
-	list = binary.LittleEndian.AppendUint16(list, edge.Hospital)
+	list = binary.LittleEndian.AppendUint16(list, uint16(edge.Hospital))
 	return append(list, edge.Commitment[:]...)
 }
 
@@ -100,7 +100,7 @@ func (list EdgeList) IterateEdges() iter.Seq[Edge] {
 		for data := range slices.Chunk(list, edgeSizeBytes) {
 			edge := Edge{
 				Neighbor:   binary.LittleEndian.Uint32(data),
-				Hospital:   binary.LittleEndian.Uint16(data[4:]),
+				Hospital:   identity.HospitalIndex(binary.LittleEndian.Uint16(data[4:])),
 				Commitment: normproof.Commitment(data[6:]),
 			}
 			if !yield(edge) {

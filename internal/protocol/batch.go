@@ -21,8 +21,8 @@ type BatchMember struct {
 
 // BatchCommitment fixes a batch before its members learn the challenge.
 type BatchCommitment struct {
-	Gateway  uint16
-	Hospital uint16
+	Gateway  identity.GatewayIndex
+	Hospital identity.HospitalIndex
 	// Parent is the digest of the previous batch of Gateway for Hospital in this round, or zero.
 	Parent wire.Digest `cbor:",omitzero"`
 	// Root is that of dispersal.CommitShards over the cumulative sum: the parent's plus the members' masked updates.

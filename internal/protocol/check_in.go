@@ -38,8 +38,8 @@ const MaxGroupSize = 1024
 
 // CheckInGroup holds check-ins of one hospital that Gateway forwards together.
 type CheckInGroup struct {
-	Gateway  uint16
-	Hospital uint16
+	Gateway  identity.GatewayIndex
+	Hospital identity.HospitalIndex
 	CheckIns []CheckIn
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/mask"
 )
@@ -16,7 +17,7 @@ func (members MemberList) MarshalBinary() ([]byte, error) {
 	data := make([]byte, 0, len(members)*memberSizeBytes)
 	for _, member := range members {
 		data = binary.LittleEndian.AppendUint32(data, member.Workstation)
-		data = binary.LittleEndian.AppendUint16(data, member.Hospital)
+		data = binary.LittleEndian.AppendUint16(data, uint16(member.Hospital))
 		data = append(data, member.MaskPublicKey[:]...)
 	}
 	return data, nil
@@ -32,7 +33,7 @@ func (members *MemberList) UnmarshalBinary(data []byte) error {
 		encoded := data[position*memberSizeBytes:]
 		(*members)[position] = mask.Member{
 			Workstation:   binary.LittleEndian.Uint32(encoded),
-			Hospital:      binary.LittleEndian.Uint16(encoded[4:]),
+			Hospital:      identity.HospitalIndex(binary.LittleEndian.Uint16(encoded[4:])),
 			MaskPublicKey: escrow.Point(encoded[6:]),
 		}
 	}

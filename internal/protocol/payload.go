@@ -50,7 +50,7 @@ type Payload struct {
 	_         struct{} `cbor:",toarray"`
 	Epoch     uint64
 	Round     uint64
-	Author    uint16
+	Author    identity.ValidatorIndex
 	Kind      PayloadKind
 	Body      []byte
 	Signature identity.Signature
@@ -104,7 +104,7 @@ type Result struct {
 
 // Equivocation accuses Offender of two conflicting proposals or votes in View. The ledger verifies Evidence.
 type Equivocation struct {
-	Offender uint16
+	Offender identity.ValidatorIndex
 	View     uint64
 	Evidence []byte
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
@@ -34,7 +35,7 @@ func (fixture *fixture) sealRoster(sampleCounts [][]uint32) {
 	for hospital, counts := range sampleCounts {
 		acknowledgement := protocol.Acknowledgement{Accepted: slices.Repeat([]byte{0xff}, len(counts)/8+1)}
 		certificate := protocol.CheckInCertificate{
-			Group:            protocol.CheckInGroup{Hospital: uint16(hospital)},
+			Group:            protocol.CheckInGroup{Hospital: identity.HospitalIndex(hospital)},
 			Acknowledgements: repeatValue(acknowledgement, fixture.Committee.GetQuorum()),
 		}
 		for offset, count := range counts {
@@ -59,11 +60,11 @@ func (fixture *fixture) closeUploads(isCredited func(position int) bool) string 
 		members := []protocol.BatchMember{{Workstation: member.Workstation}}
 		manifest := protocol.BatchManifest{
 			Commitment: protocol.BatchCommitment{
-				Gateway: member.Hospital, Hospital: member.Hospital, Members: members,
+				Gateway: member.Hospital.GetValidator().GetGateway(), Hospital: member.Hospital, Members: members,
 			},
 			Countersignatures: make([]protocol.Countersignature, 1),
 		}
-		if head := fixture.GetHead(int(member.Hospital), int(member.Hospital)); head != nil {
+		if head := fixture.GetHead(member.Hospital.GetValidator().GetGateway(), member.Hospital); head != nil {
 			manifest.Commitment.Parent = head.Digest
 		}
 		fixture.execute(newPayload(0, protocol.PayloadBatch, protocol.BatchCertificate{Manifest: manifest}))

@@ -23,9 +23,9 @@ func (batch *Batch) GetCommitment() *protocol.BatchCommitment {
 }
 
 // IsSignedBy reports whether the certificate has the acknowledgement of validator.
-func (batch *Batch) IsSignedBy(validator int) bool {
+func (batch *Batch) IsSignedBy(validator identity.ValidatorIndex) bool {
 	return slices.ContainsFunc(batch.Certificate.Acknowledgements, func(acknowledgement protocol.Acknowledgement) bool {
-		return int(acknowledgement.Attestation.Signer) == validator
+		return acknowledgement.Attestation.Signer == validator
 	})
 }
 

@@ -3,6 +3,7 @@ package round
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -19,14 +20,14 @@ type ChainView interface {
 	// GetVerdict returns the decision on the group or batch with digest subject.
 	GetVerdict(subject wire.Digest) Verdict
 	// GetHead returns the head of the chain of gateway for hospital, or nil.
-	GetHead(gateway, hospital int) *Batch
+	GetHead(gateway identity.GatewayIndex, hospital identity.HospitalIndex) *Batch
 }
 
 // GetHead implements ChainView.
-func (state *State) GetHead(gateway, hospital int) *Batch {
+func (state *State) GetHead(gateway identity.GatewayIndex, hospital identity.HospitalIndex) *Batch {
 	for _, head := range state.Heads {
 		commitment := head.GetCommitment()
-		if int(commitment.Gateway) == gateway && int(commitment.Hospital) == hospital {
+		if commitment.Gateway == gateway && commitment.Hospital == hospital {
 			return head
 		}
 	}
@@ -35,7 +36,7 @@ func (state *State) GetHead(gateway, hospital int) *Batch {
 
 // getHeadDigest returns the digest of the head of the chain of commitment, or zero.
 func getHeadDigest(view ChainView, commitment *protocol.BatchCommitment) wire.Digest {
-	if head := view.GetHead(int(commitment.Gateway), int(commitment.Hospital)); head != nil {
+	if head := view.GetHead(commitment.Gateway, commitment.Hospital); head != nil {
 		return head.Digest
 	}
 	return wire.Digest{}
@@ -107,13 +108,13 @@ func (state *State) extendChain(batch *Batch) {
 
 // exceedsGuestChains reports whether commitment would start one guest chain too many.
 func (state *State) exceedsGuestChains(commitment *protocol.BatchCommitment) bool {
-	if commitment.HasParent() || commitment.Hospital == commitment.Gateway {
+	if commitment.HasParent() || commitment.Hospital == commitment.Gateway.GetHospital() {
 		return false
 	}
 	count := 0
 	for _, head := range state.Heads {
 		other := head.GetCommitment()
-		if other.Gateway == commitment.Gateway && other.Hospital != other.Gateway {
+		if other.Gateway == commitment.Gateway && other.Hospital != other.Gateway.GetHospital() {
 			count++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -51,8 +52,10 @@ func TestLedgerAcceptsOnlyAChildOfTheHead(t *testing.T) {
 			for _, batch := range test.batches {
 				manifest := protocol.BatchManifest{Countersignatures: make([]protocol.Countersignature, 1)}
 				manifest.Commitment = protocol.BatchCommitment{
-					Gateway: uint16(batch.gateway), Hospital: uint16(batch.hospital), Parent: digests[batch.parent],
-					Members: []protocol.BatchMember{{Workstation: uint32(batch.workstation)}},
+					Gateway:  identity.GatewayIndex(batch.gateway),
+					Hospital: identity.HospitalIndex(batch.hospital),
+					Parent:   digests[batch.parent],
+					Members:  []protocol.BatchMember{{Workstation: uint32(batch.workstation)}},
 				}
 				digests = append(digests, manifest.ComputeDigest(state.Domain))
 				certificate := protocol.BatchCertificate{Manifest: manifest}

@@ -2,6 +2,7 @@ package round
 
 import (
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/investigation"
@@ -67,14 +68,14 @@ func (state *State) closeUploads() {
 	state.enterPhase(protocol.PhaseRecovery)
 }
 
-func (state *State) recordRecovery(author uint16, recovery *protocol.Recovery) {
+func (state *State) recordRecovery(author identity.ValidatorIndex, recovery *protocol.Recovery) {
 	if state.RecoveryMessages[author] == nil && len(recovery.Shares) == len(escrow.Scalar{})*len(state.Roster.Members) {
 		state.RecoveryMessages[author] = recovery.Shares
 	}
 }
 
 // countResultVote publishes the round once a quorum has voted for the same result.
-func (state *State) countResultVote(author uint16, result protocol.Result) {
+func (state *State) countResultVote(author identity.ValidatorIndex, result protocol.Result) {
 	if _, hasVoted := state.resultVotes[author]; hasVoted {
 		return
 	}

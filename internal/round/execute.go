@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -87,7 +88,7 @@ func decodeValidated[T any](payload *protocol.Payload) *T {
 // move outside the honest range, then becomes the agreed time.
 func (state *State) countNotice(payload *protocol.Payload) bool {
 	if state.noticeTimes[payload.Kind] == nil {
-		state.noticeTimes[payload.Kind] = map[uint16]int64{}
+		state.noticeTimes[payload.Kind] = map[identity.ValidatorIndex]int64{}
 	}
 	timesByAuthor := state.noticeTimes[payload.Kind]
 	if _, isCounted := timesByAuthor[payload.Author]; !isCounted {

@@ -31,7 +31,7 @@ func (snapshot *Snapshot) getMaxArtifactBytes() int {
 }
 
 func (state *State) executeGovernance(payload *protocol.Payload) {
-	for _, entry := range state.Governance.Execute(int(payload.Author),
+	for _, entry := range state.Governance.Execute(payload.Author.GetHospital(),
 		decodeValidated[governance.Submission](payload)) {
 		state.appendEntry(entry)
 	}

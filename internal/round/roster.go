@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/wire"
@@ -63,7 +64,7 @@ func (state *State) sealRoster() {
 		sampleCount += uint64(checkIn.SampleCount)
 		roster.Members = append(roster.Members, mask.Member{
 			Workstation:   workstation,
-			Hospital:      uint16(state.Directory.GetEligibleHospital(workstation)),
+			Hospital:      identity.HospitalIndex(state.Directory.GetEligibleHospital(workstation)),
 			MaskPublicKey: checkIn.Commitments.GetMaskPublicKey(),
 		})
 	}

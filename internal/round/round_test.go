@@ -39,7 +39,9 @@ func newFixture(hospitalCount int) *fixture {
 }
 
 func newPayload(author int, kind protocol.PayloadKind, body any) *protocol.Payload {
-	return &protocol.Payload{Epoch: 1, Round: 1, Author: uint16(author), Kind: kind, Body: wire.Encode(body)}
+	return &protocol.Payload{
+		Epoch: 1, Round: 1, Author: identity.ValidatorIndex(author), Kind: kind, Body: wire.Encode(body),
+	}
 }
 
 func (fixture *fixture) execute(payloads ...*protocol.Payload) {
@@ -57,7 +59,7 @@ func (fixture *fixture) acknowledge(subject wire.Digest, signers ...int) (acknow
 		signature := fixture.keys[signer].Sign(protocol.ComputeAcknowledgementDigest(fixture.Domain, subject,
 			protocol.Bitmap{1}))
 		acknowledgements = append(acknowledgements, protocol.Acknowledgement{
-			Attestation: identity.Attestation{Signer: uint16(signer), Signature: signature},
+			Attestation: identity.Attestation{Signer: identity.ValidatorIndex(signer), Signature: signature},
 			Accepted:    protocol.Bitmap{1},
 		})
 	}
@@ -70,7 +72,7 @@ func (fixture *fixture) newGroup(workstation int, signers ...int) *protocol.Payl
 		SampleCount: 1,
 		Commitments: make([]byte, escrow.GetCommitmentsLength(fixture.Committee.GetThreshold())),
 	}
-	group := protocol.CheckInGroup{Hospital: uint16(workstation), CheckIns: []protocol.CheckIn{checkIn}}
+	group := protocol.CheckInGroup{Hospital: identity.HospitalIndex(workstation), CheckIns: []protocol.CheckIn{checkIn}}
 	return newPayload(0, protocol.PayloadCheckIns, protocol.CheckInCertificate{
 		Group: group, Acknowledgements: fixture.acknowledge(group.ComputeDigest(fixture.Domain), signers...),
 	})
@@ -79,7 +81,8 @@ func (fixture *fixture) newGroup(workstation int, signers ...int) *protocol.Payl
 func (fixture *fixture) newBatch(workstation int, signers ...int) *protocol.Payload {
 	manifest := protocol.BatchManifest{
 		Commitment: protocol.BatchCommitment{
-			Hospital: uint16(workstation), Members: []protocol.BatchMember{{Workstation: uint32(workstation)}},
+			Hospital: identity.HospitalIndex(workstation),
+			Members:  []protocol.BatchMember{{Workstation: uint32(workstation)}},
 		},
 		Countersignatures: []protocol.Countersignature{{Fingerprint: []byte{1, 2, 3, 4}}},
 	}

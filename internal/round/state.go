@@ -69,10 +69,10 @@ type State struct {
 	// completedCounts counts, by hospital, the workstations that have finished the current phase.
 	completedCounts []int
 	verdicts        map[wire.Digest]Verdict
-	noticeTimes     map[protocol.PayloadKind]map[uint16]int64
-	resultVotes     map[uint16]protocol.Result
-	normLevels      map[uint16]model.NormLevel
-	equivocators    map[uint16]bool
+	noticeTimes     map[protocol.PayloadKind]map[identity.ValidatorIndex]int64
+	resultVotes     map[identity.ValidatorIndex]protocol.Result
+	normLevels      map[identity.ValidatorIndex]model.NormLevel
+	equivocators    map[identity.ValidatorIndex]bool
 	newEntries      [][]byte
 	// excludedCounts is the result of countExcludedAbsent after the last block.
 	excludedCounts []int
@@ -122,9 +122,9 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		creditIndexes:    map[uint32]int64{},
 		earlyBatches:     map[wire.Digest][]*Batch{},
 		verdicts:         map[wire.Digest]Verdict{},
-		resultVotes:      map[uint16]protocol.Result{},
-		normLevels:       map[uint16]model.NormLevel{},
-		equivocators:     map[uint16]bool{},
+		resultVotes:      map[identity.ValidatorIndex]protocol.Result{},
+		normLevels:       map[identity.ValidatorIndex]model.NormLevel{},
+		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.Governance.SetRetainedModels(listModelDigests(state.Models))
 	state.Governance.SetInvestigatedRounds(snapshot.Investigations.ListOpenRounds())
@@ -170,7 +170,7 @@ func (state *State) HasCompleted(phase protocol.Phase, workstation uint32) bool 
 func (state *State) CountCredits() int { return len(state.creditIndexes) }
 
 // CountExpected returns how many workstations of hospital may check in or, after the roster, be credited.
-func (state *State) CountExpected(hospital int) int {
+func (state *State) CountExpected(hospital identity.HospitalIndex) int {
 	if state.Roster == nil {
 		return state.Directory.GetEligibleCounts()[hospital] - state.excludedCounts[hospital]
 	}
@@ -178,14 +178,14 @@ func (state *State) CountExpected(hospital int) int {
 }
 
 // CountMissing returns how many of the expected workstations of hospital have not finished the current phase.
-func (state *State) CountMissing(hospital int) int {
+func (state *State) CountMissing(hospital identity.HospitalIndex) int {
 	return state.CountExpected(hospital) - state.completedCounts[hospital]
 }
 
 // IsNobodyMissing reports whether the current phase has heard from every workstation, and from at least one.
 func (state *State) IsNobodyMissing() bool {
 	for hospital := range state.completedCounts {
-		if state.CountMissing(hospital) > 0 {
+		if state.CountMissing(identity.HospitalIndex(hospital)) > 0 {
 			return false
 		}
 	}
@@ -208,7 +208,7 @@ func (state *State) GetTime() time.Time { return time.UnixMilli(state.UnixMillis
 
 func (state *State) enterPhase(phase protocol.Phase) {
 	state.Phase = phase
-	state.noticeTimes = map[protocol.PayloadKind]map[uint16]int64{}
+	state.noticeTimes = map[protocol.PayloadKind]map[identity.ValidatorIndex]int64{}
 	state.completedCounts = make([]int, len(state.Committee.Keys))
 }
 

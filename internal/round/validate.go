@@ -107,8 +107,10 @@ func CheckGroupShape(committee *identity.Committee, group *protocol.CheckInGroup
 }
 
 // GetCheckInClaim checks checkIn against the enrollment of hospital and returns the signature to verify.
-func (context *Context) GetCheckInClaim(hospital int, checkIn *protocol.CheckIn) (identity.Claim, error) {
-	if context.Directory.GetEligibleHospital(checkIn.Workstation) != hospital {
+func (context *Context) GetCheckInClaim(
+	hospital identity.HospitalIndex, checkIn *protocol.CheckIn,
+) (identity.Claim, error) {
+	if context.Directory.GetEligibleHospital(checkIn.Workstation) != int(hospital) {
 		return identity.Claim{}, fmt.Errorf("workstation %d is not an eligible workstation of hospital %d",
 			checkIn.Workstation, hospital)
 	}

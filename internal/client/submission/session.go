@@ -34,7 +34,7 @@ type Session struct {
 	key        *identity.PrivateKey
 	opening    *Opening
 	enrollment protocol.Enrollment
-	hospital   uint16
+	hospital   identity.HospitalIndex
 
 	mutex   sync.Mutex
 	checkIn *protocol.Request
@@ -62,7 +62,9 @@ func NewSession(
 		return nil, fmt.Errorf("the enrollment names hospital %q, which is not a member in round %d",
 			enrollment.Hospital, opening.Domain.Round)
 	}
-	return &Session{trust: trust, key: key, opening: opening, enrollment: enrollment, hospital: uint16(hospital)}, nil
+	return &Session{
+		trust: trust, key: key, opening: opening, enrollment: enrollment, hospital: identity.HospitalIndex(hospital),
+	}, nil
 }
 
 // MakeCheckIn returns the protocol.SubmitCheckIn request. The first call draws the round's secrets from random;

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/answer"
 )
@@ -92,7 +93,7 @@ func (obligation *Obligation) verifyDemand(trust *Trust, response *protocol.Resp
 	}
 	question := questions.BuildQuestion(position, obligation.Budget)
 	// The answer is masked only by the credited neighbors, so more than f hospitals must be among them.
-	hospitals := map[uint16]bool{}
+	hospitals := map[identity.HospitalIndex]bool{}
 	for _, neighbor := range question.Neighbors {
 		hospitals[neighbor.Hospital] = true
 	}

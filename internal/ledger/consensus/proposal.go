@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/safety"
 )
 
@@ -43,7 +44,9 @@ func (replica *Replica) handleProposal(from int, proposal *Proposal) error {
 	if err := proposal.Block.VerifyChild(replica.committee, proposal.Justification.Highest.Header); err != nil {
 		return err
 	}
-	vote := &safety.Vote{Header: proposal.Block.Header, Signer: uint16(from), Signature: proposal.Signature}
+	vote := &safety.Vote{
+		Header: proposal.Block.Header, Signer: identity.ValidatorIndex(from), Signature: proposal.Signature,
+	}
 	if err := vote.Verify(replica.committee); err != nil {
 		return err
 	}
@@ -86,7 +89,7 @@ func (replica *Replica) ReviewProposal() bool {
 	}
 	if replica.current.proposerVote == nil {
 		replica.current.proposerVote = &safety.Vote{
-			Header: proposal.Block.Header, Signer: uint16(leader), Signature: proposal.Signature,
+			Header: proposal.Block.Header, Signer: identity.ValidatorIndex(leader), Signature: proposal.Signature,
 		}
 	}
 	if replica.rules.CanVote() {

@@ -84,7 +84,7 @@ func (replica *Replica) formTimeoutCertificate() {
 	for signer, timeout := range current.timeouts {
 		if timeout != nil {
 			certificate.Attestations = append(certificate.Attestations,
-				identity.Attestation{Signer: uint16(signer), Signature: timeout.signature})
+				identity.Attestation{Signer: identity.ValidatorIndex(signer), Signature: timeout.signature})
 			certificate.LockViews = append(certificate.LockViews, timeout.lockView)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -13,7 +14,7 @@ import (
 type finalization struct{ round, height uint64 }
 
 type authorRound struct {
-	author uint16
+	author identity.ValidatorIndex
 	round  uint64
 }
 

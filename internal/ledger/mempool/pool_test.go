@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -97,7 +98,9 @@ func TestPoolIsBoundedAndDrains(t *testing.T) {
 		for identifier := range rapid.IntRange(0, 100).Draw(t, "payloadCount") {
 			bodyBytes := rapid.SampledFrom([]int{0, 300, 1 << 20, len(largestBody)}).Draw(t, "bodyBytes")
 			payload := protocol.Payload{
-				Round: 1, Author: rapid.Uint16Range(0, 3).Draw(t, "author"), Body: largestBody[:bodyBytes],
+				Round:  1,
+				Author: identity.ValidatorIndex(rapid.Uint16Range(0, 3).Draw(t, "author")),
+				Body:   largestBody[:bodyBytes],
 			}
 			addValid(pool, identifier, payload, rapid.IntRange(1, 3).Draw(t, "sender"))
 		}

@@ -18,13 +18,13 @@ var (
 type Vote struct {
 	_         struct{} `cbor:",toarray"`
 	Header    Header
-	Signer    uint16
+	Signer    identity.ValidatorIndex
 	Signature identity.Signature
 }
 
 // NewVote signs header with key, a member of committee, and checks no rule. A validator calls Rules.SignVote.
 func NewVote(committee *identity.Committee, key *identity.PrivateKey, header Header) Vote {
-	signer := uint16(committee.FindIndex(key.GetPublicKey()))
+	signer := identity.ValidatorIndex(committee.FindIndex(key.GetPublicKey()))
 	return Vote{Header: header, Signer: signer, Signature: key.Sign(header.ComputeDigest(committee))}
 }
 
@@ -120,7 +120,7 @@ type Evidence struct {
 }
 
 // Verify requires that the evidence proves an equivocation by offender in view.
-func (evidence *Evidence) Verify(committee *identity.Committee, offender uint16, view uint64) error {
+func (evidence *Evidence) Verify(committee *identity.Committee, offender identity.ValidatorIndex, view uint64) error {
 	first, second := &evidence.First, &evidence.Second
 	if first.Signer != offender || second.Signer != offender || first.Header.View != view ||
 		second.Header.View != view || first.Header == second.Header {

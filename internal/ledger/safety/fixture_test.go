@@ -45,7 +45,7 @@ func (fixture *fixture) certifyTimeout(view, lockView uint64) *TimeoutCertificat
 	for signer, key := range fixture.keys[:quorum] {
 		signature := key.Sign(ComputeTimeoutDigest(fixture.committee, view, certificate.LockViews[signer]))
 		certificate.Attestations = append(certificate.Attestations,
-			identity.Attestation{Signer: uint16(signer), Signature: signature})
+			identity.Attestation{Signer: identity.ValidatorIndex(signer), Signature: signature})
 	}
 	return certificate
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/custody"
@@ -37,7 +38,7 @@ type Config struct {
 	// Statistics receives the times of the aggregator's steps.
 	Statistics *protocol.RoundStatistics
 	// Self is this validator's index.
-	Self int
+	Self identity.ValidatorIndex
 	// RequestUpdate asks the owner to call Update after delay.
 	RequestUpdate func(delay time.Duration)
 	// TimeoutFactor multiplies local timeouts and retry intervals.

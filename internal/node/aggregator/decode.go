@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -45,7 +46,7 @@ func (aggregator *Aggregator) computeRetryDelay(shardCount int) time.Duration {
 }
 
 // HandleShardSum keeps the shard sum of validator from that covers the most batches. After the close, that must be all.
-func (aggregator *Aggregator) HandleShardSum(from, batchCount int, body []byte) error {
+func (aggregator *Aggregator) HandleShardSum(from identity.ValidatorIndex, batchCount int, body []byte) error {
 	collector := &aggregator.decoding
 	if expected := 4 * aggregator.State.Layout.GetShardLength(); len(body) != expected {
 		return fmt.Errorf("shard sum has %d bytes, expected %d", len(body), expected)
@@ -74,9 +75,9 @@ func (aggregator *Aggregator) HandleShardSum(from, batchCount int, body []byte) 
 }
 
 // HandleShardSumRequest sends this validator's shard sum again, to a peer that lost it.
-func (aggregator *Aggregator) HandleShardSumRequest(from int) {
+func (aggregator *Aggregator) HandleShardSumRequest(from identity.ValidatorIndex) {
 	if aggregator.ownSum.isComplete && aggregator.Host.Now().Sub(aggregator.decoding.sentAt[from]) >= minRetryDelay {
-		aggregator.sendShardSum(from, aggregator.ownSum.sum)
+		aggregator.sendShardSum(int(from), aggregator.ownSum.sum)
 	}
 }
 
@@ -84,7 +85,7 @@ func (aggregator *Aggregator) HandleShardSumRequest(from int) {
 func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 	aggregator.ownSum.sentBatchCount = len(aggregator.State.Batches)
 	for offset := range aggregator.State.Committee.Keys {
-		aggregator.sendShardSum((aggregator.Self+offset)%len(aggregator.State.Committee.Keys), sum)
+		aggregator.sendShardSum((int(aggregator.Self)+offset)%len(aggregator.State.Committee.Keys), sum)
 	}
 }
 

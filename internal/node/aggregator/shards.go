@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/repair"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -152,13 +153,15 @@ func (aggregator *Aggregator) needsRepair(head *headShard) bool {
 }
 
 // HandleShardResponse passes the shard of validator from to the repair that has asked for it.
-func (aggregator *Aggregator) HandleShardResponse(from int, response *protocol.ShardReference, body []byte) {
+func (aggregator *Aggregator) HandleShardResponse(
+	from identity.ValidatorIndex, response *protocol.ShardReference, body []byte,
+) {
 	aggregator.ownSum.fetcher.HandleResponse(from, response, body)
 }
 
 // rebuildShard does not compare its result with the root: a Byzantine gateway may have committed to garbage there.
 func (aggregator *Aggregator) rebuildShard(batch *round.Batch, shards [][]uint32) (completion func()) {
-	shard := aggregator.State.Layout.RepairShard(shards, aggregator.Self)
+	shard := aggregator.State.Layout.RepairShard(shards, int(aggregator.Self))
 	return func() {
 		for _, head := range aggregator.ownSum.heads {
 			if head.batch == batch {

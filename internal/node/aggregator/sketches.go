@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/prg"
@@ -112,14 +113,15 @@ func (aggregator *Aggregator) computeSketchShard() {
 		return func() {
 			collector.ownShard = shard
 			for offset := range collector.sentAt {
-				aggregator.HandleSketchShardRequest((aggregator.Self + offset) % len(collector.sentAt))
+				aggregator.HandleSketchShardRequest(identity.ValidatorIndex((int(aggregator.Self) + offset) %
+					len(collector.sentAt)))
 			}
 		}
 	})
 }
 
 // HandleSketchShardRequest sends this validator's shard of the sketches to validator to, unless it has just done so.
-func (aggregator *Aggregator) HandleSketchShardRequest(to int) {
+func (aggregator *Aggregator) HandleSketchShardRequest(to identity.ValidatorIndex) {
 	collector, now := &aggregator.sketches, aggregator.Host.Now()
 	if collector.ownShard == nil || aggregator.State.Result != nil || now.Sub(collector.sentAt[to]) < minRetryDelay {
 		return
@@ -131,7 +133,7 @@ func (aggregator *Aggregator) HandleSketchShardRequest(to int) {
 }
 
 // HandleSketchShard keeps the first shard of the sketches from validator from.
-func (aggregator *Aggregator) HandleSketchShard(from int, body []byte) error {
+func (aggregator *Aggregator) HandleSketchShard(from identity.ValidatorIndex, body []byte) error {
 	collector := &aggregator.sketches
 	if expected := protocol.ComputeSketchShardBytes(aggregator.State.Layout); len(body) != expected {
 		return fmt.Errorf("shard of the sketches has %d bytes, expected %d", len(body), expected)

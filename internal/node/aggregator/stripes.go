@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/prg"
@@ -53,14 +54,14 @@ func newStripes(parameterCount, validatorCount int) []*stripe {
 }
 
 // getFirstStripe returns the index of the stripe at which validator starts.
-func (aggregator *Aggregator) getFirstStripe(validator int) int {
-	return validator * len(aggregator.stripes) / len(aggregator.State.Committee.Keys)
+func (aggregator *Aggregator) getFirstStripe(validator identity.ValidatorIndex) int {
+	return int(validator) * len(aggregator.stripes) / len(aggregator.State.Committee.Keys)
 }
 
 // isStripeSender reports whether validator is the lowest one that starts at the stripe with index.
 func (aggregator *Aggregator) isStripeSender(validator, index int) bool {
-	return aggregator.getFirstStripe(validator) == index &&
-		(validator == 0 || aggregator.getFirstStripe(validator-1) != index)
+	return aggregator.getFirstStripe(identity.ValidatorIndex(validator)) == index &&
+		(validator == 0 || aggregator.getFirstStripe(identity.ValidatorIndex(validator-1)) != index)
 }
 
 // updateStripes expands the next unknown stripe, and reports whether all are known.
@@ -115,7 +116,7 @@ func (aggregator *Aggregator) expandStripe(index int) {
 			self := context.Committee.Keys[aggregator.Self]
 			host.Broadcast(aggregator.Host, context.Committee.Keys, self,
 				wire.NewMessage(wire.KindStripeDigest, reference))
-			if aggregator.isStripeSender(aggregator.Self, index) {
+			if aggregator.isStripeSender(int(aggregator.Self), index) {
 				host.Broadcast(aggregator.Host, context.Committee.Keys, self,
 					wire.NewMessage(wire.KindStripe, reference).WithBody(field.AsBytes(values)))
 			}
@@ -128,7 +129,9 @@ func hashStripe(domain wire.Domain, data []byte) wire.Digest {
 }
 
 // HandleStripe records the digest that validator from announces, and with wire.KindStripe the content too.
-func (aggregator *Aggregator) HandleStripe(from int, reference *protocol.StripeReference, message wire.Message) error {
+func (aggregator *Aggregator) HandleStripe(
+	from identity.ValidatorIndex, reference *protocol.StripeReference, message wire.Message,
+) error {
 	if reference.Index < 0 || reference.Index >= len(aggregator.stripes) {
 		return fmt.Errorf("stripe index is %d, expected below %d", reference.Index, len(aggregator.stripes))
 	}
@@ -136,15 +139,15 @@ func (aggregator *Aggregator) HandleStripe(from int, reference *protocol.StripeR
 	if part.values != nil {
 		return nil
 	}
-	if _, hasAnnounced := part.announcements[from]; !hasAnnounced {
-		part.announcements[from] = reference.Digest
+	if _, hasAnnounced := part.announcements[int(from)]; !hasAnnounced {
+		part.announcements[int(from)] = reference.Digest
 		aggregator.acceptOffer(part)
 	}
 	if message.Kind != wire.KindStripe || part.isOffered {
 		return nil
 	}
 	if expected := field.ElementSize * (part.end - part.start); len(message.Body) != expected ||
-		!aggregator.isStripeSender(from, reference.Index) {
+		!aggregator.isStripeSender(int(from), reference.Index) {
 		return fmt.Errorf("stripe %d has %d bytes from validator %d, expected %d from its first validator",
 			reference.Index, len(message.Body), from, expected)
 	}

@@ -184,7 +184,7 @@ func (certifier *Certifier) verifySignatures(entry *pendingHead) {
 		position := slices.IndexFunc(held, func(signature Signature) bool { return signature.Size == entry.head.Size })
 		if _, isChecked := entry.isValid[index]; !isChecked && position >= 0 && len(candidates) < neededCount {
 			candidates = append(candidates,
-				identity.Attestation{Signer: uint16(index), Signature: held[position].Signature})
+				identity.Attestation{Signer: identity.ValidatorIndex(index), Signature: held[position].Signature})
 		}
 	}
 	if len(candidates) < neededCount {

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -18,7 +19,7 @@ const maxReturnsPerSlot = 4
 // Account identifies one budget: the own or the guest deliveries of one gateway in one phase.
 type Account struct {
 	Phase   protocol.Phase
-	Gateway uint16
+	Gateway identity.GatewayIndex
 	IsGuest bool
 }
 
@@ -66,10 +67,10 @@ func (custodian *Custodian) computeUsage(account Account) Usage {
 }
 
 // ListDeliveries returns the account of each delivery of gateway that this validator holds, by subject.
-func (custodian *Custodian) ListDeliveries(gateway int) map[wire.Digest]Account {
+func (custodian *Custodian) ListDeliveries(gateway identity.GatewayIndex) map[wire.Digest]Account {
 	accounts := map[wire.Digest]Account{}
 	for subject, held := range custodian.holdings {
-		if int(held.account.Gateway) == gateway {
+		if held.account.Gateway == gateway {
 			accounts[subject] = held.account
 		}
 	}

@@ -27,7 +27,7 @@ type Config struct {
 	ShareKey *escrow.PrivateShareKey
 	State    *round.State
 	// Self is this validator's index.
-	Self int
+	Self identity.ValidatorIndex
 	// OnStored is called on the event loop after a shard is stored.
 	OnStored func()
 }
@@ -94,7 +94,7 @@ func (custodian *Custodian) reserveSlot(account Account, subject wire.Digest) *h
 	isFinalized := custodian.State.GetVerdict(subject) == round.VerdictAccepted
 	if custodian.invalidCounts[account] >= usage.Budget || usage.CountFreeSlots() <= 0 && !isFinalized {
 		refusal := fmt.Sprintf("the budget of %d deliveries is spent", usage.Budget)
-		custodian.sendReply(int(account.Gateway), protocol.DeliveryReply{Subject: subject, Refusal: refusal})
+		custodian.sendReply(account.Gateway, protocol.DeliveryReply{Subject: subject, Refusal: refusal})
 		return nil
 	}
 	held := &holding{subject: subject, account: account}
@@ -112,7 +112,7 @@ func (custodian *Custodian) verifyAndStore(held *holding, verify func() (*record
 			return func() {
 				delete(custodian.holdings, subject)
 				custodian.invalidCounts[account]++
-				custodian.sendReply(int(account.Gateway),
+				custodian.sendReply(account.Gateway,
 					protocol.DeliveryReply{Subject: subject, Refusal: err.Error()})
 			}
 		}
@@ -158,13 +158,13 @@ func (custodian *Custodian) syncRecords() {
 }
 
 // HandleProbe answers a gateway that has no reply to a delivery.
-func (custodian *Custodian) HandleProbe(from int, probe *protocol.DeliveryProbe) {
+func (custodian *Custodian) HandleProbe(from identity.GatewayIndex, probe *protocol.DeliveryProbe) {
 	held := custodian.holdings[probe.Subject]
 	switch {
 	case probe.Round != custodian.State.Domain.Round:
 	case held == nil:
 		custodian.sendReply(from, protocol.DeliveryReply{Subject: probe.Subject, IsMissing: true})
-	case int(held.account.Gateway) == from:
+	case held.account.Gateway == from:
 		custodian.acknowledge(held)
 	}
 }
@@ -177,13 +177,13 @@ func (custodian *Custodian) acknowledge(held *holding) {
 	}
 	signature := custodian.Key.Sign(protocol.ComputeAcknowledgementDigest(custodian.State.Domain, stored.Subject,
 		stored.Accepted))
-	custodian.sendReply(int(held.account.Gateway),
+	custodian.sendReply(held.account.Gateway,
 		protocol.DeliveryReply{Subject: stored.Subject, Acknowledgement: &protocol.Acknowledgement{
-			Attestation: identity.Attestation{Signer: uint16(custodian.Self), Signature: signature},
+			Attestation: identity.Attestation{Signer: custodian.Self, Signature: signature},
 			Accepted:    stored.Accepted,
 		}})
 }
 
-func (custodian *Custodian) sendReply(gateway int, reply protocol.DeliveryReply) {
+func (custodian *Custodian) sendReply(gateway identity.GatewayIndex, reply protocol.DeliveryReply) {
 	custodian.Host.Send(custodian.State.Committee.Keys[gateway], wire.NewMessage(wire.KindAcknowledgement, reply))
 }

@@ -3,6 +3,7 @@ package custody
 import (
 	"fmt"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -10,7 +11,9 @@ import (
 )
 
 // HandleShard verifies and stores this validator's shard of a batch from gateway from.
-func (custodian *Custodian) HandleShard(from int, delivery *protocol.ShardDelivery, shard []byte) error {
+func (custodian *Custodian) HandleShard(
+	from identity.GatewayIndex, delivery *protocol.ShardDelivery, shard []byte,
+) error {
 	state, manifest := custodian.State, &delivery.Manifest
 	if delivery.Round > state.Domain.Round || delivery.Round == state.Domain.Round && state.Roster == nil {
 		return ErrEarly
@@ -18,7 +21,7 @@ func (custodian *Custodian) HandleShard(from int, delivery *protocol.ShardDelive
 	if delivery.Round < state.Domain.Round {
 		return nil
 	}
-	if int(manifest.Commitment.Gateway) != from {
+	if manifest.Commitment.Gateway != from {
 		return fmt.Errorf("batch names gateway %d, expected its sender %d", manifest.Commitment.Gateway, from)
 	}
 	if err := state.CheckBatchMembers(state.Roster, manifest); err != nil {
@@ -32,7 +35,7 @@ func (custodian *Custodian) HandleShard(from int, delivery *protocol.ShardDelive
 		return nil
 	}
 	account := Account{
-		Phase: protocol.PhaseSubmit, Gateway: uint16(from), IsGuest: int(manifest.Commitment.Hospital) != from,
+		Phase: protocol.PhaseSubmit, Gateway: from, IsGuest: manifest.Commitment.Hospital != from.GetHospital(),
 	}
 	held := custodian.reserveSlot(account, subject)
 	if held != nil {
@@ -56,10 +59,10 @@ func (custodian *Custodian) verifyShard(held *holding, parentShard []uint32) {
 			workstation := manifest.Commitment.Members[invalid[0]].Workstation
 			return nil, fmt.Errorf("the countersignature of workstation %d is invalid", workstation)
 		}
-		err := context.CheckShard(manifest, custodian.Self, received.shard, received.Proof)
+		err := context.CheckShard(manifest, int(custodian.Self), received.shard, received.Proof)
 		if err == nil && parentShard != nil {
 			shard := field.AsVector[uint32](received.shard)
-			err = context.CheckShardIncrement(manifest, custodian.Self, shard, parentShard)
+			err = context.CheckShardIncrement(manifest, int(custodian.Self), shard, parentShard)
 		}
 		return received, err
 	})
@@ -74,7 +77,7 @@ func (custodian *Custodian) FindShard(batch wire.Digest) []uint32 {
 }
 
 // HandleShardRequest serves a shard for a peer's repair. A response without a body says that it is not held.
-func (custodian *Custodian) HandleShardRequest(from int, request *protocol.ShardReference) {
+func (custodian *Custodian) HandleShardRequest(from identity.ValidatorIndex, request *protocol.ShardReference) {
 	if request.Round != custodian.State.Domain.Round {
 		return
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // HandleCheckIns verifies and stores this validator's shares of a group from gateway from.
-func (custodian *Custodian) HandleCheckIns(from int, delivery *protocol.CheckInDelivery) error {
+func (custodian *Custodian) HandleCheckIns(from identity.GatewayIndex, delivery *protocol.CheckInDelivery) error {
 	state, group := custodian.State, &delivery.Group
 	if delivery.Round > state.Domain.Round {
 		return ErrEarly
@@ -22,7 +22,7 @@ func (custodian *Custodian) HandleCheckIns(from int, delivery *protocol.CheckInD
 	if delivery.Round < state.Domain.Round || state.Phase == protocol.PhaseRecovery {
 		return nil
 	}
-	if count := len(group.CheckIns); int(group.Gateway) != from || len(delivery.Ciphertexts) != count ||
+	if count := len(group.CheckIns); group.Gateway != from || len(delivery.Ciphertexts) != count ||
 		len(delivery.Proofs) != count {
 		return fmt.Errorf("group of gateway %d has %d check-ins, %d ciphertexts and %d proofs, expected gateway %d "+
 			"and equal counts",
@@ -31,7 +31,9 @@ func (custodian *Custodian) HandleCheckIns(from int, delivery *protocol.CheckInD
 	if err := round.CheckGroupShape(state.Committee, group); err != nil {
 		return err
 	}
-	account := Account{Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsGuest: group.Hospital != group.Gateway}
+	account := Account{
+		Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsGuest: group.Hospital != group.Gateway.GetHospital(),
+	}
 	held := custodian.reserveSlot(account, group.ComputeDigest(state.Domain))
 	if held != nil {
 		custodian.verifyAndStore(held, func() (*record, error) { return custodian.openShares(delivery) })
@@ -52,8 +54,8 @@ func (custodian *Custodian) openShares(delivery *protocol.CheckInDelivery) (*rec
 	)
 	for position := range group.CheckIns {
 		checkIn, ciphertext := &group.CheckIns[position], delivery.Ciphertexts[position]
-		claim, err := context.GetCheckInClaim(int(group.Hospital), checkIn)
-		if err == nil && merkle.VerifyLeaf(checkIn.CiphertextRoot, len(context.Committee.Keys), custodian.Self,
+		claim, err := context.GetCheckInClaim(group.Hospital, checkIn)
+		if err == nil && merkle.VerifyLeaf(checkIn.CiphertextRoot, len(context.Committee.Keys), int(custodian.Self),
 			wire.HashBytes(ciphertext), delivery.Proofs[position]) {
 			positions, claims = append(positions, position), append(claims, claim)
 			entry := escrow.SealedShares{
@@ -68,7 +70,7 @@ func (custodian *Custodian) openShares(delivery *protocol.CheckInDelivery) (*rec
 	forged := identity.FindInvalidClaims(claims)
 	verified := &record{Accepted: protocol.NewBitmap(len(group.CheckIns))}
 	for index, shares := range escrow.OpenShares(custodian.ShareKey, context.Domain, context.Committee.GetThreshold(),
-		custodian.Self, sealed) {
+		int(custodian.Self), sealed) {
 		if shares != nil && !slices.Contains(forged, index) {
 			verified.Accepted.Set(positions[index])
 			verified.Shares = append(verified.Shares, storedShares{

@@ -1,6 +1,9 @@
 package gateway
 
-import "tavora.example/fedledger/internal/protocol"
+import (
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+)
 
 // admit adds a member in state for workstation, in place of any earlier one. If it cannot, it passes reply the refusal
 // and returns nil.
@@ -8,7 +11,7 @@ func (gateway *Gateway) admit(workstation uint32, state memberState, reply func(
 	member := &Member{
 		state:       state,
 		workstation: workstation,
-		hospital:    gateway.Round.Directory.GetEligibleHospital(workstation),
+		hospital:    identity.HospitalIndex(gateway.Round.Directory.GetEligibleHospital(workstation)),
 		reply:       reply,
 		requestedAt: gateway.Host.Now(),
 	}

@@ -52,7 +52,7 @@ func (gateway *Gateway) GetBatchTimes() (last, pending time.Duration) {
 
 func (batch *batch) startPreparation() {
 	gateway := batch.gateway
-	commitment := protocol.BatchCommitment{Gateway: uint16(gateway.Index), Hospital: uint16(batch.hospital)}
+	commitment := protocol.BatchCommitment{Gateway: gateway.Index, Hospital: batch.hospital}
 	var parentSum []uint32
 	if batch.parent != nil {
 		commitment.Parent = getBatch(batch.parent).digest

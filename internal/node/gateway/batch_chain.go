@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/repair"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -44,7 +45,7 @@ func (batch *batch) endIfObsolete() {
 }
 
 // findLastBatch returns the batch that the next one of hospital will extend, or nil.
-func (gateway *Gateway) findLastBatch(hospital int) *batch {
+func (gateway *Gateway) findLastBatch(hospital identity.HospitalIndex) *batch {
 	for _, sealed := range slices.Backward(gateway.bundles) {
 		last, isBatch := sealed.content.(*batch)
 		if isBatch && sealed.hospital == hospital {
@@ -56,7 +57,7 @@ func (gateway *Gateway) findLastBatch(hospital int) *batch {
 
 // isParentUnknown reports whether the next bundle of hospital must wait for the digest or the sum of its parent. It
 // need not wait for the parent's finalization, which a leader could delay past the grace period.
-func (gateway *Gateway) isParentUnknown(hospital int) bool {
+func (gateway *Gateway) isParentUnknown(hospital identity.HospitalIndex) bool {
 	if last := gateway.findLastBatch(hospital); last != nil {
 		return !last.isDelivered()
 	}
@@ -73,17 +74,18 @@ func (gateway *Gateway) hasChild(sealed *bundle) bool {
 }
 
 // hasChainFor reports whether the guest hospital can have a chain besides those that other guests have or will start.
-func (gateway *Gateway) hasChainFor(hospital int) bool {
+func (gateway *Gateway) hasChainFor(hospital identity.HospitalIndex) bool {
 	otherCount := 0
 	for other := range gateway.Round.Committee.Keys {
-		if other != hospital && gateway.isGuest(other) && gateway.isChainInUse(other) {
+		if other != int(hospital) && gateway.isGuest(identity.HospitalIndex(other)) &&
+			gateway.isChainInUse(identity.HospitalIndex(other)) {
 			otherCount++
 		}
 	}
 	return otherCount < round.MaxGuestChainCount
 }
 
-func (gateway *Gateway) isChainInUse(hospital int) bool {
+func (gateway *Gateway) isChainInUse(hospital identity.HospitalIndex) bool {
 	return gateway.Progress.GetHead(gateway.Index, hospital) != nil || gateway.findLastBatch(hospital) != nil ||
 		slices.ContainsFunc(gateway.members, func(member *Member) bool { return member.hospital == hospital })
 }
@@ -99,7 +101,9 @@ func (gateway *Gateway) newFetcher() *repair.Fetcher {
 }
 
 // HandleShardResponse takes the answer of validator from to a wire.KindShardRequest.
-func (gateway *Gateway) HandleShardResponse(from int, response *protocol.ShardReference, body []byte) {
+func (gateway *Gateway) HandleShardResponse(
+	from identity.ValidatorIndex, response *protocol.ShardReference, body []byte,
+) {
 	gateway.fetcher.HandleResponse(from, response, body)
 }
 
@@ -109,11 +113,11 @@ func (gateway *Gateway) restoreHead(head *round.Batch, shards [][]uint32) (compl
 	outgoing := encoded.assembleDelivery(gateway.Round, &head.Certificate.Manifest)
 	hospital := int(head.GetCommitment().Hospital)
 	return func() {
-		if gateway.findLastBatch(hospital) != nil {
+		if gateway.findLastBatch(identity.HospitalIndex(hospital)) != nil {
 			return // A later head was restored first.
 		}
 		outgoing.finalizedAt = gateway.Host.Now()
-		sealed := &bundle{state: bundleFinalized, hospital: hospital, delivery: outgoing}
+		sealed := &bundle{state: bundleFinalized, hospital: identity.HospitalIndex(hospital), delivery: outgoing}
 		sealed.content = &batch{
 			bundle: sealed, gateway: gateway, commitment: head.GetCommitment(), digest: head.Digest, sum: encoded.sum,
 		}

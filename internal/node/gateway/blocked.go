@@ -3,6 +3,8 @@ package gateway
 import (
 	"slices"
 	"time"
+
+	"tavora.example/fedledger/internal/identity"
 )
 
 // updateBlockage refuses the members of sealed if, for responseTimeout, a quorum is connected but too few of it may
@@ -49,7 +51,7 @@ func (gateway *Gateway) countPossibleSigners(outgoing *delivery) int {
 }
 
 // isAccountBlocked reports whether another bundle of hospital would probably spend a slot in vain.
-func (gateway *Gateway) isAccountBlocked(hospital int) bool {
+func (gateway *Gateway) isAccountBlocked(hospital identity.HospitalIndex) bool {
 	return slices.ContainsFunc(gateway.bundles, func(sealed *bundle) bool {
 		return sealed.state == bundleBlocked && gateway.getAccount(sealed.hospital) == gateway.getAccount(hospital)
 	})

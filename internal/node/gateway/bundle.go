@@ -3,13 +3,14 @@ package gateway
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 )
 
 // bundle is a check-in group or a batch, from sealing until its delivery ends.
 type bundle struct {
 	state    bundleState
-	hospital int
+	hospital identity.HospitalIndex
 	// members is sorted by workstation and keeps those that are dropped. It is nil from bundleFinalized on.
 	members []*Member
 	content content

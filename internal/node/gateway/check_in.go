@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -40,8 +41,8 @@ func (gateway *Gateway) AddCheckIn(
 }
 
 // verify checks all that does not need a validator's share key.
-func (request *checkInRequest) verify(context *round.Context, hospital int) error {
-	group := protocol.CheckInGroup{Hospital: uint16(hospital), CheckIns: []protocol.CheckIn{*request.signed}}
+func (request *checkInRequest) verify(context *round.Context, hospital identity.HospitalIndex) error {
+	group := protocol.CheckInGroup{Hospital: hospital, CheckIns: []protocol.CheckIn{*request.signed}}
 	if err := round.CheckGroupShape(context.Committee, &group); err != nil {
 		return err
 	}

@@ -30,9 +30,9 @@ type Config struct {
 	Phase  protocol.Phase
 	Roster *round.Roster
 	// Index names the gateway in its groups and batches.
-	Index int
+	Index identity.GatewayIndex
 	// Hospital is the index of the gateway's own hospital. The workstations of all others are guests.
-	Hospital int
+	Hospital identity.HospitalIndex
 	// EarlierDeliveries holds, by subject, what is known to have been delivered before a restart. It may be nil: the
 	// gateway then learns from the validators' refusals that a budget is spent.
 	EarlierDeliveries map[wire.Digest]custody.Account
@@ -53,9 +53,9 @@ type Progress interface {
 	// HasCompleted reports whether workstation is admitted (PhaseCheckIn) or credited (PhaseSubmit).
 	HasCompleted(phase protocol.Phase, workstation uint32) bool
 	// CountExpected returns how many workstations of hospital the phase started with.
-	CountExpected(hospital int) int
+	CountExpected(hospital identity.HospitalIndex) int
 	// CountMissing returns how many of those have not completed it.
-	CountMissing(hospital int) int
+	CountMissing(hospital identity.HospitalIndex) int
 }
 
 // Timer is the local deadline of the gateway's phase.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -63,13 +64,13 @@ func (gateway *Gateway) startDelivery(sealed *bundle, outgoing *delivery) {
 	gateway.deliveries[outgoing.subject] = gateway.getAccount(sealed.hospital)
 	// Each gateway starts at its own hospital's index, so that no validator receives from all of them at once.
 	for offset := range outgoing.recipients {
-		index := (gateway.Hospital + offset) % len(outgoing.recipients)
+		index := (int(gateway.Hospital.GetValidator()) + offset) % len(outgoing.recipients)
 		gateway.Host.Send(gateway.Round.Committee.Keys[index], outgoing.recipients[index].message)
 	}
 }
 
 // HandleReply records the answer of validator from to a delivery or a probe.
-func (gateway *Gateway) HandleReply(from int, reply *protocol.DeliveryReply) error {
+func (gateway *Gateway) HandleReply(from identity.ValidatorIndex, reply *protocol.DeliveryReply) error {
 	sealed := gateway.findUnacknowledged(reply.Subject, from)
 	if sealed == nil {
 		return nil
@@ -86,16 +87,16 @@ func (gateway *Gateway) HandleReply(from int, reply *protocol.DeliveryReply) err
 		*sender = recipient{acknowledgement: reply.Acknowledgement}
 		gateway.updateDelivery(sealed)
 	case reply.IsMissing:
-		gateway.resendPart(sealed.delivery, from)
+		gateway.resendPart(sealed.delivery, int(from))
 	default:
 		sender.refusal = fmt.Sprintf("%.200s", reply.Refusal)
 	}
 	return nil
 }
 
-func checkAcknowledgementShape(from int, acknowledgement *protocol.Acknowledgement) error {
+func checkAcknowledgementShape(from identity.ValidatorIndex, acknowledgement *protocol.Acknowledgement) error {
 	const maxBitmapBytes = protocol.MaxGroupSize / 8
-	if int(acknowledgement.Attestation.Signer) != from || len(acknowledgement.Accepted) > maxBitmapBytes {
+	if acknowledgement.Attestation.Signer != from || len(acknowledgement.Accepted) > maxBitmapBytes {
 		return fmt.Errorf("acknowledgement has signer %d and a bitmap of %d bytes, expected signer %d and at most %d",
 			acknowledgement.Attestation.Signer, len(acknowledgement.Accepted), from, maxBitmapBytes)
 	}
@@ -104,7 +105,7 @@ func checkAcknowledgementShape(from int, acknowledgement *protocol.Acknowledgeme
 
 // findUnacknowledged returns a bundle of subject that validator has not acknowledged, or nil. There may be several,
 // because a repeated group has the same subject.
-func (gateway *Gateway) findUnacknowledged(subject wire.Digest, validator int) *bundle {
+func (gateway *Gateway) findUnacknowledged(subject wire.Digest, validator identity.ValidatorIndex) *bundle {
 	for _, sealed := range gateway.bundles {
 		if sealed.isDelivered() && sealed.delivery.subject == subject &&
 			sealed.delivery.recipients[validator].acknowledgement == nil {

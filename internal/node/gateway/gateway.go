@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/repair"
 	"tavora.example/fedledger/internal/protocol"
@@ -118,7 +119,9 @@ func (gateway *Gateway) getGracePeriod() time.Duration {
 	return time.Duration(gateway.Round.Membership.Settings.GracePeriod)
 }
 
-func (gateway *Gateway) isGuest(hospital int) bool { return hospital != gateway.Hospital }
+func (gateway *Gateway) isGuest(hospital identity.HospitalIndex) bool {
+	return hospital != gateway.Hospital
+}
 
 // runWork is Host.Go for work whose completion is void after Close.
 func (gateway *Gateway) runWork(work func() (completion func())) {

@@ -28,7 +28,7 @@ func newGroup(gateway *Gateway, sealed *bundle) content {
 
 func (group *group) startPreparation() {
 	gateway := group.gateway
-	header := protocol.CheckInGroup{Gateway: uint16(gateway.Index), Hospital: uint16(group.hospital)}
+	header := protocol.CheckInGroup{Gateway: gateway.Index, Hospital: group.hospital}
 	var requests []*checkInRequest
 	for _, member := range group.members {
 		header.CheckIns = append(header.CheckIns, *member.checkIn.signed)

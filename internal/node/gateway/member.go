@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -11,7 +12,7 @@ import (
 type Member struct {
 	state       memberState
 	workstation uint32
-	hospital    int
+	hospital    identity.HospitalIndex
 	// reply answers the workstation's pending request. It is nil while there is none.
 	reply func(*protocol.Response)
 	// requestedAt is the time of admission, and readyAt the time at which the member first became ready.

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 )
 
 // listWaitingHospitals returns the hospitals that have an unsealed member, in order of admission.
-func (gateway *Gateway) listWaitingHospitals() []int {
-	var hospitals []int
+func (gateway *Gateway) listWaitingHospitals() []identity.HospitalIndex {
+	var hospitals []identity.HospitalIndex
 	for _, member := range gateway.members {
 		if member.state != memberSealed && !slices.Contains(hospitals, member.hospital) {
 			hospitals = append(hospitals, member.hospital)
@@ -34,7 +35,7 @@ func (gateway *Gateway) sealReadyMembers() {
 }
 
 // sealOneBundle seals ready members of hospital if the sealing rule says so, and reports whether it did.
-func (gateway *Gateway) sealOneBundle(hospital int) bool {
+func (gateway *Gateway) sealOneBundle(hospital identity.HospitalIndex) bool {
 	ready, waiting := gateway.describeBacklog(hospital)
 	if len(ready) == 0 || gateway.isParentUnknown(hospital) {
 		return false
@@ -60,13 +61,13 @@ func (gateway *Gateway) sealOneBundle(hospital int) bool {
 	return true
 }
 
-func (gateway *Gateway) hasBundleInProgress(hospital int) bool {
+func (gateway *Gateway) hasBundleInProgress(hospital identity.HospitalIndex) bool {
 	return slices.ContainsFunc(gateway.bundles, func(sealed *bundle) bool {
 		return sealed.hospital == hospital && sealed.state != bundleFinalized
 	})
 }
 
-func (gateway *Gateway) sealMembers(hospital int, members []*Member) {
+func (gateway *Gateway) sealMembers(hospital identity.HospitalIndex, members []*Member) {
 	slices.SortFunc(members, func(left, right *Member) int { return cmp.Compare(left.workstation, right.workstation) })
 	sealed := &bundle{hospital: hospital, members: members}
 	for _, member := range members {
@@ -78,7 +79,7 @@ func (gateway *Gateway) sealMembers(hospital int, members []*Member) {
 	sealed.content.startPreparation()
 }
 
-func (gateway *Gateway) describeBacklog(hospital int) (ready []*Member, waiting backlog) {
+func (gateway *Gateway) describeBacklog(hospital identity.HospitalIndex) (ready []*Member, waiting backlog) {
 	now := gateway.Host.Now()
 	waiting = backlog{
 		history:       gateway.histories[hospital],
@@ -106,7 +107,7 @@ func (gateway *Gateway) describeBacklog(hospital int) (ready []*Member, waiting 
 	return ready, waiting
 }
 
-func (gateway *Gateway) getSealingRule(hospital int) sealingRule {
+func (gateway *Gateway) getSealingRule(hospital identity.HospitalIndex) sealingRule {
 	return sealingRule{
 		origin:        gateway.createdAt,
 		interval:      gateway.computeSealInterval(hospital),
@@ -119,7 +120,7 @@ func (gateway *Gateway) getSealingRule(hospital int) sealingRule {
 }
 
 // computeSealInterval returns an interval at which the budget lasts for the whole phase, and a slow link keeps up.
-func (gateway *Gateway) computeSealInterval(hospital int) time.Duration {
+func (gateway *Gateway) computeSealInterval(hospital identity.HospitalIndex) time.Duration {
 	budget := max(1, gateway.getAccount(hospital).GetBudget(&gateway.Round.Membership.Settings))
 	interval := max(minSealInterval, gateway.getPhaseLength()/time.Duration(budget))
 	if gateway.Phase == protocol.PhaseSubmit {
@@ -131,7 +132,7 @@ func (gateway *Gateway) computeSealInterval(hospital int) time.Duration {
 }
 
 // estimateReceiptDelay returns the longest time from the end of an upload to its receipt that is no fault.
-func (gateway *Gateway) estimateReceiptDelay(hospital int) time.Duration {
+func (gateway *Gateway) estimateReceiptDelay(hospital identity.HospitalIndex) time.Duration {
 	_, deadline := gateway.Timer.GetWindow()
 	interval := gateway.computeSealInterval(hospital)
 	sealDelay := max(0, deadline.Sub(gateway.Host.Now()))

@@ -1,16 +1,17 @@
 package gateway
 
 import (
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/round"
 )
 
-func (gateway *Gateway) getAccount(hospital int) custody.Account {
-	return custody.Account{Phase: gateway.Phase, Gateway: uint16(gateway.Index), IsGuest: gateway.isGuest(hospital)}
+func (gateway *Gateway) getAccount(hospital identity.HospitalIndex) custody.Account {
+	return custody.Account{Phase: gateway.Phase, Gateway: gateway.Index, IsGuest: gateway.isGuest(hospital)}
 }
 
 // countFreeSlots returns how many more bundles of hospital the validators would acknowledge.
-func (gateway *Gateway) countFreeSlots(hospital int) int {
+func (gateway *Gateway) countFreeSlots(hospital identity.HospitalIndex) int {
 	account := gateway.getAccount(hospital)
 	if gateway.isExhausted[account] {
 		return 0
@@ -30,7 +31,7 @@ func (gateway *Gateway) countFreeSlots(hospital int) int {
 }
 
 // hasSlotFor reports whether a slot is free for hospital after each other waiting guest hospital has taken one.
-func (gateway *Gateway) hasSlotFor(hospital int) bool {
+func (gateway *Gateway) hasSlotFor(hospital identity.HospitalIndex) bool {
 	count := gateway.countFreeSlots(hospital)
 	if gateway.isGuest(hospital) {
 		for _, other := range gateway.listWaitingHospitals() {

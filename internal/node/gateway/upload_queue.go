@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -67,7 +68,7 @@ func (member *Member) isArriving(now time.Time) bool {
 }
 
 // findGuestUploadRefusal returns why the gateway cannot take an update of the guest hospital now, or nil.
-func (gateway *Gateway) findGuestUploadRefusal(hospital int) *protocol.Response {
+func (gateway *Gateway) findGuestUploadRefusal(hospital identity.HospitalIndex) *protocol.Response {
 	if !gateway.hasChainFor(hospital) {
 		return refuseAsUnavailable("the gateway serves %d other guest hospitals in this round",
 			round.MaxGuestChainCount)
@@ -132,7 +133,7 @@ func (gateway *Gateway) isQueueTooSlow(member *Member, now time.Time) bool {
 }
 
 // countReceivedBytes returns the size of the complete uploads of hospital, and the progress of its others.
-func (gateway *Gateway) countReceivedBytes(hospital int) int {
+func (gateway *Gateway) countReceivedBytes(hospital identity.HospitalIndex) int {
 	count := gateway.histories[hospital].arrivalCount * field.ElementSize * gateway.Round.Layout.ParameterCount
 	for _, member := range gateway.members {
 		if member.hospital == hospital && member.state == memberUploading {

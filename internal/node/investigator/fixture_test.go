@@ -9,6 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -50,7 +51,9 @@ func answerAll(respondents ...*nodetest.Respondent) {
 }
 
 // answerWithFalseEdges gives a valid answer whose commitments to the neighbors in hospitals are wrong.
-func (cluster *fixture) answerWithFalseEdges(liar *nodetest.Respondent, hospitals ...uint16) *submission.Standing {
+func (cluster *fixture) answerWithFalseEdges(
+	liar *nodetest.Respondent, hospitals ...identity.HospitalIndex,
+) *submission.Standing {
 	question := liar.FetchStanding().Question
 	witness, err := question.ComputeWitness(liar.MaskKey, func(tile []uint32, _ int) {
 		field.ReduceSigned(tile, liar.Plaintext)

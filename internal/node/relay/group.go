@@ -153,7 +153,7 @@ func (queue *queue) handleAttestation(key identity.PublicKey, attestation *proto
 func (queue *queue) submitCertificate(group *group) {
 	certificate := protocol.AnswerCertificate{Summary: *group.summary}
 	for _, index := range slices.Sorted(maps.Keys(group.signatures))[:group.committee.GetThreshold()] {
-		attestation := identity.Attestation{Signer: uint16(index), Signature: group.signatures[index]}
+		attestation := identity.Attestation{Signer: identity.ValidatorIndex(index), Signature: group.signatures[index]}
 		certificate.Attestations = append(certificate.Attestations, attestation)
 	}
 	body := wire.Encode(certificate)

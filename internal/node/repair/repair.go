@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -111,7 +112,7 @@ func (fetcher *Fetcher) newFetch(batch *round.Batch) *fetch {
 		shards:     make([][]uint32, count),
 	}
 	for index := range count {
-		work.isSigner = append(work.isSigner, batch.IsSignedBy(index))
+		work.isSigner = append(work.isSigner, batch.IsSignedBy(identity.ValidatorIndex(index)))
 	}
 	return work
 }
@@ -186,20 +187,20 @@ func (fetcher *Fetcher) mayAsk(work *fetch, index int) bool {
 }
 
 // HandleResponse keeps the requested shard of validator index if it passes both the root and the fingerprint check.
-func (fetcher *Fetcher) HandleResponse(index int, response *protocol.ShardReference, body []byte) {
+func (fetcher *Fetcher) HandleResponse(index identity.ValidatorIndex, response *protocol.ShardReference, body []byte) {
 	from := &fetcher.sources[index]
 	if from.awaited != nil && from.awaited.batch.Digest == response.Batch {
 		from.clearRequest()
 	}
 	work := fetcher.findFetch(response.Batch)
 	// An empty body says that the source lacks the shard.
-	if len(body) == 0 || from.isFaulty || work == nil || !work.isExpected(index) {
+	if len(body) == 0 || from.isFaulty || work == nil || !work.isExpected(int(index)) {
 		return
 	}
 	work.awaitedCount++
 	work.isChecking[index] = true
 	fetcher.RunWork(func() func() {
-		err := fetcher.Round.CheckShard(&work.batch.Certificate.Manifest, index, body, response.Proof)
+		err := fetcher.Round.CheckShard(&work.batch.Certificate.Manifest, int(index), body, response.Proof)
 		return func() {
 			work.awaitedCount--
 			work.isChecking[index] = false
@@ -207,7 +208,7 @@ func (fetcher *Fetcher) HandleResponse(index int, response *protocol.ShardRefere
 				from.isFaulty = true
 				return
 			}
-			fetcher.addShard(work, index, field.AsVector[uint32](body))
+			fetcher.addShard(work, int(index), field.AsVector[uint32](body))
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/mask"
@@ -19,7 +20,9 @@ func BenchmarkVerifyDelivery(b *testing.B) {
 	maskKey, publicKey := escrow.Scalar{1}, escrow.EncodePoint(edwards25519.NewGeneratorPoint())
 	var roster protocol.Roster
 	for id := range uint32(memberCount) {
-		member := mask.Member{Workstation: id, Hospital: uint16(id / hospitalSize), MaskPublicKey: publicKey}
+		member := mask.Member{
+			Workstation: id, Hospital: identity.HospitalIndex(id / hospitalSize), MaskPublicKey: publicKey,
+		}
 		roster.Members = append(roster.Members, member)
 	}
 	scope := &Scope{

@@ -33,7 +33,9 @@ func newLedger(t *testing.T) *ledger {
 		key := identity.NewKeyFromSeed([32]byte{byte(index)}).GetPublicKey()
 		workstation := membership.Workstation{Name: fmt.Sprint("workstation-", index), Hospital: name, Key: key}
 		created.members.Workstations = append(created.members.Workstations, workstation)
-		created.roster = append(created.roster, mask.Member{Workstation: uint32(index), Hospital: uint16(index)})
+		created.roster = append(created.roster, mask.Member{
+			Workstation: uint32(index), Hospital: identity.HospitalIndex(index),
+		})
 	}
 	created.Session = NewSession(State{}, &created.members, created.appendEntry)
 	return created
@@ -63,7 +65,7 @@ func (ledger *ledger) endRound(trigger string, canceledRounds ...uint64) {
 func (ledger *ledger) recordAnswers(round uint64, workstations ...uint32) {
 	summary := &protocol.AnswerSummary{Round: round}
 	for _, workstation := range workstations {
-		verified := protocol.VerifiedAnswer{Workstation: workstation, Hospital: uint16(workstation)}
+		verified := protocol.VerifiedAnswer{Workstation: workstation, Hospital: identity.HospitalIndex(workstation)}
 		for _, neighbor := range ledger.roster {
 			if neighbor.Workstation != workstation {
 				edge := protocol.Edge{Neighbor: neighbor.Workstation, Hospital: neighbor.Hospital}
@@ -80,7 +82,7 @@ func (ledger *ledger) runInvestigation(trigger string, workstations ...uint32) {
 	round := ledger.round
 	ledger.endRound(trigger)
 	ledger.recordAnswers(round, workstations...)
-	for author := range uint16(3) {
+	for author := range identity.ValidatorIndex(3) {
 		ledger.CountNotice(author, round)
 	}
 }

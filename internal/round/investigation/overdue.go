@@ -13,13 +13,13 @@ import (
 const MaxStrikeCount = 3
 
 // CountNotice counts the notice of author for round. A quorum makes each pending hospital overdue.
-func (session *Session) CountNotice(author uint16, round uint64) {
+func (session *Session) CountNotice(author identity.ValidatorIndex, round uint64) {
 	investigation := session.FindAnswerable(round)
 	if investigation == nil || !investigation.IsPending() {
 		return
 	}
 	if session.noticeAuthors[round] == nil {
-		session.noticeAuthors[round] = map[uint16]bool{}
+		session.noticeAuthors[round] = map[identity.ValidatorIndex]bool{}
 	}
 	session.noticeAuthors[round][author] = true
 	if session.GetNoticeCount(round) < identity.GetQuorum(len(session.members.Hospitals)) {

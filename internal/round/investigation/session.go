@@ -2,6 +2,7 @@ package investigation
 
 import (
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -13,7 +14,7 @@ type Session struct {
 	appendEntry func(entry any) int64
 	// verifiers and noticeAuthors are by investigated round. Notices count only within one round of the ledger.
 	verifiers     map[uint64]*Verifier
-	noticeAuthors map[uint64]map[uint16]bool
+	noticeAuthors map[uint64]map[identity.ValidatorIndex]bool
 	convicted     []string
 	// exclusions is nil until it is needed, and after each change.
 	exclusions *exclusions
@@ -23,7 +24,7 @@ type Session struct {
 func NewSession(state State, members *membership.Membership, appendEntry func(entry any) int64) *Session {
 	session := &Session{
 		state: state, members: members, appendEntry: appendEntry,
-		verifiers: map[uint64]*Verifier{}, noticeAuthors: map[uint64]map[uint16]bool{},
+		verifiers: map[uint64]*Verifier{}, noticeAuthors: map[uint64]map[identity.ValidatorIndex]bool{},
 	}
 	session.state.Open = nil
 	for _, investigation := range state.Open {

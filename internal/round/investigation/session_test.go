@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -46,7 +47,7 @@ func TestRepeatedAnswersAndNoticesCountOnce(t *testing.T) {
 	ledger.roster[1].Hospital = 0
 	ledger.endRound(auditlog.TriggerSkipped)
 	ledger.recordAnswers(1, 0, 0)
-	for _, author := range []uint16{0, 1, 1, 0} {
+	for _, author := range []identity.ValidatorIndex{0, 1, 1, 0} {
 		ledger.CountNotice(author, 1)
 	}
 	ledger.requireStanding(0, true)

@@ -30,9 +30,9 @@ type Round struct {
 	roster       []uint32
 	rosterDigest wire.Digest
 	credited     map[uint32]bool
-	noticeTimes  map[uint16]int64
-	resultVotes  map[uint16]resultVote
-	equivocators map[uint16]bool
+	noticeTimes  map[identity.ValidatorIndex]int64
+	resultVotes  map[identity.ValidatorIndex]resultVote
+	equivocators map[identity.ValidatorIndex]bool
 	result       *resultEntry
 
 	governance governanceState
@@ -57,9 +57,9 @@ func OpenRound(snapshotBytes []byte) *Round {
 		unixMillis:   start.UnixMillis,
 		checkIns:     map[uint32]checkIn{},
 		credited:     map[uint32]bool{},
-		noticeTimes:  map[uint16]int64{},
-		resultVotes:  map[uint16]resultVote{},
-		equivocators: map[uint16]bool{},
+		noticeTimes:  map[identity.ValidatorIndex]int64{},
+		resultVotes:  map[identity.ValidatorIndex]resultVote{},
+		equivocators: map[identity.ValidatorIndex]bool{},
 		governance:   start.Governance,
 		nextMembers:  members,
 		actionCounts: make([]int, len(members.Hospitals)),
@@ -146,7 +146,7 @@ func (round *Round) creditBatch(certificate *batchCertificate) {
 	}
 }
 
-func (round *Round) countResultVote(author uint16, vote resultVote) {
+func (round *Round) countResultVote(author identity.ValidatorIndex, vote resultVote) {
 	if _, hasVoted := round.resultVotes[author]; hasVoted {
 		return
 	}
@@ -168,10 +168,10 @@ func (round *Round) countResultVote(author uint16, vote resultVote) {
 }
 
 func (round *Round) recordEquivocation(accusation *equivocation) {
-	if round.equivocators[accusation.Offender] {
+	if round.equivocators[identity.ValidatorIndex(accusation.Offender)] {
 		return
 	}
-	round.equivocators[accusation.Offender] = true
+	round.equivocators[identity.ValidatorIndex(accusation.Offender)] = true
 	round.appendEntry(equivocationEntry{
 		header:   round.newHeader("equivocation"),
 		Hospital: round.members.Hospitals[accusation.Offender].Name,

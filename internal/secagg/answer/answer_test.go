@@ -8,6 +8,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/secagg/normproof"
@@ -42,7 +43,7 @@ func newFixture() *fixture {
 		key := hashToScalar("test", []byte{byte(position)})
 		round.maskKeys = append(round.maskKeys, escrow.Scalar(key.Bytes()))
 		member := mask.Member{Workstation: uint32(10 + position), MaskPublicKey: escrow.CommitScalar(key)}
-		member.Hospital = uint16(position)
+		member.Hospital = identity.HospitalIndex(position)
 		round.members = append(round.members, member)
 	}
 	round.graph = mask.NewGraph(wire.Domain{Epoch: 1, Round: 2}, wire.Digest{3}, wire.Digest{4}, round.members)

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -23,7 +24,7 @@ const targetDegree = 48
 // Member is a workstation on the roster. Its position is its index in the roster.
 type Member struct {
 	Workstation   uint32
-	Hospital      uint16
+	Hospital      identity.HospitalIndex
 	MaskPublicKey escrow.Point
 }
 
@@ -37,14 +38,14 @@ type Graph struct {
 }
 
 type hospital struct {
-	id        uint16
+	id        identity.HospitalIndex
 	positions []int32
 }
 
 // NewGraph returns the graph of members, which the caller must not modify afterwards.
 // The edges depend on domain, rosterDigest and members; the masks depend on modelDigest too.
 func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members []Member) *Graph {
-	positions := make(map[uint16][]int32)
+	positions := make(map[identity.HospitalIndex][]int32)
 	for position, member := range members {
 		positions[member.Hospital] = append(positions[member.Hospital], int32(position))
 	}
@@ -99,7 +100,7 @@ func (graph *Graph) ComputeDegreeBound(position int) (bound int) {
 // findHospital returns the index in graph.hospitals of the hospital of position.
 func (graph *Graph) findHospital(position int) int {
 	index, _ := slices.BinarySearchFunc(graph.hospitals, graph.members[position].Hospital,
-		func(candidate hospital, id uint16) int { return cmp.Compare(candidate.id, id) })
+		func(candidate hospital, id identity.HospitalIndex) int { return cmp.Compare(candidate.id, id) })
 	return index
 }
 
@@ -156,8 +157,8 @@ func (walker *edgeWalker) visitPairEdges(lowerIndex, higherIndex int, visit func
 	graph := walker.graph
 	larger, smaller := graph.hospitals[lowerIndex], graph.hospitals[higherIndex]
 	pairSeed := graph.edgeSeed
-	binary.BigEndian.PutUint16(pairSeed[0:], larger.id)
-	binary.BigEndian.PutUint16(pairSeed[2:], smaller.id)
+	binary.BigEndian.PutUint16(pairSeed[0:], uint16(larger.id))
+	binary.BigEndian.PutUint16(pairSeed[2:], uint16(smaller.id))
 	walker.generator.Seed(pairSeed)
 	if len(larger.positions) < len(smaller.positions) {
 		larger, smaller = smaller, larger

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -26,7 +27,9 @@ func newMembers(hospitalSizes []int) []Member {
 	var members []Member
 	for index, size := range hospitalSizes {
 		for range size {
-			members = append(members, Member{Workstation: uint32(3 * len(members)), Hospital: uint16(2 * index)})
+			members = append(members, Member{
+				Workstation: uint32(3 * len(members)), Hospital: identity.HospitalIndex(2 * index),
+			})
 		}
 	}
 	rand.New(rand.NewPCG(1, 2)).Shuffle(len(members), func(i, j int) {
@@ -123,7 +126,7 @@ func TestFindIsolatedMatchesNeighborLists(t *testing.T) {
 		minimum := rapid.IntRange(0, len(sizes)).Draw(t, "minNeighborHospitals")
 		expected := fmt.Sprint(0, 0, false)
 		for position := range members {
-			hospitals := make(map[uint16]bool)
+			hospitals := make(map[identity.HospitalIndex]bool)
 			for _, neighbor := range graph.ListNeighbors(position) {
 				if isCredited[neighbor] {
 					hospitals[members[neighbor].Hospital] = true

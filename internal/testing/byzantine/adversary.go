@@ -41,7 +41,7 @@ type Adversary struct {
 	committee *identity.Committee
 	layout    dispersal.Layout
 	key       *identity.PrivateKey
-	self      uint16
+	self      identity.ValidatorIndex
 	// workstationKeys holds the keys of the own hospital's workstations, by ID.
 	workstationKeys map[uint32]*identity.PrivateKey
 	// status is the validator's latest heartbeat.
@@ -63,7 +63,7 @@ func New(
 		committee:       committee,
 		layout:          dispersal.NewLayout(genesis.Membership.Manifest.CountParameters(), len(committee.Keys)),
 		key:             key,
-		self:            uint16(committee.FindIndex(key.GetPublicKey())),
+		self:            identity.ValidatorIndex(committee.FindIndex(key.GetPublicKey())),
 		workstationKeys: workstationKeys,
 		actions:         Actions{},
 	}

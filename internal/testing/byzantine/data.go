@@ -35,7 +35,7 @@ type forgedBatch struct {
 	tree     *merkle.Tree
 	action   string
 	// acknowledgements is by signer, and nil if the batch cannot be certified.
-	acknowledgements map[uint16]protocol.Acknowledgement
+	acknowledgements map[identity.ValidatorIndex]protocol.Acknowledgement
 }
 
 func (faulty *faultyHost) getBatch(round uint64, manifest *protocol.BatchManifest) *batchState {
@@ -105,7 +105,7 @@ func (faulty *faultyHost) deliverToFewest(peer int, message wire.Message) {
 
 // addAbsentMember returns nil unless the batch is of the own hospital and lacks one of its workstations.
 func (faulty *faultyHost) addAbsentMember(round uint64, manifest protocol.BatchManifest) *protocol.BatchManifest {
-	if manifest.Commitment.Hospital != faulty.self {
+	if manifest.Commitment.Hospital != faulty.self.GetHospital() {
 		return nil
 	}
 	for _, id := range slices.Sorted(maps.Keys(faulty.workstationKeys)) {
@@ -144,7 +144,7 @@ func (faulty *faultyHost) countersign(round uint64, manifest protocol.BatchManif
 func (faulty *faultyHost) deliverCorruptShard(peer int, message wire.Message) {
 	delivery := decodeOwn[protocol.ShardDelivery](message.Header)
 	attack, validatorCount := (delivery.Round+uint64(faulty.self))%3, len(faulty.committee.Keys)
-	if attack == 0 || delivery.Manifest.Commitment.Hospital != faulty.self {
+	if attack == 0 || delivery.Manifest.Commitment.Hospital != faulty.self.GetHospital() {
 		if (peer+validatorCount-int(faulty.self))%validatorCount <= identity.GetFaultLimit(validatorCount) {
 			message = corruptBody(message)
 			faulty.countAction(scenario.CorruptData, "deliveries_with_wrong_bytes")

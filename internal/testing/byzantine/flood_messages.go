@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/safety"
@@ -95,7 +96,7 @@ func (adversary *Adversary) listCostlyPayloads(round uint64, divisor int) (messa
 	}
 	forged := slices.Repeat([]protocol.Payload{sign(protocol.PayloadResult, nil)}, safety.MaxBlockPayloadCount/divisor)
 	for index := range forged {
-		forged[index].Author = uint16(index % len(adversary.committee.Keys))
+		forged[index].Author = identity.ValidatorIndex(index % len(adversary.committee.Keys))
 		forged[index].Body = wire.Encode(index)
 	}
 	checkIns := map[string]any{"Group": map[string]any{"CheckIns": newNulls(divisor)}}
@@ -125,7 +126,7 @@ func (adversary *Adversary) listCostlyDeliveries(round uint64, divisor int) (mes
 	checkIn := protocol.CheckIn{Commitments: make([]byte, escrow.GetCommitmentsLength(threshold))}
 	group := protocol.CheckInDelivery{Ciphertexts: slices.Repeat([][]byte{make([]byte, 2<<10)}, count)}
 	group.Group = protocol.CheckInGroup{
-		Gateway: adversary.self, CheckIns: slices.Repeat([]protocol.CheckIn{checkIn}, count),
+		Gateway: adversary.self.GetGateway(), CheckIns: slices.Repeat([]protocol.CheckIn{checkIn}, count),
 	}
 	group.Proofs = slices.Grow(group.Proofs, count)[:count]
 	shard := make([]byte, 4*adversary.layout.GetShardLength())

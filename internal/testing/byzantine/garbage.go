@@ -19,7 +19,7 @@ import (
 func (faulty *faultyHost) deliverWithGarbage(peer int, message wire.Message) {
 	delivery := decodeOwn[protocol.ShardDelivery](message.Header)
 	commitment := &delivery.Manifest.Commitment
-	isForgeable := commitment.Hospital == faulty.self && faulty.findParentSum(delivery) != nil
+	isForgeable := commitment.Hospital == faulty.self.GetHospital() && faulty.findParentSum(delivery) != nil
 	if !isForgeable || !faulty.takeOpportunity(scenario.CommitGarbage) {
 		faulty.sendTo(peer, message) // The adversary lacks the keys of a guest, or the sum of the parent.
 		return
@@ -95,7 +95,7 @@ func (faulty *faultyHost) commitGarbage(delivery *protocol.ShardDelivery, shards
 	forged.manifest = faulty.countersign(delivery.Round, manifest)
 	signature := faulty.key.Sign(protocol.ComputeAcknowledgementDigest(domain,
 		forged.manifest.ComputeDigest(domain), nil))
-	forged.acknowledgements = map[uint16]protocol.Acknowledgement{
+	forged.acknowledgements = map[identity.ValidatorIndex]protocol.Acknowledgement{
 		faulty.self: {Attestation: identity.Attestation{Signer: faulty.self, Signature: signature}},
 	}
 	return forged

@@ -55,7 +55,9 @@ func (log *Log) proveLastEntry() *auditlog.Proof {
 	var attestations []identity.Attestation
 	for _, key := range log.keys {
 		signer := uint16(log.committee.FindIndex(key.GetPublicKey()))
-		attestations = append(attestations, identity.Attestation{Signer: signer, Signature: head.Sign(key)})
+		attestations = append(attestations, identity.Attestation{
+			Signer: identity.ValidatorIndex(signer), Signature: head.Sign(key),
+		})
 	}
 	return log.entries.RequireProof(head.Size-1, head.FormatCheckpoint(log.committee, attestations))
 }

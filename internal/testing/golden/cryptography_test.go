@@ -76,7 +76,9 @@ func addMasks(vectors golden.Vectors) {
 		deal := requireValue(escrow.NewDeal(random, domain, id, 2, []escrow.PublicShareKey{shareKey, shareKey}))
 		deals = append(deals, deal)
 		members = append(members, mask.Member{
-			Workstation: id, Hospital: uint16(id % hospitalCount), MaskPublicKey: deal.Commitments.GetMaskPublicKey(),
+			Workstation:   id,
+			Hospital:      identity.HospitalIndex(id % hospitalCount),
+			MaskPublicKey: deal.Commitments.GetMaskPublicKey(),
 		})
 	}
 	graph := mask.NewGraph(domain, firstDigest, secondDigest, members)

@@ -115,7 +115,9 @@ func (ledger *Ledger) appendEntry(entry any) int64 {
 	}
 	var attestations []identity.Attestation
 	for index, key := range ledger.validatorKeys[:ledger.committee.GetQuorum()] {
-		attestations = append(attestations, identity.Attestation{Signer: uint16(index), Signature: head.Sign(key)})
+		attestations = append(attestations, identity.Attestation{
+			Signer: identity.ValidatorIndex(index), Signature: head.Sign(key),
+		})
 	}
 	ledger.checkpoint = head.FormatCheckpoint(ledger.committee, attestations)
 	close(ledger.changed)
@@ -165,7 +167,9 @@ func (ledger *Ledger) SealRoster(edits ...func(*protocol.Roster)) {
 	for id, checkIn := range round.checkIns {
 		hospital := uint16(int(id) % len(ledger.hospitals))
 		roster.Members = append(roster.Members, mask.Member{
-			Workstation: id, Hospital: hospital, MaskPublicKey: checkIn.Commitments.GetMaskPublicKey(),
+			Workstation:   id,
+			Hospital:      identity.HospitalIndex(hospital),
+			MaskPublicKey: checkIn.Commitments.GetMaskPublicKey(),
 		})
 		roster.TotalWeight += uint64(checkIn.SampleCount)
 	}

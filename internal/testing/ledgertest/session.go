@@ -161,7 +161,7 @@ func (session *Session) answerUpload(round *roundState, request *protocol.Reques
 		hasher := protocol.NewUpdateHasher(domain)
 		_, _ = hasher.Write(body)
 		session.commitment = &protocol.BatchCommitment{
-			Hospital: uint16(int(id) % len(ledger.hospitals)),
+			Hospital: identity.HospitalIndex(int(id) % len(ledger.hospitals)),
 			Members:  []protocol.BatchMember{{Workstation: id, UpdateDigest: hasher.GetDigest()}},
 		}
 		return &protocol.Response{Commitment: new(*session.commitment)}

@@ -23,7 +23,7 @@ func init() {
 		detectors: []string{"round.TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange"},
 	}, bug{
 		name: "guests report norms", file: "node/norm_reports.go",
-		original: "state.Directory.GetEligibleHospital(workstation) != self", replacement: "false",
+		original: "state.Directory.GetEligibleHospital(workstation) != int(self)", replacement: "false",
 		detectors: []string{"node.TestGuestsDoNotMoveTheNormLimit"},
 	}, bug{
 		name: "a result vote without the seed", file: "node/aggregator/aggregator.go",

@@ -3,6 +3,7 @@ package nodetest
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -70,7 +71,9 @@ func (cluster *Cluster) MakeChildBatch(
 	batch := &Batch{Sum: slices.Clone(parent.Sum)}
 	commitment := &batch.Manifest.Commitment
 	*commitment = protocol.BatchCommitment{
-		Gateway: uint16(gateway), Hospital: uint16(members[0].Home.Index), Parent: parent.Subject,
+		Gateway:  identity.GatewayIndex(gateway),
+		Hospital: identity.HospitalIndex(members[0].Home.Index),
+		Parent:   parent.Subject,
 	}
 	for _, member := range members {
 		field.AddVector(batch.Sum, member.Update.GetVector())

@@ -3,6 +3,7 @@ package nodetest
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/safety"
@@ -13,7 +14,7 @@ import (
 func (validator *Validator) SignPayload(round uint64, kind protocol.PayloadKind, body []byte) protocol.Payload {
 	committee := validator.cluster.Committee
 	payload := protocol.Payload{
-		Epoch: committee.Epoch, Round: round, Author: uint16(validator.Index), Kind: kind, Body: body,
+		Epoch: committee.Epoch, Round: round, Author: identity.ValidatorIndex(validator.Index), Kind: kind, Body: body,
 	}
 	payload.Signature = validator.Key.Sign(payload.ComputeDigest(committee.Ledger))
 	return payload

@@ -56,7 +56,11 @@ func (validator *Validator) Stop() { validator.Node = nil }
 func (validator *Validator) BroadcastPayload(round uint64, kind protocol.PayloadKind, body any) {
 	committee := validator.cluster.Committee
 	payload := protocol.Payload{
-		Epoch: committee.Epoch, Round: round, Author: uint16(validator.Index), Kind: kind, Body: wire.Encode(body),
+		Epoch:  committee.Epoch,
+		Round:  round,
+		Author: identity.ValidatorIndex(validator.Index),
+		Kind:   kind,
+		Body:   wire.Encode(body),
 	}
 	payload.Signature = validator.Key.Sign(payload.ComputeDigest(committee.Ledger))
 	for to := range committee.Keys {
@@ -85,7 +89,8 @@ func (validator *Validator) Acknowledge(
 	signature := validator.Key.Sign(protocol.ComputeAcknowledgementDigest(validator.cluster.Committee.GetDomain(round),
 		subject, accepted))
 	return protocol.Acknowledgement{
-		Attestation: identity.Attestation{Signer: uint16(validator.Index), Signature: signature}, Accepted: accepted,
+		Attestation: identity.Attestation{Signer: identity.ValidatorIndex(validator.Index), Signature: signature},
+		Accepted:    accepted,
 	}
 }
 

@@ -176,7 +176,7 @@ func (coalition *coalition) forgeProof(entry any, signerCount int) *auditlog.Pro
 	for position := range committee.GetQuorum() {
 		signer := coalition.Validators[position%signerCount]
 		attestations = append(attestations, identity.Attestation{
-			Signer: uint16(signer.Index), Signature: head.Sign(signer.Key),
+			Signer: identity.ValidatorIndex(signer.Index), Signature: head.Sign(signer.Key),
 		})
 	}
 	return auditlog.NewProof(data, 0, nil, head.FormatCheckpoint(committee, attestations))

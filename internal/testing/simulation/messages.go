@@ -102,7 +102,7 @@ func (process *process) checkMessage(message wire.Message) {
 	}
 }
 
-func (process *process) isSigner(epoch uint64, signer uint16) bool {
+func (process *process) isSigner(epoch uint64, signer identity.ValidatorIndex) bool {
 	return process.world.history.getCommittee(epoch).Keys[signer] == process.key.GetPublicKey()
 }
 

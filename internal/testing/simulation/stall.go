@@ -97,7 +97,7 @@ func (stalling *stallingHost) addFuturePayloads(proposal *consensus.Proposal) (i
 func (validator *validator) signPayload(payload protocol.Payload) protocol.Payload {
 	committee := validator.world.history.getCurrentCommittee()
 	payload.Epoch = committee.Epoch
-	payload.Author = uint16(validator.index)
+	payload.Author = identity.ValidatorIndex(validator.index)
 	payload.Signature = validator.key.Sign(payload.ComputeDigest(committee.Ledger))
 	return payload
 }
