@@ -69,7 +69,8 @@ func BenchmarkHospitalSketches(b *testing.B) {
 	})
 	b.Run("masks", func(b *testing.B) {
 		for b.Loop() {
-			sketchTermsAndAggregate(matrix, terms, make([]int32, parameterCount))
+			stripes := newStripes(parameterCount, hospitalCount)
+			newMaskSketcher(wire.Digest{}, terms, 1).completeSketches(stripes, make([][]sketch.Sketch, len(stripes)))
 		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/secagg/sketch"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -17,16 +16,16 @@ import (
 // sketchCollector derives the hospitals' sketches for the result vote of an investigated round.
 type sketchCollector struct {
 	code sketchCode
-	// unmaskTerms is by hospital. The terms never include a mask between two credited members.
-	unmaskTerms [][]prg.Term
+	// sketcher is set once the secrets are recovered.
+	sketcher *maskSketcher
 	// vote is the result that waits for the sketches. aggregate is nil once a worker has it.
 	vote      *protocol.Result
 	aggregate []int32
-	// ownShard, and then corrections, are set as workers finish. corrections holds the sketch of each hospital's
-	// unmaskTerms, followed by that of the aggregate.
-	ownShard       []uint32
-	corrections    []sketch.Sketch
-	isShardStarted bool
+	// ownShard, the sketch of each hospital's masks and that of the aggregate are set as workers finish.
+	ownShard                         []uint32
+	maskSketches                     []sketch.Sketch
+	aggregateSketch                  *sketch.Sketch
+	isShardStarted, isSketchingMasks bool
 
 	// received and sentAt are by validator.
 	received    [][]uint32
@@ -59,11 +58,15 @@ func (aggregator *Aggregator) submitVote(result protocol.Result, aggregate []int
 
 func (aggregator *Aggregator) updateSketches() {
 	collector := &aggregator.sketches
-	if collector.vote == nil || aggregator.State.Result != nil {
+	if aggregator.State.Result != nil {
+		return
+	}
+	aggregator.updateMaskSketches()
+	if collector.vote == nil {
 		return
 	}
 	if collector.aggregate != nil {
-		aggregator.computeCorrections()
+		aggregator.sketchAggregate()
 	}
 	if aggregator.ownSum.isComplete && !collector.isShardStarted {
 		aggregator.computeSketchShard()
@@ -72,35 +75,24 @@ func (aggregator *Aggregator) updateSketches() {
 	case collector.maskedSketches == nil:
 		aggregator.decodeSketches()
 		aggregator.requestSketchShards()
-	case collector.corrections != nil:
+	case collector.maskSketches != nil && collector.aggregateSketch != nil:
 		aggregator.submitVoteWithSketches()
 	}
 }
 
-func (aggregator *Aggregator) computeCorrections() {
+func (aggregator *Aggregator) sketchAggregate() {
 	collector := &aggregator.sketches
 	matrix := sketch.NewMatrix(collector.vote.Seed)
-	unmaskTerms := collector.unmaskTerms
 	aggregate := collector.aggregate
 	collector.aggregate = nil
 	// The wait counts from the close, like that for the shard sums. A validator that has restarted has lost both
 	// broadcasts, and with one wait after the other it could restart again before it ever votes.
 	collector.requestedAt = aggregator.closedAt
 	aggregator.runWork(func() func() {
-		corrections := sketchTermsAndAggregate(matrix, unmaskTerms, aggregate)
-		return func() { collector.corrections = corrections }
+		source := func(tile []uint32, offset int) { field.ReduceSigned(tile, aggregate[offset:][:len(tile)]) }
+		sketches := matrix.ComputeSketches([]sketch.Source{source}, 0, len(aggregate))
+		return func() { collector.aggregateSketch = &sketches[0] }
 	})
-}
-
-func sketchTermsAndAggregate(matrix sketch.Matrix, unmaskTerms [][]prg.Term, aggregate []int32) []sketch.Sketch {
-	var sources []sketch.Source
-	for _, terms := range unmaskTerms {
-		sources = append(sources, prg.NewMaskSet(terms).AddTo)
-	}
-	sources = append(sources, func(tile []uint32, offset int) {
-		field.ReduceSigned(tile, aggregate[offset:][:len(tile)])
-	})
-	return matrix.ComputeSketches(sources, 0, len(aggregate))
 }
 
 func (aggregator *Aggregator) computeSketchShard() {
@@ -184,15 +176,15 @@ func (aggregator *Aggregator) requestSketchShards() {
 
 func (aggregator *Aggregator) submitVoteWithSketches() {
 	collector := &aggregator.sketches
-	corrections := collector.corrections
-	collector.corrections = nil
+	expectedSum := *collector.aggregateSketch
+	collector.aggregateSketch = nil
 	sketches := make([]sketch.Sketch, len(collector.maskedSketches))
 	var sum sketch.Sketch
 	for hospital, masked := range collector.maskedSketches {
-		sketches[hospital] = masked.Add(corrections[hospital])
+		sketches[hospital] = masked.Add(collector.maskSketches[hospital])
 		sum = sum.Add(sketches[hospital])
 	}
-	if sum != corrections[len(sketches)] {
+	if sum != expectedSum {
 		// More than f validators are Byzantine, or this one is corrupt. A wrong sketch would frame an honest hospital.
 		aggregator.Logger.Error("the hospitals' sketches do not add up to that of the aggregate",
 			"round", aggregator.State.Domain.Round)

@@ -63,7 +63,7 @@ func (aggregator *Aggregator) deriveMasks(secrets []escrow.Scalar) {
 		return func() {
 			aggregator.masks = masks
 			aggregator.seed = seed
-			aggregator.sketches.unmaskTerms = hospitalTerms
+			aggregator.sketches.sketcher = newMaskSketcher(seed, hospitalTerms, len(closure.Roster.Members))
 			aggregator.derivedAt = aggregator.Host.Now()
 		}
 	})
