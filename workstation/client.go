@@ -231,12 +231,16 @@ func (client *Client) enterRound(opening *submission.Opening, response *protocol
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if client.round == nil || client.round.GetNumber() < opening.Domain.Round {
-		session, err := submission.NewSession(client.trust, client.key, opening, *response.Enrollment)
+		participation, err := submission.NewParticipation(client.trust, client.key, opening, *response.Enrollment)
 		if err != nil {
 			return nil, err
 		}
 		client.round = &Round{
-			client: client, opening: opening, session: session, enrollment: *response.Enrollment, phase: response.Phase,
+			client:        client,
+			opening:       opening,
+			participation: participation,
+			enrollment:    *response.Enrollment,
+			phase:         response.Phase,
 		}
 	}
 	return client.round, nil

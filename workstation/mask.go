@@ -52,7 +52,7 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	}
 	var clipping model.Clipping
 	update, err := round.maskBuffer(func(encoded []int32, weight model.Weight) (err error) {
-		encoding := round.session.GetEncoding()
+		encoding := round.participation.GetEncoding()
 		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, rand.Reader)
 		return err
 	})
@@ -76,11 +76,11 @@ func (round *Round) MaskEncoded(fill func(encoded []int32)) (*Update, error) {
 
 // maskBuffer masks what encode writes to encoded.
 func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight) error) (*Update, error) {
-	weight, err := round.session.GetWeight()
+	weight, err := round.participation.GetWeight()
 	if err != nil {
 		return nil, err
 	}
-	secrets, err := round.session.NewObligation()
+	secrets, err := round.participation.NewObligation()
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,9 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 	var masked *submission.Update
 	err = encode(*buffer, weight)
 	if err == nil {
-		masked, err = round.session.Mask(*buffer, func() error { return round.client.addObligation(secrets, *buffer) })
+		masked, err = round.participation.Mask(*buffer, func() error {
+			return round.client.addObligation(secrets, *buffer)
+		})
 	}
 	if err != nil {
 		bufferPool.Put(buffer)

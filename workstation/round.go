@@ -14,11 +14,11 @@ import (
 
 // Round is the workstation's view of one round, with its secrets.
 type Round struct {
-	client     *Client
-	opening    *submission.Opening
-	session    *submission.Session
-	enrollment protocol.Enrollment
-	phase      protocol.Phase
+	client        *Client
+	opening       *submission.Opening
+	participation *submission.Participation
+	enrollment    protocol.Enrollment
+	phase         protocol.Phase
 }
 
 // Roster describes the workstations that checked in for a round.
@@ -72,7 +72,7 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 	if err := round.checkEligibility(); err != nil {
 		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	}
-	request, err := round.session.MakeCheckIn(rand.Reader, sampleCount)
+	request, err := round.participation.MakeCheckIn(rand.Reader, sampleCount)
 	if err != nil {
 		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	}
@@ -89,7 +89,7 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 
 // checkEligibility returns the reason, if the certified opening states one, for which validators refuse a check-in.
 func (round *Round) checkEligibility() error {
-	// NewSession has found the hospital.
+	// NewParticipation has found the hospital.
 	hospital := round.opening.Hospitals[membership.FindHospital(round.opening.Hospitals, round.enrollment.Hospital)]
 	switch {
 	case round.opening.IsPaused:
@@ -144,7 +144,7 @@ func (round *Round) getCachedModel() []byte {
 // WaitForRoster waits for the end of the check-in phase and verifies that the roster holds this check-in. It costs
 // one checkpoint verification; all work on the update is left to Mask, which may be called any time later.
 func (round *Round) WaitForRoster(ctx context.Context) (*Roster, error) {
-	if !round.session.HasCheckIn() {
+	if !round.participation.HasCheckIn() {
 		return nil, submission.ErrNoCheckIn
 	}
 	options := operation{
@@ -160,17 +160,17 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 		return nil, err
 	}
 	deadline := time.Now().Add(response.Remaining)
-	entry, weight, err := round.session.VerifyRoster(response)
+	entry, weight, err := round.participation.VerifyRoster(response)
 	if errors.Is(err, submission.ErrNotOnRoster) {
 		return nil, newOutcomeError(OutcomeLate, round.GetNumber(), err)
 	} else if err != nil {
 		return nil, err
 	}
-	encoding := round.session.GetEncoding()
+	encoding := round.participation.GetEncoding()
 	return &Roster{
 		WorkstationCount: entry.WorkstationCount, TotalSampleCount: entry.SampleCount, Deadline: deadline,
 		NormLimit: encoding.NormLimit, NoiseRatio: encoding.NoiseRatio,
-		NormBudget: round.session.GetBudget(), EncodedLimit: round.session.GetCoordinateLimit(),
+		NormBudget: round.participation.GetBudget(), EncodedLimit: round.participation.GetCoordinateLimit(),
 		Weight: weight.SampleCount, TotalWeight: weight.TotalSampleCount,
 	}, nil
 }
@@ -181,7 +181,7 @@ func (round *Round) Submit(ctx context.Context, trained []byte) (*Receipt, error
 	if _, err := round.GetModel(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := round.session.GetWeight(); errors.Is(err, submission.ErrNoRoster) {
+	if _, err := round.participation.GetWeight(); errors.Is(err, submission.ErrNoRoster) {
 		if _, err := round.WaitForRoster(ctx); err != nil {
 			return nil, err
 		}

@@ -56,26 +56,26 @@ func TestAgentStopsWhenTheLedgerLosesItsReceipt(t *testing.T) {
 		}
 	}
 	backup := filepath.Join(t.TempDir(), "backup")
-	witness := Directory(filepath.Join(t.TempDir(), "witness"))
+	observer := Directory(filepath.Join(t.TempDir(), "observer"))
 	runRound(1)
 	copyConsortium(cluster.layout.Directory, backup)
 	runRound(2)
-	copyDirectory(string(cluster.getDirectory(0)), string(witness))
+	copyDirectory(string(cluster.getDirectory(0)), string(observer))
 	copyConsortium(backup, cluster.layout.Directory)
 	runRound(2)
 
 	// The second pass has only the records, like a directory of format version 1.
 	for range 2 {
 		ctx, cancel := context.WithTimeout(t.Context(), longTimeout/4)
-		err := Run(ctx, Options{Directory: witness, Command: []string{"true"}, Stdout: io.Discard, Stderr: io.Discard})
+		err := Run(ctx, Options{Directory: observer, Command: []string{"true"}, Stdout: io.Discard, Stderr: io.Discard})
 		cancel()
 		_, isConflict := errors.AsType[*workstation.ConflictError](err)
 		if !isConflict || !strings.Contains(err.Error(), "receipt of round 2") {
 			t.Fatalf("Run returns %v, expected a conflict with the receipt of round 2", err)
 		}
-		record, err := witness.LoadRecord(2)
+		record, err := observer.LoadRecord(2)
 		requireNoError(t, err)
-		content, err := os.ReadFile(witness.getConflictPath())
+		content, err := os.ReadFile(observer.getConflictPath())
 		requireNoError(t, err)
 		var evidence auditlog.Conflict
 		requireNoError(t, json.Unmarshal(content, &evidence))
@@ -83,7 +83,7 @@ func TestAgentStopsWhenTheLedgerLosesItsReceipt(t *testing.T) {
 		if evidence.OwnCheckpoint != expected {
 			t.Fatalf("the evidence has checkpoint %q, expected %q", evidence.OwnCheckpoint, expected)
 		}
-		requireNoError(t, errors.Join(os.Remove(witness.getTrustPath()), os.Remove(witness.getConflictPath())))
+		requireNoError(t, errors.Join(os.Remove(observer.getTrustPath()), os.Remove(observer.getConflictPath())))
 	}
 }
 

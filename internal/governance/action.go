@@ -2,7 +2,7 @@
 //
 // A hospital acts through its validator, which orders an Action as a payload. It enrolls and revokes its own
 // workstations and rotates its share key alone; every other Change needs the approval of a quorum of hospitals.
-// A Session executes the actions of one round, and nothing takes effect before that round has ended.
+// An Executor executes the actions of one round, and nothing takes effect before that round has ended.
 package governance
 
 import (

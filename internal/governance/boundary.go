@@ -28,43 +28,43 @@ type Transition struct {
 //
 // Proposals apply in order of ID, each checked against the result of the earlier ones. One that changes the
 // validators is the last: the others stay open, and need a quorum of the new hospitals.
-func (session *Session) Finish(unixMillis int64, isIdle bool) *Transition {
+func (executor *Executor) Finish(unixMillis int64, isIdle bool) *Transition {
 	transition := &Transition{
 		State: State{
-			ProposalCount: session.state.ProposalCount,
-			Closed:        slices.Clone(session.state.Closed),
+			ProposalCount: executor.state.ProposalCount,
+			Closed:        slices.Clone(executor.state.Closed),
 			ShareKeyTimes: map[string]int64{},
 		},
-		Membership: session.next,
+		Membership: executor.next,
 	}
 	if isIdle {
-		transition.State.IdleRoundCount = session.state.IdleRoundCount + 1
+		transition.State.IdleRoundCount = executor.state.IdleRoundCount + 1
 	}
 	var undecided []Proposal
-	for _, proposal := range session.state.Open {
+	for _, proposal := range executor.state.Open {
 		switch {
 		case proposal.Outcome != "":
 		case unixMillis >= proposal.ExpiresUnixMillis:
 			proposal.Outcome = auditlog.OutcomeExpired
-		case session.isApproved(proposal) && !transition.StartsEpoch:
+		case executor.isApproved(proposal) && !transition.StartsEpoch:
 			transition.applyProposal(&proposal)
 		default:
 			undecided = append(undecided, proposal)
 			continue
 		}
-		session.closeProposal(transition, proposal)
+		executor.closeProposal(transition, proposal)
 	}
-	session.carryProposals(transition, undecided)
+	executor.carryProposals(transition, undecided)
 	for _, hospital := range transition.Membership.Hospitals {
-		if index := membership.FindHospital(session.current.Hospitals, hospital.Name); index < 0 ||
-			session.current.Hospitals[index].ShareKey != hospital.ShareKey {
+		if index := membership.FindHospital(executor.current.Hospitals, hospital.Name); index < 0 ||
+			executor.current.Hospitals[index].ShareKey != hospital.ShareKey {
 			transition.State.ShareKeyTimes[hospital.Name] = unixMillis
-		} else if rotatedAt, hasRotated := session.state.ShareKeyTimes[hospital.Name]; hasRotated {
+		} else if rotatedAt, hasRotated := executor.state.ShareKeyTimes[hospital.Name]; hasRotated {
 			transition.State.ShareKeyTimes[hospital.Name] = rotatedAt
 		}
 	}
-	if transition.Membership != session.current {
-		transition.Entries = append(transition.Entries, session.listChangedRecords(transition.Membership)...)
+	if transition.Membership != executor.current {
+		transition.Entries = append(transition.Entries, executor.listChangedRecords(transition.Membership)...)
 	}
 	return transition
 }
@@ -86,16 +86,16 @@ func (transition *Transition) applyProposal(proposal *Proposal) {
 }
 
 // carryProposals keeps undecided open, without the proposals and approvals of a key that has left the committee.
-func (session *Session) carryProposals(transition *Transition, undecided []Proposal) {
+func (executor *Executor) carryProposals(transition *Transition, undecided []Proposal) {
 	hasLeft := func(name string) bool {
-		previous, next := session.current.Hospitals, transition.Membership.Hospitals
+		previous, next := executor.current.Hospitals, transition.Membership.Hospitals
 		index := membership.FindHospital(next, name)
 		return index < 0 || next[index].Key != previous[membership.FindHospital(previous, name)].Key
 	}
 	for _, proposal := range undecided {
 		if transition.StartsEpoch && hasLeft(proposal.Proposer) {
 			proposal.Outcome = auditlog.OutcomeWithdrawn
-			session.closeProposal(transition, proposal)
+			executor.closeProposal(transition, proposal)
 			continue
 		}
 		if transition.StartsEpoch {
@@ -105,12 +105,12 @@ func (session *Session) carryProposals(transition *Transition, undecided []Propo
 	}
 }
 
-func (session *Session) closeProposal(transition *Transition, proposal Proposal) {
-	proposal.Round, proposal.Change.Manifest = session.round, nil
+func (executor *Executor) closeProposal(transition *Transition, proposal Proposal) {
+	proposal.Round, proposal.Change.Manifest = executor.round, nil
 	closed := transition.State.Closed
 	transition.State.Closed = append(closed[max(0, len(closed)-retainedClosedCount+1):], proposal)
 	transition.Entries = append(transition.Entries, auditlog.Decision{
-		Header:    session.newHeader(auditlog.TypeDecision),
+		Header:    executor.newHeader(auditlog.TypeDecision),
 		Proposal:  proposal.ID,
 		Outcome:   proposal.Outcome,
 		Approvers: proposal.Approvers,
@@ -119,11 +119,11 @@ func (session *Session) closeProposal(transition *Transition, proposal Proposal)
 }
 
 // listChangedRecords returns an entry for each hospital, workstation and auditor whose record differs in next.
-func (session *Session) listChangedRecords(next *membership.Membership) (entries []any) {
-	current := session.current
+func (executor *Executor) listChangedRecords(next *membership.Membership) (entries []any) {
+	current := executor.current
 	newHospitalEntry := func(hospital membership.Hospital) auditlog.Hospital {
 		return auditlog.Hospital{
-			Header:      session.newHeader(auditlog.TypeHospital),
+			Header:      executor.newHeader(auditlog.TypeHospital),
 			Hospital:    hospital.Name,
 			Address:     hospital.Address,
 			Key:         hospital.Key,
@@ -147,7 +147,7 @@ func (session *Session) listChangedRecords(next *membership.Membership) (entries
 	for id, workstation := range next.Workstations {
 		if id >= len(current.Workstations) || current.Workstations[id] != workstation {
 			entries = append(entries, auditlog.Workstation{
-				Header:         session.newHeader(auditlog.TypeWorkstation),
+				Header:         executor.newHeader(auditlog.TypeWorkstation),
 				Workstation:    workstation.Name,
 				Hospital:       workstation.Hospital,
 				Key:            workstation.Key,
@@ -160,7 +160,7 @@ func (session *Session) listChangedRecords(next *membership.Membership) (entries
 		if isRemoved := !slices.Contains(next.Auditors, auditor); isRemoved ||
 			!slices.Contains(current.Auditors, auditor) {
 			entries = append(entries, auditlog.Auditor{
-				Header:    session.newHeader(auditlog.TypeAuditor),
+				Header:    executor.newHeader(auditlog.TypeAuditor),
 				Auditor:   auditor.Name,
 				Key:       auditor.Key,
 				IsRemoved: isRemoved,

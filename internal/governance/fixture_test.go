@@ -23,12 +23,12 @@ type failer interface {
 	Fatalf(format string, arguments ...any)
 }
 
-// testLedger runs sessions as package round does.
+// testLedger runs executors as package round does.
 type testLedger struct {
 	t          failer
 	members    *membership.Membership
 	state      State
-	session    *Session
+	executor   *Executor
 	unixMillis int64
 	nonceCount int
 	entries    []any
@@ -75,27 +75,27 @@ func newTestLedger(t failer, hospitalCount int) *testLedger {
 		members.Workstations = append(members.Workstations,
 			newEnrollAction(name, name).Enroll[0].GetWorkstation(addition.Name))
 	}
-	return &testLedger{t: t, members: members, session: NewSession(1, State{}, members)}
+	return &testLedger{t: t, members: members, executor: NewExecutor(1, State{}, members)}
 }
 
 // submit executes action, after its validation and a round trip through the wire format.
 func (ledger *testLedger) submit(hospital int, action Action) Outcome {
 	ledger.t.Helper()
-	checkErr := ledger.session.Check(identity.HospitalIndex(hospital), &action)
+	checkErr := ledger.executor.Check(identity.HospitalIndex(hospital), &action)
 	if err := action.Validate(); err != nil {
 		return Outcome{Refusal: err.Error()}
 	}
 	ledger.nonceCount++
 	submission, err := wire.Decode[Submission](wire.Encode(Submission{
-		Index:  ledger.session.GetActionCount(identity.HospitalIndex(hospital)),
+		Index:  ledger.executor.GetActionCount(identity.HospitalIndex(hospital)),
 		Nonce:  wire.HashBytes(wire.Encode(ledger.nonceCount)),
 		Action: action,
 	}))
 	if err != nil {
 		ledger.t.Fatalf("decode a submission: %v", err)
 	}
-	ledger.entries = append(ledger.entries, ledger.session.Execute(identity.HospitalIndex(hospital), submission)...)
-	outcome, isFound := ledger.session.FindOutcome(identity.HospitalIndex(hospital), submission.Nonce)
+	ledger.entries = append(ledger.entries, ledger.executor.Execute(identity.HospitalIndex(hospital), submission)...)
+	outcome, isFound := ledger.executor.FindOutcome(identity.HospitalIndex(hospital), submission.Nonce)
 	if !isFound || (checkErr == nil) != (outcome.Refusal == "") {
 		ledger.t.Fatalf("outcome is %+v (found: %t), but Check returned %v", outcome, isFound, checkErr)
 	}
@@ -120,7 +120,7 @@ func (ledger *testLedger) requireRefused(hospital int, action Action, expected s
 
 // newApproval returns the approval of proposal id, with an arbitrary digest if that does not exist.
 func (ledger *testLedger) newApproval(id uint64) Action {
-	proposal := FindProposal(ledger.session.GetOverview("", id).Proposals, id)
+	proposal := FindProposal(ledger.executor.GetOverview("", id).Proposals, id)
 	return *cmp.Or(proposal, &Proposal{ID: id}).NewApproval()
 }
 
@@ -134,11 +134,11 @@ func (ledger *testLedger) proposeChange(change Change, hospitals ...int) (id uin
 	return id
 }
 
-// finishRound also requires that the session has left its inputs unchanged, and continues from a decoded state.
+// finishRound also requires that the executor has left its inputs unchanged, and continues from a decoded state.
 func (ledger *testLedger) finishRound() *Transition {
 	ledger.t.Helper()
 	inputs := wire.Encode([]any{ledger.members, ledger.state})
-	transition := ledger.session.Finish(ledger.unixMillis, false)
+	transition := ledger.executor.Finish(ledger.unixMillis, false)
 	if !bytes.Equal(inputs, wire.Encode([]any{ledger.members, ledger.state})) {
 		ledger.t.Fatalf("Finish has modified the state or the membership of its own round")
 	}
@@ -147,15 +147,15 @@ func (ledger *testLedger) finishRound() *Transition {
 		ledger.t.Fatalf("the state changes in a round trip through its encoding (error: %v)", err)
 	}
 	ledger.entries = append(ledger.entries, transition.Entries...)
-	ledger.members, ledger.state, ledger.session = transition.Membership, *state,
-		NewSession(ledger.session.round+1, *state, transition.Membership)
+	ledger.members, ledger.state, ledger.executor = transition.Membership, *state,
+		NewExecutor(ledger.executor.round+1, *state, transition.Membership)
 	return transition
 }
 
 // requireOutcome takes an empty expected for an open proposal.
 func (ledger *testLedger) requireOutcome(id uint64, expected string) *Proposal {
 	ledger.t.Helper()
-	proposal := FindProposal(ledger.session.GetOverview("", 0).Proposals, id)
+	proposal := FindProposal(ledger.executor.GetOverview("", 0).Proposals, id)
 	if proposal == nil || proposal.Outcome != expected {
 		ledger.t.Fatalf("proposal %d is %+v, expected outcome %q", id, proposal, expected)
 	}

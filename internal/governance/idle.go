@@ -13,10 +13,10 @@ const (
 )
 
 // IsChangeWaiting reports whether anything waits for the end of the round.
-func (session *Session) IsChangeWaiting() bool {
-	return session.next != session.current || slices.Contains(session.actionCounts, MaxActionsPerRound) ||
-		slices.ContainsFunc(session.state.Open, func(proposal Proposal) bool {
-			return proposal.Outcome != "" || session.isApproved(proposal)
+func (executor *Executor) IsChangeWaiting() bool {
+	return executor.next != executor.current || slices.Contains(executor.actionCounts, MaxActionsPerRound) ||
+		slices.ContainsFunc(executor.state.Open, func(proposal Proposal) bool {
+			return proposal.Outcome != "" || executor.isApproved(proposal)
 		})
 }
 
@@ -24,17 +24,17 @@ func (session *Session) IsChangeWaiting() bool {
 //
 // Without an approved proposal it doubles after each such round. One hospital could otherwise end every round before
 // the workstations have checked in.
-func (session *Session) GetIdleTimeout() time.Duration {
+func (executor *Executor) GetIdleTimeout() time.Duration {
 	timeout := minIdleTimeout
-	if !slices.ContainsFunc(session.state.Open, session.isApproved) {
-		timeout <<= min(session.state.IdleRoundCount, maxIdleDoublings)
+	if !slices.ContainsFunc(executor.state.Open, executor.isApproved) {
+		timeout <<= min(executor.state.IdleRoundCount, maxIdleDoublings)
 	}
-	return min(timeout, time.Duration(session.current.Settings.CheckInTimeout))
+	return min(timeout, time.Duration(executor.current.Settings.CheckInTimeout))
 }
 
 // IsPauseApproved reports whether a quorum has approved a pause of the training, which waits for the end of the round.
-func (session *Session) IsPauseApproved() bool {
-	return slices.ContainsFunc(session.state.Open, func(proposal Proposal) bool {
-		return proposal.Change.Kind == PauseTraining && proposal.Outcome == "" && session.isApproved(proposal)
+func (executor *Executor) IsPauseApproved() bool {
+	return slices.ContainsFunc(executor.state.Open, func(proposal Proposal) bool {
+		return proposal.Change.Kind == PauseTraining && proposal.Outcome == "" && executor.isApproved(proposal)
 	})
 }

@@ -8,24 +8,26 @@ import (
 )
 
 // SetInvestigatedRounds states the rounds whose investigation a proposal of this round may cancel.
-func (session *Session) SetInvestigatedRounds(rounds []uint64) { session.investigatedRounds = rounds }
+func (executor *Executor) SetInvestigatedRounds(rounds []uint64) {
+	executor.investigatedRounds = rounds
+}
 
-func (session *Session) checkCancellation(change *Change) error {
-	if change.Kind == CancelInvestigation && !slices.Contains(session.investigatedRounds, change.Round) {
+func (executor *Executor) checkCancellation(change *Change) error {
+	if change.Kind == CancelInvestigation && !slices.Contains(executor.investigatedRounds, change.Round) {
 		return fmt.Errorf("round %d has no open investigation; rounds %v have one",
-			change.Round, session.investigatedRounds)
+			change.Round, executor.investigatedRounds)
 	}
 	return nil
 }
 
 // SuspendHospitals suspends those of names that are members, without a vote. It precedes Finish.
-func (session *Session) SuspendHospitals(names []string) {
+func (executor *Executor) SuspendHospitals(names []string) {
 	for _, name := range names {
-		if index := membership.FindHospital(session.next.Hospitals, name); index >= 0 {
-			next := *session.next
+		if index := membership.FindHospital(executor.next.Hospitals, name); index >= 0 {
+			next := *executor.next
 			next.Hospitals = next.ResolveSampleQuotas()
 			next.Hospitals[index].IsSuspended = true
-			session.next = &next
+			executor.next = &next
 		}
 	}
 }

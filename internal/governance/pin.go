@@ -9,7 +9,7 @@ import (
 )
 
 // SetRetainedModels states the digests of the models that a proposal of this round may pin.
-func (session *Session) SetRetainedModels(digests []wire.Digest) { session.retainedModels = digests }
+func (executor *Executor) SetRetainedModels(digests []wire.Digest) { executor.retainedModels = digests }
 
 // ListProposedPins returns the models that open proposals would pin. They must be retained until the decision.
 func (state *State) ListProposedPins() (digests []wire.Digest) {
@@ -22,14 +22,14 @@ func (state *State) ListProposedPins() (digests []wire.Digest) {
 }
 
 // checkPinProposal allows each hospital one open pin proposal, because that alone makes all validators keep a file.
-func (session *Session) checkPinProposal(proposer string, change *Change) error {
+func (executor *Executor) checkPinProposal(proposer string, change *Change) error {
 	if change.Kind != PinModel {
 		return nil
 	}
-	if !slices.Contains(session.retainedModels, change.Model) {
+	if !slices.Contains(executor.retainedModels, change.Model) {
 		return fmt.Errorf("model %v is not retained; 'fedledger model list' shows those that are", change.Model)
 	}
-	for _, other := range session.state.Open {
+	for _, other := range executor.state.Open {
 		if other.Proposer == proposer && other.Change.Kind == PinModel {
 			return fmt.Errorf("hospital %q has the open proposal %d for a pin, and may have only one",
 				proposer, other.ID)

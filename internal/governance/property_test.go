@@ -110,7 +110,7 @@ func TestAnySequenceKeepsTheMembershipValidAndLogged(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"act": func(t *rapid.T) {
 				hospitals := rapid.IntRange(0, len(ledger.members.Hospitals)-1)
-				if ledger.session.GetActionCount(0) >= MaxActionsPerRound/4 {
+				if ledger.executor.GetActionCount(0) >= MaxActionsPerRound/4 {
 					t.Skip("the round has enough actions")
 				}
 				outcome := ledger.submit(hospitals.Draw(t, "author"), drawAction(t))

@@ -58,7 +58,7 @@ func TestHospitalWithoutWorkstationsGetsTheMedianSampleQuota(t *testing.T) {
 	ledger.members.Workstations[1].MaxSampleCount = 100_000
 	ledger.members.Workstations[2].MaxSampleCount = 10
 	ledger.requireAccepted(3, newClaimAction("workstation-3", 1000))
-	if ledger.session.IsChangeWaiting() {
+	if ledger.executor.IsChangeWaiting() {
 		t.Error("a change is waiting after an enrollment without an effect")
 	}
 	addition := newAddition("new")

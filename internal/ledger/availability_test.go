@@ -131,7 +131,7 @@ func TestIdleLedgerSendsNothing(t *testing.T) {
 			cluster.messageCount-messageCount, cluster.getHeight()-height)
 	}
 	for _, node := range cluster.nodes {
-		if !node.ledger.IsReady() || node.ledger.session.pacemaker.isTickScheduled {
+		if !node.ledger.IsReady() || node.ledger.instance.pacemaker.isTickScheduled {
 			t.Fatalf("node %d is not ready or has a timer", node.index)
 		}
 	}

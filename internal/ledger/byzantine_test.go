@@ -19,7 +19,7 @@ func (node *node) signPayload(round uint64, body string) protocol.Payload {
 	payload := protocol.Payload{
 		Epoch:  committee.Epoch,
 		Round:  round,
-		Author: identity.ValidatorIndex(node.ledger.session.self),
+		Author: identity.ValidatorIndex(node.ledger.instance.self),
 		Kind:   protocol.PayloadBatch,
 		Body:   []byte(body),
 	}
@@ -116,7 +116,7 @@ func TestNoVoteWithoutValidPayloads(t *testing.T) {
 	for _, body := range []string{"valid", "withheld", bodyInvalid} {
 		cluster := startCluster(t, 4, Options{})
 		leader, voteCount := cluster.getLeader(cluster.nodes[0]), countVotes(cluster.nodes)
-		replica, payload := leader.ledger.session.replica, leader.signPayload(1, body)
+		replica, payload := leader.ledger.instance.replica, leader.signPayload(1, body)
 		for _, voter := range cluster.listNextLeaders(4)[1:] {
 			leader.sendValue(voter, consensus.KindProposal,
 				leader.newProposal(*replica.GetCertificates(), replica.GetView(), payload))
@@ -136,9 +136,9 @@ func TestNoVoteWithoutValidPayloads(t *testing.T) {
 func TestNoVoteBelowTheLock(t *testing.T) {
 	cluster := startCluster(t, 4, Options{})
 	leader, voteCount := cluster.getLeader(cluster.nodes[0]), countVotes(cluster.nodes)
-	replica := leader.ledger.session.replica
+	replica := leader.ledger.instance.replica
 	replica.TimeOutView()
-	leader.ledger.session.advance()
+	leader.ledger.instance.advance()
 	cluster.runFor(time.Second)
 	justification := safety.NewState(0).Certificates
 	if justification.Timeout = replica.GetCertificates().Timeout; justification.Timeout == nil {
@@ -251,7 +251,7 @@ func TestAuthorWithWrongSignatures(t *testing.T) {
 	cluster.runFor(time.Second)
 	for _, target := range order[:3] {
 		if status, terms := target.ledger.GetStatus(),
-			target.ledger.session.replica.GetTerms(); status.PendingCount != 0 || terms.Requested != 0 {
+			target.ledger.instance.replica.GetTerms(); status.PendingCount != 0 || terms.Requested != 0 {
 			t.Fatalf("node %d has status %+v and terms %+v, expected nothing pending and no suspicion",
 				target.index, status, terms)
 		}
@@ -288,7 +288,7 @@ func TestCatchUpOverAWrongSignature(t *testing.T) {
 func TestForgedAuthorIsRejectedUnderLoad(t *testing.T) {
 	cluster := startCluster(t, 4, Options{})
 	order, voteCount := cluster.listNextLeaders(4), countVotes(cluster.nodes)
-	leader, replica := order[0], order[0].ledger.session.replica
+	leader, replica := order[0], order[0].ledger.instance.replica
 	leader.alterMessage = func(*node, *wire.Message) bool { return false }
 	justification, forged := *replica.GetCertificates(), leader.signPayload(1, "forged")
 	forged.Author = identity.ValidatorIndex(order[2].index)

@@ -62,26 +62,26 @@ func (chain *chain) getWindow() []*trackedBlock {
 }
 
 // trackBlock returns the tracked form of a block that matches its header.
-func (session *session) trackBlock(block *safety.Block) *trackedBlock {
-	digest := block.Header.ComputeDigest(session.committee)
-	if session.chain.undecided[digest] == nil {
-		session.chain.undecided[digest] = &trackedBlock{Block: block, digest: digest}
+func (instance *instance) trackBlock(block *safety.Block) *trackedBlock {
+	digest := block.Header.ComputeDigest(instance.committee)
+	if instance.chain.undecided[digest] == nil {
+		instance.chain.undecided[digest] = &trackedBlock{Block: block, digest: digest}
 	}
-	return session.chain.undecided[digest]
+	return instance.chain.undecided[digest]
 }
 
 // listAncestors returns the undecided blocks up to the certified one at height with digest, in ascending order.
 // If one is not held, it returns that block's locator instead.
-func (session *session) listAncestors(height uint64, digest wire.Digest) ([]*trackedBlock, *Locator) {
+func (instance *instance) listAncestors(height uint64, digest wire.Digest) ([]*trackedBlock, *Locator) {
 	var blocks []*trackedBlock
-	for ; height > session.chain.getDecidedHeight(); height-- {
-		block := session.chain.undecided[digest]
+	for ; height > instance.chain.getDecidedHeight(); height-- {
+		block := instance.chain.undecided[digest]
 		if block == nil {
-			stored := session.archive.readBlock(height, digest)
+			stored := instance.archive.readBlock(height, digest)
 			if stored == nil {
 				return nil, &Locator{Height: height, Digest: digest}
 			}
-			block = session.trackBlock(stored)
+			block = instance.trackBlock(stored)
 		}
 		blocks, digest = append(blocks, block), block.Header.Parent
 	}
@@ -90,32 +90,32 @@ func (session *session) listAncestors(height uint64, digest wire.Digest) ([]*tra
 }
 
 // listCertifiedBlocks returns listAncestors of the highest certified block.
-func (session *session) listCertifiedBlocks() ([]*trackedBlock, *Locator) {
-	header := session.replica.GetCertificates().Highest.Header
-	if header.Height <= session.chain.getDecidedHeight() {
+func (instance *instance) listCertifiedBlocks() ([]*trackedBlock, *Locator) {
+	header := instance.replica.GetCertificates().Highest.Header
+	if header.Height <= instance.chain.getDecidedHeight() {
 		return nil, nil
 	}
-	return session.listAncestors(header.Height, header.ComputeDigest(session.committee))
+	return instance.listAncestors(header.Height, header.ComputeDigest(instance.committee))
 }
 
 // decideBlocks follows the highest commit proof. It records the block that is missing for that, if any.
-func (session *session) decideBlocks() {
-	session.fetcher.missingBlock = nil
-	if height := session.replica.GetCommitHeight(); height > session.chain.getDecidedHeight() {
-		proof := session.replica.GetCertificates().GetCommitProof()
-		blocks, missing := session.listAncestors(height, proof.Header.Parent)
-		if session.fetcher.missingBlock = missing; missing == nil {
-			session.appendDecided(blocks, proof)
+func (instance *instance) decideBlocks() {
+	instance.fetcher.missingBlock = nil
+	if height := instance.replica.GetCommitHeight(); height > instance.chain.getDecidedHeight() {
+		proof := instance.replica.GetCertificates().GetCommitProof()
+		blocks, missing := instance.listAncestors(height, proof.Header.Parent)
+		if instance.fetcher.missingBlock = missing; missing == nil {
+			instance.appendDecided(blocks, proof)
 		}
 	}
 }
 
 // appendDecided records blocks, of which proof finalizes the last. If they show a fork, it reports that to
 // Config.OnFork and returns false.
-func (session *session) appendDecided(blocks []*trackedBlock, proof *safety.QuorumCertificate) bool {
-	chain := &session.chain
+func (instance *instance) appendDecided(blocks []*trackedBlock, proof *safety.QuorumCertificate) bool {
+	chain := &instance.chain
 	if blocks[0].Header.Parent != chain.getDecidedDigest() {
-		session.ledger.config.OnFork(proof)
+		instance.ledger.config.OnFork(proof)
 		return false
 	}
 	for index, block := range blocks {
@@ -123,7 +123,7 @@ func (session *session) appendDecided(blocks []*trackedBlock, proof *safety.Quor
 		if index == len(blocks)-1 {
 			record.Proof = proof
 		}
-		session.writer.getBatch().Set(store.NewKey(finalizedTable, block.Header.Height, session.committee.Epoch),
+		instance.writer.getBatch().Set(store.NewKey(finalizedTable, block.Header.Height, instance.committee.Epoch),
 			wire.Encode(record))
 	}
 	chain.decided = append(chain.decided, blocks...)
@@ -142,12 +142,12 @@ var errFork = errors.New("a commit proof contradicts the executed chain: the sta
 	"than f validators are faulty")
 
 // updateRequiredPayloads tells the pool which payloads the next decided blocks and the proposal need.
-func (session *session) updateRequiredPayloads() {
-	chain := &session.chain
-	if block := session.replica.GetProposedBlock(); block == nil {
+func (instance *instance) updateRequiredPayloads() {
+	chain := &instance.chain
+	if block := instance.replica.GetProposedBlock(); block == nil {
 		chain.proposed = nil
 	} else if chain.proposed == nil || chain.proposed.Header != block.Header {
-		chain.proposed = session.trackBlock(block)
+		chain.proposed = instance.trackBlock(block)
 	}
 	required := slices.Clone(chain.getWindow())
 	if chain.proposed != nil {
@@ -164,15 +164,15 @@ func (session *session) updateRequiredPayloads() {
 			bodySizes[reference.Digest] = reference.BodyBytes
 		}
 	}
-	session.pool.SetRequired(bodySizes)
+	instance.pool.SetRequired(bodySizes)
 }
 
 // collectPayloads reports whether all payloads of block are held and valid.
-func (session *session) collectPayloads(block *trackedBlock) bool {
+func (instance *instance) collectPayloads(block *trackedBlock) bool {
 	for _, reference := range block.References[len(block.payloads):] {
 		var payload *protocol.Payload
-		if entry := session.pool.GetEntry(reference.Digest); entry == nil {
-			payload = session.archive.readPayload(block.Header.Height, reference.Digest)
+		if entry := instance.pool.GetEntry(reference.Digest); entry == nil {
+			payload = instance.archive.readPayload(block.Header.Height, reference.Digest)
 		} else if entry.IsValid {
 			payload = entry.Payload
 		}
@@ -184,31 +184,32 @@ func (session *session) collectPayloads(block *trackedBlock) bool {
 	return true
 }
 
-func (session *session) storePayloads(block *trackedBlock) {
+func (instance *instance) storePayloads(block *trackedBlock) {
 	if block.isStored {
 		return
 	}
 	block.isStored = true
 	for index, payload := range block.payloads {
-		key := newContentKey(payloadTable, block.Header.Height, session.committee.Epoch, block.References[index].Digest)
-		session.writer.getBatch().Set(key, wire.Encode(payload))
+		key := newContentKey(payloadTable, block.Header.Height, instance.committee.Epoch,
+			block.References[index].Digest)
+		instance.writer.getBatch().Set(key, wire.Encode(payload))
 	}
 }
 
 // storeDecidedBlocks stores the payloads of the next decided blocks that are complete, and returns their number.
-func (session *session) storeDecidedBlocks() int {
-	chain, previousCount := &session.chain, session.chain.storedCount
-	for chain.storedCount < len(chain.getWindow()) && session.collectPayloads(chain.decided[chain.storedCount]) {
-		session.storePayloads(chain.decided[chain.storedCount])
+func (instance *instance) storeDecidedBlocks() int {
+	chain, previousCount := &instance.chain, instance.chain.storedCount
+	for chain.storedCount < len(chain.getWindow()) && instance.collectPayloads(chain.decided[chain.storedCount]) {
+		instance.storePayloads(chain.decided[chain.storedCount])
 		chain.storedCount++
 	}
 	return chain.storedCount - previousCount
 }
 
 // collectOrderedDigests returns the set of the payloads in the decided and certified blocks that are held.
-func (session *session) collectOrderedDigests() map[wire.Digest]bool {
-	certified, _ := session.listCertifiedBlocks()
-	return collectDigests(session.chain.decided, certified)
+func (instance *instance) collectOrderedDigests() map[wire.Digest]bool {
+	certified, _ := instance.listCertifiedBlocks()
+	return collectDigests(instance.chain.decided, certified)
 }
 
 // collectDigests returns the set of the payloads in groups of blocks.

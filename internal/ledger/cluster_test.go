@@ -167,11 +167,11 @@ func (cluster *cluster) describeNodes() string {
 	var text strings.Builder
 	for _, node := range cluster.nodes {
 		if node.process != nil {
-			session := node.ledger.session
+			instance := node.ledger.instance
 			fmt.Fprintf(&text, "node %d: %+v, terms %v, commit %d, decided %d, recovered %t, byzantine %t, "+
 				"timeout %v\n", node.index, node.ledger.GetStatus(),
-				session.replica.GetTerms(), session.replica.GetCommitHeight(), session.chain.getDecidedHeight(),
-				session.replica.IsRecovered(), node.isByzantine, session.getViewTimeout())
+				instance.replica.GetTerms(), instance.replica.GetCommitHeight(), instance.chain.getDecidedHeight(),
+				instance.replica.IsRecovered(), node.isByzantine, instance.getViewTimeout())
 		}
 	}
 	return text.String()

@@ -28,72 +28,72 @@ func (accuser *accuser) hasOpenCase() bool {
 	return slices.ContainsFunc(accuser.cases, func(accused accusation) bool { return accused.evidence != nil })
 }
 
-func (session *session) recordEvidence(evidence safety.Evidence) {
+func (instance *instance) recordEvidence(evidence safety.Evidence) {
 	offender, view := int(evidence.First.Signer), evidence.First.Header.View
-	accused := &session.accuser.cases[offender]
-	if offender == session.self || accused.evidence != nil || session.round < accused.nextRound ||
+	accused := &instance.accuser.cases[offender]
+	if offender == instance.self || accused.evidence != nil || instance.round < accused.nextRound ||
 		view < accused.nextView {
 		return
 	}
-	session.logger.Warn("equivocation detected", "offender", offender, "view", view)
-	accused.evidence, accused.dueAt = &evidence, session.getAccusationTime(offender)
+	instance.logger.Warn("equivocation detected", "offender", offender, "view", view)
+	accused.evidence, accused.dueAt = &evidence, instance.getAccusationTime(offender)
 }
 
 // getAccusationTime returns this validator's turn. Turns start after the offender and leave out dead validators.
-func (session *session) getAccusationTime(offender int) time.Time {
-	turnCount, validatorCount := 0, len(session.committee.Keys)
+func (instance *instance) getAccusationTime(offender int) time.Time {
+	turnCount, validatorCount := 0, len(instance.committee.Keys)
 	for validator := (offender + 1) % validatorCount; validator !=
-		session.self; validator = (validator + 1) % validatorCount {
-		if session.isCandidate(validator) {
+		instance.self; validator = (validator + 1) % validatorCount {
+		if instance.isCandidate(validator) {
 			turnCount++
 		}
 	}
-	return session.host.Now().Add(time.Duration(turnCount) * session.getBaseTimeout() / 2)
+	return instance.host.Now().Add(time.Duration(turnCount) * instance.getBaseTimeout() / 2)
 }
 
-func (session *session) submitAccusations(now time.Time) {
-	if !session.accuser.hasOpenCase() {
+func (instance *instance) submitAccusations(now time.Time) {
+	if !instance.accuser.hasOpenCase() {
 		return
 	}
 	isPending := make(map[identity.ValidatorIndex]bool)
-	for entry := range session.pool.IteratePending() {
+	for entry := range instance.pool.IteratePending() {
 		if entry.Payload.Kind == protocol.PayloadEquivocation && (entry.IsSigned || entry.IsOwn) {
 			if body, err := wire.Decode[protocol.Equivocation](entry.Payload.Body); err == nil {
 				isPending[body.Offender] = true
 			}
 		}
 	}
-	for offender := range session.accuser.cases {
-		switch accused := &session.accuser.cases[offender]; {
+	for offender := range instance.accuser.cases {
+		switch accused := &instance.accuser.cases[offender]; {
 		case accused.evidence == nil:
 		case isPending[identity.ValidatorIndex(offender)]:
 			// The round may end before that accusation is finalized.
-			accused.dueAt = session.getAccusationTime(offender)
+			accused.dueAt = instance.getAccusationTime(offender)
 		case !now.Before(accused.dueAt):
 			body := protocol.Equivocation{
 				Offender: identity.ValidatorIndex(offender),
 				View:     accused.evidence.First.Header.View,
 				Evidence: wire.Encode(accused.evidence),
 			}
-			session.submitPayload(protocol.PayloadEquivocation, wire.Encode(body))
+			instance.submitPayload(protocol.PayloadEquivocation, wire.Encode(body))
 			accused.dueAt = now.Add(maxRetryInterval)
 		}
 	}
 }
 
 // closeAccusation notes a finalized accusation, and replaces the leader if it has equivocated in this term.
-func (session *session) closeAccusation(payload *protocol.Payload) {
+func (instance *instance) closeAccusation(payload *protocol.Payload) {
 	body, err := wire.Decode[protocol.Equivocation](payload.Body)
-	if err != nil || int(body.Offender) >= len(session.accuser.cases) {
+	if err != nil || int(body.Offender) >= len(instance.accuser.cases) {
 		return
 	}
-	accused := &session.accuser.cases[body.Offender]
+	accused := &instance.accuser.cases[body.Offender]
 	// An offender can sign votes of any view. An accusation of a future view must not cover the views before it.
 	*accused = accusation{
-		nextRound: payload.Round + 1, nextView: max(accused.nextView, min(body.View, session.replica.GetView())+1),
+		nextRound: payload.Round + 1, nextView: max(accused.nextView, min(body.View, instance.replica.GetView())+1),
 	}
-	if int(body.Offender) == session.replica.GetLeader() && body.View >= session.pacemaker.termFirstView {
-		session.suspectLeader("equivocation")
+	if int(body.Offender) == instance.replica.GetLeader() && body.View >= instance.pacemaker.termFirstView {
+		instance.suspectLeader("equivocation")
 	}
 }
 

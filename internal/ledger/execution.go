@@ -9,32 +9,32 @@ import (
 )
 
 // executeStoredBlocks executes the next blockCount decided blocks, which are synced, up to the end of the epoch.
-func (session *session) executeStoredBlocks(blockCount int) {
-	chain := &session.chain
+func (instance *instance) executeStoredBlocks(blockCount int) {
+	chain := &instance.chain
 	for range blockCount {
 		block := chain.decided[0]
 		chain.decided, chain.storedCount = slices.Delete(chain.decided, 0, 1), chain.storedCount-1
-		next, isWasteful := session.executeBlock(block)
+		next, isWasteful := instance.executeBlock(block)
 		if next != nil {
-			session.ledger.enterEpoch(next, newRootPosition(next, block.Header.Height))
+			instance.ledger.enterEpoch(next, newRootPosition(next, block.Header.Height))
 			return
 		}
-		if isWasteful && block.Header.View >= session.pacemaker.termFirstView {
-			session.suspectLeader("repeated or excess payloads")
+		if isWasteful && block.Header.View >= instance.pacemaker.termFirstView {
+			instance.suspectLeader("repeated or excess payloads")
 		}
 	}
 }
 
 // executeBlock hands a complete block to the application. isWasteful reports a payload that the leader should have left
 // out.
-func (session *session) executeBlock(block *trackedBlock) (next *identity.Committee, isWasteful bool) {
-	executed := &session.chain.executed
+func (instance *instance) executeBlock(block *trackedBlock) (next *identity.Committee, isWasteful bool) {
+	executed := &instance.chain.executed
 	executed.Height, executed.Digest = block.Header.Height, block.digest
 	finalized := &protocol.FinalizedBlock{
 		Height: executed.Height, Anchor: wire.Encode(executed), SizeBytes: len(wire.Encode(block.Block)),
 	}
 	for index, payload := range block.payloads {
-		if !session.markFinalized(payload, block.References[index].Digest, executed.Height) {
+		if !instance.markFinalized(payload, block.References[index].Digest, executed.Height) {
 			isWasteful = true
 		}
 		unsigned := *payload
@@ -42,41 +42,41 @@ func (session *session) executeBlock(block *trackedBlock) (next *identity.Commit
 		finalized.Payloads = append(finalized.Payloads, &unsigned)
 		finalized.SizeBytes += len(wire.Encode(payload))
 	}
-	next = session.application.ExecuteBlock(finalized)
-	session.round = session.application.GetRound()
-	session.pool.SetRound(session.round)
+	next = instance.application.ExecuteBlock(finalized)
+	instance.round = instance.application.GetRound()
+	instance.pool.SetRound(instance.round)
 	return next, isWasteful
 }
 
-func (session *session) markFinalized(payload *protocol.Payload, digest wire.Digest, height uint64) bool {
-	if payload.Kind == protocol.PayloadEquivocation && payload.Round == session.round {
-		session.closeAccusation(payload)
+func (instance *instance) markFinalized(payload *protocol.Payload, digest wire.Digest, height uint64) bool {
+	if payload.Kind == protocol.PayloadEquivocation && payload.Round == instance.round {
+		instance.closeAccusation(payload)
 	}
-	return session.pool.MarkFinalized(payload, digest, height)
+	return instance.pool.MarkFinalized(payload, digest, height)
 }
 
 // replayStoredBlocks executes the stored finalized blocks up to the end of the epoch, and returns the next committee
 // in that case. From the first block that lacks a payload, it queues them as decided.
-func (session *session) replayStoredBlocks() *identity.Committee {
-	chain := &session.chain
+func (instance *instance) replayStoredBlocks() *identity.Committee {
+	chain := &instance.chain
 	for {
-		record := session.archive.readFinalized(chain.getDecidedHeight() + 1)
+		record := instance.archive.readFinalized(chain.getDecidedHeight() + 1)
 		if record == nil || record.Block.Header.Parent != chain.getDecidedDigest() {
 			return nil
 		}
 		block := &trackedBlock{Block: &record.Block, digest: record.Digest}
-		if len(chain.decided) > 0 || !session.loadPayloads(block) {
+		if len(chain.decided) > 0 || !instance.loadPayloads(block) {
 			chain.decided = append(chain.decided, block)
-		} else if next, _ := session.executeBlock(block); next != nil {
+		} else if next, _ := instance.executeBlock(block); next != nil {
 			return next
 		}
 	}
 }
 
 // loadPayloads reports whether all payloads of block are on disk.
-func (session *session) loadPayloads(block *trackedBlock) bool {
+func (instance *instance) loadPayloads(block *trackedBlock) bool {
 	for _, reference := range block.References {
-		payload := session.archive.readPayload(block.Header.Height, reference.Digest)
+		payload := instance.archive.readPayload(block.Header.Height, reference.Digest)
 		if payload == nil {
 			return false
 		}
@@ -88,19 +88,19 @@ func (session *session) loadPayloads(block *trackedBlock) bool {
 // restoreFinalizedPayloads tells the pool which own payloads of the current round the application has executed
 // already. Another author's may have been ordered before their round, and validators that kept running have not
 // charged those.
-func (session *session) restoreFinalizedPayloads() {
-	for height := session.chain.executed.Height; height > session.chain.executed.RootHeight; height-- {
-		record := session.archive.readFinalized(height)
+func (instance *instance) restoreFinalizedPayloads() {
+	for height := instance.chain.executed.Height; height > instance.chain.executed.RootHeight; height-- {
+		record := instance.archive.readFinalized(height)
 		if record == nil {
 			return
 		}
 		block, hasCurrentRound := &trackedBlock{Block: &record.Block}, false
-		session.loadPayloads(block)
+		instance.loadPayloads(block)
 		for index, payload := range block.payloads {
-			if int(payload.Author) == session.self {
-				session.markFinalized(payload, block.References[index].Digest, height)
+			if int(payload.Author) == instance.self {
+				instance.markFinalized(payload, block.References[index].Digest, height)
 			}
-			hasCurrentRound = hasCurrentRound || payload.Round >= session.round
+			hasCurrentRound = hasCurrentRound || payload.Round >= instance.round
 		}
 		if len(block.References) > 0 && !hasCurrentRound {
 			return

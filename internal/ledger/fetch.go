@@ -48,29 +48,29 @@ func (timer *fetchTimer) isDue(item Locator, now time.Time, initialDelay, retryI
 	return true
 }
 
-func (session *session) fetchMissing() {
-	now, timeout := session.host.Now(), session.getBaseTimeout()
+func (instance *instance) fetchMissing() {
+	now, timeout := instance.host.Now(), instance.getBaseTimeout()
 	initialDelay := timeout / 4
-	if session.isFarBehind() {
+	if instance.isFarBehind() {
 		initialDelay = 0
 	}
-	session.fetchBlocks(now, initialDelay, timeout/2)
-	session.fetchPayloads(now, initialDelay, timeout/2)
-	session.requestOffers(now)
+	instance.fetchBlocks(now, initialDelay, timeout/2)
+	instance.fetchPayloads(now, initialDelay, timeout/2)
+	instance.requestOffers(now)
 }
 
 // isFarBehind reports whether the missing data is too old to be in transit.
-func (session *session) isFarBehind() bool {
+func (instance *instance) isFarBehind() bool {
 	const pipelineDepth = 4
-	return !session.ledger.isReady || max(session.replica.GetCommitHeight(),
-		session.chain.getDecidedHeight()) > session.chain.executed.Height+pipelineDepth
+	return !instance.ledger.isReady || max(instance.replica.GetCommitHeight(),
+		instance.chain.getDecidedHeight()) > instance.chain.executed.Height+pipelineDepth
 }
 
-func (session *session) fetchBlocks(now time.Time, initialDelay, retryInterval time.Duration) {
-	fetcher, request := &session.fetcher, BlockRequest{Height: session.chain.getDecidedHeight()}
-	isAhead := func(peer *peer) bool { return peer.hasExecuted(session.committee.Epoch, request.Height+1) }
-	if len(session.chain.decided) > payloadWindow ||
-		fetcher.missingBlock == nil && !slices.ContainsFunc(session.ledger.peers.order, isAhead) {
+func (instance *instance) fetchBlocks(now time.Time, initialDelay, retryInterval time.Duration) {
+	fetcher, request := &instance.fetcher, BlockRequest{Height: instance.chain.getDecidedHeight()}
+	isAhead := func(peer *peer) bool { return peer.hasExecuted(instance.committee.Epoch, request.Height+1) }
+	if len(instance.chain.decided) > payloadWindow ||
+		fetcher.missingBlock == nil && !slices.ContainsFunc(instance.ledger.peers.order, isAhead) {
 		fetcher.blocks.isWaiting = false
 		return
 	}
@@ -78,26 +78,26 @@ func (session *session) fetchBlocks(now time.Time, initialDelay, retryInterval t
 		request.Missing = *fetcher.missingBlock
 	}
 	if fetcher.blocks.isDue(Locator{Height: request.Height}, now, initialDelay, retryInterval) {
-		for _, source := range session.selectSources(request.Height+1, fetcher.missingBlock != nil,
+		for _, source := range instance.selectSources(request.Height+1, fetcher.missingBlock != nil,
 			fetcher.blocks.attemptCount, now) {
-			session.send(source, KindBlockRequest, request)
+			instance.send(source, KindBlockRequest, request)
 		}
 	}
 }
 
 // fetchPayloads keeps one request in flight, and allows it the time that its answer takes on a slow link.
-func (session *session) fetchPayloads(now time.Time, initialDelay, retryInterval time.Duration) {
-	fetcher := &session.fetcher
-	index := slices.IndexFunc(session.chain.required, func(block *trackedBlock) bool {
+func (instance *instance) fetchPayloads(now time.Time, initialDelay, retryInterval time.Duration) {
+	fetcher := &instance.fetcher
+	index := slices.IndexFunc(instance.chain.required, func(block *trackedBlock) bool {
 		return len(block.payloads) < len(block.References)
 	})
 	if index < 0 {
 		fetcher.payloads.isWaiting, fetcher.requested = false, nil
 		return
 	}
-	first := session.chain.required[index]
+	first := instance.chain.required[index]
 	item := Locator{Height: first.Header.Height, Digest: first.digest}
-	if last := len(fetcher.requested) - 1; last >= 0 && first != session.chain.proposed &&
+	if last := len(fetcher.requested) - 1; last >= 0 && first != instance.chain.proposed &&
 		fetcher.requested[last].Height >= item.Height {
 		item = fetcher.payloads.item // The answer to the last request covers this block too.
 	}
@@ -106,10 +106,10 @@ func (session *session) fetchPayloads(now time.Time, initialDelay, retryInterval
 		return
 	}
 	fetcher.requested, fetcher.requestedBytes = nil, 0
-	for _, block := range session.chain.required[index:] {
+	for _, block := range instance.chain.required[index:] {
 		locators, bodyBytes := fetcher.requested, fetcher.requestedBytes
 		for _, reference := range block.References[len(block.payloads):] {
-			if session.pool.GetEntry(reference.Digest) == nil {
+			if instance.pool.GetEntry(reference.Digest) == nil {
 				locators, bodyBytes = append(locators, Locator{Height: block.Header.Height, Digest: reference.Digest}),
 					bodyBytes+int(reference.BodyBytes)
 			}
@@ -120,27 +120,27 @@ func (session *session) fetchPayloads(now time.Time, initialDelay, retryInterval
 		fetcher.requested, fetcher.requestedBytes = locators, bodyBytes
 	}
 	if len(fetcher.requested) > 0 {
-		for _, source := range session.selectSources(first.Header.Height, true, fetcher.payloads.attemptCount, now) {
-			session.send(source, KindPayloadRequest, fetcher.requested)
+		for _, source := range instance.selectSources(first.Header.Height, true, fetcher.payloads.attemptCount, now) {
+			instance.send(source, KindPayloadRequest, fetcher.requested)
 		}
 	}
 }
 
 // selectSources returns a peer that claims to have executed height, or else the leader. For an item that is known to
 // exist, retries add any live peer, because after a crash its only holders may claim nothing.
-func (session *session) selectSources(
+func (instance *instance) selectSources(
 	height uint64, isKnownToExist bool, attemptCount int, now time.Time,
 ) []identity.PublicKey {
 	var sources []identity.PublicKey
-	fetcher, peers := &session.fetcher, &session.ledger.peers
+	fetcher, peers := &instance.fetcher, &instance.ledger.peers
 	if claimant := peers.findNext(&fetcher.cursor, func(peer *peer) bool {
-		return peer.hasExecuted(session.committee.Epoch, height)
+		return peer.hasExecuted(instance.committee.Epoch, height)
 	}); claimant != nil {
 		// A claim earns one request. The next heartbeat or a valid answer renews it.
 		claimant.epoch, claimant.height = 0, 0
 		sources = append(sources, claimant.key)
-	} else if !session.replica.IsLeader() {
-		sources = append(sources, session.committee.Keys[session.replica.GetLeader()])
+	} else if !instance.replica.IsLeader() {
+		sources = append(sources, instance.committee.Keys[instance.replica.GetLeader()])
 	}
 	if isKnownToExist && (attemptCount > 1 || len(sources) == 0) {
 		if other := peers.findNext(&fetcher.fallbackCursor, func(peer *peer) bool {
@@ -152,59 +152,60 @@ func (session *session) selectSources(
 	return sources
 }
 
-func (session *session) handleBlocks(from identity.PublicKey, response *Blocks) error {
+func (instance *instance) handleBlocks(from identity.PublicKey, response *Blocks) error {
 	if response.Proof == nil {
-		return session.handleMissingBlock(response.Blocks)
+		return instance.handleMissingBlock(response.Blocks)
 	}
-	decidedHeight := session.chain.getDecidedHeight()
+	decidedHeight := instance.chain.getDecidedHeight()
 	blocks := slices.DeleteFunc(response.Blocks, func(block safety.Block) bool {
 		return block.Header.Height <= decidedHeight
 	})
-	if len(blocks) == 0 || blocks[0].Header.Height != decidedHeight+1 || len(session.chain.decided) > payloadWindow {
+	if len(blocks) == 0 || blocks[0].Header.Height != decidedHeight+1 || len(instance.chain.decided) > payloadWindow {
 		return nil
 	}
-	if err := session.verifyFinalizedBlocks(blocks, response.Proof); err != nil {
+	if err := instance.verifyFinalizedBlocks(blocks, response.Proof); err != nil {
 		return err
 	}
 	tracked := make([]*trackedBlock, len(blocks))
 	for index := range blocks {
-		tracked[index] = session.trackBlock(&blocks[index])
+		tracked[index] = instance.trackBlock(&blocks[index])
 	}
-	isAppended := session.appendDecided(tracked, response.Proof)
+	isAppended := instance.appendDecided(tracked, response.Proof)
 	if !isAppended {
 		return nil
 	}
-	if source := session.ledger.peers.byKey[from]; !source.hasExecuted(session.committee.Epoch,
-		session.chain.getDecidedHeight()) {
-		source.epoch, source.height = session.committee.Epoch, session.chain.getDecidedHeight()
+	if source := instance.ledger.peers.byKey[from]; !source.hasExecuted(instance.committee.Epoch,
+		instance.chain.getDecidedHeight()) {
+		source.epoch, source.height = instance.committee.Epoch, instance.chain.getDecidedHeight()
 	}
-	return session.replica.AdoptCertificates(&safety.Certificates{Highest: *response.Proof})
+	return instance.replica.AdoptCertificates(&safety.Certificates{Highest: *response.Proof})
 }
 
 // verifyFinalizedBlocks requires a chain of which proof finalizes the last block.
-func (session *session) verifyFinalizedBlocks(blocks []safety.Block, proof *safety.QuorumCertificate) error {
+func (instance *instance) verifyFinalizedBlocks(blocks []safety.Block, proof *safety.QuorumCertificate) error {
 	if !proof.Header.CommitsParent() {
 		return fmt.Errorf("%w: a commit proof of view %d with parent view %d",
 			ErrInvalidMessage, proof.Header.View, proof.Header.ParentView)
 	}
 	digest := proof.Header.Parent
 	for _, block := range slices.Backward(blocks) {
-		if !session.archive.isIntact(&block, digest) {
+		if !instance.archive.isIntact(&block, digest) {
 			return fmt.Errorf("%w: the block at height %d is not an ancestor of its commit proof",
 				ErrInvalidMessage, block.Header.Height)
 		}
 		digest = block.Header.Parent
 	}
-	return proof.Verify(session.committee)
+	return proof.Verify(instance.committee)
 }
 
-func (session *session) handleMissingBlock(blocks []safety.Block) error {
+func (instance *instance) handleMissingBlock(blocks []safety.Block) error {
 	if len(blocks) != 1 {
 		return fmt.Errorf("%w: %d blocks without a commit proof, expected 1", ErrInvalidMessage, len(blocks))
 	}
-	if missing := session.fetcher.missingBlock; missing != nil && session.archive.isIntact(&blocks[0], missing.Digest) {
-		session.trackBlock(&blocks[0])
-		session.fetcher.blocks.attemptCount, session.fetcher.blocks.requestedAt = 0, time.Time{}
+	if missing := instance.fetcher.missingBlock; missing != nil &&
+		instance.archive.isIntact(&blocks[0], missing.Digest) {
+		instance.trackBlock(&blocks[0])
+		instance.fetcher.blocks.attemptCount, instance.fetcher.blocks.requestedAt = 0, time.Time{}
 	}
 	return nil
 }

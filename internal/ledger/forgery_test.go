@@ -38,12 +38,12 @@ func TestCertificateAfterASkippedViewFinalizesNothing(t *testing.T) {
 			startNodes(cluster.nodes[:1])
 			parent := safety.NewBlock(committee, safety.NewRootHeader(0), 3, nil)
 			proof := cluster.certifyHeader(safety.NewBlock(committee, parent.Header, childView, nil).Header)
-			target.ledger.session.trackBlock(parent)
+			target.ledger.instance.trackBlock(parent)
 			err := target.receiveValue(cluster.nodes[1], kind, map[wire.Kind]any{
 				consensus.KindCertificates: safety.Certificates{Highest: proof},
 				KindBlocks:                 Blocks{Blocks: []safety.Block{*parent}, Proof: &proof},
 			}[kind])
-			if actual := target.ledger.session.chain.getDecidedHeight(); actual != expectedHeight {
+			if actual := target.ledger.instance.chain.getDecidedHeight(); actual != expectedHeight {
 				t.Errorf("kind %d, views 3 and %d: finalized height is %d with error %v, expected %d",
 					kind, childView, actual, err, expectedHeight)
 			}
@@ -57,12 +57,12 @@ func TestWipedVoterDoesNotVoteTwice(t *testing.T) {
 	cluster := startCluster(t, 4, Options{})
 	order := cluster.listNextLeaders(4)
 	leader, voter, voteCount := order[0], order[1], countVotes(order[1:2])
-	certificates := *leader.ledger.session.replica.GetCertificates()
+	certificates := *leader.ledger.instance.replica.GetCertificates()
 	view := certificates.GetView()
 	voter.wipeAndStart()
 	crashNodes(order[:1])
 	cluster.runFor(100 * time.Millisecond)
-	if !voter.ledger.session.replica.IsRecovered() {
+	if !voter.ledger.instance.replica.IsRecovered() {
 		t.Fatal("the restart rule is not complete")
 	}
 	// Only the leader and the voter receive anything from here on. The third view is the first that is safe.

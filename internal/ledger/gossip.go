@@ -34,32 +34,32 @@ type gossip struct {
 	announcedAt time.Time
 }
 
-func (session *session) submitPayload(kind protocol.PayloadKind, body []byte) wire.Digest {
-	if session.self < 0 {
+func (instance *instance) submitPayload(kind protocol.PayloadKind, body []byte) wire.Digest {
+	if instance.self < 0 {
 		return wire.Digest{}
 	}
-	pool := session.getPool()
+	pool := instance.getPool()
 	payload := &protocol.Payload{
-		Epoch:  session.committee.Epoch,
-		Round:  session.round,
-		Author: identity.ValidatorIndex(session.self),
+		Epoch:  instance.committee.Epoch,
+		Round:  instance.round,
+		Author: identity.ValidatorIndex(instance.self),
 		Kind:   kind,
 		Body:   body,
 	}
-	digest := payload.ComputeDigest(session.committee.Ledger)
-	if err := session.checkPayload(payload); err != nil {
-		session.logger.Error("own payload refused", "kind", kind, "error", err)
+	digest := payload.ComputeDigest(instance.committee.Ledger)
+	if err := instance.checkPayload(payload); err != nil {
+		instance.logger.Error("own payload refused", "kind", kind, "error", err)
 		return digest
 	}
 	if entry := pool.GetEntry(digest); entry != nil && entry.IsOwn {
 		return digest
 	}
-	payload.Signature = session.ledger.config.Key.Sign(digest)
-	session.addPayload(payload, session.self)
+	payload.Signature = instance.ledger.config.Key.Sign(digest)
+	instance.addPayload(payload, instance.self)
 	if entry := pool.GetEntry(digest); entry != nil {
 		entry.IsOwn = true
-		if session.gossip.unsent = append(session.gossip.unsent, payload); len(session.gossip.unsent) == 1 {
-			session.host.After(0, session.wrapEvent(session.broadcastSubmissions))
+		if instance.gossip.unsent = append(instance.gossip.unsent, payload); len(instance.gossip.unsent) == 1 {
+			instance.host.After(0, instance.wrapEvent(instance.broadcastSubmissions))
 		}
 	}
 	return digest
@@ -67,13 +67,13 @@ func (session *session) submitPayload(kind protocol.PayloadKind, body []byte) wi
 
 // broadcastSubmissions runs in its own event, so the submissions of one event share a message, and those that a
 // replay has finalized stay unsent.
-func (session *session) broadcastSubmissions() {
-	payloads := slices.DeleteFunc(session.gossip.unsent, func(payload *protocol.Payload) bool {
-		return !session.pool.IsPending(payload.ComputeDigest(session.committee.Ledger))
+func (instance *instance) broadcastSubmissions() {
+	payloads := slices.DeleteFunc(instance.gossip.unsent, func(payload *protocol.Payload) bool {
+		return !instance.pool.IsPending(payload.ComputeDigest(instance.committee.Ledger))
 	})
-	session.gossip.unsent = nil
-	for _, message := range encodePayloads(session.committee.Epoch, payloads) {
-		host.Broadcast(session.host, session.committee.Keys, session.ledger.self, message)
+	instance.gossip.unsent = nil
+	for _, message := range encodePayloads(instance.committee.Epoch, payloads) {
+		host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, message)
 	}
 }
 
@@ -92,10 +92,12 @@ func encodePayloads(epoch uint64, payloads []*protocol.Payload) []wire.Message {
 }
 
 // announceStalePayloads repeats an announcement at intervals that grow with the payload's age, up to maxRetryInterval.
-func (session *session) announceStalePayloads(now time.Time) {
+func (instance *instance) announceStalePayloads(now time.Time) {
 	var ordered map[wire.Digest]bool
-	inventory, minInterval, isDue := Inventory{Height: session.chain.executed.Height}, session.getBaseTimeout()/2, false
-	for entry := range session.pool.IteratePending() {
+	inventory := Inventory{Height: instance.chain.executed.Height}
+	minInterval := instance.getBaseTimeout() / 2
+	isDue := false
+	for entry := range instance.pool.IteratePending() {
 		if now.Sub(entry.ArrivedAt) < minInterval || len(inventory.Digests) == maxWatchedInventoryLength {
 			break
 		}
@@ -103,7 +105,7 @@ func (session *session) announceStalePayloads(now time.Time) {
 			continue
 		}
 		if ordered == nil {
-			ordered = session.collectOrderedDigests()
+			ordered = instance.collectOrderedDigests()
 		}
 		if entry.IsSigned && !ordered[entry.Digest] {
 			inventory.Digests = append(inventory.Digests, entry.Digest)
@@ -111,56 +113,56 @@ func (session *session) announceStalePayloads(now time.Time) {
 				maxRetryInterval)
 		}
 	}
-	if !isDue || now.Sub(session.gossip.announcedAt) < minInterval {
+	if !isDue || now.Sub(instance.gossip.announcedAt) < minInterval {
 		return
 	}
-	session.gossip.announcedAt = now
+	instance.gossip.announcedAt = now
 	for _, digest := range inventory.Digests {
-		session.pool.GetEntry(digest).AnnouncedAt = now
+		instance.pool.GetEntry(digest).AnnouncedAt = now
 	}
-	host.Broadcast(session.host, session.committee.Keys, session.ledger.self,
-		consensus.NewMessage(KindInventory, session.committee.Epoch, inventory))
+	host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self,
+		consensus.NewMessage(KindInventory, instance.committee.Epoch, inventory))
 }
 
-func (session *session) handleInventory(sender int, inventory *Inventory) error {
+func (instance *instance) handleInventory(sender int, inventory *Inventory) error {
 	if err := checkListLength(len(inventory.Digests)); err != nil {
 		return err
 	}
 	finalized := Inventory{Height: inventory.Height}
 	for _, digest := range inventory.Digests {
-		if height, isFinalized := session.pool.GetFinalizedHeight(digest); isFinalized && height <= inventory.Height {
+		if height, isFinalized := instance.pool.GetFinalizedHeight(digest); isFinalized && height <= inventory.Height {
 			finalized.Digests = append(finalized.Digests, digest)
 		}
 	}
 	if len(finalized.Digests) > 0 {
-		session.send(session.committee.Keys[sender], KindFinalized, finalized)
+		instance.send(instance.committee.Keys[sender], KindFinalized, finalized)
 	}
-	session.gossip.offers[sender] = slices.DeleteFunc(inventory.Digests, session.isPayloadKnown)
+	instance.gossip.offers[sender] = slices.DeleteFunc(inventory.Digests, instance.isPayloadKnown)
 	return nil
 }
 
-func (session *session) handleFinalized(sender int, inventory *Inventory) error {
-	if err := checkListLength(len(inventory.Digests)); err != nil || inventory.Height > session.chain.executed.Height {
+func (instance *instance) handleFinalized(sender int, inventory *Inventory) error {
+	if err := checkListLength(len(inventory.Digests)); err != nil || inventory.Height > instance.chain.executed.Height {
 		return err
 	}
 	for _, digest := range inventory.Digests {
-		session.pool.RecordFinalizedClaim(digest, sender, session.committee.GetThreshold(), inventory.Height)
+		instance.pool.RecordFinalizedClaim(digest, sender, instance.committee.GetThreshold(), inventory.Height)
 	}
 	return nil
 }
 
 // isPayloadKnown ignores a copy with an unverified signature. A stream of forged copies would otherwise keep this
 // validator from fetching a payload for which an honest peer's notice waits.
-func (session *session) isPayloadKnown(digest wire.Digest) bool {
-	_, isFinalized := session.pool.GetFinalizedHeight(digest)
-	entry := session.pool.GetEntry(digest)
+func (instance *instance) isPayloadKnown(digest wire.Digest) bool {
+	_, isFinalized := instance.pool.GetFinalizedHeight(digest)
+	entry := instance.pool.GetEntry(digest)
 	return isFinalized || entry != nil && entry.IsSigned
 }
 
 // isAuthorCopyUnverified reports whether the pool holds an unverified copy of digest from its author. No other copy is
 // needed before the verdict, because a wrong signature gets the author banned.
-func (session *session) isAuthorCopyUnverified(digest wire.Digest) bool {
-	entry := session.pool.GetEntry(digest)
+func (instance *instance) isAuthorCopyUnverified(digest wire.Digest) bool {
+	entry := instance.pool.GetEntry(digest)
 	return entry != nil && !entry.IsSigned && entry.GetSender() == int(entry.Payload.Author)
 }
 
@@ -169,9 +171,9 @@ func (gossip *gossip) hasOffers() bool {
 }
 
 // requestOffers asks one peer for each unknown payload. Peers take turns, so one that stalls cannot hide a payload.
-func (session *session) requestOffers(now time.Time) {
-	gossip := &session.gossip
-	if !gossip.hasOffers() || now.Sub(gossip.requestedAt) < session.getBaseTimeout()/2 {
+func (instance *instance) requestOffers(now time.Time) {
+	gossip := &instance.gossip
+	if !gossip.hasOffers() || now.Sub(gossip.requestedAt) < instance.getBaseTimeout()/2 {
 		return
 	}
 	isRequested, start := make(map[wire.Digest]bool), gossip.offerCursor
@@ -183,17 +185,17 @@ func (session *session) requestOffers(now time.Time) {
 			if isRequested[digest] {
 				return false
 			}
-			if session.isAuthorCopyUnverified(digest) {
+			if instance.isAuthorCopyUnverified(digest) {
 				gossip.requestedAt = now // The offer is examined again after one interval.
 				return false
 			}
-			if !session.isPayloadKnown(digest) {
+			if !instance.isPayloadKnown(digest) {
 				isRequested[digest], locators = true, append(locators, Locator{Digest: digest})
 			}
 			return true
 		})
 		if len(locators) > 0 {
-			session.send(session.committee.Keys[peer], KindPayloadRequest, locators)
+			instance.send(instance.committee.Keys[peer], KindPayloadRequest, locators)
 			if gossip.requestedAt = now; isFirst {
 				gossip.offerCursor = peer + 1
 			}

@@ -45,7 +45,7 @@ func (cluster *cluster) checkMessage(sender *node, message wire.Message) {
 		envelope := decodeEnvelope[consensus.Proposal](message)
 		cluster.checkVote(sender, envelope.Epoch, envelope.Value.Block.Header)
 	case consensus.KindVote:
-		if envelope := decodeEnvelope[safety.Vote](message); int(envelope.Value.Signer) == sender.ledger.session.self {
+		if envelope := decodeEnvelope[safety.Vote](message); int(envelope.Value.Signer) == sender.ledger.instance.self {
 			cluster.checkVote(sender, envelope.Epoch, envelope.Value.Header)
 		}
 	case consensus.KindTimeout:

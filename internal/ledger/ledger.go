@@ -76,7 +76,7 @@ type Ledger struct {
 	self                identity.PublicKey
 	writer              writer
 	peers               peerTable
-	session             *session
+	instance            *instance
 	isReady             bool
 	// earlierViewChangeCount sums the view changes of the previous epochs.
 	earlierViewChangeCount uint64
@@ -106,13 +106,13 @@ func (ledger *Ledger) Start(committee *identity.Committee, height uint64, anchor
 // HandleMessage applies a message whose kind IsLedger. It returns an error for input that no honest validator sends,
 // and then ignores the sender's messages for banDuration.
 func (ledger *Ledger) HandleMessage(from identity.PublicKey, message wire.Message) error {
-	session, now := ledger.session, ledger.config.Host.Now()
+	instance, now := ledger.instance, ledger.config.Host.Now()
 	sender := ledger.peers.notePeer(from, now)
 	if now.Before(sender.bannedUntil) {
 		return nil
 	}
-	err := session.handleMessage(from, message)
-	session.advance()
+	err := instance.handleMessage(from, message)
+	instance.advance()
 	if err != nil {
 		sender.bannedUntil = now.Add(banDuration)
 		return fmt.Errorf("ledger message of kind %d: %w", message.Kind, err)
@@ -124,8 +124,8 @@ func (ledger *Ledger) HandleMessage(from identity.PublicKey, message wire.Messag
 func (ledger *Ledger) NotePeer(from identity.PublicKey, epoch, height uint64) {
 	peer := ledger.peers.notePeer(from, ledger.config.Host.Now())
 	peer.epoch, peer.height = epoch, height
-	if session := ledger.session; peer.hasExecuted(session.committee.Epoch, session.chain.getDecidedHeight()+1) {
-		session.advance()
+	if instance := ledger.instance; peer.hasExecuted(instance.committee.Epoch, instance.chain.getDecidedHeight()+1) {
+		instance.advance()
 	}
 }
 
@@ -133,13 +133,13 @@ func (ledger *Ledger) NotePeer(from identity.PublicKey, epoch, height uint64) {
 // It is idempotent and keeps body. If the epoch ends first, the payload is signed again and gets a new digest.
 // Outside the committee Submit does nothing and returns the zero digest.
 func (ledger *Ledger) Submit(kind protocol.PayloadKind, body []byte) wire.Digest {
-	return ledger.session.submitPayload(kind, body)
+	return ledger.instance.submitPayload(kind, body)
 }
 
 // ListPending returns the payloads of kind for which IsPending holds, in order of arrival.
 func (ledger *Ledger) ListPending(kind protocol.PayloadKind) []wire.Digest {
 	var digests []wire.Digest
-	for entry := range ledger.session.getPool().IteratePending() {
+	for entry := range ledger.instance.getPool().IteratePending() {
 		if entry.Payload.Kind == kind {
 			digests = append(digests, entry.Digest)
 		}
@@ -152,13 +152,13 @@ func (ledger *Ledger) ListPending(kind protocol.PayloadKind) []wire.Digest {
 func (ledger *Ledger) WatchPending(kind protocol.PayloadKind) (isAnyPending func() bool) {
 	var entries []*mempool.Entry
 	for _, digest := range ledger.ListPending(kind) {
-		entry := ledger.session.pool.GetEntry(digest)
+		entry := ledger.instance.pool.GetEntry(digest)
 		entry.IsWatched = true
 		entries = append(entries, entry)
 	}
 	return func() bool {
 		entries = slices.DeleteFunc(entries, func(entry *mempool.Entry) bool {
-			return !ledger.IsPending(entry.Digest) || !ledger.session.isHeld(entry)
+			return !ledger.IsPending(entry.Digest) || !ledger.instance.isHeld(entry)
 		})
 		return len(entries) > 0
 	}
@@ -167,7 +167,7 @@ func (ledger *Ledger) WatchPending(kind protocol.PayloadKind) (isAnyPending func
 // IsPending reports whether digest is a received payload of the current round that is neither finalized nor found
 // invalid. A payload stops being pending just before the ExecuteBlock that holds it.
 func (ledger *Ledger) IsPending(digest wire.Digest) bool {
-	return ledger.session.getPool().IsPending(digest)
+	return ledger.instance.getPool().IsPending(digest)
 }
 
 // IsReady reports whether the restart rule is complete and the highest commit that it proved is executed.
@@ -176,15 +176,15 @@ func (ledger *Ledger) IsReady() bool { return ledger.isReady }
 
 // GetStatus returns the validator's progress.
 func (ledger *Ledger) GetStatus() Status {
-	session := ledger.session
+	instance := ledger.instance
 	status := Status{
-		Epoch:           session.committee.Epoch,
-		View:            session.replica.GetView(),
-		Height:          session.chain.executed.Height,
-		Leader:          session.replica.GetLeader(),
-		ViewChangeCount: ledger.earlierViewChangeCount + session.replica.GetViewChangeCount(),
+		Epoch:           instance.committee.Epoch,
+		View:            instance.replica.GetView(),
+		Height:          instance.chain.executed.Height,
+		Leader:          instance.replica.GetLeader(),
+		ViewChangeCount: ledger.earlierViewChangeCount + instance.replica.GetViewChangeCount(),
 	}
-	for range session.pool.IteratePending() {
+	for range instance.pool.IteratePending() {
 		status.PendingCount++
 	}
 	return status
@@ -192,7 +192,7 @@ func (ledger *Ledger) GetStatus() Status {
 
 // Prune deletes the executed blocks at or below height, with their payloads.
 func (ledger *Ledger) Prune(height uint64) {
-	if height = min(height, ledger.session.chain.executed.Height); height < ledger.firstUnprunedHeight {
+	if height = min(height, ledger.instance.chain.executed.Height); height < ledger.firstUnprunedHeight {
 		return
 	}
 	for _, table := range []string{blockTable, payloadTable, finalizedTable} {

@@ -63,29 +63,29 @@ func checkListLength(length int) error {
 }
 
 // handleMessage serves and syncs with any peer, and takes part in consensus only with the committee.
-func (session *session) handleMessage(from identity.PublicKey, message wire.Message) error {
-	epoch, sender := session.committee.Epoch, session.committee.FindIndex(from)
+func (instance *instance) handleMessage(from identity.PublicKey, message wire.Message) error {
+	epoch, sender := instance.committee.Epoch, instance.committee.FindIndex(from)
 	switch message.Kind {
 	case KindBlockRequest:
-		return session.serveBlocks(from, message)
+		return instance.serveBlocks(from, message)
 	case KindPayloadRequest:
-		return session.servePayloads(from, message)
+		return instance.servePayloads(from, message)
 	case KindBlocks:
-		return consensus.Dispatch(message, epoch, from, session.handleBlocks)
+		return consensus.Dispatch(message, epoch, from, instance.handleBlocks)
 	case KindPayloads:
-		return consensus.Dispatch(message, epoch, sender, session.handlePayloads)
+		return consensus.Dispatch(message, epoch, sender, instance.handlePayloads)
 	}
 	switch {
-	case sender < 0 || session.self < 0:
+	case sender < 0 || instance.self < 0:
 		return nil
 	case message.Kind == KindInventory:
-		return consensus.Dispatch(message, epoch, sender, session.handleInventory)
+		return consensus.Dispatch(message, epoch, sender, instance.handleInventory)
 	case message.Kind == KindFinalized:
-		return consensus.Dispatch(message, epoch, sender, session.handleFinalized)
+		return consensus.Dispatch(message, epoch, sender, instance.handleFinalized)
 	}
-	return session.replica.HandleMessage(sender, message)
+	return instance.replica.HandleMessage(sender, message)
 }
 
-func (session *session) send(to identity.PublicKey, kind wire.Kind, value any) {
-	session.host.Send(to, consensus.NewMessage(kind, session.committee.Epoch, value))
+func (instance *instance) send(to identity.PublicKey, kind wire.Kind, value any) {
+	instance.host.Send(to, consensus.NewMessage(kind, instance.committee.Epoch, value))
 }

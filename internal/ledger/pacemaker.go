@@ -41,24 +41,24 @@ func newPacemaker(replica *consensus.Replica, now time.Time) pacemaker {
 }
 
 // needsProgress reports whether this validator waits for the others.
-func (session *session) needsProgress() bool {
-	return session.self >= 0 && (!session.replica.IsRecovered() || session.chain.proposed != nil ||
-		session.hasUncommittedPayloads() ||
-		session.pool.FindOldest(nil) != nil)
+func (instance *instance) needsProgress() bool {
+	return instance.self >= 0 && (!instance.replica.IsRecovered() || instance.chain.proposed != nil ||
+		instance.hasUncommittedPayloads() ||
+		instance.pool.FindOldest(nil) != nil)
 }
 
 // updatePacemaker restarts the waits that the last event has ended, and keeps the tick scheduled while it is needed.
-func (session *session) updatePacemaker() {
-	pacemaker, replica, now := &session.pacemaker, session.replica, session.host.Now()
+func (instance *instance) updatePacemaker() {
+	pacemaker, replica, now := &instance.pacemaker, instance.replica, instance.host.Now()
 	if !pacemaker.hasWork {
 		pacemaker.stepSince, pacemaker.commitSince = now, now
 	}
-	pacemaker.hasWork = session.needsProgress()
-	session.observeTerms(now)
+	pacemaker.hasWork = instance.needsProgress()
+	instance.observeTerms(now)
 	if lockView := replica.GetCertificates().Highest.Header.View; lockView > pacemaker.lockView {
 		pacemaker.lockView, pacemaker.hasProposal, pacemaker.stepSince = lockView, false, now
 	}
-	if session.chain.proposed != nil && !pacemaker.hasProposal {
+	if instance.chain.proposed != nil && !pacemaker.hasProposal {
 		pacemaker.hasProposal, pacemaker.backoff.hasProposal, pacemaker.stepSince = true, true, now
 		pacemaker.termFirstView = min(pacemaker.termFirstView, replica.GetView())
 	}
@@ -68,93 +68,93 @@ func (session *session) updatePacemaker() {
 	if replica.IsViewContested() && pacemaker.contestedView != replica.GetView() {
 		pacemaker.contestedView, pacemaker.contestedSince = replica.GetView(), now
 	}
-	if !pacemaker.isTickScheduled && session.needsTick() {
+	if !pacemaker.isTickScheduled && instance.needsTick() {
 		pacemaker.isTickScheduled = true
-		interval := session.ledger.config.Options.ViewTimeout / ticksPerTimeout
-		session.host.After(interval, session.wrapEvent(func() { session.handleTick(now.Add(interval)) }))
+		interval := instance.ledger.config.Options.ViewTimeout / ticksPerTimeout
+		instance.host.After(interval, instance.wrapEvent(func() { instance.handleTick(now.Add(interval)) }))
 	}
 }
 
-func (session *session) needsTick() bool {
-	for range session.pool.IteratePending() {
+func (instance *instance) needsTick() bool {
+	for range instance.pool.IteratePending() {
 		return true
 	}
-	fetcher := &session.fetcher
-	return session.pacemaker.hasWork || fetcher.blocks.isWaiting || fetcher.payloads.isWaiting ||
-		session.gossip.hasOffers() || session.accuser.hasOpenCase()
+	fetcher := &instance.fetcher
+	return instance.pacemaker.hasWork || fetcher.blocks.isWaiting || fetcher.payloads.isWaiting ||
+		instance.gossip.hasOffers() || instance.accuser.hasOpenCase()
 }
 
-func (session *session) observeTerms(now time.Time) {
-	pacemaker, terms := &session.pacemaker, session.replica.GetTerms()
+func (instance *instance) observeTerms(now time.Time) {
+	pacemaker, terms := &instance.pacemaker, instance.replica.GetTerms()
 	if terms == pacemaker.terms {
 		return
 	}
-	session.writer.getBatch().Set(store.NewKey(termsTable, session.committee.Epoch), wire.Encode(terms))
+	instance.writer.getBatch().Set(store.NewKey(termsTable, instance.committee.Epoch), wire.Encode(terms))
 	if terms.Current > pacemaker.terms.Current {
-		pacemaker.backoff.endTerm(session.committee.GetThreshold(), now)
+		pacemaker.backoff.endTerm(instance.committee.GetThreshold(), now)
 		pacemaker.termSince, pacemaker.stepSince, pacemaker.commitSince = now, now, now
 		pacemaker.hasProposal, pacemaker.termFirstView = false, ^uint64(0)
-		session.logger.Info("leader changed", "leader", session.replica.GetLeader(), "term", terms.Current,
-			"view", session.replica.GetView())
+		instance.logger.Info("leader changed", "leader", instance.replica.GetLeader(), "term", terms.Current,
+			"view", instance.replica.GetView())
 	}
 	pacemaker.terms = terms
 }
 
-func (session *session) handleTick(dueAt time.Time) {
-	pacemaker, now := &session.pacemaker, session.host.Now()
+func (instance *instance) handleTick(dueAt time.Time) {
+	pacemaker, now := &instance.pacemaker, instance.host.Now()
 	pacemaker.isTickScheduled = false
-	session.writer.localDelay.addSample(now.Sub(dueAt), now)
-	session.submitAccusations(now)
-	session.queueDeferredSignatures(now.Add(-session.getBaseTimeout()))
+	instance.writer.localDelay.addSample(now.Sub(dueAt), now)
+	instance.submitAccusations(now)
+	instance.queueDeferredSignatures(now.Add(-instance.getBaseTimeout()))
 	if !pacemaker.hasWork {
 		return
 	}
-	session.announceStalePayloads(now)
+	instance.announceStalePayloads(now)
 	// Retransmissions start after half a timeout without a step, and slow down as the wait goes on.
 	lastActivity := getLater(pacemaker.retransmittedAt, pacemaker.stepSince)
-	if now.Sub(lastActivity) >= min(max(session.getBaseTimeout()/2, lastActivity.Sub(pacemaker.stepSince)/2),
+	if now.Sub(lastActivity) >= min(max(instance.getBaseTimeout()/2, lastActivity.Sub(pacemaker.stepSince)/2),
 		maxRetryInterval) {
 		pacemaker.retransmittedAt = now
-		session.replica.Retransmit()
+		instance.replica.Retransmit()
 	}
-	if session.replica.IsRecovered() {
-		session.checkLeader(now)
+	if instance.replica.IsRecovered() {
+		instance.checkLeader(now)
 	} else {
 		pacemaker.termSince, pacemaker.commitSince, pacemaker.recoveringAt = now, now, now
 	}
 }
 
-func (session *session) checkLeader(now time.Time) {
-	pacemaker, replica, timeout := &session.pacemaker, session.replica, session.getViewTimeout()
+func (instance *instance) checkLeader(now time.Time) {
+	pacemaker, replica, timeout := &instance.pacemaker, instance.replica, instance.getViewTimeout()
 	if replica.IsLeader() && replica.IsViewContested() && now.Sub(pacemaker.contestedSince) >= timeout/4 {
 		replica.TimeOutView() // Some validators cannot vote in this view, and the others have not made a quorum.
 	}
 	switch stepWait := now.Sub(getLater(pacemaker.stepSince, pacemaker.recoveringAt)); {
 	case stepWait >= timeout:
-		session.suspectLeader("no progress")
-	case stepWait >= session.getBaseTimeout()/2 && !session.isCandidate(replica.GetAwaitedLeader()):
-		session.suspectLeader("not heard from")
+		instance.suspectLeader("no progress")
+	case stepWait >= instance.getBaseTimeout()/2 && !instance.isCandidate(replica.GetAwaitedLeader()):
+		instance.suspectLeader("not heard from")
 	case now.Sub(pacemaker.commitSince) >= commitTimeoutFactor*timeout:
-		session.suspectLeader("no commit")
-	case now.Sub(pacemaker.termSince) >= takeoverTimeoutFactor*timeout && !session.isFarBehind():
-		if oldest := session.pool.FindOldest(session.collectOrderedDigests()); oldest != nil &&
+		instance.suspectLeader("no commit")
+	case now.Sub(pacemaker.termSince) >= takeoverTimeoutFactor*timeout && !instance.isFarBehind():
+		if oldest := instance.pool.FindOldest(instance.collectOrderedDigests()); oldest != nil &&
 			now.Sub(oldest.ArrivedAt) >= commitTimeoutFactor*timeout {
-			session.suspectLeader("payload left out")
+			instance.suspectLeader("payload left out")
 		}
 	}
 }
 
 // isCandidate reports whether validator seems able to lead: it is heard from, and it took part in the last election.
-func (session *session) isCandidate(validator int) bool {
-	peer := session.ledger.peers.byKey[session.committee.Keys[validator]]
-	return validator == session.self || peer.isAlive(session.host.Now()) && session.replica.HasJoinedTerm(validator)
+func (instance *instance) isCandidate(validator int) bool {
+	peer := instance.ledger.peers.byKey[instance.committee.Keys[validator]]
+	return validator == instance.self || peer.isAlive(instance.host.Now()) && instance.replica.HasJoinedTerm(validator)
 }
 
-func (session *session) suspectLeader(reason string) {
-	if terms := session.replica.GetTerms(); terms.Requested == terms.Current {
-		session.logger.Debug("leader suspected", "leader", session.replica.GetLeader(), "reason", reason,
-			"timeout", session.getViewTimeout())
-		session.replica.SuspectLeader(session.isCandidate)
+func (instance *instance) suspectLeader(reason string) {
+	if terms := instance.replica.GetTerms(); terms.Requested == terms.Current {
+		instance.logger.Debug("leader suspected", "leader", instance.replica.GetLeader(), "reason", reason,
+			"timeout", instance.getViewTimeout())
+		instance.replica.SuspectLeader(instance.isCandidate)
 	}
 }
 

@@ -30,7 +30,7 @@ func TestPowerLossAtEachStepOfACommit(t *testing.T) {
 	certifiedCount := 0
 	for delay := time.Duration(0); delay < 150*time.Millisecond; delay += 3 * time.Millisecond {
 		cluster := startCluster(t, 4, Options{})
-		height := cluster.nodes[0].ledger.session.replica.GetCertificates().Highest.Header.Height
+		height := cluster.nodes[0].ledger.instance.replica.GetCertificates().Highest.Header.Height
 		body := cluster.nodes[1].submitBody("data")
 		cluster.runFor(delay)
 		crashNodes(cluster.nodes)
@@ -171,9 +171,9 @@ func TestSnapshotKeepsTheSafetyState(t *testing.T) {
 	}
 	cluster.getLeader(target).submitBody("data")
 	cluster.runFor(time.Second)
-	expected := *target.ledger.session.replica.GetCertificates()
+	expected := *target.ledger.instance.replica.GetCertificates()
 	target.installSnapshot(cluster.getHeight())
-	if replica := target.ledger.session.replica; !replica.IsRecovered() || replica.GetView() != expected.GetView() {
+	if replica := target.ledger.instance.replica; !replica.IsRecovered() || replica.GetView() != expected.GetView() {
 		t.Fatalf("view after the snapshot is %d, expected %d", replica.GetView(), expected.GetView())
 	}
 	dropMessages(cluster.nodes, func(wire.Kind) bool { return false })

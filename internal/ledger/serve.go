@@ -16,35 +16,35 @@ const (
 )
 
 // getArchive returns the archive of any epoch. Reading needs no keys.
-func (session *session) getArchive(epoch uint64) archive {
-	return archive{session.archive.records, &identity.Committee{Ledger: session.committee.Ledger, Epoch: epoch}}
+func (instance *instance) getArchive(epoch uint64) archive {
+	return archive{instance.archive.records, &identity.Committee{Ledger: instance.committee.Ledger, Epoch: epoch}}
 }
 
 // respondFromDisk sends the messages that read returns outside the event loop. It drops the request while *isReading.
-func (session *session) respondFromDisk(to identity.PublicKey, isReading *bool, read func() []wire.Message) {
+func (instance *instance) respondFromDisk(to identity.PublicKey, isReading *bool, read func() []wire.Message) {
 	if *isReading {
 		return
 	}
 	*isReading = true
-	session.host.Go(func() func() {
+	instance.host.Go(func() func() {
 		messages := read()
 		return func() {
 			*isReading = false
 			for _, message := range messages {
-				session.host.Send(to, message)
+				instance.host.Send(to, message)
 			}
 		}
 	})
 }
 
-func (session *session) serveBlocks(from identity.PublicKey, message wire.Message) error {
+func (instance *instance) serveBlocks(from identity.PublicKey, message wire.Message) error {
 	envelope, err := wire.DecodeHeader[consensus.Envelope[BlockRequest]](message)
 	if err != nil {
 		return err
 	}
-	request, archive := envelope.Value, session.getArchive(envelope.Epoch)
-	held := session.chain.undecided[request.Missing.Digest]
-	session.respondFromDisk(from, &session.ledger.peers.byKey[from].isReadingBlocks, func() []wire.Message {
+	request, archive := envelope.Value, instance.getArchive(envelope.Epoch)
+	held := instance.chain.undecided[request.Missing.Digest]
+	instance.respondFromDisk(from, &instance.ledger.peers.byKey[from].isReadingBlocks, func() []wire.Message {
 		response := archive.readFinalizedBlocks(request.Height + 1)
 		if response.Proof == nil {
 			block := archive.readBlock(request.Missing.Height, request.Missing.Digest)
@@ -79,7 +79,7 @@ func (archive archive) readFinalizedBlocks(height uint64) Blocks {
 	return response
 }
 
-func (session *session) servePayloads(from identity.PublicKey, message wire.Message) error {
+func (instance *instance) servePayloads(from identity.PublicKey, message wire.Message) error {
 	envelope, err := wire.DecodeHeader[consensus.Envelope[[]Locator]](message)
 	if err != nil {
 		return err
@@ -87,13 +87,13 @@ func (session *session) servePayloads(from identity.PublicKey, message wire.Mess
 	if err := checkListLength(len(envelope.Value)); err != nil {
 		return err
 	}
-	archive, held := session.getArchive(envelope.Epoch), make([]*protocol.Payload, len(envelope.Value))
+	archive, held := instance.getArchive(envelope.Epoch), make([]*protocol.Payload, len(envelope.Value))
 	for index, locator := range envelope.Value {
-		if entry := session.pool.GetEntry(locator.Digest); entry != nil && entry.IsValid {
+		if entry := instance.pool.GetEntry(locator.Digest); entry != nil && entry.IsValid {
 			held[index] = entry.Payload
 		}
 	}
-	session.respondFromDisk(from, &session.ledger.peers.byKey[from].isReadingPayloads, func() []wire.Message {
+	instance.respondFromDisk(from, &instance.ledger.peers.byKey[from].isReadingPayloads, func() []wire.Message {
 		return encodePayloads(envelope.Epoch, archive.collectPayloads(envelope.Value, held))
 	})
 	return nil

@@ -71,13 +71,14 @@ func (backoff *backoff) getExponent(now time.Time) int {
 }
 
 // getBaseTimeout returns the configured timeout plus an allowance for this machine's recent delays.
-func (session *session) getBaseTimeout() time.Duration {
-	return session.ledger.config.Options.ViewTimeout +
-		localDelayFactor*session.writer.localDelay.getValue(session.host.Now())
+func (instance *instance) getBaseTimeout() time.Duration {
+	return instance.ledger.config.Options.ViewTimeout +
+		localDelayFactor*instance.writer.localDelay.getValue(instance.host.Now())
 }
 
 // getViewTimeout returns the time that the leader has for one step.
-func (session *session) getViewTimeout() time.Duration {
-	configured := session.ledger.config.Options.ViewTimeout
-	return session.getBaseTimeout() - configured + configured<<session.pacemaker.backoff.getExponent(session.host.Now())
+func (instance *instance) getViewTimeout() time.Duration {
+	configured := instance.ledger.config.Options.ViewTimeout
+	return instance.getBaseTimeout() - configured +
+		configured<<instance.pacemaker.backoff.getExponent(instance.host.Now())
 }

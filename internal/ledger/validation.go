@@ -40,21 +40,21 @@ type validationTask struct {
 }
 
 // handlePayloads admits payloads from sender, an index in the committee or mempool.NoSender.
-func (session *session) handlePayloads(sender int, payloads *[]protocol.Payload) error {
+func (instance *instance) handlePayloads(sender int, payloads *[]protocol.Payload) error {
 	if err := checkListLength(len(*payloads)); err != nil {
 		return err
 	}
 	for _, payload := range *payloads { // Each entry has its own copy, so it does not keep the whole list alive.
-		if err := session.checkPayload(&payload); err != nil {
+		if err := instance.checkPayload(&payload); err != nil {
 			return err
 		}
-		session.addPayload(&payload, sender)
+		instance.addPayload(&payload, sender)
 	}
 	return nil
 }
 
-func (session *session) checkPayload(payload *protocol.Payload) error {
-	committee := session.committee
+func (instance *instance) checkPayload(payload *protocol.Payload) error {
+	committee := instance.committee
 	if payload.Epoch != committee.Epoch || int(payload.Author) >= len(committee.Keys) ||
 		len(payload.Body) > protocol.MaxPayloadBodyBytes {
 		return fmt.Errorf("%w: payload of epoch %d, author %d and %d bytes, expected epoch %d, an author below %d "+
@@ -65,10 +65,10 @@ func (session *session) checkPayload(payload *protocol.Payload) error {
 	return nil
 }
 
-func (session *session) addPayload(payload *protocol.Payload, sender int) {
-	if entry := session.getPool().AddPayload(payload, payload.ComputeDigest(session.committee.Ledger), sender,
-		session.host.Now()); entry != nil {
-		session.validation.addEntry(entry)
+func (instance *instance) addPayload(payload *protocol.Payload, sender int) {
+	if entry := instance.getPool().AddPayload(payload, payload.ComputeDigest(instance.committee.Ledger), sender,
+		instance.host.Now()); entry != nil {
+		instance.validation.addEntry(entry)
 	}
 }
 
@@ -77,78 +77,78 @@ func (queue *validationQueue) addEntry(entry *mempool.Entry) {
 }
 
 // isHeld reports whether the pool still holds entry.
-func (session *session) isHeld(entry *mempool.Entry) bool {
-	return session.pool.GetEntry(entry.Digest) == entry
+func (instance *instance) isHeld(entry *mempool.Entry) bool {
+	return instance.pool.GetEntry(entry.Digest) == entry
 }
 
 // queueDeferredSignatures verifies the signatures of the payloads that arrived by arrivalLimit and are in no certified
 // block. This validator is about to propose them, pass them on or blame the leader for them.
-func (session *session) queueDeferredSignatures(arrivalLimit time.Time) {
+func (instance *instance) queueDeferredSignatures(arrivalLimit time.Time) {
 	var ordered map[wire.Digest]bool
-	for entry := range session.pool.IteratePending() {
+	for entry := range instance.pool.IteratePending() {
 		if entry.IsSigned || entry.IsQueued || entry.ArrivedAt.After(arrivalLimit) {
 			continue
 		}
 		if ordered == nil {
-			ordered = session.collectOrderedDigests()
+			ordered = instance.collectOrderedDigests()
 		}
 		if !ordered[entry.Digest] {
-			session.validation.addEntry(entry)
+			instance.validation.addEntry(entry)
 		}
 	}
 }
 
 // planValidation defers a signature if something else authenticates the payload: a decided block, or the author's own
 // connection. The latter applies only on a follower that is watching the leader for a signed payload already.
-func (session *session) planValidation(entry *mempool.Entry, isWatching bool) validationTask {
+func (instance *instance) planValidation(entry *mempool.Entry, isWatching bool) validationTask {
 	task := validationTask{entry: entry, payload: entry.Payload, checksBody: !entry.IsValid}
 	sender := entry.GetSender()
 	isDirect := sender == int(entry.Payload.Author)
-	if isDirect && sender == session.self {
+	if isDirect && sender == instance.self {
 		task.isSigned = true
 		return task
 	}
-	canDefer := session.chain.windowDigests[entry.Digest] || task.checksBody && isDirect && isWatching
+	canDefer := instance.chain.windowDigests[entry.Digest] || task.checksBody && isDirect && isWatching
 	task.checksSignature, task.isSigned = !canDefer, !canDefer
-	if session.chain.windowDigests[entry.Digest] && entry.Payload.Kind.IsVersion1() {
+	if instance.chain.windowDigests[entry.Digest] && entry.Payload.Kind.IsVersion1() {
 		// The quorum that finalized the block has validated the body under rules that this version lacks.
 		task.checksBody = false
 	}
 	return task
 }
 
-func (session *session) startValidation() {
-	queue, isLeader := &session.validation, session.replica.IsLeader()
+func (instance *instance) startValidation() {
+	queue, isLeader := &instance.validation, instance.replica.IsLeader()
 	if isLeader && !queue.isLeaderCurrent {
-		session.queueDeferredSignatures(session.host.Now())
+		instance.queueDeferredSignatures(instance.host.Now())
 	}
 	queue.isLeaderCurrent = isLeader
 	for queue.jobCount < maxValidationJobCount && len(queue.entries) > 0 {
 		count := min(len(queue.entries), maxValidationPayloadCount)
-		isWatching := !isLeader && session.pool.FindOldest(nil) != nil
+		isWatching := !isLeader && instance.pool.FindOldest(nil) != nil
 		var tasks []validationTask
 		for _, entry := range queue.entries[:count] {
-			if session.isHeld(entry) {
-				tasks = append(tasks, session.planValidation(entry, isWatching))
+			if instance.isHeld(entry) {
+				tasks = append(tasks, instance.planValidation(entry, isWatching))
 			}
 		}
 		queue.entries = slices.Delete(queue.entries, 0, count)
 		queue.jobCount++
-		session.host.Go(func() func() {
-			session.runValidation(tasks)
-			return session.wrapEvent(func() { session.finishValidation(tasks) })
+		instance.host.Go(func() func() {
+			instance.runValidation(tasks)
+			return instance.wrapEvent(func() { instance.finishValidation(tasks) })
 		})
 	}
 }
 
 // runValidation sets the verdicts of tasks. It runs outside the event loop.
-func (session *session) runValidation(tasks []validationTask) {
+func (instance *instance) runValidation(tasks []validationTask) {
 	var claims []identity.Claim
 	var claimants []*validationTask
 	for index := range tasks {
 		if task := &tasks[index]; task.checksSignature {
 			claims = append(claims, identity.Claim{
-				Key:       session.committee.Keys[task.payload.Author],
+				Key:       instance.committee.Keys[task.payload.Author],
 				Digest:    task.entry.Digest,
 				Signature: task.payload.Signature,
 			})
@@ -160,54 +160,54 @@ func (session *session) runValidation(tasks []validationTask) {
 	}
 	for index := range tasks {
 		if task := &tasks[index]; task.verdict == nil && task.checksBody {
-			task.verdict = session.validateBody(task.payload)
+			task.verdict = instance.validateBody(task.payload)
 		}
 	}
 }
 
-func (session *session) validateBody(payload *protocol.Payload) error {
+func (instance *instance) validateBody(payload *protocol.Payload) error {
 	if payload.Kind == protocol.PayloadEquivocation {
-		if err := verifyAccusation(session.committee, payload); err != nil {
+		if err := verifyAccusation(instance.committee, payload); err != nil {
 			return err
 		}
 	}
-	return session.application.ValidatePayload(session.committee, payload)
+	return instance.application.ValidatePayload(instance.committee, payload)
 }
 
-func (session *session) finishValidation(tasks []validationTask) {
-	queue := &session.validation
+func (instance *instance) finishValidation(tasks []validationTask) {
+	queue := &instance.validation
 	queue.jobCount--
 	for _, task := range tasks {
 		entry := task.entry
 		switch entry.IsQueued = false; {
-		case !session.isHeld(entry):
+		case !instance.isHeld(entry):
 		case task.verdict == nil:
-			session.pool.AcceptEntry(entry, task.isSigned)
+			instance.pool.AcceptEntry(entry, task.isSigned)
 			queue.isLeaderCurrent = queue.isLeaderCurrent && task.isSigned
 		default:
-			session.rejectPayload(entry, task.verdict)
+			instance.rejectPayload(entry, task.verdict)
 		}
 	}
 }
 
 // rejectPayload drops an invalid copy of entry, and bans its sender if that proves it faulty. An honest validator
 // relays only valid bodies, but may relay a signature whose verification it has deferred.
-func (session *session) rejectPayload(entry *mempool.Entry, verdict error) {
+func (instance *instance) rejectPayload(entry *mempool.Entry, verdict error) {
 	sender := entry.GetSender()
 	payload := entry.Payload
 	isSignatureInvalid := errors.Is(verdict, errInvalidSignature)
-	if sender != mempool.NoSender && sender != session.self && (!isSignatureInvalid || sender == int(payload.Author)) {
-		session.ledger.peers.byKey[session.committee.Keys[sender]].bannedUntil = session.host.Now().Add(banDuration)
+	if sender != mempool.NoSender && sender != instance.self && (!isSignatureInvalid || sender == int(payload.Author)) {
+		instance.ledger.peers.byKey[instance.committee.Keys[sender]].bannedUntil = instance.host.Now().Add(banDuration)
 	}
-	if session.pool.RejectEntry(entry, isSignatureInvalid) {
-		session.validation.addEntry(entry)
+	if instance.pool.RejectEntry(entry, isSignatureInvalid) {
+		instance.validation.addEntry(entry)
 		return
 	}
 	// One warning a minute keeps a flood of forged payloads from filling the disk with log lines.
-	writeLog := session.logger.Debug
-	if now := session.host.Now(); now.Sub(session.validation.warnedAt) >= time.Minute {
-		session.validation.warnedAt = now
-		writeLog = session.logger.Warn
+	writeLog := instance.logger.Debug
+	if now := instance.host.Now(); now.Sub(instance.validation.warnedAt) >= time.Minute {
+		instance.validation.warnedAt = now
+		writeLog = instance.logger.Warn
 	}
 	writeLog("invalid payload",
 		"sender", sender, "author", payload.Author, "kind", payload.Kind, "error", verdict)

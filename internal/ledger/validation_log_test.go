@@ -18,7 +18,7 @@ func (stoppedClockHost) Now() time.Time { return time.Unix(1, 0) }
 
 func TestForgedPayloadsDoNotFillTheLog(t *testing.T) {
 	var output strings.Builder
-	flooded := &session{
+	flooded := &instance{
 		host: stoppedClockHost{}, pool: mempool.NewPool(4, 0, 0), logger: slog.New(slog.NewTextHandler(&output, nil)),
 	}
 	for index := range byte(100) {

@@ -18,7 +18,7 @@ func runRoundWithNorms(t *testing.T, cluster *nodetest.Cluster, expectedLimit fl
 		}
 	}
 	result := cluster.RunRound(cluster.Workstations...)
-	used := cluster.Workstations[0].Session.GetEncoding().NormLimit
+	used := cluster.Workstations[0].Participation.GetEncoding().NormLimit
 	if result.NormLimit.GetValue() != expectedLimit || used != expectedLimit {
 		t.Fatalf("round %d states the limit %s and used %g, expected %g",
 			result.Round, result.NormLimit, used, expectedLimit)

@@ -57,7 +57,7 @@ type State struct {
 	Result       *auditlog.RoundResult
 	ResultIndex  int64
 	OrderedBytes int64
-	Governance   *governance.Session
+	Governance   *governance.Executor
 	// Investigations holds those of earlier rounds.
 	Investigations *investigation.Session
 
@@ -118,7 +118,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		UnixMillis:       snapshot.UnixMillis,
 		CheckIns:         map[uint32]*protocol.CheckIn{},
 		RecoveryMessages: make([][]byte, len(members.Hospitals)),
-		Governance:       governance.NewSession(snapshot.Domain.Round, snapshot.Governance, members),
+		Governance:       governance.NewExecutor(snapshot.Domain.Round, snapshot.Governance, members),
 		creditIndexes:    map[uint32]int64{},
 		earlyBatches:     map[wire.Digest][]*Batch{},
 		verdicts:         map[wire.Digest]Verdict{},

@@ -266,7 +266,7 @@ func TestUnreadableRecordHasNoVerdict(t *testing.T) {
 	}
 }
 
-func TestDoctoredRecordFails(t *testing.T) {
+func TestFalsifiedRecordFails(t *testing.T) {
 	setOutcome := func(outcome string) func(*fixture) {
 		return func(run *fixture) {
 			run.alterHistory = func(history []object) []object { history[0]["outcome"] = outcome; return history }
@@ -362,7 +362,7 @@ func TestDoctoredRecordFails(t *testing.T) {
 	}
 }
 
-func TestDoctoredTimesFail(t *testing.T) {
+func TestFalsifiedTimesFail(t *testing.T) {
 	for promise, doctor := range map[string]func(*fixture){
 		promiseStall:  func(run *fixture) { run.addFault("partition", 0, 3, 4) },
 		promiseResume: func(run *fixture) { run.addFault("partition", 0, 3, 4); run.setCommits(0, 26) },

@@ -30,21 +30,23 @@ type Obligation struct {
 }
 
 // NewObligation returns the obligation for the update that Mask gets next. It fails when Mask would.
-func (session *Session) NewObligation() (*Obligation, error) {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	if _, err := session.getWeightLocked(); err != nil {
+func (participation *Participation) NewObligation() (*Obligation, error) {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	if _, err := participation.getWeightLocked(); err != nil {
 		return nil, err
 	}
-	opening := session.opening
+	opening := participation.opening
 	return &Obligation{
-		Masks:                mask.Context{Domain: opening.Domain, Roster: session.roster.digest, Model: opening.Model},
-		Workstation:          session.enrollment.ID,
-		Hospital:             session.enrollment.Hospital,
+		Masks: mask.Context{
+			Domain: opening.Domain, Roster: participation.roster.digest, Model: opening.Model,
+		},
+		Workstation:          participation.enrollment.ID,
+		Hospital:             participation.enrollment.Hospital,
 		ParameterCount:       opening.Manifest.CountParameters(),
-		Budget:               session.roster.budget,
+		Budget:               participation.roster.budget,
 		MinNeighborHospitals: opening.Settings.GetMinNeighborHospitals(len(opening.Hospitals)),
-		MaskKey:              session.secrets.MaskKey,
+		MaskKey:              participation.secrets.MaskKey,
 	}, nil
 }
 

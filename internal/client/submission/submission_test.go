@@ -26,9 +26,9 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-// participant is a session with its connection to the ledger.
+// participant is a participation with its connection to the ledger.
 type participant struct {
-	*Session
+	*Participation
 	t       testing.TB
 	gateway *ledgertest.Session
 }
@@ -38,7 +38,7 @@ func newParticipant(t testing.TB, ledger *ledgertest.Ledger, id int) *participan
 	trust := NewTrust(ledger.Genesis.GetCommittee(), ledger.Genesis.Membership.Hospitals)
 	member := &participant{t: t, gateway: ledger.OpenSession(key.GetPublicKey())}
 	response := member.call(protocol.Request{Operation: protocol.GetOpening}, nil)
-	member.Session = requireValue(NewSession(trust, key, requireValue(trust.VerifyOpening(response, 1)),
+	member.Participation = requireValue(NewParticipation(trust, key, requireValue(trust.VerifyOpening(response, 1)),
 		*response.Enrollment))
 	member.call(requireValue(member.MakeCheckIn(rand.Reader, 100)), nil)
 	return member
@@ -143,7 +143,7 @@ func TestCheckInIsRepeatable(t *testing.T) {
 	if _, err := member.MakeCheckIn(rand.Reader, 101); err == nil {
 		t.Error("a second sample count is accepted")
 	}
-	fresh := requireValue(NewSession(member.trust, member.key, member.opening, member.enrollment))
+	fresh := requireValue(NewParticipation(member.trust, member.key, member.opening, member.enrollment))
 	for _, sampleCount := range []uint32{0, ledgertest.MaxSampleCount + 1} {
 		if _, err := fresh.MakeCheckIn(rand.Reader, sampleCount); err == nil {
 			t.Errorf("sample count %d is accepted", sampleCount)
@@ -266,12 +266,12 @@ func BenchmarkMask(b *testing.B) {
 	terms, encoded := make([]prg.Term, 60), make([]int32, parameterCount)
 	b.Run("chunks", func(b *testing.B) {
 		for b.Loop() {
-			requireValue(newUpdate(member.Session, 1, encoded, terms).WriteTo(io.Discard))
+			requireValue(newUpdate(member.Participation, 1, encoded, terms).WriteTo(io.Discard))
 		}
 	})
 	b.Run("passes", func(b *testing.B) {
 		for b.Loop() {
-			update := newUpdate(member.Session, 1, encoded, terms)
+			update := newUpdate(member.Participation, 1, encoded, terms)
 			field.ReduceSigned(update.vector, encoded)
 			update.masks.AddTo(update.vector, 0)
 			requireValue(update.hasher.Write(field.AsBytes(update.vector)))

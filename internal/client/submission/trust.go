@@ -1,7 +1,7 @@
 // Package submission is the workstation's side of a round, without I/O or a clock.
 //
-// A Trust verifies what validators answer. A Session holds the secrets of one workstation in one round: it makes the
-// check-in, verifies the roster and masks one Update, which streams itself and countersigns batches.
+// A Trust verifies what validators answer. A Participation holds the secrets of one workstation in one round: it makes
+// the check-in, verifies the roster and masks one Update, which streams itself and countersigns batches.
 // All types are safe for concurrent use.
 package submission
 

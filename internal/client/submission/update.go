@@ -20,9 +20,9 @@ const chunkLength = 16 * prg.TileLength
 // Update is a masked update. It masks and hashes each chunk when that is first read, and keeps the result for
 // countersigning and for other gateways. No method exposes an element that is not yet masked.
 type Update struct {
-	session     *Session
-	sampleCount uint32
-	vector      []uint32
+	participation *Participation
+	sampleCount   uint32
+	vector        []uint32
 
 	mutex sync.Mutex
 	// The first maskedLength elements of vector are masked, hashed and immutable.
@@ -32,13 +32,13 @@ type Update struct {
 	digest       wire.Digest
 }
 
-func newUpdate(session *Session, sampleCount uint32, encoded []int32, terms []prg.Term) *Update {
+func newUpdate(participation *Participation, sampleCount uint32, encoded []int32, terms []prg.Term) *Update {
 	return &Update{
-		session:     session,
-		sampleCount: sampleCount,
-		vector:      field.AsVector[uint32](field.AsBytes(encoded)),
-		masks:       prg.NewMaskSet(terms),
-		hasher:      protocol.NewUpdateHasher(session.opening.Domain),
+		participation: participation,
+		sampleCount:   sampleCount,
+		vector:        field.AsVector[uint32](field.AsBytes(encoded)),
+		masks:         prg.NewMaskSet(terms),
+		hasher:        protocol.NewUpdateHasher(participation.opening.Domain),
 	}
 }
 
@@ -88,12 +88,12 @@ func (update *Update) GetDigest() wire.Digest {
 
 // Countersign returns the protocol.Countersign request for commitment, which must list this update.
 func (update *Update) Countersign(commitment *protocol.BatchCommitment) (protocol.Request, error) {
-	session := update.session
-	own := protocol.BatchMember{Workstation: session.enrollment.ID, UpdateDigest: update.GetDigest()}
-	if commitment.Hospital != session.hospital || !slices.Contains(commitment.Members, own) {
+	participation := update.participation
+	own := protocol.BatchMember{Workstation: participation.enrollment.ID, UpdateDigest: update.GetDigest()}
+	if commitment.Hospital != participation.hospital || !slices.Contains(commitment.Members, own) {
 		return protocol.Request{}, fmt.Errorf("the batch of hospital %d with %d members lacks workstation %d of "+
 			"hospital %d with update %s",
-			commitment.Hospital, len(commitment.Members), own.Workstation, session.hospital, own.UpdateDigest)
+			commitment.Hospital, len(commitment.Members), own.Workstation, participation.hospital, own.UpdateDigest)
 	}
 	for position := 1; position < len(commitment.Members); position++ {
 		if id := commitment.Members[position].Workstation; id <= commitment.Members[position-1].Workstation {
@@ -101,11 +101,11 @@ func (update *Update) Countersign(commitment *protocol.BatchCommitment) (protoco
 				position, id)
 		}
 	}
-	domain := session.opening.Domain
+	domain := participation.opening.Domain
 	challenge := commitment.ComputeChallenge(domain)
-	fingerprint := field.AsBytes(session.opening.GetLayout().FingerprintVector(challenge, update.vector))
+	fingerprint := field.AsBytes(participation.opening.GetLayout().FingerprintVector(challenge, update.vector))
 	binding := protocol.ComputeBatchBinding(domain, challenge, fingerprint)
-	signature := session.key.Sign(protocol.ComputeContributionDigest(domain, update.sampleCount,
+	signature := participation.key.Sign(protocol.ComputeContributionDigest(domain, update.sampleCount,
 		own.UpdateDigest, binding))
 	return protocol.Request{
 		Operation: protocol.Countersign, Round: domain.Round, Digest: &challenge,

@@ -78,27 +78,27 @@ func TestRewrittenLogHaltsTheValidator(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			cluster := newRewrittenCluster(t, test.laterRoundCount)
-			witness := cluster.Validators[3]
-			expected := readLog(witness)
+			observer := cluster.Validators[3]
+			expected := readLog(observer)
 			cluster.Intercept = func(envelope *nodetest.Envelope) {
 				envelope.IsDropped = test.isHistoryWithheld && envelope.Message.Kind == wire.KindHistory
 			}
-			witness.Start()
+			observer.Start()
 			cluster.RunFor(attackDuration)
-			requireHalted(t, witness, expected)
-			requireProvenConflict(t, cluster, witness.TrustStore.Conflict)
+			requireHalted(t, observer, expected)
+			requireProvenConflict(t, cluster, observer.TrustStore.Conflict)
 
 			cluster.Intercept = func(envelope *nodetest.Envelope) {
 				kind := envelope.Message.Kind
-				if envelope.From == witness.Index && kind != wire.KindHistory && kind != wire.KindHistoryRequest {
+				if envelope.From == observer.Index && kind != wire.KindHistory && kind != wire.KindHistoryRequest {
 					t.Fatalf("the halted validator sends a message of kind %d, expected only histories", kind)
 				}
 			}
 			cluster.RunFor(attackDuration)
-			witness.Start()
+			observer.Start()
 			cluster.RunFor(attackDuration)
-			requireHalted(t, witness, expected)
-			refusal := witness.Call(witness.Key, protocol.Request{Operation: protocol.GetOpening}).Refusal
+			requireHalted(t, observer, expected)
+			refusal := observer.Call(observer.Key, protocol.Request{Operation: protocol.GetOpening}).Refusal
 			if refusal == nil || refusal.Code != protocol.RefusalUnavailable {
 				t.Fatalf("refusal is %v, expected code %q", refusal, protocol.RefusalUnavailable)
 			}
@@ -112,15 +112,15 @@ func TestRewrittenLogHaltsTheValidator(t *testing.T) {
 func TestContradictingBlockHaltsTheValidatorBeforeAnyCheckpoint(t *testing.T) {
 	t.Parallel()
 	cluster := newRewrittenCluster(t, 3)
-	witness := cluster.Validators[3]
-	expected := readLog(witness)
+	observer := cluster.Validators[3]
+	expected := readLog(observer)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		envelope.IsDropped = envelope.Message.Kind == wire.KindHistory || envelope.Message.Kind == wire.KindSnapshot
 	}
-	witness.Start()
+	observer.Start()
 	cluster.RunFor(attackDuration)
-	requireHalted(t, witness, expected)
+	requireHalted(t, observer, expected)
 	cluster.Intercept = nil
 	cluster.RunFor(attackDuration)
-	requireProvenConflict(t, cluster, witness.TrustStore.Conflict)
+	requireProvenConflict(t, cluster, observer.TrustStore.Conflict)
 }

@@ -68,10 +68,10 @@ func (cluster *fixture) runSkippedRound() {
 	source := cluster.Workstations[7]
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations[:7]...)
-	_, _, err := source.Session.VerifyRoster(source.FetchRoster(source.Home))
+	_, _, err := source.Participation.VerifyRoster(source.FetchRoster(source.Home))
 	cluster.RequireNoError(err)
 	values := make([]int32, nodetest.ParameterCount)
-	source.Update, err = source.Session.Mask(values, nil)
+	source.Update, err = source.Participation.Mask(values, nil)
 	cluster.RequireNoError(err)
 	values[0] = field.Modulus / 2 // An update is masked when it is first read.
 	cluster.Upload(cluster.Workstations...)

@@ -21,10 +21,10 @@ var bugs = []bug{{
 	original: "return header.View == header.ParentView+1", replacement: "return true",
 	detectors: []string{"ledger/safety.TestCommitNeedsConsecutiveViews"},
 }, {
-	name: "receipt before the final block is synced", file: "ledger/session.go",
-	original: "session.sendMessages(output.Messages)",
-	replacement: "session.sendMessages(output.Messages); if count := storedCount; count > 0 { storedCount = 0; " +
-		"session.executeStoredBlocks(count) }",
+	name: "receipt before the final block is synced", file: "ledger/instance.go",
+	original: "instance.sendMessages(output.Messages)",
+	replacement: "instance.sendMessages(output.Messages); if count := storedCount; count > 0 { storedCount = 0; " +
+		"instance.executeStoredBlocks(count) }",
 	detectors: []string{"testing/simulation.TestRoundsWithoutFaultsCreditEveryWorkstation"},
 }, {
 	name:     "receipt before a checkpoint covers it",
@@ -70,9 +70,10 @@ var bugs = []bug{{
 	original: `"share-encryption", workstation, commitments`, replacement: `"share-encryption", commitments`,
 	detectors: []string{"testing/privacy.TestCopiedCiphertexts"},
 }, {
-	name:        "secrets mask a second update",
-	file:        "client/submission/session.go",
-	original:    "*session.secrets = escrow.Secrets{}\n\tsession.secrets, session.roster.members = nil, nil",
+	name: "secrets mask a second update",
+	file: "client/submission/participation.go",
+	original: "*participation.secrets = escrow.Secrets{}\n\tparticipation.secrets, participation.roster.members = " +
+		"nil, nil",
 	replacement: "",
 	detectors:   []string{"testing/privacy.TestSecondUpdateUnderTheSameMasks"},
 }, {

@@ -18,7 +18,7 @@ func init() {
 		original: "case quota != 0 &&", replacement: "case false &&",
 		detectors: []string{"governance.TestHospitalCannotRaiseItsSamplesAlone"},
 	}, bug{
-		name: "approval of any content", file: "governance/session.go",
+		name: "approval of any content", file: "governance/executor.go",
 		original: "actual != digest", replacement: "false",
 		detectors: []string{"governance.TestApprovalIsBoundToTheProposal"},
 	}, bug{

@@ -19,7 +19,7 @@ var stallBugs = []bug{{
 	detectors: []string{"node/deadline.TestRepeatedInvalidPayloadsDoNotBlockANotice"},
 }, {
 	name: "repeated payload renews the wait", file: "ledger/ledger.go",
-	original: " || !ledger.session.isHeld(entry)", replacement: "",
+	original: " || !ledger.instance.isHeld(entry)", replacement: "",
 	detectors: []string{"node/deadline.TestRepeatedInvalidPayloadsDoNotBlockANotice"},
 }, {
 	name: "forged copy hides a payload", file: "ledger/gossip.go",

@@ -22,11 +22,11 @@ type Workstation struct {
 	// NormLevel is sent with each upload, to any gateway.
 	NormLevel model.NormLevel
 
-	Trust      *submission.Trust
-	Opening    *submission.Opening
-	Enrollment protocol.Enrollment
-	Session    *submission.Session
-	CheckIn    protocol.Request
+	Trust         *submission.Trust
+	Opening       *submission.Opening
+	Enrollment    protocol.Enrollment
+	Participation *submission.Participation
+	CheckIn       protocol.Request
 	// Plaintext is the update before masking.
 	Plaintext []int32
 	Update    *submission.Update
@@ -60,10 +60,11 @@ func (workstation *Workstation) Prepare(validator *Validator) {
 		owing.AnswerUntilReleased()
 	}
 	workstation.Enrollment, workstation.Update = *response.Enrollment, nil
-	workstation.Session, err = submission.NewSession(workstation.Trust, workstation.Key, workstation.Opening,
+	workstation.Participation, err = submission.NewParticipation(workstation.Trust, workstation.Key,
+		workstation.Opening,
 		workstation.Enrollment)
 	cluster.RequireNoError(err)
-	workstation.CheckIn, err = workstation.Session.MakeCheckIn(workstation.NewSecretSource(), SampleCount)
+	workstation.CheckIn, err = workstation.Participation.MakeCheckIn(workstation.NewSecretSource(), SampleCount)
 	cluster.RequireNoError(err)
 }
 
@@ -93,20 +94,21 @@ func (workstation *Workstation) FetchRoster(validator *Validator) *protocol.Resp
 
 // Mask verifies the roster in response and masks a random update.
 func (workstation *Workstation) Mask(response *protocol.Response) error {
-	_, _, err := workstation.Session.VerifyRoster(response)
+	_, _, err := workstation.Participation.VerifyRoster(response)
 	if err != nil {
 		return err
 	}
 	random := rand.New(rand.NewChaCha8(deriveSeed("update", workstation.ID, workstation.cluster.now)))
-	plaintext, limit := make([]int32, workstation.cluster.parameterCount), workstation.Session.GetCoordinateLimit()
+	plaintext := make([]int32, workstation.cluster.parameterCount)
+	limit := workstation.Participation.GetCoordinateLimit()
 	for index := range plaintext {
 		plaintext[index] = random.Int32N(2*limit+1) - limit
 	}
-	obligation, err := workstation.Session.NewObligation()
+	obligation, err := workstation.Participation.NewObligation()
 	if err != nil {
 		return err
 	}
-	update, err := workstation.Session.Mask(slices.Clone(plaintext), nil)
+	update, err := workstation.Participation.Mask(slices.Clone(plaintext), nil)
 	if err == nil {
 		workstation.Plaintext, workstation.Update = plaintext, update
 		workstation.Respondent = &Respondent{

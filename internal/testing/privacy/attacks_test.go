@@ -252,9 +252,10 @@ func TestSecondUpdateUnderTheSameMasks(t *testing.T) {
 		attacker.RunFor(time.Second)
 		err := victim.Mask(response)
 		if errors.Is(err, submission.ErrAlreadyMasked) {
-			victim.Session, err = submission.NewSession(victim.Trust, victim.Key, victim.Opening, victim.Enrollment)
+			victim.Participation, err = submission.NewParticipation(victim.Trust, victim.Key, victim.Opening,
+				victim.Enrollment)
 			attacker.RequireNoError(err)
-			_, err = victim.Session.MakeCheckIn(selectValue[io.Reader](isControl, victim.NewSecretSource(),
+			_, err = victim.Participation.MakeCheckIn(selectValue[io.Reader](isControl, victim.NewSecretSource(),
 				rand.NewChaCha8([32]byte{})), nodetest.SampleCount)
 			attacker.RequireNoError(err)
 			err = victim.Mask(response)

@@ -97,7 +97,7 @@ func (coalition *coalition) collect() {
 		}
 	}
 	for _, workstation := range coalition.Workstations {
-		if workstation.Session == nil {
+		if workstation.Participation == nil {
 			continue
 		}
 		if workstation.Home.Index < coalition.size {

@@ -78,7 +78,7 @@ func (consortium *regression) fetchArtifact(digest wire.Digest) []byte {
 
 // maskTrainedStep encodes and masks as package workstation does.
 func (consortium *regression) maskTrainedStep(workstation *nodetest.Workstation) (step []float64) {
-	_, weight, err := workstation.Session.VerifyRoster(workstation.FetchRoster(workstation.Home))
+	_, weight, err := workstation.Participation.VerifyRoster(workstation.FetchRoster(workstation.Home))
 	consortium.RequireNoError(err)
 	global := consortium.fetchArtifact(workstation.Opening.Model)
 	trained, step := trainRegression(global, workstation.ID)
@@ -86,10 +86,10 @@ func (consortium *regression) maskTrainedStep(workstation *nodetest.Workstation)
 	getCoefficients(trained)[0] ^= uint32(workstation.GetRound() % 2)
 	workstation.Plaintext = make([]int32, featureCount)
 	clipping, err := workstation.Opening.Manifest.EncodeUpdate(
-		workstation.Plaintext, global, trained, workstation.Session.GetEncoding(), weight, consortium.noiseSource)
+		workstation.Plaintext, global, trained, workstation.Participation.GetEncoding(), weight, consortium.noiseSource)
 	consortium.RequireNoError(err)
 	workstation.NormLevel = model.ComputeNormLevel(clipping.Norm)
-	workstation.Update, err = workstation.Session.Mask(slices.Clone(workstation.Plaintext), nil)
+	workstation.Update, err = workstation.Participation.Mask(slices.Clone(workstation.Plaintext), nil)
 	consortium.RequireNoError(err)
 	return step
 }
@@ -99,11 +99,11 @@ func (consortium *regression) observeRound(faultyUpdate []int32, isVictimAbsent 
 	credited := consortium.Workstations
 	consortium.CheckIn(credited...)
 	faulty := credited[0]
-	_, _, err := faulty.Session.VerifyRoster(faulty.FetchRoster(faulty.Home))
+	_, _, err := faulty.Participation.VerifyRoster(faulty.FetchRoster(faulty.Home))
 	consortium.RequireNoError(err)
 	// The session checks the norm at once but masks lazily, so the buffer is filled in between.
 	buffer := make([]int32, featureCount)
-	faulty.Update, err = faulty.Session.Mask(buffer, nil)
+	faulty.Update, err = faulty.Participation.Mask(buffer, nil)
 	consortium.RequireNoError(err)
 	copy(buffer, faultyUpdate)
 	faulty.Plaintext = slices.Clone(buffer)

@@ -43,7 +43,7 @@ type participation struct {
 	round            uint64
 	domain           wire.Domain
 	fault            workstationFault
-	session          *submission.Session
+	participation    *submission.Participation
 	checkIn          protocol.Request
 	update           *submission.Update
 	plaintext        []int32
@@ -109,7 +109,7 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 	if current.fault == workstationAbsent {
 		return
 	}
-	current.session, current.checkIn = current.makeCheckIn(opening, enrollment)
+	current.participation, current.checkIn = current.makeCheckIn(opening, enrollment)
 	current.misbehaveAtCheckIn(actor, opening, enrollment)
 	response := current.requestWithFailover(actor, current.checkIn)
 	if current.fault == workstationDropsAfterCheckIn {
@@ -138,29 +138,29 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 
 func (workstation *workstation) makeCheckIn(
 	opening *submission.Opening, enrollment *protocol.Enrollment,
-) (*submission.Session, protocol.Request) {
-	session, err := submission.NewSession(workstation.trust, workstation.key, opening, *enrollment)
+) (*submission.Participation, protocol.Request) {
+	participation, err := submission.NewParticipation(workstation.trust, workstation.key, opening, *enrollment)
 	requireNoError(err, "open a session")
-	request, err := session.MakeCheckIn(randomReader{workstation.secretRandom}, workstation.sampleCount)
+	request, err := participation.MakeCheckIn(randomReader{workstation.secretRandom}, workstation.sampleCount)
 	requireNoError(err, "make a check-in")
-	return session, request
+	return participation, request
 }
 
 // maskUpdate verifies the roster in response and masks a random update. It reports whether the check-in is listed.
 func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
-	_, _, err := current.session.VerifyRoster(response)
+	_, _, err := current.participation.VerifyRoster(response)
 	if errors.Is(err, submission.ErrNotOnRoster) && current.fault == workstationChecksInTwice {
 		return false
 	}
 	requireNoError(err, "verify a roster")
-	values, limit := make([]int32, actor.schedule.ParameterCount), current.session.GetCoordinateLimit()
+	values, limit := make([]int32, actor.schedule.ParameterCount), current.participation.GetCoordinateLimit()
 	for index := range values {
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
 	}
 	current.plaintext = values
-	current.obligation, err = current.session.NewObligation()
+	current.obligation, err = current.participation.NewObligation()
 	requireNoError(err, "keep an obligation")
-	current.update, err = current.session.Mask(slices.Clone(values), nil)
+	current.update, err = current.participation.Mask(slices.Clone(values), nil)
 	requireNoError(err, "mask an update")
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{
 		current.workstation, current.round, values, current.update.GetVector(),

@@ -68,7 +68,7 @@ func (current *participation) misbehaveAtCheckIn(
 		return
 	case current.fault == workstationChecksInTwice:
 		_, other = current.makeCheckIn(opening, enrollment)
-	case current.fault == workstationReplays && current.previous != nil && current.previous.session != nil:
+	case current.fault == workstationReplays && current.previous != nil && current.previous.participation != nil:
 		other = current.previous.checkIn
 		other.Round = current.round
 	case current.fault != workstationSubmitsTwice:

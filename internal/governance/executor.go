@@ -11,8 +11,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// Session executes the actions of one round. A hospital is named by its index in that round.
-type Session struct {
+// Executor executes the actions of one round. A hospital is named by its index in that round.
+type Executor struct {
 	round uint64
 	// next is current with the hospitals' own changes so far. Each change replaces it.
 	current, next *membership.Membership
@@ -30,93 +30,93 @@ type outcomeKey struct {
 	nonce    wire.Digest
 }
 
-// NewSession starts round from state and members, and modifies neither.
-func NewSession(round uint64, state State, members *membership.Membership) *Session {
+// NewExecutor starts round from state and members, and modifies neither.
+func NewExecutor(round uint64, state State, members *membership.Membership) *Executor {
 	state.Open = slices.Clone(state.Open)
-	return &Session{
+	return &Executor{
 		round: round, current: members, next: members, state: state,
 		actionCounts: make([]int, len(members.Hospitals)), outcomes: map[outcomeKey]Outcome{},
 	}
 }
 
 // GetActionCount returns the Submission.Index that the round expects next from hospital.
-func (session *Session) GetActionCount(hospital identity.HospitalIndex) int {
-	return session.actionCounts[hospital]
+func (executor *Executor) GetActionCount(hospital identity.HospitalIndex) int {
+	return executor.actionCounts[hospital]
 }
 
 // FindOutcome returns the outcome of the submission of hospital with nonce, if this round has executed it.
-func (session *Session) FindOutcome(
+func (executor *Executor) FindOutcome(
 	hospital identity.HospitalIndex, nonce wire.Digest,
 ) (outcome Outcome, isFound bool) {
-	outcome, isFound = session.outcomes[outcomeKey{hospital, nonce}]
+	outcome, isFound = executor.outcomes[outcomeKey{hospital, nonce}]
 	return outcome, isFound
 }
 
 // GetNextMembership returns the membership with the hospitals' own changes so far. The caller must not modify it.
-func (session *Session) GetNextMembership() *membership.Membership { return session.next }
+func (executor *Executor) GetNextMembership() *membership.Membership { return executor.next }
 
 // ListOpenProposals returns the open proposals. The result is valid until the next Execute.
-func (session *Session) ListOpenProposals() []Proposal { return session.state.Open }
+func (executor *Executor) ListOpenProposals() []Proposal { return executor.state.Open }
 
-func (session *Session) isApproved(proposal Proposal) bool {
-	return len(proposal.Approvers) >= identity.GetQuorum(len(session.current.Hospitals))
+func (executor *Executor) isApproved(proposal Proposal) bool {
+	return len(proposal.Approvers) >= identity.GetQuorum(len(executor.current.Hospitals))
 }
 
 // Execute applies submission, whose action has passed Validate, and returns the entries to append to the log.
-func (session *Session) Execute(hospital identity.HospitalIndex, submission *Submission) (entries []any) {
-	if count := session.actionCounts[hospital]; submission.Index != count || count == MaxActionsPerRound {
+func (executor *Executor) Execute(hospital identity.HospitalIndex, submission *Submission) (entries []any) {
+	if count := executor.actionCounts[hospital]; submission.Index != count || count == MaxActionsPerRound {
 		return nil
 	}
-	session.actionCounts[hospital]++
-	outcome := Outcome{Round: session.round}
-	if proposalID, entry, err := session.executeAction(hospital, &submission.Action); err != nil {
+	executor.actionCounts[hospital]++
+	outcome := Outcome{Round: executor.round}
+	if proposalID, entry, err := executor.executeAction(hospital, &submission.Action); err != nil {
 		outcome.Refusal = truncateReason(err)
 	} else if outcome.Proposal = proposalID; entry != nil {
 		entries = append(entries, entry)
 	}
-	outcome.IsChangeWaiting = session.IsChangeWaiting()
-	session.outcomes[outcomeKey{hospital, submission.Nonce}] = outcome
+	outcome.IsChangeWaiting = executor.IsChangeWaiting()
+	executor.outcomes[outcomeKey{hospital, submission.Nonce}] = outcome
 	return entries
 }
 
 // Check returns the reason why the round would refuse action now, or nil.
-func (session *Session) Check(hospital identity.HospitalIndex, action *Action) error {
+func (executor *Executor) Check(hospital identity.HospitalIndex, action *Action) error {
 	if err := action.Validate(); err != nil {
 		return err
 	}
-	trial := *session
-	trial.state.Open = slices.Clone(session.state.Open)
+	trial := *executor
+	trial.state.Open = slices.Clone(executor.state.Open)
 	_, _, err := trial.executeAction(hospital, action)
 	return err
 }
 
 // executeAction changes nothing if it fails. Repeating an action that succeeded changes nothing either.
-func (session *Session) executeAction(
+func (executor *Executor) executeAction(
 	hospital identity.HospitalIndex, action *Action,
 ) (proposalID uint64, entry any, err error) {
-	name := session.current.Hospitals[hospital].Name
+	name := executor.current.Hospitals[hospital].Name
 	switch {
 	case action.Propose != nil:
-		return session.openProposal(name, action.Propose)
+		return executor.openProposal(name, action.Propose)
 	case action.Approve != 0:
-		entry, err = session.approveProposal(name, action.Approve, action.ProposalDigest)
+		entry, err = executor.approveProposal(name, action.Approve, action.ProposalDigest)
 		return action.Approve, entry, err
 	case action.Withdraw != 0:
-		return action.Withdraw, nil, session.withdrawProposal(name, action.Withdraw)
+		return action.Withdraw, nil, executor.withdrawProposal(name, action.Withdraw)
 	}
-	next, err := editMembership(session.next, func(members *membership.Membership) error {
+	next, err := editMembership(executor.next, func(members *membership.Membership) error {
 		return action.applyOwnAction(members, name)
 	})
-	if err == nil && (!slices.Equal(next.Workstations, session.next.Workstations) ||
-		!slices.Equal(next.Hospitals, session.next.ResolveSampleQuotas())) {
-		session.next = next
+	if err == nil && (!slices.Equal(next.Workstations, executor.next.Workstations) ||
+		!slices.Equal(next.Hospitals, executor.next.ResolveSampleQuotas())) {
+		executor.next = next
 	}
 	return 0, nil, err
 }
 
-func (session *Session) openProposal(proposer string, motion *Motion) (id uint64, entry any, err error) {
+func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint64, entry any, err error) {
 	openCount, encoding := 0, wire.Encode(motion)
-	for _, other := range session.state.Open {
+	for _, other := range executor.state.Open {
 		if other.Proposer != proposer {
 			continue
 		}
@@ -132,28 +132,28 @@ func (session *Session) openProposal(proposer string, motion *Motion) (id uint64
 	if openCount >= MaxOpenProposals {
 		return 0, nil, fmt.Errorf("hospital %q has %d open proposals, the most that it may have", proposer, openCount)
 	}
-	if _, err := editMembership(session.next, motion.Change.applyTo); err != nil {
+	if _, err := editMembership(executor.next, motion.Change.applyTo); err != nil {
 		return 0, nil, err
 	}
-	if err := session.checkPinProposal(proposer, &motion.Change); err != nil {
+	if err := executor.checkPinProposal(proposer, &motion.Change); err != nil {
 		return 0, nil, err
 	}
-	if err := session.checkCancellation(&motion.Change); err != nil {
+	if err := executor.checkCancellation(&motion.Change); err != nil {
 		return 0, nil, err
 	}
-	session.state.ProposalCount++
-	id = session.state.ProposalCount
-	session.state.Open = append(session.state.Open, Proposal{
+	executor.state.ProposalCount++
+	id = executor.state.ProposalCount
+	executor.state.Open = append(executor.state.Open, Proposal{
 		ID: id, Proposer: proposer, Motion: *motion, Approvers: []string{proposer},
 	})
 	return id, auditlog.Proposal{
-		Header: session.newHeader(auditlog.TypeProposal), Proposal: id, Hospital: proposer,
+		Header: executor.newHeader(auditlog.TypeProposal), Proposal: id, Hospital: proposer,
 		Change: auditlog.FormatEntry(motion.Change), Expires: motion.GetExpiry(),
 	}, nil
 }
 
-func (session *Session) approveProposal(approver string, id uint64, digest wire.Digest) (entry any, err error) {
-	proposal, err := session.findOpenProposal(id)
+func (executor *Executor) approveProposal(approver string, id uint64, digest wire.Digest) (entry any, err error) {
+	proposal, err := executor.findOpenProposal(id)
 	if err != nil {
 		return nil, err
 	}
@@ -164,31 +164,31 @@ func (session *Session) approveProposal(approver string, id uint64, digest wire.
 		return nil, nil
 	}
 	proposal.Approvers = append(slices.Clip(proposal.Approvers), approver)
-	return auditlog.Approval{Header: session.newHeader(auditlog.TypeApproval), Proposal: id, Hospital: approver}, nil
+	return auditlog.Approval{Header: executor.newHeader(auditlog.TypeApproval), Proposal: id, Hospital: approver}, nil
 }
 
-func (session *Session) withdrawProposal(hospital string, id uint64) error {
-	proposal, err := session.findOpenProposal(id)
+func (executor *Executor) withdrawProposal(hospital string, id uint64) error {
+	proposal, err := executor.findOpenProposal(id)
 	switch {
 	case err != nil:
 		return err
 	case proposal.Proposer != hospital:
 		return fmt.Errorf("proposal %d is by hospital %q, and only that hospital can withdraw it",
 			id, proposal.Proposer)
-	case session.isApproved(*proposal):
+	case executor.isApproved(*proposal):
 		return fmt.Errorf("proposal %d already has a quorum of %d approvals", id, len(proposal.Approvers))
 	}
 	proposal.Outcome = auditlog.OutcomeWithdrawn
 	return nil
 }
 
-func (session *Session) findOpenProposal(id uint64) (*Proposal, error) {
-	proposal := FindProposal(session.state.Open, id)
+func (executor *Executor) findOpenProposal(id uint64) (*Proposal, error) {
+	proposal := FindProposal(executor.state.Open, id)
 	if proposal == nil {
-		proposal = FindProposal(session.state.Closed, id)
+		proposal = FindProposal(executor.state.Closed, id)
 	}
 	if proposal == nil {
-		return nil, fmt.Errorf("proposal %d is not open; the latest proposal is %d", id, session.state.ProposalCount)
+		return nil, fmt.Errorf("proposal %d is not open; the latest proposal is %d", id, executor.state.ProposalCount)
 	}
 	if proposal.Outcome != "" {
 		return nil, fmt.Errorf("proposal %d is already %s", id, proposal.Outcome)
@@ -196,34 +196,34 @@ func (session *Session) findOpenProposal(id uint64) (*Proposal, error) {
 	return proposal, nil
 }
 
-func (session *Session) newHeader(entryType string) auditlog.Header {
-	return auditlog.Header{Type: entryType, Round: session.round}
+func (executor *Executor) newHeader(entryType string) auditlog.Header {
+	return auditlog.Header{Type: entryType, Round: executor.round}
 }
 
 // GetOverview returns the overview for hospital, without Epoch and Model, and with the manifest of proposalID only.
-// It shares nothing mutable with session.
-func (session *Session) GetOverview(hospital string, proposalID uint64) *Overview {
-	members := session.current
+// It shares nothing mutable with executor.
+func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overview {
+	members := executor.current
 	overview := &Overview{
-		Round:           session.round,
+		Round:           executor.round,
 		Quorum:          identity.GetQuorum(len(members.Hospitals)),
 		IsPaused:        members.IsPaused,
 		Settings:        members.Settings,
 		Hospitals:       members.ResolveSampleQuotas(),
 		EnrolledSamples: members.SumEnrolledSamples(),
 		Auditors:        members.Auditors,
-		Proposals:       slices.Concat(session.state.Closed, session.state.Open),
+		Proposals:       slices.Concat(executor.state.Closed, executor.state.Open),
 	}
 	for index := range overview.Proposals {
 		if proposal := &overview.Proposals[index]; proposal.ID != proposalID {
 			proposal.Change.Manifest = nil
 		}
 	}
-	selected := FindProposal(session.state.Open, proposalID)
+	selected := FindProposal(executor.state.Open, proposalID)
 	if proposalID == 0 || selected != nil && selected.Change.Kind == SetModel {
 		overview.Manifest = &members.Manifest
 	}
-	for _, workstation := range session.next.Workstations {
+	for _, workstation := range executor.next.Workstations {
 		if workstation.Hospital == hospital {
 			overview.Workstations = append(overview.Workstations, workstation)
 		}

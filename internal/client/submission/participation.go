@@ -18,9 +18,10 @@ import (
 )
 
 var (
-	// ErrNotOnRoster reports a certified roster that lacks the session's check-in.
+	// ErrNotOnRoster reports a certified roster that lacks the participation's check-in.
 	ErrNotOnRoster = errors.New("the roster was sealed without this check-in")
-	// ErrAlreadyMasked reports a second update in one session. Two updates under one mask reveal their difference.
+	// ErrAlreadyMasked reports a second update in one participation. Two updates under one mask reveal their
+	// difference.
 	ErrAlreadyMasked = errors.New("the secrets of this round have already masked an update")
 	// ErrNoCheckIn reports a call that must follow MakeCheckIn.
 	ErrNoCheckIn = errors.New("the workstation has not checked in for this round")
@@ -28,8 +29,8 @@ var (
 	ErrNoRoster = errors.New("the workstation has not received the roster of this round")
 )
 
-// Session is one workstation's participation in one round.
-type Session struct {
+// Participation is one workstation's participation in one round.
+type Participation struct {
 	trust      *Trust
 	key        *identity.PrivateKey
 	opening    *Opening
@@ -52,100 +53,100 @@ type verifiedRoster struct {
 	budget   uint64
 }
 
-// NewSession returns the session of the workstation with key in the round of opening. enrollment is a validator's
-// unverified statement; a false one keeps the workstation off the roster and exposes nothing.
-func NewSession(
+// NewParticipation returns the participation of the workstation with key in the round of opening. enrollment is a
+// validator's unverified statement; a false one keeps the workstation off the roster and exposes nothing.
+func NewParticipation(
 	trust *Trust, key *identity.PrivateKey, opening *Opening, enrollment protocol.Enrollment,
-) (*Session, error) {
+) (*Participation, error) {
 	hospital := membership.FindHospital(opening.Hospitals, enrollment.Hospital)
 	if hospital < 0 {
 		return nil, fmt.Errorf("the enrollment names hospital %q, which is not a member in round %d",
 			enrollment.Hospital, opening.Domain.Round)
 	}
-	return &Session{
+	return &Participation{
 		trust: trust, key: key, opening: opening, enrollment: enrollment, hospital: identity.HospitalIndex(hospital),
 	}, nil
 }
 
 // MakeCheckIn returns the protocol.SubmitCheckIn request. The first call draws the round's secrets from random;
 // later calls return the same check-in, so that a retry is never a conflict.
-func (session *Session) MakeCheckIn(random io.Reader, sampleCount uint32) (protocol.Request, error) {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	domain := session.opening.Domain
-	if session.checkIn != nil {
-		if previous := session.checkIn.CheckIn.SampleCount; previous != sampleCount {
+func (participation *Participation) MakeCheckIn(random io.Reader, sampleCount uint32) (protocol.Request, error) {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	domain := participation.opening.Domain
+	if participation.checkIn != nil {
+		if previous := participation.checkIn.CheckIn.SampleCount; previous != sampleCount {
 			return protocol.Request{}, fmt.Errorf("sample count is %d, but the check-in for round %d was made with %d",
 				sampleCount, domain.Round, previous)
 		}
-		return *session.checkIn, nil
+		return *participation.checkIn, nil
 	}
-	if sampleCount < 1 || sampleCount > session.enrollment.MaxSampleCount {
+	if sampleCount < 1 || sampleCount > participation.enrollment.MaxSampleCount {
 		return protocol.Request{}, fmt.Errorf("sample count is %d, expected 1 to the enrolled max_sample_count of %d",
-			sampleCount, session.enrollment.MaxSampleCount)
+			sampleCount, participation.enrollment.MaxSampleCount)
 	}
-	recipients := make([]escrow.PublicShareKey, len(session.opening.Hospitals))
-	for index, hospital := range session.opening.Hospitals {
+	recipients := make([]escrow.PublicShareKey, len(participation.opening.Hospitals))
+	for index, hospital := range participation.opening.Hospitals {
 		recipients[index] = hospital.ShareKey
 	}
-	deal, err := escrow.NewDeal(random, domain, session.enrollment.ID,
+	deal, err := escrow.NewDeal(random, domain, participation.enrollment.ID,
 		identity.GetThreshold(len(recipients)), recipients)
 	if err != nil {
 		return protocol.Request{}, fmt.Errorf("share the secrets of round %d: %w", domain.Round, err)
 	}
 	checkIn := &protocol.CheckIn{
-		Workstation:    session.enrollment.ID,
+		Workstation:    participation.enrollment.ID,
 		SampleCount:    sampleCount,
 		Commitments:    deal.Commitments,
 		CiphertextRoot: protocol.BuildCiphertextTree(deal.Ciphertexts).GetRoot(),
 	}
-	checkIn.Signature = session.key.Sign(checkIn.ComputeDigest(domain))
-	session.secrets = &deal.Secrets
-	session.checkIn = &protocol.Request{
+	checkIn.Signature = participation.key.Sign(checkIn.ComputeDigest(domain))
+	participation.secrets = &deal.Secrets
+	participation.checkIn = &protocol.Request{
 		Operation: protocol.SubmitCheckIn, Round: domain.Round, CheckIn: checkIn, Ciphertexts: deal.Ciphertexts,
 	}
-	return *session.checkIn, nil
+	return *participation.checkIn, nil
 }
 
 // VerifyRoster verifies the answer to protocol.GetRoster and keeps the roster for Mask. It returns the entry and
 // the workstation's weight. ErrNotOnRoster is certified by a quorum; any other error but ErrNoCheckIn is the
 // fault of the validator that answered.
-func (session *Session) VerifyRoster(response *protocol.Response) (*auditlog.Roster, model.Weight, error) {
-	entry, err := verifyEntry[auditlog.Roster](session.trust, response, auditlog.TypeRoster)
+func (participation *Participation) VerifyRoster(response *protocol.Response) (*auditlog.Roster, model.Weight, error) {
+	entry, err := verifyEntry[auditlog.Roster](participation.trust, response, auditlog.TypeRoster)
 	if err != nil {
 		return nil, model.Weight{}, err
 	}
-	domain := session.opening.Domain
-	if entry.Round != domain.Round || entry.OpeningDigest != session.opening.Digest {
+	domain := participation.opening.Domain
+	if entry.Round != domain.Round || entry.OpeningDigest != participation.opening.Digest {
 		return nil, model.Weight{}, fmt.Errorf("the roster is of round %d with opening %s, expected round %d with "+
 			"opening %s",
-			entry.Round, entry.OpeningDigest, domain.Round, session.opening.Digest)
+			entry.Round, entry.OpeningDigest, domain.Round, participation.opening.Digest)
 	}
 	roster, err := decodeCertified[protocol.Roster]("roster", response.Roster, entry.RosterDigest)
 	if err != nil {
 		return nil, model.Weight{}, err
 	}
-	if err := validateRoster(roster, session.opening); err != nil {
+	if err := validateRoster(roster, participation.opening); err != nil {
 		return nil, model.Weight{}, err
 	}
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	if session.checkIn == nil {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	if participation.checkIn == nil {
 		return nil, model.Weight{}, ErrNoCheckIn
 	}
 	position := slices.Index(roster.Members, mask.Member{
-		Workstation:   session.enrollment.ID,
-		Hospital:      session.hospital,
-		MaskPublicKey: session.checkIn.CheckIn.Commitments.GetMaskPublicKey(),
+		Workstation:   participation.enrollment.ID,
+		Hospital:      participation.hospital,
+		MaskPublicKey: participation.checkIn.CheckIn.Commitments.GetMaskPublicKey(),
 	})
 	if position < 0 {
 		return nil, model.Weight{}, ErrNotOnRoster
 	}
-	weight := roster.GetWeight(session.checkIn.CheckIn.SampleCount)
-	session.roster = &verifiedRoster{
+	weight := roster.GetWeight(participation.checkIn.CheckIn.SampleCount)
+	participation.roster = &verifiedRoster{
 		digest: entry.RosterDigest, members: roster.Members, position: position, weight: weight,
-		encoding: session.opening.Settings.GetEncoding(session.opening.NormLevel, len(roster.Members)),
-		budget:   model.ComputeBudget(weight, len(roster.Members), session.opening.Manifest.CountParameters()),
+		encoding: participation.opening.Settings.GetEncoding(participation.opening.NormLevel, len(roster.Members)),
+		budget:   model.ComputeBudget(weight, len(roster.Members), participation.opening.Manifest.CountParameters()),
 	}
 	return entry, weight, nil
 }
@@ -168,66 +169,67 @@ func validateRoster(roster *protocol.Roster, opening *Opening) error {
 }
 
 // HasCheckIn reports whether MakeCheckIn has succeeded.
-func (session *Session) HasCheckIn() bool {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	return session.checkIn != nil
+func (participation *Participation) HasCheckIn() bool {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	return participation.checkIn != nil
 }
 
 // GetWeight returns the workstation's share of the roster's samples, which scales the update that Mask expects.
 // It fails when Mask would, whatever the update.
-func (session *Session) GetWeight() (model.Weight, error) {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	return session.getWeightLocked()
+func (participation *Participation) GetWeight() (model.Weight, error) {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	return participation.getWeightLocked()
 }
 
 // GetEncoding returns the encoding of the round's updates. VerifyRoster must have succeeded.
-func (session *Session) GetEncoding() model.Encoding {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	return session.roster.encoding
+func (participation *Participation) GetEncoding() model.Encoding {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	return participation.roster.encoding
 }
 
 // GetBudget returns the largest L2 norm that Mask accepts. VerifyRoster must have succeeded.
-func (session *Session) GetBudget() uint64 {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	return session.roster.budget
+func (participation *Participation) GetBudget() uint64 {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	return participation.roster.budget
 }
 
 // GetCoordinateLimit returns an absolute value that all coordinates may have within GetBudget.
-func (session *Session) GetCoordinateLimit() int32 {
-	return model.ComputeCoordinateLimit(session.GetBudget(), session.opening.Manifest.CountParameters())
+func (participation *Participation) GetCoordinateLimit() int32 {
+	return model.ComputeCoordinateLimit(participation.GetBudget(), participation.opening.Manifest.CountParameters())
 }
 
-func (session *Session) getWeightLocked() (model.Weight, error) {
-	if session.roster == nil {
+func (participation *Participation) getWeightLocked() (model.Weight, error) {
+	if participation.roster == nil {
 		return model.Weight{}, ErrNoRoster
 	}
-	if session.secrets == nil {
+	if participation.secrets == nil {
 		return model.Weight{}, ErrAlreadyMasked
 	}
-	return session.roster.weight, nil
+	return participation.roster.weight, nil
 }
 
-// Mask takes ownership of encoded, which becomes the masked update in place, and erases the session's secrets.
+// Mask takes ownership of encoded, which becomes the masked update in place, and erases the participation's secrets.
 // After an error encoded is unchanged and the secrets are unused. approve, if not nil, runs after all checks and
 // can still refuse the update.
-func (session *Session) Mask(encoded []int32, approve func() error) (*Update, error) {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	if _, err := session.getWeightLocked(); err != nil {
+func (participation *Participation) Mask(encoded []int32, approve func() error) (*Update, error) {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	if _, err := participation.getWeightLocked(); err != nil {
 		return nil, err
 	}
-	if expected := session.opening.Manifest.CountParameters(); len(encoded) != expected {
+	if expected := participation.opening.Manifest.CountParameters(); len(encoded) != expected {
 		return nil, fmt.Errorf("the update has %d parameters, expected %d", len(encoded), expected)
 	}
-	if err := model.CheckEncoded(encoded, session.roster.budget); err != nil {
+	if err := model.CheckEncoded(encoded, participation.roster.budget); err != nil {
 		return nil, err
 	}
-	graph := mask.NewGraph(session.opening.Domain, session.roster.digest, session.opening.Model, session.roster.members)
-	terms, err := graph.ListMaskTerms(session.roster.position, *session.secrets)
+	graph := mask.NewGraph(participation.opening.Domain, participation.roster.digest, participation.opening.Model,
+		participation.roster.members)
+	terms, err := graph.ListMaskTerms(participation.roster.position, *participation.secrets)
 	if err != nil {
 		return nil, err
 	}
@@ -236,7 +238,7 @@ func (session *Session) Mask(encoded []int32, approve func() error) (*Update, er
 			return nil, err
 		}
 	}
-	*session.secrets = escrow.Secrets{}
-	session.secrets, session.roster.members = nil, nil
-	return newUpdate(session, session.checkIn.CheckIn.SampleCount, encoded, terms), nil
+	*participation.secrets = escrow.Secrets{}
+	participation.secrets, participation.roster.members = nil, nil
+	return newUpdate(participation, participation.checkIn.CheckIn.SampleCount, encoded, terms), nil
 }

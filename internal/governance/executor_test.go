@@ -21,11 +21,11 @@ func TestChangeNeedsAQuorumAndARoundBoundary(t *testing.T) {
 	// At 6 hospitals the quorum is 4, one more than 2f+1.
 	ledger := newTestLedger(t, 6)
 	id := ledger.proposeChange(Change{Kind: PauseTraining}, 0, 1, 2, 2, 0)
-	if ledger.session.IsChangeWaiting() || ledger.finishRound().Membership.IsPaused {
+	if ledger.executor.IsChangeWaiting() || ledger.finishRound().Membership.IsPaused {
 		t.Fatal("3 approvals pause training, expected 4")
 	}
 	ledger.requireAccepted(3, ledger.newApproval(id))
-	if !ledger.session.IsChangeWaiting() || ledger.members.IsPaused || ledger.session.GetNextMembership().IsPaused {
+	if !ledger.executor.IsChangeWaiting() || ledger.members.IsPaused || ledger.executor.GetNextMembership().IsPaused {
 		t.Fatal("the approved change does not wait for the end of the round")
 	}
 	ledger.requireRefused(0, Action{Withdraw: id}, "already has a quorum")
@@ -68,7 +68,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		`retained_rounds is "3,\"x\":1"`:     newSettingsChange("retained_rounds", `3,"x":1`),
 		`"Round_Period" is unknown`:          newSettingsChange("Round_Period", "1s"),
 		"names no setting":                   {Kind: SetSettings},
-		"unknown kind":                       {Kind: "dissolve"},
+		"unknown kind":                       {Kind: "unknown"},
 		`kind "pause_training" does not use`: {Kind: PauseTraining, Manifest: manifest},
 		`kind "set_quota" does not use`:      {Kind: SetQuota, Name: "hospital-0", Quota: 5, Address: "other:1"},
 		"change has":                         {Kind: SuspendHospital, Name: strings.Repeat("x", maxChangeBytes)},
@@ -137,7 +137,7 @@ func TestHospitalManagesOnlyItsOwnWorkstations(t *testing.T) {
 	ledger.requireRefused(0, newEnrollAction("copy", "hospital-1"), "same key")
 	ledger.requireRefused(0, Action{Enroll: slices.Repeat(newEnrollAction("twice", "twice").Enroll, 2)}, "listed twice")
 	ledger.requireAccepted(0, newEnrollAction("workstation-0", "workstation-0"))
-	if ledger.session.IsChangeWaiting() {
+	if ledger.executor.IsChangeWaiting() {
 		t.Fatal("a change is waiting after actions without an effect")
 	}
 	ledger.requireAccepted(0, newEnrollAction("workstation-0", "new key"))
@@ -185,9 +185,9 @@ func TestOpenProposalsAreBoundedAndExpire(t *testing.T) {
 func TestReplayedSubmissionHasNoEffect(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	enrollment := &Submission{Action: newEnrollAction("stolen", "stolen")}
-	ledger.session.Execute(0, enrollment)
+	ledger.executor.Execute(0, enrollment)
 	ledger.requireAccepted(0, Action{Revoke: []string{"stolen"}})
-	ledger.session.Execute(0, enrollment)
+	ledger.executor.Execute(0, enrollment)
 	if workstation := ledger.finishRound().Membership.Workstations[4]; !workstation.IsRevoked {
 		t.Errorf("workstation is %+v after a replay of its enrollment, expected it revoked", workstation)
 	}
@@ -199,7 +199,7 @@ func TestExhaustedActionsEndTheRound(t *testing.T) {
 		ledger.requireRefused(0, ledger.newApproval(1), "not open")
 	}
 	excess := &Submission{Index: MaxActionsPerRound, Action: newProposeAction(Change{Kind: PauseTraining})}
-	if entries := ledger.session.Execute(0, excess); len(entries) != 0 || !ledger.session.IsChangeWaiting() {
+	if entries := ledger.executor.Execute(0, excess); len(entries) != 0 || !ledger.executor.IsChangeWaiting() {
 		t.Errorf("entries are %v, expected none and a waiting change", entries)
 	}
 }
@@ -243,14 +243,14 @@ func TestIdleTimeoutBacksOffWithoutAQuorum(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	requireTimeout := func(expected time.Duration) {
 		t.Helper()
-		if actual := ledger.session.GetIdleTimeout(); actual != expected {
+		if actual := ledger.executor.GetIdleTimeout(); actual != expected {
 			t.Fatalf("timeout is %v after %d idle rounds, expected %v",
-				actual, ledger.session.state.IdleRoundCount, expected)
+				actual, ledger.executor.state.IdleRoundCount, expected)
 		}
 	}
 	for count := range 100 {
 		requireTimeout(min(time.Second<<min(count, 6), time.Minute))
-		ledger.session = NewSession(1, ledger.session.Finish(0, true).State, ledger.members)
+		ledger.executor = NewExecutor(1, ledger.executor.Finish(0, true).State, ledger.members)
 	}
 	ledger.proposeChange(Change{Kind: PauseTraining}, 0, 1, 2)
 	requireTimeout(time.Second)
