@@ -105,15 +105,24 @@ func newMemoryUpdate(obligation *submission.Obligation, encoded []int32) *stored
 	}}
 }
 
-// writeFile may leave a prefix after a crash. That fails its checksum, and its update was never uploaded.
+// writeFile is atomic, so that a crash leaves nothing that looks like a corrupt update.
 func (store updateStore) writeFile(obligation *submission.Obligation, encoded []int32) error {
 	err := durable.CreateDirectory(store.directory, 0o700)
 	if err != nil {
 		return err
 	}
-	return durable.CreateFile(store.getPath(obligation.GetRound()), 0o600, func(file io.Writer) error {
+	partialPath := filepath.Join(store.directory, "partial"+store.fileSuffix)
+	_ = os.Remove(partialPath) // CreateFile reports a file that remains.
+	err = durable.CreateFile(partialPath, 0o600, func(file io.Writer) error {
 		return obligation.WriteState(file, encoded)
 	})
+	if err == nil {
+		err = os.Rename(partialPath, store.getPath(obligation.GetRound()))
+	}
+	if err != nil {
+		return err
+	}
+	return durable.SyncDirectory(store.directory)
 }
 
 func (store updateStore) readFile(round uint64) (*storedUpdate, error) {

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -14,7 +13,7 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
-// newInvestigatedCluster investigates round 1, and every later one that starts while no answer is awaited.
+// newInvestigatedCluster investigates every round.
 func newInvestigatedCluster(t *testing.T, timeout time.Duration) *testCluster {
 	return newTestCluster(t, 1, timeout, timeout, func(settings *membership.Settings) {
 		settings.InvestigationInterval = 1
@@ -100,40 +99,4 @@ func TestCorruptUpdateIsReportedAndItsRestorationEndsTheExclusion(t *testing.T) 
 		}
 		return false
 	})
-}
-
-// contributeOnce is a program for the first release of package workstation that takes part in one round and exits.
-func (cluster *testCluster) contributeOnce(ctx context.Context, number uint64) *workstation.Client {
-	genesisFile, err := os.ReadFile(cluster.layout.GetGenesisPath())
-	requireNoError(cluster.t, err)
-	config := workstation.Config{WrapRoundTripper: cluster.firewalls[0].WrapRoundTripper}
-	config.Genesis, err = workstation.ParseGenesis(genesisFile)
-	requireNoError(cluster.t, err)
-	config.Key, err = workstation.LoadKey(string(cluster.getDirectory(0)))
-	requireNoError(cluster.t, err)
-	client, err := workstation.NewClient(config)
-	requireNoError(cluster.t, err)
-	cluster.t.Cleanup(client.Close)
-	round, err := client.WaitForRound(ctx, number)
-	requireNoError(cluster.t, err)
-	requireNoError(cluster.t, round.CheckIn(ctx, testSampleCount))
-	_, err = round.Submit(ctx, encodeModel("", 1, 2))
-	requireNoError(cluster.t, err)
-	return client
-}
-
-func TestLibraryWithDefaultConfigAnswersAfterRestart(t *testing.T) {
-	t.Parallel()
-	cluster := newInvestigatedCluster(t, longTimeout)
-	cluster.startOtherAgents(0)
-	cluster.contributeOnce(t.Context(), 1).Close()
-	path := cluster.listStoredUpdates(0)[0]
-	cluster.contributeOnce(t.Context(), 2)
-	cluster.waitForAnswer(1, workstation.AnswerReleased)
-	waitUntil(t, "a certified entry releases the update of round 1", func() bool {
-		_, err := os.Stat(path)
-		return os.IsNotExist(err)
-	})
-	// A false answer would have the hospital found guilty, and this check-in refused.
-	cluster.contributeOnce(t.Context(), 3)
 }

@@ -19,15 +19,17 @@ type scenarioFile struct {
 	Parameters, Rounds int
 	Hospitals          []int
 	Firewall           string
-	WorkstationFaults  []struct {
-		Kind              string
-		Fraction          float64
-		Hospitals, Rounds []int
-	} `json:"workstation_faults"`
-	Expect struct {
+	WorkstationFaults  []workstationFault `json:"workstation_faults"`
+	Expect             struct {
 		Outcomes      []string
 		MaxUncredited *int `json:"max_uncredited"`
 	}
+}
+
+type workstationFault struct {
+	Kind              string
+	Fraction          float64
+	Hospitals, Rounds []int
 }
 
 // listHospitals returns the hospital index of each workstation.

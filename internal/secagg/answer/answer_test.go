@@ -37,9 +37,11 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-func newFixture() *fixture {
+func newFixture() *fixture { return newFixtureWithMembers(memberCount) }
+
+func newFixtureWithMembers(count int) *fixture {
 	round := new(fixture)
-	for position := range memberCount {
+	for position := range count {
 		key := hashToScalar("test", []byte{byte(position)})
 		round.maskKeys = append(round.maskKeys, escrow.Scalar(key.Bytes()))
 		member := mask.Member{Workstation: uint32(10 + position), MaskPublicKey: escrow.CommitScalar(key)}

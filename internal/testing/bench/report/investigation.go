@@ -92,7 +92,8 @@ func (run *mergedRun) isGarbageSource(key caseKey) bool {
 // findPenalty reports whether a verdict on garbage may, and whether one must, keep workstation out of round.
 func (run *mergedRun) findPenalty(round int, workstation scenario.Workstation) (mayBeExcluded, mustBeExcluded bool) {
 	for _, logged := range run.log.investigations.verdicts {
-		if logged.hospital != workstation.Hospital || logged.loggedRound > round || !run.isGarbageSource(logged.caseKey) {
+		if logged.hospital != workstation.Hospital || logged.loggedRound > round ||
+			!run.isGarbageSource(logged.caseKey) {
 			continue
 		}
 		mayBeExcluded = true
