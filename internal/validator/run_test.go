@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/validator"
 )
 
@@ -49,7 +51,8 @@ func TestValidatorsServeStopAndRestart(t *testing.T) {
 			})
 		}
 		requireSuccess(t, localcluster.WaitUntilReady(ctx, auditorKey, hospitals))
-		status, err := localcluster.NewClient(auditorKey, hospitals[0]).FetchStatus(ctx, 0, 0)
+		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: auditorKey}, hospitals[0].Address, hospitals[0].Key)
+		status, err := endpoint.GetStatus(ctx, 0, 0)
 		requireSuccess(t, err)
 		if status.Hospital != hospitals[0].Name || status.EgressBytes == 0 {
 			t.Errorf("pass %d: status = %+v", pass, status)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -46,18 +47,17 @@ func probeHospitals(ctx context.Context, key *identity.PrivateKey, hospitals []m
 }
 
 func (probe *probe) fetchStatus(ctx context.Context, key *identity.PrivateKey) error {
-	connection, err := transport.Dialer{Key: key}.Dial(ctx, probe.hospital.Address, probe.hospital.Key)
+	endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, probe.hospital.Address, probe.hospital.Key)
+	defer endpoint.Close()
+	// The handshake precedes sentAt, so that it does not widen the interval that bounds the clock offset.
+	err := endpoint.Connect(ctx)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
 	sentAt := time.Now()
-	response, err := connection.Call(ctx, &protocol.Request{Operation: protocol.GetStatus})
+	probe.status, err = endpoint.GetStatus(ctx, 0, 0)
 	if err != nil {
 		return err
-	}
-	if probe.status = response.Status; probe.status == nil {
-		return errors.New("the response has no status")
 	}
 	probe.clockOffset = max(0, sentAt.Sub(probe.status.Time)) + min(0, time.Since(probe.status.Time))
 	return nil

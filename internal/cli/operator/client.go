@@ -3,7 +3,6 @@
 package operator
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
@@ -26,9 +26,9 @@ var errNoAnswer = errors.New("no answer from the validator")
 
 // Client talks to one hospital's validator. It is not safe for concurrent use.
 type Client struct {
-	key        *identity.PrivateKey
-	address    string
-	connection *transport.Client
+	key      *identity.PrivateKey
+	address  string
+	endpoint *apiclient.Endpoint
 }
 
 // NewClient returns a client of the validator in directory. An empty address selects its listen_address.
@@ -45,7 +45,9 @@ func NewClient(directory, address string) (*Client, error) {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "127.0.0.1"
 	}
-	return &Client{key: key, address: cmp.Or(address, net.JoinHostPort(host, port))}, nil
+	address = cmp.Or(address, net.JoinHostPort(host, port))
+	endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, address, key.GetPublicKey())
+	return &Client{key: key, address: address, endpoint: endpoint}, nil
 }
 
 // FormatValidator returns the client's validator as KEY@HOST:PORT.
@@ -54,36 +56,20 @@ func (client *Client) FormatValidator() string {
 }
 
 // Close closes the connection.
-func (client *Client) Close() {
-	if client.connection != nil {
-		client.connection.Close()
-		client.connection = nil
-	}
-}
+func (client *Client) Close() { client.endpoint.Close() }
 
 // call sends request with body, which may be nil. A refusal is returned as a *protocol.Refusal.
-func (client *Client) call(
-	ctx context.Context, request protocol.Request, body []byte,
-) (response *protocol.Response, err error) {
-	if client.connection == nil {
-		if client.connection, err = (transport.Dialer{Key: client.key}).Dial(ctx, client.address,
-			client.key.GetPublicKey()); err != nil {
-			return nil, fmt.Errorf("connect to the hospital's validator at %s: %w", client.address, err)
-		}
-	}
-	if body == nil {
-		response, err = client.connection.Call(ctx, &request)
-	} else {
-		response, err = client.connection.CallWithBody(ctx, &request, len(body), bytes.NewReader(body))
-	}
+func (client *Client) call(ctx context.Context, request protocol.Request, body []byte) (*protocol.Response, error) {
+	err := client.endpoint.Connect(ctx)
 	if err != nil {
-		client.Close()
+		return nil, fmt.Errorf("connect to the hospital's validator at %s: %w", client.address, err)
+	}
+	response, err := client.endpoint.Call(ctx, request, body)
+	_, isRefusal := errors.AsType[*protocol.Refusal](err)
+	if err != nil && !isRefusal {
 		return nil, fmt.Errorf("%w at %s: %w", errNoAnswer, client.address, cmp.Or(context.Cause(ctx), err))
 	}
-	if response.Refusal != nil {
-		return nil, response.Refusal
-	}
-	return response, nil
+	return response, err
 }
 
 // GetStatus returns the validator's view of the ledger, also while it catches up.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
@@ -83,12 +84,11 @@ func TestOnlyTheHospitalActsThroughItsValidator(t *testing.T) {
 	workstationKey, err := keyfile.LoadIdentity(layout.GetWorkstationDirectory(0))
 	requireNoError(t, err)
 	for _, key := range []*identity.PrivateKey{other.key, auditorKey, workstationKey} {
-		connection, err := transport.Dialer{Key: key}.Dial(ctx, own.address, own.key.GetPublicKey())
-		requireNoError(t, err)
-		_, err = (&Client{connection: connection}).Submit(ctx,
+		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, own.address, own.key.GetPublicKey())
+		_, err = (&Client{endpoint: endpoint}).Submit(ctx,
 			newProposal(governance.Change{Kind: governance.PauseTraining}), nil)
 		requireError(t, err, "needs the validator's own key")
-		connection.Close()
+		endpoint.Close()
 	}
 
 	manifest, file := model.NewFlatModel(3)

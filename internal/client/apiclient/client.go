@@ -6,7 +6,6 @@ package apiclient
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
@@ -19,74 +18,35 @@ import (
 
 // Client is safe for concurrent use. Concurrent calls use separate connections.
 type Client struct {
-	dialer    transport.Dialer
-	address   string
-	serverKey identity.PublicKey
-	trust     *submission.Trust
-
-	mutex    sync.Mutex
-	idle     *transport.Client
-	isClosed bool
+	endpoint *Endpoint
+	trust    *submission.Trust
 }
 
 // New returns a client of the validator with serverKey at address, which need not be a founder. It connects on
 // the first call.
 func New(genesis *membership.Genesis, dialer transport.Dialer, address string, serverKey identity.PublicKey) *Client {
 	trust := submission.NewTrust(genesis.GetCommittee(), genesis.Membership.Hospitals)
-	return &Client{dialer: dialer, address: address, serverKey: serverKey, trust: trust}
+	return &Client{endpoint: NewEndpoint(dialer, address, serverKey), trust: trust}
 }
 
 // Close closes the idle connection now, and that of each call when the call ends.
-func (client *Client) Close() {
-	client.mutex.Lock()
-	client.isClosed = true
-	client.mutex.Unlock()
-	client.releaseConnection(nil)
-}
+func (client *Client) Close() { client.endpoint.Close() }
 
 // GetTrust returns the epochs and validators that the client has verified.
 func (client *Client) GetTrust() *submission.Trust { return client.trust }
 
-func (client *Client) takeIdleConnection() *transport.Client {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	idle := client.idle
-	client.idle = nil
-	return idle
-}
-
-// releaseConnection makes connection, which may be nil, the idle one.
-func (client *Client) releaseConnection(connection *transport.Client) {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if client.idle != nil {
-		client.idle.Close()
-	}
-	if client.idle = connection; client.isClosed && connection != nil {
-		connection.Close()
-		client.idle = nil
-	}
-}
-
 // Call sends a request that is safe to repeat, and follows the epochs of its response. It verifies nothing else.
 func (client *Client) Call(ctx context.Context, request protocol.Request) (*protocol.Response, error) {
 	request.KnownEpoch = client.trust.GetEpoch()
-	var response *protocol.Response
-	var err error
-	connection := client.takeIdleConnection()
-	if connection != nil {
-		response, err = connection.Call(ctx, &request)
-	}
+	idle := client.endpoint.takeIdleConnection()
+	response, err := client.endpoint.sendRequest(ctx, idle, &request, nil)
 	// An idle connection may have ended with a restart of the validator.
-	if connection == nil || err != nil && ctx.Err() == nil {
-		if connection, err = client.dialer.Dial(ctx, client.address, client.serverKey); err == nil {
-			response, err = connection.Call(ctx, &request)
-		}
+	if idle != nil && err != nil && ctx.Err() == nil {
+		response, err = client.endpoint.sendRequest(ctx, nil, &request, nil)
 	}
 	if err != nil {
 		return nil, err
 	}
-	client.releaseConnection(connection)
 	if err := client.trust.FollowEpochs(response.Epochs); err != nil {
 		return nil, err
 	}
@@ -99,14 +59,8 @@ func (client *Client) Call(ctx context.Context, request protocol.Request) (*prot
 // GetStatus waits until the validator has reached phase of round, and returns its own, unverified view.
 // Round 0 does not wait.
 func (client *Client) GetStatus(ctx context.Context, round uint64, phase protocol.Phase) (*protocol.Status, error) {
-	response, err := client.Call(ctx, protocol.Request{Operation: protocol.GetStatus, Round: round, Phase: phase})
-	if err != nil {
-		return nil, err
-	}
-	if response.Status == nil {
-		return nil, fmt.Errorf("the response of validator %s has no status", client.address)
-	}
-	return response.Status, nil
+	request := protocol.Request{Operation: protocol.GetStatus, Round: round, Phase: phase}
+	return client.endpoint.extractStatus(client.Call(ctx, request))
 }
 
 // GetOpening waits until a round of at least minRound is open, and returns the latest.
@@ -180,7 +134,7 @@ func (client *Client) ScanEntries(
 		}
 		if count := int64(len(response.Entries)); count < 1 || count > head.Size-extended.Size {
 			return fmt.Errorf("validator %s sent %d entries from index %d, expected 1 to %d",
-				client.address, count, extended.Size, head.Size-extended.Size)
+				client.endpoint.address, count, extended.Size, head.Size-extended.Size)
 		}
 		for _, entry := range response.Entries {
 			extended.Append(entry)

@@ -41,7 +41,7 @@ func TestVerifiedReads(t *testing.T) {
 	if model, err := client.GetArtifact(ctx, ledger.Genesis.Model); err != nil || !bytes.Equal(model, ledger.Model) {
 		t.Errorf("the model differs, with error %v", err)
 	}
-	client.idle.Close()
+	client.endpoint.idle.Close()
 	if status, err := client.GetStatus(ctx, 0, 0); err != nil || status.Round != 3 {
 		t.Errorf("after a lost connection, status is %v with error %v, expected round 3", status, err)
 	}

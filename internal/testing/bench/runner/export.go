@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/record"
@@ -24,7 +24,7 @@ const exportRetryInterval = 200 * time.Millisecond
 // the merge sees exactly what this validator serves.
 type exporter struct {
 	plan   *plan
-	client *localcluster.Client
+	client *apiclient.Endpoint
 	store  *record.ContentStore
 	export record.Export
 	// nextRound is the first round whose aggregate has not been read.
@@ -86,7 +86,7 @@ func (set *exporterSet) finish(ctx context.Context, validators []*record.Validat
 // call repeats request until the validator answers it or refuses it for good.
 func (exporter *exporter) call(ctx context.Context, request protocol.Request) (*protocol.Response, error) {
 	for {
-		response, err := exporter.client.Call(ctx, request)
+		response, err := exporter.client.Call(ctx, request, nil)
 		if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); err == nil ||
 			isRefusal && refusal.Code != protocol.RefusalUnavailable {
 			return response, err

@@ -15,6 +15,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
@@ -23,6 +24,7 @@ import (
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/bench/injector"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
+	"tavora.example/fedledger/internal/transport"
 )
 
 const (
@@ -164,8 +166,9 @@ func (source *plan) listWorkstations(hospitals []int) []scenario.Workstation {
 	})
 }
 
-func (source *plan) newClient(validator int) *localcluster.Client {
-	return localcluster.NewClient(source.auditorKey, source.genesis.Membership.Hospitals[validator])
+func (source *plan) newClient(validator int) *apiclient.Endpoint {
+	hospital := source.genesis.Membership.Hospitals[validator]
+	return apiclient.NewEndpoint(transport.Dialer{Key: source.auditorKey}, hospital.Address, hospital.Key)
 }
 
 // listReferences returns two validators that no fault lists, if there are any. One may be the leader when it fails.

@@ -190,7 +190,7 @@ func (site *site) listTargets() (targets []monitor.Target) {
 		client := site.plan.newClient(index)
 		target := monitor.Target{Index: index, IsReference: !slices.Contains(site.hospitals, index)}
 		target.FetchStatus = func(ctx context.Context, position monitor.Position) (*protocol.Status, error) {
-			return client.FetchStatus(ctx, uint64(position.Round), position.Phase)
+			return client.GetStatus(ctx, uint64(position.Round), position.Phase)
 		}
 		if !site.isExternal && !target.IsReference {
 			target.GetPID = func() int { return site.injector.Cluster.GetProcess(index).GetPID() }
