@@ -39,7 +39,7 @@ var leaderFaults = []struct {
 }{
 	{"known-dead", 2 * DefaultViewTimeout, func(cluster *cluster, leaders []*node) {
 		crashNodes(leaders)
-		cluster.runFor(livenessTimeout)
+		cluster.RunFor(livenessTimeout)
 	}},
 	{"just-killed", 2 * time.Second, func(_ *cluster, leaders []*node) { crashNodes(leaders) }},
 	{"heartbeats-only", 2 * time.Second, func(_ *cluster, leaders []*node) {
@@ -108,7 +108,7 @@ func TestSplitStallsAndResumes(t *testing.T) {
 				node.side = 1
 			}
 			bodies := []string{order[0].submitBody("data"), order[split.validatorCount-1].submitBody("data")}
-			cluster.runFor(split.duration)
+			cluster.RunFor(split.duration)
 			if cluster.getHeight() != height {
 				t.Fatalf("height rose from %d to %d without a quorum", height, cluster.getHeight())
 			}
@@ -123,9 +123,9 @@ func TestIdleLedgerSendsNothing(t *testing.T) {
 	cluster := startCluster(t, 7, Options{})
 	crashNodes(cluster.nodes[3:4])
 	startNodes(cluster.nodes[3:4])
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	messageCount, height := cluster.messageCount, cluster.getHeight()
-	cluster.runFor(time.Minute)
+	cluster.RunFor(time.Minute)
 	if cluster.messageCount != messageCount || cluster.getHeight() != height {
 		t.Fatalf("an idle ledger sent %d messages and made %d blocks",
 			cluster.messageCount-messageCount, cluster.getHeight()-height)
@@ -161,7 +161,7 @@ func TestBurstIsOrderedOnce(t *testing.T) {
 		for _, node := range cluster.nodes {
 			bodies = append(bodies, node.submitBody("data"))
 		}
-		cluster.runFor(5 * time.Millisecond)
+		cluster.RunFor(5 * time.Millisecond)
 	}
 	for _, node := range cluster.nodes[:3] { // More than one block holds.
 		body := make([]byte, protocol.MaxPayloadBodyBytes)
@@ -169,7 +169,7 @@ func TestBurstIsOrderedOnce(t *testing.T) {
 		node.ledger.Submit(protocol.PayloadRecovery, body)
 		bodies = append(bodies, string(body))
 	}
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	for index, body := range bodies {
 		if !cluster.isExecuted(body, cluster.nodes[0]) {
 			t.Fatalf("payload %d is not executed", index)

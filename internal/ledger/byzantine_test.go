@@ -95,7 +95,7 @@ func (cluster *cluster) censorPayloads(censors []*node) {
 		if leader := cluster.getLeader(censors[0]); leader.isByzantine {
 			leader.submitBody("data")
 		}
-		cluster.schedule(100*time.Millisecond, submitNext)
+		cluster.RunAfter(100*time.Millisecond, submitNext)
 	}
 	submitNext()
 }
@@ -125,7 +125,7 @@ func TestNoVoteWithoutValidPayloads(t *testing.T) {
 			}
 		}
 		crashNodes([]*node{leader})
-		if cluster.runFor(DefaultViewTimeout / 2); (*voteCount > 0) != (body == "valid") {
+		if cluster.RunFor(DefaultViewTimeout / 2); (*voteCount > 0) != (body == "valid") {
 			t.Fatalf("a block with a %s payload got %d votes", body, *voteCount)
 		}
 		cluster.requireCommit(cluster.getLastLeader(), 3*time.Second)
@@ -139,7 +139,7 @@ func TestNoVoteBelowTheLock(t *testing.T) {
 	replica := leader.ledger.instance.replica
 	replica.TimeOutView()
 	leader.ledger.instance.advance()
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	justification := safety.NewState(0).Certificates
 	if justification.Timeout = replica.GetCertificates().Timeout; justification.Timeout == nil {
 		t.Fatal("the leader's timeout did not end the view")
@@ -147,7 +147,7 @@ func TestNoVoteBelowTheLock(t *testing.T) {
 	for _, voter := range cluster.listNextLeaders(4)[1:] {
 		leader.sendValue(voter, consensus.KindProposal, leader.newProposal(justification, replica.GetView()))
 	}
-	if cluster.runFor(DefaultViewTimeout / 2); *voteCount > 0 {
+	if cluster.RunFor(DefaultViewTimeout / 2); *voteCount > 0 {
 		t.Fatalf("a block below the lock got %d votes", *voteCount)
 	}
 }
@@ -191,7 +191,7 @@ func TestEquivocationIsReportedOnce(t *testing.T) {
 func (cluster *cluster) requireOneAccusation(offender, author *node) {
 	cluster.test.Helper()
 	cluster.requireCommit(author, 5*time.Second)
-	cluster.runFor(10 * time.Second)
+	cluster.RunFor(10 * time.Second)
 	if len(cluster.accusations) != 1 || int(cluster.accusations[0].Offender) != offender.index {
 		cluster.test.Fatalf("%d accusations are finalized, expected one of node %d",
 			len(cluster.accusations), offender.index)
@@ -207,7 +207,7 @@ func TestFalseAccusationIsNotOrdered(t *testing.T) {
 	for _, evidence := range []safety.Evidence{{First: vote, Second: vote}, {First: vote, Second: forged}} {
 		digest := faultyNode.ledger.Submit(protocol.PayloadEquivocation,
 			wire.Encode(protocol.Equivocation{Offender: 1, View: 9, Evidence: wire.Encode(evidence)}))
-		if cluster.runFor(time.Second); cluster.orderedCounts[digest] > 0 || target.ledger.IsPending(digest) {
+		if cluster.RunFor(time.Second); cluster.orderedCounts[digest] > 0 || target.ledger.IsPending(digest) {
 			t.Fatal("a false accusation is ordered or pending")
 		}
 	}
@@ -242,13 +242,13 @@ func TestAuthorWithWrongSignatures(t *testing.T) {
 		}
 		payload := order[3].signPayload(1, fmt.Sprint("unsigned-", step))
 		payload.Signature[0] ^= 1
-		cluster.runFor(10 * time.Millisecond)
+		cluster.RunFor(10 * time.Millisecond)
 		for _, target := range order[:3] {
 			order[3].sendValue(target, KindPayloads, []protocol.Payload{payload})
 		}
-		cluster.runFor(90 * time.Millisecond)
+		cluster.RunFor(90 * time.Millisecond)
 	}
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	for _, target := range order[:3] {
 		if status, terms := target.ledger.GetStatus(),
 			target.ledger.instance.replica.GetTerms(); status.PendingCount != 0 || terms.Requested != 0 {
@@ -269,7 +269,7 @@ func TestCatchUpOverAWrongSignature(t *testing.T) {
 	forged := genuine
 	forged.Signature[0] ^= 1
 	order[1].submitBody("data")
-	cluster.runFor(30 * time.Millisecond)
+	cluster.RunFor(30 * time.Millisecond)
 	author.sendValue(order[0], KindPayloads, []protocol.Payload{genuine})
 	for _, follower := range order[1:6] {
 		author.sendValue(follower, KindPayloads, []protocol.Payload{forged})
@@ -294,14 +294,14 @@ func TestForgedAuthorIsRejectedUnderLoad(t *testing.T) {
 	forged.Author = identity.ValidatorIndex(order[2].index)
 	order[1].submitBody("data")
 	view := replica.GetView()
-	cluster.runFor(50 * time.Millisecond)
+	cluster.RunFor(50 * time.Millisecond)
 	leader.alterMessage = nil
 	for _, voter := range order[1:] {
 		leader.sendValue(voter, KindPayloads, []protocol.Payload{forged})
 		leader.sendValue(voter, consensus.KindProposal, leader.newProposal(justification, view, forged))
 	}
 	crashNodes(order[:1])
-	if cluster.runFor(DefaultViewTimeout / 2); *voteCount > 0 {
+	if cluster.RunFor(DefaultViewTimeout / 2); *voteCount > 0 {
 		t.Fatalf("a payload in another validator's name got %d votes", *voteCount)
 	}
 }
@@ -321,7 +321,7 @@ func TestFloodIsBoundedAndDrains(t *testing.T) {
 	}
 	crashNodes([]*node{flooder})
 	cluster.requireCommit(order[1], 3*time.Second)
-	cluster.runFor(5 * time.Second)
+	cluster.RunFor(5 * time.Second)
 	if count := len(cluster.orderedCounts) - 2; count != mempool.QuotaPayloadCount {
 		t.Fatalf("%d payloads of one author are finalized, expected %d", count, mempool.QuotaPayloadCount)
 	}
@@ -345,7 +345,7 @@ func TestRelayedPayloadsOfTheNextRoundDoNotBlockTheirSender(t *testing.T) {
 	for _, target := range order[:2] {
 		order[2].process.Send(target.key.GetPublicKey(), consensus.NewMessage(KindPayloads, 0, payloads))
 	}
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	cluster.requireCommit(order[2], 3*time.Second)
 }
 
@@ -366,9 +366,9 @@ func TestOnlyAFaultySenderOfAnInvalidPayloadIsBanned(t *testing.T) {
 			sender = cluster.nodes[3]
 		}
 		sender.sendValue(target, KindPayloads, []protocol.Payload{payload})
-		cluster.runFor(banDuration / 2)
+		cluster.RunFor(banDuration / 2)
 		sender.sendValue(target, KindPayloads, []protocol.Payload{sender.signPayload(1, "valid")})
-		cluster.runFor(2 * time.Second)
+		cluster.RunFor(2 * time.Second)
 		if _, isFinalized := cluster.finalizedHeights["valid"]; isFinalized == test.isBanned {
 			t.Errorf("%+v: the sender's next payload has isFinalized=%t", test, isFinalized)
 		}

@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -25,12 +26,10 @@ const (
 
 // cluster is a seeded simulation of validators. It checks safety at each message and each executed block.
 type cluster struct {
-	test       testing.TB
-	random     *rand.Rand
-	options    Options
-	now        time.Duration
-	events     eventQueue
-	eventCount int
+	virtualtime.Clock
+	test    testing.TB
+	random  *rand.Rand
+	options Options
 
 	keys           []*identity.PrivateKey // one more than the committee, for epoch changes
 	validatorCount int
@@ -150,11 +149,11 @@ func (cluster *cluster) isExecuted(body string, observer *node) bool {
 
 func (cluster *cluster) requireExecuted(body string, observer *node, timeout time.Duration) time.Duration {
 	cluster.test.Helper()
-	startedAt := cluster.now
-	if !cluster.runUntil(timeout, func() bool { return cluster.isExecuted(body, observer) }) {
+	startedAt := cluster.Elapsed
+	if !cluster.RunUntil(timeout, func() bool { return cluster.isExecuted(body, observer) }) {
 		cluster.test.Fatalf("%q is not executed everywhere after %v\n%s", body, timeout, cluster.describeNodes())
 	}
-	return cluster.now - startedAt
+	return cluster.Elapsed - startedAt
 }
 
 // requireCommit submits a payload on author and returns the time until isExecuted holds.
@@ -192,7 +191,8 @@ func crashNodes(nodes []*node) {
 
 // startAt starts a process whose application has the state after height.
 func (node *node) startAt(height uint64) {
-	node.process, node.state = &process{node}, node.cluster.history[height]
+	node.process = newProcess(node)
+	node.state = node.cluster.history[height]
 	node.ledger = New(Config{
 		Host:        node.process,
 		Store:       node.disk,

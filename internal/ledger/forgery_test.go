@@ -61,7 +61,7 @@ func TestWipedVoterDoesNotVoteTwice(t *testing.T) {
 	view := certificates.GetView()
 	voter.wipeAndStart()
 	crashNodes(order[:1])
-	cluster.runFor(100 * time.Millisecond)
+	cluster.RunFor(100 * time.Millisecond)
 	if !voter.ledger.instance.replica.IsRecovered() {
 		t.Fatal("the restart rule is not complete")
 	}
@@ -74,7 +74,7 @@ func TestWipedVoterDoesNotVoteTwice(t *testing.T) {
 			voter.receiveValue(leader, consensus.KindProposal, proposal)); err != nil {
 			t.Fatal(err)
 		}
-		if cluster.runFor(20 * time.Millisecond); (*voteCount > 0) != (offset == 2) {
+		if cluster.RunFor(20 * time.Millisecond); (*voteCount > 0) != (offset == 2) {
 			t.Fatalf("%d votes up to view %d after a restart with highest certified view %d",
 				*voteCount, view+offset, view-1)
 		}
@@ -100,12 +100,12 @@ func TestAccusationOfAFutureViewDoesNotCoverLaterOffenses(t *testing.T) {
 		View:     futureView,
 		Evidence: wire.Encode(newEvidence(futureView)),
 	}))
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	cluster.requireExecuted(order[0].submitBody(bodyEndRound), order[0], time.Second)
 	evidence := newEvidence(order[0].ledger.GetStatus().View)
 	offender.sendValue(order[0], consensus.KindVote, evidence.First)
 	offender.sendValue(order[0], consensus.KindVote, evidence.Second)
-	if cluster.runFor(5 * time.Second); len(cluster.accusations) != 2 {
+	if cluster.RunFor(5 * time.Second); len(cluster.accusations) != 2 {
 		t.Fatalf("%d accusations are finalized, expected the offender's own and one in the next round",
 			len(cluster.accusations))
 	}
@@ -139,7 +139,7 @@ func TestSenderOfAForgedCertificateIsBannedBriefly(t *testing.T) {
 		sender     int
 		isVerified bool
 	}{{0, 1, true}, {banDuration / 2, 1, false}, {0, 2, true}, {banDuration / 2, 1, true}} {
-		cluster.runFor(step.delay)
+		cluster.RunFor(step.delay)
 		if err := cluster.nodes[0].receiveValue(cluster.nodes[step.sender], consensus.KindCertificates,
 			forged); (err != nil) != step.isVerified {
 			t.Fatalf("step %d: error is %v, expected isVerified=%t", index, err, step.isVerified)

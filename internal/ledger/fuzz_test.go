@@ -46,9 +46,9 @@ func FuzzHandleMessage(f *testing.F) {
 		// commit, because they come from another run, as if a whole quorum had signed twice.
 		fresh := newCluster(t, 4, 1)
 		startNodes(fresh.nodes)
-		fresh.runFor(50 * time.Millisecond)
+		fresh.RunFor(50 * time.Millisecond)
 		deliver(fresh, 0)
-		fresh.runFor(time.Second)
+		fresh.RunFor(time.Second)
 
 		// In the run that they come from, they are news to a wiped validator.
 		cluster := runHistory(t, func(*node, *wire.Message) {})

@@ -18,7 +18,7 @@ func (node *node) wipeAndStart() {
 
 func (cluster *cluster) requireCaughtUp(node *node, timeout time.Duration) {
 	cluster.test.Helper()
-	if !cluster.runUntil(timeout, func() bool {
+	if !cluster.RunUntil(timeout, func() bool {
 		return node.ledger.IsReady() && node.state.height == cluster.getHeight()
 	}) {
 		cluster.test.Fatalf("node %d has not caught up after %v\n%s", node.index, timeout, cluster.describeNodes())
@@ -32,7 +32,7 @@ func TestPowerLossAtEachStepOfACommit(t *testing.T) {
 		cluster := startCluster(t, 4, Options{})
 		height := cluster.nodes[0].ledger.instance.replica.GetCertificates().Highest.Header.Height
 		body := cluster.nodes[1].submitBody("data")
-		cluster.runFor(delay)
+		cluster.RunFor(delay)
 		crashNodes(cluster.nodes)
 		certifiedNodeCount := 0
 		for _, node := range cluster.nodes {
@@ -42,7 +42,7 @@ func TestPowerLossAtEachStepOfACommit(t *testing.T) {
 			}
 			node.startAt(0)
 		}
-		cluster.runFor(delay / 2) // The second power loss falls into the restart rule or the view changes after it.
+		cluster.RunFor(delay / 2) // The second power loss falls into the restart rule or the view changes after it.
 		crashNodes(cluster.nodes)
 		startNodes(cluster.nodes)
 		if certifiedNodeCount > 1 {
@@ -67,7 +67,7 @@ func TestStartReplaysStoredBlocksAcrossEpochs(t *testing.T) {
 	if status := target.ledger.GetStatus(); status.Height != cluster.getHeight() || status.Epoch != 1 {
 		t.Fatalf("status after Start is %+v, expected height %d of epoch 1", status, cluster.getHeight())
 	}
-	if cluster.runFor(time.Minute); target.ledger.IsReady() {
+	if cluster.RunFor(time.Minute); target.ledger.IsReady() {
 		t.Fatal("the validator is ready without a quorum of answers")
 	}
 }
@@ -77,7 +77,7 @@ func TestWipedLeaderDoesNotSignTwice(t *testing.T) {
 		cluster := startCluster(t, 4, Options{})
 		leader := cluster.getLeader(cluster.nodes[0])
 		leader.submitBody("data")
-		cluster.runFor(delay)
+		cluster.RunFor(delay)
 		leader.wipeAndStart()
 		cluster.requireCommit(leader, 5*time.Second) // checkVote compares all of its signatures.
 	}
@@ -153,7 +153,7 @@ func TestSubmitAfterRestartDoesNotRepeatAPayload(t *testing.T) {
 			if author.ledger.IsPending(digest) == hasBlocks {
 				t.Fatalf("IsPending is %t", hasBlocks)
 			}
-			if cluster.runFor(time.Second); author.ledger.IsPending(digest) {
+			if cluster.RunFor(time.Second); author.ledger.IsPending(digest) {
 				t.Fatal("a finalized payload stays pending")
 			}
 			cluster.requireNoRepeats()
@@ -170,7 +170,7 @@ func TestSnapshotKeepsTheSafetyState(t *testing.T) {
 		}
 	}
 	cluster.getLeader(target).submitBody("data")
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	expected := *target.ledger.instance.replica.GetCertificates()
 	target.installSnapshot(cluster.getHeight())
 	if replica := target.ledger.instance.replica; !replica.IsRecovered() || replica.GetView() != expected.GetView() {
@@ -189,7 +189,7 @@ func TestPruneBoundsTheDisk(t *testing.T) {
 			cluster.requireExecuted(target.submitBody(bodyEndRound), target, time.Second)
 		}
 		target.ledger.Prune(target.state.height - 2)
-		cluster.runFor(time.Second)
+		cluster.RunFor(time.Second)
 		sizes = append(sizes, target.disk.GetSizeBytes())
 	}
 	if sizes[2] > sizes[0]*11/10 {
@@ -208,7 +208,7 @@ func TestCatchUpOnASlowLinkDownloadsOnce(t *testing.T) {
 	crashNodes([]*node{target})
 	for index := range payloadCount {
 		cluster.nodes[index%6].ledger.Submit(protocol.PayloadRecovery, append(make([]byte, bodyBytes), byte(index)))
-		cluster.runFor(200 * time.Millisecond)
+		cluster.RunFor(200 * time.Millisecond)
 	}
 	var sentBytes int
 	var linkFreeAt time.Duration
@@ -218,8 +218,8 @@ func TestCatchUpOnASlowLinkDownloadsOnce(t *testing.T) {
 				return true
 			}
 			sentBytes += len(message.Header)
-			linkFreeAt = max(linkFreeAt, cluster.now) + time.Duration(len(message.Header))*80*time.Nanosecond
-			cluster.schedule(linkFreeAt-cluster.now, func() {
+			linkFreeAt = max(linkFreeAt, cluster.Elapsed) + time.Duration(len(message.Header))*80*time.Nanosecond
+			cluster.RunAfter(linkFreeAt-cluster.Elapsed, func() {
 				if err := to.ledger.HandleMessage(peer.key.GetPublicKey(), *message); err != nil {
 					t.Fatal(err)
 				}

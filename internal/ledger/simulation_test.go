@@ -100,7 +100,7 @@ func (schedule *faultSchedule) restartLater(target *node) {
 		return
 	}
 	crashNodes([]*node{target})
-	schedule.schedule(schedule.drawDuration(time.Second), func() {
+	schedule.RunAfter(schedule.drawDuration(time.Second), func() {
 		target.startAt(target.snapshotHeight + schedule.random.Uint64N(target.state.height-target.snapshotHeight+1))
 	})
 }
@@ -135,12 +135,12 @@ func (schedule *faultSchedule) run(stepCount int) {
 				author.submitBody("data")
 			}
 		}
-		schedule.runFor(schedule.drawDuration(500 * time.Millisecond))
+		schedule.RunFor(schedule.drawDuration(500 * time.Millisecond))
 		schedule.injectFault()
 	}
 	schedule.healPartition()
 	schedule.lossRate, schedule.maxJitter, schedule.maxWorkDelay = 0, 10*time.Millisecond, 5*time.Millisecond
-	schedule.runFor(time.Second)
+	schedule.RunFor(time.Second)
 	for attempt := 0; ; attempt++ {
 		isComplete := true
 		committee := schedule.history[schedule.getHeight()].committee
@@ -159,7 +159,7 @@ func (schedule *faultSchedule) run(stepCount int) {
 		if attempt == 20 {
 			schedule.test.Fatalf("no progress for %d s after healing\n%s", attempt, schedule.describeNodes())
 		}
-		schedule.runFor(time.Second)
+		schedule.RunFor(time.Second)
 	}
 }
 
@@ -176,7 +176,7 @@ func TestSimulation(t *testing.T) {
 				schedule.run(stepCount)
 				last := schedule.history[schedule.getHeight()]
 				t.Logf("height=%d epoch=%d accusations=%d time=%v",
-					last.height, last.committee.Epoch, len(schedule.accusations), schedule.now)
+					last.height, last.committee.Epoch, len(schedule.accusations), schedule.Elapsed)
 			})
 		}
 	}
@@ -187,7 +187,7 @@ func TestSimulationReplaysFromSeed(t *testing.T) {
 	for index := range traces {
 		schedule := newFaultSchedule(t, 7, 2)
 		schedule.run(40)
-		traces[index] = fmt.Sprint(schedule.eventCount, schedule.messageCount,
+		traces[index] = fmt.Sprint(schedule.EventCount, schedule.messageCount,
 			schedule.history[schedule.getHeight()].blockDigest)
 	}
 	if traces[0] != traces[1] {

@@ -7,7 +7,6 @@ package nodetest
 import (
 	"fmt"
 	"slices"
-	"sort"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -42,6 +42,7 @@ type Envelope struct {
 
 // Cluster is a consortium on one goroutine.
 type Cluster struct {
+	virtualtime.Clock
 	Genesis    *membership.Genesis
 	Committee  *identity.Committee
 	Validators []*Validator
@@ -55,17 +56,11 @@ type Cluster struct {
 	test           testing.TB
 	parameterCount int
 	initialModel   []byte
-	now            time.Time
 	// scriptedBatches holds what Certify was called with, by round.
 	scriptedBatches map[uint64][]protocol.BatchManifest
-	// events is sorted by time, and then by order of creation.
-	events []event
 }
 
-type event struct {
-	at  time.Time
-	run func()
-}
+var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // NewCluster starts hospitalCount validators with workstationCount workstations each, and runs until all are ready.
 func NewCluster(
@@ -84,7 +79,6 @@ func NewClusterOfSize(
 		test:            test,
 		parameterCount:  parameterCount,
 		initialModel:    initialModel,
-		now:             time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
 	}
 	members := membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
 	members.Settings.RoundPeriod = 0
@@ -127,7 +121,7 @@ func NewClusterOfSize(
 	cluster.Genesis = &membership.Genesis{Charter: membership.Charter{
 		Version:           membership.GenesisVersion,
 		Name:              "test",
-		FoundedUnixMillis: cluster.now.UnixMilli(),
+		FoundedUnixMillis: cluster.GetTime().UnixMilli(),
 		Model:             wire.HashBytes(initialModel),
 		Membership:        members,
 	}}
@@ -154,31 +148,13 @@ func (cluster *Cluster) RequireNoError(err error) {
 }
 
 // GetTime returns the virtual time.
-func (cluster *Cluster) GetTime() time.Time { return cluster.now }
-
-// RunAfter schedules run.
-func (cluster *Cluster) RunAfter(delay time.Duration, run func()) {
-	at := cluster.now.Add(max(0, delay))
-	index := sort.Search(len(cluster.events), func(index int) bool { return cluster.events[index].at.After(at) })
-	cluster.events = slices.Insert(cluster.events, index, event{at, run})
-}
-
-// RunFor advances the virtual time by duration.
-func (cluster *Cluster) RunFor(duration time.Duration) {
-	end := cluster.now.Add(duration)
-	for len(cluster.events) > 0 && !cluster.events[0].at.After(end) {
-		next := cluster.events[0]
-		cluster.now, cluster.events = next.at, cluster.events[1:]
-		next.run()
-	}
-	cluster.now = end
-}
+func (cluster *Cluster) GetTime() time.Time { return startTime.Add(cluster.Elapsed) }
 
 // WaitUntil runs until isReached, and ends the test after a virtual minute.
 func (cluster *Cluster) WaitUntil(description string, isReached func() bool) {
 	cluster.test.Helper()
-	for deadline := cluster.now.Add(waitTimeout); !isReached(); cluster.RunFor(Latency) {
-		if cluster.now.After(deadline) {
+	for deadline := cluster.GetTime().Add(waitTimeout); !isReached(); cluster.RunFor(Latency) {
+		if cluster.GetTime().After(deadline) {
 			cluster.test.Fatalf("waited %v for %s", waitTimeout, description)
 		}
 	}

@@ -42,7 +42,7 @@ func (respondent *Respondent) SendRequest(request protocol.Request) *submission.
 // BuildRequest returns the answer or the refutations that standing asks for.
 func (respondent *Respondent) BuildRequest(standing *submission.Standing) protocol.Request {
 	cluster := respondent.Owner.cluster
-	random := rand.NewChaCha8(deriveSeed("answer", respondent.Obligation, respondent.Plaintext, cluster.now))
+	random := rand.NewChaCha8(deriveSeed("answer", respondent.Obligation, respondent.Plaintext, cluster.GetTime()))
 	request, err := respondent.MakeRequest(random, standing, respondent.Plaintext)
 	cluster.RequireNoError(err)
 	return request

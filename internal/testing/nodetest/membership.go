@@ -63,7 +63,7 @@ func (cluster *Cluster) listRunning() []*Validator {
 // ApproveChange has the first quorum of running validators propose and approve change.
 func (cluster *Cluster) ApproveChange(change governance.Change) {
 	running := cluster.listRunning()
-	motion := &governance.Motion{Change: change, ExpiresUnixMillis: cluster.now.Add(time.Hour).UnixMilli()}
+	motion := &governance.Motion{Change: change, ExpiresUnixMillis: cluster.GetTime().Add(time.Hour).UnixMilli()}
 	proposal := running[0].SubmitAction(&governance.Action{Propose: motion}).Proposal
 	cluster.RunFor(time.Second)
 	for _, approver := range running[1:running[0].Node.GetStatus().Quorum] {

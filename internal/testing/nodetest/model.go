@@ -24,7 +24,7 @@ func (cluster *Cluster) ReplaceModel(file []byte) {
 	idleRound := running[0].Node.GetStatus().Round
 	motion := &governance.Motion{
 		Change:            governance.NewModelChange(&cluster.Genesis.Membership.Manifest, file),
-		ExpiresUnixMillis: cluster.now.Add(time.Hour).UnixMilli(),
+		ExpiresUnixMillis: cluster.GetTime().Add(time.Hour).UnixMilli(),
 	}
 	sendRequest(protocol.Request{Operation: protocol.BeginModelUpload, Action: &governance.Action{Propose: motion}})
 	_, err := session.GetModelUpload().ReadFrom(bytes.NewReader(file))

@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -33,7 +34,14 @@ type Validator struct {
 func (validator *Validator) Start() {
 	cluster := validator.cluster
 	started := &process{
-		Validator: validator, random: rand.NewChaCha8(deriveSeed("process", validator.Index, cluster.now)),
+		Validator: validator, random: rand.NewChaCha8(deriveSeed("process", validator.Index, cluster.GetTime())),
+	}
+	started.Host = virtualtime.Host{
+		Clock:               &cluster.Clock,
+		StartTime:           startTime,
+		RunEvent:            started.runEvent,
+		DrawWorkDelay:       func() time.Duration { return jobDuration },
+		DrawCompletionDelay: func() time.Duration { return 0 },
 	}
 	started.node = node.New(node.Config{
 		Host:         started,
@@ -106,29 +114,17 @@ func (validator *Validator) Call(key *identity.PrivateKey, request protocol.Requ
 
 // process implements host.Host for one run of a node.
 type process struct {
+	virtualtime.Host
 	*Validator
 	node   *node.Node
 	random *rand.ChaCha8
 }
 
-func (process *process) Now() time.Time { return process.cluster.now }
-
-func (process *process) After(delay time.Duration, callback func()) (cancel func()) {
-	isCanceled := false
-	process.cluster.RunAfter(delay, func() {
-		if !isCanceled && process.Node == process.node {
-			callback()
-		}
-	})
-	return func() { isCanceled = true }
-}
-
-func (process *process) Go(work func() (completion func())) {
-	process.After(jobDuration, func() {
-		if completion := work(); completion != nil {
-			process.After(0, completion)
-		}
-	})
+// runEvent drops the events of a node that has stopped.
+func (process *process) runEvent(handle func()) {
+	if process.Node == process.node {
+		handle()
+	}
 }
 
 func (process *process) Send(to identity.PublicKey, message wire.Message) {

@@ -98,7 +98,7 @@ func (workstation *Workstation) Mask(response *protocol.Response) error {
 	if err != nil {
 		return err
 	}
-	random := rand.New(rand.NewChaCha8(deriveSeed("update", workstation.ID, workstation.cluster.now)))
+	random := rand.New(rand.NewChaCha8(deriveSeed("update", workstation.ID, workstation.cluster.GetTime())))
 	plaintext := make([]int32, workstation.cluster.parameterCount)
 	limit := workstation.Participation.GetCoordinateLimit()
 	for index := range plaintext {

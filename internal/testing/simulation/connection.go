@@ -57,7 +57,7 @@ func (connection *connection) isAlive() bool {
 }
 
 func (connection *connection) close() {
-	connection.process.postEvent(connection.schedule.MaxLatency, connection.session.Close)
+	connection.process.PostEvent(connection.schedule.MaxLatency, connection.session.Close)
 }
 
 // send delivers request, with body as the masked update if it is not nil, and later passes use the response.
@@ -101,12 +101,12 @@ func (connection *connection) call(request protocol.Request, body []byte) *proto
 			connection.resume()
 		}
 	})
-	for start := connection.now; ; {
+	for start := connection.Elapsed; ; {
 		connection.sleep(heartbeatTimeout)
 		switch {
 		case connection.isCanceled:
 			return failure
-		case !connection.isAlive() || response == nil && connection.now-start >= connection.timeout:
+		case !connection.isAlive() || response == nil && connection.Elapsed-start >= connection.timeout:
 			connection.hasTimedOut = true
 			return failure
 		case response == nil:

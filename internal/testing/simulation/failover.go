@@ -40,7 +40,7 @@ func (workstation *workstation) newFailoverMachine() *failover.Machine {
 	})
 }
 
-func (world *world) getTrueTime() time.Time { return startTime.Add(world.now) }
+func (world *world) getTrueTime() time.Time { return startTime.Add(world.Elapsed) }
 
 // drawStallTimeout is usually far below the client's, so that attempts at several gateways race.
 func (workstation *workstation) drawStallTimeout(world *world) time.Duration {

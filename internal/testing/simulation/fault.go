@@ -67,7 +67,7 @@ func newMilestone(round uint64, phase protocol.Phase) milestone {
 func (world *world) triggerFaults(isTriggered func(*Fault) bool) {
 	for index := range world.schedule.Faults {
 		if fault := &world.schedule.Faults[index]; isTriggered(fault) {
-			world.runAfter(fault.Delay, func() { world.beginFault(index) })
+			world.RunAfter(fault.Delay, func() { world.beginFault(index) })
 		}
 	}
 }
@@ -89,7 +89,7 @@ func (world *world) beginFault(index int) {
 	fault := &world.schedule.Faults[index]
 	world.recordEvent("fault %d begins", index)
 	world.count("faults: " + string(fault.Kind))
-	world.activeFaults, world.result.FaultStarts[index] = append(world.activeFaults, fault), world.now
+	world.activeFaults, world.result.FaultStarts[index] = append(world.activeFaults, fault), world.Elapsed
 	for _, target := range fault.Targets {
 		validator := world.validators[target]
 		switch fault.Kind {
@@ -103,7 +103,7 @@ func (world *world) beginFault(index int) {
 			validator.crash()
 		}
 	}
-	world.runAfter(fault.Duration, func() { world.endFault(index) })
+	world.RunAfter(fault.Duration, func() { world.endFault(index) })
 	if fault.Kind == FaultCrashLoop || fault.Kind == FaultFlappingPartition {
 		world.repeatFault(fault)
 	}
@@ -124,7 +124,7 @@ func (world *world) repeatFault(fault *Fault) {
 		}
 		validator.start()
 	}
-	world.runAfter(drawDuration(world.random, world.schedule.MaxLatency+10*time.Millisecond, time.Second),
+	world.RunAfter(drawDuration(world.random, world.schedule.MaxLatency+10*time.Millisecond, time.Second),
 		func() { world.repeatFault(fault) })
 }
 
@@ -139,7 +139,7 @@ func (world *world) endFault(index int) {
 	world.recordEvent("fault %d ends", index)
 	world.activeFaults = slices.DeleteFunc(world.activeFaults, func(other *Fault) bool { return other == fault })
 	world.pendingFaultCount--
-	world.progressAt = world.now
+	world.progressAt = world.Elapsed
 	for _, target := range fault.Targets {
 		validator := world.validators[target]
 		if validator.running == nil && validator.findFault(FaultCrash, FaultWipe, FaultRollback) == nil {

@@ -124,7 +124,7 @@ func (history *history) openRound(opening *auditlog.RoundOpen) {
 		world.fail("round %d opens with model %v, expected %v", opening.Round, opening.ModelDigest, expectedModel)
 	}
 	history.rounds = append(history.rounds, &roundHistory{
-		opening: opening, openedAt: world.now, hospitalCount: len(history.getCurrentCommittee().Keys),
+		opening: opening, openedAt: world.Elapsed, hospitalCount: len(history.getCurrentCommittee().Keys),
 		credits: map[*workstation]bool{}, sum: make([]int32, world.schedule.ParameterCount),
 	})
 }
@@ -132,7 +132,7 @@ func (history *history) openRound(opening *auditlog.RoundOpen) {
 // checkAgreedTime requires a time that an honest clock has shown during the round.
 func (history *history) checkAgreedTime(agreed time.Time) {
 	low := startTime.Add(history.getCurrentRound().openedAt - maxClockSkew).Truncate(time.Millisecond)
-	if high := startTime.Add(history.world.now + maxClockSkew); agreed.Before(low) || agreed.After(high) {
+	if high := startTime.Add(history.world.Elapsed + maxClockSkew); agreed.Before(low) || agreed.After(high) {
 		history.world.fail("the agreed time is %v, expected %v to %v", agreed, low, high)
 	}
 }

@@ -23,20 +23,20 @@ func (link *link) enqueueMessage(now time.Duration, sizeBytes, bytesPerSecond in
 // within a site uses no link.
 func (world *world) transferBytes(from, to *validator, sizeBytes int, latency time.Duration, deliver func()) {
 	if from == to {
-		world.runAfter(latency, deliver)
+		world.RunAfter(latency, deliver)
 		return
 	}
 	world.result.Counts["wide-area bytes"] += sizeBytes
-	sendStart, sendEnd := from.uplink.enqueueMessage(world.now, sizeBytes, from.hospital.LinkBytesPerSecond)
-	world.result.MaxQueueDelay = max(world.result.MaxQueueDelay, sendStart-world.now)
+	sendStart, sendEnd := from.uplink.enqueueMessage(world.Elapsed, sizeBytes, from.hospital.LinkBytesPerSecond)
+	world.result.MaxQueueDelay = max(world.result.MaxQueueDelay, sendStart-world.Elapsed)
 	if to.hospital.LinkBytesPerSecond == 0 {
-		world.runAfter(sendEnd+latency-world.now, deliver)
+		world.RunAfter(sendEnd+latency-world.Elapsed, deliver)
 		return
 	}
 	// The downlink starts with the first byte, so that two links of one rate do not double the transfer time.
-	world.runAfter(sendStart+latency-world.now, func() {
-		receiveStart, receiveEnd := to.downlink.enqueueMessage(world.now, sizeBytes, to.hospital.LinkBytesPerSecond)
-		world.result.MaxQueueDelay = max(world.result.MaxQueueDelay, receiveStart-world.now)
-		world.runAfter(max(receiveEnd, sendEnd+latency)-world.now, deliver)
+	world.RunAfter(sendStart+latency-world.Elapsed, func() {
+		receiveStart, receiveEnd := to.downlink.enqueueMessage(world.Elapsed, sizeBytes, to.hospital.LinkBytesPerSecond)
+		world.result.MaxQueueDelay = max(world.result.MaxQueueDelay, receiveStart-world.Elapsed)
+		world.RunAfter(max(receiveEnd, sendEnd+latency)-world.Elapsed, deliver)
 	})
 }

@@ -28,11 +28,11 @@ func TestLinksQueueMessagesAtTheirRate(t *testing.T) {
 		var actual []float64
 		for _, route := range test.routes {
 			network.transferBytes(sites[route[0]], sites[route[1]], sizeBytes, latency, func() {
-				actual = append(actual, network.now.Seconds())
+				actual = append(actual, network.Elapsed.Seconds())
 			})
 		}
 		for len(actual) < len(test.routes) {
-			network.runNextEvent()
+			network.RunNextEvent()
 		}
 		if !slices.Equal(actual, test.expectedSeconds) {
 			t.Errorf("%s: messages arrive after %v s, expected %v", name, actual, test.expectedSeconds)

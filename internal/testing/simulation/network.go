@@ -86,8 +86,8 @@ func (process *process) connectPeers() {
 	for _, peer := range world.validators {
 		if other := peer.running; other != nil && peer.key != process.key &&
 			!world.isPartitioned(peer, process.validator) {
-			process.postEvent(world.drawLatency(), func() { process.node.HandlePeerConnected(peer.key.GetPublicKey()) })
-			other.postEvent(world.drawLatency(), func() { other.node.HandlePeerConnected(process.key.GetPublicKey()) })
+			process.PostEvent(world.drawLatency(), func() { process.node.HandlePeerConnected(peer.key.GetPublicKey()) })
+			other.PostEvent(world.drawLatency(), func() { other.node.HandlePeerConnected(process.key.GetPublicKey()) })
 		}
 	}
 }

@@ -59,12 +59,12 @@ func (process *process) checkLog() {
 		process.checkedLogSize = status.LogSize
 	}
 	for uint64(len(world.result.CommitTimes)) < status.Height {
-		world.result.CommitTimes = append(world.result.CommitTimes, world.now)
+		world.result.CommitTimes = append(world.result.CommitTimes, world.Elapsed)
 		world.count("blocks")
 	}
 	if previous, reached := world.history.milestone, newMilestone(status.Round, status.Phase); reached > previous {
 		world.recordEvent("round %d enters phase %d", int(status.Round), int(status.Phase))
-		world.history.milestone, world.progressAt = reached, world.now
+		world.history.milestone, world.progressAt = reached, world.Elapsed
 		world.passMilestones(previous, reached)
 	}
 }

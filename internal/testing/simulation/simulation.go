@@ -17,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/virtualtime"
 )
 
 const (
@@ -51,7 +52,7 @@ type violation struct{ error }
 
 // world is the state of one run.
 type world struct {
-	eventQueue
+	virtualtime.Clock
 	schedule *Schedule
 	result   Result
 	random   *rand.Rand
@@ -95,13 +96,13 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 				failure.error = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 			}
 			world.result.Err = fmt.Errorf("seed %d, %d validators, at %v: %w",
-				schedule.Seed, schedule.countFounders(), world.now, failure.error)
+				schedule.Seed, schedule.countFounders(), world.Elapsed, failure.error)
 		}
 		for _, stop := range world.stopActors {
 			stop()
 		}
-		world.result.Counts["events"], world.result.Counts["virtual seconds"] = world.eventCount,
-			int(world.now.Seconds())
+		world.result.Counts["events"], world.result.Counts["virtual seconds"] = world.EventCount,
+			int(world.Elapsed.Seconds())
 		result = world.result
 	}()
 	for index, hospital := range schedule.Hospitals {
@@ -126,17 +127,17 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 	world.startStalls()
 	world.checkProgress(0)
 	for !world.isFinished {
-		world.runNextEvent()
+		world.RunNextEvent()
 	}
 	return world.result
 }
 
 // checkProgress runs each second. previousEventCount is the number of events at its previous run.
 func (world *world) checkProgress(previousEventCount int) {
-	if len(world.activeFaults) == 0 && world.now-world.progressAt > progressTimeout {
+	if len(world.activeFaults) == 0 && world.Elapsed-world.progressAt > progressTimeout {
 		world.fail("no progress for %v without a fault:%s", progressTimeout, world.describeValidators())
 	}
-	eventCount := world.eventCount
+	eventCount := world.EventCount
 	if limit := maxEventsPerLink * len(world.validators) * len(world.validators); eventCount-
 		previousEventCount > limit {
 		world.fail("%d events in one second, expected at most %d", eventCount-previousEventCount, limit)
@@ -144,7 +145,7 @@ func (world *world) checkProgress(previousEventCount int) {
 	for _, validator := range world.validators {
 		validator.checkStoreSize()
 	}
-	world.runAfter(time.Second, func() { world.checkProgress(eventCount) })
+	world.RunAfter(time.Second, func() { world.checkProgress(eventCount) })
 }
 
 func (world *world) describeValidators() (description string) {
@@ -178,7 +179,7 @@ func (world *world) count(incident string) { world.result.Counts[incident]++ }
 // recordEvent adds an event to the trace. format takes the values, none of which may depend on a ciphertext.
 func (world *world) recordEvent(format string, values ...int) {
 	const multiplier = 0x9e3779b97f4a7c15
-	hash := (world.result.TraceHash^uint64(world.now))*multiplier + uint64(len(format))
+	hash := (world.result.TraceHash^uint64(world.Elapsed))*multiplier + uint64(len(format))
 	for _, value := range values {
 		hash = (hash^hash>>32)*multiplier + uint64(value)
 	}
@@ -194,7 +195,7 @@ func (world *world) recordEvent(format string, values ...int) {
 // printTrace writes a line that the trace hash does not cover.
 func (world *world) printTrace(format string, arguments ...any) {
 	if world.trace != nil {
-		_, err := fmt.Fprintf(world.trace, "%11.6f %s\n", world.now.Seconds(), fmt.Sprintf(format, arguments...))
+		_, err := fmt.Fprintf(world.trace, "%11.6f %s\n", world.Elapsed.Seconds(), fmt.Sprintf(format, arguments...))
 		requireNoError(err, "write the trace")
 	}
 }

@@ -108,7 +108,7 @@ func (world *world) repeatCertificates() {
 		world.sendCertificates(target, StallSpentQuota)
 		world.sendCertificates(target, StallInvalidPayloads)
 	}
-	world.runAfter(stallInterval, world.repeatCertificates)
+	world.RunAfter(stallInterval, world.repeatCertificates)
 }
 
 // sendCertificates has each validator with stall send target its version of the latest certificate, with no latency.
@@ -124,14 +124,14 @@ func (world *world) sendCertificates(target *validator, stall Stall) {
 		if sender.hospital.Stall == stall {
 			payloads := []protocol.Payload{sender.signPayload(payload)}
 			message := consensus.NewMessage(ledger.KindPayloads, payload.Epoch, payloads)
-			world.runAfter(0, func() { target.receive(sender, message) })
+			world.RunAfter(0, func() { target.receive(sender, message) })
 		}
 	}
 }
 
 // repeatRestarts is no Fault, so that progress is checked while it goes on. It ends before the final audit.
 func (validator *validator) repeatRestarts() {
-	validator.world.runAfter(validator.hospital.RestartInterval, func() {
+	validator.world.RunAfter(validator.hospital.RestartInterval, func() {
 		if history := &validator.world.history; uint64(len(history.rounds)) > history.getLastRound() {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/byzantine"
+	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -46,6 +47,7 @@ type validator struct {
 
 // process is one run of a validator's node. It implements host.Host.
 type process struct {
+	virtualtime.Host
 	*validator
 	node   *node.Node
 	access *node.Access
@@ -70,6 +72,13 @@ func (validator *validator) start() {
 		return
 	}
 	world, started := validator.world, &process{validator: validator}
+	started.Host = virtualtime.Host{
+		Clock:               &world.Clock,
+		StartTime:           startTime.Add(validator.hospital.ClockOffset),
+		RunEvent:            started.runEvent,
+		DrawWorkDelay:       started.drawJobDuration,
+		DrawCompletionDelay: started.drawJobDuration,
+	}
 	config := node.Config{
 		Host:       validator.addBehaviors(started),
 		Store:      observedStore{validator.disk, started},
@@ -160,10 +169,6 @@ func (process *process) runEvent(handle func()) {
 	process.outbox = process.outbox[:0]
 }
 
-func (process *process) postEvent(delay time.Duration, handle func()) {
-	process.world.runAfter(delay, func() { process.runEvent(handle) })
-}
-
 func (process *process) resume() {
 	events := process.heldEvents
 	process.heldEvents = nil
@@ -172,34 +177,28 @@ func (process *process) resume() {
 	}
 }
 
-// Now implements host.Host.
-func (process *process) Now() time.Time {
-	return startTime.Add(process.world.now + process.hospital.ClockOffset)
-}
-
-// After implements host.Host.
+// After implements host.Host. The timer is late by a random delay.
 func (process *process) After(delay time.Duration, callback func()) (cancel func()) {
-	isCanceled := false
-	process.postEvent(max(0, delay)+drawDuration(process.world.random, time.Microsecond, maxTimerDelay), func() {
-		if !isCanceled {
-			process.world.recordEvent("validator %d runs a timer", process.index)
-			callback()
-		}
+	extraDelay := drawDuration(process.world.random, time.Microsecond, maxTimerDelay)
+	return process.Host.After(max(0, delay)+extraDelay, func() {
+		process.world.recordEvent("validator %d runs a timer", process.index)
+		callback()
 	})
-	return func() { isCanceled = true }
 }
 
-// Go implements host.Host. The work and its completion are separate events, so a crash can fall before or between them.
+// Go implements host.Host.
 func (process *process) Go(work func() (completion func())) {
-	process.postEvent(process.drawJobDuration(), func() {
+	process.Host.Go(func() func() {
 		process.world.recordEvent("validator %d runs a job", process.index)
-		if completion := work(); completion != nil {
-			// A block is executed in the completion of its sync, and need not write anything itself.
-			hasWritten := process.hasWritten
-			process.postEvent(process.drawJobDuration(), func() {
-				process.hasWritten = hasWritten
-				completion()
-			})
+		completion := work()
+		if completion == nil {
+			return nil
+		}
+		// A block is executed in the completion of its sync, and need not write anything itself.
+		hasWritten := process.hasWritten
+		return func() {
+			process.hasWritten = hasWritten
+			completion()
 		}
 	})
 }

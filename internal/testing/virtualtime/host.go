@@ -1,0 +1,45 @@
+package virtualtime
+
+import "time"
+
+// Host implements the clock, the timers and the workers of host.Host for one run of a validator. The type that embeds
+// it adds the network and the source of randomness.
+type Host struct {
+	Clock *Clock
+	// StartTime is the validator's local time when Clock.Elapsed is 0.
+	StartTime time.Time
+	// RunEvent runs handle on the validator's event loop. It may hold it during a pause, or drop it after a crash.
+	RunEvent func(handle func())
+	// DrawWorkDelay returns the time from a call of Go to its work, and DrawCompletionDelay that from the work to its
+	// completion.
+	DrawWorkDelay, DrawCompletionDelay func() time.Duration
+}
+
+// Now implements host.Host.
+func (host *Host) Now() time.Time { return host.StartTime.Add(host.Clock.Elapsed) }
+
+// After implements host.Host.
+func (host *Host) After(delay time.Duration, callback func()) (cancel func()) {
+	isCanceled := false
+	host.PostEvent(delay, func() {
+		if !isCanceled {
+			callback()
+		}
+	})
+	return func() { isCanceled = true }
+}
+
+// Go implements host.Host. The work and its completion are separate events, so a crash can fall before or between them.
+func (host *Host) Go(work func() (completion func())) {
+	host.PostEvent(host.DrawWorkDelay(), func() {
+		completion := work()
+		if completion != nil {
+			host.PostEvent(host.DrawCompletionDelay(), completion)
+		}
+	})
+}
+
+// PostEvent passes handle to RunEvent after delay.
+func (host *Host) PostEvent(delay time.Duration, handle func()) {
+	host.Clock.RunAfter(delay, func() { host.RunEvent(handle) })
+}
