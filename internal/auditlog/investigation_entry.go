@@ -111,6 +111,8 @@ type DisputeEnd struct {
 type Clearance struct {
 	Header
 	Hospital string `json:"hospital"`
+	// KeepsStrike is set if the strike is the only new penalty for a skipped round.
+	KeepsStrike bool `json:"keeps_strike,omitempty"`
 }
 
 // Verdict names a hospital that answered falsely or not in time. An investigation gives it at most one of each.

@@ -48,6 +48,8 @@ type Timer struct {
 	graceUpdatedAt time.Time
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
 	isCertificatePending func() bool
+	// isInvestigationPending covers the answers and answer notices that were known at the deadline.
+	isInvestigationPending func() bool
 	// submittedKind is the kind of the last notice that was submitted, or 0.
 	submittedKind protocol.PayloadKind
 }

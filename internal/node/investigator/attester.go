@@ -4,7 +4,9 @@ package investigator
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -13,8 +15,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// Attester signs the summaries of valid deliveries. It verifies one delivery at a time and queues one for each relay,
-// so the round's own work keeps the other cores, and a faulty relay delays an honest one by one delivery at most.
+// Attester signs the summaries of valid deliveries. It verifies one delivery at a time and queues one for each source,
+// so the round's own work keeps the other cores, and a faulty relay delays an honest one by two deliveries at most.
 type Attester struct {
 	Host   host.Host
 	Key    *identity.PrivateKey
@@ -22,15 +24,14 @@ type Attester struct {
 	// GetState returns the current round.
 	GetState func() *round.State
 
-	queue   []*delivery
-	running *delivery
-	// replies holds the last reply to each relay, so that a retransmission is not verified again.
-	replies map[identity.PublicKey]cachedReply
+	queue    []*delivery
+	running  *delivery
+	accounts map[source]*account
 }
 
 type delivery struct {
 	*protocol.AnswerDelivery
-	sender identity.PublicKey
+	source
 }
 
 type cachedReply struct {
@@ -38,13 +39,21 @@ type cachedReply struct {
 	attestation *protocol.AnswerAttestation
 }
 
-// HandleDelivery queues received, in place of any earlier delivery of sender that still waits.
+// HandleDelivery queues received, in place of any earlier delivery of its source that still waits.
+// sender is a current validator.
 func (attester *Attester) HandleDelivery(sender identity.PublicKey, received *protocol.AnswerDelivery) {
-	index := slices.IndexFunc(attester.queue, func(queued *delivery) bool { return queued.sender == sender })
+	from := findSource(attester.GetState(), sender, received)
+	if attester.accounts == nil {
+		attester.accounts = map[source]*account{}
+	}
+	if attester.accounts[from] == nil {
+		attester.accounts[from] = &account{spent: map[uint64]time.Duration{}}
+	}
+	index := slices.IndexFunc(attester.queue, func(queued *delivery) bool { return queued.source == from })
 	if index >= 0 {
 		attester.queue[index].AnswerDelivery = received
 	} else {
-		attester.queue = append(attester.queue, &delivery{received, sender})
+		attester.queue = append(attester.queue, &delivery{received, from})
 	}
 	attester.verifyNext()
 }
@@ -53,7 +62,8 @@ func (attester *Attester) verifyNext() {
 	for attester.running == nil && len(attester.queue) > 0 {
 		next := attester.queue[0]
 		attester.queue = slices.Delete(attester.queue, 0, 1)
-		if attester.isNeeded(next) {
+		// A delivery of a source in debt is dropped, and its relay retransmits it.
+		if attester.isNeeded(next) && !attester.Host.Now().Before(attester.accounts[next.source].readyAt) {
 			attester.verifyDelivery(next)
 		}
 	}
@@ -78,30 +88,38 @@ func (attester *Attester) verifyDelivery(next *delivery) {
 	state := attester.GetState()
 	committee := state.Committee
 	verifier := state.Investigations.FindVerifier(next.Round)
-	reply := attester.replies[next.sender]
+	parameterCount := state.Investigations.FindAnswerable(next.Round).Scope.Subject.ParameterCount
+	allowance := computeAllowance(state, next)
+	payer := attester.accounts[next.source]
+	maps.DeleteFunc(payer.spent, func(investigated uint64, _ time.Duration) bool {
+		return state.Investigations.FindAnswerable(investigated) == nil
+	})
+	reply := payer.reply
 	attester.running = next
 	attester.Host.Go(func() func() {
 		var err error
+		var cost time.Duration
 		digest := wire.HashBytes(wire.Encode([]any{committee.Epoch, next.AnswerDelivery}))
 		if digest != reply.delivery {
 			var summary *protocol.AnswerSummary
 			summary, err = verifier.VerifyDelivery(next.AnswerDelivery)
+			cost = priceDelivery(next.AnswerDelivery, parameterCount, err == nil)
 			reply = cachedReply{delivery: digest}
 			if err == nil {
 				signed := summary.ComputeDigest(committee)
 				reply.attestation = &protocol.AnswerAttestation{Digest: signed, Signature: attester.Key.Sign(signed)}
 			}
 		}
-		return func() { attester.finishDelivery(reply, err) }
+		return func() {
+			payer.reply = reply
+			payer.chargeCost(attester.Host.Now(), next.Round, cost, allowance)
+			attester.finishDelivery(reply, err)
+		}
 	})
 }
 
 func (attester *Attester) finishDelivery(reply cachedReply, err error) {
-	sender := attester.running.sender
-	if attester.replies == nil {
-		attester.replies = map[identity.PublicKey]cachedReply{}
-	}
-	attester.replies[sender] = reply
+	sender := attester.running.relay
 	if reply.attestation != nil {
 		attester.Host.Send(sender, wire.NewMessage(wire.KindAnswerAttestation, reply.attestation))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -37,11 +38,26 @@ func (cluster *fixture) runInvestigatedRound(workstations ...*nodetest.Workstati
 	if result := cluster.RunRound(workstations...); !result.IsInvestigated {
 		cluster.t.Fatalf("round %d is not investigated", result.Round)
 	}
+	return takeRespondents(workstations)
+}
+
+func takeRespondents(workstations []*nodetest.Workstation) (owing []*nodetest.Respondent) {
 	for _, workstation := range workstations {
 		owing = append(owing, workstation.Respondent)
 		workstation.Respondent = nil
 	}
 	return owing
+}
+
+// runOnlyInvestigatedRound is runInvestigatedRound for all workstations, after which no round is sampled.
+func (cluster *fixture) runOnlyInvestigatedRound() (owing []*nodetest.Respondent) {
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	settings := map[string]string{"investigation_interval": fmt.Sprint(membership.MaxInvestigationInterval)}
+	cluster.ApproveChange(governance.Change{Kind: governance.SetSettings, Settings: settings})
+	cluster.Upload(cluster.Workstations...)
+	cluster.RequirePublished(cluster.Workstations...)
+	return takeRespondents(cluster.Workstations)
 }
 
 func answerAll(respondents ...*nodetest.Respondent) {

@@ -18,11 +18,17 @@ const saveInterval = time.Second
 
 var elapsedKey = store.NewKey("investigator/elapsed")
 
+// Ledger is the part of the ledger that a Notifier uses.
+type Ledger interface {
+	deadline.Ledger
+	ListPending(kind protocol.PayloadKind) []wire.Digest
+}
+
 // Notifier submits this validator's notice for each investigation whose deadline has passed.
 type Notifier struct {
 	Host   host.Host
 	Store  store.Store
-	Ledger deadline.Ledger
+	Ledger Ledger
 	Peers  *peers.Table
 
 	// elapsed holds, by investigated round, how long workstations have been able to answer. It is stored, because
@@ -32,6 +38,10 @@ type Notifier struct {
 	// notices is by investigated round, and belongs to state, because payloads are void once their round has ended.
 	state   *round.State
 	notices map[uint64]*notice
+	// hasPendingAnswers reports that a certificate of answers was pending at the last update.
+	hasPendingAnswers bool
+	// resumeTimes holds, by investigated round, the end of its one wait for certificates that a round's end voided.
+	resumeTimes map[uint64]time.Time
 }
 
 type notice struct {
@@ -42,6 +52,7 @@ type notice struct {
 
 // Update advances the timers of the pending investigations of state, and submits the notices that are due.
 func (notifier *Notifier) Update(state *round.State) {
+	hasVoidedAnswers := notifier.state != state && notifier.hasPendingAnswers
 	if notifier.state != state {
 		notifier.enterRound(state)
 	}
@@ -50,6 +61,7 @@ func (notifier *Notifier) Update(state *round.State) {
 	step := min(max(0, now.Sub(notifier.updatedAt)), notifier.Peers.GetContactTimeout())
 	notifier.updatedAt = now
 	isAnyRunning := false
+	isAnyPending := false
 	for _, investigation := range state.Investigations.ListOpen() {
 		if !investigation.IsPending() {
 			continue
@@ -58,8 +70,10 @@ func (notifier *Notifier) Update(state *round.State) {
 			notifier.elapsed[investigation.Round] += step
 			isAnyRunning = true
 		}
-		notifier.updateNotice(investigation.Round)
+		isAnyPending = true
+		notifier.updateNotice(investigation.Round, hasVoidedAnswers)
 	}
+	notifier.hasPendingAnswers = isAnyPending && len(notifier.Ledger.ListPending(protocol.PayloadAnswers)) > 0
 	if isAnyRunning && now.Sub(notifier.savedAt) >= saveInterval {
 		notifier.savedAt = now
 		batch := new(store.Batch).Set(elapsedKey, wire.Encode(notifier.elapsed))
@@ -74,6 +88,7 @@ func (notifier *Notifier) enterRound(state *round.State) {
 	if notifier.state == nil {
 		notifier.updatedAt = notifier.Host.Now()
 		notifier.elapsed = map[uint64]time.Duration{}
+		notifier.resumeTimes = map[uint64]time.Time{}
 		data, _ := notifier.Store.Get(elapsedKey)
 		if saved, err := wire.Decode[map[uint64]time.Duration](data); err == nil {
 			maps.Copy(notifier.elapsed, *saved)
@@ -84,18 +99,29 @@ func (notifier *Notifier) enterRound(state *round.State) {
 	maps.DeleteFunc(notifier.elapsed, func(investigated uint64, _ time.Duration) bool {
 		return state.Investigations.FindAnswerable(investigated) == nil
 	})
+	maps.DeleteFunc(notifier.resumeTimes, func(investigated uint64, _ time.Time) bool {
+		return state.Investigations.FindAnswerable(investigated) == nil
+	})
 }
 
 func (notifier *Notifier) hasTimedOut(investigated uint64) bool {
 	return notifier.elapsed[investigated] >= time.Duration(notifier.state.Membership.Settings.SubmitTimeout)
 }
 
-func (notifier *Notifier) updateNotice(investigated uint64) {
+func (notifier *Notifier) updateNotice(investigated uint64, hasVoidedAnswers bool) {
 	state := notifier.state
 	// A workstation may answer only when it next takes part, so the round after the investigated one must end too.
 	isDue := state.Domain.Round >= investigated+2 && notifier.hasTimedOut(investigated)
 	// One of f+1 notices is honest, which a validator that was away for a while relies on.
 	if !isDue && state.Investigations.GetNoticeCount(investigated) < state.Committee.GetThreshold() {
+		return
+	}
+	// Relays order voided certificates again. They get one grace period for that, so a faulty one cannot renew it.
+	now := notifier.Host.Now()
+	if hasVoidedAnswers && notifier.resumeTimes[investigated].IsZero() {
+		notifier.resumeTimes[investigated] = now.Add(time.Duration(state.Membership.Settings.GracePeriod))
+	}
+	if now.Before(notifier.resumeTimes[investigated]) {
 		return
 	}
 	if notifier.notices[investigated] == nil {

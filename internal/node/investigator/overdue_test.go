@@ -15,14 +15,12 @@ import (
 
 // makeLastWorkstationOverdue runs two rounds, and leaves only the first one's answer of workstation 7 missing.
 func (cluster *fixture) makeLastWorkstationOverdue() *nodetest.Respondent {
-	owing := cluster.runInvestigatedRound(cluster.Workstations...)
+	owing := cluster.runOnlyInvestigatedRound()
 	answerAll(owing[:7]...)
 	cluster.Validators[3].BroadcastPayload(2, protocol.PayloadAnswerNotice, protocol.AnswerNotice{Round: 1})
 	cluster.RunFor(2 * nodetest.PhaseTimeout)
 	cluster.requireVerdicts() // The next round has not ended.
-	if cluster.RunRound(cluster.Workstations...).IsInvestigated {
-		cluster.t.Fatal("round 2 is sampled before the deadline of round 1")
-	}
+	cluster.RunRound(cluster.Workstations...)
 	cluster.requireVerdicts("1 hospital-3 missing_answers")
 	cluster.requireRefusedCheckIn(cluster.Workstations[7], "owes an answer for round 1")
 	return owing[7]
@@ -104,7 +102,7 @@ func TestSkippedRoundBlocksTheRosterAfterNextUntilItsVerdicts(t *testing.T) {
 
 func TestNoticeWaitsForAKnownCertificate(t *testing.T) {
 	cluster := newFixture(t)
-	owing := cluster.runInvestigatedRound(cluster.Workstations...)
+	owing := cluster.runOnlyInvestigatedRound()
 	deadline := cluster.GetTime().Add(nodetest.PhaseTimeout)
 	answerAll(owing[:7]...)
 	cluster.RunRound(cluster.Workstations...)

@@ -107,10 +107,7 @@ func (session *Session) closeCases(investigation *Investigation) {
 		hospital := &investigation.Cases[index]
 		session.endVoidDisputes(investigation, hospital)
 		if _, incompleteCount := hospital.CountMissing(); hospital.IsOpen() && incompleteCount == 0 {
-			entry := auditlog.Clearance{
-				Header: investigation.newHeader(auditlog.TypeClearance), Hospital: hospital.Hospital,
-			}
-			*hospital = Case{Hospital: hospital.Hospital, Status: StatusCleared, EntryIndex: session.appendEntry(entry)}
+			session.clearHospital(investigation, hospital)
 		}
 	}
 }
@@ -128,6 +125,7 @@ func (session *Session) endVoidDisputes(investigation *Investigation, hospital *
 }
 
 func (session *Session) convictHospital(investigation *Investigation, hospital *Case, reason string) {
+	investigation.HasPenalty = investigation.HasPenalty || session.isNewPenalty(investigation, hospital)
 	entry := auditlog.Verdict{
 		Header:   investigation.newHeader(auditlog.TypeVerdict),
 		Hospital: hospital.Hospital, Verdict: auditlog.VerdictGuilty, Reason: reason,

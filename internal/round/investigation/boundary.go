@@ -37,7 +37,7 @@ func (session *Session) Finish(canceledRounds []uint64) State {
 func (session *Session) findOutcome(investigation *Investigation, canceledRounds []uint64) string {
 	isOld := session.state.StartedCount >= investigation.Ordinal+ExpiryCount
 	switch {
-	case !investigation.IsPending() && !investigation.hasStatus(StatusOverdue):
+	case !investigation.IsPending() && !investigation.hasStatus(StatusOverdue) && !investigation.hasStatus(StatusLate):
 		return auditlog.OutcomeCompleted
 	case slices.Contains(canceledRounds, investigation.Round):
 		return auditlog.OutcomeCanceled

@@ -3,14 +3,17 @@ package investigation
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 )
 
-// MaxStrikeCount overdue investigations keep a hospital off rosters.
-const MaxStrikeCount = 3
+const (
+	// MaxStrikeCount overdue investigations keep a hospital off rosters.
+	MaxStrikeCount = 3
+	// maxPendingCount investigations before their deadline block the next roster, which bounds the snapshot.
+	maxPendingCount = 4
+)
 
 // CountNotice counts the notice of author for round. A quorum makes each pending hospital overdue.
 func (session *Session) CountNotice(author identity.ValidatorIndex, round uint64) {
@@ -51,10 +54,10 @@ func (session *Session) markOverdue(investigation *Investigation, hospital *Case
 	})
 }
 
-// CountStrikes returns the number of open investigations in which the hospital called name is overdue.
+// CountStrikes returns the number of open investigations in which the hospital called name has a strike.
 func (session *Session) CountStrikes(name string) (count int) {
 	for _, investigation := range session.state.Open {
-		if hospital := investigation.FindCase(name); hospital != nil && hospital.Status == StatusOverdue {
+		if hospital := investigation.FindCase(name); hospital != nil && hospital.HasStrike() {
 			count++
 		}
 	}
@@ -63,10 +66,19 @@ func (session *Session) CountStrikes(name string) (count int) {
 
 // IsRosterBlocked reports that round must get no roster yet, because one that exceeded its budget at least two rounds
 // earlier lacks its verdicts. Without this, short rounds would be skipped or scaled without limit until the deadline.
+// It also applies maxPendingCount.
 func (session *Session) IsRosterBlocked(round uint64) bool {
-	return slices.ContainsFunc(session.state.Open, func(investigation *Investigation) bool {
-		return !investigation.isWithinBudget() && investigation.Round+2 <= round && investigation.IsPending()
-	})
+	pendingCount := 0
+	for _, investigation := range session.state.Open {
+		if !investigation.IsPending() {
+			continue
+		}
+		if !investigation.isWithinBudget() && investigation.Round+2 <= round {
+			return true
+		}
+		pendingCount++
+	}
+	return pendingCount >= maxPendingCount
 }
 
 // exclusions holds the reasons why hospitals, by name, and workstations, by ID, are kept off rosters.
@@ -96,7 +108,7 @@ func (session *Session) getExclusions() *exclusions {
 	overdueRounds := map[string][]uint64{}
 	for _, investigation := range session.state.Open {
 		for _, hospital := range investigation.Cases {
-			if hospital.Status == StatusOverdue {
+			if hospital.HasStrike() {
 				overdueRounds[hospital.Hospital] = append(overdueRounds[hospital.Hospital], investigation.Round)
 				session.excludeWorkstations(excluded, investigation.Round, hospital.Items)
 			}

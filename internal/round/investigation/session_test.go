@@ -120,7 +120,7 @@ func TestTriggers(t *testing.T) {
 		}
 	}
 	ledger.endRound(auditlog.TriggerAfterFailure)
-	if actual := ledger.GetPolicy(100); actual != (Policy{Budget: 100}) {
-		t.Errorf("the policy before a deadline is %+v, expected no sample", actual)
+	if actual := ledger.GetPolicy(100); actual != (Policy{Budget: 100, Interval: 16}) {
+		t.Errorf("the policy of the next round is %+v, expected only samples", actual)
 	}
 }

@@ -49,6 +49,8 @@ type Investigation struct {
 	Scope *Scope
 	// Cases is by hospital index as of Round.
 	Cases []Case
+	// HasPenalty is set by a conviction that counts against its hospital (late_clearance.go).
+	HasPenalty bool `cbor:",omitempty"`
 }
 
 // Status is the state of a Case. Every status can change to StatusGuilty, which is final.
@@ -60,9 +62,11 @@ const (
 	StatusCleared Status = iota
 	// StatusPending changes to StatusCleared, or to StatusOverdue at the deadline.
 	StatusPending
-	// StatusOverdue is a strike. It changes to StatusCleared.
+	// StatusOverdue is a strike. It changes to StatusCleared or StatusLate.
 	StatusOverdue
 	StatusGuilty
+	// StatusLate is a clearance that keeps the strike.
+	StatusLate
 )
 
 // Case is one hospital's part of an investigation.
@@ -104,6 +108,11 @@ type Dispute struct {
 // IsOpen reports whether the hospital still owes an answer or a refutation.
 func (hospital *Case) IsOpen() bool {
 	return hospital.Status == StatusPending || hospital.Status == StatusOverdue
+}
+
+// HasStrike reports whether the case counts toward MaxStrikeCount.
+func (hospital *Case) HasStrike() bool {
+	return hospital.Status == StatusOverdue || hospital.Status == StatusLate
 }
 
 // FindItem returns the item of workstation, or nil.

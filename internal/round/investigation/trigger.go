@@ -2,7 +2,6 @@ package investigation
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
@@ -17,18 +16,15 @@ type Policy struct {
 	// Budget is the sum of the credited members' norm budgets.
 	Budget         uint64
 	IsAfterFailure bool
-	// Interval is the inverse of the probability of a sample, or 0 for no sample.
+	// Interval is the inverse of the probability of a sample.
 	Interval uint64
 }
 
 // GetPolicy returns the policy for a round that closes now with budget.
 func (session *Session) GetPolicy(budget uint64) Policy {
-	policy := Policy{Budget: budget, IsAfterFailure: session.state.IsAfterFailure}
-	// With short rounds, samples would otherwise give a hospital three strikes within one deadline.
-	if !slices.ContainsFunc(session.state.Open, (*Investigation).IsPending) {
-		policy.Interval = uint64(session.members.Settings.GetInvestigationInterval())
-	}
-	return policy
+	// No state may suspend sampling: a hospital could bring that state about, and then exceed its budget unseen.
+	interval := uint64(session.members.Settings.GetInvestigationInterval())
+	return Policy{Budget: budget, IsAfterFailure: session.state.IsAfterFailure, Interval: interval}
 }
 
 // FindTrigger returns the auditlog.Investigation.Trigger of result, or "" if the round is not investigated.
@@ -42,7 +38,7 @@ func (policy Policy) FindTrigger(result *protocol.Result) string {
 	case policy.IsAfterFailure:
 		// Validators learn the seed before the result, so a coalition could otherwise fail just the sampled rounds.
 		return auditlog.TriggerAfterFailure
-	case policy.Interval != 0 && binary.LittleEndian.Uint64(sample[:])%policy.Interval == 0:
+	case binary.LittleEndian.Uint64(sample[:])%policy.Interval == 0:
 		return auditlog.TriggerSampled
 	}
 	return ""

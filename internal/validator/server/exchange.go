@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -27,8 +28,9 @@ type exchange struct {
 	hasMemory bool
 	// charge takes the price of the response from the client's budget.
 	charge func(time.Duration)
-	// upload is set before done is closed.
-	upload Upload
+	// upload and isAnswered are set before done is closed.
+	upload     Upload
+	isAnswered bool
 }
 
 type reply struct {
@@ -113,6 +115,8 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			}
 			headerBytes := len(result.header) + response.ScannedBytes
 			exchange.charge(client.connection.Budget.PriceResponse(headerBytes, len(response.Body)))
+			exchange.charge(priceVerification(exchange.operation, response))
+			exchange.isAnswered = true
 			// A client that reads a byte now and then could otherwise keep the model of each round in memory.
 			client.closeTimer.Reset(timeouts.computeTransferTimeout(len(result.header) + len(response.Body)))
 			err := client.writeResponse(result.header, response.Body)
@@ -140,4 +144,14 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 func (client *client) writeResponse(header, body []byte) error {
 	writer := client.connection.Writer
 	return errors.Join(writer.WriteMessage(wire.Message{Header: header, Body: body}), writer.Flush())
+}
+
+// priceVerification charges only for invalid proofs. A valid one is recorded, so its sender cannot repeat the work.
+// response is nil if the client has disconnected first, which must not avoid the charge.
+func priceVerification(operation protocol.Operation, response *protocol.Response) time.Duration {
+	hasProof := operation == protocol.SubmitAnswer || operation == protocol.SubmitRefutations
+	if hasProof && (response == nil || response.Refusal != nil && response.Refusal.Code == protocol.RefusalInvalid) {
+		return budget.InvalidProofCost
+	}
+	return 0
 }

@@ -109,6 +109,9 @@ func (server *Server) ServeClient(ctx context.Context, connection *transport.Con
 	}
 	connection.Close()
 	client.exchange.waitForResponse()
+	if last := client.exchange; last != nil && !last.isAnswered {
+		last.charge(priceVerification(last.operation, nil))
+	}
 	client.closeTimer.Stop()
 	return err
 }
