@@ -51,6 +51,9 @@ type roundHistory struct {
 	// hasReleasedShares is set when the first recovery message of an honest validator is sent.
 	hasReleasedShares bool
 	result            *auditlog.RoundResult
+	// poisoning is nil without a malicious member. hasNamedSource is set by a verdict on a malicious hospital.
+	poisoning      *poisoning
+	hasNamedSource bool
 }
 
 func newHistory(world *world) history {
@@ -99,10 +102,13 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 		history.checkContribution(parseEntry[auditlog.Contribution](entry))
 	case auditlog.TypeRoundResult:
 		history.checkResult(parseEntry[auditlog.RoundResult](entry))
+		history.checkSkippedRounds()
 	case auditlog.TypeClearance:
 		world.count("clearances")
 	case auditlog.TypeVerdict:
-		world.count("verdicts " + parseEntry[auditlog.Verdict](entry).Verdict)
+		history.checkVerdict(parseEntry[auditlog.Verdict](entry))
+	case auditlog.TypeInvestigation:
+		world.count("investigations " + parseEntry[auditlog.Investigation](entry).Trigger)
 	case auditlog.TypeEpoch:
 		history.checkEpoch(parseEntry[auditlog.Epoch](entry))
 	case auditlog.TypeEquivocation:

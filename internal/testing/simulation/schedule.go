@@ -29,6 +29,10 @@ type Schedule struct {
 	// UsesClientTimeouts gives workstations the stall timeouts of the product. It also lets those that are promised a
 	// credit reach other hospitals, which could otherwise hide a fault of their own gateway.
 	UsesClientTimeouts bool
+	// Tactics holds those from which the malicious hospitals draw one in each round.
+	Tactics []Tactic
+	// RestartsAgents crashes each honest workstation after each kind of request of an investigation.
+	RestartsAgents bool
 	// ShareKeyLifetime is that of node.Config.
 	ShareKeyLifetime time.Duration
 	Changes          []Change
@@ -53,6 +57,8 @@ type Hospital struct {
 	RestartInterval time.Duration
 	// CountersignInterval, if not 0, makes all workstations but the first stagger their countersignatures.
 	CountersignInterval time.Duration
+	// IsMalicious makes the workstations take turns to upload oversized updates. The validator stays correct.
+	IsMalicious bool
 	// MayLoseDisk makes the validator a possible target of FaultWipe and FaultRollback.
 	MayLoseDisk bool
 	// IsFirewalled keeps the correct requests of the workstations from all other validators.

@@ -35,6 +35,8 @@ type workstation struct {
 	previous *participation
 	// isAlwaysLive holds for one workstation, because no timer starts before the first check-in.
 	isAlwaysLive, isDone bool
+	// enrollmentCount counts the attempts to get a new key.
+	enrollmentCount int
 }
 
 // participation is one workstation's state in one round.
@@ -59,7 +61,7 @@ type participation struct {
 func (workstation *workstation) isPinned() bool {
 	schedule := workstation.home.world.schedule
 	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 && workstation.home.hospital.isCorrect() &&
-		workstation.home.hospital.RestartInterval == 0
+		workstation.home.hospital.RestartInterval == 0 && !workstation.isMalicious()
 }
 
 // isRevoked reports whether the workstation's hospital has been removed.
@@ -123,6 +125,8 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 		actor.sleep(drawDuration(actor.random, time.Millisecond, maxTrainingTime))
 		current.misbehaveAtUpload(actor)
 		response = current.submitUpdate(actor)
+	} else if current.isMalicious() {
+		current.enrollAgain(actor)
 	}
 	// A round that aborts at its roster credits nobody.
 	if round := actor.history.rounds[current.round-1]; current.isPinned() && current.isLive() &&
@@ -149,7 +153,8 @@ func (workstation *workstation) makeCheckIn(
 // maskUpdate verifies the roster in response and masks a random update. It reports whether the check-in is listed.
 func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
 	_, _, err := current.participation.VerifyRoster(response)
-	if errors.Is(err, submission.ErrNotOnRoster) && current.fault == workstationChecksInTwice {
+	if errors.Is(err, submission.ErrNotOnRoster) &&
+		(current.fault == workstationChecksInTwice || current.isMalicious()) {
 		return false
 	}
 	requireNoError(err, "verify a roster")
@@ -160,8 +165,12 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	current.plaintext = values
 	current.obligation, err = current.participation.NewObligation()
 	requireNoError(err, "keep an obligation")
-	current.update, err = current.participation.Mask(slices.Clone(values), nil)
+	encoded := slices.Clone(values)
+	current.update, err = current.participation.Mask(encoded, nil)
 	requireNoError(err, "mask an update")
+	// An update is masked when it is first read, so this comes after the check of its norm.
+	values[0] += current.getExcess(actor.world, response.Roster)
+	encoded[0] = values[0]
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{
 		current.workstation, current.round, values, current.update.GetVector(),
 	}

@@ -1,0 +1,79 @@
+package simulation_test
+
+import (
+	"flag"
+	"testing"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/testing/simulation"
+)
+
+var (
+	poisonedRoundCount    = flag.Uint64("poisoned-rounds", 26, "rounds of TestSkippedRoundsStayWithinTheBound")
+	poisonedHospitalCount = flag.Int("poisoned-hospitals", 7, "hospitals of TestSkippedRoundsStayWithinTheBound")
+)
+
+// newPoisonedSchedule has f malicious hospitals, and honest agents that restart at each step of an answer.
+func newPoisonedSchedule(hospitalCount int, roundCount uint64, tactics ...simulation.Tactic) *simulation.Schedule {
+	schedule := simulation.NewSchedule(1, hospitalCount)
+	schedule.RoundCount = roundCount
+	schedule.Tactics = tactics
+	schedule.RestartsAgents = true
+	for index := range identity.GetFaultLimit(hospitalCount) {
+		schedule.Hospitals[index].IsMalicious = true
+	}
+	return schedule
+}
+
+func TestEachTacticNamesAMaliciousHospital(t *testing.T) {
+	t.Parallel()
+	for tactic, expectedIncident := range map[simulation.Tactic]string{
+		simulation.TacticSilence:       "verdicts for missing_answers",
+		simulation.TacticFalseUpdate:   "verdicts for sketch_mismatch",
+		simulation.TacticBlameNeighbor: "verdicts for false_edge",
+		simulation.TacticSharedEdge:    "verdicts for sketch_mismatch",
+	} {
+		t.Run(string(tactic), func(t *testing.T) {
+			t.Parallel()
+			result := runSchedule(t, newPoisonedSchedule(7, 4, tactic))
+			for _, incident := range []string{expectedIncident, "source " + string(tactic), "agent restarts"} {
+				if result.Counts[incident] == 0 {
+					t.Errorf("count of %q is 0, expected more", incident)
+				}
+			}
+		})
+	}
+}
+
+func TestSkippedRoundsStayWithinTheBound(t *testing.T) {
+	t.Parallel()
+	for name, tactics := range map[string][]simulation.Tactic{
+		"late refutations": {simulation.TacticLateRefutation},
+		"all tactics": {
+			simulation.TacticSilence, simulation.TacticFalseUpdate, simulation.TacticBlameNeighbor,
+			simulation.TacticSharedEdge, simulation.TacticLateRefutation,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := runSchedule(t, newPoisonedSchedule(*poisonedHospitalCount, *poisonedRoundCount, tactics...))
+			requireCount(t, result, "rounds published", int(*poisonedRoundCount))
+			for _, incident := range []string{"rounds skipped", "verdicts guilty", "enrollments with a new key"} {
+				if result.Counts[incident] == 0 {
+					t.Errorf("count of %q is 0, expected more", incident)
+				}
+			}
+			t.Log(result.Counts)
+		})
+	}
+}
+
+func TestSamplingCatchesAnUpdateBelowTheTrigger(t *testing.T) {
+	t.Parallel()
+	schedule := newPoisonedSchedule(4, 24, simulation.TacticBelowTrigger)
+	schedule.Settings.InvestigationInterval = 4
+	result := runSchedule(t, schedule)
+	requireCount(t, result, "verdicts guilty", 1)
+	requireCount(t, result, "investigations skipped", 0)
+	requireCount(t, result, "investigations over_budget", 0)
+}
