@@ -30,7 +30,7 @@ func (gateway *Gateway) admit(workstation uint32, state memberState, reply func(
 func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 	isGuest := gateway.isGuest(member.hospital)
 	switch {
-	case member.hospital < 0:
+	case gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0:
 		return protocol.Refuse(protocol.RefusalInvalid,
 			"workstation %d cannot take part: training is paused or its hospital is suspended", member.workstation)
 	case gateway.isDue():
