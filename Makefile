@@ -6,6 +6,7 @@ export CGO_ENABLED := 0
 
 PREFIX ?= $(HOME)/.local
 FUZZ_TIME ?= 10s
+MUTATION_JOBS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 3 + 2 )))
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 
@@ -16,9 +17,12 @@ GO_TOOLCHAINS ?= go1.26.8 go1.27.3
 # The state machine with its dependencies, which include the kernels, and the packages that check its results.
 TOOLCHAIN_PACKAGES = $(shell go list -deps ./internal/round | grep "^$$(go list -m)/") \
 	./internal/testing/replay ./internal/testing/golden ./internal/testing/architecture ./audit
+# test-quick leaves out the packages that start clusters in real time or sweep over seeds, and these single tests.
+SLOW_PACKAGES := /cmd/|/internal/(agent|validator|cli/demo|cli/synthetic|round/migration|testing/simulation)$$
+SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|CommandsOnRealLedger|NoFusedMultiplyAdd|^TestSimulation$$|SplitStallsAndResumes
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: help build simulator demo test test-go test-mutations test-toolchains golden record-ledger lint lint-go cross race fuzz install dist clean
+.PHONY: help build simulator demo test test-go test-quick test-mutations test-toolchains golden record-ledger lint lint-go cross race fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -40,8 +44,12 @@ test-go: ## Run the Go tests, and those of the kernels again without GOEXPERIMEN
 	$(WITHOUT_SIMD) go test $(KERNEL_PACKAGES)
 	$(WITHOUT_SIMD) go test ./internal/cli/doctor -run SIMD
 
+test-quick: ## Run the fast Go tests and one simulated consortium
+	go test -skip '$(SLOW_TESTS)' $$(go list ./... | grep -Ev '$(SLOW_PACKAGES)')
+	go test ./internal/testing/simulation -run RoundsWithoutFaults
+
 test-mutations: ## Introduce known bugs one at a time, and require that the tests detect each
-	go test ./internal/testing/mutation -count 1 -v -parallel 3 -timeout 30m -mutations
+	go test ./internal/testing/mutation -count 1 -v -parallel $(MUTATION_JOBS) -timeout 30m -mutations
 
 golden: ## Rewrite the golden vectors after an intended change of a format
 	go test $$(find audit internal workstation -name golden.txt | sed 's|^|./|; s|/testdata/.*||') -run GoldenVectors -update-golden

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
 	"os"
@@ -231,25 +232,27 @@ func TestFlippedBitAnywhereInLogGivesFailureOrEarlierState(t *testing.T) {
 
 // A power loss during the last write may leave any one of its sectors, or all from some sector on, unwritten.
 func TestTornLastWriteNeverBlocksOpen(t *testing.T) {
-	t.Parallel() // Pebble searches each torn chunk for a flipped bit, which is slow.
+	t.Parallel()
 	const sectorSize = 512
 	files := vfs.NewCrashableMem()
 	disk := openTestDisk(t, files)
-	defer closeTestDisk(t, disk)
+	t.Cleanup(func() { closeTestDisk(t, disk) })
 	writeNumberedRecords(disk, 20, 1000)
 	expected, confirmedLength := readRecords(disk, "a", "z"), len(findFileData(t, files, "records", ".log"))
 	disk.WriteSynced(new(Batch).Set([]byte("torn"), makeRandomBytes(70_000)))
 	for offset := confirmedLength; offset < confirmedLength+70_000; offset += 5 * sectorSize {
 		for _, lostLength := range []int{sectorSize, 1 << 20} {
-			crashed := files.CrashClone(vfs.CrashCloneCfg{})
-			tail := findFileData(t, crashed, "records", ".log")[offset:]
-			clear(tail[:min(lostLength, len(tail))])
-			reopened := openTestDisk(t, crashed)
-			if actual := readRecords(reopened, "a", "z"); !maps.Equal(actual, expected) {
-				t.Errorf("%d bytes lost at offset %d: %d records, expected %d",
-					lostLength, offset, len(actual), len(expected))
-			}
-			closeTestDisk(t, reopened)
+			t.Run(fmt.Sprintf("offset=%d,lostLength=%d", offset, lostLength), func(t *testing.T) {
+				t.Parallel() // Pebble searches a torn chunk for a flipped bit, which takes about a second.
+				crashed := files.CrashClone(vfs.CrashCloneCfg{})
+				tail := findFileData(t, crashed, "records", ".log")[offset:]
+				clear(tail[:min(lostLength, len(tail))])
+				reopened := openTestDisk(t, crashed)
+				if actual := readRecords(reopened, "a", "z"); !maps.Equal(actual, expected) {
+					t.Errorf("%d records, expected %d", len(actual), len(expected))
+				}
+				closeTestDisk(t, reopened)
+			})
 		}
 	}
 }

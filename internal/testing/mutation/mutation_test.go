@@ -4,13 +4,17 @@
 package mutation
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -60,19 +64,46 @@ func (mutation bug) writeOverlay(t *testing.T) string {
 	return overlayPath
 }
 
+// testRunner links the tests of each package at most once, and runs each detector at most once.
+type testRunner struct {
+	ctx             context.Context
+	binaryDirectory string
+	buildFlags      []string
+	// buildOutputs maps a package, and runOutputs a detector, to the function that returns its output.
+	buildOutputs, runOutputs sync.Map
+}
+
+func newTestRunner(t *testing.T, buildFlags ...string) *testRunner {
+	return &testRunner{ctx: t.Context(), binaryDirectory: t.TempDir(), buildFlags: buildFlags}
+}
+
+// runCommandOnce returns the output of the first command that was passed with key. The verdict is in that output.
+func runCommandOnce(outputs *sync.Map, key string, command *exec.Cmd) string {
+	getOutput, _ := outputs.LoadOrStore(key, sync.OnceValue(func() string {
+		output, _ := command.CombinedOutput()
+		return string(output)
+	}))
+	return getOutput.(func() string)()
+}
+
 // requireVerdict runs detector and requires its verdict, PASS or FAIL. A build error or a timeout gives neither.
-func requireVerdict(t *testing.T, detector, verdict string, flags ...string) {
+func (runner *testRunner) requireVerdict(t *testing.T, detector, verdict string) {
 	separator := strings.LastIndex(detector, ".")
-	directory, test := detector[:separator], detector[separator+1:]
-	arguments := append([]string{
-		"test", "../../" + directory, "-v", "-vet=off", "-failfast", "-timeout=2m", "-run=^" + test + "$",
-	}, flags...)
-	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput() // The verdict is in the output.
-	if !strings.Contains(string(output), "\n--- "+verdict+": "+test+" (") {
+	directory, test := "../../"+detector[:separator], detector[separator+1:]
+	binaryPath := filepath.Join(runner.binaryDirectory, url.PathEscape(directory)+".test")
+	arguments := slices.Concat([]string{"test", "-c", "-vet=off", "-o", binaryPath}, runner.buildFlags)
+	build := exec.CommandContext(runner.ctx, "go", append(arguments, directory)...)
+	output := runCommandOnce(&runner.buildOutputs, directory, build)
+
+	run := exec.CommandContext(runner.ctx, binaryPath,
+		"-test.v", "-test.failfast", "-test.timeout=2m", "-test.run=^"+test+"$")
+	run.Dir = directory
+	output += runCommandOnce(&runner.runOutputs, detector, run)
+	if !strings.Contains(output, "\n--- "+verdict+": "+test+" (") {
 		t.Errorf("%s: expected verdict %s, but the output ends with:\n%s",
 			detector, verdict, output[max(0, len(output)-2000):])
 	} else if verdict == "FAIL" {
-		t.Logf("%s: %.200s", detector, failureMessage.Find(output))
+		t.Logf("%s: %.200s", detector, failureMessage.FindString(output))
 	}
 }
 
@@ -86,13 +117,14 @@ func TestBugsAreDetected(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("run `make test-mutations`")
 	}
+	unmutated := newTestRunner(t)
 	for _, mutation := range bugs {
 		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()
-			overlayPath := mutation.writeOverlay(t)
+			mutated := newTestRunner(t, "-overlay="+mutation.writeOverlay(t))
 			for _, detector := range mutation.detectors {
-				requireVerdict(t, detector, "PASS")
-				requireVerdict(t, detector, "FAIL", "-overlay="+overlayPath)
+				unmutated.requireVerdict(t, detector, "PASS")
+				mutated.requireVerdict(t, detector, "FAIL")
 			}
 		})
 	}
