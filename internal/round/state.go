@@ -59,7 +59,7 @@ type State struct {
 	OrderedBytes int64
 	Governance   *governance.Executor
 	// Investigations holds those of earlier rounds.
-	Investigations *investigation.Session
+	Investigations *investigation.Tracker
 
 	// creditIndexes holds the log index of each credited workstation's entry.
 	creditIndexes       map[uint32]int64
@@ -128,7 +128,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	}
 	state.Governance.SetRetainedModels(listModelDigests(state.Models))
 	state.Governance.SetInvestigatedRounds(snapshot.Investigations.ListOpenRounds())
-	state.Investigations = investigation.NewSession(snapshot.Investigations, members, state.appendEntry)
+	state.Investigations = investigation.NewTracker(snapshot.Investigations, members, state.appendEntry)
 	state.excludedCounts = state.countExcludedAbsent()
 	state.enterPhase(protocol.PhaseCheckIn)
 	if snapshot.Version == migration.Version {

@@ -9,23 +9,23 @@ import (
 )
 
 // RecordSummary applies a certified summary. It ignores what the ledger does not need, such as a second answer.
-func (session *Session) RecordSummary(summary *protocol.AnswerSummary) {
-	investigation := session.FindAnswerable(summary.Round)
+func (tracker *Tracker) RecordSummary(summary *protocol.AnswerSummary) {
+	investigation := tracker.FindAnswerable(summary.Round)
 	if investigation == nil {
 		return
 	}
-	session.exclusions = nil
+	tracker.exclusions = nil
 	for index := range summary.Answers {
-		session.recordAnswer(investigation, &summary.Answers[index])
+		tracker.recordAnswer(investigation, &summary.Answers[index])
 	}
 	if summary.Edge != nil {
-		session.judgeEdge(investigation, summary.Edge)
+		tracker.judgeEdge(investigation, summary.Edge)
 	}
-	session.closeCases(investigation)
+	tracker.closeCases(investigation)
 }
 
 // recordAnswer records verified whatever its neighbors have stated, so they cannot keep it off the ledger.
-func (session *Session) recordAnswer(investigation *Investigation, verified *protocol.VerifiedAnswer) {
+func (tracker *Tracker) recordAnswer(investigation *Investigation, verified *protocol.VerifiedAnswer) {
 	hospital := &investigation.Cases[verified.Hospital]
 	item := hospital.FindItem(verified.Workstation)
 	if item == nil || item.IsAnswered() {
@@ -36,7 +36,7 @@ func (session *Session) recordAnswer(investigation *Investigation, verified *pro
 	hospital.Remainder = new(hospital.Remainder.Subtract(verified.MaskedSketch))
 	entry := auditlog.Answer{
 		Header:      investigation.newHeader(auditlog.TypeAnswer),
-		Workstation: session.members.Workstations[item.Workstation].Name, WorkstationID: item.Workstation,
+		Workstation: tracker.members.Workstations[item.Workstation].Name, WorkstationID: item.Workstation,
 		Hospital: hospital.Hospital, MaskedSketch: field.AsBytes(verified.MaskedSketch[:]),
 	}
 	for _, dispute := range item.Disputes {
@@ -45,7 +45,7 @@ func (session *Session) recordAnswer(investigation *Investigation, verified *pro
 			NeighborCommitment: wire.Digest(dispute.Earlier.Commitment),
 		})
 	}
-	item.EntryIndex = session.appendEntry(entry)
+	item.EntryIndex = tracker.appendEntry(entry)
 }
 
 // compareEdges returns the disputes of verified, and leaves its commitments with the neighbors that have not answered.
@@ -74,65 +74,65 @@ func (investigation *Investigation) compareEdges(item *Item, verified *protocol.
 }
 
 // judgeEdge convicts each end of an open dispute whose commitment differs from the correct one.
-func (session *Session) judgeEdge(investigation *Investigation, edge *protocol.RecomputedEdge) {
+func (tracker *Tracker) judgeEdge(investigation *Investigation, edge *protocol.RecomputedEdge) {
 	member, neighbor := edge.Evidence.Dispute.Member, edge.Evidence.Dispute.Neighbor
-	demand := session.GetDemand(investigation.Round, member.Workstation)
+	demand := tracker.GetDemand(investigation.Round, member.Workstation)
 	if !demand.NeedsRefutation || demand.Neighbor != neighbor.Workstation {
 		return
 	}
 	dispute := investigation.Cases[member.Hospital].FindItem(member.Workstation).Disputes[demand.DisputeIndex]
-	session.appendEntry(auditlog.Refutation{
+	tracker.appendEntry(auditlog.Refutation{
 		Header:        investigation.newHeader(auditlog.TypeRefutation),
 		WorkstationID: member.Workstation, NeighborID: neighbor.Workstation,
 		Commitment: wire.Digest(edge.Commitment), Evidence: wire.Encode(edge.Evidence),
 	})
 	if dispute.Earlier.Commitment != edge.Commitment {
-		session.convictHospital(investigation, &investigation.Cases[neighbor.Hospital], auditlog.ReasonFalseEdge)
+		tracker.convictHospital(investigation, &investigation.Cases[neighbor.Hospital], auditlog.ReasonFalseEdge)
 	}
 	if dispute.Commitment != edge.Commitment {
-		session.convictHospital(investigation, &investigation.Cases[member.Hospital], auditlog.ReasonFalseEdge)
+		tracker.convictHospital(investigation, &investigation.Cases[member.Hospital], auditlog.ReasonFalseEdge)
 	}
 }
 
 // closeCases convicts the hospitals whose answers do not add up, ends the void disputes, and clears hospitals.
-func (session *Session) closeCases(investigation *Investigation) {
+func (tracker *Tracker) closeCases(investigation *Investigation) {
 	for index := range investigation.Cases {
 		hospital := &investigation.Cases[index]
 		unansweredCount, _ := hospital.CountMissing()
 		if hospital.IsOpen() && unansweredCount == 0 && *hospital.Remainder != (sketch.Sketch{}) {
-			session.convictHospital(investigation, hospital, auditlog.ReasonSketchMismatch)
+			tracker.convictHospital(investigation, hospital, auditlog.ReasonSketchMismatch)
 		}
 	}
 	for index := range investigation.Cases {
 		hospital := &investigation.Cases[index]
-		session.endVoidDisputes(investigation, hospital)
+		tracker.endVoidDisputes(investigation, hospital)
 		if _, incompleteCount := hospital.CountMissing(); hospital.IsOpen() && incompleteCount == 0 {
-			session.clearHospital(investigation, hospital)
+			tracker.clearHospital(investigation, hospital)
 		}
 	}
 }
 
-func (session *Session) endVoidDisputes(investigation *Investigation, hospital *Case) {
+func (tracker *Tracker) endVoidDisputes(investigation *Investigation, hospital *Case) {
 	for index := range hospital.Items {
 		item := &hospital.Items[index]
 		if len(item.Disputes) > 0 && investigation.FindOpenDispute(item) < 0 {
 			item.Disputes = nil
-			item.EntryIndex = session.appendEntry(auditlog.DisputeEnd{
+			item.EntryIndex = tracker.appendEntry(auditlog.DisputeEnd{
 				Header: investigation.newHeader(auditlog.TypeDisputeEnd), WorkstationID: item.Workstation,
 			})
 		}
 	}
 }
 
-func (session *Session) convictHospital(investigation *Investigation, hospital *Case, reason string) {
-	investigation.HasPenalty = investigation.HasPenalty || session.isNewPenalty(investigation, hospital)
+func (tracker *Tracker) convictHospital(investigation *Investigation, hospital *Case, reason string) {
+	investigation.HasPenalty = investigation.HasPenalty || tracker.isNewPenalty(investigation, hospital)
 	entry := auditlog.Verdict{
 		Header:   investigation.newHeader(auditlog.TypeVerdict),
 		Hospital: hospital.Hospital, Verdict: auditlog.VerdictGuilty, Reason: reason,
 	}
-	*hospital = Case{Hospital: hospital.Hospital, Status: StatusGuilty, EntryIndex: session.appendEntry(entry)}
-	session.convicted = append(session.convicted, hospital.Hospital)
+	*hospital = Case{Hospital: hospital.Hospital, Status: StatusGuilty, EntryIndex: tracker.appendEntry(entry)}
+	tracker.convicted = append(tracker.convicted, hospital.Hospital)
 }
 
 // ListConvicted returns the hospitals that were found guilty in this round, and must be suspended at its end.
-func (session *Session) ListConvicted() []string { return session.convicted }
+func (tracker *Tracker) ListConvicted() []string { return tracker.convicted }

@@ -17,25 +17,25 @@ const (
 
 // Finish ends the round, and returns the state of the next. canceledRounds lists the investigations that a quorum has
 // canceled.
-func (session *Session) Finish(canceledRounds []uint64) State {
-	next := session.state
+func (tracker *Tracker) Finish(canceledRounds []uint64) State {
+	next := tracker.state
 	next.Open = nil
-	for _, investigation := range session.state.Open {
-		outcome := session.findOutcome(investigation, canceledRounds)
+	for _, investigation := range tracker.state.Open {
+		outcome := tracker.findOutcome(investigation, canceledRounds)
 		if outcome == "" {
 			next.Open = append(next.Open, investigation)
 			continue
 		}
 		header := investigation.newHeader(auditlog.TypeInvestigationEnd)
-		session.appendEntry(auditlog.InvestigationEnd{Header: header, Outcome: outcome})
+		tracker.appendEntry(auditlog.InvestigationEnd{Header: header, Outcome: outcome})
 	}
 	evictOldest(next.Open)
 	return next
 }
 
 // findOutcome returns the auditlog.InvestigationEnd.Outcome of investigation, or "" if it stays open.
-func (session *Session) findOutcome(investigation *Investigation, canceledRounds []uint64) string {
-	isOld := session.state.StartedCount >= investigation.Ordinal+ExpiryCount
+func (tracker *Tracker) findOutcome(investigation *Investigation, canceledRounds []uint64) string {
+	isOld := tracker.state.StartedCount >= investigation.Ordinal+ExpiryCount
 	switch {
 	case !investigation.IsPending() && !investigation.hasStatus(StatusOverdue) && !investigation.hasStatus(StatusLate):
 		return auditlog.OutcomeCompleted

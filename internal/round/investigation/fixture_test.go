@@ -13,9 +13,9 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// ledger runs sessions of 4 hospitals with one workstation each. All sketches and commitments are zero.
+// ledger runs trackers of 4 hospitals with one workstation each. All sketches and commitments are zero.
 type ledger struct {
-	*Session
+	*Tracker
 	t       *testing.T
 	round   uint64
 	members membership.Membership
@@ -37,7 +37,7 @@ func newLedger(t *testing.T) *ledger {
 			Workstation: uint32(index), Hospital: identity.HospitalIndex(index),
 		})
 	}
-	created.Session = NewSession(State{}, &created.members, created.appendEntry)
+	created.Tracker = NewTracker(State{}, &created.members, created.appendEntry)
 	return created
 }
 
@@ -59,7 +59,7 @@ func (ledger *ledger) endRound(trigger string, canceledRounds ...uint64) {
 		ledger.t.Fatal(err)
 	}
 	ledger.round++
-	ledger.Session = NewSession(*state, &ledger.members, ledger.appendEntry)
+	ledger.Tracker = NewTracker(*state, &ledger.members, ledger.appendEntry)
 }
 
 func (ledger *ledger) recordAnswers(round uint64, workstations ...uint32) {

@@ -16,47 +16,47 @@ const (
 )
 
 // CountNotice counts the notice of author for round. A quorum makes each pending hospital overdue.
-func (session *Session) CountNotice(author identity.ValidatorIndex, round uint64) {
-	investigation := session.FindAnswerable(round)
+func (tracker *Tracker) CountNotice(author identity.ValidatorIndex, round uint64) {
+	investigation := tracker.FindAnswerable(round)
 	if investigation == nil || !investigation.IsPending() {
 		return
 	}
-	if session.noticeAuthors[round] == nil {
-		session.noticeAuthors[round] = map[identity.ValidatorIndex]bool{}
+	if tracker.noticeAuthors[round] == nil {
+		tracker.noticeAuthors[round] = map[identity.ValidatorIndex]bool{}
 	}
-	session.noticeAuthors[round][author] = true
-	if session.GetNoticeCount(round) < identity.GetQuorum(len(session.members.Hospitals)) {
+	tracker.noticeAuthors[round][author] = true
+	if tracker.GetNoticeCount(round) < identity.GetQuorum(len(tracker.members.Hospitals)) {
 		return
 	}
-	session.exclusions = nil
+	tracker.exclusions = nil
 	for index := range investigation.Cases {
 		if hospital := &investigation.Cases[index]; hospital.Status == StatusPending {
-			session.markOverdue(investigation, hospital)
+			tracker.markOverdue(investigation, hospital)
 		}
 	}
 }
 
-// GetNoticeCount returns the number of validators whose notice for round this session has counted.
-func (session *Session) GetNoticeCount(round uint64) int { return len(session.noticeAuthors[round]) }
+// GetNoticeCount returns the number of validators whose notice for round this tracker has counted.
+func (tracker *Tracker) GetNoticeCount(round uint64) int { return len(tracker.noticeAuthors[round]) }
 
-func (session *Session) markOverdue(investigation *Investigation, hospital *Case) {
+func (tracker *Tracker) markOverdue(investigation *Investigation, hospital *Case) {
 	hospital.Status = StatusOverdue
 	for index := range hospital.Items {
 		if item := &hospital.Items[index]; !item.IsComplete() {
-			item.OverdueKey = new(session.members.Workstations[item.Workstation].Key)
+			item.OverdueKey = new(tracker.members.Workstations[item.Workstation].Key)
 		}
 	}
 	_, incompleteCount := hospital.CountMissing()
-	session.appendEntry(auditlog.Verdict{
+	tracker.appendEntry(auditlog.Verdict{
 		Header:   investigation.newHeader(auditlog.TypeVerdict),
 		Hospital: hospital.Hospital, Verdict: auditlog.VerdictOverdue, Reason: auditlog.ReasonMissingAnswers,
-		MissingCount: incompleteCount, StrikeCount: session.CountStrikes(hospital.Hospital),
+		MissingCount: incompleteCount, StrikeCount: tracker.CountStrikes(hospital.Hospital),
 	})
 }
 
 // CountStrikes returns the number of open investigations in which the hospital called name has a strike.
-func (session *Session) CountStrikes(name string) (count int) {
-	for _, investigation := range session.state.Open {
+func (tracker *Tracker) CountStrikes(name string) (count int) {
+	for _, investigation := range tracker.state.Open {
 		if hospital := investigation.FindCase(name); hospital != nil && hospital.HasStrike() {
 			count++
 		}
@@ -67,9 +67,9 @@ func (session *Session) CountStrikes(name string) (count int) {
 // IsRosterBlocked reports that round must get no roster yet, because one that exceeded its budget at least two rounds
 // earlier lacks its verdicts. Without this, short rounds would be skipped or scaled without limit until the deadline.
 // It also applies maxPendingCount.
-func (session *Session) IsRosterBlocked(round uint64) bool {
+func (tracker *Tracker) IsRosterBlocked(round uint64) bool {
 	pendingCount := 0
-	for _, investigation := range session.state.Open {
+	for _, investigation := range tracker.state.Open {
 		if !investigation.IsPending() {
 			continue
 		}
@@ -88,29 +88,29 @@ type exclusions struct {
 }
 
 // CheckEligibility returns the reason why investigations keep workstation off the next roster, or nil.
-func (session *Session) CheckEligibility(workstation uint32) error {
-	excluded := session.getExclusions()
-	hospital := session.members.Workstations[workstation].Hospital
+func (tracker *Tracker) CheckEligibility(workstation uint32) error {
+	excluded := tracker.getExclusions()
+	hospital := tracker.members.Workstations[workstation].Hospital
 	return cmp.Or(excluded.hospitals[hospital], excluded.workstations[workstation])
 }
 
 // HasExclusions reports whether CheckEligibility fails for any workstation.
-func (session *Session) HasExclusions() bool {
-	excluded := session.getExclusions()
+func (tracker *Tracker) HasExclusions() bool {
+	excluded := tracker.getExclusions()
 	return len(excluded.hospitals)+len(excluded.workstations) > 0
 }
 
-func (session *Session) getExclusions() *exclusions {
-	if session.exclusions != nil {
-		return session.exclusions
+func (tracker *Tracker) getExclusions() *exclusions {
+	if tracker.exclusions != nil {
+		return tracker.exclusions
 	}
 	excluded := &exclusions{hospitals: map[string]error{}, workstations: map[uint32]error{}}
 	overdueRounds := map[string][]uint64{}
-	for _, investigation := range session.state.Open {
+	for _, investigation := range tracker.state.Open {
 		for _, hospital := range investigation.Cases {
 			if hospital.HasStrike() {
 				overdueRounds[hospital.Hospital] = append(overdueRounds[hospital.Hospital], investigation.Round)
-				session.excludeWorkstations(excluded, investigation.Round, hospital.Items)
+				tracker.excludeWorkstations(excluded, investigation.Round, hospital.Items)
 			}
 		}
 	}
@@ -119,17 +119,17 @@ func (session *Session) getExclusions() *exclusions {
 			excluded.hospitals[name] = fmt.Errorf("hospital %q owes answers for rounds %v", name, rounds)
 		}
 	}
-	for _, name := range session.convicted {
+	for _, name := range tracker.convicted {
 		excluded.hospitals[name] = fmt.Errorf("an investigation has found hospital %q guilty", name)
 	}
-	session.exclusions = excluded
+	tracker.exclusions = excluded
 	return excluded
 }
 
-func (session *Session) excludeWorkstations(excluded *exclusions, round uint64, items []Item) {
+func (tracker *Tracker) excludeWorkstations(excluded *exclusions, round uint64, items []Item) {
 	for _, item := range items {
 		// A workstation that has lost its update returns when its hospital gives it a new key. The strike stays.
-		enrolled := &session.members.Workstations[item.Workstation]
+		enrolled := &tracker.members.Workstations[item.Workstation]
 		if !item.IsComplete() && *item.OverdueKey == enrolled.Key {
 			excluded.workstations[item.Workstation] = fmt.Errorf(
 				"workstation %q owes an answer for round %d; if its update is lost, enroll it with a new key",

@@ -37,7 +37,7 @@ type Scope struct {
 	Budgets []uint64
 }
 
-// Investigation is the state of one investigated round. Only its Session may modify it.
+// Investigation is the state of one investigated round. Only its Tracker may modify it.
 type Investigation struct {
 	Round   uint64
 	Trigger string
@@ -175,7 +175,7 @@ func (investigation *Investigation) hasStatus(status Status) bool {
 	return slices.ContainsFunc(investigation.Cases, func(hospital Case) bool { return hospital.Status == status })
 }
 
-// clone returns a copy that a Session can modify without changing investigation.
+// clone returns a copy that a Tracker can modify without changing investigation.
 func (investigation *Investigation) clone() *Investigation {
 	cloned := *investigation
 	cloned.Cases = slices.Clone(cloned.Cases)

@@ -21,10 +21,10 @@ type Policy struct {
 }
 
 // GetPolicy returns the policy for a round that closes now with budget.
-func (session *Session) GetPolicy(budget uint64) Policy {
+func (tracker *Tracker) GetPolicy(budget uint64) Policy {
 	// No state may suspend sampling: a hospital could bring that state about, and then exceed its budget unseen.
-	interval := uint64(session.members.Settings.GetInvestigationInterval())
-	return Policy{Budget: budget, IsAfterFailure: session.state.IsAfterFailure, Interval: interval}
+	interval := uint64(tracker.members.Settings.GetInvestigationInterval())
+	return Policy{Budget: budget, IsAfterFailure: tracker.state.IsAfterFailure, Interval: interval}
 }
 
 // FindTrigger returns the auditlog.Investigation.Trigger of result, or "" if the round is not investigated.
@@ -46,10 +46,10 @@ func (policy Policy) FindTrigger(result *protocol.Result) string {
 
 // StartInvestigation opens the investigation of the round that has just been published. members and graph are those
 // of the roster of scope, and sketches is by hospital index.
-func (session *Session) StartInvestigation(
+func (tracker *Tracker) StartInvestigation(
 	trigger string, scope *Scope, members protocol.MemberList, graph *mask.Graph, sketches []sketch.Sketch,
 ) {
-	state := &session.state
+	state := &tracker.state
 	state.StartedCount++
 	state.IsAfterFailure = false
 	masks := scope.Subject.Masks
@@ -57,7 +57,7 @@ func (session *Session) StartInvestigation(
 		Round: masks.Domain.Round, Trigger: trigger, Ordinal: state.StartedCount, Scope: scope,
 		Cases: make([]Case, len(sketches)),
 	}
-	investigation.EntryIndex = session.appendEntry(auditlog.Investigation{
+	investigation.EntryIndex = tracker.appendEntry(auditlog.Investigation{
 		Header:  investigation.newHeader(auditlog.TypeInvestigation),
 		Trigger: trigger, Seed: scope.Subject.Seed, RosterDigest: masks.Roster, Credited: scope.Credited,
 	})
@@ -72,13 +72,13 @@ func (session *Session) StartInvestigation(
 	}
 	for index := range investigation.Cases {
 		hospital := &investigation.Cases[index]
-		hospital.Hospital = session.members.Hospitals[index].Name
+		hospital.Hospital = tracker.members.Hospitals[index].Name
 		if len(hospital.Items) == 0 {
 			continue
 		}
 		hospital.Status = StatusPending
 		hospital.Remainder = &sketches[index]
-		session.appendEntry(auditlog.HospitalSketch{
+		tracker.appendEntry(auditlog.HospitalSketch{
 			Header:   investigation.newHeader(auditlog.TypeHospitalSketch),
 			Hospital: hospital.Hospital, Sketch: field.AsBytes(sketches[index][:]),
 		})
@@ -87,4 +87,4 @@ func (session *Session) StartInvestigation(
 }
 
 // RecordFailure makes the next published round investigated.
-func (session *Session) RecordFailure() { session.state.IsAfterFailure = true }
+func (tracker *Tracker) RecordFailure() { tracker.state.IsAfterFailure = true }

@@ -76,10 +76,10 @@ func TestSessionLeavesItsSnapshotUnchanged(t *testing.T) {
 	ledger.recordAnswers(1, 0)
 	state := ledger.Finish(nil)
 	expected := wire.Encode(state)
-	ledger.Session = NewSession(state, &ledger.members, ledger.appendEntry)
+	ledger.Tracker = NewTracker(state, &ledger.members, ledger.appendEntry)
 	ledger.recordAnswers(1, 1, 2)
 	if !bytes.Equal(wire.Encode(state), expected) {
-		t.Fatal("the session has modified the state that it started from")
+		t.Fatal("the tracker has modified the state that it started from")
 	}
 }
 

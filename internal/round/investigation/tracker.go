@@ -6,8 +6,8 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
-// Session holds the investigations during one round.
-type Session struct {
+// Tracker holds the investigations during one round.
+type Tracker struct {
 	state   State
 	members *membership.Membership
 	// appendEntry adds an entry to the log and returns its index.
@@ -20,20 +20,20 @@ type Session struct {
 	exclusions *exclusions
 }
 
-// NewSession starts a round from state and members, and modifies neither.
-func NewSession(state State, members *membership.Membership, appendEntry func(entry any) int64) *Session {
-	session := &Session{
+// NewTracker starts a round from state and members, and modifies neither.
+func NewTracker(state State, members *membership.Membership, appendEntry func(entry any) int64) *Tracker {
+	tracker := &Tracker{
 		state: state, members: members, appendEntry: appendEntry,
 		verifiers: map[uint64]*Verifier{}, noticeAuthors: map[uint64]map[identity.ValidatorIndex]bool{},
 	}
-	session.state.Open = nil
+	tracker.state.Open = nil
 	for _, investigation := range state.Open {
-		session.state.Open = append(session.state.Open, investigation.clone())
+		tracker.state.Open = append(tracker.state.Open, investigation.clone())
 		if investigation.Scope != nil {
-			session.verifiers[investigation.Round] = NewVerifier(investigation.Scope)
+			tracker.verifiers[investigation.Round] = NewVerifier(investigation.Scope)
 		}
 	}
-	return session
+	return tracker
 }
 
 // ListOpenRounds returns the round of each open investigation.
@@ -55,11 +55,11 @@ func (state *State) ListAnswerableRounds() (rounds []uint64) {
 }
 
 // ListOpen returns the open investigations in order of round. The caller must not modify them.
-func (session *Session) ListOpen() []*Investigation { return session.state.Open }
+func (tracker *Tracker) ListOpen() []*Investigation { return tracker.state.Open }
 
 // FindAnswerable returns the investigation of round if it accepts answers, or nil. The caller must not modify it.
-func (session *Session) FindAnswerable(round uint64) *Investigation {
-	for _, investigation := range session.state.Open {
+func (tracker *Tracker) FindAnswerable(round uint64) *Investigation {
+	for _, investigation := range tracker.state.Open {
 		if investigation.Round == round && investigation.Scope != nil {
 			return investigation
 		}
@@ -68,7 +68,7 @@ func (session *Session) FindAnswerable(round uint64) *Investigation {
 }
 
 // FindVerifier returns the verifier for the answers of round, or nil.
-func (session *Session) FindVerifier(round uint64) *Verifier { return session.verifiers[round] }
+func (tracker *Tracker) FindVerifier(round uint64) *Verifier { return tracker.verifiers[round] }
 
 // Demand is what the ledger needs next from one workstation in one investigation. The zero value is nothing.
 type Demand struct {
@@ -80,8 +80,8 @@ type Demand struct {
 }
 
 // GetDemand returns what the investigation of round needs from workstation.
-func (session *Session) GetDemand(round uint64, workstation uint32) Demand {
-	investigation, _, item := session.FindItem(round, workstation)
+func (tracker *Tracker) GetDemand(round uint64, workstation uint32) Demand {
+	investigation, _, item := tracker.FindItem(round, workstation)
 	if item == nil {
 		return Demand{}
 	}
@@ -93,12 +93,12 @@ func (session *Session) GetDemand(round uint64, workstation uint32) Demand {
 
 // FindItem returns the answerable investigation of round, the case of the hospital of workstation, and its item.
 // Each is nil if it does not exist. The caller must not modify them.
-func (session *Session) FindItem(round uint64, workstation uint32) (*Investigation, *Case, *Item) {
-	investigation := session.FindAnswerable(round)
-	if investigation == nil || int(workstation) >= len(session.members.Workstations) {
+func (tracker *Tracker) FindItem(round uint64, workstation uint32) (*Investigation, *Case, *Item) {
+	investigation := tracker.FindAnswerable(round)
+	if investigation == nil || int(workstation) >= len(tracker.members.Workstations) {
 		return investigation, nil, nil
 	}
-	hospital := investigation.FindCase(session.members.Workstations[workstation].Hospital)
+	hospital := investigation.FindCase(tracker.members.Workstations[workstation].Hospital)
 	if hospital == nil {
 		return investigation, nil, nil
 	}
