@@ -9,6 +9,7 @@ linters:
     - bodyclose
     - durationcheck
     - errorlint
+    - lll
     - misspell
     - nolintlint
     - revive
@@ -20,6 +21,9 @@ linters:
       - linters: [govet, staticcheck]
         path: (kernel|workload)_\w+\.go
         text: "SA1019|^inline: "
+      # A struct tag cannot span lines.
+      - linters: [lll]
+        source: '`toml:"'
   settings:
     errcheck:
       exclude-functions:
@@ -27,6 +31,9 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    lll:
+      line-length: 120
+      tab-width: 4
     misspell:
       locale: US
       ignore-rules:

@@ -7,7 +7,8 @@ import (
 
 func TestConsensusBenchmark(t *testing.T) {
 	t.Parallel()
-	expected := regexp.MustCompile(`^light: payloads=1 samples=3 median_ms=[0-9].*\nburst: payloads=1023 samples=2 median_ms=[0-9].*\n$`)
+	expected := regexp.MustCompile(`^light: payloads=1 samples=3 median_ms=[0-9].*\n` +
+		`burst: payloads=1023 samples=2 median_ms=[0-9].*\n$`)
 	for _, policy := range []string{"--rotate-leader=false", "--rotate-leader"} {
 		output, err := runBench(t, "consensus", policy,
 			"--validators", "4", "--light-samples", "3", "--burst-samples", "2", "--burst-payloads", "1023")

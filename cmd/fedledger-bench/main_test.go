@@ -147,8 +147,9 @@ func runMachines(t *testing.T) (plan string, partDirectories []string) {
 	defer ports.Release()
 	plan, output := t.TempDir(), t.TempDir()
 	path := writeScenario(t,
-		`"rounds":4,"expect":{"outcomes":["published","published","published","published"]},"settings":{"retained_rounds":3},
-		"arrival":{"distribution":"uniform","spread_s":1},"validator_faults":[{"kind":"kill","validators":[3],"round":4,"phase":"submit","delay_s":0}]`)
+		`"rounds":4,"expect":{"outcomes":["published","published","published","published"]},
+		"settings":{"retained_rounds":3},"arrival":{"distribution":"uniform","spread_s":1},
+		"validator_faults":[{"kind":"kill","validators":[3],"round":4,"phase":"submit","delay_s":0}]`)
 	requireSuccess(t, "prepare", path, "--addresses", strings.Join(ports.Addresses[:4], ","), "--output", plan)
 	var machines sync.WaitGroup
 	startAt := fmt.Sprint(time.Now().Unix() + 2)

@@ -51,7 +51,8 @@ func TestFaultyCommandCostsOneRound(t *testing.T) {
 	}
 	for faultIndex, fault := range faults {
 		cluster.startAgent(getFaultyIndex(faultIndex), "sh", "-c",
-			fmt.Sprintf(`if [ "$FEDLEDGER_ROUND" = 1 ]; then %s; else cp "$FEDLEDGER_INPUT" "$FEDLEDGER_OUTPUT" && sleep "$((FEDLEDGER_ROUND > 2 ? 600 : 0))"; fi`, fault.script))
+			fmt.Sprintf(`if [ "$FEDLEDGER_ROUND" = 1 ]; then %s; else cp "$FEDLEDGER_INPUT" "$FEDLEDGER_OUTPUT" `+
+				`&& sleep "$((FEDLEDGER_ROUND > 2 ? 600 : 0))"; fi`, fault.script))
 	}
 	for faultIndex, fault := range faults {
 		result := cluster.waitForRecord(getFaultyIndex(faultIndex), 1, fault.outcome, fault.reason).Result

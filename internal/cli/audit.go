@@ -69,8 +69,9 @@ func newAuditSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sync",
 		Short: "Copy the log from the validators, or bring a copy up to date",
-		Long: `Copy the log from the validators into DIRECTORY. An interrupted copy resumes. The local checkpoint only moves
-forward: a rollback (exit code 5) or a fork (6) is refused, and both checkpoints are saved in DIRECTORY/conflicts.`,
+		Long: `Copy the log from the validators into DIRECTORY. An interrupted copy resumes. The local checkpoint
+only moves forward: a rollback (exit code 5) or a fork (6) is refused, and both checkpoints are saved in
+DIRECTORY/conflicts.`,
 	}
 	command.Flags().StringVar(&options.KeyDirectory,
 		"key-directory", ".", "directory with the identity.key of an enrolled auditor")

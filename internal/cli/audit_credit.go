@@ -17,8 +17,9 @@ func newAuditStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement",
 		Short: "Verify a copy of the log and print each hospital's credit as CSV",
-		Long: `Verify a copy of the log and print each hospital's credit as CSV. A round belongs to the period [--from, --to)
-that holds the agreed time of its result. A time is a UTC date (2027-01-31) or RFC 3339 (2027-01-31T12:00:00Z).`,
+		Long: `Verify a copy of the log and print each hospital's credit as CSV. A round belongs to the period
+[--from, --to) that holds the agreed time of its result. A time is a UTC date (2027-01-31) or
+RFC 3339 (2027-01-31T12:00:00Z).`,
 		Example: "  fedledger audit statement --genesis genesis.json --from 2027-01-01 --to 2027-02-01 log/",
 	}
 	timeFormats := []string{time.DateOnly, time.RFC3339Nano}
@@ -37,8 +38,8 @@ func newAuditProveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prove --workstation NAME --round NUMBER",
 		Short: "Show that a workstation was credited in a round, or that it was not",
-		Long: `Verify a copy of the log and show that a workstation was credited in a round, or that it was not. Both answers have
-exit code 0. With --json, the proof of a credit is a receipt that needs only a genesis file.`,
+		Long: `Verify a copy of the log and show that a workstation was credited in a round, or that it was not. Both
+answers have exit code 0. With --json, the proof of a credit is a receipt that needs only a genesis file.`,
 	}
 	workstation := command.Flags().String("workstation", "", "the workstation's enrolled name")
 	round := command.Flags().Uint64("round", 0, "the round's number")

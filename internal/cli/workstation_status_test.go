@@ -18,7 +18,8 @@ func TestWorkstationStatusShowsAnOverdueAnswer(t *testing.T) {
 		t.Fatal(err)
 	}
 	output, err := runWorkstationCommand(directory, "status")
-	if err != nil || !regexp.MustCompile(`(?m)^1 +finalized .* overdue +enroll it with a new key$`).MatchString(output) {
+	if err != nil ||
+		!regexp.MustCompile(`(?m)^1 +finalized .* overdue +enroll it with a new key$`).MatchString(output) {
 		t.Errorf("status is %q (error %v), expected the answer's state and reason", output, err)
 	}
 }

@@ -59,8 +59,11 @@ func TestProductBinaryHasNoTestPackage(t *testing.T) {
 // purePackages matches the libraries that a deterministic package may use without restriction.
 var purePackages = regexp.MustCompile(
 	`^(bytes|cmp|errors|iter|maps|math|math/big|math/bits|regexp|slices|sort|strconv|strings|unicode(/.*)?|` +
-		`encoding(/.*)?|container/.*|reflect|unsafe|weak|sync/atomic|simd/archsimd|crypto/(aes|cipher|ecdh|hpke|sha256|sha3|sha512|subtle)|` +
-		`github.com/(fxamacker/cbor/v2|oasisprotocol/curve25519-voi/primitives/ed25519(/extra/cache)?|x448/float16)|filippo.io/edwards25519(/field)?|` +
+		`encoding(/.*)?|container/.*|reflect|unsafe|weak|sync/atomic|simd/archsimd|` +
+		`crypto/(aes|cipher|ecdh|hpke|sha256|sha3|sha512|subtle)|` +
+		`github.com/(fxamacker/cbor/v2|` +
+		`oasisprotocol/curve25519-voi/primitives/ed25519(/extra/cache)?|x448/float16)|` +
+		`filippo.io/edwards25519(/field)?|` +
 		`golang.org/x/mod/sumdb/(note|tlog)|lukechampine.com/blake3)$`)
 
 // pureMembers matches, for each other package that it may import, the members that it may use.

@@ -103,7 +103,8 @@ func TestDashboardInBrowser(t *testing.T) {
 	}
 	counts := evaluateScript[[]int](ctx, t,
 		`["#credits li", ".cell.connected", "#time-plot rect", "#dropout-plot rect.aborted", "img"].map(
-		(selector) => [...document.querySelectorAll(selector)].filter((element) => element.getBoundingClientRect().height > 0).length)`)
+		(selector) => [...document.querySelectorAll(selector)]
+			.filter((element) => element.getBoundingClientRect().height > 0).length)`)
 	if expected := []int{60, 58, 6, 1, 1}; !slices.Equal(counts, expected) {
 		t.Errorf("the visible hospitals, connected cells, time bars, aborted bars and images number %v, expected %v",
 			counts, expected)
