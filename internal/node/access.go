@@ -39,7 +39,8 @@ type Access struct {
 
 // updateAccess passes a changed access to SetAccess.
 func (node *Node) updateAccess() {
-	context, previous := node.state.Context, node.access
+	context := node.state.Context
+	previous := node.access
 	_, maxArtifactBytes := node.listArtifacts()
 	maxSnapshotBytes := minBodyBytes + investigation.MaxOverdueBytes +
 		pendingBytesPerWorkstation*len(context.Membership.Workstations)
@@ -83,7 +84,8 @@ func (node *Node) updateAccess() {
 
 func (access *Access) addPeer(key identity.PublicKey, address string) {
 	if _, isListed := access.Peers[key]; !isListed && key != access.self {
-		access.Peers[key], access.peerKeys = address, append(access.peerKeys, key)
+		access.Peers[key] = address
+		access.peerKeys = append(access.peerKeys, key)
 	}
 }
 
@@ -95,8 +97,9 @@ func (access *Access) EstimateWorkingSetBytes() int64 {
 	if self := access.context.Committee.FindIndex(access.self); self >= 0 {
 		vectorCount += access.context.Directory.GetEligibleCounts()[self]
 	}
-	return 4*int64(vectorCount)*int64(access.context.Layout.ParameterCount) +
-		bytesPerWorkstation*int64(len(access.context.Membership.Workstations))
+	vectorBytes := 4 * int64(access.context.Layout.ParameterCount)
+	workstationCount := int64(len(access.context.Membership.Workstations))
+	return int64(vectorCount)*vectorBytes + workstationCount*bytesPerWorkstation
 }
 
 // IsClient reports whether key is that of an enrolled workstation, an auditor or a hospital.

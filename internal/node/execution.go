@@ -27,7 +27,8 @@ func (application) ValidatePayload(committee *identity.Committee, payload *proto
 func (node application) GetRound() uint64 { return node.state.Domain.Round }
 
 func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.Committee {
-	state, frontier := node.state, node.state.Frontier.Clone()
+	state := node.state
+	frontier := node.state.Frontier.Clone()
 	entries, next := state.ExecuteBlock(block)
 	if len(entries) > 0 {
 		node.log.Append(frontier, entries)
@@ -50,6 +51,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 		"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
 		"reason", state.Result.AbortReason)
 	if node.roles != nil && state.Result.Outcome == auditlog.OutcomePublished {
+		// The votes of other validators may have ended the round before this one has computed its artifacts.
 		node.finishing = node.roles.aggregator
 	}
 	node.logDecisions(next)
@@ -131,12 +133,14 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 func (node *Node) storeSnapshot() {
 	snapshot := node.state.Snapshot
 	_, certifiedSize := node.certifier.GetLatest()
-	if node.stored == node.state.Context || node.stored != nil && certifiedSize <= node.state.GetOpeningIndex() {
+	waitsForCheckpoint := node.stored != nil && certifiedSize <= node.state.GetOpeningIndex()
+	if node.stored == node.state.Context || waitsForCheckpoint {
 		return
 	}
 	node.stored = node.state.Context
 	node.Store.Write(new(store.Batch).Set(snapshotKey, node.state.SnapshotBytes))
-	if node.storedHeights = append(node.storedHeights, snapshot.Height); len(node.storedHeights) > retainedBlockRounds {
+	node.storedHeights = append(node.storedHeights, snapshot.Height)
+	if len(node.storedHeights) > retainedBlockRounds {
 		node.ledger.Prune(node.storedHeights[0])
 		node.storedHeights = node.storedHeights[1:]
 	}

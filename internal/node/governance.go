@@ -20,12 +20,13 @@ type submissionPosition struct {
 // because a submission is void once its round has ended.
 func (node *Node) submitAction(nonce wire.Digest, action *governance.Action) {
 	position := submissionPosition{
-		node.state.Domain.Round, node.state.Governance.GetActionCount(node.roles.self.GetHospital()),
+		round: node.state.Domain.Round,
+		index: node.state.Governance.GetActionCount(node.roles.self.GetHospital()),
 	}
 	if position != node.submitted && position.index < governance.MaxActionsPerRound {
 		node.submitted = position
-		node.ledger.Submit(protocol.PayloadGovernance,
-			wire.Encode(governance.Submission{Index: position.index, Nonce: nonce, Action: *action}))
+		submission := governance.Submission{Index: position.index, Nonce: nonce, Action: *action}
+		node.ledger.Submit(protocol.PayloadGovernance, wire.Encode(submission))
 	}
 }
 
@@ -35,8 +36,8 @@ func (node *Node) recordActionOutcomes() {
 		return
 	}
 	for task := range node.iterateOperatorTasks {
-		if outcome, isFound := node.state.Governance.FindOutcome(node.roles.self.GetHospital(), task.nonce); isFound &&
-			task.outcome == nil {
+		outcome, isFound := node.state.Governance.FindOutcome(node.roles.self.GetHospital(), task.nonce)
+		if isFound && task.outcome == nil {
 			task.outcome = &outcome
 		}
 	}
@@ -53,7 +54,8 @@ func (node *Node) iterateOperatorTasks(yield func(*operatorTask) bool) {
 // updateIdleRound asks to end the round if nobody checks in and a change is waiting. It reports whether the
 // phase's timer may run.
 func (node *Node) updateIdleRound() (canStartTimer bool) {
-	state, roles := node.state, node.roles
+	state := node.state
+	roles := node.roles
 	// The departed validators are peers for this round only, so it must not end before its epoch is proven.
 	if state.Phase != protocol.PhaseCheckIn || node.isEpochUnproven() {
 		return false
@@ -80,14 +82,16 @@ func (node *Node) isEpochUnproven() bool {
 func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 	state := node.state
 	addModel := func(change *governance.Change) {
-		digests, maxSizeBytes = append(digests, change.Model), max(maxSizeBytes, change.Manifest.GetFileSize())
+		digests = append(digests, change.Model)
+		maxSizeBytes = max(maxSizeBytes, change.Manifest.GetFileSize())
 	}
 	for task := range node.iterateOperatorTasks {
 		if task.model != nil {
 			addModel(task.model)
 		}
 	}
-	digests, maxSizeBytes = append(digests, state.ListArtifacts()...), max(maxSizeBytes, state.MaxArtifactBytes)
+	digests = append(digests, state.ListArtifacts()...)
+	maxSizeBytes = max(maxSizeBytes, state.MaxArtifactBytes)
 	if self := state.Committee.FindIndex(node.self); self >= 0 {
 		for _, proposal := range state.Governance.ListOpenProposals() {
 			if proposal.Change.Kind == governance.SetModel &&
@@ -106,9 +110,10 @@ func (node *Node) logDecisions(next *round.Snapshot) {
 				"change", proposal.Change.String(), "reason", proposal.Reason)
 		}
 	}
-	if slices.ContainsFunc(next.Departed, func(departed auditlog.EpochValidator) bool {
+	hasDeparted := slices.ContainsFunc(next.Departed, func(departed auditlog.EpochValidator) bool {
 		return departed.Key == node.self
-	}) {
+	})
+	if hasDeparted {
 		node.Logger.Warn("this validator's key has left the committee; stop it once another validator shows the "+
 			"change as applied", "epoch", next.Domain.Epoch)
 	}

@@ -28,7 +28,8 @@ func (node *Node) newInvestigationRoles() investigationRoles {
 
 // advanceAnswer hands an answer or refutations to the relay, once, and responds when the ledger needs no more of it.
 func (session *Session) advanceAnswer() {
-	node, request := session.node, session.pending
+	node := session.node
+	request := session.pending
 	workstation, _ := node.state.Directory.FindWorkstation(session.key)
 	submission := &relay.Submission{Workstation: workstation, Request: request.Request}
 	if !submission.IsNeeded(node.state) {

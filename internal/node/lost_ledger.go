@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -17,7 +19,8 @@ var lostLedgerKey = store.NewKey("node/v2/lost-ledger")
 func (node *Node) detectLostLedger() {
 	_, hasSnapshot := node.Store.Get(snapshotKey)
 	stored, _ := node.Store.Get(lostLedgerKey)
-	node.setLostLedger(node.IsFirstStartForbidden && (!hasSnapshot || string(stored) == string(wire.Encode(true))))
+	wasLostBefore := bytes.Equal(stored, wire.Encode(true))
+	node.setLostLedger(node.IsFirstStartForbidden && (!hasSnapshot || wasLostBefore))
 	if node.hasLostLedger {
 		node.Logger.Warn("the data directory holds no ledger, but the key is not new; waiting for a peer that has it")
 	}

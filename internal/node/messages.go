@@ -25,7 +25,9 @@ type deferredMessage struct {
 
 // HandleMessage applies a message from the validator with key from.
 func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
-	if _, isPeer := node.access.Peers[from]; !isPeer && from != node.self || node.isKindBlocked(message.Kind) {
+	_, isPeer := node.access.Peers[from]
+	isKnownSender := isPeer || from == node.self
+	if !isKnownSender || node.isKindBlocked(message.Kind) {
 		return
 	}
 	// The transport has decoded a peer's message already, so this decodes only the validator's messages to itself.
@@ -42,7 +44,8 @@ func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
 }
 
 func (node *Node) deferMessage(from identity.PublicKey, message wire.Message) {
-	count, headerBytes := 0, len(message.Header)
+	count := 0
+	headerBytes := len(message.Header)
 	for _, deferred := range node.deferred {
 		if deferred.from == from {
 			count++

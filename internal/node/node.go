@@ -190,7 +190,8 @@ func (node *Node) requestUpdate(delay time.Duration) {
 		}
 		node.cancelUpdate()
 	}
-	node.updateAt, node.cancelUpdate = at, node.Host.After(delay, node.update)
+	node.updateAt = at
+	node.cancelUpdate = node.Host.After(delay, node.update)
 }
 
 func (node *Node) update() {
@@ -248,12 +249,17 @@ func (node *Node) getPeerStatus() peers.Status {
 
 // sendHeartbeat broadcasts the status periodically, and at once when a change could affect a peer's notice.
 func (node *Node) sendHeartbeat() {
-	status, now, interval := node.getPeerStatus(), node.Host.Now(), node.TimeoutFactor.Scale(peers.IdleInterval)
+	status := node.getPeerStatus()
+	now := node.Host.Now()
+	interval := node.TimeoutFactor.Scale(peers.IdleInterval)
 	if status.IsBusy || status.IsDue {
 		interval = node.TimeoutFactor.Scale(peers.BusyInterval)
 	}
-	isUrgent := status.IsDue && !node.sentStatus.IsDue || node.sentStatus.IsBusy && !status.IsBusy
+	hasBecomeDue := status.IsDue && !node.sentStatus.IsDue
+	hasBecomeIdle := node.sentStatus.IsBusy && !status.IsBusy
+	isUrgent := hasBecomeDue || hasBecomeIdle
 	if status.IsBusy && !node.sentStatus.IsBusy {
+		// Peers delay their notices for a busy gateway, so they must learn of new work before the deadline.
 		_, deadline := node.roles.timer.GetWindow()
 		isUrgent = isUrgent || deadline.Sub(now) < node.TimeoutFactor.Scale(peers.IdleInterval)
 	}

@@ -34,7 +34,9 @@ func (reports *normReports) addLevel(
 
 // expireLevels forgets the reports of an earlier round that is too old or that trained a model since replaced.
 func (reports *normReports) expireLevels(state *round.State) {
-	if age := state.Domain.Round - reports.round; age > maxNormReportAge || age > 0 && state.Snapshot.NormLevel == 0 {
+	age := state.Domain.Round - reports.round
+	isModelReplaced := age > 0 && state.Snapshot.NormLevel == 0
+	if age > maxNormReportAge || isModelReplaced {
 		*reports = normReports{}
 	}
 }

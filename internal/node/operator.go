@@ -43,8 +43,10 @@ func (session *Session) GetModelUpload() *ModelUpload { return session.modelUplo
 
 // takeModelUpload turns the request that completes a model's upload into the proposal of that model.
 func (session *Session) takeModelUpload() {
-	upload, request := session.modelUpload, session.pending
-	if session.modelUpload = nil; upload != nil && request.Operation == protocol.FinishUpload {
+	upload := session.modelUpload
+	request := session.pending
+	session.modelUpload = nil
+	if upload != nil && request.Operation == protocol.FinishUpload {
 		request.Request = &protocol.Request{Operation: protocol.SubmitAction, Action: upload.action}
 		request.task = session.node.newOperatorTask(&upload.action.Propose.Change)
 		request.task.uploadedFile = upload.file
@@ -62,7 +64,8 @@ func (node *Node) newOperatorTask(change *governance.Change) *operatorTask {
 }
 
 func (session *Session) answerGovernance() {
-	node, state := session.node, session.node.state
+	node := session.node
+	state := node.state
 	var hospital string
 	if self := state.Committee.FindIndex(node.self); self >= 0 {
 		if node.isEpochUnproven() {
@@ -72,13 +75,16 @@ func (session *Session) answerGovernance() {
 		hospital = state.Membership.Hospitals[self].Name
 	}
 	overview := state.Governance.GetOverview(hospital, session.pending.Proposal)
-	overview.Epoch, overview.Model = state.Domain.Epoch, state.Snapshot.Model
+	overview.Epoch = state.Domain.Epoch
+	overview.Model = state.Snapshot.Model
 	session.respond(&protocol.Response{Overview: overview})
 }
 
 // advanceOperatorTask serves a request of the operator that waits for a model or for the ledger.
 func (session *Session) advanceOperatorTask() {
-	node, request, state := session.node, session.pending, session.node.state
+	node := session.node
+	request := session.pending
+	state := node.state
 	self := state.Committee.FindIndex(node.self)
 	switch {
 	case request.task != nil && request.task.outcome != nil:
@@ -87,6 +93,7 @@ func (session *Session) advanceOperatorTask() {
 		session.refuse(protocol.RefusalInvalid, "key %v is not that of a hospital in epoch %d",
 			node.self, state.Domain.Epoch)
 	case node.roles == nil:
+		// The request waits until the validator has taken up its roles.
 	case request.task == nil:
 		if err := session.startOperatorTask(); err != nil {
 			session.refuse(protocol.RefusalInvalid, "%v", err)
@@ -99,9 +106,11 @@ func (session *Session) advanceOperatorTask() {
 }
 
 func (session *Session) startOperatorTask() error {
-	node, request, votes := session.node, session.pending, session.node.state.Governance
+	node := session.node
+	request := session.pending
+	executor := node.state.Governance
 	if request.Operation == protocol.GetProposedModel {
-		proposal := governance.FindProposal(votes.ListOpenProposals(), request.Proposal)
+		proposal := governance.FindProposal(executor.ListOpenProposals(), request.Proposal)
 		if proposal == nil || proposal.Change.Kind != governance.SetModel {
 			return fmt.Errorf("proposal %d is not an open proposal of a model", request.Proposal)
 		}
@@ -113,23 +122,26 @@ func (session *Session) startOperatorTask() error {
 		return fmt.Errorf("operation %d needs an action, and the validator alone rotates its share key",
 			request.Operation)
 	}
-	if err := votes.Check(node.roles.self.GetHospital(), action); err != nil {
+	if err := executor.Check(node.roles.self.GetHospital(), action); err != nil {
 		return err
 	}
 	var change *governance.Change
 	motion := action.Propose
 	if action.Approve != 0 {
-		motion = &governance.FindProposal(votes.ListOpenProposals(), action.Approve).Motion
+		motion = &governance.FindProposal(executor.ListOpenProposals(), action.Approve).Motion
 	}
 	if motion != nil {
-		if remaining := motion.GetExpiry().Sub(node.Host.Now()); remaining <= 0 || remaining > governance.MaxLifetime {
+		remaining := motion.GetExpiry().Sub(node.Host.Now())
+		if remaining <= 0 || remaining > governance.MaxLifetime {
 			return fmt.Errorf("the proposal's expiry is %v, expected a time within the next %v",
 				motion.GetExpiry(), governance.MaxLifetime)
 		}
 		change = &motion.Change
 	}
-	switch isUpload := request.Operation == protocol.BeginModelUpload; {
-	case isUpload != (action.Propose != nil && change.Kind == governance.SetModel):
+	isUpload := request.Operation == protocol.BeginModelUpload
+	proposesModel := action.Propose != nil && change.Kind == governance.SetModel
+	switch {
+	case isUpload != proposesModel:
 		return fmt.Errorf("operation %d does not fit the action: a model is proposed with operation %d",
 			request.Operation, protocol.BeginModelUpload)
 	case isUpload:
@@ -144,10 +156,13 @@ func (session *Session) startOperatorTask() error {
 // checkProposedModel checks and stores the task's model, once it is uploaded or package catchup has fetched it.
 // Every approval of a model comes from a validator that holds it, so an applied model is always available.
 func (session *Session) checkProposedModel() {
-	node, request, reply := session.node, session.pending, session.newReply()
+	node := session.node
+	request := session.pending
+	reply := session.newReply()
 	task := request.task
 	resume := func(isChecked bool) {
-		task.isModelChecked, request.isAnswering = isChecked, false
+		task.isModelChecked = isChecked
+		request.isAnswering = false
 		node.requestUpdate(0)
 	}
 	check := func(file []byte) {
@@ -166,7 +181,8 @@ func (session *Session) checkProposedModel() {
 		})
 	}
 	if file := task.uploadedFile; file != nil {
-		request.isAnswering, task.uploadedFile = true, nil
+		request.isAnswering = true
+		task.uploadedFile = nil
 		check(file)
 	} else if node.artifacts.Has(task.model.Model) {
 		request.isAnswering = true

@@ -8,7 +8,9 @@ import (
 )
 
 func (session *Session) answerOpening() {
-	node, request, state := session.node, session.pending, session.node.state
+	node := session.node
+	request := session.pending
+	state := node.state
 	index := state.GetOpeningIndex()
 	if state.Domain.Round < request.Round || !node.isCertified(index) {
 		return
@@ -34,11 +36,16 @@ func (session *Session) answerCheckpoint() {
 
 // answerStatus answers for round 0 at once, even while the validator catches up.
 func (session *Session) answerStatus() {
-	node, request, state := session.node, session.pending, session.node.state
-	if refusal := session.checkReadiness(needsRoles); refusal != nil && request.Round != 0 {
+	node := session.node
+	request := session.pending
+	state := node.state
+	refusal := session.checkReadiness(needsRoles)
+	if refusal != nil && request.Round != 0 {
 		session.respond(refusal)
-	} else if state.Domain.Round > request.Round ||
-		state.Domain.Round == request.Round && state.Phase >= request.Phase {
+		return
+	}
+	hasReachedPhase := state.Domain.Round == request.Round && state.Phase >= request.Phase
+	if hasReachedPhase || state.Domain.Round > request.Round {
 		session.respond(&protocol.Response{Status: node.GetStatus()})
 	}
 }
@@ -56,14 +63,14 @@ func (session *Session) findEnrollment() *protocol.Enrollment {
 }
 
 func (session *Session) answerRoster() {
-	node, state := session.node, session.node.state
+	node := session.node
+	state := node.state
 	switch roundNumber := session.pending.Round; {
 	case roundNumber < state.Domain.Round:
-		session.respondFromEndedRound(func(
-			_ int64, _ [][]byte, result *auditlog.RoundResult, _ string,
-		) *protocol.Response {
+		refuse := func(_ int64, _ [][]byte, result *auditlog.RoundResult, _ string) *protocol.Response {
 			return refuseAfterResult(result)
-		})
+		}
+		session.respondFromEndedRound(refuse)
 	case roundNumber == state.Domain.Round && state.Roster != nil:
 		response := protocol.Response{Roster: state.Roster.Bytes}
 		if timer := node.roles.timer; node.roles.gateway != nil && !timer.IsDue() {
@@ -75,7 +82,8 @@ func (session *Session) answerRoster() {
 }
 
 func (session *Session) answerResult() {
-	node, roundNumber := session.node, session.pending.Round
+	node := session.node
+	roundNumber := session.pending.Round
 	if roundNumber >= node.state.Domain.Round {
 		return
 	}
@@ -97,7 +105,8 @@ func (session *Session) answerResult() {
 func (session *Session) respondFromEndedRound(
 	build func(start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string) *protocol.Response,
 ) {
-	node, roundNumber := session.node, session.pending.Round
+	node := session.node
+	roundNumber := session.pending.Round
 	if roundNumber == 0 {
 		session.refuse(protocol.RefusalInvalid, "round is 0, expected 1 or more")
 		return
@@ -111,7 +120,8 @@ func (session *Session) respondFromEndedRound(
 		response := protocol.Refuse(protocol.RefusalUnavailable,
 			"the validator is still fetching the log of round %d", roundNumber)
 		for offset, entry := range slices.Backward(entries) {
-			if result, err := auditlog.ParseEntry[auditlog.RoundResult](entry, auditlog.TypeRoundResult); err == nil {
+			result, err := auditlog.ParseEntry[auditlog.RoundResult](entry, auditlog.TypeRoundResult)
+			if err == nil {
 				response = build(start, entries[:offset+1], result, checkpoint)
 				break
 			}
@@ -122,7 +132,8 @@ func (session *Session) respondFromEndedRound(
 }
 
 func (session *Session) answerArtifact() {
-	node, request := session.node, session.pending
+	node := session.node
+	request := session.pending
 	if request.Digest == nil || !slices.Contains(node.state.ListArtifacts(), *request.Digest) {
 		session.refuse(protocol.RefusalUnavailable, "no model or aggregate with digest %v is retained", request.Digest)
 		return
@@ -144,7 +155,8 @@ func (session *Session) answerArtifact() {
 }
 
 func (session *Session) answerEntries() {
-	node, request := session.node, session.pending
+	node := session.node
+	request := session.pending
 	if request.Start < 0 || request.Start >= request.End {
 		session.refuse(protocol.RefusalInvalid, "start is %d and end is %d, expected 0 <= start < end",
 			request.Start, request.End)

@@ -71,7 +71,9 @@ func (session *Session) GetUpload() *gateway.Upload { return session.upload }
 
 // Close abandons the pending request and whatever the gateway has not yet delivered.
 func (session *Session) Close() {
-	session.isClosed, session.pending, session.upload = true, nil, nil
+	session.isClosed = true
+	session.pending = nil
+	session.upload = nil
 	session.withdrawMember()
 }
 
@@ -79,7 +81,8 @@ func (session *Session) withdrawMember() {
 	if session.member != nil {
 		session.gateway.Withdraw(session.member)
 	}
-	session.gateway, session.member = nil, nil
+	session.gateway = nil
+	session.member = nil
 }
 
 func (node *Node) answerWaitingSessions() {
@@ -91,7 +94,8 @@ func (node *Node) answerWaitingSessions() {
 
 // advance answers the pending request if the state allows it.
 func (session *Session) advance() {
-	node, request := session.node, session.pending
+	node := session.node
+	request := session.pending
 	if request == nil || request.isAnswering {
 		return
 	}
@@ -127,7 +131,8 @@ func (session *Session) refuse(code protocol.RefusalCode, format string, argumen
 // respondFromWorker answers with what build returns outside the event loop. build gets the latest checkpoint, and
 // the response gets the epoch proofs that the client needs to verify it.
 func (session *Session) respondFromWorker(build func(checkpoint string) *protocol.Response) {
-	certifier, reply := session.node.certifier, session.newReply()
+	certifier := session.node.certifier
+	reply := session.newReply()
 	session.pending.isAnswering = true
 	checkpoint, _ := certifier.GetLatest()
 	epochs := certifier.ListEpochs(session.pending.KnownEpoch)
@@ -155,13 +160,14 @@ func (session *Session) respondWithProof(index int64, response protocol.Response
 
 // addProof runs outside the event loop. An entry before a gap in the log has no proof until the gap is filled.
 func (node *Node) addProof(response protocol.Response, index int64, checkpoint string) *protocol.Response {
-	var err error
-	switch response.Proof, err = node.log.Prove(index, checkpoint); {
+	proof, err := node.log.Prove(index, checkpoint)
+	switch {
 	case errors.Is(err, logstore.ErrAbsent):
 		return protocol.Refuse(protocol.RefusalUnavailable, "the validator is still fetching the log after entry %d",
 			index)
 	case err != nil:
 		panic(&store.Failure{Operation: "prove a log entry", Cause: err})
 	}
+	response.Proof = proof
 	return &response
 }

@@ -46,27 +46,31 @@ func (node *Node) updateShareKeys() {
 	if rotation.candidate != nil && *rotation.candidate == hospital.ShareKey {
 		rotation.candidate = nil
 	}
-	if index := node.findShareKeyIndex(hospital.ShareKey); index > 0 {
+	if node.findShareKeyIndex(hospital.ShareKey) > 0 {
 		obsolete := node.ShareKeys[0].GetPublicKey()
 		node.callShareKeyStore(func() (func(), error) {
-			return func() { node.ShareKeys = slices.Clone(node.ShareKeys[1:]) }, node.ShareKeyStore.DeleteKey(obsolete)
+			err := node.ShareKeyStore.DeleteKey(obsolete)
+			// A subslice would keep the deleted private key reachable in memory.
+			return func() { node.ShareKeys = slices.Clone(node.ShareKeys[1:]) }, err
 		})
 		return
 	}
-	age := state.GetTime().Sub(time.UnixMilli(cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital.Name],
-		node.Genesis.FoundedUnixMillis)))
+	createdUnixMillis := cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital.Name], node.Genesis.FoundedUnixMillis)
+	age := state.GetTime().Sub(time.UnixMilli(createdUnixMillis))
+	isExpired := node.ShareKeyLifetime > 0 && age >= node.ShareKeyLifetime
 	// A routine rotation waits for a round with check-ins, so that it never makes an idle ledger produce a block.
-	isDue := announced == hospital.ShareKey && node.ShareKeyLifetime > 0 && age >= node.ShareKeyLifetime &&
-		len(state.CheckIns) > 0
+	isDue := announced == hospital.ShareKey && isExpired && len(state.CheckIns) > 0
 	switch {
 	case !isDue && node.findShareKeyIndex(announced) >= 0:
+		// The validator holds the key of the next round, and that key needs no rotation.
 	case rotation.candidate != nil:
 		node.submitAction(wire.HashBytes(rotation.candidate[:]), &governance.Action{ShareKey: rotation.candidate})
 	default:
 		node.callShareKeyStore(func() (func(), error) {
 			key, err := node.ShareKeyStore.CreateKey()
 			return func() {
-				node.ShareKeys, rotation.candidate = append(slices.Clip(node.ShareKeys), key), new(key.GetPublicKey())
+				node.ShareKeys = append(slices.Clip(node.ShareKeys), key)
+				rotation.candidate = new(key.GetPublicKey())
 				node.Logger.Info("announcing a new share key", "round", node.state.Domain.Round)
 			}, err
 		})

@@ -31,22 +31,29 @@ func (node *Node) beginStatistics() {
 	if len(node.statistics) > 0 {
 		record.firstViewChangeCount = node.ledger.GetStatus().ViewChangeCount
 	}
-	node.statistics = append(node.statistics[max(0, len(node.statistics)-retainedStatisticsCount+1):], record)
+	node.statistics = append(node.statistics, record)
+	excessCount := max(0, len(node.statistics)-retainedStatisticsCount)
+	node.statistics = node.statistics[excessCount:]
 }
 
 // recordProgress notes what the last block changed.
 func (node *Node) recordProgress() {
-	record, state, now := node.getCurrentRecord(), node.state, node.Host.Now()
+	record := node.getCurrentRecord()
+	state := node.state
+	now := node.Host.Now()
 	if len(state.CheckIns) > record.RosterCount {
-		record.RosterCount, record.LastCheckInAt = len(state.CheckIns), now
+		record.RosterCount = len(state.CheckIns)
+		record.LastCheckInAt = now
 	}
 	if state.CountCredits() > record.CreditedCount {
-		record.CreditedCount, record.LastCreditAt = state.CountCredits(), now
+		record.CreditedCount = state.CountCredits()
+		record.LastCreditAt = now
 	}
 	setOnce(&record.RosterAt, now, state.Roster != nil)
 	setOnce(&record.ClosedAt, now, state.Phase == protocol.PhaseRecovery || state.Result != nil)
-	record.BatchCount, record.OrderedBytes, record.RecoveryMessageCount = len(state.Batches), state.OrderedBytes,
-		state.CountRecoveryMessages()
+	record.BatchCount = len(state.Batches)
+	record.OrderedBytes = state.OrderedBytes
+	record.RecoveryMessageCount = state.CountRecoveryMessages()
 	record.ViewChangeCount = node.ledger.GetStatus().ViewChangeCount - record.firstViewChangeCount
 	if state.Result != nil {
 		record.result = state.Result
@@ -58,7 +65,8 @@ func (node *Node) recordProgress() {
 
 // updateStatistics notes the events that are not on the ledger.
 func (node *Node) updateStatistics() {
-	if roles, record := node.roles, node.getCurrentRecord(); roles != nil && roles.timer != nil {
+	if roles := node.roles; roles != nil && roles.timer != nil {
+		record := node.getCurrentRecord()
 		setOnce(&record.CheckInDueAt, roles.timer.GetDueTime(), roles.phase == protocol.PhaseCheckIn)
 		setOnce(&record.SubmitDueAt, roles.timer.GetDueTime(), roles.phase == protocol.PhaseSubmit)
 	}
@@ -79,7 +87,8 @@ func setOnce(target *time.Time, value time.Time, isReached bool) {
 
 // GetStatus returns the validator's view of the ledger. The caller owns the result.
 func (node *Node) GetStatus() *protocol.Status {
-	state, ledgerStatus := node.state, node.ledger.GetStatus()
+	state := node.state
+	ledgerStatus := node.ledger.GetStatus()
 	_, checkpointSize := node.certifier.GetLatest()
 	status := &protocol.Status{
 		IsReady:         node.isReady(),
@@ -101,7 +110,8 @@ func (node *Node) GetStatus() *protocol.Status {
 	for _, hospital := range state.Membership.Hospitals {
 		peer := node.peers.GetStatus(hospital.Key)
 		if hospital.Key == node.self {
-			status.Hospital, peer = hospital.Name, node.getPeerStatus()
+			status.Hospital = hospital.Name
+			peer = node.getPeerStatus()
 		}
 		status.Peers = append(status.Peers, protocol.PeerHealth{
 			Hospital:        hospital.Name,

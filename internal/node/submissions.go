@@ -8,16 +8,20 @@ import (
 // advanceSubmission answers a workstation's request about its own contribution from the ledger if it can, and
 // otherwise hands it to the gateway, once.
 func (session *Session) advanceSubmission() {
-	node, request, state := session.node, session.pending, session.node.state
+	node := session.node
+	request := session.pending
+	state := node.state
 	workstation, isWorkstation := state.Directory.FindWorkstation(session.key)
 	creditIndex, isCredited := state.FindCredit(workstation)
-	isCheckIn, isAdmitted := request.Operation == protocol.SubmitCheckIn, state.CheckIns[workstation] != nil
+	isCheckIn := request.Operation == protocol.SubmitCheckIn
+	isAdmitted := state.CheckIns[workstation] != nil
 	switch {
 	case !isWorkstation:
 		session.refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
 	case isCheckIn && (request.CheckIn == nil || request.CheckIn.Workstation != workstation):
 		session.refuse(protocol.RefusalInvalid, "the request has no check-in of workstation %d", workstation)
 	case request.Round > state.Domain.Round:
+		// The workstation has the opening from a validator that is ahead, so the request waits for that round.
 	case request.Round < state.Domain.Round:
 		session.answerFromEndedRound(state.Membership.Workstations[workstation].Name)
 	case isCheckIn && isAdmitted &&
@@ -33,6 +37,7 @@ func (session *Session) advanceSubmission() {
 	case isCheckIn && state.Phase != protocol.PhaseCheckIn:
 		session.refuse(protocol.RefusalLate, "the roster of round %d is sealed", request.Round)
 	case !isCheckIn && state.Phase == protocol.PhaseCheckIn:
+		// The request waits until this validator has executed the block that seals the roster.
 	case request.Operation == protocol.GetReceipt && !isAdmitted:
 		session.refuse(protocol.RefusalLate, "the roster of round %d was sealed without workstation %d",
 			request.Round, workstation)
@@ -48,7 +53,8 @@ func (session *Session) advanceSubmission() {
 }
 
 func (session *Session) forwardToGateway(workstation uint32, roles *roles) {
-	request, reply := session.pending, session.newReply()
+	request := session.pending
+	reply := session.newReply()
 	if request.Operation == protocol.SubmitCheckIn || request.Operation == protocol.BeginUpload {
 		session.withdrawMember()
 		session.gateway = roles.gateway
@@ -81,12 +87,13 @@ func (session *Session) forwardToGateway(workstation uint32, roles *roles) {
 
 // answerFromEndedRound gives the workstation called name its receipt, or the reason why it has none.
 func (session *Session) answerFromEndedRound(name string) {
-	node, request := session.node, session.pending
+	node := session.node
+	request := session.pending
 	session.respondFromEndedRound(func(
 		start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string,
 	) *protocol.Response {
-		if offset := auditlog.FindContribution(entries, name); offset >= 0 &&
-			request.Operation != protocol.SubmitCheckIn {
+		offset := auditlog.FindContribution(entries, name)
+		if offset >= 0 && request.Operation != protocol.SubmitCheckIn {
 			return node.addProof(protocol.Response{}, start+int64(offset), checkpoint)
 		}
 		if request.Operation == protocol.GetReceipt {
