@@ -1,19 +1,15 @@
 package investigator_test
 
 import (
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -64,25 +60,6 @@ func answerAll(respondents ...*nodetest.Respondent) {
 	for _, respondent := range respondents {
 		respondent.AnswerUntilReleased()
 	}
-}
-
-// answerWithFalseEdges gives a valid answer whose commitments to the neighbors in hospitals are wrong.
-func (cluster *fixture) answerWithFalseEdges(
-	liar *nodetest.Respondent, hospitals ...identity.HospitalIndex,
-) *submission.Standing {
-	question := liar.FetchStanding().Question
-	witness, err := question.ComputeWitness(liar.MaskKey, func(tile []uint32, _ int) {
-		field.ReduceSigned(tile, liar.Plaintext)
-	})
-	cluster.RequireNoError(err)
-	for index, neighbor := range question.Neighbors {
-		if slices.Contains(hospitals, neighbor.Hospital) {
-			witness.Edges[index].BlindingSeed[liar.Workstation] ^= 1
-		}
-	}
-	created, err := question.CreateAnswer(rand.Reader, liar.MaskKey, witness)
-	cluster.RequireNoError(err)
-	return liar.SendRequest(protocol.Request{Operation: protocol.SubmitAnswer, Round: liar.GetRound(), Answer: created})
 }
 
 // startRequest sends request without waiting for the response.

@@ -8,7 +8,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
@@ -66,12 +65,7 @@ func (cluster *fixture) runSkippedRound() {
 	source := cluster.Workstations[7]
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations[:7]...)
-	_, _, err := source.Participation.VerifyRoster(source.FetchRoster(source.Home))
-	cluster.RequireNoError(err)
-	values := make([]int32, nodetest.ParameterCount)
-	source.Update, err = source.Participation.Mask(values, nil)
-	cluster.RequireNoError(err)
-	values[0] = field.Modulus / 2 // An update is masked when it is first read.
+	source.MaskGarbage()
 	cluster.Upload(cluster.Workstations...)
 	if result := cluster.WaitForResult(source); result.IsModelApplied || !result.IsInvestigated {
 		cluster.t.Fatalf("result is %+v, expected a skipped and investigated round", result)

@@ -20,7 +20,7 @@ func TestWorkstationActsOnlyOnItsOwnCertifiedStanding(t *testing.T) {
 	firstOpening := fetchResponse(0, protocol.GetOpening)
 	owing := cluster.runInvestigatedRound(cluster.Workstations...)
 	answerAll(owing[1:4]...)
-	cluster.answerWithFalseEdges(owing[5], 1)
+	owing[5].AnswerWithFalseEdges(1)
 	clear(owing[7].Plaintext)
 	answerAll(owing[6:]...)
 	cluster.requireVerdicts("1 hospital-3 sketch_mismatch")

@@ -52,7 +52,7 @@ func TestRefutationsConvictEachHospitalWithAFalseEdgeOnce(t *testing.T) {
 	cluster := newFixture(t)
 	owing := cluster.runInvestigatedRound(cluster.Workstations...)
 	for _, liar := range owing[4:] {
-		cluster.answerWithFalseEdges(liar, 0, 1)
+		liar.AnswerWithFalseEdges(0, 1)
 	}
 	cluster.requireEntryCount(auditlog.TypeClearance, 2)
 	// The disputes of this answer become void through another workstation's refutations.
@@ -71,7 +71,7 @@ func TestRefutingAnHonestEdgeConvictsTheRefuter(t *testing.T) {
 	cluster := newFixture(t)
 	owing := cluster.runInvestigatedRound(cluster.Workstations...)
 	answerAll(owing[:7]...)
-	cluster.answerWithFalseEdges(owing[7], 0)
+	owing[7].AnswerWithFalseEdges(0)
 	cluster.requireEntryCount(auditlog.TypeClearance, 3)
 	answerAll(owing[7])
 	cluster.requireVerdicts("1 hospital-3 false_edge")
@@ -108,7 +108,7 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	cluster := newFixture(t)
 	owing := cluster.runInvestigatedRound(cluster.Workstations...)
 	answerAll(owing[0])
-	refutation := owing[7].BuildRequest(cluster.answerWithFalseEdges(owing[7], 0)).Refutations
+	refutation := owing[7].BuildRequest(owing[7].AnswerWithFalseEdges(0)).Refutations
 	refutation[40] ^= 1
 	foreign := owing[2].BuildRequest(owing[2].FetchStanding())
 	for name, test := range map[string]struct {
