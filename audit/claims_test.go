@@ -16,9 +16,9 @@ func newLogWithSampleQuota(quota uint64) *testLog {
 
 func TestStatementShowsTheClaims(t *testing.T) {
 	rows := strings.Split(formatStatement(t, newLogWithSampleQuota(900), Period{}), "\n")
-	for index, expected := range []string{",sample_quota,enrolled_samples", ",900,200", ",200,200"} {
-		if !strings.HasSuffix(rows[index], expected) {
-			t.Errorf("row %d is %q, expected it to end with %q", index, rows[index], expected)
+	for index, expected := range []string{"sample_quota,enrolled_samples", "900,200", "200,200"} {
+		if strings.Join(strings.Split(rows[index], ",")[11:13], ",") != expected {
+			t.Errorf("row %d is %q, expected %q in columns 11 and 12", index, rows[index], expected)
 		}
 	}
 }

@@ -51,6 +51,9 @@ func parseEntry(line []byte) (parsed entry, err error) {
 	case auditlog.TypeEpoch:
 		parsed.body = new(auditlog.Epoch)
 	default:
+		parsed.body = newInvestigationBody(parsed.Type)
+	}
+	if parsed.body == nil {
 		return parsed, nil
 	}
 	return parsed, json.Unmarshal(line, parsed.body)
@@ -68,6 +71,8 @@ const (
 
 type enrollment struct {
 	auditlog.Workstation
+	// id is the number of workstations that were enrolled before this one.
+	id                uint32
 	lastCreditedRound uint64
 }
 
@@ -90,21 +95,28 @@ type ledgerState struct {
 	hospitalSampleCounts map[string]uint64
 	// genesisSettings give the default sample quota until the log states each quota.
 	genesisSettings membership.Settings
+	// rosterDigest and result are the latest. dueTrigger is set from a result until its investigation entry.
+	rosterDigest   wire.Digest
+	result         *auditlog.RoundResult
+	dueTrigger     string
+	isAfterFailure bool
+	// investigations holds the open ones, by round.
+	investigations map[uint64]*investigation
 }
 
 func newLedgerState(genesis *Genesis) *ledgerState {
 	state := &ledgerState{
 		domain: genesis.parsed.GetCommittee().GetDomain(0), stage: stageStart, protocol: genesis.parsed.Version,
 		hospitals: map[string]auditlog.Hospital{}, workstations: map[string]*enrollment{},
-		genesisSettings: genesis.parsed.Membership.Settings,
+		genesisSettings: genesis.parsed.Membership.Settings, investigations: map[uint64]*investigation{},
 	}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
 		state.hospitals[hospital.Name] = auditlog.Hospital{
 			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended,
 		}
 	}
-	for _, founder := range genesis.parsed.Membership.Workstations {
-		state.workstations[founder.Name] = &enrollment{Workstation: auditlog.Workstation{
+	for id, founder := range genesis.parsed.Membership.Workstations {
+		state.workstations[founder.Name] = &enrollment{id: uint32(id), Workstation: auditlog.Workstation{
 			Hospital:       founder.Hospital,
 			Key:            founder.Key,
 			MaxSampleCount: founder.MaxSampleCount,
@@ -117,6 +129,9 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 func (state *ledgerState) applyEntry(entry entry) error {
 	if entry.body == nil && state.stage != stageStart {
 		return nil
+	}
+	if auditlog.IsOfEarlierRound(entry.Type) {
+		return state.applyFinding(entry)
 	}
 	if err := state.checkPosition(entry.Header); err != nil {
 		return err
@@ -132,25 +147,29 @@ func (state *ledgerState) applyEntry(entry entry) error {
 		if body.Epoch != state.domain.Epoch {
 			return fmt.Errorf("round %d opens in epoch %d, expected %d", body.Round, body.Epoch, state.domain.Epoch)
 		}
+		if err := state.checkInvestigations(); err != nil {
+			return err
+		}
 		state.domain.Round, state.stage, state.roundHospitals = body.Round, stageCheckIn, maps.Clone(state.hospitals)
 		state.rosterCount, state.creditCount, state.sampleCount = 0, 0, 0
 		state.hospitalSampleCounts = map[string]uint64{}
 	case *auditlog.Roster:
 		state.stage, state.rosterCount = stageSubmit, body.WorkstationCount
+		state.rosterDigest = body.RosterDigest
 	case *auditlog.Contribution:
 		return state.creditContribution(body)
 	case *auditlog.RoundResult:
 		return state.endRound(body)
+	case *auditlog.Investigation:
+		return state.openInvestigation(body)
+	case *auditlog.HospitalSketch:
+		return state.recordSketch(body)
 	case *auditlog.Decision:
 		return state.checkDecision(body)
 	case *auditlog.Hospital:
 		state.hospitals[body.Hospital] = *body
 	case *auditlog.Workstation:
-		if previous := state.workstations[body.Workstation]; previous != nil && previous.Hospital != body.Hospital {
-			return fmt.Errorf("workstation %q moves from hospital %q to %q",
-				body.Workstation, previous.Hospital, body.Hospital)
-		}
-		state.workstations[body.Workstation] = &enrollment{Workstation: *body}
+		return state.enrollWorkstation(body)
 	case *auditlog.Upgrade:
 		return state.upgradeProtocol(body)
 	case *auditlog.Epoch:
@@ -184,6 +203,19 @@ func (state *ledgerState) checkPosition(header auditlog.Header) error {
 		return fmt.Errorf("unexpected %q entry of round %d in round %d, %s",
 			header.Type, header.Round, state.domain.Round, state.stage)
 	}
+	return nil
+}
+
+func (state *ledgerState) enrollWorkstation(record *auditlog.Workstation) error {
+	id := uint32(len(state.workstations))
+	if previous := state.workstations[record.Workstation]; previous != nil {
+		if previous.Hospital != record.Hospital {
+			return fmt.Errorf("workstation %q moves from hospital %q to %q",
+				record.Workstation, previous.Hospital, record.Hospital)
+		}
+		id = previous.id
+	}
+	state.workstations[record.Workstation] = &enrollment{id: id, Workstation: *record}
 	return nil
 }
 
@@ -238,7 +270,7 @@ func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.time)
 	}
 	state.stage, state.time = stageEnded, result.Time
-	return nil
+	return state.recordTrigger(result)
 }
 
 func (state *ledgerState) checkDecision(decision *auditlog.Decision) error {

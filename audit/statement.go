@@ -30,8 +30,9 @@ type Credit struct {
 	AbortedSamples         uint64 `json:"aborted_samples"`
 	FailedContributions    uint64 `json:"failed_contributions"`
 	FailedSamples          uint64 `json:"failed_samples"`
-	// Claim is as of the statement's checkpoint.
+	// Claim and Findings are as of the statement's checkpoint.
 	Claim
+	Findings
 }
 
 // Statement is the credit of each hospital that is or was a member, sorted by name.
@@ -43,6 +44,8 @@ type Statement struct {
 	// so every longer copy of the log gives the same statement. Otherwise it is the directory's checkpoint.
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Credits    []Credit   `json:"hospitals"`
+	// Rounds lists the published rounds of the period that had a norm test.
+	Rounds []RoundNorm `json:"rounds,omitempty"`
 }
 
 // ComputeStatement verifies directory as Verify does, and returns the statement of period.
@@ -52,7 +55,9 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 		return nil, fmt.Errorf("the period is from %s to %s, expected its start before its end",
 			formatTime(period.From), formatTime(period.To))
 	}
-	builder := &statementBuilder{statement: Statement{Period: period}, credits: map[string]Credit{}}
+	builder := &statementBuilder{
+		statement: Statement{Period: period}, credits: map[string]Credit{}, cases: map[caseKey]*caseCredit{},
+	}
 	if err := replayDirectory(ctx, genesis, directory, builder.visitEntry, func(replay *replay) error {
 		if !builder.statement.IsFinal {
 			builder.completeStatement(replay)
@@ -67,6 +72,7 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 type statementBuilder struct {
 	statement Statement
 	credits   map[string]Credit
+	cases     map[caseKey]*caseCredit
 	// pending holds the contributions of the round in progress.
 	pending      []*auditlog.Contribution
 	isPeriodOver bool
@@ -84,6 +90,7 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 		if builder.isPeriodOver = !period.To.IsZero() && !body.Time.Before(period.To); !builder.isPeriodOver &&
 			!body.Time.Before(period.From) {
 			builder.creditRound(body.Outcome)
+			builder.recordNormTest(body)
 		}
 		builder.pending = builder.pending[:0]
 	case *auditlog.RoundOpen:
@@ -91,6 +98,8 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 		if builder.statement.IsFinal = builder.isPeriodOver; builder.isPeriodOver {
 			builder.completeStatement(replay)
 		}
+	default:
+		builder.recordFinding(entry)
 	}
 }
 
@@ -116,6 +125,7 @@ func (builder *statementBuilder) completeStatement(replay *replay) {
 	builder.statement.Checkpoint = newCheckpoint(auditlog.Head{
 		Ledger: replay.head.Ledger, Size: replay.frontier.Size, Root: replay.frontier.GetRoot(),
 	})
+	builder.sumUnverifiedCredit()
 	claims := replay.state.listClaims()
 	for _, name := range slices.Sorted(maps.Keys(replay.state.hospitals)) {
 		credit := builder.credits[name]
@@ -129,12 +139,16 @@ func (builder *statementBuilder) completeStatement(replay *replay) {
 func (statement *Statement) WriteCSV(output io.Writer) error {
 	writer := bufio.NewWriter(output)
 	fmt.Fprintln(writer, "hospital,published_contributions,aborted_contributions,published_samples,aborted_samples,"+
-		"from,to,final,checkpoint,failed_contributions,failed_samples,sample_quota,enrolled_samples")
+		"from,to,final,checkpoint,failed_contributions,failed_samples,sample_quota,enrolled_samples,"+
+		"skipped_contributions,skipped_samples,unverified_contributions,unverified_samples,"+
+		"guilty_verdicts,overdue_verdicts")
 	for _, credit := range statement.Credits {
-		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%s,%t,%s,%d,%d,%d,%d\n", formatTextCell(credit.Hospital),
+		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%s,%t,%s,%d,%d,%d,%d,", formatTextCell(credit.Hospital),
 			credit.PublishedContributions, credit.AbortedContributions, credit.PublishedSamples, credit.AbortedSamples,
 			formatTime(statement.From), formatTime(statement.To), statement.IsFinal, statement.Checkpoint,
 			credit.FailedContributions, credit.FailedSamples, credit.SampleQuota, credit.EnrolledSamples)
+		fmt.Fprintf(writer, "%d,%d,%d,%d,%d,%d\n", credit.SkippedContributions, credit.SkippedSamples,
+			credit.UnverifiedContributions, credit.UnverifiedSamples, credit.GuiltyVerdicts, credit.OverdueVerdicts)
 	}
 	return writer.Flush()
 }

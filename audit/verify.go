@@ -16,18 +16,32 @@ type Report struct {
 	FailedRoundCount    int64  `json:"failed_rounds"`
 	// ContributionCount includes those of a round in progress.
 	ContributionCount int64 `json:"contributions"`
+	// SkippedRoundCount counts the published rounds whose aggregate failed the norm test.
+	SkippedRoundCount   int64 `json:"skipped_rounds"`
+	GuiltyVerdictCount  int64 `json:"guilty_verdicts"`
+	OverdueVerdictCount int64 `json:"overdue_verdicts"`
 }
 
 // Verify checks the log in directory: the quorum of its checkpoint across all changes of validators, the Merkle
 // root, each contribution's signature under the key that its workstation had in that round, one credit for each
-// workstation and round, and each round's counts. A negative verdict wraps ErrTampered or ErrIncomplete.
+// workstation and round, each round's counts, and that the log supports each verdict of an investigation.
+// A negative verdict wraps ErrTampered or ErrIncomplete.
 func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, error) {
 	report := &Report{}
 	countEntry := func(_ *replay, entry entry, _ []byte) {
 		switch body := entry.body.(type) {
 		case *auditlog.Contribution:
 			report.ContributionCount++
+		case *auditlog.Verdict:
+			if body.Verdict == auditlog.VerdictGuilty {
+				report.GuiltyVerdictCount++
+			} else {
+				report.OverdueVerdictCount++
+			}
 		case *auditlog.RoundResult:
+			if body.IsSkipped() {
+				report.SkippedRoundCount++
+			}
 			switch body.Outcome {
 			case auditlog.OutcomePublished:
 				report.PublishedRoundCount++

@@ -121,6 +121,9 @@ type RoundResult struct {
 	NormBudget    uint64 `json:"norm_budget,omitempty"`
 }
 
+// IsSkipped reports a published aggregate that failed the norm test.
+func (result *RoundResult) IsSkipped() bool { return result.NormBudget != 0 && !result.IsModelApplied }
+
 // Decimal is a number in a JSON string, because entries hold no floats.
 type Decimal string
 

@@ -98,7 +98,7 @@ func newAuditVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Verify a copy of the log offline",
 		Long: `Verify the quorums across all changes of validators, the Merkle root, each workstation's own signature, one credit
-for each workstation and round, and each round's counts.
+for each workstation and round, each round's counts, and the evidence for each verdict of an investigation.
 
 Exit codes: 0 valid, 3 tampered, 4 incomplete, 1 any other error.`,
 	}
@@ -121,6 +121,10 @@ func describeRoundCounts(report *audit.Report) string {
 	text := fmt.Sprintf("%d published rounds, %d aborted rounds", report.PublishedRoundCount, report.AbortedRoundCount)
 	if report.FailedRoundCount > 0 {
 		text += fmt.Sprintf(", %d failed rounds", report.FailedRoundCount)
+	}
+	if report.SkippedRoundCount+report.GuiltyVerdictCount+report.OverdueVerdictCount > 0 {
+		text += fmt.Sprintf(", %d skipped aggregates, %d guilty and %d overdue verdicts",
+			report.SkippedRoundCount, report.GuiltyVerdictCount, report.OverdueVerdictCount)
 	}
 	return text
 }

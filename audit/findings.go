@@ -1,0 +1,100 @@
+package audit
+
+import "tavora.example/fedledger/internal/auditlog"
+
+// Findings is what the norm test and the investigations say about a hospital's published credit in a period.
+type Findings struct {
+	// Skipped credit is that of rounds whose aggregate was not applied, whoever caused that.
+	SkippedContributions uint64 `json:"skipped_contributions"`
+	SkippedSamples       uint64 `json:"skipped_samples"`
+	// Unverified credit is that of investigated rounds in which the hospital is guilty or has no clearance.
+	UnverifiedContributions uint64 `json:"unverified_contributions"`
+	UnverifiedSamples       uint64 `json:"unverified_samples"`
+	GuiltyVerdicts          uint64 `json:"guilty_verdicts"`
+	OverdueVerdicts         uint64 `json:"overdue_verdicts"`
+}
+
+// RoundNorm is the norm test of one published round.
+type RoundNorm struct {
+	Round uint64 `json:"round"`
+	// NormLimit is the decimal limit on the L2 norm of each update, in the model's units.
+	NormLimit string `json:"norm_limit"`
+	// Honest updates cannot raise AggregateNorm above NormBudget. Both are in the units of the encoding.
+	AggregateNorm  uint64 `json:"aggregate_norm"`
+	NormBudget     uint64 `json:"norm_budget"`
+	IsSkipped      bool   `json:"skipped"`
+	IsInvestigated bool   `json:"investigated"`
+}
+
+type caseKey struct {
+	round    uint64
+	hospital string
+}
+
+// caseCredit is a hospital's credit in an investigated round.
+type caseCredit struct {
+	contributionCount, sampleCount uint64
+	isCleared                      bool
+}
+
+// recordNormTest takes the result of a round of the period.
+func (builder *statementBuilder) recordNormTest(result *auditlog.RoundResult) {
+	if result.NormBudget == 0 {
+		return
+	}
+	builder.statement.Rounds = append(builder.statement.Rounds, RoundNorm{
+		Round: result.Round, NormLimit: string(result.NormLimit),
+		AggregateNorm: result.AggregateNorm, NormBudget: result.NormBudget,
+		IsSkipped: result.IsSkipped(), IsInvestigated: result.IsInvestigated,
+	})
+	for _, contribution := range builder.pending {
+		if result.IsSkipped() {
+			credit := builder.credits[contribution.Hospital]
+			credit.SkippedContributions++
+			credit.SkippedSamples += uint64(contribution.SampleCount)
+			builder.credits[contribution.Hospital] = credit
+		}
+		if result.IsInvestigated {
+			key := caseKey{result.Round, contribution.Hospital}
+			if builder.cases[key] == nil {
+				builder.cases[key] = &caseCredit{}
+			}
+			builder.cases[key].contributionCount++
+			builder.cases[key].sampleCount += uint64(contribution.SampleCount)
+		}
+	}
+}
+
+// recordFinding ignores the entries of rounds outside the period.
+func (builder *statementBuilder) recordFinding(entry entry) {
+	switch body := entry.body.(type) {
+	case *auditlog.Clearance:
+		if cleared := builder.cases[caseKey{body.Round, body.Hospital}]; cleared != nil {
+			cleared.isCleared = true
+		}
+	case *auditlog.Verdict:
+		judged := builder.cases[caseKey{body.Round, body.Hospital}]
+		if judged == nil {
+			return
+		}
+		judged.isCleared = false
+		credit := builder.credits[body.Hospital]
+		if body.Verdict == auditlog.VerdictGuilty {
+			credit.GuiltyVerdicts++
+		} else {
+			credit.OverdueVerdicts++
+		}
+		builder.credits[body.Hospital] = credit
+	}
+}
+
+func (builder *statementBuilder) sumUnverifiedCredit() {
+	for key, investigated := range builder.cases {
+		if !investigated.isCleared {
+			credit := builder.credits[key.hospital]
+			credit.UnverifiedContributions += investigated.contributionCount
+			credit.UnverifiedSamples += investigated.sampleCount
+			builder.credits[key.hospital] = credit
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package audit
+
+import (
+	"fmt"
+	"math/bits"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/secagg/sketch"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// investigation is what the log has stated about one open investigation.
+type investigation struct {
+	*auditlog.Investigation
+	domain wire.Domain
+	// cases is by hospital name, and items by workstation ID.
+	cases map[string]*hospitalCase
+	items map[uint32]*item
+}
+
+type hospitalCase struct {
+	items []*item
+	// remainder is the hospital's sketch minus the masked sketches of its answers.
+	remainder                                 sketch.Sketch
+	hasSketch, isCleared, isOverdue, isGuilty bool
+	// hasFalseEdge is set by a refutation whose evidence gives another commitment than the hospital's.
+	hasFalseEdge bool
+}
+
+// item is one credited workstation.
+type item struct {
+	hospital   *hospitalCase
+	isAnswered bool
+	// disputes is empty after their dispute_end entry.
+	disputes []auditlog.Dispute
+}
+
+// newInvestigationBody returns what an entry of entryType decodes into, or nil if it is not of an investigation.
+func newInvestigationBody(entryType string) any {
+	switch entryType {
+	case auditlog.TypeInvestigation:
+		return new(auditlog.Investigation)
+	case auditlog.TypeHospitalSketch:
+		return new(auditlog.HospitalSketch)
+	case auditlog.TypeAnswer:
+		return new(auditlog.Answer)
+	case auditlog.TypeRefutation:
+		return new(auditlog.Refutation)
+	case auditlog.TypeDisputeEnd:
+		return new(auditlog.DisputeEnd)
+	case auditlog.TypeClearance:
+		return new(auditlog.Clearance)
+	case auditlog.TypeVerdict:
+		return new(auditlog.Verdict)
+	case auditlog.TypeInvestigationEnd:
+		return new(auditlog.InvestigationEnd)
+	}
+	return nil
+}
+
+// recordTrigger derives from result the trigger of the investigation that must follow it, if any.
+func (state *ledgerState) recordTrigger(result *auditlog.RoundResult) error {
+	state.result = result
+	state.isAfterFailure = state.isAfterFailure || result.Outcome == auditlog.OutcomeFailed
+	switch {
+	case result.NormBudget == 0: // The round is not published, or is of format version 1.
+		return nil
+	case !result.IsModelApplied:
+		state.dueTrigger = auditlog.TriggerSkipped
+	case result.AggregateNorm > result.NormBudget:
+		state.dueTrigger = auditlog.TriggerOverBudget
+	case state.isAfterFailure:
+		state.dueTrigger = auditlog.TriggerAfterFailure
+	case result.IsInvestigated:
+		state.dueTrigger = auditlog.TriggerSampled
+	}
+	state.isAfterFailure = false
+	if !result.IsModelApplied && result.AggregateNorm <= result.NormBudget {
+		return fmt.Errorf("round %d is skipped with aggregate_norm %d, expected more than norm_budget %d",
+			result.Round, result.AggregateNorm, result.NormBudget)
+	}
+	return nil
+}
+
+func (state *ledgerState) openInvestigation(entry *auditlog.Investigation) error {
+	creditedCount := 0
+	for _, positions := range entry.Credited {
+		creditedCount += bits.OnesCount8(positions)
+	}
+	switch {
+	case state.dueTrigger == "" || entry.Trigger != state.dueTrigger:
+		return fmt.Errorf("the trigger of round %d is %q, expected %q", entry.Round, entry.Trigger, state.dueTrigger)
+	case entry.Seed != state.result.Seed || entry.RosterDigest != state.rosterDigest ||
+		creditedCount != state.creditCount:
+		return fmt.Errorf("the investigation has another seed, roster or number of credits than round %d", entry.Round)
+	}
+	opened := &investigation{
+		Investigation: entry, domain: state.domain, cases: map[string]*hospitalCase{}, items: map[uint32]*item{},
+	}
+	for _, workstation := range state.workstations {
+		if workstation.lastCreditedRound != entry.Round {
+			continue
+		}
+		if opened.cases[workstation.Hospital] == nil {
+			opened.cases[workstation.Hospital] = &hospitalCase{}
+		}
+		credited := &item{hospital: opened.cases[workstation.Hospital]}
+		credited.hospital.items = append(credited.hospital.items, credited)
+		opened.items[workstation.id] = credited
+	}
+	state.dueTrigger = ""
+	state.investigations[entry.Round] = opened
+	return nil
+}
+
+func (state *ledgerState) recordSketch(entry *auditlog.HospitalSketch) (err error) {
+	opened := state.investigations[entry.Round]
+	if opened == nil || opened.cases[entry.Hospital] == nil || opened.cases[entry.Hospital].hasSketch {
+		return fmt.Errorf("unexpected sketch of hospital %q in round %d", entry.Hospital, entry.Round)
+	}
+	hospital := opened.cases[entry.Hospital]
+	hospital.hasSketch = true
+	hospital.remainder, err = parseSketch(entry.Sketch)
+	return err
+}
+
+// checkInvestigations requires, before a round opens, the entries that earlier ones have made due.
+func (state *ledgerState) checkInvestigations() error {
+	if state.dueTrigger != "" {
+		return fmt.Errorf("round %d has no investigation, expected trigger %q", state.domain.Round, state.dueTrigger)
+	}
+	for round, opened := range state.investigations {
+		for name, hospital := range opened.cases {
+			if !hospital.hasSketch || hospital.hasFalseEdge && !hospital.isGuilty {
+				return fmt.Errorf("the investigation of round %d lacks the sketch or verdict of %q", round, name)
+			}
+		}
+	}
+	return nil
+}
+
+func parseSketch(data []byte) (parsed sketch.Sketch, err error) {
+	err = parsed.UnmarshalCBOR(wire.Encode(data))
+	return parsed, err
+}
