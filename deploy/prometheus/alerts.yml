@@ -84,6 +84,34 @@ groups:
           summary: Only {{ $value | humanizePercentage }} of the eligible workstations are credited.
           fix: Run 'fedledger workstation status' on the workstations without credit.
 
+      - alert: FedledgerAggregateOverBudget
+        expr: fedledger_last_aggregate_norm > fedledger_last_aggregate_budget and fedledger_last_aggregate_skipped == 0
+        labels: {severity: warning}
+        annotations:
+          summary: Some update exceeded its budget, so the last aggregate was scaled down.
+          fix: The dashboard shows the verdicts once the next round has ended.
+
+      - alert: FedledgerRoundSkipped
+        expr: fedledger_recent_skipped_rounds > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The aggregates of {{ $value }} of the last 144 rounds failed the norm test.
+          fix: The dashboard names the source's hospital once the next round has ended.
+
+      - alert: FedledgerHospitalGuilty
+        expr: fedledger_investigation_cases{status="guilty"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An investigation has found hospital {{ $labels.hospital }} guilty, which suspends it.
+          fix: Once it has examined its workstations, run 'fedledger governance propose resume-hospital NAME'.
+
+      - alert: FedledgerAnswersOverdue
+        expr: fedledger_own_strikes > 0
+        labels: {severity: warning}
+        annotations:
+          summary: This hospital has {{ $value }} strikes for missing answers. Three keep it off all rosters.
+          fix: Start the agents that are not running. 'fedledger workstation status' shows what each one owes.
+
       - alert: FedledgerLogIncomplete
         expr: fedledger_missing_log_entries > 0
         for: 30m

@@ -52,10 +52,30 @@ tests:
       - {series: 'fedledger_history_conflict{instance="halted"}', values: 1x40}
       - {series: 'fedledger_missing_log_entries{instance="healthy"}', values: 0x30 900x9}
       - {series: 'fedledger_missing_log_entries{instance="gap"}', values: 900x40}
+      - {series: 'fedledger_last_aggregate_norm{instance="healthy"}', values: 300x40}
+      - {series: 'fedledger_last_aggregate_budget{instance="healthy"}', values: 1000x40}
+      - {series: 'fedledger_last_aggregate_skipped{instance="healthy"}', values: 0x40}
+      - {series: 'fedledger_recent_skipped_rounds{instance="healthy"}', values: 0x40}
+      - {series: 'fedledger_last_aggregate_norm{instance="scaled"}', values: 1200x40}
+      - {series: 'fedledger_last_aggregate_budget{instance="scaled"}', values: 1000x40}
+      - {series: 'fedledger_last_aggregate_skipped{instance="scaled"}', values: 0x40}
+      - {series: 'fedledger_recent_skipped_rounds{instance="scaled"}', values: 0x40}
+      - {series: 'fedledger_last_aggregate_norm{instance="skipped"}', values: 50000x40}
+      - {series: 'fedledger_last_aggregate_budget{instance="skipped"}', values: 1000x40}
+      - {series: 'fedledger_last_aggregate_skipped{instance="skipped"}', values: 1x40}
+      - {series: 'fedledger_recent_skipped_rounds{instance="skipped"}', values: 1x40}
+      - {series: 'fedledger_investigation_cases{instance="healthy", hospital="north", status="pending"}', values: 1x40}
+      - {series: 'fedledger_investigation_cases{instance="verdict", hospital="north", status="guilty"}', values: 1x40}
+      - {series: 'fedledger_own_strikes{instance="healthy"}', values: 0x40}
+      - {series: 'fedledger_own_strikes{instance="overdue"}', values: 1x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples:
+          - {labels: '{alertname="FedledgerAggregateOverBudget", instance="scaled"}', value: 1}
+          - {labels: '{alertname="FedledgerRoundSkipped", instance="skipped"}', value: 1}
+          - {labels: '{alertname="FedledgerHospitalGuilty", instance="verdict"}', value: 1}
+          - {labels: '{alertname="FedledgerAnswersOverdue", instance="overdue"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorDown", instance="down"}', value: 1}
           - {labels: '{alertname="FedledgerHistoryConflict", instance="halted"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumLost", instance="no-quorum"}', value: 1}

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/investigation"
 )
 
 // Inspection is what the dashboard and the metrics read. It is safe to use outside the event loop.
@@ -20,6 +21,9 @@ type Inspection struct {
 	// Checkpoint covers the first Status.CheckpointSize entries, and Epochs proves its validators from the genesis on.
 	Checkpoint string
 	Epochs     []auditlog.Proof
+	// NormLimit is that of the round in progress, and Findings covers the open investigations.
+	NormLimit float64
+	Findings  []investigation.Finding
 }
 
 // Inspect returns the validator's current state. It does not read the disk.
@@ -30,6 +34,8 @@ func (node *Node) Inspect() *Inspection {
 		Membership: state.Membership,
 		Log:        node.log,
 		Epochs:     node.certifier.ListEpochs(membership.FirstEpoch),
+		NormLimit:  state.GetNormLimit(),
+		Findings:   investigation.ListFindings(state.Investigations.ListOpen()),
 	}
 	inspection.Checkpoint, _ = node.certifier.GetLatest()
 	roles := node.roles

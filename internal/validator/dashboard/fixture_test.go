@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/store"
 )
 
@@ -39,6 +40,9 @@ type testLedger struct {
 	members  membership.Membership
 	log      *logstore.Log
 	frontier auditlog.Frontier
+	findings []investigation.Finding
+	// aggregateNorm is that of the next published round, whose budget is 1,000.
+	aggregateNorm uint64
 }
 
 func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
@@ -80,7 +84,10 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 	checkpoint := auditlog.Head{
 		Epoch: 1, Size: ledger.frontier.Size, Root: ledger.frontier.GetRoot(),
 	}.FormatCheckpoint(&identity.Committee{}, nil)
-	visit(&node.Inspection{Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint})
+	visit(&node.Inspection{
+		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
+		NormLimit: 0.5, Findings: ledger.findings,
+	})
 }
 
 func (ledger *testLedger) appendEntries(entries ...any) {
@@ -128,10 +135,17 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 			SampleCount: 1250,
 		})
 	}
-	ledger.appendEntries(append(entries, auditlog.RoundResult{
+	result := auditlog.RoundResult{
 		Header: ledger.newHeader(auditlog.TypeRoundResult), Outcome: outcome, Time: round.ClosedAt,
 		ContributionCount: len(indexes), DropoutCount: max(0, len(ledger.status.Peers)-len(indexes)),
-	})...)
+	}
+	if outcome == auditlog.OutcomePublished {
+		result.AggregateNorm = ledger.aggregateNorm
+		result.NormBudget = 1000
+		result.IsModelApplied = result.AggregateNorm <= 2*result.NormBudget
+		result.IsInvestigated = result.AggregateNorm > 0
+	}
+	ledger.appendEntries(append(entries, result)...)
 	ledger.openRound()
 }
 

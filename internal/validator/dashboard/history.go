@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -27,6 +28,10 @@ type roundResult struct {
 	DropoutCount      int       `json:"dropout_count"`
 	AbortReason       string    `json:"abort_reason,omitempty"`
 	Time              time.Time `json:"time"`
+	AggregateNorm     uint64    `json:"aggregate_norm"`
+	NormBudget        uint64    `json:"norm_budget"`
+	IsSkipped         bool      `json:"skipped"`
+	IsInvestigated    bool      `json:"investigated"`
 }
 
 // hospitalCredit counts a hospital's contributions by the outcome of their rounds.
@@ -35,11 +40,25 @@ type hospitalCredit struct {
 	PublishedCount int    `json:"published_contributions"`
 	AbortedCount   int    `json:"aborted_contributions"`
 	FailedCount    int    `json:"failed_contributions"`
+	// UnverifiedCount is the part of PublishedCount that an investigation has not cleared.
+	UnverifiedCount int `json:"unverified_contributions"`
+}
+
+// recentRounds describes the latest consecutive ended rounds.
+type recentRounds struct {
+	// Results is oldest first.
+	Results []roundResult `json:"results"`
+	// Credits has the members in index order, and then former members.
+	Credits []hospitalCredit `json:"credits"`
+	// Findings also covers older rounds whose investigation is open.
+	Findings []finding `json:"findings"`
 }
 
 type roundSummary struct {
 	result           roundResult
 	countsByHospital map[string]int
+	// findings holds those that the round has logged, in order.
+	findings []finding
 }
 
 // history caches the summaries of the latest ended rounds, which never change. The zero value is empty.
@@ -48,9 +67,7 @@ type history struct {
 	summaries map[uint64]*roundSummary
 }
 
-// summarize returns the latest consecutive ended rounds, oldest first, and the credits in them: first those of the
-// members in index order, then those of former members.
-func (history *history) summarize(inspection *node.Inspection) ([]roundResult, []hospitalCredit) {
+func (history *history) summarize(inspection *node.Inspection) recentRounds {
 	results, credits, indexes := []roundResult{}, []hospitalCredit{}, map[string]int{}
 	getCredit := func(hospital string) *hospitalCredit {
 		if _, isListed := indexes[hospital]; !isListed {
@@ -61,10 +78,19 @@ func (history *history) summarize(inspection *node.Inspection) ([]roundResult, [
 	for _, hospital := range inspection.Membership.Hospitals {
 		getCredit(hospital.Name)
 	}
-	for _, summary := range slices.Backward(history.loadSummaries(inspection.Log, inspection.Status.Round-1)) {
+	summaries := history.loadSummaries(inspection.Log, inspection.Status.Round-1)
+	findings := listFindings(summaries, inspection.Findings)
+	isUnverified := map[caseKey]bool{}
+	for _, found := range findings {
+		isUnverified[found.caseKey] = found.Status != statusLate
+	}
+	for _, summary := range slices.Backward(summaries) {
 		results = append(results, summary.result)
 		for _, hospital := range slices.Sorted(maps.Keys(summary.countsByHospital)) {
 			credit := getCredit(hospital)
+			if isUnverified[caseKey{summary.result.Round, hospital}] {
+				credit.UnverifiedCount += summary.countsByHospital[hospital]
+			}
 			switch summary.result.Outcome {
 			case auditlog.OutcomePublished:
 				credit.PublishedCount += summary.countsByHospital[hospital]
@@ -75,7 +101,7 @@ func (history *history) summarize(inspection *node.Inspection) ([]roundResult, [
 			}
 		}
 	}
-	return results, credits
+	return recentRounds{results, credits, findings}
 }
 
 // loadSummaries returns the summaries from lastRound backwards, up to a gap in the log or either limit.
@@ -102,15 +128,30 @@ func (history *history) loadSummaries(log *logstore.Log, lastRound uint64) (summ
 func summarizeRound(entries [][]byte) *roundSummary {
 	summary := &roundSummary{countsByHospital: map[string]int{}}
 	for _, entry := range entries {
-		var fields struct{ Type, Hospital string }
+		var fields struct {
+			caseKey
+			Type, Verdict string
+		}
 		if json.Unmarshal(entry, &fields) != nil {
 			return nil
 		}
 		if fields.Type == auditlog.TypeContribution {
 			summary.countsByHospital[fields.Hospital]++
-		} else if fields.Type == auditlog.TypeRoundResult && json.Unmarshal(entry, &summary.result) == nil {
-			return summary
+		}
+		if status := findFinalStatus(fields.Type, fields.Verdict); status != "" {
+			summary.findings = append(summary.findings, finding{fields.caseKey, status})
+		}
+		if fields.Type == auditlog.TypeRoundResult {
+			var result auditlog.RoundResult
+			err := errors.Join(json.Unmarshal(entry, &result), json.Unmarshal(entry, &summary.result))
+			if err != nil {
+				return nil
+			}
+			summary.result.IsSkipped = result.IsSkipped()
 		}
 	}
-	return nil
+	if summary.result.Outcome == "" {
+		return nil
+	}
+	return summary
 }

@@ -28,7 +28,7 @@ var getProcessRegistry = sync.OnceValue(func() *prometheus.Registry {
 func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) {
 	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(collector{inspection, handler.DataDirectory})
+		registry.MustRegister(collector{inspection, handler.DataDirectory, handler.history.summarize(inspection)})
 		return promhttp.HandlerFor(prometheus.Gatherers{getProcessRegistry(), registry},
 			promhttp.HandlerOpts{DisableCompression: true})
 	})
@@ -37,6 +37,7 @@ func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.R
 type collector struct {
 	inspection    *node.Inspection
 	dataDirectory string
+	recent        recentRounds
 }
 
 // Describe implements prometheus.Collector. It describes nothing, because the series depend on the committee.
@@ -48,6 +49,8 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addLedgerMetrics(collector.inspection.Status)
 	sink.addRoundMetrics(collector.inspection)
 	sink.addLastRoundMetrics(collector.inspection.Status.Rounds)
+	sink.addNormMetrics(collector.inspection, collector.recent.Results)
+	sink.addFindingMetrics(collector.inspection.Status.Hospital, collector.recent)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
 		float64(collector.inspection.Log.CountMissing()))
 	if availableBytes, totalBytes, err := store.MeasureSpace(collector.dataDirectory); err == nil {

@@ -19,9 +19,8 @@ type state struct {
 	IsPaused      bool          `json:"paused"`
 	Deadline      time.Time     `json:"deadline,omitzero"`
 	Timings       []roundTiming `json:"timings"`
-	// Results lists, oldest first, the consecutive ended rounds that Credits covers.
-	Results []roundResult    `json:"results"`
-	Credits []hospitalCredit `json:"credits"`
+	NormLimit     float64       `json:"norm_limit"`
+	recentRounds
 }
 
 // roundTiming holds the wall time of each phase of an ended round, waits for deadlines included.
@@ -37,12 +36,12 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		status := inspection.Status
 		body := state{
 			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.Membership.IsPaused,
-			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds),
+			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds), NormLimit: inspection.NormLimit,
 		}
 		if err := CheckReadiness(status); err != nil {
 			body.UnreadyReason = err.Error()
 		}
-		body.Results, body.Credits = handler.history.summarize(inspection)
+		body.recentRounds = handler.history.summarize(inspection)
 		return newJSONResponse(body)
 	})
 }

@@ -52,7 +52,7 @@ export function renderRound({ status, deadline, paused, results }) {
   }));
   const last = results.at(-1);
   setContent("last-result", last
-    ? `Round ${last.round} ${last.outcome}: ${formatCount(last.contribution_count)} credited, ${formatCount(last.dropout_count)} dropped out. ${last.abort_reason ?? ""}`
+    ? `Round ${last.round} ${last.skipped ? "skipped" : last.outcome}: ${formatCount(last.contribution_count)} credited, ${formatCount(last.dropout_count)} dropped out. ${last.abort_reason ?? ""}`
     : "No ended round is in this validator's log yet.");
 }
 
@@ -99,13 +99,14 @@ export function renderCredits({ status, results, credits }) {
   const countUnpublished = (credit) => credit.aborted_contributions + credit.failed_contributions;
   const maximum = Math.max(...credits.map((credit) => credit.published_contributions + countUnpublished(credit)));
   const formatCredit = (credit) => formatCount(credit.published_contributions) + (countUnpublished(credit) ? ` + ${formatCount(countUnpublished(credit))}` : "");
+  const formatUnverified = (count) => count ? ` (${formatCount(count)} unverified)` : "";
   getElement("credits").style.setProperty("--count-width", `${Math.max(...credits.map((credit) => formatCredit(credit).length))}ch`);
   setContent("credits", ...credits.map((credit, index) => {
-    const { hospital, published_contributions: publishedCount, aborted_contributions: abortedCount, failed_contributions: failedCount } = credit;
+    const { hospital, published_contributions: publishedCount, aborted_contributions: abortedCount, failed_contributions: failedCount, unverified_contributions: unverifiedCount } = credit;
     const state = index < status.peers.length ? classifyPeer(status.peers[index], status) : "former";
     return createElement("li", { title: `${hospital} (${state} validator): ${publishedCount} in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
       createElement("span", { className: `marker ${state}` }), createElement("bdi", { className: "name" }, hospital),
-      createBar(["published", publishedCount / maximum], ["aborted", abortedCount / maximum], ["failed", failedCount / maximum]),
-      createElement("span", { className: "count" }, formatCredit(credit)));
+      createBar(["published", (publishedCount - unverifiedCount) / maximum], ["unverified", unverifiedCount / maximum], ["aborted", abortedCount / maximum], ["failed", failedCount / maximum]),
+      createElement("span", { className: "count" }, formatCredit(credit), formatUnverified(unverifiedCount)));
   }));
 }
