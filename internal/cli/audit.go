@@ -97,8 +97,8 @@ func newAuditVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Verify a copy of the log offline",
-		Long: `Verify the quorums across all changes of validators, the Merkle root, each workstation's own signature, one credit
-for each workstation and round, each round's counts, and the evidence for each verdict of an investigation.
+		Long: `Verify the quorums across all changes of validators, the Merkle root, each workstation's own
+signature, one credit for each workstation and round, each round's counts, and the evidence for each verdict.
 
 Exit codes: 0 valid, 3 tampered, 4 incomplete, 1 any other error.`,
 	}

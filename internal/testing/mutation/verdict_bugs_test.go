@@ -6,7 +6,10 @@ var verdictBugs = []bug{{
 	name: "late answer lifts every strike", file: "round/investigation/late_clearance.go",
 	original:    "KeepsStrike: isOnlyStrike &&",
 	replacement: "KeepsStrike: false && isOnlyStrike &&",
-	detectors:   []string{"round/investigation.TestOneConvictionLiftsOneStrikeOfSkippedRounds"},
+	detectors: []string{
+		"testing/simulation.TestSkippedRoundsStayWithinTheBound",
+		"round/investigation.TestOneConvictionLiftsOneStrikeOfSkippedRounds",
+	},
 }, {
 	name: "phase ends over a censored answer", file: "node/deadline/notice.go",
 	original:    "isAnswerPending() || isNoticePending()",
@@ -25,4 +28,9 @@ var verdictBugs = []bug{{
 	original:    "debtFactor = 160",
 	replacement: "debtFactor = 0",
 	detectors:   []string{"node/investigator.TestRelayCannotKeepTheVerifierBusy"},
+}, {
+	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",
+	original:    "gateway.certificateCount >= maxCertificateCount",
+	replacement: "false",
+	detectors:   []string{"node/gateway.TestLargeBatchBudgetCannotSpendTheLedgerQuota"},
 }}

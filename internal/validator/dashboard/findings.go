@@ -101,6 +101,11 @@ func (sink metricSink) addNormMetrics(inspection *node.Inspection, results []rou
 
 func (sink metricSink) addFindingMetrics(ownHospital string, recent recentRounds) {
 	counts := map[finding]int{}
+	// A series that starts at 0 lets a query see its first increase.
+	for _, credit := range recent.Credits {
+		counts[finding{caseKey{Hospital: credit.Hospital}, statusGuilty}] = 0
+		counts[finding{caseKey{Hospital: credit.Hospital}, statusOverdue}] = 0
+	}
 	strikeCount := 0
 	for _, found := range recent.Findings {
 		found.Round = 0
