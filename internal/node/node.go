@@ -40,7 +40,7 @@ type Config struct {
 	Store   store.Store
 	Key     *identity.PrivateKey
 	Genesis *membership.Genesis
-	// TrustStore outlives Store. Without it, a wiped validator knows only the epochs in Genesis.
+	// TrustStore outlives Store, so that a wiped validator still knows the epochs after Genesis.
 	TrustStore TrustStore
 	// ShareKeys holds the private share keys, oldest first.
 	ShareKeys []*escrow.PrivateShareKey

@@ -21,37 +21,8 @@ type TrustStore interface {
 	SaveConflict(conflict *auditlog.Conflict) error
 }
 
-// MemoryTrustStore is a TrustStore without a disk.
-type MemoryTrustStore struct {
-	Epochs   []auditlog.Proof
-	Conflict *auditlog.Conflict
-}
-
-// LoadEpochs implements TrustStore.
-func (memory *MemoryTrustStore) LoadEpochs() ([]auditlog.Proof, error) { return memory.Epochs, nil }
-
-// SaveEpochs implements TrustStore.
-func (memory *MemoryTrustStore) SaveEpochs(proofs []auditlog.Proof) error {
-	memory.Epochs = proofs
-	return nil
-}
-
-// LoadConflict implements TrustStore.
-func (memory *MemoryTrustStore) LoadConflict() (*auditlog.Conflict, error) {
-	return memory.Conflict, nil
-}
-
-// SaveConflict implements TrustStore.
-func (memory *MemoryTrustStore) SaveConflict(conflict *auditlog.Conflict) error {
-	memory.Conflict = conflict
-	return nil
-}
-
 // loadTrust accepts the latest epoch that the genesis file, the trust store or the store proves.
 func (node *Node) loadTrust() error {
-	if node.TrustStore == nil {
-		node.TrustStore = new(MemoryTrustStore)
-	}
 	proofs, err := node.TrustStore.LoadEpochs()
 	if err != nil {
 		return err

@@ -13,7 +13,6 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
@@ -117,7 +116,7 @@ func TestEndedEpochCannotReplaceTheLog(t *testing.T) {
 		"rolled back": func() { target.Disk = backup.Clone() },
 		"wiped":       func() { target.Disk = store.NewMemory() },
 		"without a trust file, as in version 1, then wiped": func() {
-			target.TrustStore = node.MemoryTrustStore{}
+			target.TrustStore = nodetest.MemoryTrustStore{}
 			target.Start()
 			target.Disk = store.NewMemory()
 		},
@@ -125,7 +124,7 @@ func TestEndedEpochCannotReplaceTheLog(t *testing.T) {
 			for _, proof := range target.TrustStore.Epochs {
 				cluster.Genesis.Epochs = append(cluster.Genesis.Epochs, membership.EpochProof(proof))
 			}
-			target.TrustStore = node.MemoryTrustStore{}
+			target.TrustStore = nodetest.MemoryTrustStore{}
 			target.Disk = store.NewMemory()
 		},
 	} {

@@ -22,7 +22,6 @@ func BenchmarkKernel(b *testing.B) {
 			runBenchmark("multiplyAdd", func() { kernel.multiplyAdd(left, right, 1234567890) })
 			runBenchmark("computeDotProduct", func() { kernel.computeDotProduct(left, right) })
 			runBenchmark("isCanonical", func() { kernel.isCanonical(right) })
-			runBenchmark("isBounded", func() { kernel.isBounded(AsVector[int32](AsBytes(right)), Modulus) })
 			runBenchmark("reduceSigned", func() { kernel.reduceSigned(left, AsVector[int32](AsBytes(left))) })
 		}
 	}

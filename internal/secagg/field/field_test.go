@@ -122,24 +122,6 @@ func TestIsCanonicalChecksEveryIndex(t *testing.T) {
 	})
 }
 
-func TestIsBoundedChecksEveryIndex(t *testing.T) {
-	runKernels(t, func(t *testing.T, kernel kernel) {
-		for _, limit := range []int32{0, 1000, math.MaxInt32 - 1} {
-			vector := slices.Repeat([]int32{limit, -limit, 0}, BlockLength-1)
-			requireEqual(t, "isBounded", kernel.isBounded(vector, limit), true)
-			for index, valid := range vector {
-				for _, invalid := range []int32{limit + 1, -limit - 1, math.MaxInt32, math.MinInt32} {
-					vector[index] = invalid
-					if kernel.isBounded(vector, limit) {
-						t.Fatalf("limit=%d: value %d at index %d is accepted", limit, invalid, index)
-					}
-				}
-				vector[index] = valid
-			}
-		}
-	})
-}
-
 func TestSignedConversionsInPlace(t *testing.T) {
 	valueGenerator := rapid.OneOf(rapid.Int32(),
 		rapid.SampledFrom([]int32{math.MinInt32, -Modulus, -1 << 30, 1 - 1<<30, -1, 1<<30 - 1, 1 << 30, Modulus}))

@@ -11,7 +11,6 @@ type kernel struct {
 	multiplyAdd       func(dst, src []uint32, factor uint32)
 	computeDotProduct func(left, right []uint32) uint32
 	isCanonical       func(vector []uint32) bool
-	isBounded         func(vector []int32, limit int32) bool
 	reduceSigned      func(dst []uint32, src []int32)
 	addToBuckets      func(buckets *BucketTable, indexes []uint8, addends []Bucket)
 }

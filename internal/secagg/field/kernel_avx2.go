@@ -81,19 +81,6 @@ func isCanonicalAVX2(vector []uint32) bool {
 	return isCanonicalPortable(values[:]) && isCanonicalPortable(vector)
 }
 
-func isBoundedAVX2(vector []int32, limit int32) bool {
-	var maximum archsimd.Uint32x8 // As an unsigned number, the magnitude of the smallest int32 is exact too.
-	for ; len(vector) >= blockLengthAVX2; vector = vector[blockLengthAVX2:] {
-		low := lanes.ViewInt32x8(vector).Abs().AsUint32x8().Max(lanes.ViewInt32x8(vector[8:]).Abs().AsUint32x8())
-		high := lanes.ViewInt32x8(vector[16:]).Abs().AsUint32x8().Max(lanes.ViewInt32x8(vector[24:]).Abs().AsUint32x8())
-		maximum = maximum.Max(low.Max(high))
-	}
-	var values [8]int32
-	*lanes.ViewInt32x8(values[:]) = maximum.AsInt32x8()
-	archsimd.ClearAVXUpperBits()
-	return isBoundedPortable(values[:], limit) && isBoundedPortable(vector, limit)
-}
-
 // moveOddLanes returns value with its odd lanes in the even ones, which are those that MultiplyEven reads.
 func moveOddLanes(value archsimd.Uint32x8) archsimd.Uint32x8 {
 	return value.PermuteScalarsGrouped(1, 1, 3, 3)

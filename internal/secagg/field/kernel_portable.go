@@ -2,7 +2,7 @@ package field
 
 var portableKernel = kernel{
 	"portable", addPortable, subtractPortable, multiplyAddPortable, computeDotProductPortable,
-	isCanonicalPortable, isBoundedPortable, reduceSignedPortable, addToBucketsPortable,
+	isCanonicalPortable, reduceSignedPortable, addToBucketsPortable,
 }
 
 // A pair is two elements in one uint64. The compiler merges its loads and stores.
@@ -81,15 +81,6 @@ func isCanonicalPortable(vector []uint32) bool {
 		marks |= markPair(uint64(element))
 	}
 	return marks&^pairModulus == 0
-}
-
-func isBoundedPortable(vector []int32, limit int32) bool {
-	for _, value := range vector {
-		if uint32(value+limit) > 2*uint32(limit) {
-			return false
-		}
-	}
-	return true
 }
 
 func reduceSignedPortable(dst []uint32, src []int32) {

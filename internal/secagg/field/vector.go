@@ -62,11 +62,6 @@ func IsCanonical(vector []uint32) bool {
 	return selected.isCanonical(vector)
 }
 
-// IsBounded reports whether every value of vector is within ±limit, which must not be negative.
-func IsBounded(vector []int32, limit int32) bool {
-	return selected.isBounded(vector, limit)
-}
-
 // ReduceSigned sets dst to the elements that are congruent to src. dst and src may share all their memory.
 func ReduceSigned(dst []uint32, src []int32) {
 	requireLength(len(src), len(dst))

@@ -17,7 +17,7 @@ const (
 	RowCount = 64
 	// limitFactor is four times the mean of ‖S·x‖²/‖x‖². A vector within its budget exceeds it with probability 2⁻⁷⁴.
 	limitFactor = 2 * RowCount
-	// MaxBudget, about 1.41·2²⁶, is the largest budget at which one element of ±p/2 fails the test. Coordinates of 2³⁰
+	// MaxBudget is the largest budget, about 1.41·2²⁶, at which one element of ±p/2 fails the test. Coordinates of 2³⁰
 	// add up to about 0 or p/2 in each row, so a larger budget would let more of them pass.
 	MaxBudget = 94_906_265
 )

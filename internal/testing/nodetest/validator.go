@@ -23,7 +23,7 @@ type Validator struct {
 	ShareKey *escrow.PrivateShareKey
 	Disk     *store.Memory
 	// TrustStore survives the replacement of Disk.
-	TrustStore node.MemoryTrustStore
+	TrustStore MemoryTrustStore
 	// Node is nil while the validator is stopped.
 	Node *node.Node
 

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/byzantine"
+	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -30,7 +31,7 @@ type validator struct {
 	firstShareKey *escrow.PrivateShareKey
 	disk          *store.Memory
 	// trustStore also survives the loss of disk.
-	trustStore node.MemoryTrustStore
+	trustStore nodetest.MemoryTrustStore
 	// backups holds a copy of disk from the start of each phase.
 	backups []*store.Memory
 	// syncedBlobs holds the content of each blob that any process of this validator has written.
