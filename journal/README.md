@@ -1,0 +1,109 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes the
+code when it was written; [docs/](../docs) describes it now. The second column names what a later decision has replaced.
+
+## Ledger
+
+| Entry | Superseded |
+|---|---|
+| [Stable leader or rotation](stable-leader-or-rotation.md) | |
+| [Leader election and timeouts](leader-election-and-timeouts.md) | |
+| [Payload dissemination](payload-dissemination.md) | |
+| [Finality in real processes](finality-in-processes.md) | |
+| [The whole validator runs on one event loop](one-event-loop.md) | |
+| [Keeping curve25519-voi](signature-library.md) | |
+| [Execution that no Go release can change](toolchain-independence.md) | |
+| [The upgrade from protocol 1](upgrade-path.md) | |
+
+## Rounds
+
+| Entry | Superseded |
+|---|---|
+| [When a gateway seals](sealing-policy.md) | |
+| [Notices wait for certificates instead of listing them](deadline-notices.md) | |
+| [What faulty hospitals could do to a deadline](stalled-phases.md) | |
+| [An exit from recovery](failed-rounds.md) | |
+| [Survivors and weights](survivors-and-weights.md) | |
+
+## Secure aggregation
+
+| Entry | Superseded |
+|---|---|
+| [Share escrow: what verifiable sharing costs](share-escrow.md) | |
+| [The neighbor graph and the cost of unmasking](neighbor-graph-and-unmasking.md) | |
+| [Validators share the expansion of the masks](shared-unmasking.md) | |
+| [Mask expansion](mask-expansion.md) | |
+| [Erasure code, fingerprints and field kernels](erasure-code-kernels.md) | |
+| [The hash of updates and shards](bulk-hash.md) | |
+
+## Models and investigations
+
+| Entry | Superseded |
+|---|---|
+| [Encoding float models as integers](model-encoding.md) | |
+| [Two things that validators cannot check](variances-and-update-digests.md) | |
+| [Model retention](model-retention.md) | |
+| [Model review of the norm test and investigations, before they were built](norm-design-review.md) | |
+| [How answers reach the ledger](investigation-ledger.md) | |
+
+## Workstations
+
+| Entry | Superseded |
+|---|---|
+| [The workstation agent and its trainers](workstation-agent.md) | |
+| [Workstation failover](workstation-failover.md) | The selection of a gateway, by [failover-state-machine.md](failover-state-machine.md) |
+| [Failover as a state machine](failover-state-machine.md) | |
+| [Failover at full size is bound by one link](failover-throughput.md) | The wait for silent validators, by [failover-state-machine.md](failover-state-machine.md) |
+| [When a countersigned batch is overdue](overdue-batches.md) | |
+| [Workstations that reach only their own validator](firewalled-workstations.md) | |
+| [The workstation's CPU from trained model to receipt](workstation-masking-cost.md) | |
+
+## Governance and trust
+
+| Entry | Superseded |
+|---|---|
+| [Governance: actions, replay and idle rounds](governance.md) | |
+| [Changing the validators](changing-validators.md) | |
+| [Sample quotas, approvals and key possession](quotas-and-approvals.md) | |
+| [Keys of ended epochs, and rewritten logs](ended-epochs.md) | |
+| [A lost ledger does not begin again](lost-ledger.md) | |
+| [Verifying the log offline](offline-audit.md) | |
+
+## Network, storage and operation
+
+| Entry | Superseded |
+|---|---|
+| [CBOR frames on upgraded HTTP, not Protocol Buffers over gRPC](transport-encoding.md) | |
+| [Links between validators: acknowledge, and dial before closing](peer-links.md) | |
+| [Budgets against floods by members](flood-budgets.md) | |
+| [Storage: Pebble for records, files for blobs](storage.md) | |
+| [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |
+| [Garbage collection: a quarter of the live heap plus 64 MiB](garbage-collection.md) | |
+| [Dashboard and metrics: computed on request, over a bounded window](dashboard-and-metrics.md) | |
+
+## Measurements and the demo
+
+| Entry | Superseded |
+|---|---|
+| [Baseline](baseline.md) | |
+| [The scenario runner](scenario-runner.md) | |
+| [Where a round with a small model spends its CPU](small-model-round.md) | |
+| [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |
+| [Comparing with Flower's SecAgg+](flower-comparison.md) | |
+| [Timing the commands](command-timings.md) | |
+| [The demo's learning task](synthetic-task.md) | |
+| [The demo's deadlines](demo-deadlines.md) | |
+
+## Tests, reviews and structure
+
+| Entry | Superseded |
+|---|---|
+| [Background reading: BFT ledgers, secure aggregation and their interaction](background-reading.md) | |
+| [Deterministic simulation](simulation.md) | |
+| [Testing the ledger](ledger-testing.md) | |
+| [The independent promise check](promise-check.md) | |
+| [Model review of the round's code](review-findings.md) | |
+| [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
+| [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md) |
+| [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | |
