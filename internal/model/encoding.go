@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// statisticsShare is the largest norm of the normalization statistics in an update of norm 1.
-	statisticsShare = 0.25
+	// statisticsShare is the largest norm of the normalization statistics in an update of norm 1. A smaller share
+	// gives them more noise, which at 1/4 cost a ResNet 2 points of accuracy (journal/clipping-and-noise.md).
+	statisticsShare = 0.5
 	// noiseMargin enlarges the room for the noise's squared norm, to a total norm of 1.12 at the default ratio. An
 	// update of millions of coordinates then practically never needs a second draw.
 	noiseMargin = 1.0176

@@ -148,7 +148,7 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	encoding.NoiseRatio = 0.5
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "0394273b4eefa8bd8461fd87bacc5620417796227b455a0ea5c3f78731e16864"
+	const expected = "ec2c7aff25a1078e246cfbd6e4a67df67c41fa81200a5672cdd52b2f6f8d0360"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}
