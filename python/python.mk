@@ -6,7 +6,7 @@ EXAMPLE_ENVIRONMENT := .tools/python-examples
 HAS_PYTHON := $(shell $(PYTHON) -c 'import ensurepip, sys; print("yes" * (sys.version_info >= (3, 11)))' 2>/dev/null)
 WITH_BINARIES := PATH="$(CURDIR)/bin:$$PATH" FLWR_TELEMETRY_ENABLED=0
 
-.PHONY: test-python lint-python test-examples wheel measure-training compare-flower
+.PHONY: test-python lint-python test-examples wheel measure-training compare-flower compare-accuracy
 
 test:: test-python
 lint:: lint-python
@@ -40,6 +40,9 @@ measure-training: build $(TEST_ENVIRONMENT)/installed ## Measure the local time 
 
 compare-flower: build .tools/python-flower/installed ## Time Flower's SecAgg+ and fedledger, e.g. COMPARE_FLAGS=--help
 	$(WITH_BINARIES) .tools/python-flower/bin/python python/tools/compare_flower.py $(COMPARE_FLAGS)
+
+compare-accuracy: build .tools/python-accuracy/installed ## Compare with plain federated averaging, e.g. COMPARE_FLAGS=resnet
+	$(WITH_BINARIES) .tools/python-accuracy/bin/python python/tools/compare_accuracy.py $(COMPARE_FLAGS)
 
 .tools/python-%/installed: python/requirements/%.txt python/pyproject.toml
 	$(PYTHON) -m venv $(@D)

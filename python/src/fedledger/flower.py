@@ -182,3 +182,7 @@ def main() -> None:
     )
     for task in receive_tasks(arguments.directory):
         adapter.run_task(task)
+
+
+if __name__ == "__main__":
+    main()

@@ -32,7 +32,7 @@ def train_example(name: str, round_count: int, command: list[str]) -> Any:
     shutil.copytree(REPOSITORY / "examples" / name, ".", dirs_exist_ok=True)
     subprocess.run(["python", "create_model.py", "model"], check=True)
     output_path = f"global-{round_count + 1}-0"
-    flags = ["--model", "model", "--rounds", str(round_count), "--output", output_path]
+    flags = ["--model", "model", "--rounds", str(round_count), "--output", output_path, "--directory", "consortium"]
     subprocess.run(["fedledger", "demo", *flags, "--", "sh", "-c", CAPTURE_SCRIPT, "sh", *command], check=True)
     manifest = json.loads(subprocess.check_output(["fedledger", "model", "inspect", "--json", "model"]))
     for round_number in range(1, round_count + 1):
@@ -43,28 +43,36 @@ def train_example(name: str, round_count: int, command: list[str]) -> Any:
 
 
 def check_round(round_number: int, specs: list[Any]) -> None:
-    """Compare the ledger's next model with plain federated averaging, within the bound of docs/models.md."""
+    """Require that the next weights are the mean of the clipped updates, with noise of the documented norm."""
     paths = [f"trained-{round_number}-{index}" for index in range(WORKSTATION_COUNT)]
     counts = [int(safetensors.safe_open(path, "numpy").metadata()["fedledger.sample_count"]) for path in paths]
     assert len(set(counts)) == WORKSTATION_COUNT, "the split must be uneven"
     updates = [safetensors.numpy.load_file(path) for path in paths]
     previous, following = (safetensors.numpy.load_file(f"global-{round_number + step}-0") for step in (0, 1))
-    max_distance = max_fraction = 0.0
+    names = [spec["name"] for spec in specs if spec["rule"] == "averaged" and "running_" not in spec["name"]]
     for spec in specs:
-        name, actual = spec["name"], following[spec["name"]]
         if spec["rule"] == "kept":
-            np.testing.assert_array_equal(actual, previous[name], strict=True)
-            continue
-        expected = np.average([update[name].astype(np.float64) for update in updates], axis=0, weights=counts)
-        if spec.get("rounds_toward_zero"):
-            expected = np.maximum(expected, previous[name] / 2)
-        bound = WORKSTATION_COUNT * spec["bound"] / 2**29 + np.spacing(np.abs(actual)).astype(np.float64) / 2
-        bound += 2**-48 * (spec["bound"] + np.abs(expected))
-        distance = np.abs(actual - expected)
-        assert np.all(distance <= bound), name
-        assert np.any(np.abs(previous[name] - expected) > bound), f"{name} was not trained"
-        max_distance, max_fraction = max(max_distance, distance.max()), max(max_fraction, (distance / bound).max())
-    print(f"round {round_number}, samples {counts}: distance {max_distance:.1e}, {max_fraction:.2f} of the bound")
+            np.testing.assert_array_equal(following[spec["name"]], previous[spec["name"]], strict=True)
+
+    def compute_step(arrays: Any) -> Any:
+        return np.concatenate([(arrays[name].astype(np.float64) - previous[name]).ravel() for name in names])
+
+    records = [
+        json.loads(Path(f"consortium/workstations/{index}/rounds/{round_number:09}.json").read_text())
+        for index in range(WORKSTATION_COUNT)
+    ]
+    limit = records[0]["result"]["norm_limit"]
+    steps = np.array([compute_step(update) for update in updates])
+    norms = np.linalg.norm(steps, axis=1)
+    factors = np.array([record["clipping"]["factor"] for record in records])
+    # Statistics take up to 3.2% of the limit.
+    np.testing.assert_allclose(factors, np.minimum(1, limit / norms), rtol=0.032)
+    expected = np.average(steps * factors[:, None], axis=0, weights=counts)
+    deviation = 0.5 * limit / np.sqrt(expected.size) * np.linalg.norm(counts) / sum(counts)
+    noise = (compute_step(following) - expected) / deviation
+    assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
+    assert abs(noise @ expected) / np.linalg.norm(expected) < 7, "the step has the wrong length"
+    print(f"round {round_number}, samples {counts}: limit {limit}, norms {norms.round(2)}")
 
 
 def test_flower_client_matches_central_training() -> None:
