@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"tavora.example/fedledger/internal/client/submission"
@@ -121,6 +122,8 @@ func (round *Round) sendCheckIn(
 	ctx context.Context, attempt *attempt, request protocol.Request,
 ) (*protocol.Response, error) {
 	tasks := round.client.answers.getRunningTasks()
+	// No deadline precedes the end of the round after the investigated one.
+	maps.DeleteFunc(tasks, func(owed *obligation, _ *answerTask) bool { return owed.round+1 >= round.GetNumber() })
 	response, err := attempt.call(ctx, request)
 	refusal := asFinalRefusal(err)
 	if refusal == nil || refusal.Code != protocol.RefusalInvalid || len(tasks) == 0 {
@@ -129,8 +132,7 @@ func (round *Round) sendCheckIn(
 	waitContext, cancel := context.WithTimeout(ctx, time.Duration(round.opening.Settings.CheckInTimeout))
 	defer cancel()
 	for owed, task := range tasks {
-		// No deadline precedes the end of the round after the investigated one.
-		if owed.round+1 < round.GetNumber() && task.isRunning() {
+		if task.isRunning() {
 			reason := fmt.Sprintf("hospital %q states: %s", attempt.target.Hospital, refusal.Reason)
 			round.client.reportAnswer(owed, AnswerOverdue, reason)
 		}

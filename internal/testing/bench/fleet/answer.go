@@ -4,36 +4,18 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"runtime"
 	"time"
 
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/record"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
 	"tavora.example/fedledger/workstation"
 )
 
-// parametersPerCore is about the share of an update with which an answer occupies one more core.
-const parametersPerCore = 1 << 17
-
-const answerPollInterval = 50 * time.Millisecond
+const answerPollInterval = 100 * time.Millisecond
 
 var errAnswerWithheld = errors.New("the workstation sent garbage and never answers")
-
-type answerKey struct{ round, workstation int }
-
-// answerBuffers holds one buffer, allocated at its first use, for each answer that may be computed at a time.
-type answerBuffers chan []int32
-
-// newAnswerBuffers admits just enough answers to keep all cores busy. Thousands of runnable answers would take the
-// cores from the next round's check-ins and uploads, which real workstations do not share.
-func newAnswerBuffers(parameterCount int) answerBuffers {
-	buffers := make(answerBuffers, max(4, runtime.GOMAXPROCS(0)/(1+parameterCount/parametersPerCore)))
-	for range cap(buffers) {
-		buffers <- nil
-	}
-	return buffers
-}
 
 // regenerateUpdate is a workstation.UpdateLoader.
 func (simulated *member) regenerateUpdate(ctx context.Context, round uint64, use func([]int32)) error {
@@ -42,20 +24,27 @@ func (simulated *member) regenerateUpdate(ctx context.Context, round uint64, use
 	if isGarbage && simulated.Hospital%2 == 1 {
 		return errAnswerWithheld
 	}
-	var encoded []int32
-	select {
-	case encoded = <-fleet.answerBuffers:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	fleet.waitForCheckIns(ctx, int(round)+1)
+	return fleet.answers.borrowBuffer(ctx, answerKey{int(round), simulated.Index}, func(encoded []int32) {
+		// After garbage, these values give a valid proof for a false sketch.
+		fleet.Scenario.FillUpdate(encoded, int(round), simulated.Index, 0)
+		use(encoded)
+	})
+}
+
+// waitForCheckIns gives the check-ins of round priority on a machine that runs the whole consortium. There, the
+// validators' verification of the answers can take longer than the check-in timeout.
+func (fleet *Fleet) waitForCheckIns(ctx context.Context, round int) {
+	for fleet.isWholeConsortium && fleet.hasPendingCheckIns(round) && ctx.Err() == nil {
+		_ = monitor.Sleep(ctx, answerPollInterval) // The loop condition checks ctx.
 	}
-	if encoded == nil {
-		encoded = make([]int32, fleet.Scenario.ParameterCount)
-	}
-	// After garbage, these values give a valid proof for a false sketch.
-	fleet.Scenario.FillUpdate(encoded, int(round), simulated.Index, 0)
-	use(encoded)
-	fleet.answerBuffers <- encoded
-	return nil
+}
+
+func (fleet *Fleet) hasPendingCheckIns(round int) bool {
+	position, _ := fleet.progress.GetProgress()
+	isSealed := position.Round > round || position.Round == round && position.Phase > protocol.PhaseCheckIn
+	return !isSealed && round <= fleet.Scenario.RoundCount &&
+		int(fleet.checkInCounts[round].Load()) < len(fleet.members)
 }
 
 // maskGarbage returns an update far above its norm budget. The library refuses such values, so they replace

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,11 +49,14 @@ type Options struct {
 // Fleet runs once.
 type Fleet struct {
 	Options
-	members       []*member
-	admission     *admission
-	guests        *guestLimiter
-	progress      *monitor.Monitor
-	answerBuffers answerBuffers
+	members   []*member
+	admission *admission
+	guests    *guestLimiter
+	progress  *monitor.Monitor
+	answers   *answerQueue
+	// checkInCounts holds, by round, the members whose check-in has ended or was left out.
+	checkInCounts     []atomic.Int32
+	isWholeConsortium bool
 	// group holds the workstations' loops, and the faulty exchanges that must not delay their next round.
 	group *errgroup.Group
 	// roundContexts holds, by round, a context that ends when the next round opens.
@@ -83,7 +87,9 @@ func New(options Options) (*Fleet, error) {
 	fleet := &Fleet{Options: options, guests: newGuestLimiter(guestLimit, options.Logger)}
 	fleet.openAnswers = map[answerKey]bool{}
 	fleet.lastAnswerAt = map[int]float64{}
-	fleet.answerBuffers = newAnswerBuffers(options.Scenario.ParameterCount)
+	fleet.answers = newAnswerQueue(options.Scenario.ParameterCount)
+	fleet.checkInCounts = make([]atomic.Int32, options.Scenario.RoundCount+1)
+	fleet.isWholeConsortium = len(options.Workstations) == len(options.Scenario.ListWorkstations())
 	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, options.Scenario.ParameterCount),
 		fleet.countUploaders)
 	// A real workstation has its own machine, on which the update's memory is resident from training.

@@ -104,6 +104,7 @@ func (current *turn) run(ctx context.Context) {
 
 func (current *turn) checkIn(ctx context.Context) (err error) {
 	roundContext := current.fleet.roundContexts[current.number]
+	defer current.fleet.checkInCounts[current.number].Add(1)
 	// An offline workstation gets the opening too, which makes it answer the investigation of an earlier round.
 	current.round, err = current.client.WaitForRound(roundContext, uint64(current.number))
 	if current.fault == scenario.Offline {
