@@ -34,6 +34,11 @@ would have told the operator to enroll again. The write is now atomic.
 2,400 stored updates of 20 MB are 48 GB, so simulated workstations regenerate theirs through `Config.RegenerateUpdate`. That callback
 wraps the computation, so the runner also limits the answers in progress there: 4 at full size, with 80 MB.
 
+At first, answers started with the next opening and in any order. With 60 validators and 600 workstations on one shared machine, an
+investigation then cost about 350 core-seconds, of which the workstations had 40, and stretched the next check-in from 4 s to as much as
+18 s. Now they wait for the check-ins if one machine runs everything, and go hospital by hospital, so that relays certify them together.
+The gain of that has not been measured on an idle machine.
+
 The library refuses an update above its budget, and has no hook for faults. The runner and the demo keep the slice that `MaskEncoded`
 lends them and overwrite it before the upload, as a malicious program could.
 
