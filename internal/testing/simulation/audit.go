@@ -58,9 +58,16 @@ func (actor *actor) auditValidator(target *validator) bool {
 		return false
 	}
 	var frontier auditlog.Frontier
-	for _, entry := range opened.call(protocol.Request{Operation: protocol.GetEntries, End: head.Size}, nil).Entries {
-		actor.history.recordEntry(target, frontier.Size, entry)
-		frontier.Append(entry)
+	for frontier.Size < head.Size {
+		request := protocol.Request{Operation: protocol.GetEntries, Start: frontier.Size, End: head.Size}
+		entries := opened.call(request, nil).Entries
+		if len(entries) == 0 {
+			break
+		}
+		for _, entry := range entries {
+			actor.history.recordEntry(target, frontier.Size, entry)
+			frontier.Append(entry)
+		}
 	}
 	if frontier.Size != head.Size || frontier.GetRoot() != head.Root {
 		actor.fail("validator %d serves %d entries, which do not match its checkpoint of size %d",
