@@ -51,6 +51,7 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 			return value, err
 		}
 	}
+	ctx = transport.WithLateHeartbeatHandler(ctx, func() { client.pool.reportEvent(attempt.state.RecordLateHeartbeat) })
 	if attempt.connection == nil {
 		opened, err := client.pool.dial(ctx, attempt.target)
 		if errors.Is(err, transport.ErrKeyRejected) {

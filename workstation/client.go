@@ -4,7 +4,7 @@
 // submits it for a receipt. The update never leaves the process unmasked.
 //
 // The client starts from the genesis file. It verifies openings, rosters, models, receipts and results against
-// checkpoints by a quorum of the latest epoch. It uses the validator of its own hospital, and fails over to
+// checkpoints by a quorum of the latest epoch. It uses its hospital's validator, and fails over to the standby and
 // others when that one is unreachable, unavailable, slow or wrong. A call that takes a context keeps trying until
 // it succeeds, its outcome is final (*OutcomeError) or the context ends.
 //
@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,7 +130,7 @@ func NewClient(config Config) (*Client, error) {
 		SilenceTimeout: cmp.Or(config.SilenceTimeout, transport.DefaultSilenceTimeout),
 	}
 	dial := func(ctx context.Context, target validator) (connection, error) {
-		if target.Hospital == hospital {
+		if target.Hospital == hospital && !slices.Contains(trust.GetStandbys(), target) {
 			target.Address = cmp.Or(config.Address, target.Address)
 		}
 		return dialer.Dial(ctx, target.Address, target.Key)

@@ -38,6 +38,7 @@ type operationDriver struct {
 
 func (client *Client) getTopology() failover.Topology {
 	topology := failover.NewTopology(client.genesis.committee.Ledger, client.trust.GetValidators(), client.hospital)
+	topology.AddStandby(client.trust.GetStandbys(), client.hospital)
 	// The first opening states the current addresses, so the bootstrap peer is needed only until then.
 	if client.bootstrapPeer != nil && client.trust.GetLatestRound() == 0 {
 		topology.LocalGateways = slices.Insert(topology.LocalGateways, 0, *client.bootstrapPeer)

@@ -12,6 +12,7 @@ import (
 
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
@@ -161,16 +162,21 @@ func (update *Update) countersignBatches(
 	if err != nil {
 		return nil, err
 	}
+	var signature identity.Signature
 	for count := 0; response.Proof == nil && response.Commitment != nil && count < maxCountersignCount; count++ {
 		request, err := update.masked.Countersign(response.Commitment)
 		if err != nil {
 			return nil, err
 		}
+		signature = request.Countersignature.Signature
 		update.hasCountersigned.Store(true)
 		response, err = attempt.call(ctx, request)
 		if err != nil {
 			return nil, err
 		}
+	}
+	if !submission.IsReceiptOf(response, signature) {
+		round.client.pool.reportEvent(func(time.Time) { attempt.state.RecordOtherBatchCredited() })
 	}
 	return round.client.verifyReceipt(response, round.GetNumber())
 }

@@ -9,8 +9,8 @@ import (
 
 // Values of Header.Type for governance.
 //
-// Proposal and Approval entries lie between a round's RoundOpen and its RoundResult. Decision, Hospital, Workstation
-// and Auditor entries follow the RoundResult, carry its round, and take effect in the next round; an Epoch entry, if
+// Proposal and Approval entries lie between a round's RoundOpen and its RoundResult. The entries of the other
+// types follow the RoundResult, carry its round, and take effect in the next round; an Epoch entry, if
 // any, comes after them. The genesis file and these entries therefore give the members of every round.
 const (
 	TypeProposal    = "proposal"
@@ -19,6 +19,7 @@ const (
 	TypeHospital    = "hospital"
 	TypeWorkstation = "workstation"
 	TypeAuditor     = "auditor"
+	TypeStandby     = "standby"
 )
 
 // MaxEntryBytes is the most that a log tile's entry can hold.
@@ -92,4 +93,14 @@ type Auditor struct {
 	Auditor   string             `json:"auditor"`
 	Key       identity.PublicKey `json:"key"`
 	IsRemoved bool               `json:"removed,omitempty"`
+}
+
+// Standby holds the record of a standby gateway that was enrolled or revoked. It replaces the hospital's earlier one.
+type Standby struct {
+	Header
+	Hospital     string             `json:"hospital"`
+	Key          identity.PublicKey `json:"key"`
+	Address      string             `json:"address"`
+	LocalAddress string             `json:"local_address,omitempty"`
+	IsRevoked    bool               `json:"revoked,omitempty"`
 }

@@ -70,7 +70,7 @@ func newHospitalInitCommand() *cobra.Command {
 }
 
 // configureOwnActionCommand makes command submit the actions that listActions returns, which concern count
-// workstations.
+// workstations or the standby gateway.
 func configureOwnActionCommand(
 	command *cobra.Command, verb string,
 	listActions func(arguments []string) (actions []governance.Action, count int, err error),
@@ -97,6 +97,11 @@ func configureOwnActionCommand(
 			if firstRound++; *waits {
 				err = client.WaitForRoundEnd(ctx, outcome.Round)
 			}
+		}
+		if actions[0].EnrollStandby != nil || actions[0].RevokeStandby {
+			return &report{map[string]any{"from_round": firstRound}, func(table io.Writer) {
+				fmt.Fprintf(table, "the standby gateway is %s from round %d on\n", verb, firstRound)
+			}}, err
 		}
 		return &report{map[string]any{"workstation_count": count, "from_round": firstRound}, func(table io.Writer) {
 			fmt.Fprintf(table, "%d workstations are %s from round %d on\n", count, verb, firstRound)

@@ -14,7 +14,7 @@ import (
 
 func newValidatorCommand() *cobra.Command {
 	return newGroupCommand("validator", "Operate a hospital's validator",
-		newValidatorRunCommand(),
+		newRunCommand("validator"),
 		newValidatorStatusCommand(),
 		newValidatorBackupCommand(),
 		newValidatorRestoreCommand(),
@@ -23,11 +23,12 @@ func newValidatorCommand() *cobra.Command {
 	)
 }
 
-func newValidatorRunCommand() *cobra.Command {
+// newRunCommand names role only in its help. The ledger decides by the key which role the process has.
+func newRunCommand(role string) *cobra.Command {
 	var options validator.Options
 	command := &cobra.Command{
 		Use:   "run",
-		Short: "Run the validator until SIGINT or SIGTERM",
+		Short: "Run the " + role + " until SIGINT or SIGTERM",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			heap.Manage()
@@ -39,7 +40,7 @@ func newValidatorRunCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&options.Directory, "directory", ".", "validator directory, with config.toml and keys/")
+	command.Flags().StringVar(&options.Directory, "directory", ".", role+" directory, with config.toml and keys/")
 	return command
 }
 

@@ -1,7 +1,7 @@
 // Package governance changes a consortium's membership. It is deterministic and has no I/O or clock.
 //
 // A hospital acts through its validator, which orders an Action as a payload. It enrolls and revokes its own
-// workstations and rotates its share key alone; every other Change needs the approval of a quorum of hospitals.
+// workstations and standby and rotates its share key alone; every other Change needs the approval of a quorum.
 // An Executor executes the actions of one round, and nothing takes effect before that round has ended.
 package governance
 
@@ -35,6 +35,9 @@ type Action struct {
 	// Revoke holds names of workstations.
 	Revoke   []string               `cbor:",omitempty"`
 	ShareKey *escrow.PublicShareKey `cbor:",omitempty"`
+
+	EnrollStandby *StandbyEnrollment `cbor:",omitempty"`
+	RevokeStandby bool               `cbor:",omitempty"`
 }
 
 // Motion is a change and the agreed time at which it can no longer be applied.
@@ -80,7 +83,7 @@ func (action *Action) Validate() error {
 	fieldCount := 0
 	for _, isSet := range []bool{
 		action.Propose != nil, action.Approve != 0, action.Withdraw != 0, len(action.Enroll) > 0,
-		len(action.Revoke) > 0, action.ShareKey != nil,
+		len(action.Revoke) > 0, action.ShareKey != nil, action.EnrollStandby != nil, action.RevokeStandby,
 	} {
 		if isSet {
 			fieldCount++

@@ -125,9 +125,15 @@ func revokeWorkstations(members *membership.Membership, isSelected func(*members
 // key changes, so it has one position on a roster whichever key it holds.
 func (action *Action) applyOwnAction(members *membership.Membership, hospital string) error {
 	record := &members.Hospitals[membership.FindHospital(members.Hospitals, hospital)]
-	if action.ShareKey != nil {
+	switch {
+	case action.ShareKey != nil:
 		record.ShareKey = *action.ShareKey
 		return nil
+	case action.RevokeStandby:
+		record.Standby = membership.Standby{}
+		return nil
+	case action.EnrollStandby != nil:
+		return action.EnrollStandby.applyTo(members, record)
 	}
 	idsByName, nameCount := make(map[string]int, len(members.Workstations)), 0
 	for id, workstation := range members.Workstations {

@@ -144,6 +144,8 @@ func (executor *Executor) listChangedRecords(next *membership.Membership) (entri
 			entries = append(entries, entry)
 		}
 	}
+	standbyHeader := executor.newHeader(auditlog.TypeStandby)
+	entries = append(entries, listChangedStandbys(standbyHeader, current.Hospitals, next.Hospitals)...)
 	for id, workstation := range next.Workstations {
 		if id >= len(current.Workstations) || current.Workstations[id] != workstation {
 			entries = append(entries, auditlog.Workstation{

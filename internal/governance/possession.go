@@ -8,7 +8,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// ProvePossession returns the statement of a workstation that its key belongs to hospital.
+// ProvePossession returns the statement of a workstation or a standby that its key belongs to hospital.
 func ProvePossession(key *identity.PrivateKey, hospital string) identity.Signature {
 	return key.Sign(computePossessionDigest(key.GetPublicKey(), hospital))
 }

@@ -1,6 +1,6 @@
 package identity
 
-// The three index types are equal in value today: hospital i runs validator i, whose process holds gateway i. The
+// Hospital i runs validator i, whose process holds gateway i, and may run the standby gateway FirstStandby+i. The
 // methods below convert one type to another. An index is valid in one epoch only, and an index that a peer has sent
 // needs a range check before it is used.
 
@@ -13,6 +13,15 @@ type ValidatorIndex uint16
 // GatewayIndex names the gateway that formed a check-in group or a batch.
 type GatewayIndex uint16
 
+// FirstStandby is the standby gateway of hospital 0. It exceeds the index of every validator.
+const FirstStandby GatewayIndex = 256
+
+// GetStandby returns the standby gateway of hospital.
+func (hospital HospitalIndex) GetStandby() GatewayIndex { return FirstStandby + GatewayIndex(hospital) }
+
+// IsStandby reports whether gateway runs outside a validator.
+func (gateway GatewayIndex) IsStandby() bool { return gateway >= FirstStandby }
+
 // GetValidator returns the validator that hospital runs.
 func (hospital HospitalIndex) GetValidator() ValidatorIndex { return ValidatorIndex(hospital) }
 
@@ -23,7 +32,4 @@ func (validator ValidatorIndex) GetHospital() HospitalIndex { return HospitalInd
 func (validator ValidatorIndex) GetGateway() GatewayIndex { return GatewayIndex(validator) }
 
 // GetHospital returns the hospital that runs gateway. The workstations of all other hospitals are its guests.
-func (gateway GatewayIndex) GetHospital() HospitalIndex { return HospitalIndex(gateway) }
-
-// GetValidator returns the validator whose process holds gateway.
-func (gateway GatewayIndex) GetValidator() ValidatorIndex { return ValidatorIndex(gateway) }
+func (gateway GatewayIndex) GetHospital() HospitalIndex { return HospitalIndex(gateway % FirstStandby) }

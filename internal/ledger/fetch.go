@@ -10,6 +10,9 @@ import (
 	"tavora.example/fedledger/internal/ledger/safety"
 )
 
+// pipelineDepth is how many blocks can be in transit to a validator that is not behind.
+const pipelineDepth = 4
+
 // fetcher requests missing blocks and payloads. It asks another peer each time, so a peer that answers wrongly, stalls
 // or answers slowly costs one retry interval in each turn through the peers.
 type fetcher struct {
@@ -51,7 +54,7 @@ func (timer *fetchTimer) isDue(item Locator, now time.Time, initialDelay, retryI
 func (instance *instance) fetchMissing() {
 	now, timeout := instance.host.Now(), instance.getBaseTimeout()
 	initialDelay := timeout / 4
-	if instance.isFarBehind() {
+	if instance.isFarBehind() || instance.isStandby() {
 		initialDelay = 0
 	}
 	instance.fetchBlocks(now, initialDelay, timeout/2)
@@ -61,7 +64,6 @@ func (instance *instance) fetchMissing() {
 
 // isFarBehind reports whether the missing data is too old to be in transit.
 func (instance *instance) isFarBehind() bool {
-	const pipelineDepth = 4
 	return !instance.ledger.isReady || max(instance.replica.GetCommitHeight(),
 		instance.chain.getDecidedHeight()) > instance.chain.executed.Height+pipelineDepth
 }
@@ -133,9 +135,13 @@ func (instance *instance) selectSources(
 ) []identity.PublicKey {
 	var sources []identity.PublicKey
 	fetcher, peers := &instance.fetcher, &instance.ledger.peers
-	if claimant := peers.findNext(&fetcher.cursor, func(peer *peer) bool {
-		return peer.hasExecuted(instance.committee.Epoch, height)
-	}); claimant != nil {
+	claimant := instance.findLocalSource(height)
+	if claimant == nil || attemptCount > 1 {
+		claimant = peers.findNext(&fetcher.cursor, func(peer *peer) bool {
+			return peer.hasExecuted(instance.committee.Epoch, height)
+		})
+	}
+	if claimant != nil {
 		// A claim earns one request. The next heartbeat or a valid answer renews it.
 		claimant.epoch, claimant.height = 0, 0
 		sources = append(sources, claimant.key)
@@ -144,7 +150,9 @@ func (instance *instance) selectSources(
 	}
 	if isKnownToExist && (attemptCount > 1 || len(sources) == 0) {
 		if other := peers.findNext(&fetcher.fallbackCursor, func(peer *peer) bool {
-			return peer.isAlive(now) && !slices.Contains(sources, peer.key)
+			// The fault limit does not cover standbys, so none of them gets a turn.
+			isStandby := isStandbyIndex(instance.findAuthor(peer.key))
+			return peer.isAlive(now) && !isStandby && !slices.Contains(sources, peer.key)
 		}); other != nil {
 			sources = append(sources, other.key)
 		}

@@ -35,14 +35,15 @@ type gossip struct {
 }
 
 func (instance *instance) submitPayload(kind protocol.PayloadKind, body []byte) wire.Digest {
-	if instance.self < 0 {
+	author := instance.findAuthor(instance.ledger.self)
+	if author < 0 {
 		return wire.Digest{}
 	}
 	pool := instance.getPool()
 	payload := &protocol.Payload{
 		Epoch:  instance.committee.Epoch,
 		Round:  instance.round,
-		Author: identity.ValidatorIndex(instance.self),
+		Author: identity.ValidatorIndex(author),
 		Kind:   kind,
 		Body:   body,
 	}
@@ -55,7 +56,7 @@ func (instance *instance) submitPayload(kind protocol.PayloadKind, body []byte) 
 		return digest
 	}
 	payload.Signature = instance.ledger.config.Key.Sign(digest)
-	instance.addPayload(payload, instance.self)
+	instance.addPayload(payload, author)
 	if entry := pool.GetEntry(digest); entry != nil {
 		entry.IsOwn = true
 		if instance.gossip.unsent = append(instance.gossip.unsent, payload); len(instance.gossip.unsent) == 1 {
@@ -135,7 +136,7 @@ func (instance *instance) handleInventory(sender int, inventory *Inventory) erro
 		}
 	}
 	if len(finalized.Digests) > 0 {
-		instance.send(instance.committee.Keys[sender], KindFinalized, finalized)
+		instance.send(instance.getAuthorKey(sender), KindFinalized, finalized)
 	}
 	instance.gossip.offers[sender] = slices.DeleteFunc(inventory.Digests, instance.isPayloadKnown)
 	return nil
@@ -195,7 +196,7 @@ func (instance *instance) requestOffers(now time.Time) {
 			return true
 		})
 		if len(locators) > 0 {
-			instance.send(instance.committee.Keys[peer], KindPayloadRequest, locators)
+			instance.send(instance.getAuthorKey(peer), KindPayloadRequest, locators)
 			if gossip.requestedAt = now; isFirst {
 				gossip.offerCursor = peer + 1
 			}

@@ -62,7 +62,7 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 		archive:     archive{config.Store, committee},
 		round:       config.Application.GetRound(),
 		chain:       newChain(start),
-		gossip:      gossip{offers: make([][]wire.Digest, len(committee.Keys))},
+		gossip:      gossip{offers: make([][]wire.Digest, int(identity.FirstStandby)+len(committee.Keys))},
 		accuser:     accuser{cases: make([]accusation, len(committee.Keys))},
 	}
 	ledger.instance = instance
@@ -176,6 +176,9 @@ func (instance *instance) sendMessages(messages []consensus.Outgoing) {
 }
 
 func (instance *instance) updateReadiness() {
+	if !instance.ledger.isReady && instance.isStandby() {
+		instance.ledger.isReady = instance.hasStandbyCaughtUp()
+	}
 	if instance.ledger.isReady || !instance.replica.IsRecovered() {
 		return
 	}

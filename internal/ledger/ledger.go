@@ -17,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/ledger/safety"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -53,6 +54,8 @@ type Config struct {
 	Application Application
 	Logger      *slog.Logger
 	Options     Options
+	// GetHospitals returns the hospitals of the executed round, with their standbys. By default there is no standby.
+	GetHospitals func() []membership.Hospital
 	// OnFork receives a verified commit proof that contradicts the executed chain. The owner must then stop passing on
 	// the ledger's messages. The default panics with a *store.Failure.
 	OnFork func(proof *safety.QuorumCertificate)
@@ -86,6 +89,10 @@ type Ledger struct {
 func New(config Config) *Ledger {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Options.ViewTimeout = cmp.Or(config.Options.ViewTimeout, DefaultViewTimeout)
+	if config.GetHospitals == nil {
+		withoutStandbys := make([]membership.Hospital, identity.FirstStandby)
+		config.GetHospitals = func() []membership.Hospital { return withoutStandbys }
+	}
 	if config.OnFork == nil {
 		config.OnFork = panicOnFork
 	}
@@ -124,14 +131,16 @@ func (ledger *Ledger) HandleMessage(from identity.PublicKey, message wire.Messag
 func (ledger *Ledger) NotePeer(from identity.PublicKey, epoch, height uint64) {
 	peer := ledger.peers.notePeer(from, ledger.config.Host.Now())
 	peer.epoch, peer.height = epoch, height
-	if instance := ledger.instance; peer.hasExecuted(instance.committee.Epoch, instance.chain.getDecidedHeight()+1) {
+	instance := ledger.instance
+	isStartingStandby := !ledger.isReady && instance.isStandby()
+	if isStartingStandby || peer.hasExecuted(instance.committee.Epoch, instance.chain.getDecidedHeight()+1) {
 		instance.advance()
 	}
 }
 
 // Submit signs a payload for the current round, broadcasts it, and retries until it is finalized or its round ends.
 // It is idempotent and keeps body. If the epoch ends first, the payload is signed again and gets a new digest.
-// Outside the committee Submit does nothing and returns the zero digest.
+// Without the key of a validator or a standby, Submit does nothing and returns the zero digest.
 func (ledger *Ledger) Submit(kind protocol.PayloadKind, body []byte) wire.Digest {
 	return ledger.instance.submitPayload(kind, body)
 }
@@ -171,7 +180,7 @@ func (ledger *Ledger) IsPending(digest wire.Digest) bool {
 }
 
 // IsReady reports whether the restart rule is complete and the highest commit that it proved is executed.
-// Once true, it stays true.
+// A standby needs only to have caught up. Once true, it stays true.
 func (ledger *Ledger) IsReady() bool { return ledger.isReady }
 
 // GetStatus returns the validator's progress.

@@ -64,7 +64,7 @@ func checkListLength(length int) error {
 
 // handleMessage serves and syncs with any peer, and takes part in consensus only with the committee.
 func (instance *instance) handleMessage(from identity.PublicKey, message wire.Message) error {
-	epoch, sender := instance.committee.Epoch, instance.committee.FindIndex(from)
+	epoch, sender := instance.committee.Epoch, instance.findAuthor(from)
 	switch message.Kind {
 	case KindBlockRequest:
 		return instance.serveBlocks(from, message)
@@ -76,10 +76,12 @@ func (instance *instance) handleMessage(from identity.PublicKey, message wire.Me
 		return consensus.Dispatch(message, epoch, sender, instance.handlePayloads)
 	}
 	switch {
-	case sender < 0 || instance.self < 0:
+	case sender < 0:
 		return nil
-	case message.Kind == KindInventory:
+	case message.Kind == KindInventory && instance.self >= 0:
 		return consensus.Dispatch(message, epoch, sender, instance.handleInventory)
+	case isStandbyIndex(sender):
+		return nil
 	case message.Kind == KindFinalized:
 		return consensus.Dispatch(message, epoch, sender, instance.handleFinalized)
 	}

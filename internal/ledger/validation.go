@@ -23,6 +23,8 @@ var errInvalidSignature = errors.New("the author's signature does not verify")
 type validationQueue struct {
 	entries  []*mempool.Entry
 	jobCount int
+	// earlyEntries holds those for which isAuthorKeyUnknown.
+	earlyEntries []*mempool.Entry
 	// isLeaderCurrent is true while this validator leads and has queued all deferred signatures.
 	isLeaderCurrent bool
 	// warnedAt is the time of the last warning of an invalid payload.
@@ -33,31 +35,38 @@ type validationQueue struct {
 type validationTask struct {
 	entry                       *mempool.Entry
 	payload                     *protocol.Payload
+	authorKey                   identity.PublicKey
 	checksSignature, checksBody bool
 	// isSigned tells whether a nil verdict implies a valid signature.
 	isSigned bool
 	verdict  error
 }
 
-// handlePayloads admits payloads from sender, an index in the committee or mempool.NoSender.
+// handlePayloads admits payloads from sender, a result of findAuthor.
 func (instance *instance) handlePayloads(sender int, payloads *[]protocol.Payload) error {
 	if err := checkListLength(len(*payloads)); err != nil {
 		return err
+	}
+	if instance.isStandby() {
+		// A standby keeps only what blocks require. It could otherwise be made to spend its quota on relaying.
+		sender = mempool.NoSender
 	}
 	for _, payload := range *payloads { // Each entry has its own copy, so it does not keep the whole list alive.
 		if err := instance.checkPayload(&payload); err != nil {
 			return err
 		}
-		instance.addPayload(&payload, sender)
+		if !isStandbyIndex(sender) || sender == int(payload.Author) {
+			instance.addPayload(&payload, sender)
+		}
 	}
 	return nil
 }
 
 func (instance *instance) checkPayload(payload *protocol.Payload) error {
 	committee := instance.committee
-	if payload.Epoch != committee.Epoch || int(payload.Author) >= len(committee.Keys) ||
+	if payload.Epoch != committee.Epoch || !instance.isAuthorInRange(payload) ||
 		len(payload.Body) > protocol.MaxPayloadBodyBytes {
-		return fmt.Errorf("%w: payload of epoch %d, author %d and %d bytes, expected epoch %d, an author below %d "+
+		return fmt.Errorf("%w: payload of epoch %d, author %d and %d bytes, expected epoch %d, one of %d hospitals "+
 			"and at most %d bytes", ErrInvalidMessage,
 			payload.Epoch, payload.Author, len(payload.Body), committee.Epoch, len(committee.Keys),
 			protocol.MaxPayloadBodyBytes)
@@ -103,12 +112,16 @@ func (instance *instance) queueDeferredSignatures(arrivalLimit time.Time) {
 func (instance *instance) planValidation(entry *mempool.Entry, isWatching bool) validationTask {
 	task := validationTask{entry: entry, payload: entry.Payload, checksBody: !entry.IsValid}
 	sender := entry.GetSender()
-	isDirect := sender == int(entry.Payload.Author)
+	task.authorKey = instance.getAuthorKey(int(entry.Payload.Author))
+	// A standby's connection proves nothing, because its key may have been replaced since the payload arrived.
+	isDirect := sender == int(entry.Payload.Author) && !entry.Payload.IsByStandby()
 	if isDirect && sender == instance.self {
 		task.isSigned = true
 		return task
 	}
-	canDefer := instance.chain.windowDigests[entry.Digest] || task.checksBody && isDirect && isWatching
+	// A standby's key of an ended round is no longer known. A block may still hold its payload, which has no effect.
+	isVoid := entry.Payload.IsByStandby() && entry.Payload.Round < instance.round
+	canDefer := isVoid || instance.chain.windowDigests[entry.Digest] || task.checksBody && isDirect && isWatching
 	task.checksSignature, task.isSigned = !canDefer, !canDefer
 	if instance.chain.windowDigests[entry.Digest] && entry.Payload.Kind.IsVersion1() {
 		// The quorum that finalized the block has validated the body under rules that this version lacks.
@@ -123,12 +136,15 @@ func (instance *instance) startValidation() {
 		instance.queueDeferredSignatures(instance.host.Now())
 	}
 	queue.isLeaderCurrent = isLeader
+	instance.resumeEarlyEntries()
 	for queue.jobCount < maxValidationJobCount && len(queue.entries) > 0 {
 		count := min(len(queue.entries), maxValidationPayloadCount)
 		isWatching := !isLeader && instance.pool.FindOldest(nil) != nil
 		var tasks []validationTask
 		for _, entry := range queue.entries[:count] {
-			if instance.isHeld(entry) {
+			if instance.isAuthorKeyUnknown(entry) {
+				queue.earlyEntries = append(queue.earlyEntries, entry)
+			} else if instance.isHeld(entry) {
 				tasks = append(tasks, instance.planValidation(entry, isWatching))
 			}
 		}
@@ -146,9 +162,11 @@ func (instance *instance) runValidation(tasks []validationTask) {
 	var claims []identity.Claim
 	var claimants []*validationTask
 	for index := range tasks {
-		if task := &tasks[index]; task.checksSignature {
+		if task := &tasks[index]; task.checksSignature && task.authorKey == (identity.PublicKey{}) {
+			task.verdict = errInvalidSignature // Anyone can sign for the zero key.
+		} else if task.checksSignature {
 			claims = append(claims, identity.Claim{
-				Key:       instance.committee.Keys[task.payload.Author],
+				Key:       task.authorKey,
 				Digest:    task.entry.Digest,
 				Signature: task.payload.Signature,
 			})
@@ -197,7 +215,10 @@ func (instance *instance) rejectPayload(entry *mempool.Entry, verdict error) {
 	payload := entry.Payload
 	isSignatureInvalid := errors.Is(verdict, errInvalidSignature)
 	if sender != mempool.NoSender && sender != instance.self && (!isSignatureInvalid || sender == int(payload.Author)) {
-		instance.ledger.peers.byKey[instance.committee.Keys[sender]].bannedUntil = instance.host.Now().Add(banDuration)
+		// The sender is unknown if it is a standby that has been revoked since.
+		if offender := instance.ledger.peers.byKey[instance.getAuthorKey(sender)]; offender != nil {
+			offender.bannedUntil = instance.host.Now().Add(banDuration)
+		}
 	}
 	if instance.pool.RejectEntry(entry, isSignatureInvalid) {
 		instance.validation.addEntry(entry)

@@ -26,6 +26,8 @@ type Hospital struct {
 	SampleQuota uint64 `json:"sample_quota,omitempty"`
 	// IsSuspended keeps the hospital's workstations out of rounds. Its validator still votes.
 	IsSuspended bool `json:"suspended,omitempty"`
+	// Standby is enrolled and revoked by the hospital alone.
+	Standby Standby `json:"standby,omitzero"`
 }
 
 // Workstation is one enrollment. Its ID is its index in Membership.Workstations. ID, name and hospital never change.

@@ -74,6 +74,10 @@ func (membership *Membership) Validate() error {
 		if err := hospital.validate(enrolledCounts[hospital.Name]); err != nil {
 			return fmt.Errorf("hospital %q: %w", hospital.Name, err)
 		}
+		err := seen.addStandby(hospital)
+		if err != nil {
+			return err
+		}
 		reservedCount += max(0, NamesPerQuota*hospital.Quota-nameCounts[hospital.Name])
 	}
 	if reservedCount > MaxWorkstations {

@@ -23,14 +23,18 @@ const (
 
 // Access says who may connect during one round. It is immutable.
 type Access struct {
-	// Peers holds the address of each other validator.
+	// Peers holds the address of each other validator and, for a validator, of each standby gateway.
 	Peers map[identity.PublicKey]string
 	// MaxBodyBytes bounds the body of a peer's message.
 	MaxBodyBytes int
 
-	peerKeys []identity.PublicKey
-	self     identity.PublicKey
-	context  *round.Context
+	// peerKeys lists the validators in Peers, and standbyKeys the standbys.
+	peerKeys, standbyKeys []identity.PublicKey
+	// standbyOf is nil unless this node is a standby.
+	standbyOf *membership.Hospital
+
+	self    identity.PublicKey
+	context *round.Context
 	// bootstrapPriority is 0 without a bootstrap peer, 1 if the ledger's address of it is used, and 2 if the configured
 	// one is.
 	bootstrapPriority int
@@ -78,7 +82,9 @@ func (node *Node) updateAccess() {
 	if access.bootstrapPriority == 1 {
 		access.addPeer(node.BootstrapPeer.Key, node.BootstrapPeer.Address)
 	}
+	access.addStandbys()
 	node.access = access
+	node.forgetRevokedStandbys(previous)
 	node.SetAccess(access)
 }
 
@@ -102,10 +108,13 @@ func (access *Access) EstimateWorkingSetBytes() int64 {
 	return int64(vectorCount)*vectorBytes + workstationCount*bytesPerWorkstation
 }
 
-// IsClient reports whether key is that of an enrolled workstation, an auditor or a hospital.
+// IsClient reports whether key is that of an enrolled workstation, an auditor or a gateway. A standby admits no
+// other hospital.
 func (access *Access) IsClient(key identity.PublicKey) bool {
-	_, isWorkstation := access.context.Directory.FindWorkstation(key)
-	return isWorkstation || key == access.self || access.context.Committee.FindIndex(key) >= 0 ||
+	if hospital := access.GetHospital(key); hospital != "" {
+		return access.standbyOf == nil || hospital == access.standbyOf.Name
+	}
+	return key == access.self ||
 		slices.ContainsFunc(access.context.Membership.Auditors,
 			func(auditor membership.Auditor) bool { return auditor.Key == key })
 }

@@ -38,14 +38,14 @@ func (access *Access) GetSizes() Sizes {
 	}
 }
 
-// GetHospital returns the name of the hospital whose workstation or validator has key, or "" if there is none.
+// GetHospital returns the name of the hospital whose workstation or gateway has key, or "" if there is none.
 func (access *Access) GetHospital(key identity.PublicKey) string {
 	members := access.context.Membership
 	if id, isWorkstation := access.context.Directory.FindWorkstation(key); isWorkstation {
 		return members.Workstations[id].Hospital
 	}
-	if index := access.context.Committee.FindIndex(key); index >= 0 {
-		return members.Hospitals[index].Name
+	if gateway, isFound := access.context.FindGateway(key); isFound {
+		return members.Hospitals[gateway.GetHospital()].Name
 	}
 	return ""
 }

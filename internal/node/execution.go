@@ -87,7 +87,7 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 	}
 	node.Logger.Info("joining from a snapshot", "from_round", node.state.Domain.Round, "round", snapshot.Domain.Round)
 	if node.roles != nil {
-		node.roles.aggregator.Abandon()
+		node.roles.abandonAggregation()
 	}
 	node.certifier.JumpToSnapshot(verifier)
 	node.stored = nil                  // No stored blocks lead from it to snapshot.
@@ -110,8 +110,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	node.certifier.SignHead(&snapshot.Certifier, &state.Frontier, epochIndex)
 	node.beginStatistics()
 	if node.roles != nil {
-		node.roles.close()
-		node.roles.custodian.Close()
+		node.roles.closeRound()
 		node.startRoles()
 		// A validator that replays its blocks may hold the artifacts of later rounds, so it deletes none.
 		retained, _ := node.listArtifacts()

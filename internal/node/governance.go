@@ -63,7 +63,7 @@ func (node *Node) updateIdleRound() (canStartTimer bool) {
 	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() {
 		return len(state.CheckIns) > 0
 	}
-	isPeerBusy := node.peers.IsAnyBusy(state.Committee, state.Domain.Round, state.Phase)
+	isPeerBusy := node.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase)
 	isCheckInPending := isPeerBusy || roles.gateway.IsBusy() ||
 		len(node.ledger.ListPending(protocol.PayloadCheckIns)) > 0
 	if !isCheckInPending && node.Host.Now().Sub(node.getCurrentRecord().OpenedAt) >= state.Governance.GetIdleTimeout() {
@@ -81,6 +81,9 @@ func (node *Node) isEpochUnproven() bool {
 // No other proposal costs it disk space or raises its message limit.
 func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 	state := node.state
+	if node.isStandby() {
+		return node.listStandbyArtifacts(), state.MaxArtifactBytes
+	}
 	addModel := func(change *governance.Change) {
 		digests = append(digests, change.Model)
 		maxSizeBytes = max(maxSizeBytes, change.Manifest.GetFileSize())

@@ -9,18 +9,23 @@ import (
 
 // investigationRoles outlive rounds, and act only while the node has its other roles.
 type investigationRoles struct {
-	relay    *relay.Relay
+	// validatorRelay and standbyRelay differ in their quota. getRelay selects the one in use.
+	validatorRelay, standbyRelay *relay.Relay
+
 	attester *investigator.Attester
 	notifier *investigator.Notifier
 }
 
 func (node *Node) newInvestigationRoles() investigationRoles {
 	getState := func() *round.State { return node.state }
+	relayConfig := relay.Config{
+		Host: node.Host, GetState: getState, SubmitPayload: node.ledger.Submit,
+		RequestUpdate: node.requestUpdate, TimeoutFactor: node.TimeoutFactor,
+	}
 	return investigationRoles{
-		relay: relay.New(relay.Config{
-			Host: node.Host, GetState: getState, SubmitPayload: node.ledger.Submit,
-			RequestUpdate: node.requestUpdate, TimeoutFactor: node.TimeoutFactor,
-		}),
+		validatorRelay: relay.New(relayConfig),
+		standbyRelay:   relay.NewForStandby(relayConfig),
+
 		attester: &investigator.Attester{Host: node.Host, Key: node.Key, Logger: node.Logger, GetState: getState},
 		notifier: &investigator.Notifier{Host: node.Host, Store: node.Store, Ledger: node.ledger, Peers: node.peers},
 	}
@@ -40,7 +45,7 @@ func (session *Session) advanceAnswer() {
 		request.isForwarded = true
 		submission.IsGuest = node.access.GetHospital(session.key) != node.access.GetHospital(node.self)
 		submission.Reply = session.newReply()
-		node.relay.AddSubmission(submission)
+		node.getRelay().AddSubmission(submission)
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/aggregator"
@@ -28,6 +29,9 @@ func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
 	_, isPeer := node.access.Peers[from]
 	isKnownSender := isPeer || from == node.self
 	if !isKnownSender || node.isKindBlocked(message.Kind) {
+		return
+	}
+	if !node.isKindAllowed(from, message.Kind) {
 		return
 	}
 	// The transport has decoded a peer's message already, so this decodes only the validator's messages to itself.
@@ -141,7 +145,9 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status) {
 	previous := node.peers.GetStatus(from)
 	node.peers.Record(from, status)
-	node.ledger.NotePeer(from, status.Epoch, status.Height)
+	if !slices.Contains(node.access.standbyKeys, from) {
+		node.ledger.NotePeer(from, status.Epoch, status.Height)
+	}
 	if status.IsDue != previous.IsDue || status.IsBusy != previous.IsBusy {
 		node.requestUpdate(0)
 	}
@@ -151,24 +157,42 @@ func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status)
 func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message) error {
 	node.enterPhase()
 	roles := node.roles
-	index := node.state.Committee.FindIndex(key)
-	if roles == nil || index < 0 {
+	from, isMember := node.state.FindGateway(key)
+	if roles == nil || !isMember {
 		return nil
 	}
-	from := identity.ValidatorIndex(index)
 	switch message.Kind {
 	case wire.KindCheckInDelivery:
 		return decodeAndHandle(message, func(delivery *protocol.CheckInDelivery) error {
-			return roles.custodian.HandleCheckIns(from.GetGateway(), delivery)
+			return roles.custodian.HandleCheckIns(from, delivery)
 		})
 	case wire.KindShardDelivery:
 		return decodeAndHandle(message, func(delivery *protocol.ShardDelivery) error {
-			return roles.custodian.HandleShard(from.GetGateway(), delivery, message.Body)
+			return roles.custodian.HandleShard(from, delivery, message.Body)
 		})
 	case wire.KindCheckInProbe, wire.KindShardProbe:
-		return decodeAndApply(message, func(probe *protocol.DeliveryProbe) {
-			roles.custodian.HandleProbe(from.GetGateway(), probe)
+		return decodeAndApply(message, func(probe *protocol.DeliveryProbe) { roles.custodian.HandleProbe(from, probe) })
+	case wire.KindShardRequest:
+		return decodeAndApply(message, func(request *protocol.ShardReference) {
+			roles.custodian.HandleShardRequest(from, request)
 		})
+	case wire.KindAnswerDelivery:
+		return decodeAndApply(message, func(delivery *protocol.AnswerDelivery) {
+			node.attester.HandleDelivery(key, delivery)
+		})
+	}
+	if from.IsStandby() {
+		return nil
+	}
+	return node.routeValidatorMessage(key, from.GetHospital().GetValidator(), message)
+}
+
+// routeValidatorMessage passes on a message of the round that only a validator sends.
+func (node *Node) routeValidatorMessage(
+	key identity.PublicKey, from identity.ValidatorIndex, message wire.Message,
+) error {
+	roles := node.roles
+	switch message.Kind {
 	case wire.KindAcknowledgement:
 		if roles.gateway == nil {
 			return nil
@@ -176,13 +200,11 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 		return decodeAndHandle(message, func(reply *protocol.DeliveryReply) error {
 			return roles.gateway.HandleReply(from, reply)
 		})
-	case wire.KindShardRequest:
-		return decodeAndApply(message, func(request *protocol.ShardReference) {
-			roles.custodian.HandleShardRequest(from, request)
-		})
 	case wire.KindShardResponse:
 		return decodeAndApply(message, func(response *protocol.ShardReference) {
-			roles.aggregator.HandleShardResponse(from, response, message.Body)
+			if roles.aggregator != nil {
+				roles.aggregator.HandleShardResponse(from, response, message.Body)
+			}
 			if roles.gateway != nil {
 				roles.gateway.HandleShardResponse(from, response, message.Body)
 			}
@@ -216,13 +238,9 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 				return nil
 			})
 		})
-	case wire.KindAnswerDelivery:
-		return decodeAndApply(message, func(delivery *protocol.AnswerDelivery) {
-			node.attester.HandleDelivery(key, delivery)
-		})
 	case wire.KindAnswerAttestation:
 		return decodeAndApply(message, func(attestation *protocol.AnswerAttestation) {
-			node.relay.HandleAttestation(key, attestation)
+			node.getRelay().HandleAttestation(key, attestation)
 		})
 	case wire.KindStripeDigest, wire.KindStripe:
 		return decodeAndHandle(message, func(reference *protocol.StripeReference) error {

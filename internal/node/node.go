@@ -64,7 +64,7 @@ type Config struct {
 	SetAccess func(*Access)
 }
 
-// Node is one validator. All its methods run on the event loop.
+// Node is one validator or standby gateway. All its methods run on the event loop.
 type Node struct {
 	Config
 	self      identity.PublicKey
@@ -107,6 +107,8 @@ type Node struct {
 	// sentStatus is the last heartbeat.
 	sentStatus   peers.Status
 	statusSentAt time.Time
+	// announcedHeight is the last height that announceHeight has sent.
+	announcedHeight uint64
 	// lastBatchTime outlives the gateway that measured it.
 	lastBatchTime time.Duration
 	normReports   normReports
@@ -132,25 +134,27 @@ func (node *Node) Start() error {
 	node.peers = peers.NewTable(node.Host, node.self, node.TimeoutFactor)
 	scaledHost := node.TimeoutFactor.WrapHost(node.Host)
 	node.certifier = checkpoint.New(checkpoint.Config{
-		Host:          scaledHost,
-		Store:         node.Store,
-		Log:           node.log,
-		Key:           node.Key,
-		OnCertified:   func() { node.requestUpdate(0) },
-		OnEpochProven: node.saveEpochs,
+		Host:           scaledHost,
+		Store:          node.Store,
+		Log:            node.log,
+		Key:            node.Key,
+		OnCertified:    func() { node.requestUpdate(0) },
+		SendToStandbys: node.sendToStandbys,
+		OnEpochProven:  node.saveEpochs,
 	})
 	err := node.loadTrust()
 	if err != nil {
 		return err
 	}
 	node.ledger = ledger.New(ledger.Config{
-		Host:        scaledHost,
-		Store:       node.Store,
-		Key:         node.Key,
-		Application: application{node},
-		Logger:      node.Logger,
-		Options:     node.LedgerOptions,
-		OnFork:      node.haltOnFork,
+		Host:         scaledHost,
+		Store:        node.Store,
+		Key:          node.Key,
+		Application:  application{node},
+		Logger:       node.Logger,
+		Options:      node.LedgerOptions,
+		GetHospitals: func() []membership.Hospital { return node.state.Membership.Hospitals },
+		OnFork:       node.haltOnFork,
 	})
 	node.investigationRoles = node.newInvestigationRoles()
 	node.catchup = catchup.New(catchup.Config{
@@ -158,6 +162,7 @@ func (node *Node) Start() error {
 		Peers: node.peers, Log: node.log, Certifier: node.certifier, IsStateStale: node.isStateStale,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
+		GetLocalSource:  node.getOwnValidator,
 		GetStored:       func() *round.Context { return node.stored },
 		InstallSnapshot: node.installSnapshot, Halt: node.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})
@@ -218,12 +223,13 @@ func (node *Node) update() {
 	node.updateStatistics()
 	node.answerWaitingSessions()
 	node.sendHeartbeat()
+	node.announceHeight()
 	// Ticks and heartbeats fall on multiples of the clock, so that an idle validator wakes once for all its peers.
 	node.requestUpdate(tickInterval - time.Duration(node.Host.Now().UnixNano())%tickInterval)
 }
 
 // isReady reports whether the validator has caught up far enough to serve clients.
-func (node *Node) isReady() bool { return node.roles != nil }
+func (node *Node) isReady() bool { return node.roles != nil && !node.isIsolatedStandby() }
 
 func (node *Node) getPeerStatus() peers.Status {
 	status := peers.Status{
@@ -265,7 +271,9 @@ func (node *Node) sendHeartbeat() {
 	}
 	if isUrgent || !now.Truncate(interval).Equal(node.statusSentAt.Truncate(interval)) {
 		node.sentStatus, node.statusSentAt = status, now
-		host.Broadcast(node.Host, node.access.peerKeys, node.self, wire.NewMessage(wire.KindPeerStatus, status))
+		message := wire.NewMessage(wire.KindPeerStatus, status)
+		host.Broadcast(node.Host, node.access.peerKeys, node.self, message)
+		node.sendToStandbys(message)
 	}
 }
 

@@ -8,11 +8,13 @@ import (
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // roles is what a validator does in one round besides ordering.
 type roles struct {
-	self       identity.ValidatorIndex
+	self identity.GatewayIndex
+	// custodian and aggregator are nil in a standby.
 	custodian  *custody.Custodian
 	aggregator *aggregator.Aggregator
 	// timer and gateway serve phase. gateway is nil in PhaseRecovery.
@@ -28,11 +30,29 @@ func (roles *roles) close() {
 	roles.timer, roles.gateway = nil, nil
 }
 
-// startRoles takes up the roles of the current round, if this validator is in its committee.
+func (roles *roles) closeRound() {
+	roles.close()
+	if roles.custodian != nil {
+		roles.custodian.Close()
+	}
+}
+
+func (roles *roles) abandonAggregation() {
+	if roles.aggregator != nil {
+		roles.aggregator.Abandon()
+	}
+}
+
+// startRoles takes up the roles of the current round, if this node is one of its validators or standbys.
 func (node *Node) startRoles() {
 	node.roles = nil
-	state, self := node.state, node.state.Committee.FindIndex(node.self)
-	if self < 0 {
+	state := node.state
+	self, isMember := state.FindGateway(node.self)
+	if !isMember {
+		return
+	}
+	if self.IsStandby() {
+		node.roles = &roles{self: self}
 		return
 	}
 	if state.IsMigrating() {
@@ -49,7 +69,7 @@ func (node *Node) startRoles() {
 		OnStored: func() { node.requestUpdate(0) },
 	})
 	node.roles = &roles{
-		self:      identity.ValidatorIndex(self),
+		self:      self,
 		custodian: custodian,
 		aggregator: aggregator.New(aggregator.Config{
 			Host:          node.Host,
@@ -88,6 +108,10 @@ func (node *Node) enterPhase() {
 	node.normReports.expireLevels(state)
 	roles.timer.GetNormLevel = node.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {
+		var earlierDeliveries map[wire.Digest]custody.Account
+		if roles.custodian != nil {
+			earlierDeliveries = roles.custodian.ListDeliveries(roles.self)
+		}
 		roles.gateway = gateway.New(gateway.Config{
 			Host:              node.Host,
 			Ledger:            node.ledger,
@@ -99,9 +123,9 @@ func (node *Node) enterPhase() {
 			Round:             state.Context,
 			Phase:             state.Phase,
 			Roster:            state.Roster,
-			Index:             roles.self.GetGateway(),
+			Index:             roles.self,
 			Hospital:          roles.self.GetHospital(),
-			EarlierDeliveries: roles.custodian.ListDeliveries(roles.self.GetGateway()),
+			EarlierDeliveries: earlierDeliveries,
 		})
 	}
 	node.Host.After(0, node.handleDeferredMessages)
@@ -116,33 +140,46 @@ func (node *Node) updateRoles() {
 	if roles == nil {
 		return
 	}
+	if node.isStandby() {
+		if roles.gateway != nil {
+			node.updateGateway(len(state.CheckIns) > 0)
+		}
+		node.standbyRelay.Update()
+		return
+	}
 	roles.custodian.Update()
 	if roles.gateway != nil {
-		canStart := node.updateIdleRound()
-		if state.Roster != nil {
-			canStart = node.isCertified(state.Roster.EntryIndex)
-		}
-		roles.timer.UpdateDeadline(canStart)
-		roles.gateway.Update()
-		if lastTime, _ := roles.gateway.GetBatchTimes(); lastTime > 0 {
-			node.lastBatchTime = lastTime
-		}
+		node.updateGateway(node.updateIdleRound())
 		if !state.Investigations.IsRosterBlocked(state.Domain.Round) {
 			roles.timer.UpdateNotice(roles.gateway.IsBusy())
-		}
-		if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(node.Host.Now()) {
-			node.requestUpdate(deadline.Sub(node.Host.Now()))
 		}
 	} else {
 		roles.timer.UpdateDeadline(true)
 		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss)
 	}
-	node.relay.Update()
+	node.validatorRelay.Update()
 	node.notifier.Update(state)
 	roles.aggregator.Update()
 	if roles.phase == protocol.PhaseSubmit && !roles.gateway.IsBusy() {
 		_, deadline := roles.timer.GetWindow()
 		roles.aggregator.SendEarlySum(deadline)
+	}
+}
+
+// updateGateway advances the gateway and its timer. canStart reports that the timer of the check-in phase may run.
+func (node *Node) updateGateway(canStart bool) {
+	roles := node.roles
+	state := node.state
+	if state.Roster != nil {
+		canStart = node.isCertified(state.Roster.EntryIndex)
+	}
+	roles.timer.UpdateDeadline(canStart)
+	roles.gateway.Update()
+	if lastTime, _ := roles.gateway.GetBatchTimes(); lastTime > 0 {
+		node.lastBatchTime = lastTime
+	}
+	if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(node.Host.Now()) {
+		node.requestUpdate(deadline.Sub(node.Host.Now()))
 	}
 }
 

@@ -61,7 +61,7 @@ func (session *Session) checkCaller(role callerRole) *protocol.Response {
 	node := session.node
 	_, isWorkstation := node.state.Directory.FindWorkstation(session.key)
 	switch {
-	case !isWorkstation && !node.access.IsClient(session.key):
+	case !node.access.IsClient(session.key):
 		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not enrolled", session.key)
 	case role == roleWorkstation && !isWorkstation:
 		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
@@ -80,6 +80,8 @@ func (session *Session) checkReadiness(required readiness) *protocol.Response {
 		return protocol.Refuse(protocol.RefusalUnavailable, "the validator has halted: %s", node.conflict.Reason)
 	case node.isReady(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
 		return nil
+	case node.isIsolatedStandby():
+		return protocol.Refuse(protocol.RefusalUnavailable, "the standby gateway is not connected to a quorum")
 	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
 		epoch := node.state.Domain.Epoch
 		answer := protocol.Refuse(protocol.RefusalUnavailable,

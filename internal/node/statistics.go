@@ -119,7 +119,12 @@ func (node *Node) GetStatus() *protocol.Status {
 			Round:           peer.Round,
 			Height:          peer.Height,
 			ProtocolVersion: node.peerVersions[hospital.Key].version,
+			Standby:         node.getStandbyHealth(&hospital),
 		})
+	}
+	if node.isStandby() {
+		status.IsStandby = true
+		status.Hospital = node.access.standbyOf.Name
 	}
 	status.HasLostLedger = node.hasLostLedger
 	status.Rounds = slices.Grow(status.Rounds, len(node.statistics))

@@ -65,9 +65,8 @@ func (node *Node) haltOnConflict(conflict *auditlog.Conflict) {
 	node.conflict = conflict
 	node.logConflict()
 	if node.roles != nil {
-		node.roles.aggregator.Abandon()
-		node.roles.close()
-		node.roles.custodian.Close()
+		node.roles.abandonAggregation()
+		node.roles.closeRound()
 		node.roles = nil
 	}
 	err := node.TrustStore.SaveConflict(conflict)

@@ -33,6 +33,11 @@ const (
 	PayloadAnswerNotice                         // AnswerNotice
 )
 
+// IsCertificate reports whether validators' signatures prove the body, so that execution ignores the author.
+func (kind PayloadKind) IsCertificate() bool {
+	return kind == PayloadCheckIns || kind == PayloadBatch || kind == PayloadAnswers
+}
+
 // MaxPayloadBodyBytes holds a Recovery for the largest enrollment.
 const MaxPayloadBodyBytes = 4 << 20
 
@@ -45,7 +50,8 @@ func (kind PayloadKind) GetBodyLimits() wire.Limits {
 	return wire.Limits{MaxBytes: MaxPayloadBodyBytes, MaxItemCount: 8 << 10}
 }
 
-// Payload is one validator's input to the ledger. It has an effect only in its own round.
+// Payload is one validator's input to the ledger. It has an effect only in its own round. A standby gateway submits
+// certificates too, with its identity.GatewayIndex as Author.
 type Payload struct {
 	_         struct{} `cbor:",toarray"`
 	Epoch     uint64
@@ -55,6 +61,9 @@ type Payload struct {
 	Body      []byte
 	Signature identity.Signature
 }
+
+// IsByStandby reports whether Author names a standby gateway.
+func (payload *Payload) IsByStandby() bool { return payload.Author.GetGateway().IsStandby() }
 
 // ComputeDigest returns the digest that the author signs and that blocks order. It excludes the signature.
 func (payload *Payload) ComputeDigest(ledger wire.Digest) wire.Digest {

@@ -25,6 +25,8 @@ func (phase Phase) MarshalText() ([]byte, error) { return []byte(phase.String())
 // Status is one validator's own view of the ledger, for operators and benchmarks.
 type Status struct {
 	Hospital string `json:"hospital"`
+	// IsStandby reports that the process is the standby gateway of Hospital.
+	IsStandby bool `json:"standby,omitempty"`
 	// IsReady reports that the validator has caught up and serves clients.
 	IsReady bool      `json:"ready"`
 	Time    time.Time `json:"time"`
@@ -60,6 +62,14 @@ type PeerHealth struct {
 	Height      uint64 `json:"height"`
 	// ProtocolVersion is that of the validator's latest answer to a dial, or 0 before the first.
 	ProtocolVersion int `json:"protocol_version"`
+	// Standby is nil unless the hospital has a standby gateway and the status is a validator's.
+	Standby *StandbyHealth `json:"standby,omitempty"`
+}
+
+// StandbyHealth describes a standby gateway as of its latest heartbeat.
+type StandbyHealth struct {
+	IsConnected bool   `json:"connected"`
+	Round       uint64 `json:"round"`
 }
 
 // RoundStatistics holds the local times of a round's events, zero until they happen, and its counts.

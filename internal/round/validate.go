@@ -19,6 +19,9 @@ const maxEvidenceBytes = 32 << 10
 // ValidatePayload checks all of payload that does not depend on the state. A certificate's quorum includes honest
 // validators, which have checked its workstations' signatures and enrollment, so those are not checked again.
 func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) error {
+	if payload.IsByStandby() && !payload.Kind.IsCertificate() {
+		return fmt.Errorf("standby gateway %d submits kind %d, expected a certificate", payload.Author, payload.Kind)
+	}
 	domain := committee.GetDomain(payload.Round)
 	switch payload.Kind {
 	case protocol.PayloadUpgrade:

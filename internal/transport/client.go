@@ -62,6 +62,7 @@ func (dialer Dialer) Dial(ctx context.Context, address string, serverKey identit
 		certificate: certificate, serverKey: serverKey, wrapRoundTripper: dialer.WrapRoundTripper,
 		silenceTimeout: silenceTimeout,
 	}
+	defer startLateTimer(ctx, silenceTimeout/LateHeartbeatDivisor)()
 	body, err := upgrader.upgrade(ctx, address, ClientPath)
 	if err != nil {
 		return nil, fmt.Errorf("connect to validator %s: %w", address, err)
@@ -111,7 +112,7 @@ func (client *Client) CallWithBody(
 		var reading sync.WaitGroup
 		reading.Go(func() {
 			var err error
-			if response, err = client.readResponse(); err != nil {
+			if response, err = client.readResponse(ctx); err != nil {
 				fail(err)
 			}
 			// No heartbeat follows a response, so a server that answers early must not block the writer forever.
@@ -152,9 +153,12 @@ func (client *Client) writeRequest(request *protocol.Request, bodyLength int, bo
 	return client.writer.Flush()
 }
 
-func (client *Client) readResponse() (*protocol.Response, error) {
+func (client *Client) readResponse(ctx context.Context) (*protocol.Response, error) {
+	var extraDelay time.Duration
 	for {
+		stopLateTimer := startLateTimer(ctx, client.silenceTimeout/LateHeartbeatDivisor+extraDelay)
 		frame, err := client.reader.ReadFrame(FrameLimits{MaxResponseHeaderBytes, int(client.maxBodyBytes.Load())})
+		stopLateTimer()
 		if err != nil {
 			return nil, err
 		}
@@ -171,7 +175,8 @@ func (client *Client) readResponse() (*protocol.Response, error) {
 			return nil, err
 		}
 		nextDelay := min(max(heartbeat.NextDelay, protocol.HeartbeatInterval), MaxHeartbeatDelay)
-		client.socket.setTimeouts(client.silenceTimeout+nextDelay-protocol.HeartbeatInterval, 0)
+		extraDelay = nextDelay - protocol.HeartbeatInterval
+		client.socket.setTimeouts(client.silenceTimeout+extraDelay, 0)
 	}
 }
 

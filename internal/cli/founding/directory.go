@@ -31,12 +31,8 @@ func InitializeHospital(
 		return nil, nil, fmt.Errorf("quota is %d, expected at least the %d listed workstations",
 			application.Quota, count)
 	}
-	configPath, configuration := filepath.Join(directory, config.FileName), config.GetDefault()
-	_, port, _ := net.SplitHostPort(application.Address)
-	configuration.ListenAddress = cmp.Or(listenAddress, ":"+port)
-	if _, err := os.Stat(configPath); err == nil {
-		keptPaths = append(keptPaths, configPath)
-	} else if err := config.Write(directory, configuration); err != nil {
+	keptPaths, err = createConfiguration(directory, application.Address, listenAddress)
+	if err != nil {
 		return nil, nil, err
 	}
 	keyDirectory := config.GetKeyDirectory(directory)
@@ -51,6 +47,19 @@ func InitializeHospital(
 	}
 	request, err = CreateRequest(directory, application)
 	return request, keptPaths, err
+}
+
+// createConfiguration writes the default configuration, or returns the path of an existing one. An empty listenAddress
+// selects the port of address.
+func createConfiguration(directory, address, listenAddress string) (keptPaths []string, err error) {
+	path := filepath.Join(directory, config.FileName)
+	if _, err := os.Stat(path); err == nil {
+		return []string{path}, nil
+	}
+	configuration := config.GetDefault()
+	_, port, _ := net.SplitHostPort(address)
+	configuration.ListenAddress = cmp.Or(listenAddress, ":"+port)
+	return nil, config.Write(directory, configuration)
 }
 
 // CheckFirstModel requires canonicalFile to be the model that charter names.

@@ -17,7 +17,9 @@ type Attempt struct {
 	// timeouts, because the ledger itself is then likely to be slow.
 	doublingCount int
 	// batch is nil until the gateway has sent a commitment.
-	batch *committedBatch
+	batch                *committedBatch
+	hedge                localHedge
+	isOtherBatchCredited bool
 }
 
 // StartAttempt opens an attempt at gateway. Advance calls it, and so does a driver whose user has chosen the gateway.
@@ -56,9 +58,10 @@ func (attempt *Attempt) Finish(now time.Time, verdict Verdict) {
 		return
 	}
 	// The attempt stays among the open ones, so that no other one countersigns before the operation is closed.
-	machine.lastServing = attempt.Gateway
-	if attempt.batch != nil && attempt.IsAtOwnGateway() {
-		machine.ownBatchTime = now.Sub(attempt.batch.committedAt)
+	credited := attempt.findCredited()
+	machine.lastServing = credited.Gateway
+	if credited.batch != nil && credited.IsAtOwnGateway() {
+		machine.ownBatchTime = now.Sub(credited.batch.committedAt)
 	}
 }
 

@@ -2,11 +2,12 @@
 // reads no clock: package workstation drives it with sockets, and the simulator in virtual time.
 //
 // A driver starts an Operation and calls Advance, again after each event that it reports to the Machine or to one of
-// the attempts, and at Output.WakeAt. No type is safe for concurrent use. There are three mechanisms:
+// the attempts, and at Output.WakeAt. No type is safe for concurrent use. There are four mechanisms:
 //
 //   - A hedged probe finds the first ready gateway of the order that the hospital shares (selection.go).
 //   - A circuit breaker keeps later operations from waiting for a gateway that was silent (this file).
 //   - A backoff spaces the retries of the own hospital's gateways, and the probes during an outage (selection.go).
+//   - A hedged attempt repeats a request at the hospital's other gateway (standby.go).
 //
 // journal/failover-state-machine.md has the reason for each rule.
 package failover
@@ -50,6 +51,8 @@ type Machine struct {
 	isBreakerOpen map[Gateway]bool
 	// lastServing is the gateway that settled the latest operation.
 	lastServing Gateway
+	// preferencePeriod is the latest round over preferenceRoundCount.
+	preferencePeriod uint64
 	// ownBatchTime is the latest time from commitment to receipt at a gateway of the own hospital.
 	ownBatchTime time.Duration
 }
@@ -77,6 +80,9 @@ func (machine *Machine) FinishProbe(now time.Time, gateway Gateway, verdict Verd
 		operation.recordProbe(gateway, verdict, duration)
 		for _, attempt := range operation.attempts {
 			attempt.recordMedian(now, gateway, medianBatchTime)
+			if verdict == VerdictSucceeded {
+				attempt.recordReadyGateway(now, gateway, medianBatchTime)
+			}
 		}
 	}
 }

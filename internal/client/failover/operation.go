@@ -53,6 +53,7 @@ func (machine *Machine) StartOperation(round uint64, stallTimeout time.Duration)
 		machine: machine, round: round, stallTimeout: stallTimeout,
 		candidates: map[Gateway]*candidate{}, hasRefused: map[identity.PublicKey]bool{},
 	}
+	machine.expirePreference(round)
 	machine.operations = append(machine.operations, operation)
 	return operation
 }
@@ -71,6 +72,7 @@ func (operation *Operation) Advance(now time.Time) Output {
 		if !attempt.isStalled {
 			output.wakeBy(attempt.stallAt)
 			attempt.pollMedian(now, &output)
+			attempt.advanceHedge(now, &output)
 		}
 	}
 	if operation.countMissingAttempts() > 0 {

@@ -61,7 +61,11 @@ func (attempt *Attempt) RecordCommitment(now time.Time, batch Batch) {
 	firstDelay := exclusiveTime - uploadLeadTime - time.Duration(len(batch.Members)-position)*uploadTime
 	if attempt.IsAtOwnGateway() {
 		// A hospital whose previous batch was slow does not start uploads in vain again.
-		firstDelay = max(firstDelay, min(addMargin(attempt.operation.machine.ownBatchTime), exclusiveTime))
+		usualTime := min(addMargin(attempt.operation.machine.ownBatchTime), exclusiveTime)
+		firstDelay = max(firstDelay, usualTime)
+		if attempt.hedge.probeAt.IsZero() {
+			attempt.hedge.probeAt = now.Add(max(usualTime, minLocalBatchTimeout))
+		}
 	}
 	attempt.batch = &committedBatch{
 		committedAt:    now,

@@ -25,6 +25,7 @@ type Trust struct {
 	latestRound uint64
 	// validators are those of the verifier's epoch, with the addresses of the latest opening.
 	validators []auditlog.EpochValidator
+	standbys   []auditlog.EpochValidator
 	receipt    pinnedReceipt
 	// revision counts the changes of what MarshalState returns.
 	revision uint64
@@ -41,7 +42,7 @@ func NewTrustFromVerifier(verifier *auditlog.Verifier, founders []membership.Hos
 	if validators == nil {
 		validators = listValidators(founders)
 	}
-	return &Trust{verifier: verifier, validators: validators, revision: 1}
+	return &Trust{verifier: verifier, validators: validators, standbys: listStandbys(founders), revision: 1}
 }
 
 func listValidators(hospitals []membership.Hospital) []auditlog.EpochValidator {
@@ -157,6 +158,10 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 	trust.latestRound = entry.Round
 	if validators := listValidators(opening.Hospitals); !slices.Equal(validators, trust.validators) {
 		trust.validators = validators
+		trust.revision++
+	}
+	if standbys := listStandbys(opening.Hospitals); !slices.Equal(standbys, trust.standbys) {
+		trust.standbys = standbys
 		trust.revision++
 	}
 	return &Opening{Opening: *opening, Digest: entry.OpeningDigest}, nil

@@ -17,6 +17,7 @@ type trustState struct {
 	Ledger         wire.Digest               `json:"ledger_id"`
 	Epochs         []auditlog.Proof          `json:"epochs"`
 	Validators     []auditlog.EpochValidator `json:"validators"`
+	Standbys       []auditlog.EpochValidator `json:"standbys,omitempty"`
 	ValidatorEpoch uint64                    `json:"validator_epoch"`
 	Receipt        pinnedReceipt             `json:"receipt,omitzero"`
 }
@@ -48,6 +49,7 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 		Version: trustStateVersion, Ledger: trust.verifier.GetCommittee().Ledger,
 		Epochs:     trust.verifier.ListEpochProofs(0),
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), Receipt: trust.receipt,
+		Standbys: trust.standbys,
 	}), trust.revision
 }
 
@@ -75,6 +77,7 @@ func (trust *Trust) RestoreState(data []byte) error {
 	trust.mutex.Lock()
 	defer trust.mutex.Unlock()
 	trust.receipt = state.Receipt
+	trust.standbys = state.Standbys
 	if state.ValidatorEpoch == trust.verifier.GetEpoch() {
 		trust.validators = state.Validators
 	}

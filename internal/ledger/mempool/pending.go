@@ -70,7 +70,8 @@ func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Refere
 	var references []safety.Reference
 	bodyBytes := 0
 	for entry := range pool.IteratePending() {
-		if !entry.IsSigned || ordered[entry.Digest] || projected[getAuthorRound(entry.Payload)].isExhausted() {
+		isExhausted := projected[getAuthorRound(entry.Payload)].isExhausted(entry.Payload.IsByStandby())
+		if !entry.IsSigned || ordered[entry.Digest] || isExhausted {
 			continue
 		}
 		if bodyBytes += len(entry.Payload.Body); bodyBytes > safety.MaxBlockBodyBytes ||
@@ -95,7 +96,7 @@ func (pool *Pool) MarkFinalized(payload *protocol.Payload, digest wire.Digest, h
 		return false
 	}
 	used := pool.authorUsage[getAuthorRound(payload)]
-	isExpected := !used.isExhausted()
+	isExpected := !used.isExhausted(payload.IsByStandby())
 	used.addPayload(payload, 1)
 	pool.authorUsage[getAuthorRound(payload)], pool.finalized[digest] = used, finalization{payload.Round, height}
 	return isExpected

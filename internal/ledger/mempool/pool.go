@@ -22,6 +22,12 @@ const (
 	QuotaBodyBytes    = 3 * protocol.MaxPayloadBodyBytes
 )
 
+// The quota of a standby gateway, which orders only the certificates of one hospital. It adds to the close bound.
+const (
+	StandbyQuotaPayloadCount = QuotaPayloadCount / 3
+	StandbyQuotaBodyBytes    = QuotaBodyBytes / 6
+)
+
 // NoSender is the sender of a payload that came from outside the committee. It has no quota.
 const NoSender = -1
 
@@ -32,7 +38,10 @@ func (used *usage) addPayload(payload *protocol.Payload, sign int) {
 	used.bodyBytes += sign * len(payload.Body)
 }
 
-func (used usage) isExhausted() bool {
+func (used usage) isExhausted(isStandby bool) bool {
+	if isStandby {
+		return used.payloadCount >= StandbyQuotaPayloadCount || used.bodyBytes >= StandbyQuotaBodyBytes
+	}
 	return used.payloadCount >= QuotaPayloadCount || used.bodyBytes >= QuotaBodyBytes
 }
 
@@ -77,8 +86,8 @@ type Pool struct {
 	self        int
 	round       uint64
 	entries     map[wire.Digest]*Entry
-	order       []*Entry // by arrival
-	senderUsage []usage
+	order       []*Entry               // by arrival
+	senderUsage []usage                // by identity.GatewayIndex
 	required    map[wire.Digest]uint32 // body sizes of the payloads that blocks need
 	finalized   map[wire.Digest]finalization
 	authorUsage map[authorRound]usage
@@ -87,8 +96,9 @@ type Pool struct {
 // NewPool returns the empty pool of validator self, which has no quota as a sender.
 func NewPool(validatorCount, self int, round uint64) *Pool {
 	return &Pool{
-		self: self, round: round, entries: make(map[wire.Digest]*Entry), senderUsage: make([]usage, validatorCount),
-		finalized: make(map[wire.Digest]finalization), authorUsage: make(map[authorRound]usage),
+		self: self, round: round, entries: make(map[wire.Digest]*Entry),
+		senderUsage: make([]usage, int(identity.FirstStandby)+validatorCount),
+		finalized:   make(map[wire.Digest]finalization), authorUsage: make(map[authorRound]usage),
 	}
 }
 
@@ -124,7 +134,7 @@ func (pool *Pool) canChargeSender(payload *protocol.Payload, sender int) bool {
 	if sender == NoSender || payload.Round > pool.round && sender != int(payload.Author) {
 		return false
 	}
-	return sender == pool.self || !pool.senderUsage[sender].isExhausted()
+	return sender == pool.self || !pool.senderUsage[sender].isExhausted(identity.GatewayIndex(sender).IsStandby())
 }
 
 // AcceptEntry records that entry is valid, and whether its signature is known to be.
@@ -165,7 +175,7 @@ func (pool *Pool) isRequired(payload *protocol.Payload, digest wire.Digest) bool
 func (pool *Pool) isAdmissible(payload *protocol.Payload, digest wire.Digest) bool {
 	_, isFinalized := pool.finalized[digest]
 	return !isFinalized && (payload.Round == pool.round || payload.Round == pool.round+1) &&
-		!pool.authorUsage[getAuthorRound(payload)].isExhausted()
+		!pool.authorUsage[getAuthorRound(payload)].isExhausted(payload.IsByStandby())
 }
 
 func (pool *Pool) removeObsoleteEntries() {

@@ -90,7 +90,7 @@ func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
 	isIdle := now.Sub(aggregator.ownSum.lastBatchAt) >= aggregator.TimeoutFactor.Scale(minRetryDelay)
 	isDeadlineNear := deadline.Sub(now) <= aggregator.computeRetryDelay(len(state.Committee.Keys))
 	if aggregator.ownSum.sentBatchCount == 0 && isIdle && isDeadlineNear &&
-		!aggregator.Peers.IsAnyBusy(state.Committee, state.Domain.Round, state.Phase) {
+		!aggregator.Peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase) {
 		aggregator.addAndBroadcastShards()
 	}
 }

@@ -32,10 +32,25 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	if countPasses(digest) > 0 && now.Sub(service.artifactRequestedAt) < minRepeatInterval {
 		return
 	}
+	if service.artifacts.expiresAt.IsZero() {
+		service.selectLocalSource()
+	}
 	if service.request(&service.artifacts, wire.NewMessage(wire.KindArtifactRequest, digest), sizeBytes,
 		func(status peers.Status) bool { return status.Round+1 >= state.Domain.Round }) {
 		service.artifactRequestedAt = now
 		service.artifactAttemptCounts[digest]++
+	}
+}
+
+// selectLocalSource makes a standby ask its own validator first, so that a model enters the hospital only once.
+func (service *Service) selectLocalSource() {
+	if service.GetLocalSource == nil {
+		return
+	}
+	local := service.GetLocalSource()
+	isCurrent := service.Peers.GetStatus(local).Round >= service.GetState().Domain.Round
+	if index := slices.Index(service.ListSources(), local); index >= 0 && isCurrent {
+		service.artifacts.cursor = index
 	}
 }
 

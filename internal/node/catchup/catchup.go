@@ -7,6 +7,7 @@ package catchup
 
 import (
 	"log/slog"
+	"maps"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -45,6 +46,8 @@ type Config struct {
 	GetStored func() *round.Context
 	// ListSources returns the validators that may be asked.
 	ListSources func() []identity.PublicKey
+	// GetLocalSource returns the element of ListSources that is on the local network, or another key. It may be nil.
+	GetLocalSource func() identity.PublicKey
 	// ListArtifacts returns the digests of the artifacts to hold, most urgent first, and a bound on their sizes.
 	ListArtifacts func() (digests []wire.Digest, maxSizeBytes int)
 	// InstallSnapshot replaces the state with a verified later one. verifier has reached its epoch.
@@ -197,6 +200,11 @@ func (service *Service) beginServing(
 			service.Host.Send(from, *answer)
 		}
 	}
+}
+
+// ForgetPeer drops the records of the requests of key.
+func (service *Service) ForgetPeer(key identity.PublicKey) {
+	maps.DeleteFunc(service.served, func(served servedKey, _ *servedRequest) bool { return served.peer == key })
 }
 
 // serveFromWorker answers request with what build returns outside the event loop.

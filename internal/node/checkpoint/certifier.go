@@ -32,6 +32,8 @@ type Config struct {
 	Store store.Store
 	Log   *logstore.Log
 	Key   *identity.PrivateKey
+	// SendToStandbys, if not nil, gets each new signature, so that a standby gateway has a checkpoint without delay.
+	SendToStandbys func(wire.Message)
 	// OnCertified is called on the event loop when the latest checkpoint has changed.
 	OnCertified func()
 	// OnEpochProven is called on the event loop when ListEpochs has grown, before anything depends on the new epoch.
@@ -123,7 +125,15 @@ func (certifier *Certifier) SignHead(committee *identity.Committee, frontier *au
 		certifier.pending = slices.Delete(certifier.pending, index, index+1)
 	}
 	certifier.pending = append(certifier.pending, entry)
+	if committee.FindIndex(certifier.Key.GetPublicKey()) < 0 {
+		// This signature counts nowhere, and serves only to ask for the checkpoint in a retry.
+		certifier.verifyIfCertifiable(frontier.Size)
+		return
+	}
 	certifier.broadcast(entry.committee, entry.signature)
+	if certifier.SendToStandbys != nil {
+		certifier.SendToStandbys(wire.NewMessage(wire.KindCheckpointSignature, entry.signature))
+	}
 }
 
 func (certifier *Certifier) broadcast(committee *identity.Committee, signature Signature) {
@@ -165,8 +175,15 @@ func (certifier *Certifier) HandleSignature(from identity.PublicKey, signature *
 		return
 	}
 	certifier.signatures[from] = append(held[max(0, len(held)-maxHeadCount+1):], *signature)
+	certifier.verifyIfCertifiable(signature.Size)
+}
+
+// ForgetPeer drops the unverified signatures of key.
+func (certifier *Certifier) ForgetPeer(key identity.PublicKey) { delete(certifier.signatures, key) }
+
+func (certifier *Certifier) verifyIfCertifiable(size int64) {
 	for _, entry := range certifier.listCertifiable() {
-		if entry.head.Size == signature.Size {
+		if entry.head.Size == size {
 			certifier.verifySignatures(entry)
 		}
 	}

@@ -26,6 +26,8 @@ type Account struct {
 // GetBudget returns how many deliveries of the account a validator acknowledges.
 func (account Account) GetBudget(settings *membership.Settings) int {
 	switch {
+	case account.Gateway.IsStandby() && account.IsGuest:
+		return 0 // The close bound counts one chain for each standby.
 	case account.Phase == protocol.PhaseCheckIn && account.IsGuest:
 		return GuestGroupBudget
 	case account.Phase == protocol.PhaseCheckIn:

@@ -185,5 +185,5 @@ func (custodian *Custodian) acknowledge(held *holding) {
 }
 
 func (custodian *Custodian) sendReply(gateway identity.GatewayIndex, reply protocol.DeliveryReply) {
-	custodian.Host.Send(custodian.State.Committee.Keys[gateway], wire.NewMessage(wire.KindAcknowledgement, reply))
+	custodian.Host.Send(custodian.State.GetGatewayKey(gateway), wire.NewMessage(wire.KindAcknowledgement, reply))
 }

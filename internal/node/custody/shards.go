@@ -77,15 +77,18 @@ func (custodian *Custodian) FindShard(batch wire.Digest) []uint32 {
 }
 
 // HandleShardRequest serves a shard for a peer's repair. A response without a body says that it is not held.
-func (custodian *Custodian) HandleShardRequest(from identity.ValidatorIndex, request *protocol.ShardReference) {
+func (custodian *Custodian) HandleShardRequest(from identity.GatewayIndex, request *protocol.ShardReference) {
 	if request.Round != custodian.State.Domain.Round {
 		return
 	}
 	response := protocol.ShardReference{Round: request.Round, Batch: request.Batch}
 	shard := custodian.FindShard(request.Batch)
+	if shard != nil && from.IsStandby() && custodian.holdings[request.Batch].account.Gateway != from {
+		return // A standby needs only the head of its own chain, after a restart.
+	}
 	if shard != nil {
 		response.Proof = custodian.holdings[request.Batch].stored.Proof
 	}
-	custodian.Host.Send(custodian.State.Committee.Keys[from],
+	custodian.Host.Send(custodian.State.GetGatewayKey(from),
 		wire.NewMessage(wire.KindShardResponse, response).WithBody(field.AsBytes(shard)))
 }

@@ -55,7 +55,7 @@ func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 		timer.gracePause += now.Sub(timer.graceUpdatedAt)
 	}
 	timer.graceUpdatedAt = now
-	isBusy = isBusy || !hasQuorum || timer.peers.IsAnyBusy(state.Committee, state.Domain.Round, timer.phase)
+	isBusy = isBusy || !hasQuorum || timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase)
 	return isBusy && now.Sub(timer.dueAt)-timer.gracePause < time.Duration(state.Membership.Settings.GracePeriod)
 }
 

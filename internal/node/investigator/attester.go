@@ -129,3 +129,6 @@ func (attester *Attester) finishDelivery(reply cachedReply, err error) {
 	attester.running = nil
 	attester.verifyNext()
 }
+
+// ForgetRelay drops the last reply to the relay with key.
+func (attester *Attester) ForgetRelay(key identity.PublicKey) { delete(attester.replies, key) }

@@ -74,6 +74,9 @@ func (table *Table) Record(peer identity.PublicKey, status Status) {
 	table.records[peer] = current
 }
 
+// Forget drops the status of peer.
+func (table *Table) Forget(peer identity.PublicKey) { delete(table.records, peer) }
+
 // GetStatus returns the latest status of peer, or the zero value.
 func (table *Table) GetStatus(peer identity.PublicKey) Status { return table.records[peer].status }
 
@@ -151,10 +154,10 @@ func (table *Table) FindDeadline(
 	return deadlines[committee.GetThreshold()-1], true
 }
 
-// IsAnyBusy reports whether a validator of committee has announced work in progress for phase of round.
-func (table *Table) IsAnyBusy(committee *identity.Committee, round uint64, phase protocol.Phase) bool {
+// IsAnyBusy reports whether one of gateways has announced work in progress for phase of round.
+func (table *Table) IsAnyBusy(gateways []identity.PublicKey, round uint64, phase protocol.Phase) bool {
 	now := table.host.Now()
-	return slices.ContainsFunc(committee.Keys, func(key identity.PublicKey) bool {
+	return slices.ContainsFunc(gateways, func(key identity.PublicKey) bool {
 		peer := table.records[key]
 		return peer.status.Round == round && peer.status.Phase == phase && peer.status.IsBusy &&
 			now.Sub(peer.receivedAt) < table.timeoutFactor.Scale(busyTimeout)

@@ -39,6 +39,12 @@ func New(config Config) *Relay {
 	}
 }
 
+// NewForStandby returns an empty relay that takes no guests, and leaves half of a standby's quota to its gateway.
+func NewForStandby(config Config) *Relay {
+	quota := usage{mempool.StandbyQuotaPayloadCount / 4, mempool.StandbyQuotaBodyBytes / 2}
+	return &Relay{own: &queue{Config: config, quota: quota}, guests: &queue{Config: config}}
+}
+
 // Submission is a pending protocol.SubmitAnswer or protocol.SubmitRefutations.
 type Submission struct {
 	// Workstation is the authenticated sender of Request.

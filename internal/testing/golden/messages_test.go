@@ -197,6 +197,7 @@ func addEntries(vectors golden.Vectors) {
 		auditlog.TypeDecision:         new(auditlog.Decision),
 		auditlog.TypeHospital:         new(auditlog.Hospital),
 		auditlog.TypeWorkstation:      new(auditlog.Workstation),
+		auditlog.TypeStandby:          new(auditlog.Standby),
 		auditlog.TypeAuditor:          new(auditlog.Auditor),
 		auditlog.TypeInvestigation:    new(auditlog.Investigation),
 		auditlog.TypeHospitalSketch:   new(auditlog.HospitalSketch),

@@ -1,0 +1,84 @@
+package founding
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// StandbyFileName is the file in a standby's directory that its hospital enrolls. It holds nothing secret.
+const StandbyFileName = "standby.json"
+
+// StandbyApplication describes a new standby gateway.
+type StandbyApplication struct {
+	Hospital, Address, LocalAddress string
+	// ListenAddress is by default the port of Address, on all interfaces.
+	ListenAddress string
+}
+
+// InitializeStandby creates the key and the configuration in directory unless they exist, and writes StandbyFileName.
+func InitializeStandby(directory string, application StandbyApplication) (*governance.StandbyEnrollment, error) {
+	standby := membership.Standby{Address: application.Address, LocalAddress: application.LocalAddress}
+	err := errors.Join(membership.ValidateName(application.Hospital), standby.ValidateAddresses())
+	if err != nil {
+		return nil, err
+	}
+	keyDirectory := config.GetKeyDirectory(directory)
+	if _, err := keyfile.LoadShareKeys(keyDirectory); err == nil {
+		return nil, fmt.Errorf("%s holds a validator's keys, expected a directory for the standby alone", keyDirectory)
+	}
+	_, err = createConfiguration(directory, application.Address, application.ListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	key, err := keyfile.CreateIdentity(keyDirectory)
+	if errors.Is(err, fs.ErrExist) {
+		key, err = keyfile.LoadIdentity(keyDirectory)
+	} else if err == nil {
+		err = config.AllowFirstStart(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	standby.Key = key.GetPublicKey()
+	enrollment := &governance.StandbyEnrollment{
+		Standby: standby, PossessionProof: governance.ProvePossession(key, application.Hospital),
+	}
+	content, err := json.MarshalIndent(enrollment, "", " ")
+	if err != nil {
+		return nil, err
+	}
+	return enrollment, durable.ReplaceFile(filepath.Join(directory, StandbyFileName), append(content, '\n'), 0o644)
+}
+
+// LoadStandby reads the file that InitializeStandby wrote at path.
+func LoadStandby(path string) (*governance.StandbyEnrollment, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	var enrollment governance.StandbyEnrollment
+	err = decoder.Decode(&enrollment)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not the %s of 'fedledger gateway init': %w", path, StandbyFileName, err)
+	}
+	return &enrollment, nil
+}
+
+// IsStandbyDirectory reports whether InitializeStandby has set up directory.
+func IsStandbyDirectory(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, StandbyFileName))
+	return err == nil
+}

@@ -1,0 +1,115 @@
+package failover
+
+import "time"
+
+// A second attempt inside the hospital costs no wide-area upload, so it starts on weaker evidence than one at another
+// hospital. The first attempt stays open and keeps its own timeouts (journal/standby-gateway.md).
+const (
+	// A batch is repeated inside the hospital after minLocalBatchTimeout, and localOverdueFactor times the median.
+	minLocalBatchTimeout = time.Second
+	localOverdueFactor   = 2
+	// In each round that is a multiple of preferenceRoundCount, all workstations try their validator first again. That
+	// reunites a hospital at one gateway, and renews the validator's norm level before it expires.
+	preferenceRoundCount = 8
+)
+
+// localHedge decides when an attempt at one gateway of the own hospital is repeated at the other, the spare.
+type localHedge struct {
+	// probeAt is the time of the next probe of the spare. It is zero while there is no reason for one.
+	probeAt         time.Time
+	backoff         backoff
+	isHeartbeatLate bool
+	// isDue is set once the spare is ready, and the heartbeat is late or the batch overdue.
+	isDue bool
+}
+
+// AddStandby makes the element of standbys that belongs to hospital, if there is one, the last local gateway.
+func (topology *Topology) AddStandby(standbys []Gateway, hospital string) {
+	if index := findHospital(standbys, hospital); index >= 0 {
+		topology.LocalGateways = append(topology.LocalGateways, standbys[index])
+	}
+}
+
+// RecordLateHeartbeat reports that the gateway has missed a heartbeat, but that Config.SilenceTimeout has not passed.
+func (attempt *Attempt) RecordLateHeartbeat(now time.Time) {
+	attempt.hedge.isHeartbeatLate = true
+	attempt.hedge.probeAt = now
+}
+
+// RecordOtherBatchCredited reports that the attempt's receipt is for a batch that it did not countersign.
+func (attempt *Attempt) RecordOtherBatchCredited() { attempt.isOtherBatchCredited = true }
+
+// findCredited returns the attempt whose gateway has done the work that this one reports. A gateway that withholds its
+// batch follows the ledger too, and would otherwise stay preferred by being the first to send the receipt.
+func (attempt *Attempt) findCredited() *Attempt {
+	for _, other := range attempt.operation.attempts {
+		if attempt.isOtherBatchCredited && other != attempt && other.batch != nil && other.IsAtOwnGateway() {
+			return other
+		}
+	}
+	return attempt
+}
+
+// findSpare returns the other gateway of the own hospital, unless the operation has made an attempt there.
+func (attempt *Attempt) findSpare() (spare Gateway, isFound bool) {
+	machine := attempt.operation.machine
+	for _, gateway := range machine.config.GetTopology().LocalGateways {
+		local := attempt.operation.getCandidate(gateway)
+		isUnused := local.state != candidateInUse && !local.hasFailedAttempt
+		if isUnused && machine.isOwn(gateway) && attempt.IsAtOwnGateway() {
+			return gateway, true
+		}
+	}
+	return Gateway{}, false
+}
+
+// advanceHedge probes the spare or starts the attempt there, if either is due.
+func (attempt *Attempt) advanceHedge(now time.Time, output *Output) {
+	hedge := &attempt.hedge
+	if hedge.probeAt.IsZero() {
+		return
+	}
+	spare, isFound := attempt.findSpare()
+	if !isFound {
+		return
+	}
+	if hedge.isDue {
+		started := attempt.operation.StartAttempt(now, spare)
+		output.Attempts = append(output.Attempts, started)
+		output.wakeBy(started.stallAt)
+		return
+	}
+	if !now.Before(hedge.probeAt) {
+		machine := attempt.operation.machine
+		machine.startProbe(now, spare, output)
+		machine.extendBackoff(now, &hedge.backoff)
+		hedge.probeAt = hedge.backoff.retryAt
+	}
+	output.wakeBy(hedge.probeAt)
+}
+
+// recordReadyGateway takes a successful probe. A median that the spare states counts only once advanceHedge has asked.
+func (attempt *Attempt) recordReadyGateway(now time.Time, gateway Gateway, median time.Duration) {
+	hedge := &attempt.hedge
+	if hedge.backoff.retryCount == 0 || gateway == attempt.Gateway || !attempt.operation.machine.isOwn(gateway) {
+		return
+	}
+	switch batch := attempt.batch; {
+	case hedge.isHeartbeatLate:
+		hedge.isDue = true
+	case median <= 0:
+	case median <= now.Sub(batch.committedAt)/localOverdueFactor:
+		hedge.isDue = true
+	case median < hedge.probeAt.Sub(batch.committedAt)/localOverdueFactor:
+		hedge.probeAt = batch.committedAt.Add(localOverdueFactor * median)
+	}
+}
+
+func (machine *Machine) expirePreference(round uint64) {
+	if period := round / preferenceRoundCount; period > machine.preferencePeriod {
+		machine.preferencePeriod = period
+		if machine.isOwn(machine.lastServing) {
+			machine.lastServing = Gateway{}
+		}
+	}
+}

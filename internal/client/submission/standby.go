@@ -1,0 +1,25 @@
+package submission
+
+import (
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// listStandbys returns the standby gateways of hospitals, each with the address for its own workstations.
+func listStandbys(hospitals []membership.Hospital) (standbys []auditlog.EpochValidator) {
+	for _, hospital := range hospitals {
+		if standby := hospital.Standby; standby.IsEnrolled() {
+			standbys = append(standbys, auditlog.EpochValidator{
+				Hospital: hospital.Name, Address: standby.GetLocalAddress(), Key: standby.Key,
+			})
+		}
+	}
+	return standbys
+}
+
+// GetStandbys returns the standby gateways of the latest opening. The caller must not modify them.
+func (trust *Trust) GetStandbys() []auditlog.EpochValidator {
+	trust.mutex.RLock()
+	defer trust.mutex.RUnlock()
+	return trust.standbys
+}

@@ -1,0 +1,53 @@
+package governance
+
+import (
+	"cmp"
+	"fmt"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// StandbyEnrollment is what a hospital states about its standby gateway. It replaces any earlier one.
+type StandbyEnrollment struct {
+	Standby membership.Standby `json:"standby"`
+	// PossessionProof is the result of ProvePossession. Without it, a hospital could block the enrollment of any key by
+	// enrolling that key as its standby first.
+	PossessionProof identity.Signature `json:"possession_proof"`
+}
+
+func (enrollment *StandbyEnrollment) applyTo(members *membership.Membership, hospital *membership.Hospital) error {
+	standby := enrollment.Standby
+	if !standby.Key.Verify(computePossessionDigest(standby.Key, hospital.Name), enrollment.PossessionProof) {
+		return fmt.Errorf("the standby's possession_proof is not for hospital %q; "+
+			"'fedledger gateway init --hospital %q' writes one", hospital.Name, hospital.Name)
+	}
+	for _, other := range members.Hospitals {
+		if other.Address == standby.Address {
+			return fmt.Errorf("address %q is that of the validator of hospital %q", standby.Address, other.Name)
+		}
+	}
+	hospital.Standby = standby
+	claim := Enrollment{Key: standby.Key, PossessionProof: enrollment.PossessionProof}
+	return reclaimKeys(members, hospital.Name, []Enrollment{claim})
+}
+
+// listChangedStandbys returns an entry for each hospital of current whose standby differs in next.
+func listChangedStandbys(header auditlog.Header, current, next []membership.Hospital) (entries []any) {
+	for _, hospital := range current {
+		var standby membership.Standby
+		if index := membership.FindHospital(next, hospital.Name); index >= 0 {
+			standby = next[index].Standby
+		}
+		if standby == hospital.Standby {
+			continue
+		}
+		logged := cmp.Or(standby, hospital.Standby)
+		entries = append(entries, auditlog.Standby{
+			Header: header, Hospital: hospital.Name, Key: logged.Key, Address: logged.Address,
+			LocalAddress: logged.LocalAddress, IsRevoked: !standby.IsEnrolled(),
+		})
+	}
+	return entries
+}

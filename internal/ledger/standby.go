@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/mempool"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// A standby gateway takes no part in consensus. It fetches the blocks that validators' heartbeats announce, and submits
+// payloads under its own author index. Its key can change in any round, whereas a validator's changes with the epoch.
+
+func isStandbyIndex(author int) bool { return author >= int(identity.FirstStandby) }
+
+// findAuthor returns the index of the validator or the standby that has key in the current round, or -1.
+func (instance *instance) findAuthor(key identity.PublicKey) int {
+	index := instance.committee.FindIndex(key)
+	if index >= 0 {
+		return index
+	}
+	if hospital := membership.FindStandby(instance.ledger.config.GetHospitals(), key); hospital >= 0 {
+		return int(identity.HospitalIndex(hospital).GetStandby())
+	}
+	return -1
+}
+
+// isAuthorInRange reports whether the author of payload is a validator, or the standby index of a hospital.
+func (instance *instance) isAuthorInRange(payload *protocol.Payload) bool {
+	hospital := int(payload.Author)
+	if payload.IsByStandby() {
+		hospital -= int(identity.FirstStandby)
+	}
+	return hospital < len(instance.committee.Keys)
+}
+
+// getAuthorKey returns the key that author has in the current round. It is zero for a standby that is not enrolled.
+func (instance *instance) getAuthorKey(author int) identity.PublicKey {
+	if isStandbyIndex(author) {
+		return instance.ledger.config.GetHospitals()[identity.GatewayIndex(author).GetHospital()].Standby.Key
+	}
+	return instance.committee.Keys[author]
+}
+
+func (instance *instance) isStandby() bool {
+	return instance.self < 0 && instance.findAuthor(instance.ledger.self) >= 0
+}
+
+// isAuthorKeyUnknown reports that entry cannot be validated before its round has opened here. An honest leader proposes
+// it only after that, so a validator that lags merely votes later.
+func (instance *instance) isAuthorKeyUnknown(entry *mempool.Entry) bool {
+	isDecided := instance.chain.windowDigests[entry.Digest]
+	return entry.Payload.IsByStandby() && entry.Payload.Round > instance.round && !isDecided
+}
+
+// resumeEarlyEntries queues the entries that have waited for their author's key and no longer need to.
+func (instance *instance) resumeEarlyEntries() {
+	queue := &instance.validation
+	var waiting []*mempool.Entry
+	for _, entry := range queue.earlyEntries {
+		if instance.isHeld(entry) && instance.isAuthorKeyUnknown(entry) {
+			waiting = append(waiting, entry)
+		} else {
+			queue.entries = append(queue.entries, entry)
+		}
+	}
+	queue.earlyEntries = waiting
+}
+
+// hasStandbyCaughtUp reports that a quorum is heard from, of which only faulty validators claim to be far ahead.
+func (instance *instance) hasStandbyCaughtUp() bool {
+	var aliveCount, aheadCount int
+	for _, key := range instance.committee.Keys {
+		validator := instance.ledger.peers.byKey[key]
+		if !validator.isAlive(instance.host.Now()) {
+			continue
+		}
+		aliveCount++
+		if validator.hasExecuted(instance.committee.Epoch, instance.chain.executed.Height+pipelineDepth) {
+			aheadCount++
+		}
+	}
+	return aliveCount >= instance.committee.GetQuorum() && aheadCount < instance.committee.GetThreshold()
+}
+
+// findLocalSource returns a standby's own validator if that claims to have executed height, and otherwise nil. Its
+// answers use none of the hospital's wide-area link.
+func (instance *instance) findLocalSource(height uint64) *peer {
+	author := instance.findAuthor(instance.ledger.self)
+	if !isStandbyIndex(author) {
+		return nil
+	}
+	local := instance.ledger.peers.byKey[instance.committee.Keys[identity.GatewayIndex(author).GetHospital()]]
+	if local == nil || !local.hasExecuted(instance.committee.Epoch, height) {
+		return nil
+	}
+	return local
+}
+
+// ForgetPeer drops what is known about a revoked standby, so that a hospital cannot fill the memory with new keys.
+func (ledger *Ledger) ForgetPeer(key identity.PublicKey) {
+	delete(ledger.peers.byKey, key)
+	ledger.peers.order = slices.DeleteFunc(ledger.peers.order, func(known *peer) bool { return known.key == key })
+}

@@ -1,0 +1,50 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+
+	"tavora.example/fedledger/internal/identity"
+)
+
+// Standby is a hospital's second gateway. It has no vote and no share key. The zero value means that there is none.
+type Standby struct {
+	Key identity.PublicKey `json:"key"`
+	// Address is the host and port at which validators dial the standby.
+	Address string `json:"address"`
+	// LocalAddress, if not empty, replaces Address for the hospital's workstations and validator.
+	LocalAddress string `json:"local_address,omitempty"`
+}
+
+// IsEnrolled reports whether standby is not the zero value.
+func (standby Standby) IsEnrolled() bool { return standby != Standby{} }
+
+// GetLocalAddress returns the host and port at which the hospital's workstations dial the standby.
+func (standby Standby) GetLocalAddress() string { return cmp.Or(standby.LocalAddress, standby.Address) }
+
+// ValidateAddresses checks the form of both addresses.
+func (standby Standby) ValidateAddresses() error {
+	return cmp.Or(ValidateAddress(standby.Address), ValidateAddress(standby.GetLocalAddress()))
+}
+
+// FindStandby returns the index of the hospital whose standby has key, or -1.
+func FindStandby(hospitals []Hospital, key identity.PublicKey) int {
+	for index := range hospitals {
+		// Anyone can sign for the zero key, so it must not match a hospital without a standby.
+		if standby := &hospitals[index].Standby; standby.Key == key && standby.IsEnrolled() {
+			return index
+		}
+	}
+	return -1
+}
+
+func (seen uniquenessCheck) addStandby(hospital Hospital) error {
+	if !hospital.Standby.IsEnrolled() {
+		return nil
+	}
+	err := hospital.Standby.ValidateAddresses()
+	if err != nil {
+		return fmt.Errorf("the standby gateway of hospital %q: %w", hospital.Name, err)
+	}
+	return seen.addKey("the standby gateway of hospital", hospital.Name, hospital.Standby.Key)
+}
