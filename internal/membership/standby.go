@@ -48,3 +48,11 @@ func (seen uniquenessCheck) addStandby(hospital Hospital) error {
 	}
 	return seen.addKey("the standby gateway of hospital", hospital.Name, hospital.Standby.Key)
 }
+
+// ListAddresses returns the addresses at which other hospitals dial the validator and, if there is one, the standby.
+func (hospital Hospital) ListAddresses() []string {
+	if !hospital.Standby.IsEnrolled() {
+		return []string{hospital.Address}
+	}
+	return []string{hospital.Address, hospital.Standby.Address}
+}

@@ -73,7 +73,8 @@ func (node *Node) updateStatistics() {
 	for _, record := range node.statistics {
 		if result := record.result; result != nil && record.ServedAt.IsZero() {
 			hasArtifacts := result.Outcome != auditlog.OutcomePublished ||
-				node.artifacts.Has(result.AggregateDigest) && node.artifacts.Has(result.ModelDigest)
+				(node.isStandby() || node.artifacts.Has(result.AggregateDigest)) &&
+					node.artifacts.Has(result.ModelDigest)
 			setOnce(&record.ServedAt, node.Host.Now(), hasArtifacts && node.isCertified(record.resultIndex))
 		}
 	}

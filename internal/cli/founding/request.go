@@ -40,6 +40,9 @@ type Request struct {
 
 // Application is what a hospital chooses for its request.
 type Application struct {
+	// Standby is that of a founder, or zero.
+	Standby membership.Standby
+
 	Name string
 	// Address is the host and port at which others will dial the validator.
 	Address string
@@ -71,7 +74,7 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 	}
 	request := &Request{Version: RequestVersion, Hospital: membership.Hospital{
 		Name: application.Name, Address: application.Address, Quota: application.Quota,
-		Key: key.GetPublicKey(), ShareKey: shareKeys[len(shareKeys)-1].GetPublicKey(),
+		Key: key.GetPublicKey(), ShareKey: shareKeys[len(shareKeys)-1].GetPublicKey(), Standby: application.Standby,
 	}}
 	for _, workstation := range application.Workstations {
 		workstation.Hospital = application.Name

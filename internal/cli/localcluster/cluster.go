@@ -27,7 +27,7 @@ var errStopped = errors.New("the cluster has stopped")
 // Options selects the validators to run.
 type Options struct {
 	Layout Layout
-	// Indexes lists the validators to run. With nil it is all of them.
+	// Indexes lists the validators to run, each with its standby gateway. With nil it is all of them.
 	Indexes []int
 	// NewCommand returns the command of a validator, each time that it starts. See NewValidatorCommand.
 	NewCommand func(index int) (*exec.Cmd, error)
@@ -35,7 +35,11 @@ type Options struct {
 
 // NewValidatorCommand returns the command with which the fedledger binary at path runs the validator at index.
 func NewValidatorCommand(path string, layout Layout, index int) *exec.Cmd {
-	return exec.Command(path, "validator", "run", "--directory", layout.GetValidatorDirectory(index))
+	group := "validator"
+	if _, isStandby := SplitIndex(index); isStandby {
+		group = "gateway"
+	}
+	return exec.Command(path, group, "run", "--directory", layout.GetValidatorDirectory(index))
 }
 
 // Cluster is a set of running validators. It is safe for concurrent use.
@@ -63,6 +67,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 			options.Indexes = append(options.Indexes, index)
 		}
 	}
+	options.Indexes = ListProcesses(genesis, options.Indexes)
 	cluster := &Cluster{options: options, processes: map[int]*Process{}}
 	cluster.ctx, cluster.cancel = context.WithCancelCause(ctx)
 	var hospitals []membership.Hospital
@@ -71,7 +76,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 			cluster.Stop()
 			return nil, err
 		}
-		hospitals = append(hospitals, genesis.Membership.Hospitals[index])
+		hospitals = append(hospitals, GetServer(genesis, index))
 	}
 	readyContext, cancel := context.WithTimeout(cluster.ctx, ReadyTimeout)
 	defer cancel()

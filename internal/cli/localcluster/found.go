@@ -37,6 +37,9 @@ type Hospital struct {
 	DashboardAddress string
 	// Configure, if set, changes the validator's configuration, which by default listens on Address.
 	Configure func(*config.Config)
+	// StandbyAddress is empty for no standby gateway. ConfigureStandby is Configure for that process.
+	StandbyAddress   string
+	ConfigureStandby func(*config.Config)
 }
 
 // Found runs every step of package founding for all hospitals of consortium, in a directory without keys.
@@ -77,8 +80,19 @@ func Found(layout Layout, consortium Consortium) (*membership.Genesis, error) {
 		os.WriteFile(layout.GetGenesisPath(), genesisFile, 0o644),
 		os.WriteFile(layout.GetModelPath(), modelFile, 0o644),
 		forEachHospital(len(requests), func(index int) error {
-			return founding.InstallGenesis(layout.GetValidatorDirectory(index), genesis)
+			return InstallGenesis(layout, genesis, []int{index})
 		}))
+}
+
+// InstallGenesis gives genesis to the validators and the standby gateways of hospitals.
+func InstallGenesis(layout Layout, genesis *membership.Genesis, hospitals []int) error {
+	for _, index := range ListProcesses(genesis, hospitals) {
+		err := founding.InstallGenesis(layout.GetValidatorDirectory(index), genesis)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func createHospital(layout Layout, consortium Consortium, index, firstWorkstation int) (*founding.Request, error) {
@@ -104,6 +118,11 @@ func createHospital(layout Layout, consortium Consortium, index, firstWorkstatio
 		hospital.Configure(&configuration)
 	}
 	if err := errors.Join(founding.CreateKeys(directory), config.Write(directory, configuration)); err != nil {
+		return nil, err
+	}
+	var err error
+	application.Standby, err = createStandby(layout, hospital, index)
+	if err != nil {
 		return nil, err
 	}
 	return founding.CreateRequest(directory, application)

@@ -19,6 +19,7 @@ const modelFileName = "model.safetensors"
 //	genesis.json, model.safetensors
 //	auditor/             the auditor's key
 //	hospitals/INDEX/     a validator directory, with validator.log
+//	standbys/INDEX/      the same for a standby gateway
 //	workstations/INDEX/  a workstation's key
 type Layout struct{ Directory string }
 
@@ -44,6 +45,9 @@ func (layout Layout) GetWorkstationDirectory(index int) string {
 
 // GetValidatorDirectory returns the directory of the validator at index.
 func (layout Layout) GetValidatorDirectory(index int) string {
+	if hospital, isStandby := SplitIndex(index); isStandby {
+		return filepath.Join(layout.Directory, "standbys", strconv.Itoa(hospital))
+	}
 	return filepath.Join(layout.Directory, "hospitals", strconv.Itoa(index))
 }
 

@@ -41,7 +41,8 @@ type Adversary struct {
 	committee *identity.Committee
 	layout    dispersal.Layout
 	key       *identity.PrivateKey
-	self      identity.ValidatorIndex
+	// self is the hospital's validator, and author differs from it if key is that of the standby.
+	self, author identity.ValidatorIndex
 	// workstationKeys holds the keys of the own hospital's workstations, by ID.
 	workstationKeys map[uint32]*identity.PrivateKey
 	// status is the validator's latest heartbeat.
@@ -53,7 +54,7 @@ type Adversary struct {
 	orderedPayloads []ledger.Locator
 }
 
-// New returns the adversary of the validator with key. After a change of validators it can only be silent.
+// New returns the adversary of the validator or standby with key. After a change of validators it can only be silent.
 func New(
 	genesis *membership.Genesis, key *identity.PrivateKey, workstationKeys map[uint32]*identity.PrivateKey,
 ) *Adversary {
@@ -67,6 +68,7 @@ func New(
 		workstationKeys: workstationKeys,
 		actions:         Actions{},
 	}
+	adversary.findRole()
 	adversary.status.Store(&peers.Status{Epoch: committee.Epoch, Round: 1})
 	return adversary
 }
@@ -145,6 +147,11 @@ func (faulty *faultyHost) Send(to identity.PublicKey, message wire.Message) {
 		faulty.hasEpochEnded = decodeOwn[consensus.Envelope[cbor.RawMessage]](message.Header).
 			Epoch > faulty.committee.Epoch
 	}
+	isData := slices.Contains(dataKinds, message.Kind)
+	if isData && !faulty.hasEpochEnded {
+		faulty.serveData(to, message)
+		return
+	}
 	if peer < 0 || faulty.hasEpochEnded {
 		faulty.Host.Send(to, message)
 		return
@@ -154,6 +161,7 @@ func (faulty *faultyHost) Send(to identity.PublicKey, message wire.Message) {
 		faulty.sendProposal(peer, decodeEnvelope[consensus.Proposal](message))
 	case wire.KindPeerStatus:
 		faulty.sendStatus(peer, message)
+		faulty.impersonateValidator(peer)
 	case consensus.KindVote:
 		faulty.sendVote(peer, message)
 	case consensus.KindTimeout:
@@ -162,9 +170,6 @@ func (faulty *faultyHost) Send(to identity.PublicKey, message wire.Message) {
 		faulty.sendPayloads(peer, message)
 	case wire.KindShardDelivery:
 		faulty.sendShardDelivery(peer, message)
-	case wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindArtifact,
-		wire.KindSketchShard:
-		faulty.serveData(peer, message)
 	default:
 		faulty.Host.Send(to, message)
 	}

@@ -47,16 +47,22 @@ func (faulty *faultyHost) getBatch(round uint64, manifest *protocol.BatchManifes
 	return faulty.batches[digest]
 }
 
+// dataKinds lists the messages that serveData handles.
+var dataKinds = []wire.Kind{
+	wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindArtifact,
+	wire.KindSketchShard,
+}
+
 // serveData handles the shards, shard sums and aggregates that peers need from this validator.
-func (faulty *faultyHost) serveData(peer int, message wire.Message) {
+func (faulty *faultyHost) serveData(to identity.PublicKey, message wire.Message) {
 	switch {
 	case faulty.takeOpportunity(scenario.WithholdData):
 		faulty.countAction(scenario.WithholdData, "withheld_shards_and_sums")
 	case len(message.Body) >= field.ElementSize && faulty.takeOpportunity(scenario.CorruptData):
 		faulty.countAction(scenario.CorruptData, "wrong_shards_and_sums")
-		faulty.sendTo(peer, corruptBody(message))
+		faulty.Host.Send(to, corruptBody(message))
 	default:
-		faulty.sendTo(peer, message)
+		faulty.Host.Send(to, message)
 	}
 }
 

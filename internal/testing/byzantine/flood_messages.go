@@ -91,7 +91,7 @@ func (adversary *Adversary) listFetchRequests(status *peers.Status, divisor int)
 // listCostlyPayloads returns payloads that take hashing, signature checks, decoding or ledger space.
 func (adversary *Adversary) listCostlyPayloads(round uint64, divisor int) (messages []wire.Message) {
 	sign := func(kind protocol.PayloadKind, body any) protocol.Payload {
-		payload := protocol.Payload{Epoch: adversary.committee.Epoch, Round: round, Author: adversary.self, Kind: kind}
+		payload := protocol.Payload{Epoch: adversary.committee.Epoch, Round: round, Author: adversary.author, Kind: kind}
 		return adversary.signPayload(payload, body)
 	}
 	forged := slices.Repeat([]protocol.Payload{sign(protocol.PayloadResult, nil)}, safety.MaxBlockPayloadCount/divisor)
@@ -126,7 +126,7 @@ func (adversary *Adversary) listCostlyDeliveries(round uint64, divisor int) (mes
 	checkIn := protocol.CheckIn{Commitments: make([]byte, escrow.GetCommitmentsLength(threshold))}
 	group := protocol.CheckInDelivery{Ciphertexts: slices.Repeat([][]byte{make([]byte, 2<<10)}, count)}
 	group.Group = protocol.CheckInGroup{
-		Gateway: adversary.self.GetGateway(), CheckIns: slices.Repeat([]protocol.CheckIn{checkIn}, count),
+		Gateway: adversary.author.GetGateway(), CheckIns: slices.Repeat([]protocol.CheckIn{checkIn}, count),
 	}
 	group.Proofs = slices.Grow(group.Proofs, count)[:count]
 	shard := make([]byte, 4*adversary.layout.GetShardLength())

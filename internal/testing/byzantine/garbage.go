@@ -34,7 +34,8 @@ func (faulty *faultyHost) deliverWithGarbage(peer int, message wire.Message) {
 		if recipients = listPresentShards(batch.shards); len(recipients) < len(batch.shards)-1 {
 			return
 		}
-		batch.shards[faulty.self] = faulty.layout.RepairShard(batch.shards, int(faulty.self))
+		missing := slices.IndexFunc(batch.shards, func(shard []uint32) bool { return shard == nil })
+		batch.shards[missing] = faulty.layout.RepairShard(batch.shards, missing)
 		batch.forged = faulty.commitGarbage(delivery, batch.shards)
 	}
 	for _, index := range recipients {
@@ -98,6 +99,9 @@ func (faulty *faultyHost) commitGarbage(delivery *protocol.ShardDelivery, shards
 	forged.acknowledgements = map[identity.ValidatorIndex]protocol.Acknowledgement{
 		faulty.self: {Attestation: identity.Attestation{Signer: faulty.self, Signature: signature}},
 	}
+	if faulty.isStandby() {
+		clear(forged.acknowledgements)
+	}
 	return forged
 }
 
@@ -133,10 +137,10 @@ func (faulty *faultyHost) orderGarbage(forged *forgedBatch) {
 		certificate.Acknowledgements = append(certificate.Acknowledgements, forged.acknowledgements[signer])
 	}
 	payload := faulty.signPayload(protocol.Payload{
-		Epoch: faulty.committee.Epoch, Round: faulty.round, Author: faulty.self, Kind: protocol.PayloadBatch,
+		Epoch: faulty.committee.Epoch, Round: faulty.round, Author: faulty.author, Kind: protocol.PayloadBatch,
 	}, certificate)
 	for peer := range faulty.committee.Keys {
-		if peer != int(faulty.self) {
+		if peer != int(faulty.author) {
 			faulty.sendEnvelope(peer, ledger.KindPayloads, []protocol.Payload{payload})
 		}
 	}

@@ -23,7 +23,7 @@ type payloadSubstitute struct {
 func (faulty *faultyHost) sendPayloads(peer int, message wire.Message) {
 	var sent []protocol.Payload
 	for _, payload := range *decodeEnvelope[[]protocol.Payload](message) {
-		if payload.Author != faulty.self || payload.Round < faulty.round {
+		if payload.Author != faulty.author || payload.Round < faulty.round {
 			sent = append(sent, payload)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -43,9 +44,9 @@ func newGuestLimiter(limit int, logger *slog.Logger) *guestLimiter {
 }
 
 // wrap limits the connections that inner makes to any address but ownAddress.
-func (limiter *guestLimiter) wrap(inner http.RoundTripper, ownAddress string) http.RoundTripper {
+func (limiter *guestLimiter) wrap(inner http.RoundTripper, ownAddresses ...string) http.RoundTripper {
 	return roundTripperFunc(func(request *http.Request) (*http.Response, error) {
-		if request.URL.Host == ownAddress {
+		if slices.Contains(ownAddresses, request.URL.Host) {
 			return inner.RoundTrip(request)
 		}
 		if err := limiter.acquireSlot(request.Context()); err != nil {

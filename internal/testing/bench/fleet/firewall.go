@@ -16,7 +16,7 @@ func (simulated *member) wrapFirewall(inner http.RoundTripper) http.RoundTripper
 		return inner
 	}
 	return partition.Firewall{
-		AllowedAddresses: []string{simulated.getOwnHospital().Address}, DropsPackets: mode == scenario.FirewallDrop,
+		AllowedAddresses: simulated.getOwnHospital().ListAddresses(), DropsPackets: mode == scenario.FirewallDrop,
 	}.WrapRoundTripper(inner)
 }
 

@@ -109,7 +109,9 @@ func New(options Options) (*Fleet, error) {
 // Close ends all connections.
 func (fleet *Fleet) Close() {
 	for _, member := range fleet.members {
-		member.client.Close()
+		if member.client != nil {
+			member.client.Close()
+		}
 	}
 }
 

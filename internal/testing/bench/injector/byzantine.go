@@ -73,9 +73,10 @@ func loadAdversary(layout localcluster.Layout, index int) (*byzantine.Adversary,
 	if err != nil {
 		return nil, err
 	}
+	hospital, _ := localcluster.SplitIndex(index)
 	workstationKeys := map[uint32]*identity.PrivateKey{}
 	for id, workstation := range genesis.Membership.Workstations {
-		if workstation.Hospital == localcluster.GetHospitalName(index) {
+		if workstation.Hospital == localcluster.GetHospitalName(hospital) {
 			if workstationKeys[uint32(id)], err = keyfile.LoadIdentity(layout.GetWorkstationDirectory(id)); err != nil {
 				return nil, err
 			}

@@ -69,11 +69,18 @@ func Start(ctx context.Context, options Options, fail func(error)) (_ *Injector,
 			}
 		}
 	}
+	injector.addStandbyTargets()
 	injector.Cluster, err = localcluster.Start(ctx, localcluster.Options{
 		Layout: options.Layout, Indexes: options.Hospitals,
 		NewCommand: func(index int) (*exec.Cmd, error) { return injector.targets[index].newCommand() },
 	})
 	return injector, err
+}
+
+func (injector *Injector) addStandbyTargets() {
+	for _, index := range localcluster.ListProcesses(injector.Genesis, injector.Hospitals)[len(injector.Hospitals):] {
+		injector.targets[index] = &target{injector: injector, index: index}
+	}
 }
 
 // Stop ends all processes. It may be called again.
@@ -107,7 +114,7 @@ func (injector *Injector) Run(ctx context.Context, progress *monitor.Monitor) er
 
 func (injector *Injector) runFault(ctx context.Context, progress *monitor.Monitor, index int) error {
 	fault := injector.Scenario.ValidatorFaults[index]
-	validators := fault.Validators.Indexes
+	validators := slices.Concat(fault.Validators.Indexes, fault.ListStandbyIndexes())
 	if fault.Validators.IsLeader {
 		validators = injector.Hospitals
 	}
@@ -172,7 +179,7 @@ func (injector *Injector) setPartition(index int, validators []int, isActive boo
 		for _, side := range injector.partitions {
 			for peer, hospital := range injector.Genesis.Membership.Hospitals {
 				if slices.Contains(side, peer) != slices.Contains(side, target.index) {
-					blocked = append(blocked, hospital.Address)
+					blocked = append(blocked, hospital.ListAddresses()...)
 				}
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
@@ -58,8 +59,11 @@ func (target *target) newCommand() (command *exec.Cmd, err error) {
 			strconv.Itoa(target.index))
 		target.control, err = newControl(command)
 	}
-	if target.proxy != nil {
-		command.Env = append(os.Environ(), "HTTPS_PROXY=http://"+target.proxyAddress, "NO_PROXY=", "no_proxy=")
+	// A validator and its standby share the hospital's proxy, and reach each other without it.
+	hospital, _ := localcluster.SplitIndex(target.index)
+	if site := target.injector.targets[hospital]; site.proxy != nil {
+		local := strings.Join(options.Genesis.Membership.Hospitals[hospital].ListAddresses(), ",")
+		command.Env = append(os.Environ(), "HTTPS_PROXY=http://"+site.proxyAddress, "NO_PROXY="+local, "no_proxy=")
 	}
 	return command, err
 }
@@ -77,7 +81,7 @@ func (target *target) startProxy(fail func(error)) error {
 	defer func() { _ = file.Close() }()
 	command := exec.Command(target.injector.BenchPath, ProxyCommand)
 	for _, hospital := range target.injector.Genesis.Membership.Hospitals {
-		command.Args = append(command.Args, hospital.Address)
+		command.Args = append(command.Args, hospital.ListAddresses()...)
 	}
 	command.ExtraFiles, command.Env = []*os.File{file}, append(os.Environ(), "GOMAXPROCS=2")
 	if target.proxyControl, err = newControl(command); err != nil {

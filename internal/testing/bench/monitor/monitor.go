@@ -179,7 +179,7 @@ func (monitor *Monitor) FindLeader(ctx context.Context, isFaulty func(validator 
 			if !watcher.IsReference && isFaulty(watcher.Index) {
 				continue
 			}
-			if status, err := watcher.fetchCurrentStatus(ctx); err == nil && status.IsReady {
+			if status, err := watcher.fetchCurrentStatus(ctx); err == nil && status.IsReady && !status.IsStandby {
 				return status.Leader, nil
 			}
 		}

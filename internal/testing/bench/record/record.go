@@ -25,6 +25,10 @@ type Part struct {
 	StartedAt  time.Time    `json:"started_at"`
 	Events     []Event      `json:"events"`
 	Validators []*Validator `json:"validators"`
+	// Standbys has the same record for each standby gateway, with its hospital as Index.
+	Standbys []*Validator `json:"standbys,omitempty"`
+	// ModelDownloadSeconds is the result of Fleet.MeasureModelDownload.
+	ModelDownloadSeconds float64 `json:"model_download_s,omitempty"`
 	// Runner holds the usage of the process that simulates the workstations, by round.
 	Runner map[int]*Usage `json:"runner"`
 	// PeakMemoryBytes holds the largest resident size of the runner and its validators together, by round.

@@ -140,10 +140,10 @@ func (check *checker) checkResult(round Round, credited []int) {
 // checkFaults requires that each fault was injected and acted, and that the log accuses only real equivocators.
 func (check *checker) checkFaults() {
 	targetCounts, equivocators := map[int]int{}, []int{}
-	for _, validator := range check.validators {
+	for _, validator := range slices.Concat(check.validators, check.standbys) {
 		for _, fault := range validator.Faults {
 			targetCounts[fault.ScenarioIndex]++
-			if fault.Kind == scenario.Equivocate {
+			if fault.Kind == scenario.Equivocate && slices.Contains(check.validators, validator) {
 				equivocators = append(equivocators, validator.Index)
 			}
 		}
@@ -157,7 +157,8 @@ func (check *checker) checkFaults() {
 	hasOutage := targetCounts[record.ExternalOutage] > 0
 	for index, fault := range check.scenario.ValidatorFaults {
 		// A fault of an external validator is injected by its operator and shows only as an outage.
-		if expected := max(1, len(fault.Validators.Indexes)); targetCounts[index] != expected && !hasOutage {
+		expected := max(1, len(fault.Validators.Indexes)+len(fault.Standbys))
+		if targetCounts[index] != expected && !hasOutage {
 			check.addProblem("validator_faults[%d] (%s) was injected into %d validators, expected %d",
 				index, fault.Kind, targetCounts[index], expected)
 		}

@@ -33,6 +33,7 @@ type mergedRun struct {
 	contents     []*record.ContentStore
 	workstations []scenario.Workstation
 	validators   []*record.Validator
+	standbys     []*record.Validator
 	exports      []record.Export
 	history      map[credit]*HistoryLine
 	startedAt    time.Time
@@ -54,11 +55,8 @@ func Merge(input Input, directory string) (*Report, error) {
 	for _, part := range run.parts {
 		report.Machines = append(report.Machines, part.Machine)
 	}
-	for _, validator := range run.validators {
-		if len(validator.Faults) > 0 {
-			report.Faults = append(report.Faults, ValidatorFaults{validator.Index, validator.Faults, validator.Actions})
-		}
-	}
+	report.Faults = listFaults(run.validators)
+	report.StandbyFaults = listFaults(run.standbys)
 	for number := 1; number <= run.scenario.RoundCount; number++ {
 		round, err := run.buildRound(number)
 		if err != nil {
@@ -87,6 +85,7 @@ func combineParts(input Input) (*mergedRun, error) {
 			run.startedAt = part.StartedAt
 		}
 		run.validators = append(run.validators, part.Validators...)
+		run.standbys = append(run.standbys, part.Standbys...)
 		for _, export := range part.Exports {
 			exports[export.Validator] = export
 		}

@@ -20,7 +20,8 @@ type Report struct {
 	// ValueBits is the number of bits in each value of an update.
 	ValueBits int `json:"value_bits"`
 	// Faults lists when each validator had each fault, and what the Byzantine ones did.
-	Faults []ValidatorFaults `json:"validator_faults"`
+	Faults        []ValidatorFaults `json:"validator_faults"`
+	StandbyFaults []ValidatorFaults `json:"standby_faults,omitempty"`
 }
 
 // ValidatorFaults is the fault history of one validator.
@@ -37,6 +38,7 @@ type Round struct {
 	CreditedCount    int    `json:"credited_count"`
 	DropoutCount     int    `json:"dropout_count"`
 	FaultyValidators []int  `json:"faulty_validators"`
+	FaultyStandbys   []int  `json:"faulty_standbys,omitempty"`
 
 	CheckInSeconds    float64     `json:"check_in_s"`
 	IngestSeconds     float64     `json:"ingest_s"`
@@ -45,6 +47,10 @@ type Round struct {
 	ReceiptP50Seconds float64     `json:"receipt_p50_s"`
 	ReceiptP99Seconds float64     `json:"receipt_p99_s"`
 	Timeline          []Milestone `json:"timeline"`
+
+	ModelDownloadSeconds float64 `json:"model_download_s,omitempty"`
+	StandbyModelSeconds  float64 `json:"standby_model_s,omitempty"`
+	MaxStandbyRSSBytes   int64   `json:"max_standby_rss_bytes,omitempty"`
 
 	OverlapsInvestigation bool    `json:"overlaps_investigation"`
 	InvestigationSeconds  float64 `json:"investigation_s,omitempty"`
@@ -117,6 +123,10 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 		round.ViewChangeCount = max(round.ViewChangeCount, statistics.ViewChangeCount)
 	}
 	run.addUsage(&round)
+	run.addStandbys(&round, times)
+	if number == run.scenario.RoundCount {
+		round.ModelDownloadSeconds = run.computeModelDownloadSeconds()
+	}
 	run.addInvestigation(&round, times)
 	return round, nil
 }
@@ -156,6 +166,13 @@ func (report *Report) PrintSummary(output io.Writer) {
 			round.CreditedCount,
 			round.DropoutCount, round.BatchCount, round.RecoveryMessageCount, round.ViewChangeCount,
 			round.FaultyValidators)
+		if round.ModelDownloadSeconds > 0 {
+			printLine("  model_download_s=%.2f", round.ModelDownloadSeconds)
+		}
+		if round.StandbyModelSeconds > 0 {
+			printLine("  standby_model_s=%.2f faulty_standbys=%v; MB: max_standby=%.0f",
+				round.StandbyModelSeconds, round.FaultyStandbys, toMegabytes(round.MaxStandbyRSSBytes))
+		}
 		if round.OverlapsInvestigation {
 			printLine("  overlaps_investigation=true investigation_s=%.2f", round.InvestigationSeconds)
 		}

@@ -107,7 +107,7 @@ func newHospitalSite(options HospitalOptions) (*site, error) {
 }
 
 // Install copies the validator directories of hospitals from a plan into dataDirectory, for external validators.
-// It returns the directories to pass to "fedledger validator run".
+// It returns the directories to pass to "fedledger validator run", followed by those of the standby gateways.
 func Install(planDirectory, dataDirectory string, hospitals []int) (directories []string, err error) {
 	site, err := newHospitalSite(HospitalOptions{
 		PlanDirectory: planDirectory, DataDirectory: dataDirectory, OutputDirectory: dataDirectory, Indexes: hospitals,
@@ -115,7 +115,7 @@ func Install(planDirectory, dataDirectory string, hospitals []int) (directories 
 	if err != nil {
 		return nil, err
 	}
-	for _, index := range site.hospitals {
+	for _, index := range site.listProcesses() {
 		directories = append(directories, site.plan.layout.GetValidatorDirectory(index))
 	}
 	syscall.Sync() // The keys must survive a power cut.

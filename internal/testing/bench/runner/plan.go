@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/config"
@@ -43,14 +42,15 @@ type plan struct {
 }
 
 // Prepare founds the consortium of a scenario in directory, which can then be copied to every machine. configure,
-// which may be nil, changes the configuration of a validator.
+// which may be nil, changes the configuration of the process at an index of addresses. Those of standbys may follow the
+// validators'.
 func Prepare(
 	input *scenario.Scenario, directory string, addresses []string,
 	configure func(index int, configuration *config.Config),
 ) error {
-	if len(addresses) != len(input.Hospitals) {
-		return fmt.Errorf("%d addresses are given, expected one for each of %d hospitals",
-			len(addresses), len(input.Hospitals))
+	addresses, err := completeAddresses(input, addresses)
+	if err != nil {
+		return err
 	}
 	settings, settingsError := input.GetSettings()
 	scenarioFile, formatError := input.Format()
@@ -66,24 +66,31 @@ func Prepare(
 		if err != nil {
 			return fmt.Errorf("hospital %d: %w", index, err)
 		}
+		configureProcess := func(configuration *config.Config) {
+			configuration.ListenAddress = listenAddress
+			if configure != nil {
+				configure(index, configuration)
+			}
+		}
+		if hospital := index - len(input.Hospitals); hospital >= 0 {
+			consortium.Hospitals[hospital].StandbyAddress = dialAddress
+			consortium.Hospitals[hospital].ConfigureStandby = configureProcess
+			continue
+		}
 		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{
-			Address: dialAddress, WorkstationCount: input.Hospitals[index],
-			Configure: func(configuration *config.Config) {
-				if configuration.ListenAddress = listenAddress; configure != nil {
-					configure(index, configuration)
-				}
-			},
+			Address: dialAddress, WorkstationCount: input.Hospitals[index], Configure: configureProcess,
 		})
 	}
 	layout := localcluster.Layout{Directory: directory}
-	if _, err := localcluster.Found(layout, consortium); err != nil {
+	genesis, err := localcluster.Found(layout, consortium)
+	if err != nil {
 		return err
 	}
 	// The plan stays small without the files that restoreFiles can make again.
 	problems := []error{
 		os.Remove(layout.GetModelPath()), os.WriteFile(filepath.Join(directory, scenarioFileName), scenarioFile, 0o644),
 	}
-	for index := range addresses {
+	for _, index := range localcluster.ListProcesses(genesis, input.ListHospitals()) {
 		problems = append(problems, os.Remove(config.ResolvePath(layout.GetValidatorDirectory(index),
 			config.GetDefault().GenesisPath)))
 	}
@@ -124,7 +131,7 @@ func (source *plan) install(directory string, hospitals []int) (*plan, error) {
 	installed.layout = localcluster.Layout{Directory: directory}
 	genesis, err := source.genesis.Format()
 	problems := []error{err, copyKeys(installed.layout.GetAuditorDirectory(), source.layout.GetAuditorDirectory())}
-	for _, index := range hospitals {
+	for _, index := range localcluster.ListProcesses(source.genesis, hospitals) {
 		problems = append(problems, copyKeys(installed.layout.GetValidatorDirectory(index),
 			source.layout.GetValidatorDirectory(index)))
 	}
@@ -151,10 +158,9 @@ func copyKeys(destination, source string) error {
 
 // restoreFiles writes the first model, and the genesis file of each of hospitals.
 func (source *plan) restoreFiles(hospitals []int) error {
-	for _, index := range hospitals {
-		if err := founding.InstallGenesis(source.layout.GetValidatorDirectory(index), source.genesis); err != nil {
-			return err
-		}
+	err := localcluster.InstallGenesis(source.layout, source.genesis, hospitals)
+	if err != nil {
+		return err
 	}
 	_, file := model.NewFlatModel(source.scenario.ParameterCount)
 	return os.WriteFile(source.layout.GetModelPath(), file, 0o644)
@@ -167,7 +173,7 @@ func (source *plan) listWorkstations(hospitals []int) []scenario.Workstation {
 }
 
 func (source *plan) newClient(validator int) *apiclient.Endpoint {
-	hospital := source.genesis.Membership.Hospitals[validator]
+	hospital := localcluster.GetServer(source.genesis, validator)
 	return apiclient.NewEndpoint(transport.Dialer{Key: source.auditorKey}, hospital.Address, hospital.Key)
 }
 

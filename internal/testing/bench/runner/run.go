@@ -48,7 +48,11 @@ func Run(ctx context.Context, input *scenario.Scenario, options RunOptions) (err
 	if !options.KeepsWorkDirectory {
 		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	}
-	ports, err := localcluster.ReservePorts(2 * len(input.Hospitals))
+	processCount := len(input.Hospitals)
+	if input.HasStandbys {
+		processCount *= 2
+	}
+	ports, err := localcluster.ReservePorts(2 * processCount)
 	if err != nil {
 		return err
 	}
@@ -67,7 +71,7 @@ func Run(ctx context.Context, input *scenario.Scenario, options RunOptions) (err
 		parts = append(parts, part)
 		return nil
 	})
-	if err = errors.Join(err, copyLogs(local, site.hospitals, logDirectory)); err != nil {
+	if err = errors.Join(err, copyLogs(local, site.listProcesses(), logDirectory)); err != nil {
 		return err
 	}
 	return local.mergeParts(parts, []*record.ContentStore{site.store}, options.OutputDirectory, options.Summary)
@@ -75,7 +79,7 @@ func Run(ctx context.Context, input *scenario.Scenario, options RunOptions) (err
 
 // prepareLocally uses the first half of ports for the validators and the second for their profiles.
 func prepareLocally(input *scenario.Scenario, directory string, ports []string, options RunOptions) (*plan, error) {
-	addresses := ports[:len(input.Hospitals)]
+	addresses := ports[:len(ports)/2]
 	if err := Prepare(input, directory, addresses, func(index int, configuration *config.Config) {
 		if options.EnablesPprof {
 			configuration.PprofAddress = ports[len(addresses)+index]
@@ -107,13 +111,16 @@ func (source *plan) mergeParts(
 	return err
 }
 
-func copyLogs(source *plan, hospitals []int, directory string) error {
+func copyLogs(source *plan, processes []int, directory string) error {
 	var problems []error
-	for _, index := range hospitals {
+	for _, index := range processes {
+		name := fmt.Sprintf("validator-%d.log", index)
+		if hospital, isStandby := localcluster.SplitIndex(index); isStandby {
+			name = fmt.Sprintf("standby-%d.log", hospital)
+		}
 		// A validator that never started has none.
 		if content, err := os.ReadFile(source.layout.GetLogPath(index)); err == nil {
-			problems = append(problems, os.WriteFile(filepath.Join(directory, fmt.Sprintf("validator-%d.log", index)),
-				content, 0o644))
+			problems = append(problems, os.WriteFile(filepath.Join(directory, name), content, 0o644))
 		}
 	}
 	return errors.Join(problems...)

@@ -20,7 +20,6 @@ import (
 	"tavora.example/fedledger/internal/testing/bench/injector"
 	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/record"
-	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
 
 const watchdogInterval = 250 * time.Millisecond
@@ -101,8 +100,8 @@ func (site *site) execute(ctx context.Context, finish func(*record.Part) error) 
 
 func (site *site) waitForExternalValidators(ctx context.Context) error {
 	var hospitals []membership.Hospital
-	for _, index := range site.hospitals {
-		hospitals = append(hospitals, site.plan.genesis.Membership.Hospitals[index])
+	for _, index := range site.listProcesses() {
+		hospitals = append(hospitals, localcluster.GetServer(site.plan.genesis, index))
 	}
 	ctx, cancel := context.WithTimeout(ctx, localcluster.ReadyTimeout)
 	defer cancel()
@@ -144,6 +143,8 @@ func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) (
 	monitoring.Wait()
 	progress.FillPart(part, site.plan.scenario.RoundCount)
 	err := site.addFaults(part)
+	separateStandbys(part)
+	part.ModelDownloadSeconds = site.measureModelDownload(ctx, workstations).Seconds()
 	if err == nil {
 		part.Exports, err = exporters.finish(ctx, part.Validators)
 	}
@@ -160,10 +161,7 @@ func (site *site) waitForLastResult(ctx context.Context, progress *monitor.Monit
 		if !site.isExternal {
 			return !(&record.Validator{Faults: site.injector.GetFaults(index)}).MustExport()
 		}
-		return isDown && slices.ContainsFunc(site.plan.scenario.ValidatorFaults,
-			func(fault scenario.ValidatorFault) bool {
-				return fault.Duration == nil && slices.Contains(fault.Validators.Indexes, index)
-			})
+		return isDown && !site.plan.isRestartExpected(index)
 	})
 }
 
@@ -183,12 +181,12 @@ func (site *site) addFaults(part *record.Part) error {
 
 // listTargets puts the references first, so that all machines ask the same validator for the leader.
 func (site *site) listTargets() (targets []monitor.Target) {
-	for _, index := range slices.Concat(site.plan.listReferences(), site.hospitals) {
+	for _, index := range slices.Concat(site.listReferences(), site.listProcesses()) {
 		if slices.ContainsFunc(targets, func(target monitor.Target) bool { return target.Index == index }) {
 			continue
 		}
 		client := site.plan.newClient(index)
-		target := monitor.Target{Index: index, IsReference: !slices.Contains(site.hospitals, index)}
+		target := monitor.Target{Index: index, IsReference: !slices.Contains(site.listProcesses(), index)}
 		target.FetchStatus = func(ctx context.Context, position monitor.Position) (*protocol.Status, error) {
 			return client.GetStatus(ctx, uint64(position.Round), position.Phase)
 		}

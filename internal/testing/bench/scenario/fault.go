@@ -93,6 +93,8 @@ type ValidatorFault struct {
 	Phase      string             `json:"phase"`
 	Delay      Seconds            `json:"delay_s"`
 	Duration   *Seconds           `json:"duration_s,omitempty"`
+	// Standbys lists the hospitals whose standby gateway has the fault.
+	Standbys []int `json:"standbys,omitempty"`
 }
 
 // GetPhase returns the phase that fault names, or 0.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -28,7 +29,8 @@ type Scenario struct {
 	WorkstationFaults []WorkstationFault `json:"workstation_faults"`
 	ValidatorFaults   []ValidatorFault   `json:"validator_faults"`
 	Expect            Expectation        `json:"expect"`
-	// Firewall, if not empty, lets each workstation reach only the validator of its own hospital.
+	HasStandbys       bool               `json:"standby_gateways,omitempty"`
+	// Firewall, if not empty, lets each workstation reach only the gateways of its own hospital.
 	Firewall string `json:"firewall,omitempty"`
 	// Settings overrides keys of membership.Settings.
 	Settings json.RawMessage `json:"settings,omitempty"`
@@ -158,6 +160,9 @@ func (scenario *Scenario) ListHospitals() []int {
 // MayHaveFault reports whether a fault whose kind satisfies isMatch can target validator.
 func (scenario *Scenario) MayHaveFault(validator int, isMatch func(ValidatorFaultKind) bool) bool {
 	return slices.ContainsFunc(scenario.ValidatorFaults, func(fault ValidatorFault) bool {
+		if identity.GatewayIndex(validator).IsStandby() {
+			return isMatch(fault.Kind) && slices.Contains(fault.ListStandbyIndexes(), validator)
+		}
 		return isMatch(fault.Kind) &&
 			(fault.Validators.IsLeader || slices.Contains(fault.Validators.Indexes, validator))
 	})

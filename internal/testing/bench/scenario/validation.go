@@ -71,8 +71,9 @@ func (scenario *Scenario) validateFault(prefix string, fault ValidatorFault) err
 		checkChoice(prefix+"phase", fault.Phase, protocol.PhaseCheckIn.String(), protocol.PhaseSubmit.String(),
 			protocol.PhaseRecovery.String()),
 		checkRange(prefix+"delay_s", fault.Delay, 0, maxSeconds),
+		scenario.validateStandbys(prefix, fault),
 	}
-	if !fault.Validators.IsLeader && len(fault.Validators.Indexes) == 0 {
+	if !fault.Validators.IsLeader && len(fault.Validators.Indexes)+len(fault.Standbys) == 0 {
 		problems = append(problems, fmt.Errorf("%svalidators is empty, expected a list of indexes or %s",
 			prefix, leaderJSON))
 	}

@@ -1,0 +1,46 @@
+package report
+
+import (
+	"cmp"
+
+	"tavora.example/fedledger/internal/testing/bench/record"
+)
+
+// addStandbys adds what the standby gateways used in round, and how long they took to fetch its model.
+func (run *mergedRun) addStandbys(round *Round, times *roundTimes) {
+	for _, standby := range run.standbys {
+		if usage := standby.Usage[round.Round]; usage != nil {
+			round.TotalCPUSeconds += usage.CPUSeconds
+			round.MaxStandbyRSSBytes = max(round.MaxStandbyRSSBytes, usage.MaxRSSBytes)
+			validatorUsage := cmp.Or(run.validators[standby.Index].Usage[round.Round], &record.Usage{})
+			round.MaxEgressBytes = max(round.MaxEgressBytes, validatorUsage.EgressBytes+usage.EgressBytes)
+		}
+		last := getLastObservation(standby, round.Round)
+		if standby.HasFaultBetween(times.openedAt, times.endedAt) {
+			round.FaultyStandbys = append(round.FaultyStandbys, standby.Index)
+		} else {
+			round.StandbyModelSeconds = max(round.StandbyModelSeconds, getSecondsBetween(last.EndedAt, last.ServedAt))
+		}
+	}
+}
+
+// computeModelDownloadSeconds returns the time of the slowest machine, or 0 if one has none.
+func (run *mergedRun) computeModelDownloadSeconds() (seconds float64) {
+	for _, part := range run.parts {
+		if part.ModelDownloadSeconds == 0 {
+			return 0
+		}
+		seconds = max(seconds, part.ModelDownloadSeconds)
+	}
+	return seconds
+}
+
+// listFaults returns the history of each of processes that had a fault.
+func listFaults(processes []*record.Validator) (histories []ValidatorFaults) {
+	for _, process := range processes {
+		if len(process.Faults) > 0 {
+			histories = append(histories, ValidatorFaults{process.Index, process.Faults, process.Actions})
+		}
+	}
+	return histories
+}
