@@ -130,5 +130,8 @@ func (attester *Attester) finishDelivery(reply cachedReply, err error) {
 	attester.verifyNext()
 }
 
-// ForgetRelay drops the last reply to the relay with key.
-func (attester *Attester) ForgetRelay(key identity.PublicKey) { delete(attester.replies, key) }
+// ForgetRelay drops the deliveries and the accounts of the relay with key.
+func (attester *Attester) ForgetRelay(key identity.PublicKey) {
+	attester.queue = slices.DeleteFunc(attester.queue, func(next *delivery) bool { return next.source.relay == key })
+	maps.DeleteFunc(attester.accounts, func(from source, _ *account) bool { return from.relay == key })
+}
