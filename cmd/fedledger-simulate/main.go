@@ -25,6 +25,7 @@ type options struct {
 	validatorCounts      []int
 	workerCount          int
 	isTraced, hasStalls  bool
+	hasStandbys          bool
 	hasGrowth            bool
 	profilePath          string
 }
@@ -59,6 +60,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&selected.workerCount, "workers", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.BoolVar(&selected.isTraced, "trace", false, "print the schedule and every event, for one seed and one size")
 	flags.BoolVar(&selected.hasStalls, "stalls", false, "draw schedules whose faulty hospitals hold phases open")
+	flags.BoolVar(&selected.hasStandbys, "standbys", false, "draw schedules with standby gateways")
 	flags.BoolVar(&selected.hasGrowth, "growth", false, "draw schedules that add hospitals and forge with old keys")
 	command.MarkFlagsMutuallyExclusive("stalls", "growth")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
@@ -89,6 +91,9 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 	}
 	if selected.hasStalls {
 		return simulation.GenerateStallSchedule(seed, validatorCount)
+	}
+	if selected.hasStandbys {
+		return simulation.GenerateStandbySchedule(seed, validatorCount)
 	}
 	return simulation.GenerateSchedule(seed, validatorCount)
 }

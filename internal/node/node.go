@@ -109,6 +109,7 @@ type Node struct {
 	statusSentAt time.Time
 	// announcedHeight is the last height that announceHeight has sent.
 	announcedHeight uint64
+	lag             lag
 	// lastBatchTime outlives the gateway that measured it.
 	lastBatchTime time.Duration
 	normReports   normReports

@@ -145,6 +145,7 @@ func (node *Node) updateRoles() {
 			node.updateGateway(len(state.CheckIns) > 0)
 		}
 		node.standbyRelay.Update()
+		node.updateLag()
 		return
 	}
 	roles.custodian.Update()

@@ -81,7 +81,7 @@ func (session *Session) checkReadiness(required readiness) *protocol.Response {
 	case node.isReady(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
 		return nil
 	case node.isIsolatedStandby():
-		return protocol.Refuse(protocol.RefusalUnavailable, "the standby gateway is not connected to a quorum")
+		return protocol.Refuse(protocol.RefusalUnavailable, "the standby gateway cannot follow the ledger")
 	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
 		epoch := node.state.Domain.Epoch
 		answer := protocol.Refuse(protocol.RefusalUnavailable,

@@ -143,7 +143,7 @@ func (aggregator *Aggregator) needsRepair(head *headShard) bool {
 	committee := aggregator.State.Committee
 	shardCount := len(committee.Keys)
 	switch {
-	case !aggregator.Peers.IsConnected(committee.Keys[head.batch.GetCommitment().Gateway]):
+	case !aggregator.Peers.IsConnected(aggregator.State.GetGatewayKey(head.batch.GetCommitment().Gateway)):
 		shardCount = 0
 	case aggregator.closure != nil:
 		// The round now waits for this shard, so the gateway gets only the time for the recipients beyond its quorum.

@@ -34,6 +34,9 @@ func (history *history) noteBatch(message wire.Message) (wire.Digest, *identity.
 		}
 		field.AddVector(sum, masked)
 	}
+	if commitment.Gateway.IsStandby() {
+		history.world.count("standby batches")
+	}
 	if commitment.HasParent() {
 		history.world.count("child batches")
 	}

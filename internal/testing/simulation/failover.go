@@ -33,7 +33,9 @@ func (workstation *workstation) newFailoverMachine() *failover.Machine {
 	home := workstation.home
 	getTopology := func() failover.Topology {
 		ledger := home.world.history.committees[0].Ledger
-		return failover.NewTopology(ledger, workstation.trust.GetValidators(), home.name)
+		topology := failover.NewTopology(ledger, workstation.trust.GetValidators(), home.name)
+		topology.AddStandby(workstation.trust.GetStandbys(), home.name)
+		return topology
 	}
 	return failover.NewMachine(failover.Config{
 		Hospital: home.name, SilenceTimeout: heartbeatTimeout, GetTopology: getTopology, Random: home.world.random,
@@ -111,6 +113,8 @@ func (workstation *workstation) dialGateway(dialer *actor, gateway failover.Gate
 	isBlocked := false
 	if gateway.Key != target.key.GetPublicKey() {
 		target = drawElement(dialer.random, dialer.validatorsByKey[gateway.Key]...)
+	}
+	if target.getSite() != workstation.home {
 		isBlocked = workstation.home.hospital.IsFirewalled ||
 			workstation.isPinned() && !dialer.schedule.UsesClientTimeouts
 	}

@@ -78,7 +78,7 @@ func (world *world) passMilestones(previous, reached milestone) {
 		trigger := newMilestone(fault.Round, fault.Phase)
 		return fault.Epoch == 0 && trigger > previous && trigger <= reached
 	})
-	for _, validator := range world.validators {
+	for _, validator := range world.listMachines() {
 		if validator.hospital.MayLoseDisk {
 			validator.backups = append(validator.backups, validator.disk.Clone())
 		}
@@ -91,7 +91,7 @@ func (world *world) beginFault(index int) {
 	world.count("faults: " + string(fault.Kind))
 	world.activeFaults, world.result.FaultStarts[index] = append(world.activeFaults, fault), world.Elapsed
 	for _, target := range fault.Targets {
-		validator := world.validators[target]
+		validator := world.getMachine(target)
 		switch fault.Kind {
 		case FaultWipe:
 			validator.crash()
@@ -118,7 +118,7 @@ func (world *world) repeatFault(fault *Fault) {
 		for _, validator := range world.validators {
 			validator.isCutOff = world.random.Float64() < fault.Rate
 		}
-	} else if validator := world.validators[drawElement(world.random, fault.Targets...)]; validator.running != nil {
+	} else if validator := world.getMachine(drawElement(world.random, fault.Targets...)); validator.running != nil {
 		if validator.crash(); validator.hospital.MayLoseDisk && world.random.Float64() < fault.Rate {
 			validator.rollBackDisk()
 		}
@@ -141,7 +141,7 @@ func (world *world) endFault(index int) {
 	world.pendingFaultCount--
 	world.progressAt = world.Elapsed
 	for _, target := range fault.Targets {
-		validator := world.validators[target]
+		validator := world.getMachine(target)
 		if validator.running == nil && validator.findFault(FaultCrash, FaultWipe, FaultRollback) == nil {
 			validator.start()
 		}

@@ -41,7 +41,9 @@ func (world *world) foundConsortium() {
 			}
 			continue
 		}
-		members.Hospitals = append(members.Hospitals, added.getMembership())
+		founder := added.getMembership()
+		founder.Standby = world.addStandby(added)
+		members.Hospitals = append(members.Hospitals, founder)
 		for range hospital.WorkstationCount {
 			members.Workstations = append(members.Workstations, world.addWorkstation(added))
 		}

@@ -22,6 +22,8 @@ func (link *link) enqueueMessage(now time.Duration, sizeBytes, bytesPerSecond in
 // transferBytes calls deliver once sizeBytes have passed the uplink of from, latency, and the downlink of to. Traffic
 // within a site uses no link.
 func (world *world) transferBytes(from, to *validator, sizeBytes int, latency time.Duration, deliver func()) {
+	from = from.getSite()
+	to = to.getSite()
 	if from == to {
 		world.RunAfter(latency, deliver)
 		return

@@ -14,7 +14,9 @@ func (world *world) drawLatency() time.Duration {
 }
 
 // isPartitioned reports whether a partition drops what from sends to to.
-func (world *world) isPartitioned(from, to *validator) bool {
+func (world *world) isPartitioned(sender, receiver *validator) bool {
+	from := sender.getSite()
+	to := receiver.getSite()
 	return slices.ContainsFunc(world.activeFaults, func(fault *Fault) bool {
 		return fault.Kind == FaultPartition && fault.hasTarget(from) != fault.hasTarget(to) ||
 			fault.Kind == FaultFlappingPartition && from.isCutOff != to.isCutOff ||
@@ -83,7 +85,7 @@ func (validator *validator) receive(from *validator, message wire.Message) {
 // connectPeers tells the started process and each reachable peer about their new connection.
 func (process *process) connectPeers() {
 	world := process.world
-	for _, peer := range world.validators {
+	for _, peer := range world.listMachines() {
 		if other := peer.running; other != nil && peer.key != process.key &&
 			!world.isPartitioned(peer, process.validator) {
 			process.PostEvent(world.drawLatency(), func() { process.node.HandlePeerConnected(peer.key.GetPublicKey()) })

@@ -61,6 +61,8 @@ type Hospital struct {
 	IsMalicious bool
 	// MayLoseDisk makes the validator a possible target of FaultWipe and FaultRollback.
 	MayLoseDisk bool
+	// Standby, if not nil, describes the standby gateway of a founder as if it were a validator.
+	Standby *Hospital
 	// IsFirewalled keeps the correct requests of the workstations from all other validators.
 	IsFirewalled bool
 	// LinkBytesPerSecond, if not 0, limits each direction of the site's wide-area link. Of a client's request or

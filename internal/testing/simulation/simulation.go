@@ -62,6 +62,7 @@ type world struct {
 	initialModel []byte
 	// validators holds one validator for each hospital in index order, then the second instances of the twins.
 	validators      []*validator
+	standbys        []*validator
 	validatorsByKey map[identity.PublicKey][]*validator
 	workstations    []*workstation
 	stopActors      []func()
@@ -114,7 +115,7 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 	world.printTrace("%d rounds, changes %+v, latency %v, jobs %v, %+v",
 		schedule.RoundCount, schedule.Changes, schedule.MaxLatency, schedule.MaxJobDuration, schedule.Settings)
 	world.foundConsortium()
-	for _, validator := range world.validators {
+	for _, validator := range world.listMachines() {
 		validator.start()
 	}
 	for _, validator := range world.validators {
@@ -138,18 +139,18 @@ func (world *world) checkProgress(previousEventCount int) {
 		world.fail("no progress for %v without a fault:%s", progressTimeout, world.describeValidators())
 	}
 	eventCount := world.EventCount
-	if limit := maxEventsPerLink * len(world.validators) * len(world.validators); eventCount-
+	if limit := maxEventsPerLink * len(world.listMachines()) * len(world.listMachines()); eventCount-
 		previousEventCount > limit {
 		world.fail("%d events in one second, expected at most %d", eventCount-previousEventCount, limit)
 	}
-	for _, validator := range world.validators {
+	for _, validator := range world.listMachines() {
 		validator.checkStoreSize()
 	}
 	world.RunAfter(time.Second, func() { world.checkProgress(eventCount) })
 }
 
 func (world *world) describeValidators() (description string) {
-	for _, validator := range world.validators {
+	for _, validator := range world.listMachines() {
 		if validator.running == nil {
 			description += fmt.Sprintf("\n  validator %d: down", validator.index)
 			continue

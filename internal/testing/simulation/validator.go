@@ -38,6 +38,8 @@ type validator struct {
 	syncedBlobs [][]byte
 	// trueShards has an element for each batch that was delivered, which is nil unless the true shard was.
 	trueShards map[wire.Digest][]byte
+	// site is nil, except for a standby gateway, where it is the validator of its hospital.
+	site *validator
 	// isCutOff is the side of the validator in a flapping partition.
 	isCutOff bool
 	// uplink and downlink also carry the wide-area traffic of the workstations at this site.

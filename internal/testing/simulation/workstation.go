@@ -60,7 +60,8 @@ type participation struct {
 // isPinned reports whether the workstation is promised a credit: no timed fault or change, and a correct gateway.
 func (workstation *workstation) isPinned() bool {
 	schedule := workstation.home.world.schedule
-	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 && workstation.home.hospital.isCorrect() &&
+	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 &&
+		workstation.home.hospital.hasCorrectGateways() &&
 		workstation.home.hospital.RestartInterval == 0 && !workstation.isMalicious()
 }
 
@@ -240,6 +241,10 @@ func (current *participation) uploadUpdate(opened *connection) *protocol.Respons
 		case workstationSignsWrongFingerprint:
 			current.forgeFingerprint(&request)
 		}
+	}
+	if signed := request.Countersignature; signed != nil && opened.attempt != nil &&
+		!submission.IsReceiptOf(response, signed.Signature) {
+		opened.attempt.RecordOtherBatchCredited()
 	}
 	return response
 }

@@ -50,7 +50,7 @@ func (workstation *workstation) drawFault(world *world) workstationFault {
 // exchangeElsewhere runs exchange once with a random validator, beside the workstation's other requests.
 func (current *participation) exchangeElsewhere(world *world, exchange func(*connection)) {
 	world.startActor(func(second *actor) {
-		if opened := second.connect(&current.client, drawElement(world.random, world.validators...),
+		if opened := second.connect(&current.client, drawElement(world.random, world.listMachines()...),
 			pinnedTimeout); opened != nil {
 			exchange(opened)
 			opened.close()
