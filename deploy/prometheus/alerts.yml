@@ -10,6 +10,14 @@ groups:
           summary: The validator at {{ $labels.instance }} does not answer.
           fix: Read 'journalctl -u fedledger-validator', then run 'fedledger doctor'.
 
+      - alert: FedledgerStandbyDown
+        expr: fedledger_standby_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The hospital's standby gateway is down or behind, so it cannot take over from this validator.
+          fix: On its machine, read 'journalctl -u fedledger-gateway', then run 'fedledger doctor'.
+
       - alert: FedledgerHistoryConflict
         expr: fedledger_history_conflict == 1
         labels: {severity: critical}

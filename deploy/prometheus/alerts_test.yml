@@ -17,6 +17,8 @@ tests:
       - {series: 'fedledger_committee_validators{instance="healthy"}', values: 60x40}
       - {series: 'fedledger_committee_validators{instance="at-risk"}', values: 60x40}
       - {series: 'fedledger_committee_validators{instance="no-quorum"}', values: 60x40}
+      - {series: 'fedledger_standby_up{instance="healthy"}', values: 1x40}
+      - {series: 'fedledger_standby_up{instance="no-standby"}', values: 0x40}
       - {series: 'fedledger_ready{instance="healthy"}', values: 1x40}
       - {series: 'fedledger_ready{instance="no-quorum"}', values: 0x40}
       - {series: 'fedledger_ready{instance="not-ready"}', values: 0x40}
@@ -77,6 +79,7 @@ tests:
           - {labels: '{alertname="FedledgerHospitalGuilty", instance="verdict"}', value: 1}
           - {labels: '{alertname="FedledgerAnswersOverdue", instance="overdue"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorDown", instance="down"}', value: 1}
+          - {labels: '{alertname="FedledgerStandbyDown", instance="no-standby"}', value: 1}
           - {labels: '{alertname="FedledgerHistoryConflict", instance="halted"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumLost", instance="no-quorum"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumAtRisk", instance="at-risk"}', value: 1}

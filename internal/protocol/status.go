@@ -72,6 +72,16 @@ type StandbyHealth struct {
 	Round       uint64 `json:"round"`
 }
 
+// FindStandby returns PeerHealth.Standby of hospital, or nil.
+func (status *Status) FindStandby(hospital string) *StandbyHealth {
+	for _, peer := range status.Peers {
+		if peer.Hospital == hospital {
+			return peer.Standby
+		}
+	}
+	return nil
+}
+
 // RoundStatistics holds the local times of a round's events, zero until they happen, and its counts.
 type RoundStatistics struct {
 	Round    uint64    `json:"round"`

@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/host"
@@ -31,6 +33,8 @@ type Options struct {
 	ExecutablePath string
 	// HasMaliciousWorkstation makes the last workstation send garbage in attackRound, and lie about it.
 	HasMaliciousWorkstation bool
+	// HasTakeover gives one hospital a standby gateway, and kills its validator.
+	HasTakeover bool
 	// Settings overrides the ledger's settings by name.
 	Settings map[string]string
 }
@@ -54,6 +58,8 @@ func (options Options) Validate() error {
 			options.WorkstationCount, options.ValidatorCount)
 	case options.HasMaliciousWorkstation && options.RoundCount < attackRound:
 		return fmt.Errorf("--rounds is %d, expected at least %d with --malicious", options.RoundCount, attackRound)
+	case options.HasTakeover && options.RoundCount < takeoverRound:
+		return fmt.Errorf("--rounds is %d, expected at least %d with --takeover", options.RoundCount, takeoverRound)
 	case options.RoundCount < 1:
 		return fmt.Errorf("--rounds is %d, expected at least 1", options.RoundCount)
 	}
@@ -93,12 +99,17 @@ func runConsortium(
 	if err != nil {
 		return fmt.Errorf("create the consortium's directory: %w", err)
 	}
-	ports, err := localcluster.ReservePorts(options.ValidatorCount + 1)
+	ports, err := localcluster.ReservePorts(options.ValidatorCount + 2)
 	if err != nil {
 		return err
 	}
 	defer ports.Release()
-	consortium := describeConsortium(options, task, ports.Addresses[1:])
+	consortium := describeConsortium(options, task, ports.Addresses[2:])
+	if options.HasTakeover {
+		hospital := &consortium.Hospitals[takeoverHospital]
+		hospital.StandbyAddress = ports.Addresses[1]
+		hospital.ConfigureStandby = hospital.Configure
+	}
 	consortium.Hospitals[0].DashboardAddress = ports.Addresses[0]
 	if _, err := localcluster.Found(layout, consortium); err != nil {
 		return fmt.Errorf("found the consortium: %w", err)
@@ -119,7 +130,13 @@ func runConsortium(
 	fmt.Fprintf(output, "Dashboard of %s: http://%s\n", localcluster.GetHospitalName(0), ports.Addresses[0])
 	ctx = cluster.GetContext()
 	context.AfterFunc(ctx, cluster.Stop) // On a small machine, running validators would delay the return of run.
-	if err = run(ctx, layout); err != nil && ctx.Err() != nil {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return run(groupContext, layout) })
+	if options.HasTakeover {
+		group.Go(func() error { return killValidatorDuringUploads(groupContext, cluster, layout, output) })
+	}
+	err = group.Wait()
+	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err

@@ -63,10 +63,17 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 
 	findings = append(findings, checkHistory(directory))
 	local := queryLocalValidator(ctx, directory, nodeConfig.Genesis)
-	findings = append(findings, checkLocalValidator(directory, local))
+	if founding.IsStandbyDirectory(directory) {
+		findings = append(findings, checkLocalStandby(directory, local))
+	} else {
+		findings = append(findings, checkLocalValidator(directory, local))
+	}
 	if local.status != nil {
 		findings = append(findings, checkDashboard(ctx, settings.DashboardAddress, nodeConfig.Key.GetPublicKey()))
 	}
 	probes := probeHospitals(ctx, nodeConfig.Key, local.hospitals)
+	if local.status != nil {
+		findings = append(findings, checkEnrolledStandby(local.status, probes)...)
+	}
 	return append(append(findings, checkPeers(local, probes, settings.ListenAddress)...), checkClock(probes))
 }

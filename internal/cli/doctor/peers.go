@@ -83,7 +83,7 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 			findings = append(findings, Finding{
 				check, SeverityWarning, fmt.Sprintf("%s: %v", name, probe.err), getConnectionFix(probe),
 			})
-		case local.status != nil && !isConnected(probe.status, local.status.Hospital):
+		case local.status != nil && !isHeardBy(local.status, probe.status):
 			findings = append(findings, Finding{check, SeverityWarning, name + " does not hear this validator",
 				"Give the validator's process the network access and the HTTPS_PROXY of this shell, and admit " +
 					"incoming connections to its address."})

@@ -123,7 +123,7 @@ func TestPoolIsBoundedAndDrains(t *testing.T) {
 				t.Fatalf("height %d has %d references of %d bytes", height, len(references), blockBytes)
 			}
 		}
-		if !slices.Equal(pool.senderUsage, make([]usage, 4)) {
+		if !slices.Equal(pool.senderUsage, make([]usage, len(pool.senderUsage))) {
 			t.Fatalf("an empty pool charges its senders %v", pool.senderUsage)
 		}
 	})

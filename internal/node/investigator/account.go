@@ -37,7 +37,8 @@ type account struct {
 
 func findSource(state *round.State, relay identity.PublicKey, received *protocol.AnswerDelivery) source {
 	members := state.Membership
-	hospital := members.Hospitals[state.Committee.FindIndex(relay)].Name
+	gateway, _ := state.FindGateway(relay) // The node passes on deliveries of gateways only.
+	hospital := members.Hospitals[gateway.GetHospital()].Name
 	isGuest := func(id uint32) bool {
 		return int(id) >= len(members.Workstations) || members.Workstations[id].Hospital != hospital
 	}

@@ -129,7 +129,10 @@ func (process *process) runEvent(handle func()) {
 
 func (process *process) Send(to identity.PublicKey, message wire.Message) {
 	isRecipient := func(validator *Validator) bool { return validator.Key.GetPublicKey() == to }
-	process.send(slices.IndexFunc(process.cluster.Validators, isRecipient), message)
+	// A scripted standby gateway has no node.
+	if index := slices.IndexFunc(process.cluster.Validators, isRecipient); index >= 0 {
+		process.send(index, message)
+	}
 }
 
 func (validator *Validator) send(to int, message wire.Message) {

@@ -61,10 +61,8 @@ func TestStandbyRelaysTheAnswersOfAnInvestigation(t *testing.T) {
 	schedule, hospital := newStandbySchedule(1, 3)
 	hospital.IsDown = true
 	schedule.Settings.InvestigationInterval = 1
-	// The other three hospitals account for at most 9 clearances.
-	if count := runSchedule(t, schedule).Counts["clearances"]; count < 10 {
-		t.Errorf("%d hospitals are cleared in 3 investigations, expected at least 10", count)
-	}
+	// The run ends before the answers for round 3.
+	requireCount(t, runSchedule(t, schedule), "clearances", 2*4)
 }
 
 func TestValidatorAndStandbyFailInEachPhase(t *testing.T) {

@@ -102,6 +102,11 @@ func (sink metricSink) addLedgerMetrics(status *protocol.Status) {
 				"hospital", peer.Hospital, float64(peer.ProtocolVersion))
 		}
 	}
+	sink.addGauge("standby", "1 if this process is a standby gateway.", convertBool(status.IsStandby))
+	if standby := status.FindStandby(status.Hospital); standby != nil {
+		sink.addGauge("standby_up", "1 if the hospital's standby gateway is connected and at most one round behind.",
+			convertBool(standby.IsConnected && standby.Round+1 >= status.Round))
+	}
 	sink.addGauge("protocol_version", "The protocol version of this validator.", wire.Version)
 	sink.addGauge("epoch", "Number of the current validator set.", float64(status.Epoch))
 	sink.addGauge("view", "Current consensus view.", float64(status.View))
