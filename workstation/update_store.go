@@ -116,13 +116,10 @@ func (store updateStore) writeFile(obligation *submission.Obligation, encoded []
 	err = durable.CreateFile(partialPath, 0o600, func(file io.Writer) error {
 		return obligation.WriteState(file, encoded)
 	})
-	if err == nil {
-		err = os.Rename(partialPath, store.getPath(obligation.GetRound()))
-	}
 	if err != nil {
 		return err
 	}
-	return durable.SyncDirectory(store.directory)
+	return durable.RenameFile(partialPath, store.getPath(obligation.GetRound()))
 }
 
 func (store updateStore) readFile(round uint64) (*storedUpdate, error) {

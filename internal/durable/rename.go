@@ -1,0 +1,15 @@
+package durable
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// RenameFile moves a synced file to newPath in the same directory.
+func RenameFile(oldPath, newPath string) error {
+	err := os.Rename(oldPath, newPath)
+	if err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(newPath))
+}
