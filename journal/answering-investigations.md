@@ -39,6 +39,16 @@ investigation then cost about 350 core-seconds, of which the workstations had 40
 18 s. Now they wait for the check-ins if one machine runs everything, and go hospital by hospital, so that relays certify them together.
 The gain of that has not been measured on an idle machine.
 
+It is not enough on a busy one. `skewed`, with 60 validators, 2,400 workstations and every round investigated, failed twice:
+
+| Cores that the run got in round 2 | Its core-seconds | Its credits | Hospitals overdue for round 1 |
+|---|---|---|---|
+| 11 | 836 | 1,514 | 60 |
+| 18 | 936 | 2,255 | 15 |
+
+Round 1, without answers, took 337 core-seconds in the second run. Round 2 lasts about 42 s, which is 1,340 core-seconds on 32 idle cores.
+With 12 hospitals, 350 workstations and the same faults, all hospitals were cleared 5.3 to 5.5 s after each result.
+
 The library refuses an update above its budget, and has no hook for faults. The runner and the demo keep the slice that `MaskEncoded`
 lends them and overwrite it before the upload, as a malicious program could.
 
