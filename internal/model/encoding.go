@@ -69,7 +69,8 @@ func (manifest *Manifest) listStatisticUnits(globalTensors [][]byte, encoding En
 		}
 		statisticCount += len(variances)
 	}
-	factor := math.Sqrt(float64(statisticCount)) * encoding.StatisticsLimit / statisticsShare
+	// Division by ½ compiles to an addition, so without the conversion arm64 would fuse it with the product.
+	factor := float64(math.Sqrt(float64(statisticCount))*encoding.StatisticsLimit) / statisticsShare
 	for _, tensorUnits := range units {
 		for index := range tensorUnits {
 			tensorUnits[index] *= factor
