@@ -1,0 +1,72 @@
+package mutation
+
+func init() {
+	bugs = append(bugs, []bug{
+		{
+			name: "standby: a standby submits notices", file: "round/validate.go",
+			original:    "payload.IsByStandby() && !payload.Kind.IsCertificate()",
+			replacement: "false",
+			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
+		},
+		{
+			name: "standby: anyone signs for a missing standby", file: "ledger/validation.go",
+			original:    "task.authorKey == (identity.PublicKey{})",
+			replacement: "false",
+			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
+		},
+		{
+			name: "standby: a standby has a validator's quota", file: "ledger/mempool/pool.go",
+			original:    "if isStandby {",
+			replacement: "if false {",
+			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
+		},
+		{
+			name: "standby: a replaced standby signs for the next round", file: "ledger/standby.go",
+			original:    "entry.Payload.Round > instance.round",
+			replacement: "false",
+			detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
+		},
+		{
+			name: "standby: a replaced standby blocks a proposal", file: "ledger/validation.go",
+			original:    "entry.Payload.Round < instance.round",
+			replacement: "false",
+			detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
+		},
+		{
+			name: "standby: a standby has guests", file: "node/custody/budget.go",
+			original:    "account.Gateway.IsStandby() && account.IsGuest",
+			replacement: "false",
+			detectors:   []string{"node.TestValidatorsStoreNothingForAGuestOfAStandby"},
+		},
+		{
+			name: "standby: notices ignore a busy standby", file: "round/gateways.go",
+			original:    "if hospital.Standby.IsEnrolled() {",
+			replacement: "if false {",
+			detectors:   []string{"node.TestStandbyHeartbeatCountsAsWorkInProgress"},
+		},
+		{
+			name: "standby: a stalled standby keeps its workstations", file: "node/roles.go",
+			original:    "node.updateLag()",
+			replacement: "",
+			detectors:   []string{"testing/simulation.TestLyingStandbysOfAllHospitalsCostNoCredit"},
+		},
+		{
+			name: "standby: the first gateway with the receipt is preferred", file: "client/failover/standby.go",
+			original:    "attempt.isOtherBatchCredited = true",
+			replacement: "",
+			detectors:   []string{"testing/simulation.TestStandbyReplacesALyingValidatorOnce"},
+		},
+		{
+			name: "standby: workstations stay at the standby", file: "client/failover/standby.go",
+			original:    "machine.lastServing = Gateway{}",
+			replacement: "",
+			detectors:   []string{"testing/simulation.TestWorkstationReturnsToItsValidatorInRoundEight"},
+		},
+		{
+			name: "standby: a late heartbeat is not reported", file: "transport/client.go",
+			original:    "client.silenceTimeout/LateHeartbeatDivisor+extraDelay",
+			replacement: "time.Hour",
+			detectors:   []string{"transport.TestLateHeartbeatIsReportedBeforeTheCallFails"},
+		},
+	}...)
+}
