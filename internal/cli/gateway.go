@@ -14,7 +14,8 @@ import (
 
 func newGatewayCommand() *cobra.Command {
 	return newGroupCommand("gateway", "Operate a hospital's standby gateway, which serves while its validator is down",
-		newGatewayInitCommand(), newRunCommand("standby gateway"), newGatewayEnrollCommand(), newGatewayRevokeCommand())
+		newGatewayInitCommand(), newRunCommand("standby gateway"), newValidatorStatusCommand(),
+		newGatewayEnrollCommand(), newGatewayRevokeCommand())
 }
 
 func newGatewayInitCommand() *cobra.Command {

@@ -13,7 +13,7 @@ wait_until expect_failure 'has not seen its enrollment' fedledger doctor --direc
 expect_failure 'is not the standby.json' fedledger gateway enroll north/request.json --directory north
 expect_failure 'is not for hospital "south"' fedledger gateway enroll standby/standby.json --directory south
 expect_output 'standby gateway is enrolled' fedledger gateway enroll standby/standby.json --directory north --wait
-fedledger validator status --directory standby --wait-rounds 1
+fedledger gateway status --directory standby --wait-rounds 1
 has_finding() { { fedledger doctor --directory "$1" || true; } | grep "$2" > /dev/null; }
 wait_until has_finding standby 'that of "north" is ready'
 wait_until has_finding north '4 of 4 validators hear it'
@@ -22,7 +22,7 @@ wait_until grep $address north-mri/trust.json
 # The agent restarts while the validator is down.
 stop_process north-mri
 stop_process north
-first_round=$(get_field round fedledger validator status --directory standby)
+first_round=$(get_field round fedledger gateway status --directory standby)
 start_workstation north-mri
 has_new_receipt() {
   fedledger workstation status --directory north-mri | awk -v first="$first_round" '$1 > first && $2 == "finalized"' | grep . > /dev/null
