@@ -19,7 +19,7 @@ of all conversions and sign comparisons found no second case.
 [library-assumptions.md](library-assumptions.md) kept three test hosts, for fear that a shared one would change what a seed
 replays. That guess was wrong: all three ordered events by time and then by creation. `virtualtime.Host` takes the random
 delays from its owner, in the same order as before. Three simulator traces, 12,718 lines in all, differ before and after
-only in 7 lines; the first in each trace is a snapshot digest, which depends on HPKE's randomness.
+only in snapshot digests, which depend on HPKE's randomness.
 
 ## One client
 
