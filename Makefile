@@ -17,9 +17,9 @@ GO_TOOLCHAINS ?= go1.26.8 go1.27.3
 # The state machine with its dependencies, which include the kernels, and the packages that check its results.
 TOOLCHAIN_PACKAGES = $(shell go list -deps ./internal/round | grep "^$$(go list -m)/") \
 	./internal/testing/replay ./internal/testing/golden ./internal/testing/architecture ./audit
-# test-quick leaves out the packages that start clusters in real time or sweep over seeds, and these single tests.
-SLOW_PACKAGES := /cmd/|/internal/(agent|validator|cli/demo|cli/synthetic|round/migration|testing/simulation)$$
-SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|CommandsOnRealLedger|NoFusedMultiplyAdd|^TestSimulation$$|SplitStallsAndResumes
+# test-quick leaves out the packages that start processes or sweep over seeds, and these single tests.
+SLOW_PACKAGES := /cmd/|/cli|/bench/|/(agent|ledger|validator|dashboard|migration|privacy|simulation)$$
+SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|CommandsOnRealLedger|NoFusedMultiplyAdd
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: help build simulator demo test test-go test-quick test-mutations test-toolchains golden record-ledger lint lint-go cross race fuzz install dist clean
@@ -45,8 +45,8 @@ test-go: ## Run the Go tests, and those of the kernels again without GOEXPERIMEN
 	$(WITHOUT_SIMD) go test ./internal/cli/doctor -run SIMD
 
 test-quick: ## Run the fast Go tests and one simulated consortium
-	go test -skip '$(SLOW_TESTS)' $$(go list ./... | grep -Ev '$(SLOW_PACKAGES)')
-	go test ./internal/testing/simulation -run RoundsWithoutFaults
+	go test -vet=off -skip '$(SLOW_TESTS)' $$(go list ./... | grep -Ev '$(SLOW_PACKAGES)')
+	go test -vet=off ./internal/testing/simulation -run RoundsWithoutFaults
 
 test-mutations: ## Introduce known bugs one at a time, and require that the tests detect each
 	go test ./internal/testing/mutation -count 1 -v -parallel $(MUTATION_JOBS) -timeout 30m -mutations

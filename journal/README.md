@@ -41,11 +41,15 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 
 | Entry | Superseded |
 |---|---|
-| [Encoding float models as integers](model-encoding.md) | |
+| [Encoding float models as integers](model-encoding.md) | The bounds on coordinates and their scale, by [clipping-and-noise.md](clipping-and-noise.md) |
+| [Clipping, noise and the adaptive limit](clipping-and-noise.md) | |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |
 | [Model retention](model-retention.md) | |
 | [Model review of the norm test and investigations, before they were built](norm-design-review.md) | |
 | [How answers reach the ledger](investigation-ledger.md) | |
+| [Who answers an investigation, and from what](answering-investigations.md) | |
+| [Model review of the investigation code](investigation-review.md) | |
+| [The sketch kernel](sketch-kernel.md) | |
 
 ## Workstations
 
@@ -107,3 +111,4 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
 | [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | |
+| [The time of the tests](test-time.md) | |
