@@ -68,6 +68,9 @@ func (trainer *commandTrainer) runCommand(ctx context.Context, task task) error 
 		"FEDLEDGER_INPUT="+trainer.inputPath, "FEDLEDGER_OUTPUT="+trainer.outputPath,
 		fmt.Sprint("FEDLEDGER_ROUND=", task.round), fmt.Sprint("FEDLEDGER_SEED=", task.seed),
 		fmt.Sprint("FEDLEDGER_DEADLINE=", task.deadline.Unix()))
+	for _, field := range task.studyFields {
+		command.Env = append(command.Env, field.variable+"="+field.value)
+	}
 	command.Stdout, command.Stderr = trainer.options.Stdout, io.MultiWriter(&stderrTail, trainer.options.Stderr)
 	command.SysProcAttr, command.WaitDelay = newProcessAttributes(), outputDrainTimeout
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }

@@ -181,6 +181,7 @@ func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 	deadline := estimateDeadline(time.Now(), submitTimeout, roundPeriod)
 	task := task{
 		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
+		studyFields: listStudyFields(work.round),
 	}
 	// Each collection frees a model-sized buffer just before another is allocated: first the previous trained file,
 	// then the previous model. See journal/workstation-agent.md.

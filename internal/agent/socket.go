@@ -158,6 +158,9 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 	} {
 		writer.Header().Set(name, fmt.Sprint(value))
 	}
+	for _, field := range fetched.studyFields {
+		writer.Header().Set(field.header, field.value)
+	}
 	_, _ = writer.Write(fetched.model) // A trainer that disconnects may ask again.
 }
 

@@ -16,6 +16,8 @@ type task struct {
 	// seed has 32 bits because NumPy and scikit-learn accept no more.
 	seed   uint32
 	isLast bool
+	// studyFields is the result of listStudyFields.
+	studyFields []taskField
 }
 
 // trainer turns a global model into a trained one. The agent calls it from one goroutine.

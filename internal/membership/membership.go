@@ -57,6 +57,8 @@ type Membership struct {
 	IsPaused bool `json:"paused,omitempty"`
 	// PinnedModels holds the digests of the models that validators keep whatever their age.
 	PinnedModels []wire.Digest `json:"pinned_models,omitempty"`
+	// Configuration reaches every trainer.
+	Configuration Configuration `json:"configuration,omitempty"`
 }
 
 // NewCommittee returns the validator set of hospitals in an epoch of ledger.

@@ -40,6 +40,8 @@ type Settings struct {
 	StatisticsLimit float64 `json:"statistics_limit,omitempty"`
 	// NoiseRatio points to model.Encoding.NoiseRatio, which is never modified, or is nil for the default.
 	NoiseRatio *float64 `json:"noise_ratio,omitempty"`
+	// Metrics declares what trainers report about the global model, as NAME:WORST:BEST separated by commas.
+	Metrics string `json:"metrics,omitempty"`
 }
 
 // Limits on settings.
@@ -94,6 +96,7 @@ func (settings *Settings) Validate(hospitalCount int) error {
 		checkRange("investigation_interval", settings.GetInvestigationInterval(), 1, MaxInvestigationInterval),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
 		settings.validateEncoding(),
+		settings.validateMetrics(),
 	)
 }
 

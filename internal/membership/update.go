@@ -57,6 +57,9 @@ func parseSetting(target any, text string) (isValid bool) {
 	switch target := target.(type) {
 	case *Duration:
 		return target.UnmarshalText([]byte(text)) == nil
+	case *string:
+		*target = text
+		return true
 	case *int:
 		*target, err = strconv.Atoi(text)
 	case *float64:

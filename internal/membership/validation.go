@@ -31,6 +31,7 @@ func (membership *Membership) Validate() error {
 		checkRange("the number of auditors", len(membership.Auditors), 0, MaxAuditors),
 		membership.Settings.Validate(len(membership.Hospitals)),
 		membership.Manifest.Validate(),
+		membership.Configuration.Validate(),
 	} {
 		if err != nil {
 			return err

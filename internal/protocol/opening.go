@@ -23,6 +23,9 @@ type Opening struct {
 	IsPaused  bool
 	// NormLevel is the argument of Settings.GetEncoding.
 	NormLevel model.NormLevel `cbor:",omitempty"`
+	// AppliedRoundCount is the number of rounds that have trained Model.
+	AppliedRoundCount uint64                   `cbor:",omitempty"`
+	Configuration     membership.Configuration `cbor:",omitempty"`
 }
 
 // GetCommittee returns the validators of the round.

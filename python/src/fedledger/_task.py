@@ -1,15 +1,17 @@
 """One round, as a trainer sees it."""
 
 import numbers
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, SupportsFloat
 
 from fedledger._format import SAMPLE_COUNT_KEY, Array, StoredTensor, encode_file
 from fedledger._model import Tensors, convert_trained_tensors, copy_to_arrays, copy_to_state_dict
 
 if TYPE_CHECKING:
     import torch
+
+_METRIC_KEY_PREFIX = "fedledger.metric."
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,14 @@ class Task:
     """A fresh 32-bit seed, for shuffling and augmentation."""
     _model: dict[str, StoredTensor] = field(repr=False)
     _send_file: Callable[[list[memoryview]], Outcome] = field(repr=False)
+    configuration: dict[str, Any] = field(default_factory=dict)
+    """The training configuration that a quorum of hospitals has approved."""
+    model_digest: str = ""
+    """The hexadecimal SHA-256 of the global model's file."""
+    applied_round_count: int = 0
+    """The number of rounds that have trained the global model. It skips aborted rounds and follows a rollback."""
+    metric_names: tuple[str, ...] = ()
+    """The metrics that the consortium aggregates."""
     _is_sent: bool = field(default=False, repr=False)
 
     def get_arrays(self) -> dict[str, Array]:
@@ -46,16 +56,29 @@ class Task:
         """Return a copy of the model as CPU tensors, for `torch.nn.Module.load_state_dict`."""
         return copy_to_state_dict(self._model)
 
-    def send(self, tensors: Tensors, *, sample_count: int) -> Outcome:
+    def send(self, tensors: Tensors, *, sample_count: int, metrics: Mapping[str, SupportsFloat] | None = None) -> Outcome:
         """Hand the trained model to the agent, once, and wait for the outcome.
 
         `sample_count` is the number of training samples, which weights the update and is public.
+        `metrics` describes the global model, before training. Those in `metric_names` are masked and aggregated with
+        the update, and all others stay on the workstation.
         Floats are rounded once to the model's dtypes.
         """
         if self._is_sent:
             raise RuntimeError(f"the update of round {self.round_number} has already been sent")
         if not isinstance(sample_count, numbers.Integral) or sample_count < 1:
             raise ValueError(f"sample_count is {sample_count!r}, expected a positive integer")
-        parts = encode_file(convert_trained_tensors(tensors, self._model), {SAMPLE_COUNT_KEY: str(sample_count)})
+        metadata = {SAMPLE_COUNT_KEY: str(sample_count)}
+        for name, value in (metrics or {}).items():
+            if name in self.metric_names:
+                metadata[_METRIC_KEY_PREFIX + name] = _format_metric(name, value)
+        parts = encode_file(convert_trained_tensors(tensors, self._model), metadata)
         self._is_sent = True
         return self._send_file(parts)
+
+
+def _format_metric(name: str, value: SupportsFloat) -> str:
+    try:
+        return repr(float(value))
+    except (TypeError, ValueError) as error:
+        raise ValueError(f"metrics[{name!r}] is {value!r}, expected a number") from error

@@ -7,7 +7,7 @@ import logging
 import os
 import socket
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 
@@ -33,6 +33,7 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
             int(os.environ["FEDLEDGER_SEED"]),
             parse_file(Path(os.environ["FEDLEDGER_INPUT"]).read_bytes()),
             functools.partial(_write_output, Path(os.environ["FEDLEDGER_OUTPUT"])),
+            **_parse_study_fields(lambda name: os.environ.get("FEDLEDGER_" + name.upper().replace("-", "_"), "")),
         )
         return
     socket_path = Path(directory or os.environ.get("FEDLEDGER_DIRECTORY", "."), "exchange", "trainer.sock")
@@ -41,6 +42,20 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
         task, is_last = _fetch_task(socket_path, round_number, connect_timeout)
         round_number = task.round_number
         yield task
+
+
+def _parse_study_fields(get_field: Callable[[str], str]) -> dict[str, Any]:
+    return {
+        "configuration": json.loads(get_field("Configuration") or "{}"),
+        "model_digest": get_field("Model-Digest"),
+        "applied_round_count": int(get_field("Applied-Rounds") or 0),
+        "metric_names": tuple(filter(None, get_field("Metrics").split(","))),
+    }
+
+
+def _read_header(headers: http.client.HTTPMessage, name: str) -> str:
+    # The agent sends UTF-8, which http.client has decoded as Latin-1.
+    return headers.get(f"Fedledger-{name}", "").encode("latin-1").decode()
 
 
 def _write_output(path: Path, parts: list[memoryview]) -> Outcome:
@@ -64,6 +79,7 @@ def _fetch_task(socket_path: Path, after_round: int, connect_timeout: float) -> 
             int(headers["Fedledger-Seed"]),
             parse_file(model),
             functools.partial(_send_update, socket_path, round_number),
+            **_parse_study_fields(functools.partial(_read_header, headers)),
         )
         return task, headers["Fedledger-Is-Last"] == "true"
 
