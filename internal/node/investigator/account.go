@@ -21,8 +21,10 @@ const (
 
 // source is one of a relay's two queues. Guests choose their relay, so they must not spend its hospital's account.
 type source struct {
-	relay   identity.PublicKey
-	isGuest bool
+	relay identity.PublicKey
+	// hospital is that of relay, which may be a standby.
+	hospital string
+	isGuest  bool
 }
 
 // account limits the verification for one source.
@@ -42,7 +44,8 @@ func findSource(state *round.State, relay identity.PublicKey, received *protocol
 	isGuest := func(id uint32) bool {
 		return int(id) >= len(members.Workstations) || members.Workstations[id].Hospital != hospital
 	}
-	found := source{relay: relay, isGuest: received.Refutation != nil && isGuest(received.Refutation.Workstation)}
+	found := source{relay: relay, hospital: hospital}
+	found.isGuest = received.Refutation != nil && isGuest(received.Refutation.Workstation)
 	for index := range received.Answers {
 		found.isGuest = found.isGuest || isGuest(received.Answers[index].Workstation)
 	}
@@ -69,10 +72,10 @@ func computeAllowance(state *round.State, next *delivery) time.Duration {
 	members := state.Membership
 	investigation := state.Investigations.FindAnswerable(next.Round)
 	answerCount := len(members.Workstations) / len(members.Hospitals)
-	if index := state.Committee.FindIndex(next.relay); index >= 0 && !next.isGuest {
+	if !next.isGuest {
 		answerCount = 0
 		for id := range members.Workstations {
-			if members.Workstations[id].Hospital == members.Hospitals[index].Name {
+			if members.Workstations[id].Hospital == next.hospital {
 				answerCount++
 			}
 		}
