@@ -20,7 +20,9 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 
 | Entry | Superseded |
 |---|---|
-| [When a gateway seals](sealing-policy.md) | |
+| [When a gateway seals](sealing-policy.md) | All, by [sealing-rule.md](sealing-rule.md) |
+| [A sealing rule with two constants](sealing-rule.md) | |
+| [The close bound and cumulative batches](close-bound.md) | |
 | [Notices wait for certificates instead of listing them](deadline-notices.md) | |
 | [What faulty hospitals could do to a deadline](stalled-phases.md) | |
 | [An exit from recovery](failed-rounds.md) | |

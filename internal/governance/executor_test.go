@@ -249,7 +249,7 @@ func TestIdleTimeoutBacksOffWithoutAQuorum(t *testing.T) {
 		}
 	}
 	for count := range 100 {
-		requireTimeout(min(time.Second<<min(count, 6), time.Minute))
+		requireTimeout(min(time.Second<<min(count, 6), time.Duration(ledger.members.Settings.CheckInTimeout)))
 		ledger.executor = NewExecutor(1, ledger.executor.Finish(0, true).State, ledger.members)
 	}
 	ledger.proposeChange(Change{Kind: PauseTraining}, 0, 1, 2)

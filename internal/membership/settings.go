@@ -54,12 +54,13 @@ const (
 	maxTimeout        = 7 * 24 * time.Hour
 )
 
-// GetDefaultSettings returns the settings of a consortium that closes a round every 10 minutes.
+// GetDefaultSettings returns the settings of a consortium that closes a round every 10 minutes. The two timeouts
+// take what the bounds in docs/guarantees.md leave of that period.
 func GetDefaultSettings() Settings {
 	return Settings{
 		RoundPeriod:         Duration(10 * time.Minute),
-		CheckInTimeout:      Duration(time.Minute),
-		SubmitTimeout:       Duration(5 * time.Minute),
+		CheckInTimeout:      Duration(30 * time.Second),
+		SubmitTimeout:       Duration(3*time.Minute + 56*time.Second),
 		GracePeriod:         Duration(10 * time.Second),
 		MinSurvivorFraction: 0.25,
 		MaxSampleCount:      100_000,

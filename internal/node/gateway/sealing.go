@@ -108,14 +108,16 @@ func (gateway *Gateway) describeBacklog(hospital identity.HospitalIndex) (ready 
 }
 
 func (gateway *Gateway) getSealingRule(hospital identity.HospitalIndex) sealingRule {
+	lastBatchTime, pendingTime := gateway.GetBatchTimes()
 	return sealingRule{
-		origin:        gateway.createdAt,
-		interval:      gateway.computeSealInterval(hospital),
-		minPause:      gateway.TimeoutFactor.Scale(maxLag),
-		maxSize:       gateway.maxBundleSize,
-		lastBatchTime: gateway.lastBatchTime,
-		isDue:         gateway.isDue(),
-		isLastOwnSlot: !gateway.isGuest(hospital) && gateway.countFreeSlots(hospital) == 1,
+		origin:          gateway.createdAt,
+		interval:        gateway.computeSealInterval(hospital),
+		minPause:        gateway.TimeoutFactor.Scale(maxLag),
+		maxSize:         gateway.maxBundleSize,
+		lastBatchTime:   lastBatchTime,
+		isBatchInFlight: pendingTime > 0,
+		isDue:           gateway.isDue(),
+		isLastOwnSlot:   !gateway.isGuest(hospital) && gateway.countFreeSlots(hospital) == 1,
 	}
 }
 

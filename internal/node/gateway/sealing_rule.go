@@ -37,8 +37,8 @@ type sealingRule struct {
 	minPause time.Duration
 	maxSize  int
 	// lastBatchTime is that of the Gateway.
-	lastBatchTime        time.Duration
-	isDue, isLastOwnSlot bool
+	lastBatchTime                         time.Duration
+	isDue, isLastOwnSlot, isBatchInFlight bool
 }
 
 // computeSealTime returns when to seal the ready members. The zero time means at once, and isScheduled false means
@@ -55,8 +55,9 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 	}
 	intervalStart := rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval))
 	sealTime = intervalStart.Add(rule.interval)
-	// On a slow link, an additional batch would still be in flight when the next one is due.
-	isLinkFast := 2*rule.lastBatchTime <= rule.interval
+	// On a slow link, an additional batch would still be in flight when the next one is due. Until a batch is
+	// finalized, the speed of the link is unknown.
+	isLinkFast := !rule.isBatchInFlight && 2*rule.lastBatchTime <= rule.interval
 	if waiting.arrivingCount == 0 && isLinkFast {
 		sealTime = getEarlier(sealTime, waiting.lastRequestAt.Add(rule.computePause(waiting)))
 	}

@@ -62,6 +62,9 @@ func emulateSlowLink(cluster *nodetest.Cluster) {
 	var idleAt time.Time
 	quorumTimes := map[wire.Digest]time.Time{}
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardProbe {
+			envelope.Delay += max(0, idleAt.Sub(cluster.GetTime())) // A probe does not overtake a shard.
+		}
 		if envelope.Message.Kind != wire.KindShardDelivery {
 			return
 		}
@@ -120,6 +123,10 @@ func TestSealingRule(t *testing.T) {
 		},
 		"stragglers on a slow link": {
 			isLinkSlow: true, times: append(listTimes(37, 0, 0), 6*second, 10*second),
+			expectedSizes: []int{37, 2}, maxWait: 9 * second,
+		},
+		"stragglers during the first batch on a slow link": {
+			isLinkSlow: true, times: append(listTimes(37, 0, 0), second, 2*second),
 			expectedSizes: []int{37, 2}, maxWait: 9 * second,
 		},
 		"steady arrivals": {

@@ -1,0 +1,54 @@
+# The close bound and cumulative batches
+
+## Problem
+
+The stated bound was 899 s at 1 Gbit/s and 1,420 s at 100 Mbit/s, in a period of 600 s. No test reached it: the simulator's
+links had no rate, and the promise check ran on loopback.
+
+## What each change gains
+
+Computed, in seconds, each after those above it.
+
+| Change | 1 Gbit/s | 100 Mbit/s |
+|---|---|---|
+| Before | 899 | 1,420 |
+| A view timeout that liars cannot raise: L from 128 to 19.6 | 465 | 986 |
+| One request at every signer, so that slow sources cost nothing | 203 | 724 |
+| Cumulative batches: 80 repairs for 342 | 161 | 305 |
+| Count repair and unmasking as parallel, which they were | 146 | 231 |
+| Count investigations, standbys, surplus shards and pacing at 90% | 201 | 309 |
+| Sketch the masks while they are expanded, or while a slow close waits | 148 | 256 |
+
+The last row costs 9% of a stripe's time at 19,200 masks (258 against 235 ms, and 294 against 274, on one core), and nothing
+below that count.
+
+## Designs that lost, on paper
+
+| Design | Why not |
+|---|---|
+| Enforce the old budgets on the ledger, so that rotating the signers gains nothing | 190 batches, 304 s of repair at 100 Mbit/s before standbys |
+| Smaller budgets | The target allows 5 for a validator, its guests and its standby together. `stragglers` alone needs 4 and the reserve |
+| Slots that expire during the phase | A liar collects certificates early and orders them at the deadline |
+| Repair the sum of a gateway's batches, without a commitment to it | 19 liars and 2 honest holders fit a false codeword |
+| One helper decodes each batch for all | Its shards cannot be verified if the root has garbage at their indexes |
+| One batch in flight, each a child of a finalized head | A leader that delays the parent past the grace period costs the last batch its credit. So a child follows at once, and the ledger holds it for its parent |
+| A new chain after each restart | Each adds a head to the bound, so a restarted gateway decodes its head |
+| Serve first those that did not sign, so that liars cannot request shards | Liars need not sign honest batches either. A flood of requests can halve a victim's rate, and the bound excludes it |
+
+Asking every signer at once fetches up to 40 shards for a single repair in place of 20. With many repairs the surplus is
+confined to the last ones.
+
+## The adversary in the simulator
+
+The model has 2,000 parameters, and the links count its bodies 2,500 times. The product's retry timers see the small size, so
+they fire earlier than they would.
+
+- **Attackers on slow links were too weak.** Only about a third of their batches made the grace period, and the round closed in
+  87 s. They now have unlimited links.
+- **Censoring from the deadline cost nothing,** because the changes of leader ran during the grace period. The attackers now
+  lead honestly until the result votes, which raised the close at 1 Gbit/s from 15 to 39 s.
+- **With one first-in, first-out uplink the test failed:** the round was still open after 200 s at 100 Mbit/s. Six flooders
+  requested whole models, and shards waited behind them. The bound needs a transport in which peers take turns, and the
+  simulator now models that.
+
+Not simulated: the time of computation, filled ledger quotas, and the heads of standbys. The test leaves those terms out of its limit.
