@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -49,5 +50,19 @@ func TestBatchIsRepeatedAtTheStandby(t *testing.T) {
 		if actual != test.expected {
 			t.Errorf("%s: the second attempt starts after %v, expected %v", name, actual, test.expected)
 		}
+	}
+}
+
+func TestGatewayWhoseBatchIsCreditedBecomesPreferred(t *testing.T) {
+	for expectedIndex, isOtherBatchCredited := range []bool{false, true} {
+		driver := newScriptedDriver(4, standby)
+		first := driver.commitOwnBatch(updateSizeBytes, 0)
+		first.operation.StartAttempt(startTime, standby).RecordCommitment(startTime, Batch{})
+		if isOtherBatchCredited {
+			first.RecordOtherBatchCredited()
+		}
+		first.Finish(startTime, VerdictSucceeded)
+		first.operation.Close()
+		requireAttempts(t, driver.runOperation(time.Hour), fmt.Sprint(expectedIndex, "@0s"))
 	}
 }

@@ -132,6 +132,6 @@ func (attester *Attester) finishDelivery(reply cachedReply, err error) {
 
 // ForgetRelay drops the deliveries and the accounts of the relay with key.
 func (attester *Attester) ForgetRelay(key identity.PublicKey) {
-	attester.queue = slices.DeleteFunc(attester.queue, func(next *delivery) bool { return next.source.relay == key })
+	attester.queue = slices.DeleteFunc(attester.queue, func(next *delivery) bool { return next.relay == key })
 	maps.DeleteFunc(attester.accounts, func(from source, _ *account) bool { return from.relay == key })
 }

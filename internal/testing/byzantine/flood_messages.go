@@ -91,7 +91,9 @@ func (adversary *Adversary) listFetchRequests(status *peers.Status, divisor int)
 // listCostlyPayloads returns payloads that take hashing, signature checks, decoding or ledger space.
 func (adversary *Adversary) listCostlyPayloads(round uint64, divisor int) (messages []wire.Message) {
 	sign := func(kind protocol.PayloadKind, body any) protocol.Payload {
-		payload := protocol.Payload{Epoch: adversary.committee.Epoch, Round: round, Author: adversary.author, Kind: kind}
+		payload := protocol.Payload{
+			Epoch: adversary.committee.Epoch, Round: round, Author: adversary.author, Kind: kind,
+		}
 		return adversary.signPayload(payload, body)
 	}
 	forged := slices.Repeat([]protocol.Payload{sign(protocol.PayloadResult, nil)}, safety.MaxBlockPayloadCount/divisor)

@@ -54,7 +54,7 @@ func init() {
 			name: "standby: the first gateway with the receipt is preferred", file: "client/failover/standby.go",
 			original:    "attempt.isOtherBatchCredited = true",
 			replacement: "",
-			detectors:   []string{"testing/simulation.TestStandbyReplacesALyingValidatorOnce"},
+			detectors:   []string{"client/failover.TestGatewayWhoseBatchIsCreditedBecomesPreferred"},
 		},
 		{
 			name: "standby: workstations stay at the standby", file: "client/failover/standby.go",

@@ -77,7 +77,9 @@ func TestValidatorAndStandbyFailInEachPhase(t *testing.T) {
 		"serving standby": {[]int{standby}, 2 * time.Second, true},
 		"both":            {[]int{standbyHospital, standby}, 2 * time.Second, false},
 	} {
-		for _, kind := range []simulation.FaultKind{simulation.FaultCrash, simulation.FaultWipe, simulation.FaultPause} {
+		for _, kind := range []simulation.FaultKind{
+			simulation.FaultCrash, simulation.FaultWipe, simulation.FaultPause,
+		} {
 			t.Run(fmt.Sprint(name, "/", kind), func(t *testing.T) {
 				t.Parallel()
 				for _, phase := range phases {
