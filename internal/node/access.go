@@ -95,19 +95,6 @@ func (access *Access) addPeer(key identity.PublicKey, address string) {
 	}
 }
 
-// EstimateWorkingSetBytes returns the memory for a round: an update from each own workstation; the batch's sum, its
-// shards and the shards of other gateways; and the check-in, shares and credit of every workstation.
-func (access *Access) EstimateWorkingSetBytes() int64 {
-	const bytesPerWorkstation = 8 << 10
-	vectorCount := 8
-	if self := access.context.Committee.FindIndex(access.self); self >= 0 {
-		vectorCount += access.context.Directory.GetEligibleCounts()[self]
-	}
-	vectorBytes := 4 * int64(access.context.Layout.ParameterCount)
-	workstationCount := int64(len(access.context.Membership.Workstations))
-	return int64(vectorCount)*vectorBytes + workstationCount*bytesPerWorkstation
-}
-
 // IsClient reports whether key is that of an enrolled workstation, an auditor or a gateway. A standby admits no
 // other hospital.
 func (access *Access) IsClient(key identity.PublicKey) bool {

@@ -19,6 +19,7 @@ import (
 	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
+	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
@@ -56,6 +57,9 @@ type Config struct {
 	LedgerOptions ledger.Options
 	// TimeoutFactor multiplies local timeouts, retry intervals and heartbeat intervals.
 	TimeoutFactor host.TimeoutFactor
+	// Spool, if not nil, takes the updates with which a round would need more memory than WorkingSetBytes.
+	Spool           gateway.Spool
+	WorkingSetBytes int64
 	// IsFirstStartForbidden makes an empty Store mean lost data: the validator then does not begin the ledger.
 	IsFirstStartForbidden bool
 	// ForbidFirstStart, if not nil, is called once on the event loop when the ledger has a block.

@@ -122,6 +122,8 @@ func (node *Node) enterPhase() {
 			TimeoutFactor:     node.TimeoutFactor,
 			Round:             state.Context,
 			Phase:             state.Phase,
+			Spool:             node.Spool,
+			UpdateMemoryBytes: computeUpdateMemoryBytes(state.Context, node.WorkingSetBytes),
 			Roster:            state.Roster,
 			Index:             roles.self,
 			Hospital:          roles.self.GetHospital(),

@@ -25,11 +25,12 @@ import (
 	"tavora.example/fedledger/internal/validator/dashboard"
 	"tavora.example/fedledger/internal/validator/heap"
 	"tavora.example/fedledger/internal/validator/server"
+	"tavora.example/fedledger/internal/validator/spool"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// maxReserveBytes bounds the memory that an idle validator keeps. A round that needs more faults the rest in.
-const maxReserveBytes = 1600 << 20
+// maxWorkingSetBytes holds a round with 40 updates of 5,000,000 parameters. Further updates are spooled.
+const maxWorkingSetBytes = 1_000_000_000
 
 // Options selects a validator. Only Directory is required.
 type Options struct {
@@ -169,6 +170,9 @@ func runNode(
 	if options.WrapHost != nil {
 		nodeConfig.Host = options.WrapHost(loop)
 	}
+	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
+	nodeConfig.Spool = spool.New(dataDirectory, logger)
+	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	// The acceptor admits no client before the first access.
 	var latestAccess atomic.Pointer[node.Access]
 	clients.GetRequestLimits = func(key identity.PublicKey) wire.Limits {
@@ -178,7 +182,7 @@ func runNode(
 		latestAccess.Store(access)
 		acceptor.SetPolicy(newBudgetPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
-		heap.Reserve(min(access.EstimateWorkingSetBytes(), maxReserveBytes))
+		heap.Reserve(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes))
 	}
 	loop.post(classUrgent, func() {
 		core = node.New(nodeConfig)
@@ -188,7 +192,7 @@ func runNode(
 		}
 		logger.Info("validator started", "listen_address", options.Listener.Addr().String(),
 			"key", nodeConfig.Key.GetPublicKey(), "ledger", nodeConfig.Genesis.ComputeLedgerID())
-		dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
+		loop.runGuarded(func() { heap.ReleaseWhenIdle(loop.ctx) })
 		scrubber := &scrubber{loop: loop, core: core, disk: disk, dataDirectory: dataDirectory, logger: logger}
 		loop.runGuarded(func() { scrubber.scrubPeriodically(time.Duration(settings.ScrubInterval)) })
 		loop.runGuarded(func() { loop.stop(acceptor.Serve(loop.ctx, options.Listener)) })
@@ -197,7 +201,7 @@ func runNode(
 	if settings.DashboardAddress != "" {
 		stopDashboard := startDashboard(dashboard.Config{
 			Address:       settings.DashboardAddress,
-			DataDirectory: config.ResolvePath(options.Directory, settings.DataDirectory),
+			DataDirectory: dataDirectory,
 			Inspect: func(visit func(*node.Inspection)) {
 				loop.post(classClient, func() {
 					inspection := core.Inspect()

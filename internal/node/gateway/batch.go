@@ -17,6 +17,8 @@ type batch struct {
 	commitment *protocol.BatchCommitment
 	sum        []uint32
 	digest     wire.Digest
+	// uploads is set until bundleDelivering. It keeps the files of dropped members open while a worker may read them.
+	uploads []*Upload
 	// draft is set in bundleCountersigning.
 	draft *draft
 	// countersignatures is parallel to members. An element is nil until its member has answered.
@@ -62,11 +64,20 @@ func (batch *batch) startPreparation() {
 	for _, member := range batch.members {
 		update := member.upload.update
 		updates = append(updates, update)
+		batch.uploads = append(batch.uploads, member.upload)
 		entry := protocol.BatchMember{Workstation: member.workstation, UpdateDigest: update.digest}
 		commitment.Members = append(commitment.Members, entry)
 	}
+	// The worker reads the running sum, so later updates start another.
+	delete(gateway.storage.openSums, batch.hospital)
 	gateway.runWork(func() func() {
-		encoded := newDraft(gateway.Round, commitment, parentSum, updates)
+		sum, err := sumUpdates(gateway.Round.Layout, parentSum, updates)
+		if err != nil {
+			return func() { batch.handleSpoolFailure(err) }
+		}
+		encoded := newDraft(gateway.Round, commitment, sum)
+		encoded.updates = updates
+		encoded.parentSum = parentSum
 		return func() {
 			batch.setState(bundleCountersigning)
 			batch.draft = encoded
@@ -162,15 +173,26 @@ func (batch *batch) startAssembly() {
 	}
 	gateway.runWork(func() func() {
 		encoded.setCumulativeFingerprint(gateway.Round, manifest)
-		if positions := encoded.findInvalidMembers(gateway.Round, gateway.Roster, manifest); len(positions) > 0 {
+		positions, err := encoded.findInvalidMembers(gateway.Round, gateway.Roster, manifest)
+		if err != nil {
+			return func() { batch.handleSpoolFailure(err) }
+		}
+		if len(positions) > 0 {
 			return func() { batch.rejectCountersignatures(positions) }
 		}
 		outgoing := encoded.assembleDelivery(gateway.Round, manifest)
 		return func() {
 			batch.digest = outgoing.subject
+			batch.uploads = nil
 			gateway.startDelivery(batch.bundle, outgoing)
 		}
 	})
+}
+
+// handleSpoolFailure makes the members upload again, here or elsewhere, and charges none of them a failure.
+func (batch *batch) handleSpoolFailure(cause error) {
+	batch.gateway.dropMembers(batch.bundle, refuseAsSpoolFailure(cause))
+	batch.gateway.endBundle(batch.bundle)
 }
 
 func (batch *batch) rejectCountersignatures(positions []int) {

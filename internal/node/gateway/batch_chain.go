@@ -109,7 +109,7 @@ func (gateway *Gateway) HandleShardResponse(
 
 // restoreHead decodes a head that was made before a restart, and offers its shards to the validators that lack them.
 func (gateway *Gateway) restoreHead(head *round.Batch, shards [][]uint32) (completion func()) {
-	encoded := newDraft(gateway.Round, *head.GetCommitment(), gateway.Round.Layout.Decode(shards), nil)
+	encoded := newDraft(gateway.Round, *head.GetCommitment(), gateway.Round.Layout.Decode(shards))
 	outgoing := encoded.assembleDelivery(gateway.Round, &head.Certificate.Manifest)
 	hospital := int(head.GetCommitment().Hospital)
 	return func() {

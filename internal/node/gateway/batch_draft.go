@@ -23,12 +23,9 @@ type draft struct {
 	tree           *merkle.Tree
 }
 
-// newDraft encodes the sum of parentSum and updates, and completes commitment with the root of the shards.
-func newDraft(
-	context *round.Context, commitment protocol.BatchCommitment, parentSum []uint32, updates []*maskedUpdate,
-) *draft {
-	encoded := &draft{commitment: &commitment, updates: updates, parentSum: parentSum}
-	encoded.sum = sumUpdates(context.Layout, parentSum, updates)
+// newDraft encodes sum, and completes commitment with the root of the shards.
+func newDraft(context *round.Context, commitment protocol.BatchCommitment, sum []uint32) *draft {
+	encoded := &draft{commitment: &commitment, sum: sum}
 	encoded.shards = context.Layout.Encode(encoded.sum)
 	encoded.tree = dispersal.CommitShards(context.Domain, encoded.shards)
 	encoded.commitment.Root = encoded.tree.GetRoot()
@@ -56,21 +53,21 @@ func (encoded *draft) computeIncrementFingerprint(context *round.Context, manife
 // against the sum, and one by one only on a mismatch.
 func (encoded *draft) findInvalidMembers(
 	context *round.Context, roster *round.Roster, manifest *protocol.BatchManifest,
-) []int {
+) ([]int, error) {
 	positions := context.FindInvalidCountersignatures(roster, manifest)
 	if len(positions) > 0 {
-		return positions
+		return positions, nil
 	}
 	if slices.Equal(encoded.computeIncrementFingerprint(context, manifest), manifest.SumFingerprints()) {
-		return nil
+		return nil, nil
 	}
-	for position, update := range encoded.updates {
-		actual := update.computeFingerprint(context.Layout, encoded.challenge)
+	fingerprints, err := computeFingerprints(context.Layout, encoded.challenge, encoded.updates)
+	for position, actual := range fingerprints {
 		if !slices.Equal(actual, manifest.Countersignatures[position].GetFingerprint()) {
 			positions = append(positions, position)
 		}
 	}
-	return positions
+	return positions, err
 }
 
 // assembleDelivery returns the delivery that sends each validator manifest and its own shard.

@@ -24,6 +24,9 @@ type Config struct {
 	RequestUpdate func(delay time.Duration)
 	// TimeoutFactor multiplies local timeouts and retry intervals.
 	TimeoutFactor host.TimeoutFactor
+	// Spool takes the updates that exceed UpdateMemoryBytes. With nil, all updates are kept in memory.
+	Spool             Spool
+	UpdateMemoryBytes int64
 
 	Round *round.Context
 	// Phase is PhaseCheckIn or PhaseSubmit. Roster is nil in the former.

@@ -24,7 +24,12 @@ const (
 	// maxResendCount is how often a validator may report its part missing before its acknowledgement is not expected.
 	maxResendCount = 2
 	// uploadChunkLength is in elements. A chunk is checked and hashed while it is still in the cache.
-	uploadChunkLength = 64 << 10
+	// It is also all the memory that a spooled upload holds.
+	uploadChunkLength = 16 << 10
+	// The spool leaves the store minFreeDiskBytes for records, and room for minFreeDiskVectorCount vectors: the round's
+	// shards, its aggregate and its model.
+	minFreeDiskBytes       = 256 << 20
+	minFreeDiskVectorCount = 12
 
 	// maxOtherGuestBytes bounds the updates that a gateway holds besides those of its own hospital and of one guest.
 	maxOtherGuestBytes = 128 << 20

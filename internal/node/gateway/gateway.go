@@ -33,6 +33,7 @@ type Gateway struct {
 	maxBundleSize int
 	// fetcher gets the shards of the heads that were made before a restart.
 	fetcher *repair.Fetcher
+	storage uploadStorage
 
 	// failureCounts is by workstation, and histories by hospital index.
 	failureCounts map[uint32]int
@@ -55,6 +56,7 @@ func New(config Config) *Gateway {
 		createdAt:     config.Host.Now(),
 		newContent:    newGroup,
 		maxBundleSize: protocol.MaxGroupSize,
+		storage:       newUploadStorage(),
 		failureCounts: map[uint32]int{},
 		histories:     make([]history, len(config.Round.Committee.Keys)),
 		deliveries:    map[wire.Digest]custody.Account{},
@@ -76,6 +78,10 @@ func (gateway *Gateway) Close() {
 	for _, member := range gateway.members {
 		member.markDropped(refusal)
 	}
+	for _, upload := range gateway.storage.uploads {
+		gateway.deleteFile(upload)
+	}
+	gateway.storage = newUploadStorage()
 	gateway.members = nil
 	gateway.bundles = nil
 	gateway.isClosed = true
@@ -109,6 +115,7 @@ func (gateway *Gateway) Update() {
 			sealed.content.updatePreparation()
 		}
 	}
+	gateway.releaseUnusedStorage()
 	gateway.startQueuedUploads()
 	gateway.sealReadyMembers()
 }

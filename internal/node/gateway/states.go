@@ -53,7 +53,7 @@ const (
 // bundleTransitions lists the successors of each state. A batch starts as summing, and a group as assembling.
 // A head that is restored after a restart starts as finalized.
 var bundleTransitions = map[bundleState][]bundleState{
-	bundleSumming:        {bundleCountersigning},
+	bundleSumming:        {bundleCountersigning, bundleEnded},
 	bundleCountersigning: {bundleAssembling, bundleEnded},
 	bundleAssembling:     {bundleDelivering, bundleEnded},
 	bundleDelivering:     {bundleBlocked, bundleFinalized, bundleEnded},

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
+	"hash/crc32"
 	"io"
 	"sync/atomic"
 	"time"
@@ -19,12 +19,14 @@ type Upload struct {
 	domain         wire.Domain
 	parameterCount int
 	receivedBytes  atomic.Int64
-	// isReleased is set once the gateway has dropped the member.
-	isReleased atomic.Bool
+	// isReleased is set once the gateway has dropped the member, and isReading during ReadFrom.
+	isReleased, isReading atomic.Bool
+	// file is nil if the update is kept in memory.
+	file SpoolFile
 
-	// update is nil until all bytes are read. err is set if one of its values is invalid.
-	update *maskedUpdate
-	err    error
+	// update is nil until all bytes are read. refusal is set instead if a value is invalid or file has failed.
+	update  *maskedUpdate
+	refusal *protocol.Response
 
 	// observedBytes and observedAt belong to the event loop.
 	observedBytes int64
@@ -37,31 +39,72 @@ func (upload *Upload) GetSizeBytes() int { return field.ElementSize * upload.par
 // ReadFrom reads GetSizeBytes bytes from reader. It must be called at most once.
 // It frees the buffer of a dropped member at once, so a workstation cannot hold one for each of its connections.
 func (upload *Upload) ReadFrom(reader io.Reader) (int64, error) {
-	count, err := upload.readUpdate(progressReader{reader, upload})
-	if errors.Is(err, errReleased) {
+	upload.isReading.Store(true)
+	err := upload.readUpdate(progressReader{reader, upload})
+	upload.isReading.Store(false)
+	count := upload.receivedBytes.Load()
+	if errors.Is(err, errReleased) || upload.refusal != nil {
 		discardedCount, err := io.CopyN(io.Discard, reader, int64(upload.GetSizeBytes())-count)
 		return count + discardedCount, err
 	}
 	return count, err
 }
 
-func (upload *Upload) readUpdate(source io.Reader) (int64, error) {
-	vector := make([]uint32, upload.parameterCount)
+// readUpdate sets upload.update or upload.refusal, unless source fails.
+func (upload *Upload) readUpdate(source io.Reader) error {
+	// The gateway may have given the memory of a released upload to another.
+	if upload.isReleased.Load() {
+		return errReleased
+	}
+	update := &maskedUpdate{file: upload.file}
+	var buffer *chunkBuffer
+	if update.file == nil {
+		update.values = make([]uint32, upload.parameterCount)
+	} else {
+		buffer = chunkBuffers.Get().(*chunkBuffer)
+		defer chunkBuffers.Put(buffer)
+	}
 	hasher := protocol.NewUpdateHasher(upload.domain)
-	for start := 0; start < len(vector); start += uploadChunkLength {
-		chunk := vector[start:min(start+uploadChunkLength, len(vector))]
-		if _, err := io.ReadFull(source, field.AsBytes(chunk)); err != nil {
-			return upload.receivedBytes.Load(), err
+	for index := range countChunks(upload.parameterCount) {
+		start := index * uploadChunkLength
+		var chunk []uint32
+		if update.file == nil {
+			chunk = getChunk(update.values, index)
+		} else {
+			chunk = buffer[:min(uploadChunkLength, upload.parameterCount-start)]
 		}
-		if upload.err == nil && !field.IsCanonical(chunk) {
-			upload.err = fmt.Errorf("the update has a value of %d or more at or after index %d", field.Modulus, start)
+		content := field.AsBytes(chunk)
+		if _, err := io.ReadFull(source, content); err != nil {
+			return err
 		}
-		if _, err := hasher.Write(field.AsBytes(chunk)); err != nil {
-			return upload.receivedBytes.Load(), err
+		if !field.IsCanonical(chunk) {
+			upload.refusal = protocol.Refuse(protocol.RefusalInvalid,
+				"the update has a value of %d or more at or after index %d", field.Modulus, start)
+			return nil
+		}
+		if _, err := hasher.Write(content); err != nil {
+			return err
+		}
+		upload.refusal = update.spoolChunk(content)
+		if upload.refusal != nil {
+			return nil
 		}
 	}
-	upload.update = &maskedUpdate{digest: hasher.GetDigest(), values: vector}
-	return upload.receivedBytes.Load(), nil
+	update.digest = hasher.GetDigest()
+	upload.update = update
+	return nil
+}
+
+// spoolChunk appends content to the file of update, if it has one, and returns a refusal if that fails.
+func (update *maskedUpdate) spoolChunk(content []byte) *protocol.Response {
+	if update.file == nil {
+		return nil
+	}
+	if _, err := update.file.Write(content); err != nil {
+		return refuseAsSpoolFailure(err)
+	}
+	update.checksums = append(update.checksums, crc32.Checksum(content, checksumTable))
+	return nil
 }
 
 var errReleased = errors.New("the gateway has dropped the upload")

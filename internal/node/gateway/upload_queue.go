@@ -46,13 +46,14 @@ func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Respon
 	}
 	member.reply = reply
 	switch {
+	case member.state == memberUploading && member.upload.refusal != nil:
+		gateway.dropMember(member, member.upload.refusal)
 	case member.state != memberUploading || member.upload.update == nil:
 		gateway.dropMember(member,
 			protocol.Refuse(protocol.RefusalInvalid,
 				"FinishUpload must follow BeginUpload once, with the whole update"))
-	case member.upload.err != nil:
-		gateway.dropMember(member, protocol.Refuse(protocol.RefusalInvalid, "%v", member.upload.err))
 	default:
+		gateway.addToRunningSum(member)
 		gateway.markReady(member)
 	}
 	gateway.RequestUpdate(0)
@@ -83,7 +84,7 @@ func (gateway *Gateway) findGuestUploadRefusal(hospital identity.HospitalIndex) 
 		if member.isArriving(now) {
 			return refuseAsUnavailable("the gateway's link is busy with the uploads of another hospital")
 		}
-		// A stalled upload leaves the link free, but holds a whole buffer.
+		// A stalled upload leaves the link free, but holds a buffer or a file.
 		heldBytes += field.ElementSize * gateway.Round.Layout.ParameterCount
 	}
 	if heldBytes >= maxOtherGuestBytes {
@@ -120,6 +121,7 @@ func (gateway *Gateway) startUpload(member *Member) {
 		stallTimeout:   gateway.TimeoutFactor.Scale(stallTimeout),
 		observedAt:     gateway.Host.Now(),
 	}
+	gateway.assignStorage(member)
 	member.respond(&protocol.Response{ReceiptWithin: gateway.estimateReceiptDelay(member.hospital)})
 }
 

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
@@ -24,6 +25,9 @@ type Validator struct {
 	Disk     *store.Memory
 	// TrustStore survives the replacement of Disk.
 	TrustStore MemoryTrustStore
+	// Spool and WorkingSetBytes are those of node.Config from the next Start on.
+	Spool           gateway.Spool
+	WorkingSetBytes int64
 	// Node is nil while the validator is stopped.
 	Node *node.Node
 
@@ -52,6 +56,9 @@ func (validator *Validator) Start() {
 		ShareKeys:    []*escrow.PrivateShareKey{validator.ShareKey},
 		SetAccess:    func(*node.Access) {},
 		TrustStore:   &validator.TrustStore,
+
+		Spool:           validator.Spool,
+		WorkingSetBytes: validator.WorkingSetBytes,
 	})
 	validator.Node = started.node
 	cluster.RequireNoError(started.node.Start())

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/byzantine"
+	"tavora.example/fedledger/internal/testing/memoryspool"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
@@ -91,6 +92,10 @@ func (validator *validator) start() {
 		Logger:     slog.New(logHandler{started}),
 		TrustStore: &validator.trustStore,
 		SetAccess:  func(access *node.Access) { started.access = access },
+	}
+	// Every second gateway has no memory for updates, and spools them all.
+	if validator.index%2 == 1 {
+		config.Spool = &memoryspool.Spool{}
 	}
 	// Twins would replace each other's share keys without end.
 	if !validator.hospital.IsTwin {

@@ -1,4 +1,4 @@
-// Package heap keeps a process's working set resident between rounds.
+// Package heap keeps a process's working set resident while rounds follow each other, and within its memory limit.
 //
 // A round allocates and drops its large buffers in a burst. Go's default returns that memory to the operating system
 // and faults it in again on the critical path, which under a hypervisor costs more than masking it.
@@ -6,12 +6,15 @@
 package heap
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"tavora.example/fedledger/internal/parallel"
 )
@@ -30,6 +33,22 @@ var (
 	// limitMutex keeps a collection's update, computed from the previous reserve, from overwriting that of Reserve.
 	limitMutex sync.Mutex
 )
+
+// getAvailableBytes returns the memory limit of the process's control group, or the machine's memory if that is less.
+var getAvailableBytes = sync.OnceValue(func() int64 {
+	availableBytes := uint64(math.MaxInt64)
+	for _, readLimit := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+		// An error means that the system has no such limit.
+		limitBytes, err := readLimit()
+		if err == nil {
+			availableBytes = min(availableBytes, limitBytes)
+		}
+	}
+	return int64(availableBytes)
+})
+
+// GetMaxReserveBytes returns half of the memory that the process may use. The rest is for garbage and the kernel.
+func GetMaxReserveBytes() int64 { return getAvailableBytes() / 2 }
 
 // Manage makes the garbage collector run only when the heap is full, and keep what it frees. GOGC and GOMEMLIMIT turn
 // it off. It also ends the runtime's collection every two minutes. The main function of a process calls it once.
@@ -60,7 +79,9 @@ func updateLimit() {
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	liveBytes, overheadBytes := getValue(0), getValue(1)-getValue(2)-getValue(3)-getValue(4)
-	debug.SetMemoryLimit(overheadBytes + slackBytes + max(reserveBytes.Load(), liveBytes+liveBytes/garbageDivisor))
+	limitBytes := overheadBytes + slackBytes + max(reserveBytes.Load(), liveBytes+liveBytes/garbageDivisor)
+	// A control group also counts the program's code, its socket buffers and its unwritten file pages.
+	debug.SetMemoryLimit(min(limitBytes, getAvailableBytes()/5*4))
 }
 
 // Reserve lets the heap keep sizeBytes. The first call also faults that memory and most of the slack in, and takes
@@ -69,10 +90,11 @@ func Reserve(sizeBytes int64) {
 	if !isManaged.Load() {
 		return
 	}
+	sizeBytes = min(sizeBytes, GetMaxReserveBytes())
 	isFirst := reserveBytes.Swap(sizeBytes) == 0
 	updateLimit()
 	if isFirst && sizeBytes >= touchSizeBytes {
-		touchMemory(int(sizeBytes) + slackBytes*7/8)
+		touchMemory(int(min(sizeBytes+slackBytes*7/8, GetMaxReserveBytes())))
 		runtime.GC()
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"testing"
 	"time"
 )
@@ -24,12 +23,6 @@ func runInChild(t *testing.T, environment []string, check func()) {
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-}
-
-func readMetric(name string) int64 {
-	samples := []metrics.Sample{{Name: name}}
-	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64())
 }
 
 // waitForLimit collects garbage until the memory limit is sizeBytes plus the slack and the runtime's own memory.
@@ -91,4 +84,38 @@ func TestEnvironmentTurnsManagementOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+func getResidentBytes() int64 {
+	return readMetric("/memory/classes/total:bytes") - readMetric("/memory/classes/heap/released:bytes")
+}
+
+func TestReserveAndGarbageStayWithinTheContainerLimit(t *testing.T) {
+	runInChild(t, nil, func() {
+		const containerBytes = 200 << 20
+		getAvailableBytes = func() int64 { return containerBytes }
+		Manage()
+		Reserve(2 * containerBytes)
+		if limitBytes := debug.SetMemoryLimit(-1); max(limitBytes, getResidentBytes()) >= containerBytes {
+			t.Errorf("the limit is %d bytes and %d are resident, expected fewer than %d",
+				limitBytes, getResidentBytes(), containerBytes)
+		}
+	})
+}
+
+func TestReserveIsReleasedOnlyWhenIdle(t *testing.T) {
+	runInChild(t, nil, func() {
+		const sizeBytes = 128 << 20
+		Manage()
+		Reserve(sizeBytes)
+		var detector idleDetector
+		// The first interval includes the allocation of the reserve.
+		for _, isIdle := range []bool{false, true} {
+			detector.releaseIfIdle()
+			if isReleased := getResidentBytes() < sizeBytes; isReleased != isIdle {
+				t.Errorf("with isIdle=%t, %d bytes are resident of a reserve of %d",
+					isIdle, getResidentBytes(), sizeBytes)
+			}
+		}
+	})
 }

@@ -94,7 +94,9 @@ func New(options Options) (*Fleet, error) {
 		fleet.countUploaders)
 	// A real workstation has its own machine, on which the update's memory is resident from training.
 	updateBytes := int64(options.Scenario.ParameterCount) * field.ElementSize
-	heap.Reserve(min(int64(fleet.admission.capacity*9/8)*updateBytes,
+	// The admission lets a whole hospital in, even one that exceeds its capacity.
+	heldCount := max(fleet.admission.capacity, slices.Max(options.Scenario.Hospitals))
+	heap.Reserve(min(int64(heldCount*9/8)*updateBytes,
 		int64(len(options.Workstations)+2)*max(updateBytes, minReserveBytes)))
 	for _, identity := range options.Workstations {
 		member, err := newMember(fleet, genesis, identity)

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+// estimateRoundBytes returns the memory for a round apart from the updates: the batch's sum, its shards, the aggregate
+// and the models; and each workstation's check-in and entries.
+func estimateRoundBytes(context *round.Context) int64 {
+	const vectorCount, bytesPerWorkstation = 8, 8 << 10
+	return vectorCount*getVectorBytes(context) + int64(len(context.Membership.Workstations))*bytesPerWorkstation
+}
+
+func getVectorBytes(context *round.Context) int64 {
+	return field.ElementSize * int64(context.Layout.ParameterCount)
+}
+
+// computeUpdateMemoryBytes returns what the rest of a round leaves of workingSetBytes for the gateway's updates.
+func computeUpdateMemoryBytes(context *round.Context, workingSetBytes int64) int64 {
+	return max(0, workingSetBytes-estimateRoundBytes(context))
+}
+
+// EstimateWorkingSetBytes returns the memory for a round without guests, if Config.WorkingSetBytes is targetBytes.
+func (access *Access) EstimateWorkingSetBytes(targetBytes int64) int64 {
+	context := access.context
+	var updateBytes int64
+	if self := context.Committee.FindIndex(access.self); self >= 0 {
+		updateBytes = int64(context.Directory.GetEligibleCounts()[self]) * getVectorBytes(context)
+	}
+	return estimateRoundBytes(context) + min(updateBytes, computeUpdateMemoryBytes(context, targetBytes))
+}

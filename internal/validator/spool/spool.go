@@ -1,0 +1,92 @@
+// Package spool keeps the updates that exceed a gateway's memory in unlinked files.
+//
+// Nothing is synced: after a crash the kernel frees the files, and the workstations upload again.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tavora.example/fedledger/internal/store"
+)
+
+// Spool implements gateway.Spool.
+type Spool struct {
+	directory string
+	logger    *slog.Logger
+	warnings  rate.Sometimes
+}
+
+// New returns a Spool on the file system of directory, which must exist.
+func New(directory string, logger *slog.Logger) *Spool {
+	return &Spool{directory: directory, logger: logger, warnings: rate.Sometimes{Interval: time.Minute}}
+}
+
+// File is a temporary file that is safe for concurrent use. Close deletes it.
+type File = interface {
+	io.WriteCloser
+	io.ReaderAt
+}
+
+// NewFile returns a file that is created at its first use. A write fails unless it leaves minFreeBytes available,
+// because a full disk would stop the validator.
+func (spool *Spool) NewFile(minFreeBytes int64) File {
+	return &lazyFile{spool: spool, minFreeBytes: uint64(minFreeBytes)}
+}
+
+type lazyFile struct {
+	spool        *Spool
+	minFreeBytes uint64
+
+	// creation sets handle or err.
+	creation sync.Once
+	handle   *os.File
+	err      error
+}
+
+func (file *lazyFile) createOnce() error {
+	file.creation.Do(func() { file.handle, file.err = store.CreateUnlinkedFile(file.spool.directory) })
+	return file.err
+}
+
+func (file *lazyFile) Write(content []byte) (count int, err error) {
+	defer func() {
+		if err != nil && !errors.Is(err, os.ErrClosed) {
+			file.spool.warnings.Do(func() { file.spool.logger.Warn("cannot spool an update", "cause", err) })
+		}
+	}()
+	if err := file.createOnce(); err != nil {
+		return 0, err
+	}
+	availableBytes, _, err := store.MeasureSpace(file.spool.directory)
+	if err != nil {
+		return 0, err
+	}
+	if requiredBytes := file.minFreeBytes + uint64(len(content)); availableBytes < requiredBytes {
+		return 0, fmt.Errorf("data_directory has %d bytes available, expected at least %d",
+			availableBytes, requiredBytes)
+	}
+	return file.handle.Write(content)
+}
+
+func (file *lazyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := file.createOnce(); err != nil {
+		return 0, err
+	}
+	return file.handle.ReadAt(buffer, offset)
+}
+
+func (file *lazyFile) Close() error {
+	file.creation.Do(func() { file.err = os.ErrClosed })
+	if file.handle == nil {
+		return nil
+	}
+	return file.handle.Close()
+}

@@ -1,0 +1,59 @@
+package spool
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tavora.example/fedledger/internal/store"
+)
+
+func newSpool(t *testing.T) *Spool {
+	directory := t.TempDir()
+	disk, err := store.Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = disk.Close() })
+	return New(directory, slog.New(slog.DiscardHandler))
+}
+
+func TestFileHasNoNameAndIsReadableUntilClosed(t *testing.T) {
+	spool := newSpool(t)
+	file := spool.NewFile(0)
+	_, writeError := file.Write([]byte("masked update"))
+	actual := make([]byte, 6)
+	_, readError := file.ReadAt(actual, 7)
+	paths, listError := filepath.Glob(filepath.Join(spool.directory, "blobs", "*"))
+	if err := errors.Join(writeError, readError, listError, file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if string(actual) != "update" || len(paths) > 0 {
+		t.Errorf("read %q and found the files %v, expected \"update\" and none", actual, paths)
+	}
+	if _, err := file.ReadAt(actual, 0); !errors.Is(err, os.ErrClosed) {
+		t.Errorf("a read after Close returned %v, expected %v", err, os.ErrClosed)
+	}
+}
+
+func TestWriteAfterCloseCreatesNoFile(t *testing.T) {
+	file := newSpool(t).NewFile(0)
+	if err := file.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := file.Write([]byte{1}); !errors.Is(err, os.ErrClosed) {
+		t.Errorf("the write returned %v, expected %v", err, os.ErrClosed)
+	}
+}
+
+func TestWriteLeavesTheMinimumFreeSpace(t *testing.T) {
+	file := newSpool(t).NewFile(math.MaxInt64)
+	defer func() { _ = file.Close() }()
+	if _, err := file.Write([]byte{1}); err == nil || !strings.Contains(err.Error(), "bytes available") {
+		t.Errorf("the write returned %v, expected an error about the available space", err)
+	}
+}
