@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -69,9 +70,11 @@ type Acceptor struct {
 	// versionWarnings keeps clients of another protocol version from filling the log.
 	versionWarnings rate.Sometimes
 
-	mutex      sync.Mutex
-	isClient   func(identity.PublicKey) bool
-	handshakes []*bufferedSocket
+	mutex    sync.Mutex
+	isClient func(identity.PublicKey) bool
+	// handshakes is in order of arrival.
+	handshakes []*handshake
+	sources    map[netip.Prefix]*handshakeSource
 	keys       map[identity.PublicKey]*keyState
 	accounts   budget.Accounts
 }
@@ -172,14 +175,14 @@ func (acceptor *Acceptor) Serve(ctx context.Context, listener net.Listener) erro
 	defer closeListener()
 	context.AfterFunc(ctx, closeListener)
 	limiter, warnings := rate.NewLimiter(handshakeRate, maxHandshakeCount), rate.Sometimes{Interval: time.Minute}
-	for limiter.Wait(ctx) == nil {
+	for ctx.Err() == nil {
 		connection, err := listener.Accept()
 		switch {
 		case err == nil:
 			socket := newBufferedSocket(connection)
-			acceptor.addHandshake(socket)
+			pending := acceptor.addHandshake(socket)
 			goroutines.Go(func() {
-				err := acceptor.serveSocket(ctx, socket)
+				err := acceptor.serveSocket(ctx, pending, limiter)
 				acceptor.config.Logger.Debug("incoming connection ended", "remote_address", socket.RemoteAddr(),
 					"cause", err)
 			})
@@ -191,11 +194,11 @@ func (acceptor *Acceptor) Serve(ctx context.Context, listener net.Listener) erro
 			time.Sleep(acceptRetryDelay)
 		}
 	}
-	<-ctx.Done() // The limiter gives up just before a deadline of ctx.
 	return nil
 }
 
-func (acceptor *Acceptor) serveSocket(ctx context.Context, socket *bufferedSocket) error {
+func (acceptor *Acceptor) serveSocket(ctx context.Context, pending *handshake, limiter *rate.Limiter) error {
+	socket := pending.socket
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -203,9 +206,12 @@ func (acceptor *Acceptor) serveSocket(ctx context.Context, socket *bufferedSocke
 	timer := time.AfterFunc(handshakeTimeout, cancel)
 	connection := &Connection{socket: socket, cancel: cancel}
 	defer acceptor.removeConnection(connection)
-	err := acceptor.upgrade(connection)
+	err := pending.waitForTurn(ctx, limiter)
+	if err == nil {
+		err = acceptor.upgrade(connection)
+	}
 	timer.Stop()
-	acceptor.removeHandshake(socket)
+	acceptor.removeHandshake(pending)
 	if err != nil {
 		return err
 	}
@@ -214,22 +220,6 @@ func (acceptor *Acceptor) serveSocket(ctx context.Context, socket *bufferedSocke
 		return acceptor.config.ServeClient(ctx, connection)
 	}
 	return acceptor.config.Mesh.receive(ctx, connection)
-}
-
-func (acceptor *Acceptor) addHandshake(socket *bufferedSocket) {
-	acceptor.mutex.Lock()
-	defer acceptor.mutex.Unlock()
-	if len(acceptor.handshakes) == maxHandshakeCount {
-		_ = acceptor.handshakes[0].Close()
-		acceptor.handshakes = slices.Delete(acceptor.handshakes, 0, 1)
-	}
-	acceptor.handshakes = append(acceptor.handshakes, socket)
-}
-
-func (acceptor *Acceptor) removeHandshake(socket *bufferedSocket) {
-	acceptor.mutex.Lock()
-	defer acceptor.mutex.Unlock()
-	acceptor.handshakes = removeElement(acceptor.handshakes, socket)
 }
 
 func removeElement[T comparable](elements []T, element T) []T {

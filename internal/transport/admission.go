@@ -19,7 +19,8 @@ import (
 // upgrade runs the TLS handshake, answers the HTTP request, and fills in connection.
 func (acceptor *Acceptor) upgrade(connection *Connection) (err error) {
 	socket := connection.socket
-	plaintext := tls.Server(socket, acceptor.tlsConfig)
+	limited := &handshakeSocket{bufferedSocket: socket}
+	plaintext := tls.Server(limited, acceptor.tlsConfig)
 	if err := plaintext.Handshake(); err != nil {
 		// Closing with unread bytes would reset the connection, and the client could miss the alert.
 		socket.setTimeouts(time.Second, 0)
@@ -33,6 +34,7 @@ func (acceptor *Acceptor) upgrade(connection *Connection) (err error) {
 	if err != nil {
 		return fmt.Errorf("read the upgrade request: %w", err)
 	}
+	limited.isUpgraded = true
 	upgraded := &stream{plaintext: plaintext, socket: socket}
 	connection.Reader, connection.Writer = NewFrameReader(upgraded), NewFrameWriter(upgraded)
 	status, err := acceptor.admitRequest(connection, request)
