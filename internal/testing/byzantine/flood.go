@@ -32,8 +32,9 @@ const (
 // flooder sends the part of scenario.Flood that needs its own connections.
 type flooder struct {
 	*Adversary
-	// messages holds the costly messages of the latest round.
+	// messages holds the costly messages of round, the latest one.
 	messages atomic.Pointer[[]wire.Message]
+	round    uint64
 }
 
 // requestFlood is what one client connection sends without waiting for responses.
@@ -46,46 +47,66 @@ var getLargestAction = sync.OnceValue(func() cbor.RawMessage {
 	return wire.Encode([]any{protocol.SubmitAction, 0, newNullTensorAction(110_000)})
 })
 
-// RunFlood floods the other validators of the genesis file while scenario.Flood is enabled, until ctx ends.
+// floodStarter opens the connections of one flood to victim. They run in group until ctx ends.
+type floodStarter func(ctx context.Context, victim membership.Hospital, group *sync.WaitGroup)
+
+// RunFlood floods the other validators of the genesis file while a kind of flood is enabled, until ctx ends.
 func (adversary *Adversary) RunFlood(ctx context.Context) {
-	for monitor.Sleep(ctx, floodPollInterval) == nil {
-		if adversary.isEnabled(scenario.Flood) {
-			(&flooder{Adversary: adversary}).floodWhileEnabled(ctx)
-		}
+	var floods sync.WaitGroup
+	defer floods.Wait()
+	run := func(kind scenario.ValidatorFaultKind, refresh func(), start floodStarter) {
+		floods.Go(func() {
+			repeatUntilCanceled(ctx, floodPollInterval, func() {
+				if adversary.isEnabled(kind) {
+					adversary.floodWhileEnabled(ctx, kind, refresh, start)
+				}
+			})
+		})
+	}
+	flood := &flooder{Adversary: adversary}
+	run(scenario.Flood, flood.updateMessages, flood.startConnections)
+	run(scenario.UploadFlood, func() {}, adversary.startUploadFlood)
+	run(scenario.HandshakeFlood, func() {}, adversary.startHandshakeFlood)
+}
+
+// repeatUntilCanceled calls action at once, and again delay after each return.
+func repeatUntilCanceled(ctx context.Context, delay time.Duration, action func()) {
+	for err := ctx.Err(); err == nil; err = monitor.Sleep(ctx, delay) {
+		action()
 	}
 }
 
-func (flood *flooder) floodWhileEnabled(ctx context.Context) {
+// floodWhileEnabled calls refresh before start, and then at each floodPollInterval.
+func (adversary *Adversary) floodWhileEnabled(
+	ctx context.Context, kind scenario.ValidatorFaultKind, refresh func(), start floodStarter,
+) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	round := flood.updateMessages()
-	for index, victim := range flood.genesis.Membership.Hospitals {
-		if index != int(flood.self) {
-			flood.startConnections(ctx, victim, &connections)
+	refresh()
+	for index, victim := range adversary.genesis.Membership.Hospitals {
+		if index != int(adversary.self) {
+			start(ctx, victim, &connections)
 		}
 	}
-	for monitor.Sleep(ctx, floodPollInterval) == nil && flood.isEnabled(scenario.Flood) {
-		if flood.status.Load().Round != round {
-			round = flood.updateMessages()
-		}
+	for monitor.Sleep(ctx, floodPollInterval) == nil && adversary.isEnabled(kind) {
+		refresh()
 	}
 }
 
-func (flood *flooder) updateMessages() (round uint64) {
-	status := flood.status.Load()
-	flood.messages.Store(new(flood.listCostlyMessages(status, 1)))
-	return status.Round
+func (flood *flooder) updateMessages() {
+	if status := flood.status.Load(); flood.messages.Load() == nil || status.Round != flood.round {
+		flood.messages.Store(new(flood.listCostlyMessages(status, 1)))
+		flood.round = status.Round
+	}
 }
 
 // startConnections opens one connection to victim on each lane, and one for each key and each requestFlood.
 func (flood *flooder) startConnections(ctx context.Context, victim membership.Hospital, connections *sync.WaitGroup) {
 	start := func(key *identity.PrivateKey, path string, send func(io.ReadWriter)) {
 		connections.Go(func() {
-			for err := error(nil); err == nil; err = monitor.Sleep(ctx, floodRedialDelay) {
-				useStream(ctx, key, victim, path, send)
-			}
+			repeatUntilCanceled(ctx, floodRedialDelay, func() { useStream(ctx, key, victim, path, send) })
 		})
 	}
 	for lane := range wire.LaneCount {

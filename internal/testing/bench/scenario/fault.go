@@ -70,16 +70,23 @@ const (
 	CommitGarbage ValidatorFaultKind = "commit_garbage"
 	// Flood sends costly messages and requests with all keys of the hospital. It is never drawn at random.
 	Flood ValidatorFaultKind = "flood"
+	// UploadFlood uploads to all other gateways with the hospital's workstation keys. It is never drawn at random.
+	UploadFlood ValidatorFaultKind = "upload_flood"
+	// HandshakeFlood starts TLS handshakes that never finish. It is never drawn at random.
+	HandshakeFlood ValidatorFaultKind = "handshake_flood"
 )
 
 var validatorFaultKinds = []ValidatorFaultKind{
 	Kill, Pause, WipeDisk, RollbackDisk, Partition, Silent, Equivocate, Censor, WithholdData, CorruptData, BadShares,
 }
 
+// undrawnFaultKinds are all dishonest.
+var undrawnFaultKinds = []ValidatorFaultKind{CommitGarbage, Flood, UploadFlood, HandshakeFlood}
+
 // IsDishonest reports whether a validator with kind sends what an honest one would not.
 func (kind ValidatorFaultKind) IsDishonest() bool {
-	kinds := []ValidatorFaultKind{Equivocate, Censor, WithholdData, CorruptData, BadShares, CommitGarbage, Flood}
-	return slices.Contains(kinds, kind)
+	kinds := []ValidatorFaultKind{Equivocate, Censor, WithholdData, CorruptData, BadShares}
+	return slices.Contains(kinds, kind) || slices.Contains(undrawnFaultKinds, kind)
 }
 
 // IsByzantine reports whether kind is implemented inside the validator's process.

@@ -65,7 +65,7 @@ func (scenario *Scenario) Validate() error {
 
 func (scenario *Scenario) validateFault(prefix string, fault ValidatorFault) error {
 	problems := []error{
-		checkChoice(prefix+"kind", fault.Kind, append(slices.Clone(validatorFaultKinds), CommitGarbage, Flood)...),
+		checkChoice(prefix+"kind", fault.Kind, slices.Concat(validatorFaultKinds, undrawnFaultKinds)...),
 		checkEach(prefix+"validators", fault.Validators.Indexes, 0, len(scenario.Hospitals)-1),
 		checkRange(prefix+"round", fault.Round, 1, scenario.RoundCount),
 		checkChoice(prefix+"phase", fault.Phase, protocol.PhaseCheckIn.String(), protocol.PhaseSubmit.String(),
