@@ -13,3 +13,4 @@ in the store. Fewer seeds or cases would weaken those tests, so they keep their 
 
 `make test-quick` at first used 275 core-seconds with a warm build cache, which is over a minute on 4 cores. It now also
 leaves out `go vet` and the tests of the commands, the benchmark runner, the dashboard, the coalition attacks and package `ledger`.
+That leaves 189 core-seconds with no cached result. It took 71 s on 4 cores that it shared at load average 72 to 92; idle cores were not available.

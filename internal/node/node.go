@@ -275,7 +275,8 @@ func (node *Node) sendHeartbeat() {
 		isUrgent = isUrgent || deadline.Sub(now) < node.TimeoutFactor.Scale(peers.IdleInterval)
 	}
 	if isUrgent || !now.Truncate(interval).Equal(node.statusSentAt.Truncate(interval)) {
-		node.sentStatus, node.statusSentAt = status, now
+		node.sentStatus = status
+		node.statusSentAt = now
 		message := wire.NewMessage(wire.KindPeerStatus, status)
 		host.Broadcast(node.Host, node.access.peerKeys, node.self, message)
 		node.sendToStandbys(message)
