@@ -30,7 +30,7 @@ type shareKeyRotation struct {
 
 func (node *Node) findShareKeyIndex(publicKey escrow.PublicShareKey) int {
 	return slices.IndexFunc(node.ShareKeys, func(key *escrow.PrivateShareKey) bool {
-		return key.GetPublicKey() == publicKey
+		return key.HasPublicKey(publicKey)
 	})
 }
 

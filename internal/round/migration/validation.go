@@ -126,7 +126,7 @@ func (seen uniquenessCheck) addWorkstation(members *membership.Membership, works
 func (seen uniquenessCheck) addHospital(
 	earlier []membership.Hospital, hospital membership.Hospital, enrolledCount int,
 ) error {
-	if membership.ValidateAddress(hospital.Address) != nil || hospital.ShareKey.Validate() != nil {
+	if membership.ValidateAddress(hospital.Address) != nil || hospital.ShareKey.ValidateP256() != nil {
 		return errRefused
 	}
 	if err := seen.addMember("hospital", hospital.Name, &hospital.Key); err != nil {

@@ -11,12 +11,12 @@ import (
 type Deal struct {
 	Secrets     Secrets
 	Commitments Commitments
-	// Ciphertexts has CiphertextLength bytes for each validator index.
+	// Ciphertexts has at most CiphertextLength bytes for each validator index.
 	Ciphertexts [][]byte
 }
 
 // NewDeal draws fresh secrets from random and shares them among recipients, which are ordered by validator index.
-// A malformed recipient key gets a ciphertext of zero bytes. HPKE takes its ephemeral keys from crypto/rand, so random
+// A malformed recipient key gets a ciphertext of zero bytes. Ephemeral keys come from crypto/rand, so random
 // determines Secrets and Commitments but not Ciphertexts.
 func NewDeal(
 	random io.Reader, domain wire.Domain, workstation uint32, threshold int, recipients []PublicShareKey,
@@ -43,13 +43,14 @@ func dealPolynomials(
 		Commitments: selfMaskSeed.appendCommitments(maskKey.appendCommitments(nil)),
 	}
 	context := newEncryptionContext(domain, workstation, deal.Commitments)
-	for index, recipient := range recipients {
-		shares := Shares{MaskKey: maskKey.computeShare(index), SelfMaskSeed: selfMaskSeed.computeShare(index)}
-		ciphertext, err := context.encryptShares(recipient, index, shares)
-		if err != nil {
-			return nil, fmt.Errorf("encrypt shares for validatorIndex=%d: %w", index, err)
-		}
-		deal.Ciphertexts = append(deal.Ciphertexts, ciphertext)
+	shares := make([]Shares, len(recipients))
+	for index := range shares {
+		shares[index] = Shares{MaskKey: maskKey.computeShare(index), SelfMaskSeed: selfMaskSeed.computeShare(index)}
+	}
+	var err error
+	deal.Ciphertexts, err = context.encryptShares(recipients, shares)
+	if err != nil {
+		return nil, err
 	}
 	return deal, nil
 }

@@ -65,14 +65,20 @@ func TestCopiedCiphertextDoesNotOpen(t *testing.T) {
 			t.Errorf("ciphertext opened in domain %+v", domain)
 		}
 	}
-	if newEncryptionContext(testDomain, 7, otherDeal.Commitments).decryptShares(committee.privateKeys[0], 0,
-		original.Ciphertext) != nil {
+	key := committee.privateKeys[0]
+	if key.decryptShares(testDomain, 0, []SealedShares{{7, otherDeal.Commitments, original.Ciphertext, nil}})[0] != nil {
 		t.Error("ciphertext decrypted under other commitments")
 	}
-	if newEncryptionContext(testDomain, 7, deal.Commitments).decryptShares(committee.privateKeys[0], 1,
-		original.Ciphertext) != nil {
+	if key.decryptShares(testDomain, 1, []SealedShares{original})[0] != nil {
 		t.Error("ciphertext decrypted under another validator index")
 	}
+}
+
+// encryptShares encrypts the same shares for each validator.
+func (committee *testCommittee) encryptShares(workstation uint32, commitments Commitments, shares Shares) [][]byte {
+	context := newEncryptionContext(testDomain, workstation, commitments)
+	repeated := slices.Repeat([]Shares{shares}, len(committee.publicKeys))
+	return requireValue(context.encryptShares(committee.publicKeys, repeated))
 }
 
 // Each entry is correctly encrypted, so only the check that its name describes can reject it.
@@ -116,11 +122,7 @@ func TestOpenSharesRejectsInvalidDeals(t *testing.T) {
 		return sharePolynomials(maskKey[:2], seed[:2])
 	}
 	sealShares := func(commitments Commitments, shares Shares) SealedShares {
-		context := newEncryptionContext(testDomain, 1, commitments)
-		return SealedShares{
-			1, commitments, requireValue(context.encryptShares(committee.publicKeys[validatorIndex], validatorIndex,
-				shares)), nil,
-		}
+		return SealedShares{1, commitments, committee.encryptShares(1, commitments, shares)[validatorIndex], nil}
 	}
 	valid := sealShares(sharePolynomials(committee.newPolynomial(), committee.newPolynomial()))
 	for name, makeDeal := range cases {
@@ -141,8 +143,7 @@ func TestOpenSharesKeepsIndexesAcrossBatches(t *testing.T) {
 	}
 	const invalidIndex = batchLength + 1
 	invalid := &sealed[invalidIndex]
-	invalid.Ciphertext = requireValue(newEncryptionContext(testDomain, invalid.Workstation, invalid.Commitments).
-		encryptShares(committee.publicKeys[1], 1, Shares{Scalar{1}, Scalar{1}}))
+	invalid.Ciphertext = committee.encryptShares(invalidIndex, invalid.Commitments, Shares{Scalar{1}, Scalar{1}})[1]
 	for index, actual := range committee.openShares(1, sealed...) {
 		if (actual == nil) != (index == invalidIndex) ||
 			actual != nil && *actual != *committee.openShares(1, sealed[index])[0] {
@@ -152,13 +153,15 @@ func TestOpenSharesKeepsIndexesAcrossBatches(t *testing.T) {
 }
 
 func TestMalformedRecipientDoesNotStopDeal(t *testing.T) {
-	committee := newTestCommittee(4, 2)
-	committee.publicKeys[1][40] ^= 1
+	committee := newTestCommittee(7, 2)
+	committee.publicKeys[0][40] ^= 1
+	committee.publicKeys[1] = newPublicShareKey(offCurvePoint)
+	committee.publicKeys[2] = newPublicShareKey(Point{}) // This point has order 4.
 	deal := committee.newDeal(1)
 	for index, ciphertext := range deal.Ciphertexts {
 		isOpened := committee.openShares(index, SealedShares{1, deal.Commitments, ciphertext, nil})[0] != nil
 		err := committee.publicKeys[index].Validate()
-		if isOpened != (index != 1) || isOpened != (err == nil) || len(ciphertext) != CiphertextLength {
+		if isOpened != (index > 2) || isOpened != (err == nil) || isOpened == (slices.Max(ciphertext) == 0) {
 			t.Errorf("index=%d: isOpened=%t, Validate()=%v, len(ciphertext)=%d", index, isOpened, err, len(ciphertext))
 		}
 	}
@@ -221,8 +224,7 @@ func FuzzOpenShares(f *testing.F) {
 	f.Fuzz(func(t *testing.T, commitments, data []byte) {
 		padded := slices.Concat(data, make([]byte, 2*ScalarLength))
 		shares := Shares{Scalar(padded), Scalar(padded[ScalarLength:])}
-		ciphertext := requireValue(newEncryptionContext(testDomain, 1,
-			commitments).encryptShares(committee.publicKeys[0], 0, shares))
+		ciphertext := committee.encryptShares(1, commitments, shares)[0]
 		opened := committee.openShares(0, SealedShares{1, commitments, ciphertext, nil},
 			SealedShares{1, commitments, data, nil})
 		if opened[1] != nil {
@@ -233,9 +235,10 @@ func FuzzOpenShares(f *testing.F) {
 		}
 		// At validator index 0, a share commits to the sum of the coefficients.
 		for index, share := range []Scalar{shares.MaskKey, shares.SelfMaskSeed} {
-			points := requireValue(decodeCommittedPolynomial(selectPolynomial(commitments, index == 1), nil))
-			if new(edwards25519.Point).ScalarBaseMult(requireScalar(share)).
-				Equal(points[0].MultByCofactor(points[0].Add(&points[0], &points[1]))) != 1 {
+			points := selectPolynomial(commitments, index == 1)
+			sum := requireValue(Point(points).Decode())
+			sum.Add(sum, requireValue(Point(points[PointLength:]).Decode()))
+			if new(edwards25519.Point).ScalarBaseMult(requireScalar(share)).Equal(sum) != 1 {
 				t.Fatalf("share %d was accepted but is not on the polynomial", index)
 			}
 		}

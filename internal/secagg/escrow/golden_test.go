@@ -9,7 +9,10 @@ import (
 
 func TestGoldenVectors(t *testing.T) {
 	context := newEncryptionContext(*golden.NewSample[wire.Domain](), 1, Commitments{2})
+	recipient := DeriveShareKey([32]byte{4}).GetPublicKey()
+	sealer := deriveCipher(context.getInfo(3), Point{5}, recipient, Point{6})
 	golden.Compare(t, golden.Vectors{
+		"escrow/sealed-shares":  sealer.Seal(nil, zeroNonce, []byte{7}, nil),
 		"escrow/hpke-suite":     []uint16{suiteKEM.ID(), suiteKDF.ID(), suiteAEAD.ID()},
 		"hash/share-encryption": context.getInfo(3),
 	})

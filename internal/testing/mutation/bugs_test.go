@@ -66,7 +66,7 @@ var bugs = []bug{{
 	original: "return isCredited\n", replacement: "return isCredited && false\n",
 	detectors: []string{"node.TestOverlappingBatchesCreditAWorkstationOnce"},
 }, {
-	name: "HPKE context omits the workstation", file: "secagg/escrow/share_key.go",
+	name: "encryption context omits the workstation", file: "secagg/escrow/encryption.go",
 	original: `"share-encryption", workstation, commitments`, replacement: `"share-encryption", commitments`,
 	detectors: []string{"testing/privacy.TestCopiedCiphertexts"},
 }, {
