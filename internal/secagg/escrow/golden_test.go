@@ -12,6 +12,7 @@ func TestGoldenVectors(t *testing.T) {
 	recipient := DeriveShareKey([32]byte{4}).GetPublicKey()
 	sealer := deriveCipher(context.getInfo(3), Point{5}, recipient, Point{6})
 	golden.Compare(t, golden.Vectors{
+		"escrow/p256-share-key": DeriveShareKey([32]byte{7}).getP256PublicKey(),
 		"escrow/sealed-shares":  sealer.Seal(nil, zeroNonce, []byte{7}, nil),
 		"escrow/hpke-suite":     []uint16{suiteKEM.ID(), suiteKDF.ID(), suiteAEAD.ID()},
 		"hash/share-encryption": context.getInfo(3),
