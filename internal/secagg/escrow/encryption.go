@@ -57,17 +57,20 @@ func deriveCipher(info []byte, ephemeralKey Point, recipient PublicShareKey, sha
 // encryptShares returns the ciphertext of shares[i] for recipients[i]. A malformed recipient gets zero bytes, and its
 // owner then holds no share.
 func (context encryptionContext) encryptShares(recipients []PublicShareKey, shares []Shares) ([][]byte, error) {
-	ephemeral, err := newRandomPolynomial(rand.Reader, 1)
+	uniformBytes := make([]byte, 2*ScalarLength)
+	_, _ = rand.Read(uniformBytes) // Never fails.
+	ephemeral, err := edwards25519.NewScalar().SetUniformBytes(uniformBytes)
 	if err != nil {
 		return nil, fmt.Errorf("draw the ephemeral key: %w", err)
 	}
-	ephemeralKey := CommitScalar(&ephemeral[0])
+	ephemeralKey := CommitScalar(ephemeral)
+	scalars := slices.Repeat([]edwards25519.Scalar{*ephemeral}, len(recipients))
 	points := make([]curve.Encoding, len(recipients))
 	for index, recipient := range recipients {
 		points[index] = recipient.getPoint()
 	}
 	ciphertexts := make([][]byte, len(recipients))
-	for index, sharedPoint := range curve.MultiplyPoints(slices.Repeat(ephemeral, len(points)), points) {
+	for index, sharedPoint := range curve.MultiplyPoints(scalars, points) {
 		info := context.getInfo(index)
 		plaintext := slices.Concat(shares[index].MaskKey[:], shares[index].SelfMaskSeed[:])
 		switch {
