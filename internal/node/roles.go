@@ -105,6 +105,7 @@ func (node *Node) enterPhase() {
 	roles.close()
 	roles.phase = state.Phase
 	roles.timer = deadline.NewTimer(node.Host, node.Store, node.ledger, node.peers, state)
+	roles.timer.WatchGroups = roles.custodian.WatchGroups
 	node.normReports.expireLevels(state)
 	roles.timer.GetNormLevel = node.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {

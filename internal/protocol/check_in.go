@@ -54,7 +54,7 @@ type CheckInDelivery struct {
 	Group       CheckInGroup
 	Ciphertexts [][]byte
 	Proofs      []merkle.Proof
-	// Hints is empty or has one element for each check-in.
+	// Hints has one element for each of the first check-ins, or none.
 	Hints []escrow.Hints `cbor:",omitempty"`
 }
 

@@ -41,6 +41,22 @@ func (custodian *Custodian) HandleCheckIns(from identity.GatewayIndex, delivery 
 	return nil
 }
 
+// WatchGroups returns a function that reports whether one of the groups that are now being verified or synced is still
+// unanswered.
+func (custodian *Custodian) WatchGroups() (isAnyPending func() bool) {
+	var watched []*holding
+	for _, held := range custodian.holdings {
+		if held.account.Phase == protocol.PhaseCheckIn {
+			watched = append(watched, held)
+		}
+	}
+	return func() bool {
+		return slices.ContainsFunc(watched, func(held *holding) bool {
+			return held.stored == nil && custodian.holdings[held.subject] == held
+		})
+	}
+}
+
 // openShares judges each check-in separately, so that one bad workstation does not block its group.
 func (custodian *Custodian) openShares(delivery *protocol.CheckInDelivery) (*record, error) {
 	if custodian.ShareKey == nil {

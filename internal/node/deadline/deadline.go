@@ -27,6 +27,8 @@ type Ledger interface {
 type Timer struct {
 	// GetNormLevel, if not nil, returns protocol.Notice.NormLevel for the dropout notice.
 	GetNormLevel func() model.NormLevel
+	// WatchGroups is that of the custodian. The roster notice needs it.
+	WatchGroups func() (isAnyPending func() bool)
 
 	host   host.Host
 	store  store.Store
@@ -43,9 +45,11 @@ type Timer struct {
 	startedAt, deadline time.Time
 	updatedAt, dueAt    time.Time
 	isPaused            bool
-	// gracePause is the time without a quorum from dueAt to graceUpdatedAt.
+	// gracePause is the time from dueAt to graceUpdatedAt in which the grace period did not run.
 	gracePause     time.Duration
 	graceUpdatedAt time.Time
+	// isGroupPending covers the groups that had arrived by the middle of the grace period. It is nil until then.
+	isGroupPending func() bool
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
 	isCertificatePending func() bool
 	// isInvestigationPending covers the answers and answer notices that were known at the deadline.

@@ -51,12 +51,25 @@ func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 	state := timer.state
 	now := timer.host.Now()
 	hasQuorum := timer.peers.HasRecentQuorum(state.Committee)
-	if !hasQuorum && !timer.graceUpdatedAt.IsZero() {
+	hasBacklog := timer.updateBacklog(now)
+	if (!hasQuorum || hasBacklog) && !timer.graceUpdatedAt.IsZero() {
 		timer.gracePause += now.Sub(timer.graceUpdatedAt)
 	}
 	timer.graceUpdatedAt = now
 	isBusy = isBusy || !hasQuorum || timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase)
 	return isBusy && now.Sub(timer.dueAt)-timer.gracePause < time.Duration(state.Membership.Settings.GracePeriod)
+}
+
+// updateBacklog reports whether this validator has yet to answer a check-in group that arrived in the first half of the
+// grace period. The second half, in which the certificate forms, runs only afterwards. A faulty gateway gains no more
+// than the time to verify its budget of groups, and nothing by sending them slowly.
+func (timer *Timer) updateBacklog(now time.Time) bool {
+	gracePeriod := time.Duration(timer.state.Membership.Settings.GracePeriod)
+	isHalfOver := now.Sub(timer.dueAt)-timer.gracePause >= gracePeriod/2
+	if timer.isGroupPending == nil && timer.phase == protocol.PhaseCheckIn && isHalfOver {
+		timer.isGroupPending = timer.WatchGroups()
+	}
+	return timer.isGroupPending != nil && timer.isGroupPending()
 }
 
 // SubmitIdleNotice asks to end a round in which nobody has checked in. It leaves the deadline as it is, because a

@@ -33,7 +33,7 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 	case gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0:
 		return protocol.Refuse(protocol.RefusalInvalid,
 			"workstation %d cannot take part: training is paused or its hospital is suspended", member.workstation)
-	case gateway.isDue():
+	case gateway.isDue() && gateway.Phase == protocol.PhaseSubmit:
 		return gateway.refuseAsLate()
 	case gateway.failureCounts[member.workstation] >= maxFailureCount:
 		return refuseAsUnavailable("workstation %d has failed verification %d times at this gateway",

@@ -18,10 +18,17 @@ type checkInRequest struct {
 }
 
 // AddCheckIn queues a check-in that its own workstation sent. The gateway calls reply only to refuse it; the
-// member is nil if it did so at once.
+// member is nil if it is not queued.
+//
+// The deadline refuses no check-in, because only the roster tells whether one is late. An own one may have waited in
+// the queue of a busy process, and a guest's may have reached its own gateway in time.
 func (gateway *Gateway) AddCheckIn(
 	checkIn *protocol.CheckIn, ciphertexts [][]byte, reply func(*protocol.Response),
 ) *Member {
+	hospital := gateway.Round.Directory.GetEligibleHospital(checkIn.Workstation)
+	if gateway.isDue() && hospital >= 0 && hospital != int(gateway.Hospital) {
+		return nil
+	}
 	member := gateway.admit(checkIn.Workstation, memberVerifying, reply)
 	if member == nil {
 		return nil
@@ -38,6 +45,28 @@ func (gateway *Gateway) AddCheckIn(
 		}
 	})
 	return member
+}
+
+// isCollectingCheckIns reports, after the deadline, whether the next group of hospital waits for more members. Sealing
+// each member as it becomes ready would exhaust the budget.
+func (gateway *Gateway) isCollectingCheckIns(hospital identity.HospitalIndex) bool {
+	dueTime := gateway.Timer.GetDueTime()
+	var oldest *Member
+	for _, member := range gateway.members {
+		switch {
+		case member.checkIn == nil || member.hospital != hospital || member.state == memberSealed:
+		case member.state == memberVerifying && !member.requestedAt.After(dueTime):
+			return true
+		case oldest == nil:
+			oldest = member
+		}
+	}
+	if oldest == nil || !oldest.requestedAt.After(dueTime) {
+		return false
+	}
+	// The wait doubles from group to group, so that a few groups span the grace period.
+	delay := max(gateway.TimeoutFactor.Scale(maxLag), oldest.requestedAt.Sub(dueTime))
+	return gateway.Host.Now().Sub(oldest.requestedAt) < delay
 }
 
 // verify checks all that does not need a validator's share key.

@@ -44,6 +44,8 @@ type Gateway struct {
 	isExhausted map[custody.Account]bool
 	// certificateCount and guestBytes are what the gateway has spent of its ledger quota.
 	certificateCount, guestBytes int
+	// hintedCount is the number of check-ins that were delivered with hints.
+	hintedCount int
 	// lastBatchTime is the time from commitment to finalization of the latest batch, or 0.
 	lastBatchTime time.Duration
 	isClosed      bool

@@ -35,12 +35,13 @@ func (group *group) startPreparation() {
 		requests = append(requests, member.checkIn)
 	}
 	hintBytesPerCheckIn := len(gateway.Round.Committee.Keys) * len(header.CheckIns[0].Commitments)
-	// Without hints a check-in costs each validator twice the time (journal/share-escrow.md). They are left out if
-	// those of the whole hospital would hold a slow link for longer than responseTimeout.
-	hintBytes := gateway.Progress.CountExpected(group.hospital) * hintBytesPerCheckIn
-	hasHints := host.ComputeSlowLinkTime(hintBytes) <= responseTimeout
+	// Without hints a check-in costs each validator twice the time (journal/share-escrow.md). They stop once they would
+	// have held a slow link for responseTimeout.
+	maxHintedCount := int(responseTimeout / host.ComputeSlowLinkTime(hintBytesPerCheckIn))
+	hintedCount := min(len(requests), maxHintedCount-gateway.hintedCount)
+	gateway.hintedCount += hintedCount
 	gateway.runWork(func() func() {
-		outgoing := assembleGroup(gateway.Round, header, requests, hasHints)
+		outgoing := assembleGroup(gateway.Round, header, requests, hintedCount)
 		return func() { gateway.startDelivery(group.bundle, outgoing) }
 	})
 }
@@ -50,16 +51,13 @@ func (*group) updatePreparation() {}
 
 // assembleGroup returns the delivery that sends each validator the check-ins with its own ciphertexts.
 func assembleGroup(
-	context *round.Context, header protocol.CheckInGroup, requests []*checkInRequest, hasHints bool,
+	context *round.Context, header protocol.CheckInGroup, requests []*checkInRequest, hintedCount int,
 ) *delivery {
 	trees := make([]*merkle.Tree, len(requests))
-	var hints []escrow.Hints
-	if hasHints {
-		hints = make([]escrow.Hints, len(requests))
-	}
+	hints := make([]escrow.Hints, hintedCount)
 	parallel.ForEach(len(requests), func(position int) {
 		trees[position] = protocol.BuildCiphertextTree(requests[position].ciphertexts)
-		if hasHints {
+		if position < hintedCount {
 			hints[position] = requests[position].signed.Commitments.ComputeHints()
 		}
 	})

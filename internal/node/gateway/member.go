@@ -30,9 +30,13 @@ type Member struct {
 	upload *Upload
 }
 
-// Withdraw drops member because its workstation has disconnected. A delivered check-in or update is still credited.
+// Withdraw drops member because its workstation has disconnected. A delivered update is still credited.
 func (gateway *Gateway) Withdraw(member *Member) {
 	member.reply = nil
+	if member.checkIn != nil {
+		// A check-in needs nothing more from its workstation, which may have failed over because validators are busy.
+		return
+	}
 	gateway.dropMember(member, refuseAsUnavailable("the connection was closed"))
 	gateway.RequestUpdate(0)
 }

@@ -116,7 +116,7 @@ func (gateway *Gateway) getSealingRule(hospital identity.HospitalIndex) sealingR
 		maxSize:         gateway.maxBundleSize,
 		lastBatchTime:   lastBatchTime,
 		isBatchInFlight: pendingTime > 0,
-		isDue:           gateway.isDue(),
+		isDue:           gateway.isDue() && !gateway.isCollectingCheckIns(hospital),
 		isLastOwnSlot:   !gateway.isGuest(hospital) && gateway.countFreeSlots(hospital) == 1,
 	}
 }

@@ -179,7 +179,10 @@ func (cluster *Cluster) transmit(envelope Envelope) {
 	cluster.RunAfter(envelope.Delay, func() {
 		if receiver := cluster.Validators[envelope.To].Node; receiver != nil && !envelope.IsDropped {
 			cluster.Delivered = append(cluster.Delivered, envelope)
+			validator := cluster.Validators[envelope.To]
+			validator.extraWorkTime = validator.ExtraWorkTimes[envelope.Message.Kind]
 			receiver.HandleMessage(cluster.Validators[envelope.From].Key.GetPublicKey(), envelope.Message)
+			validator.extraWorkTime = 0
 		}
 	})
 }

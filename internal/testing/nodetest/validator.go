@@ -30,8 +30,12 @@ type Validator struct {
 	WorkingSetBytes int64
 	// Node is nil while the validator is stopped.
 	Node *node.Node
+	// ExtraWorkTimes lengthens the jobs that the node starts while it handles a message of a kind.
+	ExtraWorkTimes map[wire.Kind]time.Duration
 
 	cluster *Cluster
+	// extraWorkTime is that of the message being handled.
+	extraWorkTime time.Duration
 }
 
 // Start runs a new node on Disk.
@@ -44,7 +48,7 @@ func (validator *Validator) Start() {
 		Clock:               &cluster.Clock,
 		StartTime:           startTime,
 		RunEvent:            started.runEvent,
-		DrawWorkDelay:       func() time.Duration { return jobDuration },
+		DrawWorkDelay:       func() time.Duration { return jobDuration + validator.extraWorkTime },
 		DrawCompletionDelay: func() time.Duration { return 0 },
 	}
 	started.node = node.New(node.Config{
