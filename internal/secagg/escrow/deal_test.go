@@ -66,10 +66,10 @@ func TestCopiedCiphertextDoesNotOpen(t *testing.T) {
 		}
 	}
 	key := committee.privateKeys[0]
-	if key.decryptShares(testDomain, 0, []SealedShares{{7, otherDeal.Commitments, original.Ciphertext, nil}})[0] != nil {
+	if key.decryptShares(testDomain, 0, SealedShares{7, otherDeal.Commitments, original.Ciphertext, nil}) != nil {
 		t.Error("ciphertext decrypted under other commitments")
 	}
-	if key.decryptShares(testDomain, 1, []SealedShares{original})[0] != nil {
+	if key.decryptShares(testDomain, 1, original) != nil {
 		t.Error("ciphertext decrypted under another validator index")
 	}
 }

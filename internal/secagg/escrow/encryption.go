@@ -10,7 +10,6 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"tavora.example/fedledger/internal/secagg/curve"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -44,7 +43,7 @@ func (context encryptionContext) getInfo(validatorIndex int) []byte {
 
 // deriveCipher hashes inputs of fixed lengths. With the ephemeral key among them, another encoding of the same element
 // gives another AES key.
-func deriveCipher(info []byte, ephemeralKey Point, recipient PublicShareKey, sharedPoint curve.Encoding) cipher.AEAD {
+func deriveCipher(info []byte, ephemeralKey Point, recipient PublicShareKey, sharedPoint SharedPoint) cipher.AEAD {
 	key := wire.HashBytes(slices.Concat(info, ephemeralKey[:], recipient[:], sharedPoint[:]))
 	block, _ := aes.NewCipher(key[:]) // Only another length is an error.
 	authenticated, err := cipher.NewGCM(block)
@@ -64,56 +63,48 @@ func (context encryptionContext) encryptShares(recipients []PublicShareKey, shar
 		return nil, fmt.Errorf("draw the ephemeral key: %w", err)
 	}
 	ephemeralKey := CommitScalar(ephemeral)
-	scalars := slices.Repeat([]edwards25519.Scalar{*ephemeral}, len(recipients))
-	points := make([]curve.Encoding, len(recipients))
-	for index, recipient := range recipients {
-		points[index] = recipient.getPoint()
-	}
 	ciphertexts := make([][]byte, len(recipients))
-	for index, sharedPoint := range curve.MultiplyPoints(scalars, points) {
+	for index, recipient := range recipients {
 		info := context.getInfo(index)
 		plaintext := slices.Concat(shares[index].MaskKey[:], shares[index].SelfMaskSeed[:])
-		switch {
-		case !recipients[index].isEdwards():
-			ciphertexts[index], err = sealP256(recipients[index], info, plaintext)
-		case sharedPoint == curve.Identity:
-			ciphertexts[index] = make([]byte, edwardsCiphertextLength)
-		default:
-			sealer := deriveCipher(info, ephemeralKey, recipients[index], sharedPoint)
-			ciphertexts[index] = sealer.Seal(slices.Clone(ephemeralKey[:]), zeroNonce, plaintext, nil)
+		if !recipient.isEdwards() {
+			ciphertexts[index], err = sealP256(recipient, info, plaintext)
+			if err != nil {
+				return nil, fmt.Errorf("encrypt shares for validatorIndex=%d: %w", index, err)
+			}
+			continue
 		}
-		if err != nil {
-			return nil, fmt.Errorf("encrypt shares for validatorIndex=%d: %w", index, err)
+		ciphertext := make([]byte, edwardsCiphertextLength)
+		if sharedPoint, isValid := recipient.getPoint().ComputeSharedPoint(ephemeral); isValid {
+			sealer := deriveCipher(info, ephemeralKey, recipient, sharedPoint)
+			ciphertext = sealer.Seal(append(ciphertext[:0], ephemeralKey[:]...), zeroNonce, plaintext, nil)
 		}
+		ciphertexts[index] = ciphertext
 	}
 	return ciphertexts, nil
 }
 
-// decryptShares returns nil for each entry of sealed whose ciphertext was not made for key, domain, validatorIndex and
-// the entry's workstation and commitments.
-func (key *PrivateShareKey) decryptShares(domain wire.Domain, validatorIndex int, sealed []SealedShares) []*Shares {
-	ephemeralKeys := make([]curve.Encoding, len(sealed))
-	for index, entry := range sealed {
-		copy(ephemeralKeys[index][:], entry.Ciphertext)
-	}
-	sharedPoints := curve.MultiplyPoints(slices.Repeat([]edwards25519.Scalar{key.scalar}, len(sealed)), ephemeralKeys)
-	decrypted := make([]*Shares, len(sealed))
-	for index, entry := range sealed {
-		info := newEncryptionContext(domain, entry.Workstation, entry.Commitments).getInfo(validatorIndex)
-		var plaintext []byte
-		var err error
-		switch {
-		case len(entry.Ciphertext) == CiphertextLength:
-			plaintext, err = key.openP256(info, entry.Ciphertext)
-		case len(entry.Ciphertext) == edwardsCiphertextLength && sharedPoints[index] != curve.Identity:
-			opener := deriveCipher(info, ephemeralKeys[index], key.publicKey, sharedPoints[index])
-			plaintext, err = opener.Open(nil, zeroNonce, entry.Ciphertext[PointLength:], nil)
-		default:
-			continue
+// decryptShares returns nil unless the ciphertext was made for key, domain, validatorIndex and the rest of sealed.
+func (key *PrivateShareKey) decryptShares(domain wire.Domain, validatorIndex int, sealed SealedShares) *Shares {
+	info := newEncryptionContext(domain, sealed.Workstation, sealed.Commitments).getInfo(validatorIndex)
+	var plaintext []byte
+	var err error
+	switch len(sealed.Ciphertext) {
+	case edwardsCiphertextLength:
+		ephemeralKey := Point(sealed.Ciphertext)
+		sharedPoint, isValid := ephemeralKey.ComputeSharedPoint(&key.scalar)
+		if !isValid {
+			return nil
 		}
-		if err == nil {
-			decrypted[index] = &Shares{MaskKey: Scalar(plaintext), SelfMaskSeed: Scalar(plaintext[ScalarLength:])}
-		}
+		opener := deriveCipher(info, ephemeralKey, key.publicKey, sharedPoint)
+		plaintext, err = opener.Open(nil, zeroNonce, sealed.Ciphertext[PointLength:], nil)
+	case CiphertextLength:
+		plaintext, err = key.openP256(info, sealed.Ciphertext)
+	default:
+		return nil
 	}
-	return decrypted
+	if err != nil {
+		return nil
+	}
+	return &Shares{MaskKey: Scalar(plaintext), SelfMaskSeed: Scalar(plaintext[ScalarLength:])}
 }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-
-	"tavora.example/fedledger/internal/secagg/curve"
 )
 
 func TestAlteredCiphertextDoesNotDecrypt(t *testing.T) {
@@ -21,8 +19,8 @@ func TestAlteredCiphertextDoesNotDecrypt(t *testing.T) {
 		slices.Concat([]byte(addTorsion(original[:PointLength])), original[PointLength:]),
 	}
 	// These ephemeral keys give a shared point that everybody knows.
-	for _, ephemeralKey := range []Point{{}, curve.Identity, offCurvePoint} {
-		sealer := deriveCipher(info, ephemeralKey, key.publicKey, curve.Identity)
+	for _, ephemeralKey := range []Point{{}, {1}, offCurvePoint} {
+		sealer := deriveCipher(info, ephemeralKey, key.publicKey, SharedPoint{1})
 		ciphertexts = append(ciphertexts, sealer.Seal(ephemeralKey[:], zeroNonce, make([]byte, 2*ScalarLength), nil))
 	}
 	for bit := range 8 * len(original) {
@@ -30,11 +28,8 @@ func TestAlteredCiphertextDoesNotDecrypt(t *testing.T) {
 		altered[bit/8] ^= 1 << (bit % 8)
 		ciphertexts = append(ciphertexts, altered)
 	}
-	var sealed []SealedShares
-	for _, ciphertext := range ciphertexts {
-		sealed = append(sealed, SealedShares{Workstation: 1, Ciphertext: ciphertext})
-	}
-	for index, shares := range key.decryptShares(testDomain, 0, sealed) {
+	for index, ciphertext := range ciphertexts {
+		shares := key.decryptShares(testDomain, 0, SealedShares{Workstation: 1, Ciphertext: ciphertext})
 		if (shares != nil) != (index == 0) {
 			t.Errorf("ciphertext %d: isDecrypted=%t, expected that of the original only", index, shares != nil)
 		}
@@ -51,8 +46,8 @@ func TestRecipientsOfOneDealGetUnrelatedCiphertexts(t *testing.T) {
 			t.Errorf("ciphertext %d has the key stream of ciphertext 0", index)
 		}
 	}
-	sealed := []SealedShares{{Workstation: 1, Ciphertext: ciphertexts[0]}}
-	if committee.privateKeys[2].decryptShares(testDomain, 0, sealed)[0] != nil {
+	sealed := SealedShares{Workstation: 1, Ciphertext: ciphertexts[0]}
+	if committee.privateKeys[2].decryptShares(testDomain, 0, sealed) != nil {
 		t.Error("validator 2 decrypted the shares of validator 0")
 	}
 }

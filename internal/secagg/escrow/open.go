@@ -2,13 +2,10 @@ package escrow
 
 import (
 	"crypto/subtle"
-	"slices"
 
 	"filippo.io/edwards25519"
 
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/parallel"
-	"tavora.example/fedledger/internal/secagg/curve"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -26,69 +23,70 @@ type SealedShares struct {
 func OpenShares(
 	key *PrivateShareKey, domain wire.Domain, threshold, validatorIndex int, sealed []SealedShares,
 ) []*Shares {
+	candidates := make([]*candidateShares, len(sealed))
+	parallel.ForEach(len(sealed), func(index int) {
+		candidates[index] = sealed[index].decryptCandidate(key, domain, threshold, validatorIndex)
+	})
 	opened := make([]*Shares, len(sealed))
 	parallel.ForEachRange(len(sealed), batchLength, func(start, end int) {
-		var candidates []candidateShares
-		for offset, shares := range key.decryptShares(domain, validatorIndex, sealed[start:end]) {
-			candidate := candidateShares{index: start + offset, sealed: &sealed[start+offset], shares: shares}
-			if candidate.isWellFormed(threshold) {
-				candidates = append(candidates, candidate)
+		var values []edwards25519.Scalar
+		var commitments []*edwards25519.Point
+		for _, candidate := range candidates[start:end] {
+			if candidate != nil {
+				values = append(values, candidate.values[:]...)
+				commitments = append(commitments, candidate.commitments[:]...)
 			}
 		}
-		for _, candidate := range selectValidCandidates(validatorIndex, candidates) {
-			opened[candidate.index] = candidate.shares
+		isBatchValid := verifyCommitments(values, commitments)
+		for offset, candidate := range candidates[start:end] {
+			if candidate != nil && (isBatchValid || candidate.verifyValues()) {
+				opened[start+offset] = candidate.shares
+			}
 		}
 	})
 	return opened
 }
 
-// candidateShares holds decrypted shares, or nil, and the commitments that they have yet to match.
+// candidateShares holds decrypted shares, decoded in values, and the commitments that they have yet to match.
 type candidateShares struct {
-	index  int
-	sealed *SealedShares
-	shares *Shares
+	shares      *Shares
+	values      [2]edwards25519.Scalar
+	commitments [2]*edwards25519.Point
 }
 
-func (candidate candidateShares) isWellFormed(threshold int) bool {
-	commitments := candidate.sealed.Commitments
-	if candidate.shares == nil || len(commitments) != GetCommitmentsLength(threshold) {
-		return false
+func (candidate *candidateShares) verifyValues() bool {
+	return verifyCommitment(&candidate.values[0], candidate.commitments[0]) &&
+		verifyCommitment(&candidate.values[1], candidate.commitments[1])
+}
+
+// decryptCandidate returns nil if sealed is malformed.
+func (sealed SealedShares) decryptCandidate(
+	key *PrivateShareKey, domain wire.Domain, threshold, validatorIndex int,
+) *candidateShares {
+	if len(sealed.Commitments) != GetCommitmentsLength(threshold) {
+		return nil
 	}
-	for _, share := range []Scalar{candidate.shares.MaskKey, candidate.shares.SelfMaskSeed} {
+	shares := key.decryptShares(domain, validatorIndex, sealed)
+	if shares == nil {
+		return nil
+	}
+	candidate := &candidateShares{shares: shares}
+	for index, encoding := range []Scalar{shares.MaskKey, shares.SelfMaskSeed} {
 		// Zero means "absent" in a recovery message, so a dealer could otherwise make its secret unrecoverable
 		// by choosing a polynomial with roots at honest validators.
-		_, err := share.Decode()
-		if err != nil || subtle.ConstantTimeCompare(share[:], make([]byte, ScalarLength)) == 1 {
-			return false
+		if subtle.ConstantTimeCompare(encoding[:], make([]byte, ScalarLength)) == 1 {
+			return nil
 		}
-	}
-	// A point of small order stands for the identity.
-	return !identity.PublicKey(commitments.GetMaskPublicKey()).HasSmallOrder()
-}
-
-// selectValidCandidates returns those of the well-formed candidates whose shares match their commitments.
-func selectValidCandidates(validatorIndex int, candidates []candidateShares) []candidateShares {
-	var values []edwards25519.Scalar
-	var polynomials []curve.Polynomial
-	for _, candidate := range candidates {
-		values = append(values, *requireScalar(candidate.shares.MaskKey), *requireScalar(candidate.shares.SelfMaskSeed))
-		for _, isSelfMaskSeed := range []bool{false, true} {
-			polynomials = append(polynomials, curve.Polynomial{
-				Coefficients: selectPolynomial(candidate.sealed.Commitments, isSelfMaskSeed),
-				Hints:        selectPolynomial(candidate.sealed.Hints, isSelfMaskSeed),
-			})
+		if _, err := candidate.values[index].SetCanonicalBytes(encoding[:]); err != nil {
+			return nil
 		}
-	}
-	commitments := computeShareCommitments(validatorIndex, polynomials...)
-	if !slices.Contains(commitments, nil) && verifyCommitments(values, commitments) {
-		return candidates
-	}
-	var valid []candidateShares
-	for index, candidate := range candidates {
-		if verifyCommitment(&values[2*index], commitments[2*index]) &&
-			verifyCommitment(&values[2*index+1], commitments[2*index+1]) {
-			valid = append(valid, candidate)
+		isSelfMaskSeed := index == 1
+		points, err := decodeCommittedPolynomial(selectPolynomial(sealed.Commitments, isSelfMaskSeed),
+			selectPolynomial(sealed.Hints, isSelfMaskSeed))
+		if err != nil || !isSelfMaskSeed && IsIdentity(new(edwards25519.Point).MultByCofactor(&points[0])) {
+			return nil
 		}
+		candidate.commitments[index] = points.computeShareCommitment(validatorIndex)
 	}
-	return valid
+	return candidate
 }

@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -39,4 +40,42 @@ func TestTorsionChangesNeitherVerificationNorRecovery(t *testing.T) {
 	if !slices.Equal(secrets, []Scalar{maskKey.getSecret(), seed.getSecret()}) {
 		t.Error("the secrets differ from the dealt ones")
 	}
+}
+
+func TestComputedHintsReplaceEveryDecompression(t *testing.T) {
+	commitments := newTestCommittee(7, 7).newDeal(1).Commitments
+	hints := commitments.ComputeHints()
+	for offset := 0; offset < len(commitments); offset += PointLength {
+		if !decompressWithHint(new(edwards25519.Point), commitments[offset:][:PointLength],
+			hints[offset:][:PointLength]) {
+			t.Errorf("the hint at offset %d was rejected", offset)
+		}
+	}
+	if hints := Commitments(offCurvePoint[:]).ComputeHints(); hints != nil {
+		t.Errorf("hints=%x for an invalid point, expected none", hints)
+	}
+}
+
+func FuzzHintsDoNotChangePoints(f *testing.F) {
+	commitments := newTestCommittee(2, 2).newDeal(1).Commitments
+	hints, negated := []byte(commitments.ComputeHints()), slices.Clone([]byte(commitments))
+	negated[PointLength-1] ^= 0x80
+	f.Add([]byte(commitments), hints)
+	f.Add(negated, hints)
+	f.Add([]byte(commitments), hints[1:])
+	f.Add([]byte(commitments), []byte(addTorsion(commitments).ComputeHints()))
+	f.Add(offCurvePoint[:], hints[:PointLength])
+	f.Fuzz(func(t *testing.T, encoding, hints []byte) {
+		expected, expectedErr := decodeCommittedPolynomial(encoding, nil)
+		actual, err := decodeCommittedPolynomial(encoding, hints)
+		if (err == nil) != (expectedErr == nil) {
+			t.Fatalf("error is %v with hints and %v without", err, expectedErr)
+		}
+		for index := range expected {
+			if !bytes.Equal(actual[index].Bytes(), expected[index].Bytes()) {
+				t.Fatalf("point %d is %x with hints, expected %x",
+					index, actual[index].Bytes(), expected[index].Bytes())
+			}
+		}
+	})
 }

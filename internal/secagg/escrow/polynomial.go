@@ -4,10 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math/bits"
 
 	"filippo.io/edwards25519"
-
-	"tavora.example/fedledger/internal/secagg/curve"
 )
 
 // polynomial holds secret coefficients, constant term first.
@@ -46,10 +45,43 @@ func (coefficients polynomial) appendCommitments(commitments Commitments) Commit
 	return commitments
 }
 
-// computeShareCommitments returns, for each of polynomials, the share of validatorIndex times the generator, or nil if
-// a commitment is not on the curve.
-func computeShareCommitments(validatorIndex int, polynomials ...curve.Polynomial) []*edwards25519.Point {
-	return curve.EvaluatePolynomials(uint(validatorIndex+1), polynomials)
+// committedPolynomial holds the decompressed Point of each coefficient, not yet multiplied by the cofactor.
+type committedPolynomial []edwards25519.Point
+
+func decodeCommittedPolynomial(encoding []byte, hints Hints) (committedPolynomial, error) {
+	points := make(committedPolynomial, len(encoding)/PointLength)
+	for degree := range points {
+		start, end := degree*PointLength, (degree+1)*PointLength
+		if len(hints) == len(encoding) && decompressWithHint(&points[degree], encoding[start:end], hints[start:end]) {
+			continue
+		}
+		if _, err := points[degree].SetBytes(encoding[start:end]); err != nil {
+			return nil, fmt.Errorf("commitment %d: %w", degree, err)
+		}
+	}
+	return points, nil
+}
+
+// computeShareCommitment returns the share of validatorIndex times the generator.
+func (points committedPolynomial) computeShareCommitment(validatorIndex int) *edwards25519.Point {
+	expected := points[len(points)-1]
+	for degree := len(points) - 2; degree >= 0; degree-- {
+		multiplyBySmallInteger(&expected, uint(validatorIndex+1))
+		expected.Add(&expected, &points[degree])
+	}
+	return expected.MultByCofactor(&expected)
+}
+
+// multiplyBySmallInteger multiplies point in place by a public factor of at least 1, in about 7 additions for a
+// factor up to 60. The general multiplication takes over 250 doublings whatever the factor.
+func multiplyBySmallInteger(point *edwards25519.Point, factor uint) {
+	base := *point
+	for bit := bits.Len(factor) - 2; bit >= 0; bit-- {
+		point.Double(point)
+		if factor>>bit&1 == 1 {
+			point.Add(point, &base)
+		}
+	}
 }
 
 func newSmallScalar(value uint64) *edwards25519.Scalar {

@@ -6,7 +6,6 @@ import (
 	"filippo.io/edwards25519"
 
 	"tavora.example/fedledger/internal/parallel"
-	"tavora.example/fedledger/internal/secagg/curve"
 )
 
 // maxWindowLength limits the number of targets in which a faulty validator is searched for before its discovery is
@@ -138,7 +137,7 @@ type interpolator struct {
 // If points is not nil, it uses only shares that match points and records the senders of the others as faulty
 // validators.
 func (worker *interpolator) interpolateSecret(
-	secret *edwards25519.Scalar, target int, points *curve.Polynomial,
+	secret *edwards25519.Scalar, target int, points committedPolynomial,
 ) bool {
 	worker.holders, worker.shares = worker.holders[:0], worker.shares[:0]
 	for _, sender := range worker.senders {
@@ -147,7 +146,7 @@ func (worker *interpolator) interpolateSecret(
 		if _, err := share.SetCanonicalBytes(encoding[:]); err != nil || encoding == (Scalar{}) {
 			continue
 		}
-		if points != nil && !verifyCommitment(&share, computeShareCommitments(sender, *points)[0]) {
+		if points != nil && !verifyCommitment(&share, points.computeShareCommitment(sender)) {
 			worker.faultySenders = append(worker.faultySenders, sender)
 			continue
 		}
@@ -173,9 +172,8 @@ func (worker *interpolator) correctSecret(
 		return true
 	}
 	knownFaultyCount := len(worker.faultySenders)
-	coefficients := worker.targets[target].getPolynomial()
-	points := &curve.Polynomial{Coefficients: coefficients, Hints: curve.ComputeHints(coefficients)}
-	if !worker.interpolateSecret(secret, target, points) {
+	points, err := decodeCommittedPolynomial(worker.targets[target].getPolynomial(), nil)
+	if err != nil || !worker.interpolateSecret(secret, target, points) {
 		return false
 	}
 	for _, faultySender := range worker.faultySenders[knownFaultyCount:] {

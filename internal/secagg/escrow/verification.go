@@ -13,10 +13,9 @@ const (
 	weightLength = 16
 )
 
-// verifyCommitment reports whether commitment, which may be nil, is value times the generator.
-// It is constant-time in value.
+// verifyCommitment reports whether commitment is value times the generator. It is constant-time in value.
 func verifyCommitment(value *edwards25519.Scalar, commitment *edwards25519.Point) bool {
-	return commitment != nil && new(edwards25519.Point).ScalarBaseMult(value).Equal(commitment) == 1
+	return new(edwards25519.Point).ScalarBaseMult(value).Equal(commitment) == 1
 }
 
 // verifyCommitments reports whether verifyCommitment holds at every index, by one random linear combination.

@@ -3,6 +3,7 @@ package mask
 import (
 	"filippo.io/edwards25519"
 
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -20,12 +21,12 @@ func (graph *Graph) GetContext() Context { return graph.context }
 
 // DerivePairTerm returns the term of workstation for its edge to neighbor, from their Diffie-Hellman value.
 func (context Context) DerivePairTerm(workstation, neighbor uint32, sharedPoint *edwards25519.Point) prg.Term {
-	return context.hashPairTerm(workstation, neighbor, sharedPoint.Bytes())
+	return context.hashPairTerm(workstation, neighbor, escrow.SharedPoint(sharedPoint.Bytes()))
 }
 
-func (context Context) hashPairTerm(workstation, neighbor uint32, sharedPoint []byte) prg.Term {
+func (context Context) hashPairTerm(workstation, neighbor uint32, sharedPoint escrow.SharedPoint) prg.Term {
 	seed := context.Domain.Hash("pair-mask", context.Roster, context.Model,
-		min(workstation, neighbor), max(workstation, neighbor), sharedPoint)
+		min(workstation, neighbor), max(workstation, neighbor), sharedPoint[:])
 	return prg.Term{Seed: prg.Seed(seed), IsNegative: IsPairMaskSubtracted(workstation, neighbor)}
 }
 

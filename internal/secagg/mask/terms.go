@@ -8,13 +8,12 @@ import (
 	"filippo.io/edwards25519"
 
 	"tavora.example/fedledger/internal/parallel"
-	"tavora.example/fedledger/internal/secagg/curve"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/prg"
 )
 
-// unmaskRangeLength is the number of members or edges in one parallel task, about a millisecond of work.
-const unmaskRangeLength = 64
+// unmaskRangeLength is the number of members in one parallel task, about a millisecond of work at 5% dropouts.
+const unmaskRangeLength = 16
 
 // ListMaskTerms returns the terms that the member at position adds to its update: its self mask and one pair mask
 // for each neighbor. It is constant-time in secrets.
@@ -26,15 +25,13 @@ func (graph *Graph) ListMaskTerms(position int, secrets escrow.Secrets) ([]prg.T
 	if err != nil {
 		return nil, err
 	}
-	var edges []directedEdge
+	terms := []prg.Term{{Seed: graph.deriveSelfSeed(position, secrets.SelfMaskSeed)}}
 	for _, neighbor := range graph.ListNeighbors(position) {
-		edges = append(edges, directedEdge{position, neighbor, maskKey})
-	}
-	terms := make([]prg.Term, 1+len(edges))
-	terms[0].Seed = graph.deriveSelfSeed(position, secrets.SelfMaskSeed)
-	err = graph.derivePairTerms(terms[1:], edges)
-	if err != nil {
-		return nil, err
+		sharedPoint, isValid := graph.members[neighbor].MaskPublicKey.ComputeSharedPoint(maskKey)
+		if !isValid {
+			return nil, graph.members[neighbor].newPublicKeyError()
+		}
+		terms = append(terms, graph.derivePairTerm(position, neighbor, sharedPoint))
 	}
 	return terms, nil
 }
@@ -53,54 +50,74 @@ func (graph *Graph) ListUnmaskTermsByMember(isCredited []bool, secrets []escrow.
 		return nil, fmt.Errorf("len(isCredited)=%d and len(secrets)=%d, expected %d",
 			len(isCredited), len(secrets), memberCount)
 	}
-	maskKeys := make([]*edwards25519.Scalar, memberCount)
-	terms := make([][]prg.Term, memberCount)
+	maskKeys := make([]*publishedScalar, memberCount)
 	errs := make([]error, memberCount)
-	parallel.ForEachRange(memberCount, unmaskRangeLength, func(start, end int) {
-		for index := start; index < end; index++ {
-			if isCredited[index] {
-				terms[index] = []prg.Term{{Seed: graph.deriveSelfSeed(index, secrets[index]), IsNegative: true}}
-			} else {
-				maskKeys[index], errs[index] = graph.members[index].DecodeMaskKey(secrets[index])
+	visitMembers := func(expectedIsCredited bool, visit func(position int) error) error {
+		parallel.ForEachRange(memberCount, unmaskRangeLength, func(start, end int) {
+			for position := start; position < end; position++ {
+				if isCredited[position] == expectedIsCredited {
+					errs[position] = visit(position)
+				}
 			}
+		})
+		return cmp.Or(errs...)
+	}
+	if err := visitMembers(false, func(position int) error {
+		if _, err := graph.members[position].DecodeMaskKey(secrets[position]); err != nil {
+			return err
 		}
-	})
-	if err := cmp.Or(errs...); err != nil {
+		maskKeys[position] = newPublishedScalar(secrets[position])
+		return nil
+	}); err != nil {
 		return nil, err
 	}
-	// A credited member's pair mask cancels against the term that the dropout would have added.
-	edges := graph.listDropoutEdges(maskKeys)
-	pairTerms := make([]prg.Term, len(edges))
-	errs = make([]error, len(edges)/unmaskRangeLength+1)
-	parallel.ForEachRange(len(edges), unmaskRangeLength, func(start, end int) {
-		errs[start/unmaskRangeLength] = graph.derivePairTerms(pairTerms[start:end], edges[start:end])
-	})
-	if err := cmp.Or(errs...); err != nil {
+	dropouts := graph.listDropoutNeighbors(isCredited)
+	terms := make([][]prg.Term, memberCount)
+	if err := visitMembers(true, func(position int) (err error) {
+		terms[position], err = graph.listMemberUnmaskTerms(position, secrets[position], dropouts[position], maskKeys)
+		return err
+	}); err != nil {
 		return nil, err
-	}
-	for index, edge := range edges {
-		terms[edge.neighbor] = append(terms[edge.neighbor], pairTerms[index])
 	}
 	return terms, nil
 }
 
-// directedEdge joins two roster indexes. maskKey is that of owner.
-type directedEdge struct {
-	owner, neighbor int
-	maskKey         *edwards25519.Scalar
-}
-
-// listDropoutEdges returns the edges from the dropouts, which have an element in maskKeys, to the credited members.
-func (graph *Graph) listDropoutEdges(maskKeys []*edwards25519.Scalar) []directedEdge {
-	var edges []directedEdge
+// listDropoutNeighbors returns, for each credited position, its neighbors that are not credited.
+func (graph *Graph) listDropoutNeighbors(isCredited []bool) [][]int {
+	dropouts := make([][]int, len(graph.members))
 	graph.visitEdges(func(first, second int) {
-		if maskKeys[first] != nil && maskKeys[second] == nil {
-			edges = append(edges, directedEdge{first, second, maskKeys[first]})
-		} else if maskKeys[second] != nil && maskKeys[first] == nil {
-			edges = append(edges, directedEdge{second, first, maskKeys[second]})
+		if isCredited[first] && !isCredited[second] {
+			dropouts[first] = append(dropouts[first], second)
+		} else if isCredited[second] && !isCredited[first] {
+			dropouts[second] = append(dropouts[second], first)
 		}
 	})
-	return edges
+	return dropouts
+}
+
+// listMemberUnmaskTerms returns the negated self mask of a credited member and the pair masks that its
+// neighbors in dropouts would have added.
+func (graph *Graph) listMemberUnmaskTerms(
+	position int, selfMaskSeed escrow.Scalar, dropouts []int, maskKeys []*publishedScalar,
+) ([]prg.Term, error) {
+	terms := []prg.Term{{Seed: graph.deriveSelfSeed(position, selfMaskSeed), IsNegative: true}}
+	if len(dropouts) == 0 {
+		return terms, nil
+	}
+	publicKey, err := graph.members[position].DecodePublicKey()
+	if err != nil {
+		return nil, err
+	}
+	var table doublingTable
+	table.setPoint(publicKey)
+	products := make([]*edwards25519.Point, len(dropouts))
+	for index, dropout := range dropouts {
+		products[index] = table.multiplyPoint(maskKeys[dropout])
+	}
+	for index, sharedPoint := range encodeSharedPoints(products) {
+		terms = append(terms, graph.derivePairTerm(dropouts[index], position, sharedPoint))
+	}
+	return terms, nil
 }
 
 func (graph *Graph) deriveSelfSeed(position int, selfMaskSeed escrow.Scalar) prg.Seed {
@@ -108,23 +125,9 @@ func (graph *Graph) deriveSelfSeed(position int, selfMaskSeed escrow.Scalar) prg
 		graph.members[position].Workstation, selfMaskSeed))
 }
 
-// derivePairTerms sets terms[i] to the term of the owner of edges[i].
-func (graph *Graph) derivePairTerms(terms []prg.Term, edges []directedEdge) error {
-	maskKeys := make([]edwards25519.Scalar, len(edges))
-	publicKeys := make([]curve.Encoding, len(edges))
-	for index, edge := range edges {
-		maskKeys[index] = *edge.maskKey
-		publicKeys[index] = graph.members[edge.neighbor].MaskPublicKey
-	}
-	for index, sharedPoint := range curve.MultiplyPoints(maskKeys, publicKeys) {
-		owner, neighbor := graph.members[edges[index].owner], graph.members[edges[index].neighbor]
-		// No mask key is zero, so only the public key can be at fault.
-		if sharedPoint == curve.Identity {
-			return neighbor.newPublicKeyError()
-		}
-		terms[index] = graph.context.hashPairTerm(owner.Workstation, neighbor.Workstation, sharedPoint[:])
-	}
-	return nil
+func (graph *Graph) derivePairTerm(position, neighbor int, sharedPoint escrow.SharedPoint) prg.Term {
+	members := graph.members
+	return graph.context.hashPairTerm(members[position].Workstation, members[neighbor].Workstation, sharedPoint)
 }
 
 func (member Member) newPublicKeyError() error {

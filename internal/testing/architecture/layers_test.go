@@ -62,7 +62,7 @@ var purePackages = regexp.MustCompile(
 		`encoding(/.*)?|container/.*|hash/crc32|reflect|unsafe|weak|sync/atomic|simd/archsimd|` +
 		`crypto/(aes|cipher|ecdh|hpke|sha256|sha3|sha512|subtle)|` +
 		`github.com/(fxamacker/cbor/v2|` +
-		`oasisprotocol/curve25519-voi/primitives/ed25519(/extra/cache)?|x448/float16)|` +
+		`oasisprotocol/curve25519-voi/(primitives/ed25519(/extra/cache)?|curve(/scalar)?)|x448/float16)|` +
 		`filippo.io/edwards25519(/field)?|` +
 		`golang.org/x/mod/sumdb/(note|tlog)|lukechampine.com/blake3)$`)
 
@@ -79,8 +79,8 @@ var pureMembers = map[string]string{
 	"store":          `Store|Batch|NewKey|Failure`,
 }
 
-// randomFile draws the coefficients of a batch verification, whose verdict does not depend on them.
-const randomFile = "internal/secagg/escrow/verification.go"
+// randomFiles draw the coefficients of a batch verification and ephemeral keys. No verdict depends on either.
+var randomFiles = []string{"internal/secagg/escrow/verification.go", "internal/secagg/escrow/encryption.go"}
 
 func TestDeterministicPackagesHaveNoIOClockOrGoroutine(t *testing.T) {
 	source := loadSource(t)
@@ -110,7 +110,7 @@ func (source *source) checkDeterminism(t *testing.T, file *ast.File) {
 			importPath, member := resolveSelector(imports, node)
 			position := source.positions.Position(node.Pos())
 			if importPath != "" && !source.isPure(importPath, member) &&
-				(position.Filename != randomFile || importPath != "crypto/rand") {
+				(!slices.Contains(randomFiles, position.Filename) || importPath != "crypto/rand") {
 				t.Errorf("%v: a deterministic package uses %s.%s; if that has no I/O, clock or goroutine, list it in "+
 					"this test", position, importPath, member)
 			}

@@ -128,7 +128,7 @@ func TestLateUpdate(t *testing.T) {
 }
 
 // A workstation of the coalition checks in with the victim's commitments and ciphertexts, and drops out. In the control
-// the ciphertexts open under its own ID, as they would if the HPKE context did not name the workstation.
+// the ciphertexts open under its own ID, as they would if the encryption context omitted the workstation.
 func TestCopiedCiphertexts(t *testing.T) {
 	runWithControl(t, "ciphertexts that open for the copier", func(t *testing.T, isControl bool) bool {
 		attacker, victim := newCoalition(t, faultLimit)

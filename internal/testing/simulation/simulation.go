@@ -2,7 +2,7 @@
 // workstations (package submission) over a simulated network, clock and disk, with faults drawn from a seed.
 //
 // It checks safety after every event, and progress whenever no fault is active. A schedule replays exactly: the only
-// randomness that it does not control is that of HPKE, on which no event depends. The product never links it.
+// randomness that it does not control is in ciphertexts, on which no event depends. The product never links it.
 package simulation
 
 import (

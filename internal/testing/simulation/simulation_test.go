@@ -61,7 +61,7 @@ func TestGeneratedSchedules(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	// Digests depend on the ciphertexts, which HPKE draws from crypto/rand.
+	// Digests depend on the ciphertexts, whose ephemeral keys come from crypto/rand.
 	digest := regexp.MustCompile(`[0-9a-f]{16,}|"evidence":.*`)
 	for seed := uint64(1); seed <= 8; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -1,0 +1,45 @@
+package escrow
+
+import (
+	"fmt"
+
+	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+// The multiplications in this file use curve25519-voi, whose AVX2 code takes 60% of the time of filippo.io/edwards25519
+// (journal/check-in-cost.md). They are constant-time in their scalars.
+
+// SharedPoint is a Diffie-Hellman value, as the canonical encoding of the element itself.
+type SharedPoint [PointLength]byte
+
+// CommitScalar returns an encoding of value times the generator.
+func CommitScalar(value *edwards25519.Scalar) Point {
+	quotient := convertScalar(edwards25519.NewScalar().Multiply(value, cofactorInverse))
+	product := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, quotient)
+	return Point(*new(curve.CompressedEdwardsY).SetEdwardsPoint(product))
+}
+
+// ComputeSharedPoint returns key times the element that point stands for. isValid is false if point is not on the curve
+// or stands for the identity, whose multiples everybody knows.
+func (point Point) ComputeSharedPoint(key *edwards25519.Scalar) (shared SharedPoint, isValid bool) {
+	element, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&point))
+	if err != nil {
+		return shared, false
+	}
+	element.MulByCofactor(element)
+	if element.IsIdentity() {
+		return shared, false
+	}
+	product := new(curve.EdwardsPoint).Mul(element, convertScalar(key))
+	return SharedPoint(*new(curve.CompressedEdwardsY).SetEdwardsPoint(product)), true
+}
+
+func convertScalar(value *edwards25519.Scalar) *scalar.Scalar {
+	converted, err := scalar.NewFromBits(value.Bytes())
+	if err != nil {
+		panic(fmt.Errorf("convert a scalar of %d bytes: %w", ScalarLength, err))
+	}
+	return converted
+}
