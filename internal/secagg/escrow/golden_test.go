@@ -10,7 +10,7 @@ import (
 func TestGoldenVectors(t *testing.T) {
 	context := newEncryptionContext(*golden.NewSample[wire.Domain](), 1, Commitments{2})
 	recipient := DeriveShareKey([32]byte{4}).GetPublicKey()
-	sealer := deriveCipher(context.getInfo(3), Point{5}, recipient, Point{6})
+	sealer := deriveCipher(context.getInfo(3), Point{5}, recipient, SharedPoint{6})
 	golden.Compare(t, golden.Vectors{
 		"escrow/p256-share-key": DeriveShareKey([32]byte{7}).getP256PublicKey(),
 		"escrow/sealed-shares":  sealer.Seal(nil, zeroNonce, []byte{7}, nil),

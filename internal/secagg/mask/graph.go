@@ -8,7 +8,6 @@ package mask
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -45,16 +44,33 @@ type hospital struct {
 // NewGraph returns the graph of members, which the caller must not modify afterwards.
 // The edges depend on domain, rosterDigest and members; the masks depend on modelDigest too.
 func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members []Member) *Graph {
-	positions := make(map[identity.HospitalIndex][]int32)
-	for position, member := range members {
-		positions[member.Hospital] = append(positions[member.Hospital], int32(position))
+	return &Graph{
+		context:   Context{Domain: domain, Roster: rosterDigest, Model: modelDigest},
+		edgeSeed:  domain.Hash("neighbor-graph", rosterDigest),
+		members:   members,
+		hospitals: groupByHospital(members),
 	}
-	graph := &Graph{context: Context{Domain: domain, Roster: rosterDigest, Model: modelDigest}, members: members}
-	graph.edgeSeed = domain.Hash("neighbor-graph", rosterDigest)
-	for _, id := range slices.Sorted(maps.Keys(positions)) {
-		graph.hospitals = append(graph.hospitals, hospital{id, positions[id]})
+}
+
+// groupByHospital is a counting sort, because every workstation runs it on the whole roster.
+func groupByHospital(members []Member) []hospital {
+	var counts []int
+	for index := range members {
+		id := int(members[index].Hospital)
+		for len(counts) <= id {
+			counts = append(counts, 0)
+		}
+		counts[id]++
 	}
-	return graph
+	hospitals := make([]hospital, len(counts))
+	for id, count := range counts {
+		hospitals[id] = hospital{identity.HospitalIndex(id), make([]int32, 0, count)}
+	}
+	for index := range members {
+		own := &hospitals[members[index].Hospital]
+		own.positions = append(own.positions, int32(index))
+	}
+	return slices.DeleteFunc(hospitals, func(candidate hospital) bool { return len(candidate.positions) == 0 })
 }
 
 // ListNeighbors returns the positions of the neighbors of position in ascending order.

@@ -194,3 +194,11 @@ func BenchmarkFindIsolated(b *testing.B) {
 		})
 	}
 }
+
+// This is the part of a workstation's masking that grows with the whole roster.
+func BenchmarkNewGraphAndListNeighbors(b *testing.B) {
+	members := newMembers(slices.Repeat([]int{400}, 60))
+	for b.Loop() {
+		newTestGraph(members).ListNeighbors(0)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"go/token"
 	"maps"
 	"regexp"
+	"slices"
 	"testing"
 )
 
