@@ -43,7 +43,7 @@ func addHandshakeFrom(acceptor *Acceptor, address string) *handshake {
 
 func TestHandshakeFloodEvictsOnlyItsOwnConnections(t *testing.T) {
 	acceptor := &Acceptor{}
-	honest := addHandshakeFrom(acceptor, "192.0.2.1")
+	honest := addHandshakeFrom(acceptor, "2001:db8:0:1::1")
 	for index := range maxHandshakeCount + 1 {
 		addHandshakeFrom(acceptor, fmt.Sprintf("2001:db8::%x", index))
 	}
