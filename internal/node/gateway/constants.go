@@ -31,6 +31,9 @@ const (
 	minFreeDiskBytes       = 256 << 20
 	minFreeDiskVectorCount = 12
 
+	// maxOwnUploadCount uploads of the own hospital compete for the processor, so that heartbeats are not late. Each
+	// counts for stallTimeout at most, since a slower one may be limited by its own link (journal/update-spool.md).
+	maxOwnUploadCount = 64
 	// maxOtherGuestBytes bounds the updates that a gateway holds besides those of its own hospital and of one guest.
 	maxOtherGuestBytes = 128 << 20
 	// maxGuestUploadCount uploads of a guest hospital run at once. When 38 shared one wide-area link, congestion

@@ -28,7 +28,8 @@ type Upload struct {
 	update  *maskedUpdate
 	refusal *protocol.Response
 
-	// observedBytes and observedAt belong to the event loop.
+	// startedAt, observedBytes and observedAt belong to the event loop.
+	startedAt     time.Time
 	observedBytes int64
 	observedAt    time.Time
 }
@@ -125,6 +126,10 @@ func (reader progressReader) Read(buffer []byte) (int, error) {
 }
 
 func (upload *Upload) release() { upload.isReleased.Store(true) }
+
+func (upload *Upload) isRecent(now time.Time) bool {
+	return now.Sub(upload.startedAt) < upload.stallTimeout
+}
 
 func (upload *Upload) isStalled(now time.Time) bool {
 	if receivedBytes := upload.receivedBytes.Load(); receivedBytes != upload.observedBytes {

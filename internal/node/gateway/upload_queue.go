@@ -93,22 +93,25 @@ func (gateway *Gateway) findGuestUploadRefusal(hospital identity.HospitalIndex) 
 	return nil
 }
 
-// startQueuedUploads lets the own hospital's workstations upload at once, and guests a few at a time.
+// startQueuedUploads limits the uploads of the own hospital and those of guests separately.
 func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
-	guestCount := 0
+	var ownCount, guestCount int
 	for _, member := range slices.Clone(gateway.members) {
 		isGuest := gateway.isGuest(member.hospital)
 		switch {
 		case member.state != memberQueued:
-		case !isGuest || guestCount < maxGuestUploadCount:
+		case !isGuest && ownCount < maxOwnUploadCount, isGuest && guestCount < maxGuestUploadCount:
 			gateway.startUpload(member)
-		case gateway.isQueueTooSlow(member, now):
+		case isGuest && gateway.isQueueTooSlow(member, now):
 			refusal := refuseAsUnavailable("the upload has waited %v for the gateway's link", member.queue.timeout)
 			gateway.dropMember(member, refusal)
 		}
 		if isGuest && member.isTransferring(now) {
 			guestCount++
+		}
+		if !isGuest && member.state == memberUploading && member.upload.isRecent(now) {
+			ownCount++
 		}
 	}
 }
@@ -119,6 +122,7 @@ func (gateway *Gateway) startUpload(member *Member) {
 		domain:         gateway.Round.Domain,
 		parameterCount: gateway.Round.Layout.ParameterCount,
 		stallTimeout:   gateway.TimeoutFactor.Scale(stallTimeout),
+		startedAt:      gateway.Host.Now(),
 		observedAt:     gateway.Host.Now(),
 	}
 	gateway.assignStorage(member)

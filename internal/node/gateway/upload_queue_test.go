@@ -79,3 +79,29 @@ func TestSplitGuestHospitalDoesNotWaitForThePhase(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnUploadsStartInBoundedNumbersAndSlowOnesBlockNoOther(t *testing.T) {
+	const workstationCount, expectedFirstCount = 70, 64
+	cluster := nodetest.NewCluster(t, 4, workstationCount, func(settings *membership.Settings) {
+		settings.MinSurvivorFraction = 0.01
+	})
+	members := append(slices.Clone(cluster.Workstations[:workstationCount+2]), cluster.Workstations[2*workstationCount],
+		cluster.Workstations[3*workstationCount])
+	cluster.CheckIn(members...)
+	cluster.Mask(members[0])
+	startedCount := 0
+	for _, own := range members[:workstationCount] {
+		request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}
+		own.Home.Node.OpenSession(own.Key.GetPublicKey()).HandleRequest(&request, func(response *protocol.Response) {
+			if response.Refusal == nil {
+				startedCount++
+			}
+		})
+	}
+	for _, expected := range []int{expectedFirstCount, workstationCount} {
+		cluster.RunFor(800 * time.Millisecond)
+		if startedCount != expected {
+			t.Fatalf("%d uploads have started, expected %d", startedCount, expected)
+		}
+	}
+}
