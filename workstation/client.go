@@ -318,6 +318,7 @@ func (client *Client) verifyResult(response *protocol.Response, round uint64) (*
 		IsFailed: entry.Outcome == auditlog.OutcomeFailed, IsInvestigated: entry.IsInvestigated,
 
 		NormLimit: entry.NormLimit.GetValue(), AggregateNorm: entry.AggregateNorm, NormBudget: entry.NormBudget,
+		Evaluation: convertEvaluation(entry.Evaluation),
 	}
 	if result.IsPublished {
 		result.AggregateDigest = entry.AggregateDigest.String()

@@ -30,6 +30,8 @@ type Result struct {
 	// AggregateNorm is the L2 norm of the aggregate's integers, and NormBudget the most that honest updates reach.
 	AggregateNorm uint64 `json:"aggregate_norm,omitempty"`
 	NormBudget    uint64 `json:"norm_budget,omitempty"`
+	// Evaluation is nil unless the round has published a metric.
+	Evaluation *Evaluation `json:"evaluation,omitempty"`
 }
 
 // IsAborted reports that the round ended without the release of any share of any secret.

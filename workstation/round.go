@@ -45,7 +45,7 @@ func (round *Round) GetNumber() uint64 { return round.opening.Domain.Round }
 func (round *Round) GetModelDigest() string { return round.opening.Model.String() }
 
 // GetParameterCount returns the length of an encoded update.
-func (round *Round) GetParameterCount() int { return round.opening.Manifest.CountParameters() }
+func (round *Round) GetParameterCount() int { return round.opening.GetUpdateLength() }
 
 // GetWorkstationName returns the enrolled name of the workstation, as one validator stated it.
 func (round *Round) GetWorkstationName() string { return round.enrollment.Name }

@@ -1,6 +1,27 @@
 package workstation
 
-import "maps"
+import (
+	"maps"
+
+	"tavora.example/fedledger/internal/auditlog"
+)
+
+// Evaluation holds the aggregated metrics of the model with which a round opened.
+type Evaluation struct {
+	ModelDigest string             `json:"model_digest"`
+	Metrics     map[string]float64 `json:"metrics"`
+}
+
+func convertEvaluation(entry *auditlog.Evaluation) *Evaluation {
+	if entry == nil {
+		return nil
+	}
+	evaluation := &Evaluation{ModelDigest: entry.ModelDigest.String(), Metrics: map[string]float64{}}
+	for _, metric := range entry.Metrics {
+		evaluation.Metrics[metric.Name] = metric.Value.GetValue()
+	}
+	return evaluation
+}
 
 // GetConfiguration returns the training configuration that a quorum of hospitals has approved.
 func (round *Round) GetConfiguration() map[string]string {

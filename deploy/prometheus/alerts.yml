@@ -106,6 +106,21 @@ groups:
           summary: The aggregates of {{ $value }} of the last 144 rounds failed the norm test.
           fix: The dashboard names the source's hospital once the next round has ended.
 
+      - alert: FedledgerModelDegraded
+        expr: fedledger_model_lasting_drop == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The model's first metric has stayed well short of its best value.
+          fix: Run 'fedledger model history', remove the cause, and run 'fedledger governance propose rollback best'.
+
+      - alert: FedledgerModelNotEvaluated
+        expr: fedledger_model_unevaluated_rounds >= 3
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The model's first metric has had no value for {{ $value }} published rounds.
+          fix: Check that trainers report the name in the setting 'metrics'.
+
       - alert: FedledgerHospitalGuilty
         expr: fedledger_investigation_cases{status="guilty"} > 0
         labels: {severity: critical}

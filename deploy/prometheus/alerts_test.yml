@@ -68,6 +68,10 @@ tests:
       - {series: 'fedledger_recent_skipped_rounds{instance="skipped"}', values: 1x40}
       - {series: 'fedledger_investigation_cases{instance="healthy", hospital="north", status="pending"}', values: 1x40}
       - {series: 'fedledger_investigation_cases{instance="verdict", hospital="north", status="guilty"}', values: 1x40}
+      - {series: 'fedledger_model_lasting_drop{instance="healthy"}', values: 0x40}
+      - {series: 'fedledger_model_lasting_drop{instance="degraded"}', values: 1x40}
+      - {series: 'fedledger_model_unevaluated_rounds{instance="healthy"}', values: 2x40}
+      - {series: 'fedledger_model_unevaluated_rounds{instance="unevaluated"}', values: 3x40}
       - {series: 'fedledger_own_strikes{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_own_strikes{instance="overdue"}', values: 1x40}
     promql_expr_test:
@@ -76,6 +80,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="FedledgerAggregateOverBudget", instance="scaled"}', value: 1}
           - {labels: '{alertname="FedledgerRoundSkipped", instance="skipped"}', value: 1}
+          - {labels: '{alertname="FedledgerModelDegraded", instance="degraded"}', value: 1}
+          - {labels: '{alertname="FedledgerModelNotEvaluated", instance="unevaluated"}', value: 1}
           - {labels: '{alertname="FedledgerHospitalGuilty", instance="verdict"}', value: 1}
           - {labels: '{alertname="FedledgerAnswersOverdue", instance="overdue"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorDown", instance="down"}', value: 1}

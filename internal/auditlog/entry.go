@@ -119,6 +119,10 @@ type RoundResult struct {
 	// reach. An aggregate above its budget was scaled down to it if IsModelApplied, and skipped otherwise.
 	AggregateNorm uint64 `json:"aggregate_norm,omitempty"`
 	NormBudget    uint64 `json:"norm_budget,omitempty"`
+	// OptimizerStateDigest is that of the state of FedAvgM or FedAdam after this round, if IsModelApplied.
+	OptimizerStateDigest wire.Digest `json:"optimizer_state_digest,omitzero"`
+	// Evaluation is nil unless the round has published a metric.
+	Evaluation *Evaluation `json:"evaluation,omitempty"`
 }
 
 // IsSkipped reports a published aggregate that failed the norm test.

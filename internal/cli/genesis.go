@@ -34,6 +34,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 	flags.StringVar(&terms.Name, "name", "", "the consortium's name")
 	modelPath := flags.String("model", "", "the first model, as a safetensors file")
 	settings := flags.StringArray("set", nil, "a setting that differs from its default, as `NAME=VALUE` (repeatable)")
+	configuration := flags.StringArray("configuration", nil, "a value for all trainers, as `KEY=VALUE` (repeatable)")
 	auditors := flags.StringArray("auditor", nil, "an auditor, as `NAME=KEY` (repeatable)")
 	outputPath := flags.String("output", "draft.json", "the file to write")
 	requireFlags(command, "name", "model")
@@ -44,6 +45,10 @@ func newGenesisAssembleCommand() *cobra.Command {
 		}
 		if err != nil {
 			return nil, fmt.Errorf("--set: %w", err)
+		}
+		terms.Configuration, err = parseAssignments(*configuration)
+		if err != nil {
+			return nil, fmt.Errorf("--configuration: %w", err)
 		}
 		if terms.Auditors, err = parseAuditors(*auditors); err != nil {
 			return nil, fmt.Errorf("--auditor: %w", err)
@@ -146,6 +151,7 @@ func newGenesisShowCommand() *cobra.Command {
 				len(members.Workstations),
 				genesis.Model, members.Manifest.CountParameters())
 			writeMembers(table, hospitals, enrolledSamples, members.Auditors, &members.Settings)
+			writeConfiguration(table, members.Configuration)
 		}}, nil
 	})
 }

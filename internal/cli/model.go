@@ -13,8 +13,9 @@ import (
 )
 
 func newModelCommand() *cobra.Command {
-	return newGroupCommand("model", "Export global models, and examine safetensors models and updates",
-		newModelListCommand(), newModelExportCommand(), newModelInspectCommand(), newModelCheckCommand())
+	return newGroupCommand("model", "Plot and export global models, and examine safetensors models and updates",
+		newModelListCommand(), newModelHistoryCommand(), newModelExportCommand(),
+		newModelInspectCommand(), newModelCheckCommand())
 }
 
 // modelDescription is the output of "model inspect".

@@ -41,6 +41,7 @@ func describeListedModel(listed protocol.ListedModel, isCurrent bool) string {
 		isTrue bool
 	}{
 		{"trained", listed.IsTrained}, {"initial", !listed.IsTrained}, {"current", isCurrent},
+		{"best", listed.IsBest}, {"restored", listed.IsRestored},
 		{"replaced", listed.IsReplaced}, {"pinned", listed.IsPinned}, {"not yet on this validator", !listed.IsStored},
 	} {
 		if note.isTrue {
@@ -64,12 +65,16 @@ func newModelExportCommand() *cobra.Command {
 	flags.Func("digest", "export the model with this `DIGEST` from 'model list'", func(text string) error {
 		return selectedDigest.UnmarshalText([]byte(text))
 	})
-	command.MarkFlagsMutuallyExclusive("round", "digest")
+	isBest := flags.Bool("best", false, "export the best model of 'model history'")
+	command.MarkFlagsMutuallyExclusive("round", "digest", "best")
 	exportModel := func(ctx context.Context, source *modelSource, arguments []string) (_ *report, err error) {
 		digest := source.opening.Model
-		if flags.Changed("digest") {
+		switch {
+		case *isBest:
+			digest, err = source.findBestDigest()
+		case flags.Changed("digest"):
 			digest = selectedDigest
-		} else if flags.Changed("round") {
+		case flags.Changed("round"):
 			digest, err = source.findResultDigest(ctx, *round)
 		}
 		if err != nil {
@@ -95,7 +100,7 @@ func (source *modelSource) findResultDigest(ctx context.Context, round uint64) (
 		return source.genesis.Model, nil
 	}
 	if current := source.opening.Domain.Round; round >= current {
-		return wire.Digest{}, fmt.Errorf("--round is %d, expected an ended round from 0 to %d", round, current-1)
+		return wire.Digest{}, fmt.Errorf("the round is %d, expected an ended round from 0 to %d", round, current-1)
 	}
 	result, err := source.GetResult(ctx, round)
 	if err != nil {

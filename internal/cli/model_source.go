@@ -30,6 +30,8 @@ type modelSourceFlags struct {
 	directory                            *string
 	keyDirectory, genesisPath, validator string
 	timeout                              time.Duration
+	// ownValidatorAddress, if not empty, replaces the listen_address in directory.
+	ownValidatorAddress string
 }
 
 // modelSource is one validator with its latest certified opening.
@@ -140,7 +142,7 @@ func (options *modelSourceFlags) selectOwnValidator() error {
 	if err != nil {
 		return err
 	}
-	client, err := operator.NewClient(directory, "")
+	client, err := operator.NewClient(directory, options.ownValidatorAddress)
 	if err != nil {
 		return err
 	}

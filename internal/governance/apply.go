@@ -57,6 +57,10 @@ func (change *Change) applyTo(members *membership.Membership) error {
 		return change.applySettings(members)
 	case SetModel:
 		members.Manifest = *change.Manifest
+	case RollBack:
+		return change.applyRollback(members)
+	case SetConfiguration:
+		return change.applyConfiguration(members)
 	case CancelInvestigation: // It changes no member.
 	case PinModel, UnpinModel:
 		return change.applyPin(members)

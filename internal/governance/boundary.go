@@ -6,7 +6,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
@@ -14,8 +13,8 @@ import (
 type Transition struct {
 	State      State
 	Membership *membership.Membership
-	// Model is the digest of the model that replaces the round's result, or nil.
-	Model *wire.Digest
+	// Replacement is the change whose model replaces the round's result, or nil.
+	Replacement *Change
 	// CanceledRounds lists the rounds whose investigation is canceled.
 	CanceledRounds []uint64
 	// StartsEpoch reports that the validators' keys have changed.
@@ -80,8 +79,8 @@ func (transition *Transition) applyProposal(proposal *Proposal) {
 	if proposal.Change.Kind == CancelInvestigation {
 		transition.CanceledRounds = append(transition.CanceledRounds, proposal.Change.Round)
 	}
-	if proposal.Change.Kind == SetModel {
-		transition.Model = new(proposal.Change.Model)
+	if proposal.Change.ReplacesModel() {
+		transition.Replacement = new(proposal.Change)
 	}
 }
 

@@ -37,6 +37,8 @@ const (
 	UnpinModel      Kind = "unpin_model"    // Model
 
 	CancelInvestigation Kind = "cancel_investigation" // Round
+	SetConfiguration    Kind = "set_configuration"    // Settings
+	RollBack            Kind = "roll_back"            // Round, Model, ManifestDigest, Settings, and optionally Manifest
 )
 
 const (
@@ -58,9 +60,10 @@ type Change struct {
 	Quota    int                   `json:"quota,omitzero"`
 	// SampleQuota may be 0 for AddHospital, which then applies the default.
 	SampleQuota uint64 `json:"sample_quota,omitzero"`
-	// Round is an investigated round.
+	// Round is an investigated round, or that of a retained model.
 	Round uint64 `json:"round,omitzero"`
-	// Settings holds only the settings that change, so that concurrent proposals do not undo each other.
+	// Settings holds only the settings or configuration keys that change, so that concurrent proposals do not undo
+	// each other.
 	Settings map[string]string `json:"settings,omitempty"`
 	// Model is the digest of the model's canonical file.
 	Model          wire.Digest     `json:"model_digest,omitzero"`
@@ -134,17 +137,30 @@ func (change *Change) describe() (text string, stated Change) {
 		text = fmt.Sprintf("%s %v", strings.ReplaceAll(string(change.Kind), "_", " "), change.Model)
 		return text, Change{Kind: change.Kind, Model: change.Model}
 	case SetSettings:
-		text = "set"
-		for _, name := range slices.Sorted(maps.Keys(change.Settings)) {
-			text += " " + name + "=" + change.Settings[name]
+		return change.describeSettings(), Change{Kind: change.Kind, Settings: change.Settings}
+	case SetConfiguration:
+		return change.describeConfiguration(), Change{Kind: change.Kind, Settings: change.Settings}
+	case RollBack:
+		text = fmt.Sprintf("roll back to model %v of round %d (manifest %v), and %s",
+			change.Model, change.Round, change.ManifestDigest, change.describeSettings())
+		return text, Change{
+			Kind: change.Kind, Round: change.Round, Model: change.Model, ManifestDigest: change.ManifestDigest,
+			Settings: change.Settings,
 		}
-		return text, Change{Kind: change.Kind, Settings: change.Settings}
 	case SetModel:
 		return fmt.Sprintf("replace the model with %v (manifest %v)", change.Model, change.ManifestDigest),
 			Change{Kind: change.Kind, Model: change.Model, ManifestDigest: change.ManifestDigest}
 	default:
 		return "", stated
 	}
+}
+
+func (change *Change) describeSettings() string {
+	words := []string{"set"}
+	for _, name := range slices.Sorted(maps.Keys(change.Settings)) {
+		words = append(words, name+"="+change.Settings[name])
+	}
+	return strings.Join(words, " ")
 }
 
 // String returns change in words.
@@ -155,7 +171,7 @@ func (change Change) String() string {
 
 func (change Change) validate() error {
 	manifest := change.Manifest
-	if change.Kind == SetModel {
+	if change.ReplacesModel() {
 		change.Manifest = nil
 	}
 	encoding := wire.Encode(change)
@@ -166,7 +182,7 @@ func (change Change) validate() error {
 		return fmt.Errorf("change has the unknown kind %q", change.Kind)
 	case !bytes.Equal(encoding, wire.Encode(stated)):
 		return fmt.Errorf("change sets a field that kind %q does not use", change.Kind)
-	case change.Kind != SetModel:
+	case change.Kind != SetModel && manifest == nil:
 		return nil
 	}
 	if encoding = wire.Encode(manifest); len(encoding) > MaxManifestBytes {

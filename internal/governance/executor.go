@@ -19,8 +19,8 @@ type Executor struct {
 	state         State
 	actionCounts  []int
 	outcomes      map[outcomeKey]Outcome
-	// retainedModels holds the digests that a proposal may pin.
-	retainedModels []wire.Digest
+	// retainedModels holds those that a proposal may pin or restore.
+	retainedModels []ModelReference
 	// investigatedRounds holds the rounds whose investigation a proposal may cancel.
 	investigatedRounds []uint64
 }
@@ -123,7 +123,7 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 		if other.Outcome == "" && bytes.Equal(wire.Encode(other.Motion), encoding) {
 			return other.ID, nil, nil
 		}
-		if other.Change.Kind == SetModel && motion.Change.Kind == SetModel {
+		if other.Change.ReplacesModel() && motion.Change.ReplacesModel() {
 			return 0, nil, fmt.Errorf("hospital %q has the open proposal %d for a model, and may have only one",
 				proposer, other.ID)
 		}
@@ -139,6 +139,9 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 		return 0, nil, err
 	}
 	if err := executor.checkCancellation(&motion.Change); err != nil {
+		return 0, nil, err
+	}
+	if err := executor.checkRollback(&motion.Change); err != nil {
 		return 0, nil, err
 	}
 	executor.state.ProposalCount++
@@ -209,6 +212,7 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		Quorum:          identity.GetQuorum(len(members.Hospitals)),
 		IsPaused:        members.IsPaused,
 		Settings:        members.Settings,
+		Configuration:   members.Configuration,
 		Hospitals:       members.ResolveSampleQuotas(),
 		EnrolledSamples: members.SumEnrolledSamples(),
 		Auditors:        members.Auditors,
@@ -220,7 +224,7 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		}
 	}
 	selected := FindProposal(executor.state.Open, proposalID)
-	if proposalID == 0 || selected != nil && selected.Change.Kind == SetModel {
+	if proposalID == 0 || selected != nil && selected.Change.ReplacesModel() {
 		overview.Manifest = &members.Manifest
 	}
 	for _, workstation := range executor.next.Workstations {

@@ -8,8 +8,10 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// SetRetainedModels states the digests of the models that a proposal of this round may pin.
-func (executor *Executor) SetRetainedModels(digests []wire.Digest) { executor.retainedModels = digests }
+// SetRetainedModels states the models that a proposal of this round may pin or restore.
+func (executor *Executor) SetRetainedModels(models []ModelReference) {
+	executor.retainedModels = models
+}
 
 // ListProposedPins returns the models that open proposals would pin. They must be retained until the decision.
 func (state *State) ListProposedPins() (digests []wire.Digest) {
@@ -26,7 +28,8 @@ func (executor *Executor) checkPinProposal(proposer string, change *Change) erro
 	if change.Kind != PinModel {
 		return nil
 	}
-	if !slices.Contains(executor.retainedModels, change.Model) {
+	hasDigest := func(retained ModelReference) bool { return retained.Model == change.Model }
+	if !slices.ContainsFunc(executor.retainedModels, hasDigest) {
 		return fmt.Errorf("model %v is not retained; 'fedledger model list' shows those that are", change.Model)
 	}
 	for _, other := range executor.state.Open {

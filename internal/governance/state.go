@@ -11,7 +11,7 @@ import (
 
 // Limits on the state.
 const (
-	// MaxOpenProposals applies to each hospital. At most one of them may be for a model.
+	// MaxOpenProposals applies to each hospital. At most one of them may be for a model or a rollback.
 	MaxOpenProposals = 8
 	// MaxLifetime is the latest expiry, from now, of a proposal that an honest validator proposes or approves.
 	MaxLifetime = 31 * 24 * time.Hour
@@ -79,6 +79,8 @@ type Overview struct {
 	Settings  membership.Settings   `json:"settings"`
 	Hospitals []membership.Hospital `json:"hospitals"`
 	Auditors  []membership.Auditor  `json:"auditors"`
+	// Configuration is what trainers receive.
+	Configuration membership.Configuration `json:"configuration,omitempty"`
 	// EnrolledSamples holds, by hospital, the sum of its workstations' max_sample_count.
 	EnrolledSamples map[string]uint64 `json:"enrolled_samples"`
 	// Manifest is that of the current model. It is nil in the overview for a proposal that has no manifest.

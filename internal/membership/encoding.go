@@ -27,6 +27,7 @@ func (settings *Settings) GetEncoding(level model.NormLevel, memberCount int) mo
 		StatisticsLimit: settings.getStatisticsLimit(),
 		NoiseRatio:      settings.getNoiseRatio(),
 		MemberCount:     memberCount,
+		Metrics:         settings.ListMetrics(),
 	}
 }
 

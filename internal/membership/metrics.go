@@ -20,7 +20,7 @@ func (settings *Settings) ListMetrics() []model.Metric {
 
 // GetUpdateLength returns the number of integers in an update or an aggregate of manifest.
 func (settings *Settings) GetUpdateLength(manifest *model.Manifest) int {
-	return manifest.CountParameters() + 2*len(settings.ListMetrics())
+	return manifest.GetUpdateLength(settings.ListMetrics())
 }
 
 func (settings *Settings) validateMetrics() error {

@@ -42,6 +42,13 @@ type Settings struct {
 	NoiseRatio *float64 `json:"noise_ratio,omitempty"`
 	// Metrics declares what trainers report about the global model, as NAME:WORST:BEST separated by commas.
 	Metrics string `json:"metrics,omitempty"`
+	// The remaining settings are the fields of model.Optimizer. A zero value selects the default, and the target of a
+	// pointer is never modified.
+	ServerOptimizer    string   `json:"server_optimizer,omitempty"`
+	ServerLearningRate float64  `json:"server_learning_rate,omitempty"`
+	ServerMomentum     *float64 `json:"server_momentum,omitempty"`
+	ServerBeta2        *float64 `json:"server_beta2,omitempty"`
+	ServerTau          *float64 `json:"server_tau,omitempty"`
 }
 
 // Limits on settings.
@@ -98,6 +105,7 @@ func (settings *Settings) Validate(hospitalCount int) error {
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
 		settings.validateEncoding(),
 		settings.validateMetrics(),
+		settings.validateOptimizer(),
 	)
 }
 

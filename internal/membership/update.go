@@ -22,6 +22,7 @@ func (settings *Settings) ListValues() map[string]string {
 	values["statistics_limit"] = fmt.Sprint(settings.getStatisticsLimit())
 	values["noise_ratio"] = fmt.Sprint(settings.getNoiseRatio())
 	values["investigation_interval"] = fmt.Sprint(settings.GetInvestigationInterval())
+	maps.Copy(values, ListOptimizerValues(settings.resolveOptimizer()))
 	return values
 }
 
@@ -38,6 +39,10 @@ func (settings *Settings) indexFields() map[string]reflect.Value {
 func (settings *Settings) Update(values map[string]string) error {
 	fields := settings.indexFields()
 	examples := settings.ListValues()
+	// The algorithms' learning rates have different units, so one does not carry over to another algorithm.
+	if algorithm, isSet := values["server_optimizer"]; isSet && algorithm != examples["server_optimizer"] {
+		settings.ServerLearningRate = 0
+	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		field, isKnown := fields[name]
 		if !isKnown {

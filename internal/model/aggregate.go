@@ -2,33 +2,55 @@ package model
 
 import "tavora.example/fedledger/internal/model/safetensors"
 
-// ApplyAggregate returns the canonical file of global plus the weighted mean of the credited workstations' updates.
-// aggregate is the sum of those, credited their weight, and test the result of RunNormTest. An aggregate above its
-// budget is scaled down to it.
+// TrainingState is a canonical file with the state of its server optimizer, which may be nil.
+type TrainingState struct {
+	Model, OptimizerState []byte
+}
+
+// ApplyAggregate is ApplyOptimizer for FedAvg, which adds the weighted mean to the canonical file global.
+func (manifest *Manifest) ApplyAggregate(
+	global []byte, aggregate []int32, encoding Encoding, credited Weight, test NormTest,
+) (next []byte, isApplied bool) {
+	state, isApplied := manifest.ApplyOptimizer(Optimizer{}, TrainingState{Model: global}, aggregate, encoding,
+		credited, test)
+	return state.Model, isApplied
+}
+
+// ApplyOptimizer takes one step of optimizer from current, with the weighted mean of the credited workstations'
+// updates. aggregate is the sum of those, credited their weight, and test the result of RunNormTest. An aggregate above
+// its budget is scaled down to it. Normalization statistics have no gradient, so they always move by the plain mean.
 //
 // A result beyond the range of its dtype saturates, and a variance stays positive and at least half its global value.
 // Refusing such a result instead would let one workstation block the model with an update within its budget.
 //
-// It returns global itself and false if the test failed, or if an argument does not match the manifest. It never
-// modifies global.
-func (manifest *Manifest) ApplyAggregate(
-	global []byte, aggregate []int32, encoding Encoding, credited Weight, test NormTest,
-) (next []byte, isApplied bool) {
+// It returns current itself and false if the test failed, or if an argument does not match the manifest. It never
+// modifies current.
+func (manifest *Manifest) ApplyOptimizer(
+	optimizer Optimizer, current TrainingState, aggregate []int32, encoding Encoding, credited Weight, test NormTest,
+) (next TrainingState, isApplied bool) {
 	layout := requireValue(manifest.newLayout())
-	globalTensors, err := manifest.splitCanonical(layout, global)
-	if !test.IsPassed || err != nil || credited.validate() != nil || len(aggregate) != manifest.CountParameters() {
-		return global, false
+	globalTensors, err := manifest.splitCanonical(layout, current.Model)
+	parameterCount := manifest.CountParameters()
+	isStateValid := current.OptimizerState == nil ||
+		len(current.OptimizerState) == optimizer.GetStateSize(parameterCount)
+	if !test.IsPassed || err != nil || credited.validate() != nil || !isStateValid ||
+		len(aggregate) != manifest.GetUpdateLength(encoding.Metrics) {
+		return current, false
 	}
 	scale := encoding.getScale(credited, len(aggregate))
 	if test.Norm > test.Budget {
 		scale *= float64(test.Norm) / float64(test.Budget)
 	}
-	next, nextTensors := manifest.newFile(layout)
+	nextModel, nextTensors := manifest.newFile(layout)
+	weightStep, nextState := optimizer.newStep(current.OptimizerState, parameterCount)
 	steps := make([]tensorStep, len(manifest.Tensors))
 	for index, units := range manifest.listStatisticUnits(globalTensors, encoding) {
 		steps[index] = tensorStep{
 			dtype: manifest.Tensors[index].DType, global: globalTensors[index], next: nextTensors[index],
 			normLimit: encoding.NormLimit, statisticUnits: units, scale: scale,
+		}
+		if units == nil {
+			steps[index].optimizer = weightStep
 		}
 	}
 	for _, layer := range manifest.ListStatistics() {
@@ -45,7 +67,7 @@ func (manifest *Manifest) ApplyAggregate(
 			copy(nextTensors[index], nextTensors[indexes[spec.TiedTo]])
 		}
 	}
-	return next, true
+	return TrainingState{Model: nextModel, OptimizerState: nextState}, true
 }
 
 // tensorStep computes the next values of one tensor.
@@ -56,28 +78,37 @@ type tensorStep struct {
 	// statisticUnits replaces normLimit for a mean or a variance.
 	statisticUnits []float64
 	isVariance     bool
+	// optimizer is nil for a tensor that moves by the plain mean.
+	optimizer *optimizerStep
 }
 
 func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
 	resolution := step.normLimit / step.scale
-	if step.dtype == safetensors.F32 && step.statisticUnits == nil &&
+	if step.dtype == safetensors.F32 && step.statisticUnits == nil && step.optimizer == nil &&
 		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums[chunk.start:chunk.end], resolution) {
 		return
 	}
 	smallest, largest := step.dtype.GetPositiveRange()
 	lowest := -largest
-	var buffer tile
+	var buffer, differenceBuffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := buffer.load(step.dtype, step.global, start, chunk.end)
+		differences := differenceBuffer[:len(values)]
 		for index, sum := range sums[start:][:len(values)] {
 			if step.statisticUnits != nil {
 				resolution = step.statisticUnits[start+index] / step.scale
 			}
+			// The outer conversion forbids a fused multiply-add.
+			differences[index] = float64(float64(sum) * resolution)
+		}
+		if step.optimizer != nil {
+			step.optimizer.transformTile(differences, chunk.updateOffset+start)
+		}
+		for index, difference := range differences {
 			if step.isVariance {
 				lowest = max(values[index]/2, smallest)
 			}
-			// The outer conversion forbids a fused multiply-add.
-			values[index] = clampValue(values[index]+float64(float64(sum)*resolution), lowest, largest)
+			values[index] = clampValue(values[index]+difference, lowest, largest)
 		}
 		step.dtype.EncodeFloats(step.next[start*step.dtype.GetSize():], values)
 	}
@@ -101,7 +132,8 @@ func clampValue(value, lowest, largest float64) float64 {
 func (manifest *Manifest) GetRoundingBound(
 	tensorIndex int, encoding Encoding, credited Weight, creditedCount int, magnitude float64,
 ) float64 {
-	bound := float64(creditedCount) * encoding.NormLimit / encoding.getScale(credited, manifest.CountParameters())
+	scale := encoding.getScale(credited, manifest.GetUpdateLength(encoding.Metrics))
+	bound := float64(creditedCount) * encoding.NormLimit / scale
 	// The computation has fewer than 32 roundings to float64.
 	bound += float64((encoding.NormLimit + magnitude + bound) * 0x1p-48)
 	return bound + float64(manifest.Tensors[tensorIndex].DType.GetSpacing(magnitude+bound)/2)

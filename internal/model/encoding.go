@@ -28,6 +28,8 @@ type Encoding struct {
 	NoiseRatio float64
 	// MemberCount is the size of the roster.
 	MemberCount int
+	// Metrics have their coordinates after those of the model.
+	Metrics []Metric
 }
 
 // getScale returns the norm of the integers that encode an update at the limit, without noise and rounding.
@@ -36,9 +38,9 @@ func (encoding Encoding) getScale(weight Weight, parameterCount int) float64 {
 	return float64(weight.SampleCount) / float64(weight.TotalSampleCount) * float64(scale) / encoding.getNoisyNorm()
 }
 
-// getNoisyNorm returns the norm that is reserved for an update of norm 1 with its noise.
+// getNoisyNorm returns the norm that is reserved for an update of norm 1 with its noise and its metrics.
 func (encoding Encoding) getNoisyNorm() float64 {
-	return math.Sqrt(1 + float64(noiseMargin*encoding.NoiseRatio*encoding.NoiseRatio))
+	return math.Sqrt(1 + float64(noiseMargin*encoding.NoiseRatio*encoding.NoiseRatio) + encoding.getSquaredMetricsNorm())
 }
 
 // getMaxRelativeNorm returns the largest norm, relative to the limit, whose encoding is expected to fit the budget.

@@ -134,7 +134,7 @@ func (spec TensorSpec) isEncoded() bool {
 	return spec.Rule == Averaged && spec.TiedTo == ""
 }
 
-// CountParameters returns the number of averaged coordinates, which is the length of an update.
+// CountParameters returns the number of averaged coordinates, with which an update starts.
 func (manifest *Manifest) CountParameters() int {
 	count := 0
 	for _, spec := range manifest.Tensors {

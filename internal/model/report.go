@@ -36,7 +36,7 @@ func (manifest *Manifest) ReportUpdate(
 		}
 		report := spec.reportDifferences(update.global[index], update.trained[index])
 		unit := encoding.getMaxUnit(update.statisticUnits[index])
-		report.Resolution = unit / encoding.getScale(weight, count)
+		report.Resolution = unit / encoding.getScale(weight, manifest.GetUpdateLength(encoding.Metrics))
 		report.NoiseDeviation = unit * encoding.NoiseRatio / math.Sqrt(float64(count))
 		reports = append(reports, report)
 	}

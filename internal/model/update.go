@@ -25,16 +25,18 @@ type update struct {
 	weight          Weight
 	// statisticUnits is the result of listStatisticUnits.
 	statisticUnits [][]float64
+	// metricCoordinates is the result of readMetricCoordinates.
+	metricCoordinates []float64
 }
 
 // EncodeUpdate clips the update from the canonical file global to the safetensors file trained, adds noise, and
-// writes integers within the budget of weight to destination, whose length must be CountParameters. The noise is as
+// writes integers within the budget of weight to destination, whose length must be GetUpdateLength. The noise is as
 // secret as random. It refuses a file that does not match the manifest or has a non-finite value. After an error, the
 // content of destination is unspecified.
 func (manifest *Manifest) EncodeUpdate(
 	destination []int32, global, trained []byte, encoding Encoding, weight Weight, random io.Reader,
 ) (Clipping, error) {
-	count := manifest.CountParameters()
+	count := manifest.GetUpdateLength(encoding.Metrics)
 	if len(destination) != count {
 		return Clipping{}, fmt.Errorf("len(destination)=%d, expected %d", len(destination), count)
 	}
@@ -70,8 +72,12 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 	if err != nil {
 		return nil, fmt.Errorf("trained model: %w", err)
 	}
+	metricCoordinates, err := readMetricCoordinates(trained, encoding.Metrics)
+	if err != nil {
+		return nil, fmt.Errorf("trained model: %w", err)
+	}
 	units := manifest.listStatisticUnits(globalTensors, encoding)
-	return &update{manifest, globalTensors, trainedTensors, encoding, weight, units}, nil
+	return &update{manifest, globalTensors, trainedTensors, encoding, weight, units, metricCoordinates}, nil
 }
 
 // forEachTile visits trained - global for the coordinates of chunk. Statistics are divided by their units.
@@ -117,7 +123,8 @@ func (update *update) computeClipping() (Clipping, error) {
 	statisticsFactor := min(1, statisticsShare/math.Sqrt(statisticSum))
 	limit := update.encoding.NormLimit
 	relativeNorm := math.Sqrt(weightSum/limit/limit + min(statisticSum, statisticsShare*statisticsShare))
-	factor := min(1, update.encoding.getMaxRelativeNorm(update.weight, update.manifest.CountParameters())/relativeNorm)
+	updateLength := update.manifest.GetUpdateLength(update.encoding.Metrics)
+	factor := min(1, update.encoding.getMaxRelativeNorm(update.weight, updateLength)/relativeNorm)
 	return Clipping{Norm: math.Sqrt(weightSum), Factor: factor, StatisticsFactor: factor * statisticsFactor}, nil
 }
 
@@ -144,7 +151,7 @@ func (update *update) drawIntegers(destination []int32, clipping Clipping, rando
 	}
 	scale := update.encoding.getScale(update.weight, len(destination))
 	noiseNorm := update.encoding.NoiseRatio * update.encoding.getMaxRelativeNorm(update.weight, len(destination))
-	deviation := scale * noiseNorm / math.Sqrt(float64(len(destination)))
+	deviation := scale * noiseNorm / math.Sqrt(float64(len(destination)-len(update.metricCoordinates)))
 	forEachChunk(chunks, func(index int, chunk chunk) {
 		factor := scale * clipping.Factor / update.encoding.NormLimit
 		if update.statisticUnits[chunk.tensorIndex] != nil {
@@ -155,5 +162,5 @@ func (update *update) drawIntegers(destination []int32, clipping Clipping, rando
 			source.roundWithNoise(destination[chunk.updateOffset+start:], differences, factor, deviation)
 		})
 	})
-	return nil
+	return update.drawMetricIntegers(destination, random)
 }

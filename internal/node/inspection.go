@@ -22,8 +22,9 @@ type Inspection struct {
 	Checkpoint string
 	Epochs     []auditlog.Proof
 	// NormLimit is that of the round in progress, and Findings covers the open investigations.
-	NormLimit float64
-	Findings  []investigation.Finding
+	NormLimit  float64
+	Findings   []investigation.Finding
+	Evaluation protocol.EvaluationSummary
 }
 
 // Inspect returns the validator's current state. It does not read the disk.
@@ -35,6 +36,7 @@ func (node *Node) Inspect() *Inspection {
 		Log:        node.log,
 		Epochs:     node.certifier.ListEpochs(membership.FirstEpoch),
 		NormLimit:  state.GetNormLimit(),
+		Evaluation: state.Snapshot.Evaluation,
 		Findings:   investigation.ListFindings(state.Investigations.ListOpen()),
 	}
 	inspection.Checkpoint, _ = node.certifier.GetLatest()

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -18,6 +20,24 @@ func (node *Node) storeManifest() {
 	}
 }
 
+// isModelStored reports whether this validator has the file and the optimizer state of retained.
+func (node *Node) isModelStored(retained protocol.RetainedModel) bool {
+	hasState := retained.OptimizerState == wire.Digest{} || node.artifacts.Has(retained.OptimizerState)
+	return hasState && node.artifacts.Has(retained.Digest)
+}
+
+// checkRollbackIsStored makes every approval of a rollback come from a validator that can supply its artifacts.
+func (node *Node) checkRollbackIsStored(change *governance.Change) error {
+	for _, retained := range node.state.Models {
+		isTarget := change.Kind == governance.RollBack && retained.GetReference() == change.GetModelReference()
+		if isTarget && !node.isModelStored(retained) {
+			return fmt.Errorf("the validator has not yet received model %v or its optimizer state from its peers",
+				retained.Digest)
+		}
+	}
+	return nil
+}
+
 func (session *Session) answerModelList() {
 	state := session.node.state
 	response := &protocol.Response{}
@@ -25,7 +45,7 @@ func (session *Session) answerModelList() {
 		response.Models = append(response.Models, protocol.ListedModel{
 			RetainedModel: retained,
 			IsPinned:      slices.Contains(state.Membership.PinnedModels, retained.Digest),
-			IsStored:      session.node.artifacts.Has(retained.Digest),
+			IsStored:      session.node.isModelStored(retained),
 		})
 	}
 	session.respond(response)

@@ -137,6 +137,9 @@ func (session *Session) startOperatorTask() error {
 				motion.GetExpiry(), governance.MaxLifetime)
 		}
 		change = &motion.Change
+		if err := node.checkRollbackIsStored(change); err != nil {
+			return err
+		}
 	}
 	isUpload := request.Operation == protocol.BeginModelUpload
 	proposesModel := action.Propose != nil && change.Kind == governance.SetModel

@@ -26,6 +26,7 @@ type Opening struct {
 	// AppliedRoundCount is the number of rounds that have trained Model.
 	AppliedRoundCount uint64                   `cbor:",omitempty"`
 	Configuration     membership.Configuration `cbor:",omitempty"`
+	Evaluation        EvaluationSummary        `cbor:",omitzero"`
 }
 
 // GetCommittee returns the validators of the round.
@@ -35,7 +36,12 @@ func (opening *Opening) GetCommittee() *identity.Committee {
 
 // GetLayout returns the erasure code's layout of an update.
 func (opening *Opening) GetLayout() dispersal.Layout {
-	return dispersal.NewLayout(opening.Manifest.CountParameters(), len(opening.Hospitals))
+	return dispersal.NewLayout(opening.GetUpdateLength(), len(opening.Hospitals))
+}
+
+// GetUpdateLength returns the number of integers in an update.
+func (opening *Opening) GetUpdateLength() int {
+	return opening.Settings.GetUpdateLength(&opening.Manifest)
 }
 
 // Roster lists the workstations that checked in, by increasing ID. The roster entry holds the wire.HashBytes of

@@ -109,6 +109,9 @@ type Result struct {
 	// HospitalSketches is empty unless the round is investigated. By hospital index, it holds the sketch of the sum of
 	// the credited updates and of their masks with credited neighbors.
 	HospitalSketches SketchList
+	// OptimizerState is auditlog.RoundResult.OptimizerStateDigest.
+	OptimizerState wire.Digest      `cbor:",omitzero"`
+	MetricSums     model.MetricSums `cbor:",omitzero"`
 }
 
 // Equivocation accuses Offender of two conflicting proposals or votes in View. The ledger verifies Evidence.

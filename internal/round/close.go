@@ -91,7 +91,8 @@ func (state *State) countResultVote(author identity.ValidatorIndex, result proto
 			Outcome: auditlog.OutcomePublished, AggregateDigest: result.Aggregate, ModelDigest: result.Model,
 			IsModelApplied: result.IsModelApplied, Seed: result.Seed, AggregateNorm: result.AggregateNorm,
 			NormBudget: state.GetClosure().Budget, NormLimit: auditlog.FormatDecimal(state.GetNormLimit()),
-			IsInvestigated: !result.HospitalSketches.IsEmpty(),
+			IsInvestigated: !result.HospitalSketches.IsEmpty(), OptimizerStateDigest: result.OptimizerState,
+			Evaluation: state.evaluateModel(&result),
 		})
 		if state.Result.IsInvestigated {
 			state.startInvestigation(&result)

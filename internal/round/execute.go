@@ -132,9 +132,8 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock) *Snapshot 
 		Model:      state.Result.ModelDigest,
 		UnixMillis: state.UnixMillis,
 	}
-	isModelReplaced := state.applyGovernance(next)
-	next.NormLevel = state.computeNextNormLevel(isModelReplaced)
-	state.retainArtifacts(next, isModelReplaced)
+	replacement := state.applyGovernance(next)
+	state.carryModel(next, replacement)
 	next.Frontier = state.Frontier.Clone()
 	return next
 }

@@ -6,7 +6,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -14,13 +13,13 @@ import (
 var ErrEndedForChange = errors.New("no workstation had checked in, so the round ended early to apply a governance " +
 	"change")
 
-// getMaxArtifactBytes returns the size of a model or an aggregate of manifest, whichever is larger.
-func getMaxArtifactBytes(manifest *model.Manifest) int {
-	return max(manifest.GetFileSize(), 4*manifest.CountParameters())
+// getMaxArtifactBytes returns the size of a model or an aggregate of members, whichever is larger.
+func getMaxArtifactBytes(members *membership.Membership) int {
+	return max(members.Manifest.GetFileSize(), 4*members.Settings.GetUpdateLength(&members.Manifest))
 }
 
 func (snapshot *Snapshot) getMaxArtifactBytes() int {
-	sizeBytes := getMaxArtifactBytes(&snapshot.Membership.Manifest)
+	sizeBytes := getMaxArtifactBytes(&snapshot.Membership)
 	for _, published := range snapshot.Published {
 		sizeBytes = max(sizeBytes, published.MaxSizeBytes)
 	}
@@ -38,12 +37,12 @@ func (state *State) executeGovernance(payload *protocol.Payload) {
 }
 
 // applyGovernance gives next the membership that follows the ended round, and logs the changes.
-func (state *State) applyGovernance(next *Snapshot) (isModelReplaced bool) {
+func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Change) {
 	state.Governance.SuspendHospitals(state.Investigations.ListConvicted())
 	transition := state.Governance.Finish(state.UnixMillis, len(state.CheckIns) == 0)
 	next.Membership, next.Governance = *transition.Membership, transition.State
-	if transition.Model != nil {
-		next.Model = *transition.Model
+	if transition.Replacement != nil {
+		next.Model = transition.Replacement.Model
 	}
 	for _, entry := range transition.Entries {
 		state.appendEntry(entry)
@@ -52,7 +51,7 @@ func (state *State) applyGovernance(next *Snapshot) (isModelReplaced bool) {
 	if transition.StartsEpoch {
 		state.startEpoch(next)
 	}
-	return transition.Model != nil
+	return transition.Replacement
 }
 
 func (state *State) startEpoch(next *Snapshot) {

@@ -25,10 +25,10 @@ func (state *State) recordNormLevel(payload *protocol.Payload) {
 	}
 }
 
-// computeNextNormLevel returns Snapshot.NormLevel for the round that follows.
-func (state *State) computeNextNormLevel(isModelReplaced bool) model.NormLevel {
+// computeNextNormLevel returns Snapshot.NormLevel for the round that follows, unless the model is replaced.
+func (state *State) computeNextNormLevel() model.NormLevel {
 	switch {
-	case isModelReplaced || state.Membership.Settings.NormLimit != 0:
+	case state.Membership.Settings.NormLimit != 0:
 		return 0
 	case !state.Result.IsModelApplied:
 		return state.Snapshot.NormLevel

@@ -7,7 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -20,35 +20,25 @@ var retentionTiers = []struct {
 }{{time.Hour, 24}, {24 * time.Hour, 30}, {30 * 24 * time.Hour, math.MaxInt}}
 
 func newRetainedModel(
-	round uint64, digest wire.Digest, manifest *model.Manifest, unixMillis int64,
+	round uint64, digest wire.Digest, members *membership.Membership, unixMillis int64,
 ) protocol.RetainedModel {
-	encoding := wire.Encode(manifest)
+	encoding := wire.Encode(&members.Manifest)
 	return protocol.RetainedModel{
 		Round: round, Digest: digest, Manifest: wire.HashBytes(encoding), UnixMillis: unixMillis,
-		MaxSizeBytes: max(manifest.GetFileSize(), len(encoding)),
+		MaxSizeBytes: max(members.Manifest.GetFileSize(), len(encoding)), Optimizer: members.Settings.GetOptimizer(),
 	}
 }
 
 // retainArtifacts sets the retained rounds and models of next, which already has the decisions of the ended round.
-func (state *State) retainArtifacts(next *Snapshot, isModelReplaced bool) {
-	round, result, manifest := state.Domain.Round, state.Result, &state.Membership.Manifest
+func (state *State) retainArtifacts(next *Snapshot, models []protocol.RetainedModel) {
+	result := state.Result
 	next.Published = slices.Clone(state.Snapshot.Published)
 	if result.Outcome == auditlog.OutcomePublished {
-		published := PublishedRound{round, result.AggregateDigest, result.ModelDigest, getMaxArtifactBytes(manifest)}
+		sizeBytes := getMaxArtifactBytes(state.Membership)
+		published := PublishedRound{state.Domain.Round, result.AggregateDigest, result.ModelDigest, sizeBytes}
 		next.Published = append(next.Published, published)
 	}
 	next.Published = next.Published[max(0, len(next.Published)-next.Membership.Settings.RetainedRounds):]
-
-	models := slices.Clone(state.Models)
-	if result.ModelDigest != state.Snapshot.Model {
-		trained := newRetainedModel(round, result.ModelDigest, manifest, state.UnixMillis)
-		trained.IsTrained = true
-		models = append(models, trained)
-	}
-	if isModelReplaced {
-		models[len(models)-1].IsReplaced = true
-		models = append(models, newRetainedModel(round, next.Model, &next.Membership.Manifest, state.UnixMillis))
-	}
 	next.Models = next.selectRetainedModels(models)
 }
 
@@ -81,7 +71,9 @@ func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) 
 		}
 	}
 	for index, candidate := range slices.Backward(models) {
-		if candidate.IsReplaced || startsPeriod[index] || isRequired[candidate.Digest] {
+		isRestorable := candidate.IsBest || candidate.IsRestored ||
+			snapshot.Governance.IsRollbackTarget(candidate.GetReference())
+		if isRestorable || candidate.IsReplaced || startsPeriod[index] || isRequired[candidate.Digest] {
 			retained = append(retained, candidate)
 			// Training can return to a digest again and again, which must not make the list grow.
 			delete(isRequired, candidate.Digest)
@@ -98,7 +90,7 @@ func (snapshot *Snapshot) ListModels() (models []protocol.RetainedModel) {
 		return snapshot.Models
 	}
 	round := snapshot.Domain.Round
-	current := newRetainedModel(round-1, snapshot.Model, &snapshot.Membership.Manifest, snapshot.UnixMillis)
+	current := newRetainedModel(round-1, snapshot.Model, &snapshot.Membership, snapshot.UnixMillis)
 	votes := &snapshot.Governance
 	for index, published := range snapshot.Published {
 		trained := current
@@ -124,10 +116,13 @@ func (snapshot *Snapshot) ListModels() (models []protocol.RetainedModel) {
 	return models
 }
 
-// ListArtifacts returns the digests of the models, aggregates and manifests that a validator keeps, most urgent first.
-// A digest may occur more than once.
+// ListArtifacts returns the digests of the models, optimizer states, aggregates and manifests that a validator keeps,
+// most urgent first. A digest may occur more than once.
 func (state *State) ListArtifacts() []wire.Digest {
 	digests := []wire.Digest{state.Snapshot.Model}
+	if state.Snapshot.OptimizerState != (wire.Digest{}) {
+		digests = append(digests, state.Snapshot.OptimizerState)
+	}
 	for _, published := range slices.Backward(state.Snapshot.Published) {
 		digests = append(digests, published.Aggregate, published.Model)
 	}
@@ -138,14 +133,9 @@ func (state *State) ListArtifacts() []wire.Digest {
 			digests = append(digests, retained.Manifest)
 		}
 		laterManifest = retained.Manifest
-	}
-	return digests
-}
-
-func listModelDigests(models []protocol.RetainedModel) []wire.Digest {
-	digests := make([]wire.Digest, len(models))
-	for index, retained := range models {
-		digests[index] = retained.Digest
+		if retained.OptimizerState != (wire.Digest{}) {
+			digests = append(digests, retained.OptimizerState)
+		}
 	}
 	return digests
 }

@@ -49,7 +49,7 @@ func (ledger *retentionLedger) publishRound(duration time.Duration, replacement 
 	if replacement != nil {
 		next.Model, next.Membership.Manifest = replacement.Model, *replacement.Manifest
 	}
-	ledger.retainArtifacts(&next, replacement != nil)
+	ledger.carryModel(&next, replacement)
 	ledger.openRound(&next)
 }
 

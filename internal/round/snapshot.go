@@ -49,6 +49,9 @@ type Snapshot struct {
 	Investigations investigation.State      `cbor:",omitempty"`
 	// NormLevel is the adaptive norm limit. It is 0 until hospitals have reported on Model or its predecessors.
 	NormLevel model.NormLevel `cbor:",omitempty"`
+	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.
+	OptimizerState wire.Digest                `cbor:",omitzero"`
+	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
 }
 
 // PublishedRound names the artifacts of one round.

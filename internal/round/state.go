@@ -78,6 +78,8 @@ type State struct {
 	excludedCounts []int
 	// policy is fixed at the close.
 	policy investigation.Policy
+	// evaluation is Snapshot.Evaluation with the round's own result.
+	evaluation protocol.EvaluationSummary
 	// migrated is nil unless protocol version 1 opened the round.
 	migrated *migration.Round
 }
@@ -95,10 +97,14 @@ const (
 // Open starts the round that follows snapshot, and returns its round_open entry.
 func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	members := &snapshot.Membership
+	models := snapshot.ListModels()
 	opening := protocol.Opening{
 		Domain: snapshot.Domain, Hospitals: members.Hospitals, Settings: members.Settings,
 		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsPaused, NormLevel: snapshot.NormLevel,
 		InvestigatedRounds: snapshot.Investigations.ListAnswerableRounds(),
+		AppliedRoundCount:  models[len(models)-1].AppliedRoundCount,
+		Configuration:      members.Configuration,
+		Evaluation:         snapshot.Evaluation,
 	}
 	state = &State{
 		Context: &Context{
@@ -111,7 +117,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 			Layout:           opening.GetLayout(),
 			OpeningBytes:     wire.Encode(opening),
 			MaxArtifactBytes: snapshot.getMaxArtifactBytes(),
-			Models:           snapshot.ListModels(),
+			Models:           models,
 		},
 		Height:           snapshot.Height,
 		Frontier:         snapshot.Frontier.Clone(),
@@ -119,6 +125,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		CheckIns:         map[uint32]*protocol.CheckIn{},
 		RecoveryMessages: make([][]byte, len(members.Hospitals)),
 		Governance:       governance.NewExecutor(snapshot.Domain.Round, snapshot.Governance, members),
+		evaluation:       snapshot.Evaluation,
 		creditIndexes:    map[uint32]int64{},
 		earlyBatches:     map[wire.Digest][]*Batch{},
 		verdicts:         map[wire.Digest]Verdict{},
@@ -126,7 +133,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		normLevels:       map[identity.ValidatorIndex]model.NormLevel{},
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
-	state.Governance.SetRetainedModels(listModelDigests(state.Models))
+	state.Governance.SetRetainedModels(listModelReferences(state.Models))
 	state.Governance.SetInvestigatedRounds(snapshot.Investigations.ListOpenRounds())
 	state.Investigations = investigation.NewTracker(snapshot.Investigations, members, state.appendEntry)
 	state.excludedCounts = state.countExcludedAbsent()

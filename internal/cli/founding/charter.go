@@ -24,13 +24,17 @@ type Terms struct {
 	Settings  membership.Settings
 	Manifest  *model.Manifest
 	// Model is a safetensors file that matches Manifest. The charter names its canonical form.
-	Model    []byte
-	Auditors []membership.Auditor
+	Model         []byte
+	Auditors      []membership.Auditor
+	Configuration membership.Configuration
 }
 
 // Assemble returns an unsigned genesis file. Hospitals and workstations are numbered in the order of requests.
 func Assemble(terms Terms, requests []*Request) (*membership.Genesis, error) {
-	members := membership.Membership{Auditors: terms.Auditors, Settings: terms.Settings, Manifest: *terms.Manifest}
+	members := membership.Membership{
+		Auditors: terms.Auditors, Settings: terms.Settings, Manifest: *terms.Manifest,
+		Configuration: terms.Configuration,
+	}
 	for _, request := range requests {
 		if err := request.Verify(); err != nil {
 			return nil, err

@@ -157,6 +157,8 @@ func openCompleteView(ctx context.Context, dataDirectory string) (*store.View, e
 	case report.Snapshot != nil && report.Snapshot.Height > 0 &&
 		slices.Contains(report.MissingArtifacts, report.Snapshot.Model):
 		err = fmt.Errorf("%w: the current model %v is missing", errIncompleteData, report.Snapshot.Model)
+	case report.Snapshot != nil && slices.Contains(report.MissingArtifacts, report.Snapshot.OptimizerState):
+		err = fmt.Errorf("%w: the optimizer state %v is missing", errIncompleteData, report.Snapshot.OptimizerState)
 	default:
 		return view, nil
 	}

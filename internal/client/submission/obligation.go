@@ -43,7 +43,7 @@ func (participation *Participation) NewObligation() (*Obligation, error) {
 		},
 		Workstation:          participation.enrollment.ID,
 		Hospital:             participation.enrollment.Hospital,
-		ParameterCount:       opening.Manifest.CountParameters(),
+		ParameterCount:       opening.GetUpdateLength(),
 		Budget:               participation.roster.budget,
 		MinNeighborHospitals: opening.Settings.GetMinNeighborHospitals(len(opening.Hospitals)),
 		MaskKey:              participation.secrets.MaskKey,

@@ -146,7 +146,7 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 	participation.roster = &verifiedRoster{
 		digest: entry.RosterDigest, members: roster.Members, position: position, weight: weight,
 		encoding: participation.opening.Settings.GetEncoding(participation.opening.NormLevel, len(roster.Members)),
-		budget:   model.ComputeBudget(weight, len(roster.Members), participation.opening.Manifest.CountParameters()),
+		budget:   model.ComputeBudget(weight, len(roster.Members), participation.opening.GetUpdateLength()),
 	}
 	return entry, weight, nil
 }
@@ -199,7 +199,7 @@ func (participation *Participation) GetBudget() uint64 {
 
 // GetCoordinateLimit returns an absolute value that all coordinates may have within GetBudget.
 func (participation *Participation) GetCoordinateLimit() int32 {
-	return model.ComputeCoordinateLimit(participation.GetBudget(), participation.opening.Manifest.CountParameters())
+	return model.ComputeCoordinateLimit(participation.GetBudget(), participation.opening.GetUpdateLength())
 }
 
 func (participation *Participation) getWeightLocked() (model.Weight, error) {
@@ -221,7 +221,7 @@ func (participation *Participation) Mask(encoded []int32, approve func() error) 
 	if _, err := participation.getWeightLocked(); err != nil {
 		return nil, err
 	}
-	if expected := participation.opening.Manifest.CountParameters(); len(encoded) != expected {
+	if expected := participation.opening.GetUpdateLength(); len(encoded) != expected {
 		return nil, fmt.Errorf("the update has %d parameters, expected %d", len(encoded), expected)
 	}
 	if err := model.CheckEncoded(encoded, participation.roster.budget); err != nil {

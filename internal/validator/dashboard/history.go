@@ -32,6 +32,8 @@ type roundResult struct {
 	NormBudget        uint64    `json:"norm_budget"`
 	IsSkipped         bool      `json:"skipped"`
 	IsInvestigated    bool      `json:"investigated"`
+
+	Evaluation *auditlog.Evaluation `json:"evaluation,omitempty"`
 }
 
 // hospitalCredit counts a hospital's contributions by the outcome of their rounds.

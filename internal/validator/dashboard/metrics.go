@@ -50,6 +50,7 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addRoundMetrics(collector.inspection)
 	sink.addLastRoundMetrics(collector.inspection.Status.Rounds)
 	sink.addNormMetrics(collector.inspection, collector.recent.Results)
+	sink.addEvaluationMetrics(newEvaluationState(collector.inspection), collector.recent.Results)
 	sink.addFindingMetrics(collector.inspection.Status.Hospital, collector.recent)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
 		float64(collector.inspection.Log.CountMissing()))

@@ -21,6 +21,7 @@ type state struct {
 	Timings       []roundTiming `json:"timings"`
 	NormLimit     float64       `json:"norm_limit"`
 	recentRounds
+	Evaluation evaluationState `json:"evaluation"`
 }
 
 // roundTiming holds the wall time of each phase of an ended round, waits for deadlines included.
@@ -41,6 +42,7 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		if err := CheckReadiness(status); err != nil {
 			body.UnreadyReason = err.Error()
 		}
+		body.Evaluation = newEvaluationState(inspection)
 		body.recentRounds = handler.history.summarize(inspection)
 		return newJSONResponse(body)
 	})

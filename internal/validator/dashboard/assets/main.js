@@ -1,6 +1,7 @@
 // Polls the validator while the page is visible, and looks up receipts.
 
 import { createElement, formatCount, getElement, setContent } from "./elements.js";
+import { renderEvaluation } from "./evaluation.js";
 import { renderFindings, renderNorms } from "./investigations.js";
 import { renderCredits, renderHeader, renderPlots, renderReadiness, renderRound, renderValidators } from "./panels.js";
 
@@ -19,7 +20,7 @@ async function pollState() {
   const state = await fetchJSON("api/state").catch((error) => renderReadiness("No answer", `The validator does not answer, so this page is outdated: ${error.message}`));
   scheduleNextPoll();
   document.body.classList.toggle("stale", !state);
-  if (state) [renderHeader, renderRound, renderValidators, renderPlots, renderNorms, renderFindings, renderCredits].forEach((render) => render(state));
+  if (state) [renderHeader, renderRound, renderValidators, renderPlots, renderNorms, renderFindings, renderEvaluation, renderCredits].forEach((render) => render(state));
 }
 
 async function lookUpReceipt(event) {

@@ -7,7 +7,7 @@ const minSlotCount = 12;
 const maxSlotCount = 31;
 const minLabelWidthPixels = 44;
 
-function createShape(tag, attributes, ...children) {
+export function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
   shape.append(...children);
@@ -15,7 +15,7 @@ function createShape(tag, attributes, ...children) {
 }
 
 /** Returns the smallest of 1, 2 and 5 times a power of ten that covers maximum in four steps. */
-function chooseTickStep(maximum) {
+export function chooseTickStep(maximum) {
   const power = 10 ** Math.floor(Math.log10(maximum / 4));
   return [1, 2, 5, 10].map((factor) => factor * power).find((step) => 4 * step >= maximum);
 }

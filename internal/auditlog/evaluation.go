@@ -1,0 +1,27 @@
+package auditlog
+
+import "tavora.example/fedledger/internal/wire"
+
+// LastingDropRoundCount is the number of consecutive evaluations below the best that raise the alert.
+const LastingDropRoundCount = 3
+
+// Evaluation holds the aggregated metrics of the model with which a round opened.
+type Evaluation struct {
+	ModelDigest wire.Digest `json:"model_digest"`
+	// ModelRound is the round at whose end that model became the global one.
+	ModelRound uint64 `json:"model_round"`
+	// Metrics holds those that enough workstations have reported, in the order of the setting.
+	Metrics []MetricValue `json:"metrics"`
+	// IsBest reports that the setting's first metric has reached a new best value.
+	IsBest bool `json:"best,omitempty"`
+	// DropRoundCount is the number of consecutive evaluations in which that metric was well below its best value.
+	DropRoundCount uint64 `json:"drop_round_count,omitempty"`
+}
+
+// MetricValue is the weighted mean of the reports of one metric, with their noise.
+type MetricValue struct {
+	Name  string  `json:"name"`
+	Value Decimal `json:"value"`
+	// Coverage is the share of the credited weight that has reported the metric.
+	Coverage Decimal `json:"coverage"`
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// bestModelArgument selects the best model where a round is expected.
+const bestModelArgument = "best"
+
+func newRollbackCommand() (command *cobra.Command) {
+	parse := func(change *governance.Change, arguments []string, _ *model.Manifest) ([]byte, error) {
+		flags := command.Flags()
+		options := modelSourceFlags{
+			directory:           new(flags.Lookup("directory").Value.String()),
+			ownValidatorAddress: flags.Lookup("validator-address").Value.String(),
+		}
+		timeout, err := flags.GetDuration("timeout")
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		sources, err := options.listSources()
+		if err != nil {
+			return nil, err
+		}
+		defer sources[0].Close()
+		*change, err = sources[0].buildRollback(ctx, arguments[0])
+		return nil, err
+	}
+	return newChangeCommand("rollback ROUND|"+bestModelArgument,
+		"Restore the model with which a round ended, with its rules and optimizer state", governance.RollBack, parse)
+}
+
+func (source *modelSource) buildRollback(ctx context.Context, argument string) (governance.Change, error) {
+	if err := source.fetchOpening(ctx); err != nil {
+		return governance.Change{}, err
+	}
+	round, digest, err := source.resolveRollbackArgument(ctx, argument)
+	if err != nil {
+		return governance.Change{}, err
+	}
+	models, err := source.ListModels(ctx)
+	if err != nil {
+		return governance.Change{}, err
+	}
+	target, err := selectRollbackTarget(models, round, digest)
+	if err != nil {
+		return governance.Change{}, err
+	}
+	encoding, err := source.GetArtifact(ctx, target.Manifest)
+	if err != nil {
+		return governance.Change{}, err
+	}
+	manifest, err := wire.Decode[model.Manifest](encoding)
+	if err != nil {
+		return governance.Change{}, err
+	}
+	return governance.NewRollbackChange(target.GetReference(), manifest, target.Optimizer), nil
+}
+
+func (source *modelSource) resolveRollbackArgument(
+	ctx context.Context, argument string,
+) (round uint64, digest wire.Digest, err error) {
+	if argument == bestModelArgument {
+		digest, err = source.findBestDigest()
+		return source.opening.Evaluation.BestRound, digest, err
+	}
+	round, err = strconv.ParseUint(argument, 10, 64)
+	if err != nil {
+		return 0, digest, fmt.Errorf("the round is %q, expected a whole number or %q", argument, bestModelArgument)
+	}
+	digest, err = source.findResultDigest(ctx, round)
+	return round, digest, err
+}
+
+// selectRollbackTarget returns the latest of models that has digest and was the global one by the end of round. An
+// aborted round ends with the model of an earlier one.
+func selectRollbackTarget(
+	models []protocol.ListedModel, round uint64, digest wire.Digest,
+) (target *protocol.ListedModel, err error) {
+	for index, listed := range models {
+		if listed.Digest == digest && listed.Round <= round {
+			target = &models[index]
+		}
+	}
+	if target == nil {
+		return nil, fmt.Errorf("model %v of round %d is not retained; 'fedledger model list' shows those that are",
+			digest, round)
+	}
+	if target.Manifest == (wire.Digest{}) {
+		return nil, fmt.Errorf("format version 1 has not kept the rules of the model of round %d; export it, and "+
+			"run 'fedledger governance propose model'", round)
+	}
+	return target, nil
+}

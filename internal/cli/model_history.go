@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// historyBarWidth is the number of characters in the bar of the largest value.
+const historyBarWidth = 40
+
+// modelHistory is the output of "model history".
+type modelHistory struct {
+	Evaluations    []evaluationRow            `json:"evaluations"`
+	Summary        protocol.EvaluationSummary `json:"summary,omitzero"`
+	HasLastingDrop bool                       `json:"lasting_drop"`
+	// metricNames starts with those of the current settings.
+	metricNames []string
+}
+
+// evaluationRow holds the metrics of the model that became the global one at the end of ModelRound.
+type evaluationRow struct {
+	ModelRound      uint64             `json:"model_round"`
+	ModelDigest     wire.Digest        `json:"model_digest"`
+	EvaluationRound uint64             `json:"evaluation_round"`
+	Values          map[string]float64 `json:"metrics"`
+	Coverages       map[string]float64 `json:"coverage"`
+	DropRoundCount  uint64             `json:"drop_round_count"`
+}
+
+func newModelHistoryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "history", Short: "Plot the aggregated metrics of the global models", Args: cobra.NoArgs,
+		Long: "Plot the aggregated metrics of the global models. A quorum of validators has signed each value.",
+	}
+	roundCount := command.Flags().Uint64("last", 144, "the number of ended rounds to read; 0 for all")
+	return configureModelCommand(command, func(ctx context.Context, source *modelSource, _ []string) (*report, error) {
+		history, err := source.loadHistory(ctx, *roundCount)
+		if err != nil {
+			return nil, err
+		}
+		return &report{history, history.writeTable}, nil
+	})
+}
+
+func (source *modelSource) loadHistory(ctx context.Context, roundCount uint64) (*modelHistory, error) {
+	summary := source.opening.Evaluation
+	history := &modelHistory{Evaluations: []evaluationRow{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}
+	for _, metric := range source.opening.Settings.ListMetrics() {
+		history.metricNames = append(history.metricNames, metric.Name)
+	}
+	openRound := source.opening.Domain.Round
+	firstRound := uint64(1)
+	if roundCount != 0 && roundCount < openRound {
+		firstRound = openRound - roundCount
+	}
+	for round := firstRound; round < openRound; round++ {
+		result, err := source.GetResult(ctx, round)
+		if err != nil {
+			return nil, fmt.Errorf("get the result of round %d: %w", round, err)
+		}
+		if result.Evaluation != nil {
+			history.addEvaluation(round, result.Evaluation)
+		}
+	}
+	return history, nil
+}
+
+func (history *modelHistory) addEvaluation(round uint64, evaluation *auditlog.Evaluation) {
+	row := evaluationRow{
+		ModelRound: evaluation.ModelRound, ModelDigest: evaluation.ModelDigest, EvaluationRound: round,
+		Values: map[string]float64{}, Coverages: map[string]float64{}, DropRoundCount: evaluation.DropRoundCount,
+	}
+	for _, metric := range evaluation.Metrics {
+		row.Values[metric.Name] = metric.Value.GetValue()
+		row.Coverages[metric.Name] = metric.Coverage.GetValue()
+		if !slices.Contains(history.metricNames, metric.Name) {
+			history.metricNames = append(history.metricNames, metric.Name)
+		}
+	}
+	history.Evaluations = append(history.Evaluations, row)
+}
+
+func (history *modelHistory) writeTable(table io.Writer) {
+	if len(history.metricNames) == 0 {
+		fmt.Fprintln(table, "No metric is declared. Run 'fedledger governance propose settings metrics=accuracy:0:1'.")
+		return
+	}
+	if len(history.Evaluations) == 0 {
+		fmt.Fprintf(table, "None of these rounds has enough reports of %s.\n", strings.Join(history.metricNames, ", "))
+		return
+	}
+	plottedName := history.metricNames[0]
+	fmt.Fprintf(table, "model of round\tdigest\t%s\tnotes\t%s\n", strings.Join(history.metricNames, "\t"), plottedName)
+	bars := history.formatBars(plottedName)
+	for index, row := range history.Evaluations {
+		fmt.Fprintf(table, "%d\t%.12s\t", row.ModelRound, row.ModelDigest)
+		for _, name := range history.metricNames {
+			if value, isPublished := row.Values[name]; isPublished {
+				fmt.Fprintf(table, "%.4g", value)
+			}
+			fmt.Fprint(table, "\t")
+		}
+		fmt.Fprintf(table, "%s\t%s\n", history.describeRow(row), bars[index])
+	}
+	if history.HasLastingDrop {
+		fmt.Fprintf(table, "\nALERT: for %d evaluations, %s has been well short of that of round %d. Run 'fedledger "+
+			"governance propose rollback best' to restore that model.\n",
+			history.Summary.DropRoundCount, plottedName, history.Summary.BestRound)
+	}
+}
+
+// formatBars returns one bar for each evaluation, on an axis that covers 0 and all values of the metric name.
+func (history *modelHistory) formatBars(name string) []string {
+	var lowest, highest float64
+	for _, row := range history.Evaluations {
+		lowest = min(lowest, row.Values[name])
+		highest = max(highest, row.Values[name])
+	}
+	bars := make([]string, len(history.Evaluations))
+	for index, row := range history.Evaluations {
+		if value, isPublished := row.Values[name]; isPublished && highest > lowest {
+			bars[index] = strings.Repeat("#", int(math.Round(historyBarWidth*(value-lowest)/(highest-lowest))))
+		}
+	}
+	return bars
+}
+
+func (history *modelHistory) describeRow(row evaluationRow) string {
+	switch {
+	case row.ModelDigest == history.Summary.BestModel && row.ModelRound == history.Summary.BestRound:
+		return "best"
+	case row.DropRoundCount >= auditlog.LastingDropRoundCount:
+		return "lasting drop"
+	case row.DropRoundCount > 0:
+		return "drop"
+	}
+	return ""
+}
+
+// findBestDigest returns the certified digest of the best model.
+func (source *modelSource) findBestDigest() (wire.Digest, error) {
+	digest := source.opening.Evaluation.BestModel
+	if digest == (wire.Digest{}) {
+		return digest, errors.New("the first metric has no value since the model or the metrics last changed by " +
+			"proposal; 'fedledger model list' marks earlier best models")
+	}
+	return digest, nil
+}

@@ -1,0 +1,105 @@
+package round
+
+import (
+	"math"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+const (
+	// dropTolerance is the share of a metric's range by which a score may be below the best without being a drop.
+	dropTolerance = 0.05
+	// dropDeviationCount widens that tolerance by standard deviations of the noise, because the best of many noisy
+	// scores is too high.
+	dropDeviationCount = 4
+)
+
+// evaluateModel returns what the result states about the round's model, or nil, and updates state.evaluation.
+func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation {
+	encoding := state.GetEncoding()
+	if len(encoding.Metrics) == 0 {
+		return nil
+	}
+	closure := state.GetClosure()
+	// An aggregate above its budget holds a dishonest update, which may have set the metrics to any value.
+	if result.AggregateNorm > closure.Budget {
+		return nil
+	}
+	current := state.getCurrentModel()
+	evaluation := &auditlog.Evaluation{ModelDigest: current.Digest, ModelRound: current.Round}
+	largestShare := closure.computeLargestShare()
+	for index, mean := range encoding.DecodeMetrics(result.MetricSums, closure.Weight, state.Layout.ParameterCount) {
+		// Half of the weight outside the largest workstation must report, so that no mean is one workstation's value.
+		if mean.Coverage < (1+largestShare)/2 {
+			continue
+		}
+		metric := encoding.Metrics[index]
+		evaluation.Metrics = append(evaluation.Metrics, auditlog.MetricValue{
+			Name:     metric.Name,
+			Value:    auditlog.FormatDecimal(metric.ComputeValue(mean.Score)),
+			Coverage: auditlog.FormatDecimal(mean.Coverage),
+		})
+		if index == 0 {
+			// The squares of the members' shares add up to at most the largest share.
+			evaluation.IsBest = state.recordScore(mean.Score, encoding.GetMetricDeviation()*math.Sqrt(largestShare))
+		}
+	}
+	if len(evaluation.Metrics) == 0 {
+		return nil
+	}
+	evaluation.DropRoundCount = state.evaluation.DropRoundCount
+	return evaluation
+}
+
+// computeLargestShare returns the largest share that one member has in the credited weight.
+func (closure *Closure) computeLargestShare() float64 {
+	var largest uint64
+	for position, isCredited := range closure.IsCredited {
+		if isCredited {
+			largest = max(largest, closure.Roster.GetMemberWeight(position).SampleCount)
+		}
+	}
+	return float64(largest) / float64(closure.Weight.SampleCount)
+}
+
+// recordScore compares the score of the round's model, whose noise has at most deviation, with the best one.
+func (state *State) recordScore(score, deviation float64) (isBest bool) {
+	summary := &state.evaluation
+	switch {
+	case *summary == (protocol.EvaluationSummary{}) || score > summary.BestScore:
+		current := state.getCurrentModel()
+		*summary = protocol.EvaluationSummary{BestModel: current.Digest, BestRound: current.Round, BestScore: score}
+		return true
+	case summary.BestScore-score > dropTolerance+float64(dropDeviationCount*deviation):
+		summary.DropRoundCount++
+	default:
+		summary.DropRoundCount = 0
+	}
+	return false
+}
+
+// carryEvaluation sets next.Evaluation, and marks the best one of models. A new model, a rollback or another first
+// metric starts a new comparison, and the best model of the ended one keeps its mark.
+func (state *State) carryEvaluation(next *Snapshot, models []protocol.RetainedModel, isModelReplaced bool) {
+	for index := range models {
+		if state.evaluation.IsBestModel(models[index]) {
+			models[index].IsBest = true
+		} else if state.Snapshot.Evaluation.IsBestModel(models[index]) {
+			models[index].IsBest = false
+		}
+	}
+	if !isModelReplaced && next.getFirstMetric() == state.Snapshot.getFirstMetric() {
+		next.Evaluation = state.evaluation
+	}
+}
+
+// getFirstMetric returns the metric that selects the best model, or the zero value.
+func (snapshot *Snapshot) getFirstMetric() model.Metric {
+	metrics := snapshot.Membership.Settings.ListMetrics()
+	if len(metrics) == 0 {
+		return model.Metric{}
+	}
+	return metrics[0]
+}

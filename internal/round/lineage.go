@@ -1,0 +1,87 @@
+package round
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func (context *Context) getCurrentModel() protocol.RetainedModel {
+	return context.Models[len(context.Models)-1]
+}
+
+// carryModel sets all that next holds about the global model and its predecessors. next already has the decisions of
+// the ended round, and replacement is the last of those that replaced the model, or nil.
+func (state *State) carryModel(next *Snapshot, replacement *governance.Change) {
+	models := state.listModelsWithResult()
+	state.carryEvaluation(next, models, replacement != nil)
+	if replacement != nil {
+		models = state.appendReplacement(models, next, replacement)
+	}
+	current := models[len(models)-1]
+	next.NormLevel = state.computeNextNormLevel()
+	next.OptimizerState = state.Snapshot.OptimizerState
+	algorithm := state.Membership.Settings.GetOptimizer().Algorithm
+	if replacement != nil || state.Result.IsModelApplied {
+		next.NormLevel = current.NormLevel
+		next.OptimizerState = current.OptimizerState
+		algorithm = current.Optimizer.Algorithm
+	}
+	if next.Membership.Settings.GetOptimizer().Algorithm != algorithm {
+		next.OptimizerState = wire.Digest{}
+	}
+	state.retainArtifacts(next, models)
+}
+
+// listModelsWithResult returns a copy of the retained models whose last is the result of the ended round.
+func (state *State) listModelsWithResult() []protocol.RetainedModel {
+	result := state.Result
+	models := slices.Clone(state.Models)
+	if result.ModelDigest != state.Snapshot.Model {
+		trained := newRetainedModel(state.Domain.Round, result.ModelDigest, state.Membership, state.UnixMillis)
+		trained.IsTrained = true
+		models = append(models, trained)
+	}
+	// A step can be too small to change the digest. It still counts, and changes the optimizer's state.
+	if result.IsModelApplied {
+		last := &models[len(models)-1]
+		last.AppliedRoundCount = state.getCurrentModel().AppliedRoundCount + 1
+		last.NormLevel = state.computeNextNormLevel()
+		last.Optimizer = state.Membership.Settings.GetOptimizer()
+		last.OptimizerState = result.OptimizerStateDigest
+		stateSizeBytes := last.Optimizer.GetStateSize(state.Membership.Manifest.CountParameters())
+		last.MaxSizeBytes = max(last.MaxSizeBytes, stateSizeBytes)
+	}
+	return models
+}
+
+// appendReplacement appends the model that change, a new model or a rollback, has made the global one.
+func (state *State) appendReplacement(
+	models []protocol.RetainedModel, next *Snapshot, change *governance.Change,
+) []protocol.RetainedModel {
+	models[len(models)-1].IsReplaced = true
+	added := newRetainedModel(state.Domain.Round, next.Model, &next.Membership, state.UnixMillis)
+	if change.Kind != governance.RollBack {
+		return append(models, added)
+	}
+	// The proposal was checked against the retained models, and has kept its target among them.
+	target := &models[slices.Index(listModelReferences(models), change.GetModelReference())]
+	target.IsRestored = true
+	added.AppliedRoundCount = target.AppliedRoundCount
+	added.NormLevel = target.NormLevel
+	added.Optimizer = target.Optimizer
+	added.OptimizerState = target.OptimizerState
+	added.MaxSizeBytes = target.MaxSizeBytes
+	added.IsTrained = target.IsTrained
+	return append(models, added)
+}
+
+func listModelReferences(models []protocol.RetainedModel) []governance.ModelReference {
+	references := make([]governance.ModelReference, len(models))
+	for index, retained := range models {
+		references[index] = retained.GetReference()
+	}
+	return references
+}

@@ -1,0 +1,79 @@
+// Line plots of the global model's aggregated metrics.
+
+import { createElement, getElement, setContent } from "./elements.js";
+import { chooseTickStep, createShape } from "./plot.js";
+
+const margin = { top: 10, right: 16, bottom: 20, left: 56 };
+const minLabelWidthPixels = 56;
+
+/** Returns {round, value, className} for each evaluation of the metric with name, by the round of its model. */
+function listPoints(state, name) {
+  return state.results.flatMap(({ evaluation }) => {
+    const metric = evaluation?.metrics.find((candidate) => candidate.name === name);
+    if (!metric) return [];
+    const isBest = evaluation.model_round === state.evaluation.summary?.best_round;
+    const className = isBest ? "best" : evaluation.drop_round_count ? "drop" : "";
+    return [{ round: evaluation.model_round, value: Number(metric.value), className }];
+  });
+}
+
+const formatValue = (value) => String(Number(value.toPrecision(4)));
+
+function drawCurve(id, points) {
+  const { width, height } = getElement(id).getBoundingClientRect();
+  if (points.length === 0) {
+    setContent(id, createShape("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, "Too few reports"));
+    return;
+  }
+  const values = points.map((point) => point.value);
+  const step = chooseTickStep(Math.max(...values) - Math.min(...values) || 1);
+  const firstTick = Math.floor(Math.min(...values) / step);
+  const tickCount = Math.max(1, Math.ceil(Math.max(...values) / step) - firstTick);
+  const firstRound = points[0].round;
+  const lastRound = Math.max(firstRound + 1, points.at(-1).round);
+  const roundWidth = Math.max(1, width - margin.left - margin.right) / (lastRound - firstRound);
+  const getX = (round) => margin.left + (round - firstRound) * roundWidth;
+  const plotHeight = height - margin.top - margin.bottom;
+  const getY = (value) => margin.top + plotHeight * (1 - (value / step - firstTick) / tickCount);
+
+  const shapes = [createShape("text", { x: 0, y: height - 4 }, "round")];
+  for (let tick = 0; tick <= tickCount; tick++) {
+    const value = (firstTick + tick) * step;
+    const y = getY(value);
+    shapes.push(createShape("line", { x1: margin.left, x2: width - margin.right, y1: y, y2: y }),
+      createShape("text", { x: margin.left - 8, y: y + 4, "text-anchor": "end" }, formatValue(value)));
+  }
+  for (let round = lastRound; round >= firstRound; round -= Math.ceil(minLabelWidthPixels / roundWidth)) {
+    shapes.push(createShape("text", { x: getX(round), y: height - 4, "text-anchor": "middle" }, round));
+  }
+  const coordinates = points.map(({ round, value }) => `${getX(round)},${getY(value)}`);
+  shapes.push(createShape("polyline", { points: coordinates.join(" ") }));
+  for (const { round, value, className } of points) {
+    const title = createShape("title", {}, `Model of round ${round}: ${formatValue(value)}`);
+    const radius = className ? 4.5 : 2.5;
+    shapes.push(createShape("circle", { class: className, cx: getX(round), cy: getY(value), r: radius }, title));
+  }
+  setContent(id, ...shapes);
+}
+
+function describeSummary({ metric_names: names, summary, lasting_drop: hasLastingDrop }) {
+  if (!summary) return "";
+  if (!hasLastingDrop) return `Best ${names[0]}: model of round ${summary.best_round}`;
+  return `Lasting drop: for ${summary.drop_round_count} evaluations, ${names[0]} has been well short of that of ` +
+    `round ${summary.best_round}`;
+}
+
+export function renderEvaluation(state) {
+  const names = state.evaluation.metric_names;
+  getElement("evaluation").hidden = names.length === 0;
+  getElement("evaluation-note").className = state.evaluation.lasting_drop ? "drop" : "muted";
+  setContent("evaluation-note", describeSummary(state.evaluation));
+  const plots = getElement("metric-plots");
+  if (plots.dataset.names !== names.join()) {
+    plots.dataset.names = names.join();
+    plots.replaceChildren(...names.map((name, index) => createElement("figure", {},
+      createElement("figcaption", {}, name),
+      createShape("svg", { id: `metric-${index}`, class: "plot", role: "img", "aria-label": `${name} by round` }))));
+  }
+  names.forEach((name, index) => drawCurve(`metric-${index}`, listPoints(state, name)));
+}

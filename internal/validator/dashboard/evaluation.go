@@ -1,0 +1,54 @@
+package dashboard
+
+import (
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// evaluationState is what the page needs, besides the rounds' results, to plot the metrics.
+type evaluationState struct {
+	MetricNames []string `json:"metric_names"`
+	// Summary is absent before the first evaluation.
+	Summary        protocol.EvaluationSummary `json:"summary,omitzero"`
+	HasLastingDrop bool                       `json:"lasting_drop"`
+}
+
+func newEvaluationState(inspection *node.Inspection) evaluationState {
+	summary := inspection.Evaluation
+	state := evaluationState{MetricNames: []string{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}
+	for _, metric := range inspection.Membership.Settings.ListMetrics() {
+		state.MetricNames = append(state.MetricNames, metric.Name)
+	}
+	return state
+}
+
+// addEvaluationMetrics adds nothing unless the settings declare a metric. results is oldest first.
+func (sink metricSink) addEvaluationMetrics(state evaluationState, results []roundResult) {
+	if len(state.MetricNames) == 0 {
+		return
+	}
+	latestValues := map[string]float64{}
+	unevaluatedCount := 0
+	for _, result := range results {
+		if result.Outcome == auditlog.OutcomePublished {
+			unevaluatedCount++
+		}
+		if result.Evaluation == nil {
+			continue
+		}
+		for _, metric := range result.Evaluation.Metrics {
+			latestValues[metric.Name] = metric.Value.GetValue()
+			if metric.Name == state.MetricNames[0] {
+				unevaluatedCount = 0
+			}
+		}
+	}
+	for name, value := range latestValues {
+		sink.addLabeledGauge("model_metric", "Latest aggregated value of a metric.", "metric", name, value)
+	}
+	sink.addGauge("model_lasting_drop", "1 if the first metric has stayed well short of its best value.",
+		convertBool(state.HasLastingDrop))
+	sink.addGauge("model_unevaluated_rounds", "Published rounds, of the last 144, since the first metric had a value.",
+		float64(unevaluatedCount))
+}
