@@ -12,12 +12,11 @@ import (
 
 // describeConfiguration quotes each value, so that one with spaces cannot be read as several assignments.
 func (change *Change) describeConfiguration() string {
-	var text strings.Builder
-	text.WriteString("configure trainers with")
+	words := []string{"configure trainers with"}
 	for _, key := range slices.Sorted(maps.Keys(change.Settings)) {
-		fmt.Fprintf(&text, " %s=%q", key, change.Settings[key])
+		words = append(words, fmt.Sprintf("%s=%q", key, change.Settings[key]))
 	}
-	return text.String()
+	return strings.Join(words, " ")
 }
 
 func (change *Change) applyConfiguration(members *membership.Membership) (err error) {

@@ -222,6 +222,7 @@ func (node *Node) update() {
 	if node.finishing != nil {
 		computedDigests = []wire.Digest{
 			node.finishing.State.Result.AggregateDigest, node.finishing.State.Result.ModelDigest,
+			node.finishing.State.Result.OptimizerStateDigest,
 		}
 	}
 	node.catchup.Update(computedDigests)

@@ -72,8 +72,8 @@ type Aggregator struct {
 	derivedAt, resumeAt time.Time
 	// maskedSum and the stripes add up to the aggregate. model is the round's model.
 	maskedSum      []uint32
-	model          []byte
-	isLoadingModel bool
+	model          inputArtifact
+	optimizerState inputArtifact
 	isPublishing   bool
 	isAbandoned    bool
 }
@@ -116,10 +116,10 @@ func (aggregator *Aggregator) Update() {
 	}
 	aggregator.updateDecoding()
 	aggregator.updateUnmasking()
-	aggregator.loadModel()
+	hasInputs := aggregator.loadInputs()
 	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
 	hasSeed := aggregator.masks != nil
-	if aggregator.updateStripes() && hasSeed && aggregator.maskedSum != nil && aggregator.model != nil {
+	if aggregator.updateStripes() && hasSeed && aggregator.maskedSum != nil && hasInputs {
 		aggregator.publish()
 	}
 }
@@ -139,24 +139,15 @@ func (aggregator *Aggregator) submit(kind protocol.PayloadKind, body any) {
 // Abandon stops all submissions, when a snapshot has replaced the round.
 func (aggregator *Aggregator) Abandon() { aggregator.isAbandoned = true }
 
-func (aggregator *Aggregator) loadModel() {
-	digest := aggregator.State.Snapshot.Model
-	if aggregator.model != nil || aggregator.isLoadingModel || !aggregator.Artifacts.Has(digest) {
-		return
-	}
-	aggregator.isLoadingModel = true
-	endJob := aggregator.beginJob()
-	aggregator.Artifacts.Read(digest, func(data []byte) {
-		aggregator.model, aggregator.isLoadingModel = data, false
-		endJob()
-	})
-}
-
-// publish computes the aggregate and the next model, syncs both, and only then votes for them.
+// publish computes the aggregate, the next model and its optimizer state, syncs them, and only then votes for them.
 func (aggregator *Aggregator) publish() {
 	aggregator.isPublishing = true
-	sum, maskParts, global := aggregator.maskedSum, aggregator.listStripeValues(), aggregator.model
-	aggregator.masks, aggregator.model = nil, nil
+	sum, maskParts := aggregator.maskedSum, aggregator.listStripeValues()
+	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
+	aggregator.masks = nil
+	aggregator.model = inputArtifact{}
+	aggregator.optimizerState = inputArtifact{}
+	optimizer := aggregator.State.Membership.Settings.GetOptimizer()
 	manifest := &aggregator.State.Membership.Manifest
 	encoding := aggregator.State.GetEncoding()
 	closure := aggregator.closure
@@ -169,7 +160,8 @@ func (aggregator *Aggregator) publish() {
 		}
 		aggregate := field.AsVector[int32](field.AsBytes(sum))
 		field.LiftSigned(aggregate, sum)
-		var nextModel []byte
+		copy(result.MetricSums[:], aggregate[manifest.CountParameters():])
+		var next model.TrainingState
 		parallel.ForEach(2, func(index int) {
 			if index == 0 {
 				result.Aggregate = wire.HashBytes(field.AsBytes(aggregate))
@@ -177,9 +169,12 @@ func (aggregator *Aggregator) publish() {
 			}
 			test := model.RunNormTest(aggregate, closure.Budget, result.Seed)
 			result.AggregateNorm = test.Norm
-			nextModel, result.IsModelApplied = manifest.ApplyAggregate(global, aggregate, encoding,
+			next, result.IsModelApplied = manifest.ApplyOptimizer(optimizer, current, aggregate, encoding,
 				closure.Weight, test)
-			result.Model = wire.HashBytes(nextModel)
+			result.Model = wire.HashBytes(next.Model)
+			if result.IsModelApplied && next.OptimizerState != nil {
+				result.OptimizerState = wire.HashBytes(next.OptimizerState)
+			}
 		})
 		return func() {
 			aggregator.Statistics.UnmaskedAt = aggregator.Host.Now()
@@ -190,8 +185,12 @@ func (aggregator *Aggregator) publish() {
 					endJob()
 				}
 			}
+			if result.OptimizerState != (wire.Digest{}) {
+				unsyncedCount++
+				aggregator.Artifacts.Write(result.OptimizerState, next.OptimizerState, vote)
+			}
 			aggregator.Artifacts.Write(result.Aggregate, field.AsBytes(aggregate), vote)
-			aggregator.Artifacts.Write(result.Model, nextModel, vote)
+			aggregator.Artifacts.Write(result.Model, next.Model, vote)
 		}
 	})
 }
