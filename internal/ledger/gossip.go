@@ -74,6 +74,7 @@ func (instance *instance) broadcastSubmissions() {
 	})
 	instance.gossip.unsent = nil
 	for _, message := range encodePayloads(instance.committee.Epoch, payloads) {
+		message = message.WithPriority(wire.PriorityPayload)
 		host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, message)
 	}
 }

@@ -22,7 +22,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// FrameType tells content from heartbeats.
+// FrameType tells content from heartbeats and probes.
 type FrameType uint8
 
 // Frame types.
@@ -31,6 +31,8 @@ const (
 	FrameContent FrameType = 1 + iota
 	// FrameHeartbeat has a Heartbeat as its header, and no body.
 	FrameHeartbeat
+	// FrameProbe measures the queueing delay between validators. The receiver returns it at once. It has no body.
+	FrameProbe
 )
 
 const (
@@ -102,7 +104,7 @@ func (reader *FrameReader) readPrefix(getLimits func() FrameLimits) (frame Frame
 	}
 	frame = Frame{Type: FrameType(prefix[0]), Kind: wire.Kind(prefix[1])}
 	limits := getLimits()
-	if frame.Type == FrameHeartbeat {
+	if frame.Type == FrameHeartbeat || frame.Type == FrameProbe {
 		limits = FrameLimits{MaxHeaderBytes: maxHeartbeatBytes}
 	} else if frame.Type != FrameContent {
 		return Frame{}, 0, fmt.Errorf("%w: unknown type %d", ErrInvalidFrame, frame.Type)

@@ -31,6 +31,8 @@ type link struct {
 	queue *sendQueue
 	// redial is notified when the peer is known to be reachable.
 	redial signal
+	// dueProbes holds the sequence number of a delay probe that is still to be written.
+	dueProbes chan uint64
 
 	// The fields below belong to run.
 	sender        *sender
@@ -61,7 +63,7 @@ func (link *link) run(ctx context.Context) {
 			_ = connection.Close()
 		default:
 			link.stopSender()
-			link.sender = startSender(connection, link.queue, factor.Scale(acknowledgementTimeout))
+			link.sender = startSender(connection, link, factor.Scale(acknowledgementTimeout))
 			link.reportReachability(nil)
 		}
 	}
@@ -75,9 +77,14 @@ func (link *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 	connection, err := upgrader.upgrade(ctx, *link.peer.address.Load(), GetLanePath(link.lane))
 	if err == nil {
 		upgrader.socket.Load().setTimeouts(0, 0)
+		if link.isPaced() {
+			limitUnsentBytes(upgrader.socket.Load().Conn)
+		}
 	}
 	return connection, err
 }
+
+func (link *link) isPaced() bool { return link.peer.path != nil && link.lane != wire.LaneConsensus }
 
 // waitUntilDialIsDue returns false once ctx has ended.
 func (link *link) waitUntilDialIsDue(ctx context.Context) bool {

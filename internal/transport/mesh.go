@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -75,6 +76,7 @@ type Mesh struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
+	scheduler   *pacing.Scheduler
 
 	peers         atomic.Pointer[map[identity.PublicKey]*peer]
 	maxBodyBytes  atomic.Int64
@@ -90,6 +92,8 @@ type peer struct {
 	budgets  [wire.LaneCount]*inboundBudget
 	expected expectedAnswers
 	cancel   context.CancelFunc
+	// path is nil for a peer that was added with a loopback address, which is not paced.
+	path *pacing.Path
 	// warnings keeps a faulty peer from filling the log.
 	warnings rate.Sometimes
 }
@@ -103,6 +107,8 @@ func NewMesh(config MeshConfig) (*Mesh, error) {
 	mesh := &Mesh{config: config, certificate: certificate}
 	mesh.ctx, mesh.cancel = context.WithCancel(context.Background())
 	mesh.peers.Store(&map[identity.PublicKey]*peer{})
+	mesh.scheduler = pacing.NewScheduler(mesh.sendProbes)
+	mesh.goroutines.Go(func() { mesh.scheduler.Run(mesh.ctx) })
 	return mesh, nil
 }
 
@@ -191,11 +197,14 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget
 	ctx, cancel := context.WithCancel(mesh.ctx)
 	started := &peer{key: key, cancel: cancel, warnings: rate.Sometimes{Interval: time.Minute}}
 	started.address.Store(&address)
+	if !isLoopback(address) {
+		mesh.startPacing(ctx, started)
+	}
 	for lane := range wire.LaneCount {
 		started.links[lane] = &link{
 			mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount),
 			redial: newSignal(), sendingWork: budget.NewWork(share),
-			fetchRequests: make(chan wire.Message, maxWaitingFetchCount),
+			fetchRequests: make(chan wire.Message, maxWaitingFetchCount), dueProbes: make(chan uint64, 1),
 		}
 		started.budgets[lane] = newInboundBudget(limitsByLane[lane], share)
 	}

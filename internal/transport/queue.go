@@ -46,7 +46,8 @@ func (queue *sendQueue) push(message wire.Message, maxBytes int) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for _, entry := range queue.entries[max(queue.takenCount-1, 0):] {
-		if entry.isQueued && entry.message.Kind == message.Kind && bytes.Equal(entry.message.Header, message.Header) {
+		isPending := entry.isQueued && !entry.message.IsCanceled()
+		if isPending && entry.message.Kind == message.Kind && bytes.Equal(entry.message.Header, message.Header) {
 			return
 		}
 	}
@@ -66,12 +67,17 @@ func (queue *sendQueue) dropOldest() {
 	queue.shrunk.notify()
 }
 
-// take marks the previous message as written, and returns the next, numbered sequence.
+// take marks the previous message as written, and returns the next that is not canceled, numbered sequence.
 func (queue *sendQueue) take(sequence uint64) (message wire.Message, isFound bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if queue.takenCount > 0 {
 		queue.entries[queue.takenCount-1].isQueued = false
+	}
+	for queue.takenCount < len(queue.entries) && queue.entries[queue.takenCount].message.IsCanceled() {
+		queue.sizeBytes -= getMessageSize(queue.entries[queue.takenCount].message)
+		queue.entries = slices.Delete(queue.entries, queue.takenCount, queue.takenCount+1)
+		queue.shrunk.notify()
 	}
 	if queue.takenCount == len(queue.entries) {
 		return wire.Message{}, false

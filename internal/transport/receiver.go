@@ -37,15 +37,15 @@ func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 		}
 	}
 	receiver := &receiver{mesh: mesh, peer: peer, connection: connection, acknowledger: acknowledger}
+	receiver.startedAt = time.Now()
 	for {
-		err := receiver.receiveMessage(ctx)
+		err := receiver.receiveFrame(ctx)
 		if errors.Is(err, ErrInvalidFrame) {
 			mesh.warnOfInvalidFrame(peer, err)
 		}
 		if err != nil {
 			return err
 		}
-		acknowledger.recordProgress(1)
 	}
 }
 
@@ -59,10 +59,11 @@ type receiver struct {
 	peer         *peer
 	connection   *Connection
 	acknowledger *acknowledger
+	startedAt    time.Time
 }
 
-// receiveMessage reads one message, once the peer has paid for the earlier ones, and hands it on or drops it.
-func (receiver *receiver) receiveMessage(ctx context.Context) error {
+// receiveFrame reads one message or probe, once the peer has paid for the earlier ones.
+func (receiver *receiver) receiveFrame(ctx context.Context) error {
 	mesh, peer, connection := receiver.mesh, receiver.peer, receiver.connection
 	frame, headerLength, err := connection.Reader.readPrefix(func() FrameLimits {
 		connection.SetReadTimeout(StallTimeout)
@@ -72,7 +73,7 @@ func (receiver *receiver) receiveMessage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if frame.Type != FrameContent || frame.Kind.GetLane() != connection.lane {
+	if frame.Type == FrameHeartbeat || frame.Kind.GetLane() != connection.lane {
 		return fmt.Errorf("%w: type %d with kind %d on lane %d",
 			ErrInvalidFrame, frame.Type, frame.Kind, connection.lane)
 	}
@@ -86,6 +87,20 @@ func (receiver *receiver) receiveMessage(ctx context.Context) error {
 		}
 	}
 	inbound.work.Charge(budget.MessageCost + budget.ComputeFrameCost(headerLength, frame.BodyLength))
+	if frame.Type == FrameProbe {
+		return receiver.answerProbe(headerLength)
+	}
+	err = receiver.receiveContent(ctx, frame, headerLength)
+	if err == nil {
+		receiver.acknowledger.recordProgress(1)
+	}
+	return err
+}
+
+// receiveContent reads the rest of a message, and hands it on or drops it.
+func (receiver *receiver) receiveContent(ctx context.Context, frame Frame, headerLength int) error {
+	mesh, peer, connection := receiver.mesh, receiver.peer, receiver.connection
+	inbound := peer.budgets[connection.lane]
 	if !receiver.admitFrame(frame, headerLength) {
 		_, err := io.Copy(io.Discard, connection.Reader)
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tavora.example/fedledger/internal/transport/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -16,6 +17,7 @@ const maxHeartbeatRate = 100
 
 // sender writes a queue to one outgoing connection and reads the peer's heartbeats.
 type sender struct {
+	link           *link
 	startedAt      time.Time
 	silenceTimeout time.Duration
 	// changed is notified when the connection ends or falls silent.
@@ -24,22 +26,26 @@ type sender struct {
 	cancel     context.CancelCauseFunc
 	connection io.Closer
 	goroutines sync.WaitGroup
+	// delays belongs to readHeartbeats.
+	delays pacing.DelayEstimator
 
 	mutex                    sync.Mutex
 	sentCount, receivedCount uint64
 	// lastProgressAt is the last heartbeat, or the first write after all earlier ones were acknowledged.
 	lastProgressAt time.Time
 	silenceTimer   *time.Timer
+	// waitingSince is the start of the current wait for the scheduler, or zero.
+	waitingSince time.Time
 }
 
-func startSender(connection io.ReadWriteCloser, queue *sendQueue, silenceTimeout time.Duration) *sender {
+func startSender(connection io.ReadWriteCloser, link *link, silenceTimeout time.Duration) *sender {
 	started := &sender{
-		startedAt: time.Now(), silenceTimeout: silenceTimeout, changed: newSignal(), connection: connection,
+		link: link, startedAt: time.Now(), silenceTimeout: silenceTimeout, changed: newSignal(), connection: connection,
 	}
 	started.ctx, started.cancel = context.WithCancelCause(context.Background())
 	started.silenceTimer = time.AfterFunc(silenceTimeout, started.changed.notify)
-	started.goroutines.Go(func() { started.end(started.writeMessages(NewFrameWriter(connection), queue)) })
-	started.goroutines.Go(func() { started.end(started.readHeartbeats(NewFrameReader(connection), queue)) })
+	started.goroutines.Go(func() { started.end(started.writeMessages(connection)) })
+	started.goroutines.Go(func() { started.end(started.readHeartbeats(NewFrameReader(connection))) })
 	return started
 }
 
@@ -62,28 +68,67 @@ func (sender *sender) hasEnded() bool { return sender.ctx.Err() != nil }
 func (sender *sender) isHealthy() bool {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	return !sender.hasEnded() &&
-		(sender.receivedCount >= sender.sentCount || time.Since(sender.lastProgressAt) < sender.silenceTimeout)
+	isHeartbeatOwed := sender.receivedCount < sender.sentCount && sender.waitingSince.IsZero()
+	return !sender.hasEnded() && (!isHeartbeatOwed || time.Since(sender.lastProgressAt) < sender.silenceTimeout)
 }
 
-func (sender *sender) writeMessages(writer *FrameWriter, queue *sendQueue) error {
-	for sequence := uint64(1); ; {
-		if message, isFound := queue.take(sequence); isFound {
-			sender.recordSend()
-			sequence++
-			if err := writer.WriteMessage(message); err != nil {
-				return err
-			}
+// setWaiting stops the silence timeout during a wait for the scheduler. The peer cannot acknowledge unwritten data.
+func (sender *sender) setWaiting(isWaiting bool) {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	if isWaiting {
+		sender.waitingSince = time.Now()
+		return
+	}
+	silence := max(sender.waitingSince.Sub(sender.lastProgressAt), 0)
+	sender.waitingSince = time.Time{}
+	sender.lastProgressAt = time.Now().Add(-silence)
+	sender.silenceTimer.Reset(sender.silenceTimeout - silence)
+}
+
+func (sender *sender) writeMessages(connection io.Writer) error {
+	link := sender.link
+	paced := &pacing.Writer{
+		Path: link.peer.path, Context: sender.ctx, WriteChunk: connection.Write, SetWaiting: sender.setWaiting,
+	}
+	writer := NewFrameWriter(connection)
+	if link.isPaced() {
+		writer = NewFrameWriter(paced)
+	}
+	var err error
+	for sequence := uint64(1); err == nil; {
+		message, isFound := link.queue.take(sequence)
+		if !isFound {
+			err = sender.waitForMessage(writer)
 			continue
 		}
-		if err := writer.Flush(); err != nil {
-			return err
+		sequence++
+		if message.GetPriority() != paced.Priority {
+			// The buffered end of the previous message keeps its own priority.
+			err = writer.Flush()
+			paced.Priority = message.GetPriority()
 		}
-		select {
-		case <-queue.nonEmpty:
-		case <-sender.ctx.Done():
-			return nil
+		if err == nil {
+			sender.recordSend()
+			err = writer.WriteMessage(message)
 		}
+	}
+	return err
+}
+
+// waitForMessage flushes writer. It returns when the queue may have a message, or after it has written a probe.
+func (sender *sender) waitForMessage(writer *FrameWriter) error {
+	err := writer.Flush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-sender.link.queue.nonEmpty:
+		return nil
+	case sequence := <-sender.link.dueProbes:
+		return writer.sendProbe(delayProbe{Sequence: sequence, SentAt: time.Since(sender.startedAt)})
+	case <-sender.ctx.Done():
+		return sender.ctx.Err()
 	}
 }
 
@@ -97,23 +142,32 @@ func (sender *sender) recordSend() {
 	sender.sentCount++
 }
 
-func (sender *sender) readHeartbeats(reader *FrameReader, queue *sendQueue) error {
+func (sender *sender) readHeartbeats(reader *FrameReader) error {
 	limiter := rate.NewLimiter(maxHeartbeatRate, maxHeartbeatRate)
 	for {
 		frame, err := reader.ReadFrame(FrameLimits{})
-		if err != nil {
-			return err
+		if err == nil {
+			err = sender.handleReply(frame)
 		}
-		heartbeat, err := wire.Decode[Heartbeat](frame.Header)
-		if err != nil {
-			return err
+		if err == nil {
+			err = limiter.Wait(sender.ctx)
 		}
-		queue.acknowledge(heartbeat.ReceivedCount)
-		sender.recordHeartbeat(heartbeat.ReceivedCount)
-		if err := limiter.Wait(sender.ctx); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+}
+
+func (sender *sender) handleReply(frame Frame) error {
+	if frame.Type == FrameProbe {
+		return sender.recordProbeReply(frame.Header)
+	}
+	heartbeat, err := wire.Decode[Heartbeat](frame.Header)
+	if err == nil {
+		sender.link.queue.acknowledge(heartbeat.ReceivedCount)
+		sender.recordHeartbeat(heartbeat.ReceivedCount)
+	}
+	return err
 }
 
 func (sender *sender) recordHeartbeat(receivedCount uint64) {

@@ -75,6 +75,9 @@ type Message struct {
 
 	// decoded is the value of Header in a received message, after MessageTypes.DecodeMessage.
 	decoded any
+	// priority and cancellation tell the transport how to schedule an outgoing message.
+	priority     Priority
+	cancellation *Cancellation
 }
 
 // NewMessage returns a message with the encoding of header and no body.

@@ -19,6 +19,8 @@ type delivery struct {
 	encodeCertificate func([]protocol.Acknowledgement) []byte
 	// recipients is by validator index.
 	recipients []recipient
+	// cancellation withdraws the parts that are still queued.
+	cancellation wire.Cancellation
 
 	startedAt, probedAt, finalizedAt time.Time
 	// belowQuorumAt is since when too few validators may acknowledge, or zero.
@@ -62,11 +64,7 @@ func (gateway *Gateway) startDelivery(sealed *bundle, outgoing *delivery) {
 	sealed.setState(bundleDelivering)
 	sealed.delivery = outgoing
 	gateway.deliveries[outgoing.subject] = gateway.getAccount(sealed.hospital)
-	// Each gateway starts at its own hospital's index, so that no validator receives from all of them at once.
-	for offset := range outgoing.recipients {
-		index := (int(gateway.Hospital.GetValidator()) + offset) % len(outgoing.recipients)
-		gateway.Host.Send(gateway.Round.Committee.Keys[index], outgoing.recipients[index].message)
-	}
+	gateway.sendParts(outgoing)
 }
 
 // HandleReply records the answer of validator from to a delivery or a probe.
@@ -119,6 +117,7 @@ func (gateway *Gateway) updateDelivery(sealed *bundle) {
 	outgoing := sealed.delivery
 	switch gateway.Progress.GetVerdict(outgoing.subject) {
 	case round.VerdictRejected:
+		outgoing.cancellation.Cancel()
 		gateway.endBundle(sealed)
 	case round.VerdictAccepted:
 		gateway.updateAcceptedDelivery(sealed)
@@ -160,6 +159,7 @@ func (gateway *Gateway) isOffered(sealed *bundle) bool {
 
 func (gateway *Gateway) finalizeBundle(sealed *bundle) {
 	sealed.setState(bundleFinalized)
+	sealed.cancelParentParts()
 	sealed.parent = nil
 	sealed.delivery.finalizedAt = gateway.Host.Now()
 	quorum := gateway.Round.Committee.GetQuorum()

@@ -1,0 +1,125 @@
+package pacing
+
+import (
+	"context"
+	"time"
+
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// downlinkQueueBytes is what all senders together keep in the queue of a congested receiver: 80 ms at 100 Mbit/s.
+	downlinkQueueBytes = 1 << 20
+	// maxChunkGap bounds the effect of one delay sample, which only a further chunk renews.
+	maxChunkGap = 500 * time.Millisecond
+)
+
+// Path is the scheduler's state for one peer. The scheduler's mutex guards its fields.
+type Path struct {
+	scheduler *Scheduler
+	// delay is the queueing delay that the probe with sequence met.
+	sequence uint64
+	delay    time.Duration
+	// writeCount counts the granted chunks that the sockets have not yet accepted.
+	writeCount int
+}
+
+// AddPath registers a peer. The caller must Close the result.
+func (scheduler *Scheduler) AddPath() *Path {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	path := &Path{scheduler: scheduler}
+	scheduler.paths[path] = struct{}{}
+	return path
+}
+
+// Close stops the scheduler from expecting the peer's replies.
+func (path *Path) Close() {
+	path.scheduler.mutex.Lock()
+	defer path.scheduler.mutex.Unlock()
+	delete(path.scheduler.paths, path)
+}
+
+// RecordDelay takes the peer's reply to the probe with sequence. It ignores a repeated reply.
+func (path *Path) RecordDelay(sequence uint64, delay time.Duration) {
+	scheduler := path.scheduler
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	if sequence <= path.sequence {
+		return
+	}
+	path.sequence = sequence
+	path.delay = delay
+	sample, isComplete := scheduler.probes.addReply(sequence, delay, len(scheduler.paths))
+	if isComplete {
+		scheduler.controller.addSample(sample)
+	}
+}
+
+// computeChunkGap returns the least time between the last chunk and one of sizeBytes. A delay that other paths do not
+// share is in the peer's downlink. By Little's law, the gap leaves this sender its share of downlinkQueueBytes there.
+func (path *Path) computeChunkGap(sizeBytes int) time.Duration {
+	scheduler := path.scheduler
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	excessDelay := max(path.delay-scheduler.probes.uplinkDelay-targetDelay, 0)
+	gap := float64(excessDelay) * float64(sizeBytes*len(scheduler.paths)) / downlinkQueueBytes
+	return time.Duration(min(gap, float64(maxChunkGap)))
+}
+
+func (path *Path) addWrites(count int) {
+	path.scheduler.mutex.Lock()
+	defer path.scheduler.mutex.Unlock()
+	path.writeCount += count
+}
+
+// Writer paces the writes to one connection of a Path. It is for one goroutine.
+type Writer struct {
+	Path *Path
+	// Context ends a wait for the scheduler.
+	Context context.Context
+	// WriteChunk writes to the connection.
+	WriteChunk func(chunk []byte) (int, error)
+	// SetWaiting is called at the start and the end of each wait for the scheduler.
+	SetWaiting func(isWaiting bool)
+	// Priority applies to the next writes.
+	Priority wire.Priority
+
+	lastChunkAt time.Time
+}
+
+// Write returns once all of data was granted and written.
+func (writer *Writer) Write(data []byte) (totalCount int, err error) {
+	for totalCount < len(data) && err == nil {
+		var count int
+		count, err = writer.reserveChunk(len(data) - totalCount)
+		if err != nil {
+			break
+		}
+		writer.Path.addWrites(1)
+		count, err = writer.WriteChunk(data[totalCount : totalCount+count])
+		writer.Path.addWrites(-1)
+		totalCount += count
+	}
+	return totalCount, err
+}
+
+// reserveChunk waits until some of remainingBytes may be written, and returns how many.
+func (writer *Writer) reserveChunk(remainingBytes int) (int, error) {
+	writer.SetWaiting(true)
+	defer writer.SetWaiting(false)
+	scheduler := writer.Path.scheduler
+	sizeBytes := min(remainingBytes, scheduler.getChunkSize())
+	gap := writer.Path.computeChunkGap(min(sizeBytes, minChunkBytes))
+	if gap > 0 && writer.Priority != wire.PriorityPayload {
+		sizeBytes = min(sizeBytes, minChunkBytes)
+		select {
+		case <-time.After(time.Until(writer.lastChunkAt.Add(gap))):
+		case <-writer.Context.Done():
+		}
+	}
+	waiting := &request{priority: writer.Priority, sizeBytes: sizeBytes, granted: make(chan struct{})}
+	err := scheduler.waitForGrant(writer.Context, waiting)
+	writer.lastChunkAt = time.Now()
+	return sizeBytes, err
+}

@@ -1,0 +1,137 @@
+// Package pacing shares a validator's uplink between its connections, so that data waits here, where priorities apply,
+// and not in the network's queues, where it would delay votes.
+//
+// A Scheduler grants chunks at one rate for all peers. While it does, it has probes sent to all of them. The queueing
+// delay that is common to the replies sets the rate (rate.go), and a delay beyond that slows the data to that peer
+// alone (path.go).
+package pacing
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// A chunk lasts chunkTime at the current rate, and is a whole number of TLS records.
+	chunkTime     = 2 * time.Millisecond
+	minChunkBytes = 16 << 10
+	maxChunkBytes = 256 << 10
+	// maxBurstTime is how much unused time is made up for, since a busy process wakes late.
+	maxBurstTime = 20 * time.Millisecond
+)
+
+// Scheduler paces the writes of one process. It is safe for concurrent use.
+type Scheduler struct {
+	sendProbes func(sequence uint64)
+	nonEmpty   chan struct{}
+
+	mutex      sync.Mutex
+	controller rateController
+	queue      classQueue
+	probes     probeLog
+	paths      map[*Path]struct{}
+	// nextGrantAt is when the granted bytes will have left at the current rate.
+	nextGrantAt time.Time
+	// grantedBytes were granted since probedAt.
+	grantedBytes int
+	probedAt     time.Time
+}
+
+// NewScheduler returns a scheduler that grants nothing before Run. sendProbes must send each peer a probe without
+// blocking, and the replies go to Path.RecordDelay.
+func NewScheduler(sendProbes func(sequence uint64)) *Scheduler {
+	return &Scheduler{
+		sendProbes: sendProbes,
+		nonEmpty:   make(chan struct{}, 1),
+		controller: newRateController(),
+		paths:      map[*Path]struct{}{},
+	}
+}
+
+// Run grants requests until ctx ends. Without requests it has no timer and sends no probe.
+func (scheduler *Scheduler) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		delay, isIdle := scheduler.grantRequests(time.Now())
+		nonEmpty := scheduler.nonEmpty
+		var due <-chan time.Time
+		if !isIdle {
+			nonEmpty = nil
+			due = time.After(delay)
+		}
+		select {
+		case <-nonEmpty:
+		case <-due:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// grantRequests grants what the rate allows at now, and returns the time until the next grant.
+func (scheduler *Scheduler) grantRequests(now time.Time) (delay time.Duration, isIdle bool) {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	if now.Sub(scheduler.nextGrantAt) > maxBurstTime {
+		scheduler.nextGrantAt = now.Add(-maxBurstTime)
+	}
+	for !scheduler.nextGrantAt.After(now) {
+		next := scheduler.queue.popRequest()
+		if next == nil {
+			return 0, true
+		}
+		if now.Sub(scheduler.probedAt) >= probeInterval {
+			scheduler.startProbe(now)
+		}
+		scheduler.grantedBytes += next.sizeBytes
+		scheduler.nextGrantAt = scheduler.nextGrantAt.Add(scheduler.computeSendTime(next.sizeBytes))
+		close(next.granted)
+	}
+	return scheduler.nextGrantAt.Sub(now), false
+}
+
+func (scheduler *Scheduler) computeSendTime(sizeBytes int) time.Duration {
+	return time.Duration(float64(sizeBytes) / scheduler.controller.rate * float64(time.Second))
+}
+
+func (scheduler *Scheduler) startProbe(now time.Time) {
+	sample := rateSample{duration: now.Sub(scheduler.probedAt), sentBytes: scheduler.grantedBytes}
+	blockedCount := 0
+	for path := range scheduler.paths {
+		if path.writeCount > 0 {
+			blockedCount++
+		}
+	}
+	// At a rate far above that of the link, TCP blocks the writes. Faulty peers can block only their own.
+	isNetworkLimited := blockedCount > countFaulty(len(scheduler.paths))
+	sample.isSaturated = isNetworkLimited || scheduler.computeSendTime(sample.sentBytes) >= sample.duration/8*7
+	scheduler.probedAt = now
+	scheduler.grantedBytes = 0
+	scheduler.sendProbes(scheduler.probes.openProbe(sample))
+}
+
+// GetRate returns the current rate in bytes per second.
+func (scheduler *Scheduler) GetRate() float64 {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	return scheduler.controller.rate
+}
+
+func (scheduler *Scheduler) getChunkSize() int {
+	sizeBytes := int(scheduler.GetRate() * chunkTime.Seconds())
+	return min(max(sizeBytes-sizeBytes%minChunkBytes, minChunkBytes), maxChunkBytes)
+}
+
+func (scheduler *Scheduler) waitForGrant(ctx context.Context, waiting *request) error {
+	scheduler.mutex.Lock()
+	scheduler.queue.pushRequest(waiting)
+	scheduler.mutex.Unlock()
+	select {
+	case scheduler.nonEmpty <- struct{}{}:
+	default:
+	}
+	select {
+	case <-waiting.granted:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"tavora.example/fedledger/internal/wire"
+)
+
+// delayProbe is the header of a FrameProbe. Each time counts from the start of the connection on its own side.
+type delayProbe struct {
+	_        struct{} `cbor:",toarray"`
+	Sequence uint64
+	SentAt   time.Duration
+	// ReceivedAt is set in the reply.
+	ReceivedAt time.Duration
+}
+
+// isLoopback reports whether address is on this machine, so that data to it uses no link.
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// startPacing registers the peer with the scheduler until ctx ends.
+func (mesh *Mesh) startPacing(ctx context.Context, peer *peer) {
+	peer.path = mesh.scheduler.AddPath()
+	context.AfterFunc(ctx, peer.path.Close)
+}
+
+// sendProbes uses the consensus lane, because its connections have no data of their own to wait behind.
+func (mesh *Mesh) sendProbes(sequence uint64) {
+	for _, peer := range *mesh.peers.Load() {
+		if peer.path == nil {
+			continue
+		}
+		select {
+		case peer.links[wire.LaneConsensus].dueProbes <- sequence:
+		default:
+		}
+	}
+}
+
+func (writer *FrameWriter) sendProbe(probe delayProbe) error {
+	err := writer.WriteFrame(Frame{Type: FrameProbe, Header: wire.Encode(probe)})
+	if err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+// answerProbe reads the header of a probe, and returns it with the time of its arrival.
+func (receiver *receiver) answerProbe(headerLength int) error {
+	header, err := receiver.connection.Reader.readHeader(headerLength)
+	if err != nil {
+		return err
+	}
+	probe, err := wire.Decode[delayProbe](header)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidFrame, err)
+	}
+	reply := delayProbe{Sequence: probe.Sequence, SentAt: probe.SentAt, ReceivedAt: time.Since(receiver.startedAt)}
+	receiver.acknowledger.mutex.Lock()
+	defer receiver.acknowledger.mutex.Unlock()
+	return receiver.connection.Writer.sendProbe(reply)
+}
+
+func (sender *sender) recordProbeReply(header []byte) error {
+	reply, err := wire.Decode[delayProbe](header)
+	path := sender.link.peer.path
+	if err != nil || path == nil {
+		return err
+	}
+	delay := sender.delays.AddSample(reply.SentAt, reply.ReceivedAt, time.Since(sender.startedAt))
+	path.RecordDelay(reply.Sequence, delay)
+	return nil
+}

@@ -1,0 +1,28 @@
+//go:build linux || darwin
+
+package transport
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsentBytes is what the kernel may hold of a paced connection beyond the data in flight.
+const maxUnsentBytes = 64 << 10
+
+// limitUnsentBytes keeps a connection that TCP is slowing from collecting megabytes, which it would later send at a
+// rate of its own. A failure only makes the pacing less exact.
+func limitUnsentBytes(connection net.Conn) {
+	tcpConnection, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return
+	}
+	raw, err := tcpConnection.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+}
