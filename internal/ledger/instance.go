@@ -27,6 +27,7 @@ type instance struct {
 	round      uint64 // of the pool
 	chain      chain
 	pacemaker  pacemaker
+	roundTrips roundTripMeter
 	fetcher    fetcher
 	gossip     gossip
 	validation validationQueue
@@ -62,6 +63,7 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 		archive:     archive{config.Store, committee},
 		round:       config.Application.GetRound(),
 		chain:       newChain(start),
+		roundTrips:  newRoundTripMeter(len(committee.Keys), config.Host.Now()),
 		gossip:      gossip{offers: make([][]wire.Digest, int(identity.FirstStandby)+len(committee.Keys))},
 		accuser:     accuser{cases: make([]accusation, len(committee.Keys))},
 	}

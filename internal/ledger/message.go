@@ -14,6 +14,8 @@ import (
 const (
 	KindBlockRequest   = consensus.KindLimit            // BlockRequest
 	KindPayloadRequest = consensus.KindLimit + 1        // []Locator
+	KindPing           = consensus.KindLimit + 2        // Ping
+	KindPong           = consensus.KindLimit + 3        // Ping
 	KindPayloads       = wire.KindLedgerPayloadBase     // []protocol.Payload
 	KindInventory      = wire.KindLedgerPayloadBase + 1 // Inventory: stale pending payloads
 	// Inventory: those of an inventory that were finalized by its height
@@ -82,6 +84,10 @@ func (instance *instance) handleMessage(from identity.PublicKey, message wire.Me
 		return consensus.Dispatch(message, epoch, sender, instance.handleInventory)
 	case isStandbyIndex(sender):
 		return nil
+	case message.Kind == KindPing:
+		return consensus.Dispatch(message, epoch, sender, instance.handlePing)
+	case message.Kind == KindPong:
+		return consensus.Dispatch(message, epoch, sender, instance.handlePong)
 	case message.Kind == KindFinalized:
 		return consensus.Dispatch(message, epoch, sender, instance.handleFinalized)
 	}

@@ -29,6 +29,8 @@ func ListMessageTypes() wire.MessageTypes {
 		consensus.KindStatus:           {Decode: decodeHeader[consensus.Status], Limits: certificates},
 		consensus.KindRecoveryRequest:  {Decode: decodeHeader[consensus.Nonce], Limits: certificates},
 		consensus.KindRecoveryResponse: {Decode: decodeHeader[consensus.RecoveryResponse], Limits: certificates},
+		KindPing:                       {Decode: decodeHeader[Ping], Limits: certificates},
+		KindPong:                       {Decode: decodeHeader[Ping], Limits: certificates},
 		KindInventory:                  {Decode: decodeHeader[Inventory], Limits: list},
 		KindFinalized:                  {Decode: decodeHeader[Inventory], Limits: list},
 

@@ -59,7 +59,8 @@ func (instance *instance) updatePacemaker() {
 		pacemaker.lockView, pacemaker.hasProposal, pacemaker.stepSince = lockView, false, now
 	}
 	if instance.chain.proposed != nil && !pacemaker.hasProposal {
-		pacemaker.hasProposal, pacemaker.backoff.hasProposal, pacemaker.stepSince = true, true, now
+		pacemaker.hasProposal = true
+		pacemaker.stepSince = now
 		pacemaker.termFirstView = min(pacemaker.termFirstView, replica.GetView())
 	}
 	if height := replica.GetCommitHeight(); height > pacemaker.commitHeight {
@@ -118,6 +119,12 @@ func (instance *instance) handleTick(dueAt time.Time) {
 		maxRetryInterval) {
 		pacemaker.retransmittedAt = now
 		instance.replica.Retransmit()
+		instance.sendPings(now)
+	}
+	// A censoring leader makes steps, so without these pings it would keep a timeout that earlier congestion raised.
+	if now.Sub(instance.roundTrips.pingedAt) >= maxRetryInterval &&
+		instance.getNetworkTimeout() > instance.ledger.config.Options.ViewTimeout {
+		instance.sendPings(now)
 	}
 	if instance.replica.IsRecovered() {
 		instance.checkLeader(now)

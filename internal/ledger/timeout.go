@@ -10,9 +10,8 @@ const (
 	// maxLocalDelay keeps one pause of the process from disabling its timeouts.
 	maxLocalDelay      = 2 * time.Second
 	localDelayHalfLife = 2 * time.Second
-	// Limits of the two exponents in backoff, and the time in a working term that lowers each by one.
+	// The limit of the exponent in backoff, and the time in a working term that lowers it by one.
 	maxFailureExponent = 4
-	maxSlowExponent    = 2
 	backoffDecayPeriod = 10 * time.Second
 )
 
@@ -37,12 +36,9 @@ func (delay *decayingPeak) addSample(sample time.Duration, now time.Time) {
 type backoff struct {
 	// failureExponent rises after f+1 terms in a row without a commit, since one of them had an honest leader.
 	failureExponent, failedTermCount int
-	// slowExponent rises after a term with a proposal and no commit. It applies only once the next leader has proposed
-	// too.
-	slowExponent int
-	// hasProposal and hasCommit describe the current term.
-	hasProposal, hasCommit bool
-	changedAt              time.Time
+	// hasCommit describes the current term.
+	hasCommit bool
+	changedAt time.Time
 }
 
 func (backoff *backoff) endTerm(threshold int, now time.Time) {
@@ -52,20 +48,14 @@ func (backoff *backoff) endTerm(threshold int, now time.Time) {
 	if backoff.failedTermCount >= threshold {
 		backoff.failureExponent, backoff.failedTermCount = min(backoff.failureExponent+1, maxFailureExponent), 0
 	}
-	if backoff.hasProposal && !backoff.hasCommit {
-		backoff.slowExponent = min(backoff.slowExponent+1, maxSlowExponent)
-	}
-	backoff.hasProposal, backoff.hasCommit, backoff.changedAt = false, false, now
+	backoff.hasCommit = false
+	backoff.changedAt = now
 }
 
 func (backoff *backoff) getExponent(now time.Time) int {
 	if periodCount := int(now.Sub(backoff.changedAt) / backoffDecayPeriod); backoff.hasCommit && periodCount > 0 {
-		backoff.failureExponent, backoff.slowExponent = max(backoff.failureExponent-periodCount, 0),
-			max(backoff.slowExponent-periodCount, 0)
+		backoff.failureExponent = max(backoff.failureExponent-periodCount, 0)
 		backoff.changedAt = now
-	}
-	if backoff.hasProposal {
-		return max(backoff.failureExponent, backoff.slowExponent)
 	}
 	return backoff.failureExponent
 }
@@ -76,9 +66,14 @@ func (instance *instance) getBaseTimeout() time.Duration {
 		localDelayFactor*instance.writer.localDelay.getValue(instance.host.Now())
 }
 
+// getNetworkTimeout returns the time for the two round trips of a step that needs a fetch, and a quarter more.
+func (instance *instance) getNetworkTimeout() time.Duration {
+	return instance.roundTrips.getQuorumRoundTrip(instance.committee.GetQuorum(), instance.host.Now()) * 5 / 2
+}
+
 // getViewTimeout returns the time that the leader has for one step.
 func (instance *instance) getViewTimeout() time.Duration {
 	configured := instance.ledger.config.Options.ViewTimeout
-	return instance.getBaseTimeout() - configured +
-		configured<<instance.pacemaker.backoff.getExponent(instance.host.Now())
+	afterFailures := configured << instance.pacemaker.backoff.getExponent(instance.host.Now())
+	return instance.getBaseTimeout() - configured + max(afterFailures, instance.getNetworkTimeout())
 }

@@ -70,6 +70,8 @@ var messageKinds = map[string]wire.Kind{
 	"RecoveryRequest":     consensus.KindRecoveryRequest,
 	"RecoveryResponse":    consensus.KindRecoveryResponse,
 	"Inventory":           ledger.KindInventory,
+	"Ping":                ledger.KindPing,
+	"Pong":                ledger.KindPong,
 	"Finalized":           ledger.KindFinalized,
 	"BlockRequest":        ledger.KindBlockRequest,
 	"Blocks":              ledger.KindBlocks,

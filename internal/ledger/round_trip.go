@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/ledger/consensus"
+)
+
+// maxRoundTrip keeps an outage, in which no ping is answered, from disabling the timeouts.
+const maxRoundTrip = 2 * time.Second
+
+// Ping is the value of KindPing, and of the KindPong that answers it.
+type Ping struct {
+	_ struct{} `cbor:",toarray"`
+	// SentAt is the time since the asking validator entered the epoch or started.
+	SentAt time.Duration
+}
+
+// roundTripMeter measures the round trip to each validator, through the queues that votes pass.
+type roundTripMeter struct {
+	origin, pingedAt time.Time
+	// roundTrips holds the latest measurement, and unansweredSince the time of the first ping after it, or zero.
+	// Both are by validator index.
+	roundTrips      []time.Duration
+	unansweredSince []time.Time
+}
+
+func newRoundTripMeter(validatorCount int, now time.Time) roundTripMeter {
+	return roundTripMeter{
+		origin:          now,
+		roundTrips:      make([]time.Duration, validatorCount),
+		unansweredSince: make([]time.Time, validatorCount),
+	}
+}
+
+// getQuorumRoundTrip returns the q-th smallest round trip. q validators are honest, so faulty ones cannot raise it
+// above the longest honest one. An unanswered ping counts with its age, so the result grows as soon as a queue does.
+func (meter *roundTripMeter) getQuorumRoundTrip(quorum int, now time.Time) time.Duration {
+	roundTrips := slices.Clone(meter.roundTrips)
+	for index, since := range meter.unansweredSince {
+		if !since.IsZero() {
+			roundTrips[index] = max(roundTrips[index], now.Sub(since))
+		}
+	}
+	slices.Sort(roundTrips)
+	return min(roundTrips[quorum-1], maxRoundTrip)
+}
+
+func (instance *instance) sendPings(now time.Time) {
+	meter := &instance.roundTrips
+	meter.pingedAt = now
+	for index, since := range meter.unansweredSince {
+		if since.IsZero() && index != instance.self {
+			meter.unansweredSince[index] = now
+		}
+	}
+	ping := consensus.NewMessage(KindPing, instance.committee.Epoch, Ping{SentAt: now.Sub(meter.origin)})
+	host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, ping)
+}
+
+func (instance *instance) handlePing(sender int, ping *Ping) error {
+	instance.send(instance.committee.Keys[sender], KindPong, ping)
+	return nil
+}
+
+// handlePong trusts the time in pong, because a faulty sender can choose its round trip by waiting anyway.
+func (instance *instance) handlePong(sender int, pong *Ping) error {
+	meter := &instance.roundTrips
+	meter.roundTrips[sender] = max(instance.host.Now().Sub(meter.origin)-pong.SentAt, 0)
+	meter.unansweredSince[sender] = time.Time{}
+	return nil
+}
