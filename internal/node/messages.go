@@ -218,6 +218,15 @@ func (node *Node) routeValidatorMessage(
 				return nil
 			})
 		})
+	case wire.KindShardSumDigest:
+		return decodeAndHandle(message, func(announced *protocol.ShardSumDigest) error {
+			return node.routeToAggregator(key, announced.Round, func(
+				target *aggregator.Aggregator, from identity.ValidatorIndex,
+			) error {
+				target.HandleShardSumDigest(from, announced)
+				return nil
+			})
+		})
 	case wire.KindShardSum:
 		return decodeAndHandle(message, func(reference *protocol.ShardSumReference) error {
 			return node.routeToAggregator(key, reference.Round, func(

@@ -131,6 +131,13 @@ type ShardSumReference struct {
 	BatchCount int `cbor:",omitempty"`
 }
 
+// ShardSumDigest is the header of wire.KindShardSumDigest. It states the digest of the sender's shard sum.
+type ShardSumDigest struct {
+	Round      uint64
+	BatchCount int
+	Digest     wire.Digest
+}
+
 // StripeReference is the header of wire.KindStripeDigest and of wire.KindStripe, whose body is the stripe. It states
 // that the sender has itself expanded that range of the sum of the masks.
 type StripeReference struct {

@@ -36,6 +36,7 @@ const (
 	KindHistoryRequest
 	KindSketchShardRequest
 	KindAnswerAttestation
+	KindShardSumDigest
 )
 
 // Kinds on LanePayload.

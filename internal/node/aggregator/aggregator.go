@@ -1,7 +1,7 @@
 // Package aggregator derives a round's aggregate and next model from its finalized batches and recovery messages.
 //
 // Three lines of work overlap and then meet: the sum of this validator's shards (shards.go), the masked
-// sum decoded from all validators' shard sums (decode.go), and the sum of the masks (unmask.go, stripes.go).
+// sum decoded from the shard sums (decode.go, sum_digests.go), and the sum of the masks (unmask.go, stripes.go).
 // An investigated round then needs the sketch of each hospital's sum too (sketches.go).
 package aggregator
 
@@ -91,8 +91,9 @@ func New(config Config) *Aggregator {
 			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
 				return config.State.Layout.NewSumDecoder(secret)
 			}),
-			received: make([]receivedSum, validatorCount),
-			sentAt:   make([]time.Time, validatorCount),
+			received:      make([]receivedSum, validatorCount),
+			announcements: make([]protocol.ShardSumDigest, validatorCount),
+			sentAt:        make([]time.Time, validatorCount),
 		},
 	}
 	aggregator.ownSum.fetcher = aggregator.newFetcher()

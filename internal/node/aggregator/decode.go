@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -21,13 +22,17 @@ const maxEarlyCount = 2
 // sumCollector gathers the validators' shard sums. All slices are by validator index.
 type sumCollector struct {
 	// getDecoder draws on this validator's secret randomness, because the batch challenges are public by now.
-	getDecoder func() *dispersal.SumDecoder
-	received   []receivedSum
+	getDecoder    func() *dispersal.SumDecoder
+	received      []receivedSum
+	announcements []protocol.ShardSumDigest
+	// candidate is nil until k sums have arrived.
+	candidate *candidate
 	// attemptedCount sums of all batches had a fingerprint at the last attempt to decode.
-	attemptedCount          int
-	isDecoding              bool
-	requestedAt, receivedAt time.Time
-	sentAt                  []time.Time
+	attemptedCount int
+	isDecoding     bool
+	// substitutedAt is the time of requestSubstitutes, and requestedAt that of the last request for all sums.
+	substitutedAt, requestedAt, receivedAt time.Time
+	sentAt                                 []time.Time
 }
 
 // receivedSum is one validator's sum of its shards of the first batchCount batches.
@@ -74,18 +79,11 @@ func (aggregator *Aggregator) HandleShardSum(from identity.ValidatorIndex, batch
 	return nil
 }
 
-// HandleShardSumRequest sends this validator's shard sum again, to a peer that lost it.
+// HandleShardSumRequest sends this validator's shard sum to a peer that lacks it. The peer may see the close first.
 func (aggregator *Aggregator) HandleShardSumRequest(from identity.ValidatorIndex) {
-	if aggregator.ownSum.isComplete && aggregator.Host.Now().Sub(aggregator.decoding.sentAt[from]) >= minRetryDelay {
+	isCurrent := aggregator.ownSum.sum != nil && aggregator.ownSum.sentBatchCount == len(aggregator.State.Batches)
+	if isCurrent && aggregator.Host.Now().Sub(aggregator.decoding.sentAt[from]) >= minRetryDelay {
 		aggregator.sendShardSum(int(from), aggregator.ownSum.sum)
-	}
-}
-
-// broadcastShardSum sends sum, which covers all finalized batches and no longer changes, to every validator.
-func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
-	aggregator.ownSum.sentBatchCount = len(aggregator.State.Batches)
-	for offset := range aggregator.State.Committee.Keys {
-		aggregator.sendShardSum((int(aggregator.Self)+offset)%len(aggregator.State.Committee.Keys), sum)
 	}
 }
 
@@ -98,7 +96,8 @@ func (aggregator *Aggregator) sendShardSum(to int, sum []uint32) {
 		wire.NewMessage(wire.KindShardSum, reference).WithBody(field.AsBytes(sum)))
 }
 
-// updateDecoding decodes the masked sum once k+f shard sums lie on one codeword, of which k are then honest.
+// updateDecoding accepts the masked sum once k+f shard sums lie on one codeword, of which k are then honest. Their
+// digests show that if the first k sums are right. Otherwise it takes the bytes of k+f right ones.
 func (aggregator *Aggregator) updateDecoding() {
 	collector, layout := &aggregator.decoding, aggregator.State.Layout
 	if collector.isDecoding || aggregator.maskedSum != nil {
@@ -111,8 +110,20 @@ func (aggregator *Aggregator) updateDecoding() {
 			checkedCount++
 		}
 	}
+	if collector.candidate == nil && checkedCount >= layout.RowCount {
+		aggregator.computeCandidate(sums)
+	}
+	matchCount, mismatchCount := aggregator.countAnnouncements()
+	if matchCount >= 2*layout.RowCount-1 {
+		aggregator.setMaskedSum(collector.candidate.maskedSum)
+		return
+	}
+	if collector.candidate != nil && collector.candidate.digests == nil {
+		return
+	}
 	if checkedCount < 2*layout.RowCount-1 || checkedCount == collector.attemptedCount {
-		aggregator.requestShardSums()
+		aggregator.requestSubstitutes()
+		aggregator.requestAllSums(mismatchCount >= layout.RowCount)
 		return
 	}
 	collector.isDecoding, collector.attemptedCount = true, checkedCount
@@ -120,12 +131,19 @@ func (aggregator *Aggregator) updateDecoding() {
 	aggregator.runWork(func() func() {
 		maskedSum := decodeConsistent(layout, getDecoder(), sums, fingerprints)
 		return func() {
-			if collector.isDecoding, aggregator.maskedSum = false, maskedSum; maskedSum != nil {
-				aggregator.Statistics.DecodedAt = aggregator.Host.Now()
-				clear(collector.received)
+			collector.isDecoding = false
+			if maskedSum != nil {
+				aggregator.setMaskedSum(maskedSum)
 			}
 		}
 	})
+}
+
+func (aggregator *Aggregator) setMaskedSum(maskedSum []uint32) {
+	aggregator.maskedSum = maskedSum
+	aggregator.Statistics.DecodedAt = aggregator.Host.Now()
+	aggregator.decoding.candidate = nil
+	clear(aggregator.decoding.received)
 }
 
 // decodeConsistent returns the vector of the codeword on which k+f of shards lie, or nil.
@@ -143,22 +161,32 @@ func decodeConsistent(
 	return layout.Decode(consistent)
 }
 
-func (aggregator *Aggregator) requestShardSums() {
+// requestAllSums asks for every missing sum: at once when f+1 announcements refute the candidate, and otherwise when
+// the expected sums are overdue.
+func (aggregator *Aggregator) requestAllSums(isCandidateRefuted bool) {
 	collector, now := &aggregator.decoding, aggregator.Host.Now()
-	if collector.requestedAt.IsZero() {
-		collector.requestedAt = aggregator.closedAt
+	retryDelay := aggregator.computeRetryDelay(0)
+	isFirst := collector.requestedAt.IsZero()
+	waitTime := now.Sub(cmp.Or(collector.requestedAt, aggregator.closedAt))
+	isOverdue := waitTime >= aggregator.computeRetryDelay(len(collector.received)/2)
+	if isFirst && !collector.substitutedAt.IsZero() {
+		// The senders write to their recipients in turns, so no sum is complete before the time of k sums.
+		isOverdue = now.Sub(collector.substitutedAt) >= aggregator.computeRetryDelay(aggregator.State.Layout.RowCount)
 	}
 	// Sums that are still arriving are not lost.
-	if now.Sub(collector.requestedAt) < aggregator.computeRetryDelay(len(collector.received)/2) ||
-		now.Sub(collector.receivedAt) < minRetryDelay {
-		return
-	}
-	collector.requestedAt = now
-	request := wire.NewMessage(wire.KindShardSumRequest,
-		protocol.ShardSumReference{Round: aggregator.State.Domain.Round})
-	for index, key := range aggregator.State.Committee.Keys {
-		if collector.received[index].batchCount != len(aggregator.State.Batches) {
-			aggregator.Host.Send(key, request)
+	isLost := isOverdue && now.Sub(collector.receivedAt) >= retryDelay
+	if isLost || isFirst && isCandidateRefuted {
+		collector.requestedAt = now
+		for index := range collector.received {
+			aggregator.requestShardSum(index)
 		}
+	}
+}
+
+func (aggregator *Aggregator) requestShardSum(index int) {
+	if aggregator.decoding.received[index].batchCount != len(aggregator.State.Batches) {
+		reference := protocol.ShardSumReference{Round: aggregator.State.Domain.Round}
+		aggregator.Host.Send(aggregator.State.Committee.Keys[index],
+			wire.NewMessage(wire.KindShardSumRequest, reference))
 	}
 }

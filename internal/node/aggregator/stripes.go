@@ -40,6 +40,8 @@ type stripe struct {
 	isAccepted atomic.Bool
 	// values is nil until the stripe is known.
 	values []uint32
+	// cancellations is by recipient, and nil unless this validator has sent the stripe.
+	cancellations []wire.Cancellation
 	// hospitalSketches is set if the stripe was sketched while it was expanded.
 	hospitalSketches []sketch.Sketch
 }
@@ -128,11 +130,31 @@ func (aggregator *Aggregator) expandStripe(index int) {
 			host.Broadcast(aggregator.Host, context.Committee.Keys, self,
 				wire.NewMessage(wire.KindStripeDigest, reference))
 			if aggregator.isStripeSender(int(aggregator.Self), index) {
-				host.Broadcast(aggregator.Host, context.Committee.Keys, self,
-					wire.NewMessage(wire.KindStripe, reference).WithBody(field.AsBytes(values)))
+				aggregator.sendStripe(reference)
 			}
 		}
 	})
+}
+
+// sendStripe sends an expanded stripe to the validators that have not announced it. Those that have it in their quota
+// come last, and only a slow one gets it before its announcement cancels the message.
+func (aggregator *Aggregator) sendStripe(reference protocol.StripeReference) {
+	part, stripeCount := aggregator.stripes[reference.Index], len(aggregator.stripes)
+	message := wire.NewMessage(wire.KindStripe, reference).WithBody(field.AsBytes(part.values))
+	part.cancellations = make([]wire.Cancellation, len(aggregator.State.Committee.Keys))
+	for index, key := range aggregator.State.Committee.Keys {
+		recipient := identity.ValidatorIndex(index)
+		_, hasAnnounced := part.announcements[index]
+		if hasAnnounced || recipient == aggregator.Self {
+			continue
+		}
+		priority := wire.PriorityDefault
+		offset := (reference.Index + stripeCount - aggregator.getFirstStripe(recipient)) % stripeCount
+		if offset < aggregator.getStripeQuota() {
+			priority = wire.PrioritySpeculative
+		}
+		aggregator.Host.Send(key, message.WithPriority(priority).WithCancellation(&part.cancellations[index]))
+	}
 }
 
 func hashStripe(domain wire.Domain, data []byte) wire.Digest {
@@ -147,6 +169,9 @@ func (aggregator *Aggregator) HandleStripe(
 		return fmt.Errorf("stripe index is %d, expected below %d", reference.Index, len(aggregator.stripes))
 	}
 	part := aggregator.stripes[reference.Index]
+	if part.cancellations != nil {
+		part.cancellations[from].Cancel()
+	}
 	if part.values != nil {
 		return nil
 	}

@@ -86,6 +86,7 @@ var messageKinds = map[string]wire.Kind{
 	"SnapshotRequest":     wire.KindSnapshotRequest,
 	"EntriesRequest":      wire.KindEntriesRequest,
 	"ArtifactRequest":     wire.KindArtifactRequest,
+	"ShardSumDigest":      wire.KindShardSumDigest,
 	"StripeDigest":        wire.KindStripeDigest,
 	"HistoryRequest":      wire.KindHistoryRequest,
 	"CheckInDelivery":     wire.KindCheckInDelivery,

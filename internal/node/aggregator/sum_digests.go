@@ -1,0 +1,117 @@
+package aggregator
+
+import (
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// candidate is the codeword through the first k shard sums. It is the right one if k+f validators have announced the
+// digests of its shards, because k of those are honest and k shards determine a codeword.
+type candidate struct {
+	maskedSum []uint32
+	// digests is by validator index, and nil until a worker has computed it.
+	digests []wire.Digest
+}
+
+func hashShardSum(domain wire.Domain, sum []uint32) wire.Digest {
+	return domain.HashBulk("shard-sum", field.AsBytes(sum))
+}
+
+// broadcastShardSum announces sum, which covers all finalized batches and no longer changes, to every validator. Its
+// bytes go only to this validator and the next k−1, so that each receives k sums.
+func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
+	context, batchCount := aggregator.State.Context, len(aggregator.State.Batches)
+	aggregator.ownSum.sentBatchCount = batchCount
+	for offset := range context.Layout.RowCount {
+		aggregator.sendShardSum((int(aggregator.Self)+offset)%len(context.Committee.Keys), sum)
+	}
+	aggregator.runWork(func() func() {
+		message := wire.NewMessage(wire.KindShardSumDigest, protocol.ShardSumDigest{
+			Round: context.Domain.Round, BatchCount: batchCount, Digest: hashShardSum(context.Domain, sum),
+		})
+		return func() {
+			for _, key := range context.Committee.Keys {
+				aggregator.Host.Send(key, message)
+			}
+		}
+	})
+}
+
+// HandleShardSumDigest keeps the announcement of validator from that covers the most batches.
+func (aggregator *Aggregator) HandleShardSumDigest(from identity.ValidatorIndex, announced *protocol.ShardSumDigest) {
+	if announced.BatchCount > aggregator.decoding.announcements[from].BatchCount {
+		aggregator.decoding.announcements[from] = *announced
+		if aggregator.closure != nil && aggregator.hasAnnounced(int(from)) {
+			aggregator.RequestUpdate(0)
+		}
+	}
+}
+
+// hasAnnounced reports whether the validator with index has announced a sum of all batches.
+func (aggregator *Aggregator) hasAnnounced(index int) bool {
+	return aggregator.decoding.announcements[index].BatchCount == len(aggregator.State.Batches)
+}
+
+// computeCandidate takes sums by validator index, of which at least k are not nil.
+func (aggregator *Aggregator) computeCandidate(sums [][]uint32) {
+	context, result := aggregator.State.Context, &candidate{}
+	aggregator.decoding.candidate = result
+	aggregator.runWork(func() func() {
+		// Every shard is interpolated from the same k sums. The digest of a further received sum would match its
+		// announcement without lying on the codeword.
+		digests := make([]wire.Digest, len(sums))
+		parallel.ForEach(len(sums), func(index int) {
+			digests[index] = hashShardSum(context.Domain, context.Layout.RepairShard(sums, index))
+		})
+		maskedSum := context.Layout.Decode(sums)
+		return func() { *result = candidate{maskedSum: maskedSum, digests: digests} }
+	})
+}
+
+// countAnnouncements returns how many validators have announced a shard of the candidate, and how many another one.
+func (aggregator *Aggregator) countAnnouncements() (matchCount, mismatchCount int) {
+	collector := &aggregator.decoding
+	if collector.candidate == nil {
+		return 0, 0
+	}
+	for index, digest := range collector.candidate.digests {
+		switch {
+		case !aggregator.hasAnnounced(index):
+		case collector.announcements[index].Digest == digest:
+			matchCount++
+		default:
+			mismatchCount++
+		}
+	}
+	return matchCount, mismatchCount
+}
+
+// requestSubstitutes runs once, when k+f validators have announced their sums. For each of the k−1 regular senders that
+// is not among them, it asks the nearest other announcer, so that a silent or slow validator delays nobody.
+func (aggregator *Aggregator) requestSubstitutes() {
+	collector, layout := &aggregator.decoding, aggregator.State.Layout
+	if !collector.substitutedAt.IsZero() {
+		return
+	}
+	getPredecessor := func(distance int) int {
+		return (int(aggregator.Self) + layout.ShardCount - distance) % layout.ShardCount
+	}
+	var distances []int
+	for distance := range layout.ShardCount {
+		if aggregator.hasAnnounced(getPredecessor(distance)) {
+			distances = append(distances, distance)
+		}
+	}
+	if len(distances) < 2*layout.RowCount-1 {
+		return
+	}
+	collector.substitutedAt = aggregator.Host.Now()
+	for _, distance := range distances[:layout.RowCount] {
+		if distance >= layout.RowCount {
+			aggregator.requestShardSum(getPredecessor(distance))
+		}
+	}
+}
