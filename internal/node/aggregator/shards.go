@@ -142,14 +142,19 @@ func (aggregator *Aggregator) needsRepair(head *headShard) bool {
 	}
 	committee := aggregator.State.Committee
 	shardCount := len(committee.Keys)
+	waitStart := head.finalizedAt
 	switch {
 	case !aggregator.Peers.IsConnected(aggregator.State.GetGatewayKey(head.batch.GetCommitment().Gateway)):
 		shardCount = 0
 	case aggregator.closure != nil:
 		// The round now waits for this shard, so the gateway gets only the time for the recipients beyond its quorum.
 		shardCount -= committee.GetQuorum()
+	default:
+		// While batches are being finalized, the shard waits behind their deliveries, and a child may make it obsolete.
+		// A repair would delay those deliveries, and so cause further repairs (journal/pacing.md).
+		waitStart = aggregator.ownSum.lastBatchAt
 	}
-	return aggregator.Host.Now().Sub(head.finalizedAt) >= aggregator.computeRetryDelay(shardCount)
+	return aggregator.Host.Now().Sub(waitStart) >= aggregator.computeRetryDelay(shardCount)
 }
 
 // HandleShardResponse passes the shard of validator from to the repair that has asked for it.

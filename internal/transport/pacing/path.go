@@ -56,13 +56,13 @@ func (path *Path) RecordDelay(sequence uint64, delay time.Duration) {
 	}
 }
 
-// computeChunkGap returns the least time between the last chunk and one of sizeBytes. A delay that other paths do not
+// computeChunkGap returns the pause before a chunk of sizeBytes. A delay that other paths do not
 // share is in the peer's downlink. By Little's law, the gap leaves this sender its share of downlinkQueueBytes there.
 func (path *Path) computeChunkGap(sizeBytes int) time.Duration {
 	scheduler := path.scheduler
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
-	excessDelay := max(path.delay-scheduler.probes.uplinkDelay-targetDelay, 0)
+	excessDelay := max(path.delay-scheduler.probes.uplinkDelay-maxDelay, 0)
 	gap := float64(excessDelay) * float64(sizeBytes*len(scheduler.paths)) / downlinkQueueBytes
 	return time.Duration(min(gap, float64(maxChunkGap)))
 }
@@ -84,8 +84,6 @@ type Writer struct {
 	SetWaiting func(isWaiting bool)
 	// Priority applies to the next writes.
 	Priority wire.Priority
-
-	lastChunkAt time.Time
 }
 
 // Write returns once all of data was granted and written.
@@ -114,12 +112,10 @@ func (writer *Writer) reserveChunk(remainingBytes int) (int, error) {
 	if gap > 0 && writer.Priority != wire.PriorityPayload {
 		sizeBytes = min(sizeBytes, minChunkBytes)
 		select {
-		case <-time.After(time.Until(writer.lastChunkAt.Add(gap))):
+		case <-time.After(gap):
 		case <-writer.Context.Done():
 		}
 	}
 	waiting := &request{priority: writer.Priority, sizeBytes: sizeBytes, granted: make(chan struct{})}
-	err := scheduler.waitForGrant(writer.Context, waiting)
-	writer.lastChunkAt = time.Now()
-	return sizeBytes, err
+	return sizeBytes, scheduler.waitForGrant(writer.Context, waiting)
 }

@@ -4,53 +4,58 @@ import "time"
 
 // Rates are in bytes per second. journal/pacing.md gives the measurements behind these values.
 const (
-	// initialRate is two doublings below 1 Gbit/s, and overfills a link of 100 Mbit/s by less than a view timeout.
+	// initialRate is four probes below 1 Gbit/s, and two reductions above 100 Mbit/s.
 	initialRate = 32e6
-	// minRate keeps data moving when other traffic holds the queue above targetDelay.
+	// minRate keeps data moving when other traffic holds the queue above maxDelay.
 	minRate = 1e6
-	// targetDelay is the queueing delay that the rate aims for. It exceeds the scheduling jitter of a busy receiver.
-	targetDelay = 40 * time.Millisecond
-	// correctionTime is the time in which a deviation from targetDelay is removed. The control loop is stable while a
-	// probe's result takes less than 1.5 times as long.
-	correctionTime = 400 * time.Millisecond
-	// growthStep is added to the growth with each consecutive probe that finds no queue, up to maxGrowth.
-	growthStep = 0.1
-	maxGrowth  = 1.5
+	// maxDelay is the queueing delay from which a link counts as congested. It exceeds the scheduling jitter of a busy
+	// receiver, and is well below the 50 ms at which a shallow queue drops packets.
+	maxDelay = 20 * time.Millisecond
+	// drainFactor is the fraction of the throughput that is sent after congestion, so that the queue empties.
+	drainFactor = 0.93
+	// lossFactor bounds one reduction. A lost probe reports TCP's retransmission timeout, which is no queueing delay.
+	lossFactor = 0.75
+	// The growth of the rate starts at minGrowth after congestion, and accelerates with each probe that finds none.
+	minGrowth          = 0.003
+	maxGrowth          = 0.5
+	growthAcceleration = 1.15
 )
 
 // rateSample describes the interval between two probes.
 type rateSample struct {
 	duration  time.Duration
 	sentBytes int
-	// isSaturated reports that the rate or the network limited sentBytes, and not a lack of data.
-	isSaturated bool
+	// rate is that of the scheduler at the start of the interval.
+	rate float64
+	// isNetworkLimited reports that TCP blocked the writes to some honest peer.
+	isNetworkLimited bool
 	// startDelay and endDelay are the queueing delays that the two probes met.
 	startDelay, endDelay time.Duration
 }
 
-// rateController finds the rate at which the uplink is full and its queue holds targetDelay.
+// rateController keeps the rate just below that of the uplink.
 type rateController struct {
 	rate float64
-	// growth is the fraction by which the rate exceeds the throughput while there is no queue.
+	// growth is the fraction by which the next probe without congestion raises the rate.
 	growth float64
 }
 
 func newRateController() rateController { return rateController{rate: initialRate, growth: maxGrowth} }
 
 func (controller *rateController) addSample(sample rateSample) {
-	if !sample.isSaturated {
-		return
+	isRateLimited := float64(sample.sentBytes) >= 0.75*sample.rate*sample.duration.Seconds()
+	switch {
+	case sample.rate > controller.rate:
+		// The interval began before the last reduction, so it says nothing about its effect.
+	case sample.endDelay < maxDelay && isRateLimited:
+		controller.rate *= 1 + controller.growth
+		controller.growth = min(controller.growth*growthAcceleration, maxGrowth)
+	case sample.endDelay >= max(maxDelay, sample.startDelay) && (isRateLimited || sample.isNetworkLimited):
+		// The bytes between two probes leave the queue between them too. That gives the throughput without any
+		// acknowledgement of data, which a faulty peer could withhold.
+		drainTime := sample.duration + sample.endDelay - sample.startDelay
+		throughput := min(float64(sample.sentBytes)/drainTime.Seconds(), controller.rate)
+		controller.rate = max(drainFactor*throughput, lossFactor*controller.rate/(1+controller.growth), minRate)
+		controller.growth = minGrowth
 	}
-	// The bytes between two probes leave the queue between them too. That gives the throughput without any
-	// acknowledgement of data, which a faulty peer could withhold.
-	drainTime := max(sample.duration+sample.endDelay-sample.startDelay, sample.duration/2)
-	throughput := float64(sample.sentBytes) / drainTime.Seconds()
-	gain := max(1+float64(targetDelay-sample.endDelay)/float64(correctionTime), 0.5)
-	if sample.endDelay < targetDelay/2 {
-		controller.growth = min(controller.growth+growthStep, maxGrowth)
-		controller.rate = max(controller.rate, throughput*(1+controller.growth))
-		return
-	}
-	controller.growth = 0
-	controller.rate = max(throughput*gain, minRate)
 }

@@ -18,7 +18,7 @@ const (
 	minChunkBytes = 16 << 10
 	maxChunkBytes = 256 << 10
 	// maxBurstTime is how much unused time is made up for, since a busy process wakes late.
-	maxBurstTime = 20 * time.Millisecond
+	maxBurstTime = 10 * time.Millisecond
 )
 
 // Scheduler paces the writes of one process. It is safe for concurrent use.
@@ -33,9 +33,9 @@ type Scheduler struct {
 	paths      map[*Path]struct{}
 	// nextGrantAt is when the granted bytes will have left at the current rate.
 	nextGrantAt time.Time
-	// grantedBytes were granted since probedAt.
-	grantedBytes int
-	probedAt     time.Time
+	// interval describes the time since probedAt.
+	interval rateSample
+	probedAt time.Time
 }
 
 // NewScheduler returns a scheduler that grants nothing before Run. sendProbes must send each peer a probe without
@@ -45,6 +45,7 @@ func NewScheduler(sendProbes func(sequence uint64)) *Scheduler {
 		sendProbes: sendProbes,
 		nonEmpty:   make(chan struct{}, 1),
 		controller: newRateController(),
+		interval:   rateSample{rate: initialRate},
 		paths:      map[*Path]struct{}{},
 	}
 }
@@ -82,7 +83,7 @@ func (scheduler *Scheduler) grantRequests(now time.Time) (delay time.Duration, i
 		if now.Sub(scheduler.probedAt) >= probeInterval {
 			scheduler.startProbe(now)
 		}
-		scheduler.grantedBytes += next.sizeBytes
+		scheduler.interval.sentBytes += next.sizeBytes
 		scheduler.nextGrantAt = scheduler.nextGrantAt.Add(scheduler.computeSendTime(next.sizeBytes))
 		close(next.granted)
 	}
@@ -94,7 +95,8 @@ func (scheduler *Scheduler) computeSendTime(sizeBytes int) time.Duration {
 }
 
 func (scheduler *Scheduler) startProbe(now time.Time) {
-	sample := rateSample{duration: now.Sub(scheduler.probedAt), sentBytes: scheduler.grantedBytes}
+	sample := scheduler.interval
+	sample.duration = now.Sub(scheduler.probedAt)
 	blockedCount := 0
 	for path := range scheduler.paths {
 		if path.writeCount > 0 {
@@ -102,10 +104,9 @@ func (scheduler *Scheduler) startProbe(now time.Time) {
 		}
 	}
 	// At a rate far above that of the link, TCP blocks the writes. Faulty peers can block only their own.
-	isNetworkLimited := blockedCount > countFaulty(len(scheduler.paths))
-	sample.isSaturated = isNetworkLimited || scheduler.computeSendTime(sample.sentBytes) >= sample.duration/8*7
+	sample.isNetworkLimited = blockedCount > countFaulty(len(scheduler.paths))
 	scheduler.probedAt = now
-	scheduler.grantedBytes = 0
+	scheduler.interval = rateSample{rate: scheduler.controller.rate}
 	scheduler.sendProbes(scheduler.probes.openProbe(sample))
 }
 
