@@ -14,13 +14,13 @@ import (
 const (
 	KindBlockRequest   = consensus.KindLimit            // BlockRequest
 	KindPayloadRequest = consensus.KindLimit + 1        // []Locator
-	KindPing           = consensus.KindLimit + 2        // Ping
-	KindPong           = consensus.KindLimit + 3        // Ping
+	KindPong           = consensus.KindLimit + 2        // Ping
 	KindPayloads       = wire.KindLedgerPayloadBase     // []protocol.Payload
 	KindInventory      = wire.KindLedgerPayloadBase + 1 // Inventory: stale pending payloads
 	// Inventory: those of an inventory that were finalized by its height
 	KindFinalized = wire.KindLedgerPayloadBase + 2
 	KindBlocks    = wire.KindLedgerPayloadBase + 3 // Blocks
+	KindPing      = wire.KindLedgerPayloadBase + 4 // Ping
 )
 
 // maxListLength bounds the payloads, digests or locators in one message.

@@ -18,7 +18,8 @@ type Ping struct {
 	SentAt time.Duration
 }
 
-// roundTripMeter measures the round trip to each validator, through the queues that votes pass.
+// roundTripMeter measures the round trip to each validator. A ping takes the payload lane and a pong the consensus
+// lane, so they wait in the same queues as a payload and the vote that needs it.
 type roundTripMeter struct {
 	origin, pingedAt time.Time
 	// roundTrips holds the latest measurement, and unansweredSince the time of the first ping after it, or zero.

@@ -2,11 +2,12 @@ package gateway
 
 import "tavora.example/fedledger/internal/wire"
 
-// sendParts sends each validator its part of outgoing. The first q connected ones have priority, since the certificate
-// waits only for that many.
+// sendParts sends each validator its part of outgoing. The first q connected ones and a few spares have priority,
+// since the certificate needs no more.
 func (gateway *Gateway) sendParts(outgoing *delivery) {
 	committee := gateway.Round.Committee
-	neededCount := committee.GetQuorum()
+	// The spares keep one lossy connection or slow validator from delaying the certificate.
+	neededCount := committee.GetQuorum() + committee.GetThreshold()/8
 	// Each gateway starts at its own hospital's index, so that no validator receives from all of them at once.
 	for offset := range outgoing.recipients {
 		index := (int(gateway.Hospital.GetValidator()) + offset) % len(outgoing.recipients)

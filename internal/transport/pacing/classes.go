@@ -11,9 +11,9 @@ import (
 var byteCosts = [wire.PriorityCount]int64{
 	wire.PriorityPayload:     1,
 	wire.PriorityQuorum:      4,
-	wire.PriorityDefault:     32,
-	wire.PrioritySurplus:     64,
-	wire.PrioritySpeculative: 256,
+	wire.PriorityDefault:     64,
+	wire.PrioritySurplus:     256,
+	wire.PrioritySpeculative: 1024,
 }
 
 // request is one connection's wait for permission to write a chunk.

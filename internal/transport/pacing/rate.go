@@ -12,13 +12,15 @@ const (
 	// receiver, and is well below the 50 ms at which a shallow queue drops packets.
 	maxDelay = 20 * time.Millisecond
 	// drainFactor is the fraction of the throughput that is sent after congestion, so that the queue empties.
-	drainFactor = 0.93
+	drainFactor = 0.95
 	// lossFactor bounds one reduction. A lost probe reports TCP's retransmission timeout, which is no queueing delay.
 	lossFactor = 0.75
-	// The growth of the rate starts at minGrowth after congestion, and accelerates with each probe that finds none.
-	minGrowth          = 0.003
+	// The growth starts at recoveryFactor times a reduction, and accelerates with each probe that finds no queue.
+	recoveryFactor     = 0.04
 	maxGrowth          = 0.5
-	growthAcceleration = 1.15
+	growthAcceleration = 1.1
+	// throughputDecay weights earlier intervals, so that the jitter of one probe hardly changes the throughput.
+	throughputDecay = 0.85
 )
 
 // rateSample describes the interval between two probes.
@@ -38,24 +40,35 @@ type rateController struct {
 	rate float64
 	// growth is the fraction by which the next probe without congestion raises the rate.
 	growth float64
+	// drainedBytes have left the queue in drainSeconds. Both are decaying sums over the current transfer.
+	drainedBytes, drainSeconds float64
 }
 
 func newRateController() rateController { return rateController{rate: initialRate, growth: maxGrowth} }
 
 func (controller *rateController) addSample(sample rateSample) {
 	isRateLimited := float64(sample.sentBytes) >= 0.75*sample.rate*sample.duration.Seconds()
+	if !isRateLimited && !sample.isNetworkLimited {
+		controller.drainedBytes = 0
+		controller.drainSeconds = 0
+		return
+	}
+	// The bytes between two probes leave the queue between them too. That gives the throughput without any
+	// acknowledgement of data, which a faulty peer could withhold.
+	drainTime := max(sample.duration+sample.endDelay-sample.startDelay, 0)
+	controller.drainedBytes = throughputDecay*controller.drainedBytes + float64(sample.sentBytes)
+	controller.drainSeconds = throughputDecay*controller.drainSeconds + drainTime.Seconds()
 	switch {
 	case sample.rate > controller.rate:
 		// The interval began before the last reduction, so it says nothing about its effect.
 	case sample.endDelay < maxDelay && isRateLimited:
 		controller.rate *= 1 + controller.growth
 		controller.growth = min(controller.growth*growthAcceleration, maxGrowth)
-	case sample.endDelay >= max(maxDelay, sample.startDelay) && (isRateLimited || sample.isNetworkLimited):
-		// The bytes between two probes leave the queue between them too. That gives the throughput without any
-		// acknowledgement of data, which a faulty peer could withhold.
-		drainTime := sample.duration + sample.endDelay - sample.startDelay
-		throughput := min(float64(sample.sentBytes)/drainTime.Seconds(), controller.rate)
-		controller.rate = max(drainFactor*throughput, lossFactor*controller.rate/(1+controller.growth), minRate)
-		controller.growth = minGrowth
+	case sample.endDelay >= max(maxDelay, sample.startDelay):
+		throughput := min(controller.drainedBytes/controller.drainSeconds, controller.rate)
+		reducedRate := max(drainFactor*throughput, lossFactor*controller.rate/(1+controller.growth), minRate)
+		// A large reduction is more likely to be too large, so it is undone sooner.
+		controller.growth = max(1-reducedRate/controller.rate, 1-drainFactor) * recoveryFactor
+		controller.rate = reducedRate
 	}
 }
