@@ -70,9 +70,9 @@ func newByzantineCommand() *cobra.Command {
 
 func newProxyCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: injector.ProxyCommand + " ADDRESS...", Hidden: true,
-		RunE: func(command *cobra.Command, addresses []string) error {
-			return injector.RunProxy(command.Context(), addresses)
+		Use: injector.ProxyCommand + " SETTINGS", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return injector.RunProxy(command.Context(), arguments[0])
 		},
 	}
 }

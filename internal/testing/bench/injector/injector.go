@@ -1,7 +1,7 @@
 // Package injector applies a scenario's validator faults to the validators of one machine, each at its phase.
 //
 // A validator runs the product's binary unless a Byzantine fault can target it. Such a validator, and the proxy
-// of each validator in a scenario with a partition, is a hidden subcommand of the benchmark's own binary.
+// of each validator in a scenario with a partition or links, is a hidden subcommand of the benchmark's own binary.
 package injector
 
 import (
@@ -46,13 +46,6 @@ type Injector struct {
 	partitions map[int][]int
 }
 
-// HasPartition reports whether validators must dial through proxies in a run of plan.
-func HasPartition(plan *scenario.Scenario) bool {
-	return slices.ContainsFunc(plan.ValidatorFaults, func(fault scenario.ValidatorFault) bool {
-		return fault.Kind == scenario.Partition
-	})
-}
-
 // Start starts the validators and waits until they are ready. It calls fail if a proxy exits by itself.
 func Start(ctx context.Context, options Options, fail func(error)) (_ *Injector, err error) {
 	injector := &Injector{Options: options, targets: map[int]*target{}, partitions: map[int][]int{}}
@@ -63,7 +56,7 @@ func Start(ctx context.Context, options Options, fail func(error)) (_ *Injector,
 	}()
 	for _, index := range options.Hospitals {
 		injector.targets[index] = &target{injector: injector, index: index}
-		if HasPartition(options.Scenario) {
+		if NeedsProxies(options.Scenario) {
 			if err := injector.targets[index].startProxy(fail); err != nil {
 				return nil, fmt.Errorf("start the proxy of validator %d: %w", index, err)
 			}
@@ -95,9 +88,9 @@ func (injector *Injector) Stop() {
 	}
 }
 
-// GetGate returns the gate of the workstations of hospital, or nil if the scenario has no partition.
+// GetGate returns the gate of the workstations of hospital, or nil if the scenario needs no proxies.
 func (injector *Injector) GetGate(hospital int) *partition.Gate {
-	if !HasPartition(injector.Scenario) {
+	if !NeedsProxies(injector.Scenario) {
 		return nil
 	}
 	return &injector.targets[hospital].gate

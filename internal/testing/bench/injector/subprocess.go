@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,11 +18,12 @@ import (
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/testing/bench/partition"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
+	"tavora.example/fedledger/internal/testing/bench/shaping"
 )
 
 // The hidden subcommands. Each reads its current state from standard input, as a series of JSON values.
 const (
-	// ProxyCommand takes the validators' addresses, inherits its listener, and reads lists of blocked addresses.
+	// ProxyCommand takes proxySettings, inherits its listener, and reads lists of blocked addresses.
 	ProxyCommand = "partition-proxy"
 	// ByzantineCommand takes the consortium's directory and an index, and reads lists of fault kinds.
 	ByzantineCommand = "byzantine-validator"
@@ -79,10 +81,17 @@ func (target *target) startProxy(fail func(error)) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	command := exec.Command(target.injector.BenchPath, ProxyCommand)
-	for _, hospital := range target.injector.Genesis.Membership.Hospitals {
-		command.Args = append(command.Args, hospital.ListAddresses()...)
+	topology := target.injector.getTopology()
+	target.gate.Address = topology.Addresses[target.index][0]
+	target.gate.Network, err = shaping.Open(topology)
+	if err != nil {
+		return err
 	}
+	settings, err := json.Marshal(proxySettings{Topology: topology, Address: target.gate.Address})
+	if err != nil {
+		return err
+	}
+	command := exec.Command(target.injector.BenchPath, ProxyCommand, string(settings))
 	command.ExtraFiles, command.Env = []*os.File{file}, append(os.Environ(), "GOMAXPROCS=2")
 	if target.proxyControl, err = newControl(command); err != nil {
 		return err
@@ -94,12 +103,22 @@ func (target *target) startProxy(fail func(error)) error {
 }
 
 // RunProxy is the body of ProxyCommand. It returns when ctx or standard input ends.
-func RunProxy(ctx context.Context, destinations []string) error {
+func RunProxy(ctx context.Context, argument string) error {
+	var settings proxySettings
+	err := json.Unmarshal([]byte(argument), &settings)
+	if err != nil {
+		return err
+	}
 	listener, err := net.FileListener(os.NewFile(inheritedListenerDescriptor, "listener"))
 	if err != nil {
 		return err
 	}
-	proxy := &partition.Proxy{Destinations: destinations}
+	proxy := &partition.Proxy{Destinations: slices.Concat(settings.Topology.Addresses...)}
+	proxy.Address = settings.Address
+	proxy.Network, err = shaping.Open(settings.Topology)
+	if err != nil {
+		return err
+	}
 	ended := make(chan error, 2)
 	go func() { ended <- (&http.Server{Handler: proxy, ReadHeaderTimeout: proxyHeaderTimeout}).Serve(listener) }()
 	go func() { ended <- followControl(proxy.SetBlocked) }()

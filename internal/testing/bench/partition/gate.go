@@ -8,11 +8,16 @@ import (
 	"slices"
 	"sync"
 
+	"tavora.example/fedledger/internal/testing/bench/shaping"
 	"tavora.example/fedledger/internal/transport"
 )
 
 // Gate holds the addresses that one hospital cannot reach. The zero value blocks none.
 type Gate struct {
+	// Network, if not nil, limits the traffic between the hospital with Address and the others.
+	Network *shaping.Network
+	Address string
+
 	mutex   sync.Mutex
 	blocked []string
 	changed chan struct{}
@@ -65,6 +70,7 @@ type gatedStream struct {
 
 func (stream *gatedStream) Read(buffer []byte) (int, error) {
 	count, err := stream.ReadWriteCloser.Read(buffer)
+	stream.gate.Network.GetRoute(stream.address, stream.gate.Address).ConsumeBytes(count)
 	if err := stream.gate.WaitAsClient(context.Background(), stream.address); err != nil {
 		return 0, err
 	}
@@ -75,5 +81,6 @@ func (stream *gatedStream) Write(data []byte) (int, error) {
 	if err := stream.gate.WaitAsClient(context.Background(), stream.address); err != nil {
 		return 0, err
 	}
+	stream.gate.Network.GetRoute(stream.gate.Address, stream.address).ConsumeBytes(len(data))
 	return stream.ReadWriteCloser.Write(data)
 }

@@ -8,7 +8,11 @@ import (
 	"slices"
 )
 
-const relayBufferSize = 32 << 10
+const (
+	relayBufferSize = 32 << 10
+	// shapedReadBufferSize holds two segments of the loopback interface.
+	shapedReadBufferSize = 128 << 10
+)
 
 // Proxy is the HTTP CONNECT proxy of one validator. Each validator has its own in a separate process, because the
 // links of 60 validators need more descriptors than one process may hold.
@@ -42,15 +46,32 @@ func (proxy *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	if _, err := io.WriteString(downstream, "HTTP/1.1 200 OK\r\n\r\n"); err != nil {
 		return
 	}
+	outbound := proxy.Network.GetRoute(proxy.Address, address)
+	if connection, isTCP := downstream.(*net.TCPConn); isTCP && len(outbound) > 0 {
+		// The kernel would otherwise add megabytes to the link's queue.
+		_ = connection.SetReadBuffer(shapedReadBufferSize)
+	}
 	ended := make(chan struct{}, 2)
-	go proxy.relay(upstream, buffered, address, ended)
-	go proxy.relay(downstream, upstream, address, ended)
+	inbound := proxy.Network.GetRoute(address, proxy.Address)
+	go proxy.relay(outbound.NewWriter(endpoint{upstream, ended}), buffered, address)
+	go proxy.relay(inbound.NewWriter(endpoint{downstream, ended}), upstream, address)
 	<-ended
 }
 
+// endpoint is the far end of one direction of a connection. Close reports that all of its data has arrived.
+type endpoint struct {
+	io.Writer
+	ended chan<- struct{}
+}
+
+func (endpoint endpoint) Close() error {
+	endpoint.ended <- struct{}{}
+	return nil
+}
+
 // relay holds data, and the end of the stream, while address is blocked.
-func (proxy *Proxy) relay(destination io.Writer, source io.Reader, address string, ended chan<- struct{}) {
-	defer func() { ended <- struct{}{} }()
+func (proxy *Proxy) relay(destination io.WriteCloser, source io.Reader, address string) {
+	defer func() { _ = destination.Close() }()
 	buffer := make([]byte, relayBufferSize)
 	for {
 		count, readError := source.Read(buffer)

@@ -62,7 +62,7 @@ func Prepare(
 	}
 	consortium.Manifest, consortium.Model = model.NewFlatModel(input.ParameterCount)
 	for index, address := range addresses {
-		dialAddress, listenAddress, err := deriveAddresses(address, injector.HasPartition(input))
+		dialAddress, listenAddress, err := deriveAddresses(address, injector.NeedsProxies(input))
 		if err != nil {
 			return fmt.Errorf("hospital %d: %w", index, err)
 		}

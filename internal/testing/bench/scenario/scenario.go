@@ -32,6 +32,8 @@ type Scenario struct {
 	HasStandbys       bool               `json:"standby_gateways,omitempty"`
 	// Firewall, if not empty, lets each workstation reach only the gateways of its own hospital.
 	Firewall string `json:"firewall,omitempty"`
+	// Links limits the wide-area links of hospitals.
+	Links []Link `json:"links,omitempty"`
 	// Settings overrides keys of membership.Settings.
 	Settings json.RawMessage `json:"settings,omitempty"`
 }

@@ -30,6 +30,7 @@ func (scenario *Scenario) Validate() error {
 	}
 	problems := []error{
 		settingsError,
+		scenario.validateLinks(),
 		checkEach("hospitals", scenario.Hospitals, 0, membership.MaxWorkstations),
 		checkRange("the sum of hospitals", workstationCount, 1, membership.MaxWorkstations),
 		checkRange("parameters", scenario.ParameterCount, 1, model.MaxParameterCount),

@@ -1,0 +1,94 @@
+// Package shaping emulates the hospitals' wide-area links in user space: a rate, a delay and a FIFO queue for each
+// direction. It loses no data. A connection that finds a queue full is blocked, which stands for TCP's response to loss.
+package shaping
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"tavora.example/fedledger/internal/testing/bench/scenario"
+)
+
+// Topology is the same in all processes that share the links.
+type Topology struct {
+	// StatePath is a file through which they share the queues.
+	StatePath string
+	// Addresses and Links are by hospital. A nil link is unlimited.
+	Addresses [][]string
+	Links     []*scenario.Link
+}
+
+// Network holds the links of all hospitals. A nil Network limits nothing.
+type Network struct {
+	uplinks, downlinks map[string]*queue
+}
+
+// queue is one direction of a link.
+type queue struct {
+	link *scenario.Link
+	// drainedAt is when all queued bytes will have left, in Unix nanoseconds.
+	drainedAt *atomic.Int64
+}
+
+// Open maps the shared state, for the lifetime of the process.
+func Open(topology Topology) (_ *Network, err error) {
+	file, err := os.OpenFile(topology.StatePath, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	queueCount := 2 * len(topology.Links)
+	sizeBytes := queueCount * int(unsafe.Sizeof(atomic.Int64{}))
+	err = file.Truncate(int64(sizeBytes))
+	if err != nil {
+		return nil, err
+	}
+	memory, err := syscall.Mmap(int(file.Fd()), 0, sizeBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	times := unsafe.Slice((*atomic.Int64)(unsafe.Pointer(&memory[0])), queueCount)
+	network := &Network{uplinks: map[string]*queue{}, downlinks: map[string]*queue{}}
+	for index, link := range topology.Links {
+		if link == nil {
+			continue
+		}
+		for _, address := range topology.Addresses[index] {
+			network.uplinks[address] = &queue{link, &times[2*index]}
+			network.downlinks[address] = &queue{link, &times[2*index+1]}
+		}
+	}
+	return network, nil
+}
+
+// GetRoute returns the route between the hospitals with two addresses. Within one hospital it is empty.
+func (network *Network) GetRoute(from, to string) (route Route) {
+	if network == nil || from == to {
+		return nil
+	}
+	for _, hop := range []*queue{network.uplinks[from], network.downlinks[to]} {
+		if hop != nil {
+			route = append(route, hop)
+		}
+	}
+	return route
+}
+
+// enqueueBytes returns when sizeBytes arrive at the far end. It blocks until they fit into the queue.
+func (queue *queue) enqueueBytes(sizeBytes int) (arrivesAt time.Time) {
+	sendTime := int64(float64(sizeBytes) * 8e3 / queue.link.MbitPerSecond)
+	for {
+		previous := queue.drainedAt.Load()
+		next := max(previous, time.Now().UnixNano()) + sendTime
+		isStored := queue.drainedAt.CompareAndSwap(previous, next)
+		if isStored {
+			leavesAt := time.Unix(0, next)
+			time.Sleep(time.Until(leavesAt) - queue.link.Queue.GetDuration())
+			return leavesAt.Add(queue.link.Delay.GetDuration())
+		}
+	}
+}
