@@ -73,9 +73,16 @@ func (instance *instance) broadcastSubmissions() {
 		return !instance.pool.IsPending(payload.ComputeDigest(instance.committee.Ledger))
 	})
 	instance.gossip.unsent = nil
+	sentBytes := 0
 	for _, message := range encodePayloads(instance.committee.Epoch, payloads) {
 		message = message.WithPriority(wire.PriorityPayload)
 		host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, message)
+		sentBytes += len(message.Header) * len(instance.committee.Keys)
+	}
+	// Validators send their large payloads at about the same time, and votes wait for them. Pings behind those payloads
+	// extend the timeout by that wait.
+	if host.ComputeSlowLinkTime(sentBytes) > instance.ledger.config.Options.ViewTimeout/2 && instance.self >= 0 {
+		instance.sendPings(instance.host.Now())
 	}
 }
 

@@ -58,7 +58,7 @@ func (instance *instance) sendPings(now time.Time) {
 		}
 	}
 	ping := consensus.NewMessage(KindPing, instance.committee.Epoch, Ping{SentAt: now.Sub(meter.origin)})
-	host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, ping)
+	host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, ping.WithPriority(wire.PriorityPayload))
 }
 
 func (instance *instance) handlePing(sender int, ping *Ping) error {

@@ -40,8 +40,6 @@ type stripe struct {
 	isAccepted atomic.Bool
 	// values is nil until the stripe is known.
 	values []uint32
-	// cancellations is by recipient, and nil unless this validator has sent the stripe.
-	cancellations []wire.Cancellation
 	// hospitalSketches is set if the stripe was sketched while it was expanded.
 	hospitalSketches []sketch.Sketch
 }
@@ -137,11 +135,10 @@ func (aggregator *Aggregator) expandStripe(index int) {
 }
 
 // sendStripe sends an expanded stripe to the validators that have not announced it. Those that have it in their quota
-// come last, and only a slow one gets it before its announcement cancels the message.
+// come last, because only a slow one needs it.
 func (aggregator *Aggregator) sendStripe(reference protocol.StripeReference) {
 	part, stripeCount := aggregator.stripes[reference.Index], len(aggregator.stripes)
 	message := wire.NewMessage(wire.KindStripe, reference).WithBody(field.AsBytes(part.values))
-	part.cancellations = make([]wire.Cancellation, len(aggregator.State.Committee.Keys))
 	for index, key := range aggregator.State.Committee.Keys {
 		recipient := identity.ValidatorIndex(index)
 		_, hasAnnounced := part.announcements[index]
@@ -153,7 +150,7 @@ func (aggregator *Aggregator) sendStripe(reference protocol.StripeReference) {
 		if offset < aggregator.getStripeQuota() {
 			priority = wire.PrioritySpeculative
 		}
-		aggregator.Host.Send(key, message.WithPriority(priority).WithCancellation(&part.cancellations[index]))
+		aggregator.Host.Send(key, message.WithPriority(priority))
 	}
 }
 
@@ -169,9 +166,6 @@ func (aggregator *Aggregator) HandleStripe(
 		return fmt.Errorf("stripe index is %d, expected below %d", reference.Index, len(aggregator.stripes))
 	}
 	part := aggregator.stripes[reference.Index]
-	if part.cancellations != nil {
-		part.cancellations[from].Cancel()
-	}
 	if part.values != nil {
 		return nil
 	}

@@ -1,6 +1,9 @@
 package pacing
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // maxDriftDivisor allows two clocks to drift apart by 500 parts per million, the largest slew of NTP.
 const maxDriftDivisor = 2000
@@ -26,3 +29,14 @@ func (estimator *DelayEstimator) AddSample(sentAt, receivedAt, answeredAt time.D
 	*estimator = DelayEstimator{baseOffset: offset - delay, sampledAt: answeredAt, hasSample: true}
 	return delay
 }
+
+// recentDelays holds the samples of a time that exceeds TCP's retransmission timeout of 200 ms and a round trip.
+type recentDelays [5]time.Duration
+
+func (delays *recentDelays) addSample(delay time.Duration) {
+	copy(delays[1:], delays[:])
+	delays[0] = delay
+}
+
+// getStandingDelay returns the part of the delay that neither jitter nor one lost probe explains.
+func (delays *recentDelays) getStandingDelay() time.Duration { return slices.Min(delays[:]) }

@@ -10,16 +10,19 @@ import (
 const (
 	// downlinkQueueBytes is what all senders together keep in the queue of a congested receiver: 80 ms at 100 Mbit/s.
 	downlinkQueueBytes = 1 << 20
-	// maxChunkGap bounds the effect of one delay sample, which only a further chunk renews.
-	maxChunkGap = 500 * time.Millisecond
+	// maxDownlinkDelay bounds the effect of one sample, which only a further chunk renews.
+	maxDownlinkDelay = 200 * time.Millisecond
 )
 
 // Path is the scheduler's state for one peer. The scheduler's mutex guards its fields.
 type Path struct {
 	scheduler *Scheduler
-	// delay is the queueing delay that the probe with sequence met.
+	// sequence is that of the last reply.
 	sequence uint64
-	delay    time.Duration
+	// downlinkDelays holds the delays that other paths did not share, which are those of the peer's downlink.
+	downlinkDelays recentDelays
+	// downlinkPeak decays slowly, so that the full rate does not return as soon as a slow downlink has drained.
+	downlinkPeak time.Duration
 	// writeCount counts the granted chunks that the sockets have not yet accepted.
 	writeCount int
 }
@@ -49,22 +52,28 @@ func (path *Path) RecordDelay(sequence uint64, delay time.Duration) {
 		return
 	}
 	path.sequence = sequence
-	path.delay = delay
+	path.downlinkDelays.addSample(min(max(delay-scheduler.probes.uplinkDelay-maxDelay, 0), maxDownlinkDelay))
+	path.downlinkPeak = max(path.downlinkDelays.getStandingDelay(), path.downlinkPeak/16*15)
 	sample, isComplete := scheduler.probes.addReply(sequence, delay, len(scheduler.paths))
 	if isComplete {
 		scheduler.controller.addSample(sample)
 	}
 }
 
-// computeChunkGap returns the pause before a chunk of sizeBytes. A delay that other paths do not
-// share is in the peer's downlink. By Little's law, the gap leaves this sender its share of downlinkQueueBytes there.
-func (path *Path) computeChunkGap(sizeBytes int) time.Duration {
+// limitChunk returns how many of maxBytes suit the peer's downlink, and the pause before them. By Little's law, the
+// pauses leave this sender its share of downlinkQueueBytes in that queue.
+func (path *Path) limitChunk(maxBytes int) (sizeBytes int, pause time.Duration) {
 	scheduler := path.scheduler
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
-	excessDelay := max(path.delay-scheduler.probes.uplinkDelay-maxDelay, 0)
-	gap := float64(excessDelay) * float64(sizeBytes*len(scheduler.paths)) / downlinkQueueBytes
-	return time.Duration(min(gap, float64(maxChunkGap)))
+	delay := max(path.downlinkDelays[0], path.downlinkPeak)
+	sizeBytes = maxBytes
+	pause = delay * time.Duration(sizeBytes*len(scheduler.paths)) / downlinkQueueBytes
+	for pause > probeInterval/2 && sizeBytes >= 2*minChunkBytes {
+		sizeBytes /= 2
+		pause /= 2
+	}
+	return sizeBytes, pause
 }
 
 func (path *Path) addWrites(count int) {
@@ -108,11 +117,11 @@ func (writer *Writer) reserveChunk(remainingBytes int) (int, error) {
 	defer writer.SetWaiting(false)
 	scheduler := writer.Path.scheduler
 	sizeBytes := min(remainingBytes, scheduler.getChunkSize())
-	gap := writer.Path.computeChunkGap(min(sizeBytes, minChunkBytes))
-	if gap > 0 && writer.Priority != wire.PriorityPayload {
-		sizeBytes = min(sizeBytes, minChunkBytes)
+	limitedBytes, pause := writer.Path.limitChunk(sizeBytes)
+	if pause >= time.Millisecond && writer.Priority != wire.PriorityPayload {
+		sizeBytes = limitedBytes
 		select {
-		case <-time.After(gap):
+		case <-time.After(pause):
 		case <-writer.Context.Done():
 		}
 	}

@@ -42,11 +42,13 @@ type rateController struct {
 	growth float64
 	// drainedBytes have left the queue in drainSeconds. Both are decaying sums over the current transfer.
 	drainedBytes, drainSeconds float64
+	delays                     recentDelays
 }
 
 func newRateController() rateController { return rateController{rate: initialRate, growth: maxGrowth} }
 
 func (controller *rateController) addSample(sample rateSample) {
+	controller.delays.addSample(sample.endDelay)
 	isRateLimited := float64(sample.sentBytes) >= 0.75*sample.rate*sample.duration.Seconds()
 	if !isRateLimited && !sample.isNetworkLimited {
 		controller.drainedBytes = 0
@@ -59,14 +61,20 @@ func (controller *rateController) addSample(sample rateSample) {
 	controller.drainedBytes = throughputDecay*controller.drainedBytes + float64(sample.sentBytes)
 	controller.drainSeconds = throughputDecay*controller.drainSeconds + drainTime.Seconds()
 	switch {
-	case sample.rate > controller.rate:
-		// The interval began before the last reduction, so it says nothing about its effect.
-	case sample.endDelay < maxDelay && isRateLimited:
+	case sample.endDelay >= maxDelay:
+		controller.reduceRate()
+	case isRateLimited && sample.rate <= controller.rate:
 		controller.rate *= 1 + controller.growth
 		controller.growth = min(controller.growth*growthAcceleration, maxGrowth)
-	case sample.endDelay >= max(maxDelay, sample.startDelay):
-		throughput := min(controller.drainedBytes/controller.drainSeconds, controller.rate)
-		reducedRate := max(drainFactor*throughput, lossFactor*controller.rate/(1+controller.growth), minRate)
+	}
+}
+
+func (controller *rateController) reduceRate() {
+	// A long queue is given one second to drain.
+	factor := min(drainFactor, max(1-controller.delays.getStandingDelay().Seconds(), 0.5))
+	throughput := controller.drainedBytes / controller.drainSeconds
+	reducedRate := max(factor*throughput, lossFactor*controller.rate/(1+controller.growth), minRate)
+	if reducedRate < controller.rate {
 		// A large reduction is more likely to be too large, so it is undone sooner.
 		controller.growth = max(1-reducedRate/controller.rate, 1-drainFactor) * recoveryFactor
 		controller.rate = reducedRate

@@ -1,0 +1,221 @@
+package pacing
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	testPeerCount   = 59
+	testFaultyCount = 19
+	testRoundTrip   = 40 * time.Millisecond
+	testLinkRate    = 12.5e6
+	warmUpTime      = 10 * time.Second
+	measuredTime    = 10 * time.Second
+)
+
+// fifoLink is a link with an unbounded queue.
+type fifoLink struct {
+	rate      float64
+	drainedAt time.Time
+	maxDelay  time.Duration
+}
+
+func (link *fifoLink) getDelay() time.Duration { return max(time.Until(link.drainedAt), 0) }
+
+func (link *fifoLink) enqueueBytes(sizeBytes int) {
+	if link.rate > 0 {
+		link.drainedAt = time.Now().Add(link.getDelay() + time.Duration(float64(sizeBytes)/link.rate*1e9))
+		link.maxDelay = max(link.maxDelay, link.getDelay())
+	}
+}
+
+// network is a sender that has data without end for each peer. The first testFaultyCount peers may be faulty.
+type network struct {
+	mutex      sync.Mutex
+	uplink     fifoLink
+	downlinks  [testPeerCount]fifoLink
+	priorities [testPeerCount]wire.Priority
+	sentBytes  [testPeerCount]int
+	// replyAsFaulty, if set, answers each probe for a faulty peer, before any honest one.
+	replyAsFaulty func(path *Path, sequence uint64)
+	// isFaultyBlocked makes the faulty peers read nothing.
+	isFaultyBlocked bool
+	afterWarmUp     func()
+}
+
+// measure fills sentBytes and each maxDelay over measuredTime, in virtual time.
+func (network *network) measure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var paths []*Path
+		scheduler := NewScheduler(func(sequence uint64) { network.answerProbes(paths, sequence) })
+		for range testPeerCount {
+			paths = append(paths, scheduler.AddPath())
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		go scheduler.Run(ctx)
+		for index, path := range paths {
+			go network.writeWithoutEnd(ctx, index, path)
+		}
+		time.Sleep(warmUpTime)
+		network.mutex.Lock()
+		clear(network.sentBytes[:])
+		network.uplink.maxDelay = 0
+		network.downlinks[0].maxDelay = 0
+		if network.afterWarmUp != nil {
+			network.afterWarmUp()
+		}
+		network.mutex.Unlock()
+		time.Sleep(measuredTime)
+		cancel()
+	})
+}
+
+func (network *network) answerProbes(paths []*Path, sequence uint64) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	random := rand.New(rand.NewPCG(sequence, 0))
+	commonJitter := time.Duration(random.Int64N(int64(8 * time.Millisecond)))
+	for index, path := range paths {
+		if index < testFaultyCount && network.replyAsFaulty != nil {
+			go network.replyAsFaulty(path, sequence)
+			continue
+		}
+		delay := network.uplink.getDelay() + network.downlinks[index].getDelay() + commonJitter
+		time.AfterFunc(testRoundTrip+delay, func() { path.RecordDelay(sequence, delay) })
+	}
+}
+
+func (network *network) writeWithoutEnd(ctx context.Context, index int, path *Path) {
+	writer := &Writer{Path: path, Context: ctx, SetWaiting: func(bool) {}, Priority: network.priorities[index]}
+	writer.WriteChunk = func(chunk []byte) (int, error) {
+		if index < testFaultyCount && network.isFaultyBlocked {
+			<-ctx.Done()
+		}
+		network.mutex.Lock()
+		defer network.mutex.Unlock()
+		network.uplink.enqueueBytes(len(chunk))
+		network.downlinks[index].enqueueBytes(len(chunk))
+		network.sentBytes[index] += len(chunk)
+		return len(chunk), nil
+	}
+	for data := make([]byte, maxChunkBytes); ctx.Err() == nil; {
+		_, _ = writer.Write(data)
+	}
+}
+
+// getRate returns the rate to the peers with indexes from start to below end.
+func (network *network) getRate(start, end int) float64 {
+	sizeBytes := 0
+	for _, count := range network.sentBytes[start:end] {
+		sizeBytes += count
+	}
+	return float64(sizeBytes) / measuredTime.Seconds()
+}
+
+func (network *network) requireFullUplinkWithShortQueue(t *testing.T) {
+	t.Helper()
+	utilization := network.getRate(0, testPeerCount) / network.uplink.rate
+	if utilization < 0.93 || network.uplink.maxDelay > 50*time.Millisecond {
+		t.Errorf("utilization is %.2f and the longest queue %v, expected at least 0.93 and at most 50ms",
+			utilization, network.uplink.maxDelay)
+	}
+}
+
+func TestSchedulerFindsTheRateOfTheUplink(t *testing.T) {
+	for _, mbitPerSecond := range []float64{30, 100, 400, 1000} {
+		t.Run(fmt.Sprint(mbitPerSecond), func(t *testing.T) {
+			sender := &network{uplink: fifoLink{rate: mbitPerSecond * 1e6 / 8}}
+			sender.measure(t)
+			sender.requireFullUplinkWithShortQueue(t)
+		})
+	}
+}
+
+func TestRateFollowsALinkThatBecomesFaster(t *testing.T) {
+	sender := &network{uplink: fifoLink{rate: testLinkRate}}
+	sender.afterWarmUp = func() { sender.uplink.rate *= 10 }
+	sender.measure(t)
+	if rate := sender.getRate(0, testPeerCount); rate < 5*testLinkRate {
+		t.Errorf("the mean rate is %.0f, expected at least %.0f", rate, 5*testLinkRate)
+	}
+}
+
+func TestFaultyPeersCannotChangeTheRate(t *testing.T) {
+	for name, reply := range map[string]func(*Path, uint64){
+		"no reply":      func(*Path, uint64) {},
+		"no delay":      func(path *Path, sequence uint64) { path.RecordDelay(sequence, 0) },
+		"growing delay": func(path *Path, sequence uint64) { path.RecordDelay(sequence, time.Duration(sequence)<<30) },
+		"future probe":  func(path *Path, sequence uint64) { path.RecordDelay(sequence+maxOpenProbeCount, time.Hour) },
+		"repeated replies": func(path *Path, sequence uint64) {
+			for range 3 {
+				path.RecordDelay(sequence, time.Hour)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender := &network{uplink: fifoLink{rate: testLinkRate}, replyAsFaulty: reply, isFaultyBlocked: true}
+			sender.measure(t)
+			sender.requireFullUplinkWithShortQueue(t)
+		})
+	}
+}
+
+func TestEndlessRequestsStarveNoPriority(t *testing.T) {
+	for priority, minShare := range map[wire.Priority]float64{
+		wire.PriorityPayload:     0.9,
+		wire.PriorityQuorum:      0.85,
+		wire.PriorityDefault:     0.6,
+		wire.PrioritySurplus:     0.18,
+		wire.PrioritySpeculative: 0.05,
+	} {
+		sender := &network{uplink: fifoLink{rate: testLinkRate}}
+		for index := testFaultyCount; index < testPeerCount; index++ {
+			sender.priorities[index] = priority
+		}
+		sender.measure(t)
+		share := sender.getRate(testFaultyCount, testPeerCount) / testLinkRate
+		requestedShare := sender.getRate(0, testFaultyCount) / testLinkRate
+		if share < minShare || requestedShare < 0.01 {
+			t.Errorf("priority %d has %.3f of the link and requested data %.3f, expected at least %v and 0.01",
+				priority, share, requestedShare, minShare)
+		}
+	}
+}
+
+func TestSlowDownlinkSlowsOnlyItsOwnPath(t *testing.T) {
+	// The downlink's rate is one sender's share of 100 Mbit/s.
+	sender := &network{uplink: fifoLink{rate: 10 * testLinkRate}}
+	slow := &sender.downlinks[0]
+	slow.rate = testLinkRate / testPeerCount
+	sender.measure(t)
+	sender.requireFullUplinkWithShortQueue(t)
+	if utilization := sender.getRate(0, 1) / slow.rate; utilization < 0.8 || slow.maxDelay > 400*time.Millisecond {
+		t.Errorf("the downlink's utilization is %.2f and its longest queue %v, expected at least 0.8 and at most 400ms",
+			utilization, slow.maxDelay)
+	}
+}
+
+func TestQueueingDelayIgnoresClockOffsetDriftAndJumps(t *testing.T) {
+	const oneWay, tolerance = 20 * time.Millisecond, time.Millisecond
+	var estimator DelayEstimator
+	for _, step := range []struct{ sentAt, clockOffset, queueDelay, expected time.Duration }{
+		{0, time.Hour, 0, 0},
+		{time.Second, time.Hour, 70 * time.Millisecond, 70 * time.Millisecond},
+		{10 * time.Minute, time.Hour + 100*time.Millisecond, 0, 0},
+		{10*time.Minute + time.Second, 2 * time.Hour, 0, 2 * oneWay},
+	} {
+		arrivedAt := step.sentAt + oneWay + step.queueDelay
+		actual := estimator.AddSample(step.sentAt, arrivedAt+step.clockOffset, arrivedAt+oneWay)
+		if (actual - step.expected).Abs() > tolerance {
+			t.Errorf("the delay at %v is %v, expected %v", step.sentAt, actual, step.expected)
+		}
+	}
+}
