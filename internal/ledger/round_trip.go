@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // maxRoundTrip keeps an outage, in which no ping is answered, from disabling the timeouts.

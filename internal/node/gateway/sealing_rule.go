@@ -55,6 +55,10 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 	}
 	intervalStart := rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval))
 	sealTime = intervalStart.Add(rule.interval)
+	if waiting.arrivingCount > 0 {
+		// An upload that just misses this bundle would wait a whole interval, and might cost a batch of its own.
+		sealTime = sealTime.Add(stallTimeout)
+	}
 	// On a slow link, an additional batch would still be in flight when the next one is due. Until a batch is
 	// finalized, the speed of the link is unknown.
 	isLinkFast := !rule.isBatchInFlight && 2*rule.lastBatchTime <= rule.interval

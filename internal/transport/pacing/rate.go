@@ -15,8 +15,8 @@ const (
 	drainFactor = 0.95
 	// lossFactor bounds one reduction. A lost probe reports TCP's retransmission timeout, which is no queueing delay.
 	lossFactor = 0.75
-	// The growth starts at recoveryFactor times a reduction, and accelerates with each probe that finds no queue.
-	recoveryFactor     = 0.04
+	// The growth starts at minGrowth after congestion, and accelerates with each probe that finds no queue.
+	minGrowth          = 0.002
 	maxGrowth          = 0.5
 	growthAcceleration = 1.1
 	// throughputDecay weights earlier intervals, so that the jitter of one probe hardly changes the throughput.
@@ -38,6 +38,8 @@ type rateSample struct {
 // rateController keeps the rate just below that of the uplink.
 type rateController struct {
 	rate float64
+	// uncongestedRate is the rate before the latest congestion.
+	uncongestedRate float64
 	// growth is the fraction by which the next probe without congestion raises the rate.
 	growth float64
 	// drainedBytes have left the queue in drainSeconds. Both are decaying sums over the current transfer.
@@ -45,7 +47,9 @@ type rateController struct {
 	delays                     recentDelays
 }
 
-func newRateController() rateController { return rateController{rate: initialRate, growth: maxGrowth} }
+func newRateController() rateController {
+	return rateController{rate: initialRate, uncongestedRate: initialRate, growth: maxGrowth}
+}
 
 func (controller *rateController) addSample(sample rateSample) {
 	controller.delays.addSample(sample.endDelay)
@@ -57,26 +61,30 @@ func (controller *rateController) addSample(sample rateSample) {
 	}
 	// The bytes between two probes leave the queue between them too. That gives the throughput without any
 	// acknowledgement of data, which a faulty peer could withhold.
-	drainTime := max(sample.duration+sample.endDelay-sample.startDelay, 0)
+	drainTime := max(sample.duration+sample.endDelay-sample.startDelay, time.Millisecond)
 	controller.drainedBytes = throughputDecay*controller.drainedBytes + float64(sample.sentBytes)
 	controller.drainSeconds = throughputDecay*controller.drainSeconds + drainTime.Seconds()
+	throughput := controller.drainedBytes / controller.drainSeconds
 	switch {
 	case sample.endDelay >= maxDelay:
-		controller.reduceRate()
+		controller.reduceRate(throughput)
 	case isRateLimited && sample.rate <= controller.rate:
-		controller.rate *= 1 + controller.growth
-		controller.growth = min(controller.growth*growthAcceleration, maxGrowth)
+		controller.raiseRate(throughput)
 	}
 }
 
-func (controller *rateController) reduceRate() {
+func (controller *rateController) reduceRate(throughput float64) {
 	// A long queue is given one second to drain.
 	factor := min(drainFactor, max(1-controller.delays.getStandingDelay().Seconds(), 0.5))
-	throughput := controller.drainedBytes / controller.drainSeconds
 	reducedRate := max(factor*throughput, lossFactor*controller.rate/(1+controller.growth), minRate)
-	if reducedRate < controller.rate {
-		// A large reduction is more likely to be too large, so it is undone sooner.
-		controller.growth = max(1-reducedRate/controller.rate, 1-drainFactor) * recoveryFactor
-		controller.rate = reducedRate
-	}
+	controller.rate = min(controller.rate, reducedRate)
+	controller.growth = minGrowth
+}
+
+func (controller *rateController) raiseRate(throughput float64) {
+	// While a queue drains, the throughput is that of the link, so the rate can return to it at once.
+	restoredRate := min(drainFactor*throughput, controller.uncongestedRate)
+	controller.rate = max(controller.rate*(1+controller.growth), restoredRate)
+	controller.uncongestedRate = controller.rate
+	controller.growth = min(controller.growth*growthAcceleration, maxGrowth)
 }

@@ -17,7 +17,7 @@ const (
 	testFaultyCount = 19
 	testRoundTrip   = 40 * time.Millisecond
 	testLinkRate    = 12.5e6
-	warmUpTime      = 10 * time.Second
+	warmUpTime      = 30 * time.Second
 	measuredTime    = 10 * time.Second
 )
 

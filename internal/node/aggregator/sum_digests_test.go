@@ -1,0 +1,68 @@
+package aggregator_test
+
+import (
+	"slices"
+	"testing"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestHealthyValidatorReceivesOnlyTheSumsThatItDecodes(t *testing.T) {
+	const validatorCount, expected = 7, 2
+	cluster, credited := closeStripedRound(t, func(*nodetest.Cluster, *nodetest.Envelope) {})
+	cluster.RequirePublished(credited...)
+	for to := range validatorCount {
+		count := 0
+		for from := range validatorCount {
+			count += countMessages(cluster, wire.KindShardSum, from, to)
+		}
+		if count != expected {
+			t.Errorf("validator %d received %d shard sums, expected k-1 = %d", to, count, expected)
+		}
+	}
+}
+
+func TestSumIsDecodedWithoutDigests(t *testing.T) {
+	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindShardSumDigest
+	})
+	cluster.RequirePublished(credited...)
+}
+
+// Validator 2 gets the sums of validators 0 and 1. The faulty validators 1 and 6 announce the shards of a wrong codeword
+// through the sums of 0 and 2, so it has k+f-1 matching digests.
+func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
+	const victim = 2
+	isFaulty := func(index int) bool { return index == 1 || index == 6 }
+	cluster, credited := closeStripedRound(t, func(*nodetest.Cluster, *nodetest.Envelope) {})
+	layout := cluster.Workstations[0].Opening.GetLayout()
+	sums := make([][]uint32, layout.ShardCount)
+	sums[1] = slices.Repeat([]uint32{7}, layout.GetShardLength())
+	forgedCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		from, message := envelope.From, &envelope.Message
+		envelope.IsDropped = isFaulty(from) && len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		switch {
+		case message.Kind == wire.KindShardSum && from == 1:
+			message.Body = field.AsBytes(sums[1])
+		case message.Kind == wire.KindShardSum && from <= victim:
+			sums[from] = field.AsVector[uint32](message.Body)
+		case message.Kind == wire.KindShardSumDigest && isFaulty(from) && envelope.To == victim:
+			announced, err := wire.Decode[protocol.ShardSumDigest](message.Header)
+			if err != nil {
+				t.Fatal(err)
+			}
+			forged := field.AsBytes(layout.RepairShard(sums, from))
+			announced.Digest = cluster.Committee.GetDomain(1).HashBulk("shard-sum", forged)
+			*message = wire.NewMessage(message.Kind, announced)
+			forgedCount++
+		}
+	}
+	cluster.RequirePublished(credited...)
+	if forgedCount != 2 {
+		t.Errorf("%d digests were forged, expected 2", forgedCount)
+	}
+}

@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/transport/pacing"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestProbesSetTheRateOfAPacedPeer(t *testing.T) {
+	t.Parallel()
+	first, second := startTestValidator(t, 1, serveEcho), startTestValidator(t, 2, serveEcho)
+	second.setPeerAddresses(map[identity.PublicKey]string{first.key: first.address})
+	// A connection to the unspecified address goes to 127.0.0.1, but is paced.
+	pacedAddress := strings.Replace(second.address, "127.0.0.1", "0.0.0.0", 1)
+	first.setPeerAddresses(map[identity.PublicKey]string{second.key: pacedAddress})
+	body, initialRate := makeRandomBytes(16<<20), first.scheduler.GetRate()
+	number := 0
+	waitUntil(t, "a probe has changed the rate", func() bool {
+		number++
+		first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number).WithBody(body))
+		if message := second.receiveMessage(t); !bytes.Equal(message.Body, body) {
+			t.Fatalf("message %d has %d other bytes", number, len(message.Body))
+		}
+		return first.scheduler.GetRate() != initialRate
+	})
+}
+
+func TestSilenceCountsFromTheWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := pacing.NewScheduler(func(uint64) {})
+		paced := &link{peer: &peer{path: scheduler.AddPath()}, lane: wire.LaneBulk, queue: newSendQueue(1)}
+		connection, remote := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, remote) }()
+		sender := startSender(connection, paced, time.Second)
+		defer func() { _ = sender.stop() }()
+		requireHealthAfter := func(delay time.Duration, expected bool) {
+			t.Helper()
+			time.Sleep(delay)
+			if actual := sender.isHealthy(); actual != expected {
+				t.Fatalf("isHealthy is %v, expected %v", actual, expected)
+			}
+		}
+		pushHeaders(paced.queue, "a", 100)
+		requireHealthAfter(time.Minute, true)
+		go scheduler.Run(t.Context())
+		requireHealthAfter(900*time.Millisecond, true)
+		requireHealthAfter(200*time.Millisecond, false)
+	})
+}
+
+func TestQueueSkipsCanceledMessages(t *testing.T) {
+	queue := newSendQueue(10)
+	var cancellation wire.Cancellation
+	queue.push(wire.Message{Header: []byte("a")}.WithCancellation(&cancellation), 100)
+	queue.push(wire.Message{Header: []byte("b")}.WithCancellation(&cancellation), 100)
+	cancellation.Cancel()
+	pushHeaders(queue, "cb", 100)
+	requireHeaders(t, queue, 1, "cb")
+	if sizeBytes := queue.getSizeBytes(); sizeBytes != 2 {
+		t.Errorf("the queue holds %d bytes, expected 2", sizeBytes)
+	}
+}
