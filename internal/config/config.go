@@ -34,18 +34,19 @@ const (
 
 // Config is the content of config.toml. Relative paths start at the validator directory; see ResolvePath.
 type Config struct {
-	Version          int                 `toml:"version" comment:"Format version of this file."`
-	ListenAddress    string              `toml:"listen_address" comment:"Local host:port to listen on. Others dial the hospital's address on the ledger."`
-	GenesisPath      string              `toml:"genesis_path" comment:"The signed genesis file. Relative paths start at this file's directory."`
-	DataDirectory    string              `toml:"data_directory" comment:"The ledger, shares, shards and models."`
-	InitialModelPath string              `toml:"initial_model_path" comment:"The first model's canonical safetensors file. If empty, it is fetched from peers."`
-	BootstrapPeer    string              `toml:"bootstrap_peer" comment:"KEY@HOST:PORT of a current validator. Needed only if those that this validator last knew have all moved."`
-	ShareKeyLifetime membership.Duration `toml:"share_key_lifetime" comment:"The age at which the key that decrypts secret shares is replaced."`
-	ScrubInterval    membership.Duration `toml:"scrub_interval" comment:"The pause between checks of all data."`
-	TimeoutFactor    host.TimeoutFactor  `toml:"timeout_factor" comment:"Multiplies local timeouts and heartbeat intervals, for validators that share too few cores. Use the same value on all."`
-	LogLevel         slog.Level          `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
-	DashboardAddress string              `toml:"dashboard_address" comment:"Local host:port of the dashboard, /healthz, /readyz and /metrics, which need no login. Empty disables them."`
-	PprofAddress     string              `toml:"pprof_address" comment:"Loopback IP:port that serves Go profiles. Empty disables it."`
+	Version              int                 `toml:"version" comment:"Format version of this file."`
+	ListenAddress        string              `toml:"listen_address" comment:"Local host:port to listen on. Others dial the hospital's address on the ledger."`
+	GenesisPath          string              `toml:"genesis_path" comment:"The signed genesis file. Relative paths start at this file's directory."`
+	DataDirectory        string              `toml:"data_directory" comment:"The ledger, shares, shards and models."`
+	InitialModelPath     string              `toml:"initial_model_path" comment:"The first model's canonical safetensors file. If empty, it is fetched from peers."`
+	BootstrapPeer        string              `toml:"bootstrap_peer" comment:"KEY@HOST:PORT of a current validator. Needed only if those that this validator last knew have all moved."`
+	ShareKeyLifetime     membership.Duration `toml:"share_key_lifetime" comment:"The age at which the key that decrypts secret shares is replaced."`
+	ScrubInterval        membership.Duration `toml:"scrub_interval" comment:"The pause between checks of all data."`
+	TimeoutFactor        host.TimeoutFactor  `toml:"timeout_factor" comment:"Multiplies local timeouts and heartbeat intervals, for validators that share too few cores. Use the same value on all."`
+	MaxSendMbitPerSecond int                 `toml:"max_send_mbit_s" comment:"Caps the data sent to other hospitals' validators. With 0, only the link limits it."`
+	LogLevel             slog.Level          `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
+	DashboardAddress     string              `toml:"dashboard_address" comment:"Local host:port of the dashboard, /healthz, /readyz and /metrics, which need no login. Empty disables them."`
+	PprofAddress         string              `toml:"pprof_address" comment:"Loopback IP:port that serves Go profiles. Empty disables it."`
 }
 
 // GetDefault returns the values of keys that a file omits.
@@ -100,6 +101,9 @@ func (config Config) Validate() error {
 	}
 	if config.TimeoutFactor < 1 || config.TimeoutFactor > host.MaxTimeoutFactor {
 		return fmt.Errorf("timeout_factor is %d, expected 1 to %d", config.TimeoutFactor, host.MaxTimeoutFactor)
+	}
+	if config.MaxSendMbitPerSecond < 0 {
+		return fmt.Errorf("max_send_mbit_s is %d, expected 0 or more", config.MaxSendMbitPerSecond)
 	}
 	if config.DataDirectory == "" {
 		return errors.New("data_directory is empty")

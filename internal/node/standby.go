@@ -64,6 +64,11 @@ func (access *Access) addStandbys() {
 	}
 }
 
+// IsStandbyPeer reports whether key is that of a standby gateway in Peers.
+func (access *Access) IsStandbyPeer(key identity.PublicKey) bool {
+	return slices.Contains(access.standbyKeys, key)
+}
+
 // forgetRevokedStandbys bounds the memory that a hospital can fill by enrolling a new key in each round.
 func (node *Node) forgetRevokedStandbys(previous *Access) {
 	if previous == nil {

@@ -71,12 +71,13 @@ type MeshConfig struct {
 // Mesh exchanges messages with the other validators. Its Acceptor sets the peers and supplies incoming connections.
 // A message is lost if its queue overflows or its peer stays unreachable, and may arrive twice after a reconnect.
 type Mesh struct {
-	config      MeshConfig
-	certificate tls.Certificate
-	ctx         context.Context
-	cancel      context.CancelFunc
-	goroutines  sync.WaitGroup
-	scheduler   *pacing.Scheduler
+	config       MeshConfig
+	certificate  tls.Certificate
+	ctx          context.Context
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	scheduler    *pacing.Scheduler
+	pacingPolicy PacingPolicy
 
 	peers         atomic.Pointer[map[identity.PublicKey]*peer]
 	maxBodyBytes  atomic.Int64
@@ -92,8 +93,9 @@ type peer struct {
 	budgets  [wire.LaneCount]*inboundBudget
 	expected expectedAnswers
 	cancel   context.CancelFunc
-	// path is nil for a peer that was added with a loopback address, which is not paced.
-	path *pacing.Path
+	// path is nil for a peer that is not paced.
+	path     *pacing.Path
+	isProbed bool
 	// warnings keeps a faulty peer from filling the log.
 	warnings rate.Sometimes
 }
@@ -197,9 +199,7 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget
 	ctx, cancel := context.WithCancel(mesh.ctx)
 	started := &peer{key: key, cancel: cancel, warnings: rate.Sometimes{Interval: time.Minute}}
 	started.address.Store(&address)
-	if !isLoopback(address) {
-		mesh.startPacing(ctx, started)
-	}
+	mesh.startPacing(ctx, started)
 	for lane := range wire.LaneCount {
 		started.links[lane] = &link{
 			mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount),

@@ -1,9 +1,7 @@
 package transport
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"time"
 
 	"tavora.example/fedledger/internal/wire"
@@ -18,22 +16,10 @@ type delayProbe struct {
 	ReceivedAt time.Duration
 }
 
-// isLoopback reports whether address is on this machine, so that data to it uses no link.
-func isLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
-
-// startPacing registers the peer with the scheduler until ctx ends.
-func (mesh *Mesh) startPacing(ctx context.Context, peer *peer) {
-	peer.path = mesh.scheduler.AddPath()
-	context.AfterFunc(ctx, peer.path.Close)
-}
-
 // sendProbes uses the consensus lane, because its connections have no data of their own to wait behind.
 func (mesh *Mesh) sendProbes(sequence uint64) {
 	for _, peer := range *mesh.peers.Load() {
-		if peer.path == nil {
+		if !peer.isProbed {
 			continue
 		}
 		select {
@@ -69,11 +55,11 @@ func (receiver *receiver) answerProbe(headerLength int) error {
 
 func (sender *sender) recordProbeReply(header []byte) error {
 	reply, err := wire.Decode[delayProbe](header)
-	path := sender.link.peer.path
-	if err != nil || path == nil {
+	peer := sender.link.peer
+	if err != nil || !peer.isProbed {
 		return err
 	}
 	delay := sender.delays.AddSample(reply.SentAt, reply.ReceivedAt, time.Since(sender.startedAt))
-	path.RecordDelay(reply.Sequence, delay)
+	peer.path.RecordDelay(reply.Sequence, delay)
 	return nil
 }

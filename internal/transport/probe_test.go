@@ -36,7 +36,7 @@ func TestProbesSetTheRateOfAPacedPeer(t *testing.T) {
 func TestSilenceCountsFromTheWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := pacing.NewScheduler(func(uint64) {})
-		paced := &link{peer: &peer{path: scheduler.AddPath()}, lane: wire.LaneBulk, queue: newSendQueue(1)}
+		paced := &link{peer: &peer{path: scheduler.AddPath(true)}, lane: wire.LaneBulk, queue: newSendQueue(1)}
 		connection, remote := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, remote) }()
 		sender := startSender(connection, paced, time.Second)

@@ -151,6 +151,7 @@ func runNode(
 		return err
 	}
 	defer mesh.Close()
+	mesh.SetMaxRate(float64(settings.MaxSendMbitPerSecond) * 1e6 / 8)
 	clients := &server.Server{
 		Post: func(account any, event func()) { loop.postFrom(account, classClient, event) },
 		OpenSession: func(key identity.PublicKey, reserve protocol.MemoryReserver) server.Session {
@@ -181,6 +182,7 @@ func runNode(
 	nodeConfig.SetAccess = func(access *node.Access) {
 		latestAccess.Store(access)
 		acceptor.SetPolicy(newBudgetPolicy(access, nodeConfig.Key.GetPublicKey()))
+		mesh.SetPacingPolicy(newPacingPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		heap.Reserve(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes))
 	}

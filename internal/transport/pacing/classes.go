@@ -12,7 +12,7 @@ var byteCosts = [wire.PriorityCount]int64{
 	wire.PriorityPayload:     1,
 	wire.PriorityQuorum:      4,
 	wire.PriorityDefault:     64,
-	wire.PrioritySurplus:     256,
+	wire.PrioritySurplus:     128,
 	wire.PrioritySpeculative: 1024,
 }
 

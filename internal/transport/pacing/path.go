@@ -27,12 +27,14 @@ type Path struct {
 	writeCount int
 }
 
-// AddPath registers a peer. The caller must Close the result.
-func (scheduler *Scheduler) AddPath() *Path {
+// AddPath registers a peer, whose replies are expected if isProbed. The caller must Close the result.
+func (scheduler *Scheduler) AddPath(isProbed bool) *Path {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	path := &Path{scheduler: scheduler}
-	scheduler.paths[path] = struct{}{}
+	if isProbed {
+		scheduler.paths[path] = struct{}{}
+	}
 	return path
 }
 
@@ -53,7 +55,7 @@ func (path *Path) RecordDelay(sequence uint64, delay time.Duration) {
 	}
 	path.sequence = sequence
 	path.downlinkDelays.addSample(min(max(delay-scheduler.probes.uplinkDelay-maxDelay, 0), maxDownlinkDelay))
-	path.downlinkPeak = max(path.downlinkDelays.getStandingDelay(), path.downlinkPeak/16*15)
+	path.downlinkPeak = max(path.downlinkDelays.getStandingDelay(), path.downlinkPeak/64*63)
 	sample, isComplete := scheduler.probes.addReply(sequence, delay, len(scheduler.paths))
 	if isComplete {
 		scheduler.controller.addSample(sample)

@@ -7,6 +7,7 @@
 package pacing
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -28,9 +29,11 @@ type Scheduler struct {
 
 	mutex      sync.Mutex
 	controller rateController
-	queue      classQueue
-	probes     probeLog
-	paths      map[*Path]struct{}
+	// maxRate, unless 0, caps the controller's rate.
+	maxRate float64
+	queue   classQueue
+	probes  probeLog
+	paths   map[*Path]struct{}
 	// nextGrantAt is when the granted bytes will have left at the current rate.
 	nextGrantAt time.Time
 	// interval describes the time since probedAt.
@@ -91,7 +94,7 @@ func (scheduler *Scheduler) grantRequests(now time.Time) (delay time.Duration, i
 }
 
 func (scheduler *Scheduler) computeSendTime(sizeBytes int) time.Duration {
-	return time.Duration(float64(sizeBytes) / scheduler.controller.rate * float64(time.Second))
+	return time.Duration(float64(sizeBytes) / scheduler.getCappedRate() * float64(time.Second))
 }
 
 func (scheduler *Scheduler) startProbe(now time.Time) {
@@ -106,6 +109,7 @@ func (scheduler *Scheduler) startProbe(now time.Time) {
 	// At a rate far above that of the link, TCP blocks the writes. Faulty peers can block only their own.
 	sample.isNetworkLimited = blockedCount > countFaulty(len(scheduler.paths))
 	scheduler.probedAt = now
+	scheduler.controller.rate = scheduler.getCappedRate()
 	scheduler.interval = rateSample{rate: scheduler.controller.rate}
 	scheduler.sendProbes(scheduler.probes.openProbe(sample))
 }
@@ -114,7 +118,18 @@ func (scheduler *Scheduler) startProbe(now time.Time) {
 func (scheduler *Scheduler) GetRate() float64 {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
-	return scheduler.controller.rate
+	return scheduler.getCappedRate()
+}
+
+func (scheduler *Scheduler) getCappedRate() float64 {
+	return min(scheduler.controller.rate, cmp.Or(scheduler.maxRate, scheduler.controller.rate))
+}
+
+// SetMaxRate caps the rate at bytesPerSecond. With 0 there is no cap.
+func (scheduler *Scheduler) SetMaxRate(bytesPerSecond float64) {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	scheduler.maxRate = bytesPerSecond
 }
 
 func (scheduler *Scheduler) getChunkSize() int {

@@ -49,6 +49,7 @@ type network struct {
 	// isFaultyBlocked makes the faulty peers read nothing.
 	isFaultyBlocked bool
 	afterWarmUp     func()
+	maxRate         float64
 }
 
 // measure fills sentBytes and each maxDelay over measuredTime, in virtual time.
@@ -57,8 +58,9 @@ func (network *network) measure(t *testing.T) {
 		var paths []*Path
 		scheduler := NewScheduler(func(sequence uint64) { network.answerProbes(paths, sequence) })
 		for range testPeerCount {
-			paths = append(paths, scheduler.AddPath())
+			paths = append(paths, scheduler.AddPath(true))
 		}
+		scheduler.SetMaxRate(network.maxRate)
 		ctx, cancel := context.WithCancel(t.Context())
 		go scheduler.Run(ctx)
 		for index, path := range paths {
@@ -98,6 +100,7 @@ func (network *network) writeWithoutEnd(ctx context.Context, index int, path *Pa
 	writer.WriteChunk = func(chunk []byte) (int, error) {
 		if index < testFaultyCount && network.isFaultyBlocked {
 			<-ctx.Done()
+			return 0, ctx.Err()
 		}
 		network.mutex.Lock()
 		defer network.mutex.Unlock()
@@ -139,6 +142,17 @@ func TestSchedulerFindsTheRateOfTheUplink(t *testing.T) {
 	}
 }
 
+func TestConfiguredRateIsACap(t *testing.T) {
+	sender := &network{uplink: fifoLink{rate: testLinkRate}, maxRate: testLinkRate / 2}
+	sender.measure(t)
+	if ratio := sender.getRate(0, testPeerCount) / sender.maxRate; ratio < 0.99 || ratio > 1.01 {
+		t.Errorf("the rate is %.3f times the cap, expected 1", ratio)
+	}
+	sender = &network{uplink: fifoLink{rate: testLinkRate}, maxRate: 2 * testLinkRate}
+	sender.measure(t)
+	sender.requireFullUplinkWithShortQueue(t)
+}
+
 func TestRateFollowsALinkThatBecomesFaster(t *testing.T) {
 	sender := &network{uplink: fifoLink{rate: testLinkRate}}
 	sender.afterWarmUp = func() { sender.uplink.rate *= 10 }
@@ -173,7 +187,7 @@ func TestEndlessRequestsStarveNoPriority(t *testing.T) {
 		wire.PriorityPayload:     0.9,
 		wire.PriorityQuorum:      0.85,
 		wire.PriorityDefault:     0.6,
-		wire.PrioritySurplus:     0.18,
+		wire.PrioritySurplus:     0.3,
 		wire.PrioritySpeculative: 0.05,
 	} {
 		sender := &network{uplink: fifoLink{rate: testLinkRate}}

@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"context"
+	"net"
+
+	"tavora.example/fedledger/internal/identity"
+)
+
+// PacingPolicy describes the peers that are not validators of other hospitals. Its zero value lists none.
+type PacingPolicy struct {
+	// IsStandby marks the peers that get no probes, so that each hospital has one say in the rate.
+	IsStandby map[identity.PublicKey]bool
+	// IsLocal marks the peers on the hospital's own network, whose data does not use the uplink.
+	IsLocal map[identity.PublicKey]bool
+}
+
+// SetPacingPolicy applies to the peers that Acceptor.SetAccess adds afterwards, and must not run with that.
+func (mesh *Mesh) SetPacingPolicy(policy PacingPolicy) { mesh.pacingPolicy = policy }
+
+// SetMaxRate caps the paced data at bytesPerSecond. With 0 there is no cap.
+func (mesh *Mesh) SetMaxRate(bytesPerSecond float64) { mesh.scheduler.SetMaxRate(bytesPerSecond) }
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// startPacing registers peer with the scheduler until ctx ends, unless its data uses no wide-area link.
+func (mesh *Mesh) startPacing(ctx context.Context, peer *peer) {
+	if isLoopback(*peer.address.Load()) || mesh.pacingPolicy.IsLocal[peer.key] {
+		return
+	}
+	peer.isProbed = !mesh.pacingPolicy.IsStandby[peer.key]
+	peer.path = mesh.scheduler.AddPath(peer.isProbed)
+	context.AfterFunc(ctx, peer.path.Close)
+}

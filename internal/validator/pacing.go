@@ -1,0 +1,18 @@
+package validator
+
+import (
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/transport"
+)
+
+// newPacingPolicy returns the policy of the process with key self for the peers of access.
+func newPacingPolicy(access *node.Access, self identity.PublicKey) transport.PacingPolicy {
+	policy := transport.PacingPolicy{IsStandby: map[identity.PublicKey]bool{}, IsLocal: map[identity.PublicKey]bool{}}
+	ownHospital := access.GetHospital(self)
+	for key := range access.Peers {
+		policy.IsStandby[key] = access.IsStandbyPeer(key)
+		policy.IsLocal[key] = ownHospital != "" && access.GetHospital(key) == ownHospital
+	}
+	return policy
+}
