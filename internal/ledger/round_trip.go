@@ -59,7 +59,8 @@ func (instance *instance) sendPings(now time.Time) {
 		}
 	}
 	ping := consensus.NewMessage(KindPing, instance.committee.Epoch, Ping{SentAt: now.Sub(meter.origin)})
-	host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, ping.WithPriority(wire.PriorityPayload))
+	ping = ping.WithPriority(wire.PriorityPayload)
+	host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, ping)
 }
 
 func (instance *instance) handlePing(sender int, ping *Ping) error {

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -25,6 +26,8 @@ type sumCollector struct {
 	getDecoder    func() *dispersal.SumDecoder
 	received      []receivedSum
 	announcements []protocol.ShardSumDigest
+	// senders lists the announcers whose sums are on their way after requestSubstitutes.
+	senders []int
 	// candidate is nil until k sums have arrived.
 	candidate *candidate
 	// attemptedCount sums of all batches had a fingerprint at the last attempt to decode.
@@ -178,7 +181,10 @@ func (aggregator *Aggregator) requestAllSums(isCandidateRefuted bool) {
 	if isLost || isFirst && isCandidateRefuted {
 		collector.requestedAt = now
 		for index := range collector.received {
-			aggregator.requestShardSum(index)
+			// A late sum is more often slow than lost, so the first request goes only to the other validators.
+			if !isFirst || !slices.Contains(collector.senders, index) {
+				aggregator.requestShardSum(index)
+			}
 		}
 	}
 }

@@ -110,6 +110,7 @@ func (aggregator *Aggregator) requestSubstitutes() {
 	}
 	collector.substitutedAt = aggregator.Host.Now()
 	for _, distance := range distances[:layout.RowCount] {
+		collector.senders = append(collector.senders, getPredecessor(distance))
 		if distance >= layout.RowCount {
 			aggregator.requestShardSum(getPredecessor(distance))
 		}

@@ -32,8 +32,8 @@ func TestSumIsDecodedWithoutDigests(t *testing.T) {
 	cluster.RequirePublished(credited...)
 }
 
-// Validator 2 gets the sums of validators 0 and 1. The faulty validators 1 and 6 announce the shards of a wrong codeword
-// through the sums of 0 and 2, so it has k+f-1 matching digests.
+// Validator 2 gets the sums of validators 0 and 1. The faulty validators 1 and 6 announce the shards of a wrong
+// codeword through the sums of 0 and 2, so it has k+f-1 matching digests.
 func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
 	const victim = 2
 	isFaulty := func(index int) bool { return index == 1 || index == 6 }

@@ -1,5 +1,5 @@
 // Package shaping emulates the hospitals' wide-area links in user space: a rate, a delay and a FIFO queue for each
-// direction. It loses no data. A connection that finds a queue full is blocked, which stands for TCP's response to loss.
+// direction. It loses no data. A connection that finds a queue full is blocked, where TCP would back off.
 package shaping
 
 import (
