@@ -43,12 +43,15 @@ confined to the last ones.
 The model has 2,000 parameters, and the links count its bodies 2,500 times. The product's retry timers see the small size, so
 they fire earlier than they would.
 
-- **Attackers on slow links were too weak.** Only about a third of their batches made the grace period, and the round closed in
-  87 s. They now have unlimited links.
+- **The first adversary was too weak.** Its victims repaired only about a third of the heads, and the round closed in 87 s.
+  The attackers now have unlimited links, and the test counts their heads.
 - **Censoring from the deadline cost nothing,** because the changes of leader ran during the grace period. The attackers now
-  lead honestly until the result votes, which raised the close at 1 Gbit/s from 15 to 39 s.
-- **With one first-in, first-out uplink the test failed:** the round was still open after 200 s at 100 Mbit/s. Six flooders
-  requested whole models, and shards waited behind them. The bound needs a transport in which peers take turns, and the
-  simulator now models that.
+  lead honestly until the result votes, which raised the close at 1 Gbit/s from 15 to 39 s. Before the new view timeout, those 19 terms
+  took 27 s, which is more than L.
+- **It found a congestion collapse in the new repair.** At 100 Mbit/s the round was still open after 200 s. A request expired
+  when no useful shard had arrived for one timeout, so once copies filled the link, every request expired and made more copies.
+  A source's timeout now doubles with each expiry, and the round closes in 128 s.
+- **Wrong guess: shards waited behind the flooders' models** on a first-in, first-out uplink. Letting the receivers take turns
+  did not end the failure. That model stays, because the bound assumes such a transport.
 
 Not simulated: the time of computation, filled ledger quotas, and the heads of standbys. The test leaves those terms out of its limit.

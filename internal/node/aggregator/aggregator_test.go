@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -134,6 +135,31 @@ func TestOnlyTheHeadOfAChainIsRepairedEvenIfAnswersAreLost(t *testing.T) {
 	cluster.RequirePublished(cluster.Workstations...)
 	if expected := cluster.Committee.GetThreshold() + 1; responseCount != expected {
 		t.Errorf("%d shards were served, expected %d", responseCount, expected)
+	}
+}
+
+func TestAnswersThatQueueOnASlowLinkAreNotRequestedWithoutEnd(t *testing.T) {
+	const batchCount, shardTime = 6, 400 * time.Millisecond
+	cluster := nodetest.NewCluster(t, 13, batchCount, func(settings *membership.Settings) {
+		settings.SubmitTimeout = membership.Duration(time.Hour)
+	})
+	cluster.CheckIn(cluster.Workstations...)
+	withheld := cluster.Workstations[batchCount : 2*batchCount]
+	cluster.Mask(withheld...)
+	var idleAt time.Time
+	responseCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardResponse {
+			envelope.Delay = max(0, idleAt.Sub(cluster.GetTime())) + shardTime
+			idleAt = cluster.GetTime().Add(envelope.Delay)
+			responseCount++
+		}
+	}
+	withholdFromValidatorZero(cluster, withheld)
+	cluster.RunFor(time.Minute)
+	if neededCount := batchCount * cluster.Committee.GetThreshold(); responseCount < neededCount ||
+		responseCount > 3*neededCount {
+		t.Errorf("%d shards were served, expected %d to %d", responseCount, neededCount, 3*neededCount)
 	}
 }
 

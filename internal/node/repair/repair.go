@@ -16,8 +16,12 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// retryInterval is the least time between two requests to one source for one shard.
-const retryInterval = time.Second
+const (
+	// retryInterval is the least time between two requests to one source for one shard.
+	retryInterval = time.Second
+	// maxDoublingCount bounds how often a source's timeout doubles.
+	maxDoublingCount = 4
+)
 
 // Config holds the dependencies of a Fetcher.
 type Config struct {
@@ -36,9 +40,6 @@ type Fetcher struct {
 	fetches []*fetch
 	// sources is by validator index.
 	sources []source
-	// arrivalCount valid shards have arrived, the last one at arrivedAt.
-	arrivalCount int
-	arrivedAt    time.Time
 }
 
 // fetch collects the shards of one batch. Its slices are by validator index.
@@ -57,8 +58,9 @@ type fetch struct {
 type source struct {
 	// awaited is the fetch of the outstanding request, or nil.
 	awaited *fetch
-	// initialArrivalCount is the Fetcher's arrivalCount at the time of that request.
-	initialArrivalCount int
+	// doublingCount never decreases. An answer that is only queued on a slow link would otherwise be requested again
+	// and again, until the copies fill that link.
+	doublingCount int
 	// isFaulty is set once the source has sent an invalid shard. It is not asked again, so it wastes no more bytes.
 	isFaulty bool
 }
@@ -77,6 +79,7 @@ func (fetcher *Fetcher) Update(batches []*round.Batch) {
 	for index := range fetcher.sources {
 		from := &fetcher.sources[index]
 		if from.awaited != nil && fetcher.isRequestLost(index) {
+			from.doublingCount = min(from.doublingCount+1, maxDoublingCount)
 			from.clearRequest()
 		}
 		if from.awaited == nil && !from.isFaulty {
@@ -137,16 +140,10 @@ func (fetcher *Fetcher) computeTimeout() time.Duration {
 	return fetcher.TimeoutFactor.Scale(retryInterval) + host.ComputeSlowLinkTime(sizeBytes)
 }
 
-// isRequestLost reports that no shard is arriving, or that every source could have answered twice since the request to
-// the source with index. Its age alone says nothing, because the answers share this process's link.
 func (fetcher *Fetcher) isRequestLost(index int) bool {
 	from := &fetcher.sources[index]
-	now := fetcher.Host.Now()
-	age := now.Sub(from.awaited.askedAt[index])
-	if fetcher.arrivalCount-from.initialArrivalCount > 2*len(fetcher.sources) {
-		return age > fetcher.computeTimeout()
-	}
-	return min(age, now.Sub(fetcher.arrivedAt)) > fetcher.computeTimeout()
+	age := fetcher.Host.Now().Sub(from.awaited.askedAt[index])
+	return age > fetcher.computeTimeout()<<from.doublingCount
 }
 
 func (fetcher *Fetcher) sendRequest(index int) {
@@ -154,7 +151,7 @@ func (fetcher *Fetcher) sendRequest(index int) {
 	if work == nil {
 		return
 	}
-	fetcher.sources[index] = source{awaited: work, initialArrivalCount: fetcher.arrivalCount}
+	fetcher.sources[index].awaited = work
 	work.awaitedCount++
 	work.askedAt[index] = fetcher.Host.Now()
 	reference := protocol.ShardReference{Round: fetcher.Round.Domain.Round, Batch: work.batch.Digest}
@@ -222,8 +219,6 @@ func (work *fetch) lacksShard(index int) bool {
 }
 
 func (fetcher *Fetcher) addShard(work *fetch, index int, shard []uint32) {
-	fetcher.arrivalCount++
-	fetcher.arrivedAt = fetcher.Host.Now()
 	shards := work.shards
 	if shards == nil {
 		return

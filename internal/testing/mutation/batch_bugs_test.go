@@ -105,6 +105,10 @@ var chainBugs = []bug{{
 	original: " || gateway.hasChild(sealed)", replacement: "",
 	detectors: []string{"node/gateway.TestValidatorThatLacksTheParentGetsItForTheChild"},
 }, {
+	name: "chain repair has no backoff", file: "node/repair/repair.go",
+	original: "<<from.doublingCount", replacement: "",
+	detectors: []string{"node/aggregator.TestAnswersThatQueueOnASlowLinkAreNotRequestedWithoutEnd"},
+}, {
 	name: "chain repair waits for a slow source", file: "node/repair/repair.go",
 	original: "return selected", replacement: "return nil",
 	detectors: []string{"node/aggregator.TestSlowSourcesDelayNoRepair"},

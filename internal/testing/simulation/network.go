@@ -40,8 +40,12 @@ func (world *world) transmit(from *validator, to identity.PublicKey, message wir
 			if copyIndex > 0 {
 				delay += drawDuration(world.random, time.Millisecond, maxFaultDelay)
 			}
-			sizeBytes := len(message.Header) + len(message.Body)
-			world.transferBytes(from, receiver, sizeBytes, delay, func() { receiver.receive(from, message) })
+			deliver := func() { receiver.receive(from, message) }
+			if world.schedule.BodyScale > 0 && message.Kind.GetLane() == wire.LaneBulk {
+				world.transferBulk(from, receiver, message, delay, deliver)
+			} else {
+				world.transferBytes(from, receiver, len(message.Header)+len(message.Body), delay, deliver)
+			}
 		}
 	}
 }

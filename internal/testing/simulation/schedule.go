@@ -24,6 +24,8 @@ type Schedule struct {
 	Settings       membership.Settings
 	// MaxLatency bounds the delay of a message, and MaxJobDuration that of a worker's job, while no fault applies.
 	MaxLatency, MaxJobDuration time.Duration
+	// BodyScale, if not 0, makes the links treat the model as that many times larger, and pace bulk messages.
+	BodyScale int
 	// WorkstationFaultRate is the probability that a workstation misbehaves in a round.
 	WorkstationFaultRate float64
 	// UsesClientTimeouts gives workstations the stall timeouts of the product. It also lets those that are promised a
@@ -51,6 +53,8 @@ type Hospital struct {
 	Behaviors []scenario.ValidatorFaultKind
 	// ProposesStaleParent makes the validator, as leader, try to replace a finalized block after each timeout.
 	ProposesStaleParent bool
+	// DelaysClose makes the hospital, one of the first f, force repairs and save its Behaviors for the close.
+	DelaysClose bool
 	// Stall, if not empty, is active for the whole run.
 	Stall Stall
 	// RestartInterval, if not 0, separates crashes of the validator, which restarts at once.

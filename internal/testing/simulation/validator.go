@@ -45,6 +45,7 @@ type validator struct {
 	isCutOff bool
 	// uplink and downlink also carry the wide-area traffic of the workstations at this site.
 	uplink, downlink link
+	bulk             bulkLinks
 	// running is nil while the validator is down.
 	running *process
 }
@@ -102,7 +103,8 @@ func (validator *validator) start() {
 		config.ShareKeyStore, config.ShareKeyLifetime = validator, world.schedule.ShareKeyLifetime
 	}
 	// The first f+1 validators include a correct one, from which the others can fetch the model.
-	if validator.index <= len(world.schedule.Hospitals)/3 || world.random.IntN(4) > 0 {
+	if validator.index <= len(world.schedule.Hospitals)/3 || world.random.IntN(4) > 0 ||
+		world.schedule.BodyScale > 0 {
 		config.InitialModel = world.initialModel
 	}
 	started.node, validator.running = node.New(config), started
@@ -130,6 +132,9 @@ func (validator *validator) addBehaviors(inner host.Host) host.Host {
 		}
 	}
 	adversary := byzantine.New(validator.world.genesis, validator.key, workstationKeys)
+	if validator.hospital.DelaysClose {
+		return adversary.WrapHost(&closeAttacker{Host: inner, validator: validator, adversary: adversary})
+	}
 	adversary.SetFaults(validator.hospital.Behaviors)
 	return adversary.WrapHost(inner)
 }

@@ -124,6 +124,10 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 	}
 	if response.Refusal == nil && current.maskUpdate(actor, response) {
 		actor.sleep(drawDuration(actor.random, time.Millisecond, maxTrainingTime))
+		if current.home.hospital.DelaysClose {
+			current.startLateChain(actor)
+			return
+		}
 		current.misbehaveAtUpload(actor)
 		response = current.submitUpdate(actor)
 	} else if current.isMalicious() {

@@ -1,0 +1,82 @@
+package simulation_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/ledger/mempool"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/testing/simulation"
+)
+
+// The consortium for which docs/guarantees.md states the bounds.
+const (
+	validatorCount, faultLimit, quorum, threshold = 60, 19, 40, 20
+
+	modelBytes         = 20_000_000
+	shardBytes         = modelBytes / threshold
+	fastLink, slowLink = 125_000_000, 12_500_000
+	// maxHeadCount allows each validator outside the connected quorum its own chain, those of guests, and a standby's.
+	maxHeadCount = (validatorCount - quorum) * (2 + round.MaxGuestChainCount)
+)
+
+// boundTerms holds the terms G, L, Q, R, X, U and I of docs/guarantees.md.
+type boundTerms struct {
+	grace, ordering, quota, repair, exchange, unmasking, investigation time.Duration
+}
+
+func computeBoundTerms(bytesPerSecond, headCount int) boundTerms {
+	const (
+		viewTimeout          = 400 * time.Millisecond
+		sketchBytes          = 18_000_000
+		maskCount            = 85_000
+		maskBytesPerSecond   = 8 * 4e9
+		repairDelay          = 2600 * time.Millisecond
+		wastedShardCount     = faultLimit + 2*quorum
+		eagerSketchingFactor = 1.02
+	)
+	toDuration := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+	computeTransferTime := func(sizeBytes int) time.Duration {
+		return toDuration(float64(sizeBytes) / (simulation.BulkLinkShare * float64(bytesPerSecond)))
+	}
+	return boundTerms{
+		grace:         time.Duration(membership.GetDefaultSettings().GracePeriod),
+		ordering:      4*viewTimeout + threshold*(2*viewTimeout+100*time.Millisecond),
+		quota:         computeTransferTime(faultLimit * (mempool.QuotaBodyBytes + mempool.StandbyQuotaBodyBytes)),
+		repair:        repairDelay + computeTransferTime(headCount*modelBytes+wastedShardCount*shardBytes),
+		exchange:      computeTransferTime(validatorCount*shardBytes + modelBytes),
+		unmasking:     2*time.Second + toDuration(eagerSketchingFactor*maskCount*modelBytes/maskBytesPerSecond),
+		investigation: 500*time.Millisecond + computeTransferTime(sketchBytes),
+	}
+}
+
+func (terms boundTerms) getCloseBound() time.Duration {
+	return terms.grace + 3*terms.ordering + terms.quota + terms.investigation +
+		max(terms.repair+terms.exchange, terms.ordering+terms.unmasking)
+}
+
+func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
+	fast := computeBoundTerms(fastLink, maxHeadCount)
+	slow := computeBoundTerms(slowLink, maxHeadCount)
+	t.Logf("terms: %v and %v", fast, slow)
+	page, err := os.ReadFile("../../../docs/guarantees.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	totals := fmt.Sprintf("| **%.0f s** | **%.0f s** |", fast.getCloseBound().Seconds(), slow.getCloseBound().Seconds())
+	if !strings.Contains(string(page), totals) {
+		t.Errorf("docs/guarantees.md lacks the totals %s", totals)
+	}
+	// Check-in starts with one ordered step and ends with two. A quota is spent once in a round, so Q counts once.
+	const sealInterval = 5250 * time.Millisecond
+	settings := membership.GetDefaultSettings()
+	total := sealInterval + slow.grace + 3*slow.ordering + slow.getCloseBound() +
+		time.Duration(settings.CheckInTimeout+settings.SubmitTimeout)
+	if total > time.Duration(settings.RoundPeriod) {
+		t.Errorf("the longest round takes %v, expected at most the period of %v", total, settings.RoundPeriod)
+	}
+}
