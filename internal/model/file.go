@@ -76,9 +76,24 @@ func (manifest *Manifest) matchTensors(data []byte) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	tensors, err := manifest.orderTensors(file.Tensors)
+	if err != nil {
+		return nil, err
+	}
+	for index, spec := range manifest.Tensors {
+		if tensors[index] == nil {
+			return nil, fmt.Errorf("tensor %q is missing", spec.Name)
+		}
+	}
+	return tensors, nil
+}
+
+// orderTensors checks the tensors of a parsed file, and returns their data in manifest order. That of a missing tensor
+// is nil, and that of an empty one is not.
+func (manifest *Manifest) orderTensors(parsed []safetensors.Tensor) ([][]byte, error) {
 	indexes := manifest.indexByName()
-	sources := make(map[string]safetensors.Tensor, len(file.Tensors))
-	for _, tensor := range file.Tensors {
+	sources := make(map[string]safetensors.Tensor, len(parsed))
+	for _, tensor := range parsed {
 		index, exists := indexes[tensor.Name]
 		if !exists {
 			return nil, fmt.Errorf("tensor %q is not in the model's manifest", tensor.Name)
@@ -88,6 +103,9 @@ func (manifest *Manifest) matchTensors(data []byte) ([][]byte, error) {
 		switch {
 		case tensor.DType != spec.DType:
 			return nil, fmt.Errorf("tensor %q has dtype %s, expected %s", spec.Name, tensor.DType, spec.DType)
+		case !slices.Equal(tensor.Shape, spec.Shape) && spec.TiedTo != "":
+			return nil, fmt.Errorf("tensor %q has shape %v, expected the %v of %q: a slice is not a tie, so omit it "+
+				"or write the model with fedledger.save_model", spec.Name, tensor.Shape, spec.Shape, spec.TiedTo)
 		case !slices.Equal(tensor.Shape, spec.Shape):
 			return nil, fmt.Errorf("tensor %q has shape %v, expected %v", spec.Name, tensor.Shape, spec.Shape)
 		case hasSource && !bytes.Equal(tensor.Data, source.Data):
@@ -97,11 +115,7 @@ func (manifest *Manifest) matchTensors(data []byte) ([][]byte, error) {
 	}
 	tensors := make([][]byte, len(manifest.Tensors))
 	for index, spec := range manifest.Tensors {
-		source, exists := sources[spec.getSourceName()]
-		if !exists {
-			return nil, fmt.Errorf("tensor %q is missing", spec.Name)
-		}
-		tensors[index] = source.Data
+		tensors[index] = sources[spec.getSourceName()].Data
 	}
 	return tensors, nil
 }

@@ -68,7 +68,7 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 	if err != nil {
 		return nil, fmt.Errorf("global model: %w", err)
 	}
-	trainedTensors, err := manifest.matchTensors(trained)
+	trainedTensors, err := manifest.matchTrainedTensors(trained)
 	if err != nil {
 		return nil, fmt.Errorf("trained model: %w", err)
 	}

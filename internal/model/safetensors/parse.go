@@ -73,7 +73,8 @@ func splitHeader(data []byte) (header, body []byte, err error) {
 		headerSize = binary.LittleEndian.Uint64(data)
 	}
 	// A valid header size can start with a signature, so signatures are only consulted for invalid files.
-	hasForeignStart := len(data) > prefixSize && data[prefixSize] != '{'
+	text := bytes.TrimLeft(data[min(len(data), prefixSize):], " \t\r\n")
+	hasForeignStart := len(text) > 0 && text[0] != '{'
 	if hasForeignStart || headerSize > MaxHeaderSize {
 		for _, format := range foreignFormats {
 			if bytes.HasPrefix(data, []byte(format.signature)) {

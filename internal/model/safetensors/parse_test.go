@@ -182,3 +182,16 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestParseAcceptsLeadingWhitespace(t *testing.T) {
+	file, err := Parse(buildFile(" \t\r\n"+`{"a":{"dtype":"U8","shape":[1],"data_offsets":[0,1]}}`, 1))
+	if err != nil || len(file.Tensors) != 1 {
+		t.Errorf("file is %+v (error %v), expected one tensor", file, err)
+	}
+	for _, header := range []string{"  ", " []", " null", "\v{}"} {
+		_, err := Parse(buildFile(header, 0))
+		if err == nil {
+			t.Errorf("header %q is accepted, expected an error", header)
+		}
+	}
+}
