@@ -101,21 +101,14 @@ func (round *Round) checkEligibility() error {
 }
 
 // GetModel returns the global model as a safetensors file, which the caller must not modify. It downloads the
-// model unless the client already holds it.
+// model unless the client already holds it, and takes unchanged tensors from that of an earlier round.
 func (round *Round) GetModel(ctx context.Context) ([]byte, error) {
 	if model := round.getCachedModel(); model != nil {
 		return model, nil
 	}
 	options := operation{name: "get the model", round: round.GetNumber(), stallTimeout: 2 * minStallTimeout}
 	return runWithFailover(ctx, round.client, options, func(ctx context.Context, attempt *attempt) ([]byte, error) {
-		attempt.maxBodyBytes = round.opening.Manifest.GetFileSize()
-		response, err := attempt.call(ctx, protocol.Request{
-			Operation: protocol.GetArtifact, Digest: &round.opening.Model,
-		})
-		if err != nil {
-			return nil, err
-		}
-		return response.Body, round.SetModel(response.Body)
+		return round.downloadModel(ctx, attempt, round.findBaseModel())
 	})
 }
 

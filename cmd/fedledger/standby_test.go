@@ -22,7 +22,9 @@ import (
 func TestStandbyCommands(t *testing.T) { runStorageScript(t, "standby.sh") }
 
 // startStandbyCluster runs five hospitals of one workstation. Hospital 0 has a standby gateway.
-func startStandbyCluster(t *testing.T) (*localcluster.Cluster, localcluster.Layout, *membership.Genesis) {
+func startStandbyCluster(
+	t *testing.T, changes ...func(*localcluster.Consortium),
+) (*localcluster.Cluster, localcluster.Layout, *membership.Genesis) {
 	ports, err := localcluster.ReservePorts(6)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
@@ -34,6 +36,9 @@ func startStandbyCluster(t *testing.T) (*localcluster.Cluster, localcluster.Layo
 		consortium.Hospitals = append(consortium.Hospitals, hospital)
 	}
 	consortium.Hospitals[0].StandbyAddress = ports.Addresses[0]
+	for _, change := range changes {
+		change(&consortium)
+	}
 	layout := localcluster.Layout{Directory: t.TempDir()}
 	genesis, err := localcluster.Found(layout, consortium)
 	requireNoError(t, err)

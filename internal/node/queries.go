@@ -141,14 +141,13 @@ func (session *Session) answerArtifact() {
 	if !node.artifacts.Has(*request.Digest) {
 		return
 	}
-	reply := session.newReply()
+	sendArtifact := session.prepareArtifactReply()
 	request.isAnswering = true
-	session.expectArtifact(*request.Digest)
 	session.runWithMemory(request.responseSize, func() {
 		node.artifacts.Read(*request.Digest, func(data []byte) {
 			request.isAnswering = false
 			if data != nil {
-				reply(&protocol.Response{Body: data})
+				sendArtifact(data)
 			}
 		})
 	})

@@ -92,6 +92,8 @@ type Request struct {
 	Answer           *answer.Answer     `cbor:",omitempty"`
 	// Refutations has answer.RefutationLength bytes for each dispute of the workstation's answer entry.
 	Refutations []byte `cbor:",omitempty"`
+	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
+	HasKeptTensors bool `cbor:",omitempty"`
 	// KnownSize asks GetOpening for the Prefix of that size, with which the client checks that its receipts still hold.
 	KnownSize int64 `cbor:",omitempty"`
 	// QueuedFor is the time that earlier BeginUpload requests for the same update have waited at other hospitals.

@@ -43,7 +43,7 @@ var requestTypes = map[Operation]requestType{
 	Countersign:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Digest, &r.Countersignature} }},
 	GetReceipt:       {scalarLimits, listRound},
 	GetResult:        {scalarLimits, listRound},
-	GetArtifact:      {scalarLimits, func(r *Request) []any { return []any{&r.Digest} }},
+	GetArtifact:      {scalarLimits, func(r *Request) []any { return []any{&r.Digest, &r.HasKeptTensors} }},
 	GetCheckpoint:    {scalarLimits, listNoArguments},
 	GetEntries:       {scalarLimits, func(r *Request) []any { return []any{&r.Start, &r.End} }},
 	GetStatus:        {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Phase} }},

@@ -1,0 +1,28 @@
+package node
+
+import "tavora.example/fedledger/internal/protocol"
+
+// prepareArtifactReply sizes the response to the pending GetArtifact, and returns the function that sends it.
+func (session *Session) prepareArtifactReply() (sendArtifact func(data []byte)) {
+	node := session.node
+	request := session.pending
+	reply := session.newReply()
+	session.expectArtifact(*request.Digest)
+	if !request.HasKeptTensors || *request.Digest != node.state.Snapshot.Model {
+		return func(data []byte) { reply(&protocol.Response{Body: data}) }
+	}
+	manifest := node.state.Manifest
+	// Unlike the whole model, this body is a copy for one client, so it counts toward that client's memory budget.
+	session.expectBulkResponse(max(request.responseSize.Bytes, manifest.GetAveragedSize()))
+	return func(data []byte) {
+		request.isAnswering = true
+		node.Host.Go(func() func() {
+			averaged, err := manifest.ExtractAveraged(data)
+			response := &protocol.Response{Body: averaged}
+			if err != nil {
+				response = protocol.Refuse(protocol.RefusalUnavailable, "model %v: %v", request.Digest, err)
+			}
+			return func() { reply(response) }
+		})
+	}
+}
