@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -27,7 +26,8 @@ const (
 
 // logDirectory is a locked copy of a log, whose checkpoint and epoch proofs have valid signatures.
 type logDirectory struct {
-	handle  *os.File
+	path    string
+	unlock  func()
 	genesis *Genesis
 	// checkpoint is empty, and head.Size is 0, if there is no checkpoint file.
 	checkpoint string
@@ -40,18 +40,16 @@ type logDirectory struct {
 	hasMarker bool
 }
 
-// openDirectory takes a lock of lockKind (syscall.LOCK_SH or LOCK_EX), which close releases.
-func openDirectory(genesis *Genesis, path string, lockKind int) (*logDirectory, error) {
-	handle, err := os.Open(path)
-	if err != nil {
+// openDirectory takes a lock of lockMode, which close releases.
+func openDirectory(genesis *Genesis, path string, lockMode durable.LockMode) (*logDirectory, error) {
+	unlock, err := durable.LockDirectory(path, lockMode)
+	if errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("lock %s, which another audit command may be using: %w", path, err)
+	} else if err != nil {
 		return nil, err
 	}
-	directory := &logDirectory{handle: handle, genesis: genesis}
-	if err = syscall.Flock(int(handle.Fd()), lockKind|syscall.LOCK_NB); err != nil {
-		err = fmt.Errorf("lock %s, which another audit command may be using: %w", path, err)
-	} else {
-		err = directory.loadCheckpoint()
-	}
+	directory := &logDirectory{path: path, unlock: unlock, genesis: genesis}
+	err = directory.loadCheckpoint()
 	if err != nil {
 		directory.close()
 		return nil, err
@@ -59,10 +57,10 @@ func openDirectory(genesis *Genesis, path string, lockKind int) (*logDirectory, 
 	return directory, nil
 }
 
-func (directory *logDirectory) close() { _ = directory.handle.Close() }
+func (directory *logDirectory) close() { directory.unlock() }
 
 func (directory *logDirectory) getPath(name string) string {
-	return filepath.Join(directory.handle.Name(), name)
+	return filepath.Join(directory.path, name)
 }
 
 // readOptionalFile returns nil only if the file does not exist.

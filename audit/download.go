@@ -82,7 +82,7 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 		return err
 	}
 	if errors.Is(err, errRootMismatch) {
-		if err := syncer.file.Truncate(syncer.tailOffset); err != nil {
+		if err := syncer.truncateEntries(syncer.tailOffset); err != nil {
 			return err
 		}
 		if isResumed {
@@ -91,7 +91,7 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 		return syncer.explainMismatch(ctx, source)
 	}
 	if forked := tree.findForkedSource(syncer.sources); err == nil && forked != nil {
-		return errors.Join(syncer.saveConflict(ErrFork, source, forked), syncer.file.Truncate(syncer.tailOffset))
+		return errors.Join(syncer.saveConflict(ErrFork, source, forked), syncer.truncateEntries(syncer.tailOffset))
 	}
 	return err
 }
@@ -108,7 +108,12 @@ func (syncer *syncer) resumeTail(ctx context.Context, maxSize int64) (*sampledTr
 		!errors.Is(err, ErrTampered) {
 		return nil, err
 	}
-	return tree, syncer.file.Truncate(reader.offset)
+	return tree, syncer.truncateEntries(reader.offset)
+}
+
+// truncateEntries goes by the path, because Windows does not truncate through a handle that appends.
+func (syncer *syncer) truncateEntries(sizeBytes int64) error {
+	return os.Truncate(syncer.file.Name(), sizeBytes)
 }
 
 // explainMismatch tells a fork from a validator that sent wrong entries: after a fork, its whole log has its root.

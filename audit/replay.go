@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
@@ -50,7 +50,7 @@ type visitor func(replay *replay, entry entry, line []byte)
 func replayDirectory(
 	ctx context.Context, genesis *Genesis, path string, visit visitor, finish func(*replay) error,
 ) error {
-	directory, err := openDirectory(genesis, path, syscall.LOCK_SH)
+	directory, err := openDirectory(genesis, path, durable.SharedLock)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package audit
 import (
 	"context"
 	"os"
-	"syscall"
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/durable"
@@ -45,7 +44,7 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 	if err := durable.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
-	local, err := openDirectory(genesis, directory, syscall.LOCK_EX)
+	local, err := openDirectory(genesis, directory, durable.ExclusiveLock)
 	if err != nil {
 		return nil, err
 	}

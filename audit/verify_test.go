@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/durable"
 )
 
 func TestValidLogWithMembershipChanges(t *testing.T) {
@@ -225,11 +225,11 @@ func TestInvalidSignatureIsFoundInEveryWindow(t *testing.T) {
 func TestVerifyRefusesDirectoryDuringSync(t *testing.T) {
 	log := newTestLog(newTestGenesis(8))
 	path := log.writeDirectory(t)
-	directory, err := openDirectory(log.genesis, path, syscall.LOCK_EX)
+	directory, err := openDirectory(log.genesis, path, durable.ExclusiveLock)
 	requireSuccess(t, err)
 	defer directory.close()
 	_, err = Verify(t.Context(), log.genesis, path)
-	requireError(t, err, syscall.EWOULDBLOCK, "another audit command")
+	requireError(t, err, durable.ErrLocked, "another audit command")
 }
 
 func FuzzVerify(f *testing.F) {

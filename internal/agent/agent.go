@@ -53,6 +53,8 @@ type agent struct {
 	backlog  backlog
 	// configuredSampleCount applies until reportedSampleCount is not 0.
 	configuredSampleCount, reportedSampleCount uint32
+	// overrunCount counts the rounds that have ended during training since the trainer last returned a model.
+	overrunCount int
 }
 
 // Run takes part in rounds until ctx ends or options.LastRound has ended, and then returns nil.

@@ -8,41 +8,52 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"syscall"
-	"time"
+	"sync"
+
+	"tavora.example/fedledger/internal/agent/processtree"
 )
 
-const (
-	// outputDrainTimeout bounds the wait for output pipes that a child of the command holds open.
-	outputDrainTimeout = time.Second
-	maxStderrTailBytes = 500
-)
+const maxStderrTailBytes = 500
 
 // commandTrainer runs a command once a round, with safetensors files in and out.
 type commandTrainer struct {
-	options               Options
-	inputPath, outputPath string
+	options                          Options
+	inputPath, outputPath, statePath string
+	// previous holds the processes of the latest run, which may still be ending. It is nil before the first.
+	previous *processtree.Tree
 }
 
 func newCommandTrainer(options Options) (*commandTrainer, error) {
 	if _, err := exec.LookPath(options.Command[0]); err != nil {
 		return nil, fmt.Errorf("trainer command: %w", err)
 	}
-	exchangePath, err := filepath.Abs(options.Directory.getExchangePath())
+	absolutePath, err := filepath.Abs(string(options.Directory))
+	directory := Directory(absolutePath)
 	return &commandTrainer{
-		options, filepath.Join(exchangePath, "global.safetensors"), filepath.Join(exchangePath, "trained.safetensors"),
+		options:    options,
+		inputPath:  filepath.Join(directory.getExchangePath(), "global.safetensors"),
+		outputPath: filepath.Join(directory.getExchangePath(), "trained.safetensors"),
+		statePath:  directory.getStatePath(),
 	}, err
 }
 
-func (*commandTrainer) waitUntilAvailable(context.Context) error { return nil }
-func (*commandTrainer) reportOutcome(uint64)                     {}
-func (*commandTrainer) close()                                   {}
+func (*commandTrainer) waitUntilAvailable(context.Context) (bool, error) { return false, nil }
+func (*commandTrainer) reportOutcome(uint64)                             {}
+func (trainer *commandTrainer) close()                                   { trainer.waitForPreviousRun() }
+
+func (trainer *commandTrainer) waitForPreviousRun() {
+	if trainer.previous != nil {
+		<-trainer.previous.GetEnded()
+	}
+}
 
 func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []byte, err error) {
+	// The previous run ends beside this round's check-in. Until then it may hold the GPU and write its output.
+	trainer.waitForPreviousRun()
 	defer func() { err = errors.Join(err, os.RemoveAll(trainer.inputPath), os.RemoveAll(trainer.outputPath)) }()
-	if err := os.WriteFile(trainer.inputPath, task.model, 0o600); err != nil {
+	err = errors.Join(os.RemoveAll(trainer.outputPath), os.WriteFile(trainer.inputPath, task.model, 0o600))
+	if err != nil {
 		return nil, err
 	}
 	if err := trainer.runCommand(ctx, task); err != nil {
@@ -60,44 +71,48 @@ func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []
 	return task.readTrainedFile(file, information.Size())
 }
 
-// runCommand leaves no process of the command's process group running.
+// runCommand returns once the command has exited or ctx has ended. All its processes then end in the background.
 func (trainer *commandTrainer) runCommand(ctx context.Context, task task) error {
-	var stderrTail tailWriter
-	command := exec.CommandContext(ctx, trainer.options.Command[0], trainer.options.Command[1:]...)
-	command.Env = append(command.Environ(),
+	environment := append(os.Environ(),
 		"FEDLEDGER_INPUT="+trainer.inputPath, "FEDLEDGER_OUTPUT="+trainer.outputPath,
 		fmt.Sprint("FEDLEDGER_ROUND=", task.round), fmt.Sprint("FEDLEDGER_SEED=", task.seed),
-		fmt.Sprint("FEDLEDGER_DEADLINE=", task.deadline.Unix()))
+		fmt.Sprint("FEDLEDGER_DEADLINE=", task.deadline.Unix()), "FEDLEDGER_STATE_DIRECTORY="+trainer.statePath)
 	for _, field := range task.studyFields {
-		command.Env = append(command.Env, field.variable+"="+field.value)
+		environment = append(environment, field.variable+"="+field.value)
 	}
-	command.Stdout, command.Stderr = trainer.options.Stdout, io.MultiWriter(&stderrTail, trainer.options.Stderr)
-	command.SysProcAttr, command.WaitDelay = newProcessAttributes(), outputDrainTimeout
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	// The parent-death signal is sent when the thread that started the process ends.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := command.Start(); err != nil {
+	var stderrTail tailWriter
+	tree, err := processtree.Start(processtree.Command{
+		Arguments: trainer.options.Command, Environment: environment,
+		Stdout: trainer.options.Stdout, Stderr: io.MultiWriter(&stderrTail, trainer.options.Stderr),
+	})
+	if err != nil {
 		return fmt.Errorf("start the command: %w", err)
 	}
-	err := command.Wait()
-	_ = command.Cancel() // It fails if the group is empty, as is usual.
-	if command.ProcessState.Success() {
-		return nil
+	trainer.previous = tree
+	err = tree.WaitForCommand(ctx)
+	if err != nil {
+		return fmt.Errorf("the command ended with %w; last line of stderr: %q", err, stderrTail.getLastLine())
 	}
-	return fmt.Errorf("the command ended with %w; last line of stderr: %q", err, stderrTail.getLastLine())
+	return nil
 }
 
 // tailWriter keeps the last maxStderrTailBytes bytes.
-type tailWriter struct{ tail string }
+type tailWriter struct {
+	mutex sync.Mutex
+	tail  string
+}
 
 func (writer *tailWriter) Write(data []byte) (int, error) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
 	writer.tail += string(data)
 	writer.tail = writer.tail[max(0, len(writer.tail)-maxStderrTailBytes):]
 	return len(data), nil
 }
 
 func (writer *tailWriter) getLastLine() string {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
 	text := strings.TrimSpace(writer.tail)
 	return text[strings.LastIndexByte(text, '\n')+1:]
 }

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -29,6 +28,7 @@ const configVersion = 1
 //	rounds/ROUND.json  a Record, with the receipt
 //	rounds/*.answer    the Answer of an investigated round's Record
 //	updates/           mode 0700: each unmasked update, until no investigation can ask about it
+//	trainer/           mode 0700: what the trainer keeps between rounds
 //	exchange/          mode 0700: the trainer's socket or files, deleted when the agent starts and stops
 type Directory string
 
@@ -116,6 +116,8 @@ func (directory Directory) GetSocketPath() string {
 
 func (directory Directory) getExchangePath() string { return directory.joinPath("exchange") }
 
+func (directory Directory) getStatePath() string { return directory.joinPath("trainer") }
+
 func (directory Directory) getRoundsPath() string { return directory.joinPath("rounds") }
 
 func (directory Directory) joinPath(name string) string {
@@ -124,23 +126,18 @@ func (directory Directory) joinPath(name string) string {
 
 // acquire locks the directory against other agents and prepares its subdirectories.
 func (directory Directory) acquire() (release func(), err error) {
-	handle, err := os.Open(string(directory))
+	unlock, err := durable.LockDirectory(string(directory), durable.ExclusiveLock)
 	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which another agent may be using: %w", directory, err),
-			handle.Close())
+		return nil, fmt.Errorf("lock %s, which another agent may be using: %w", directory, err)
 	}
 	exchangePath := directory.getExchangePath()
 	release = func() {
 		_ = os.RemoveAll(exchangePath) // The next start reports a failure.
-		// Close alone leaves the lock with a child that is between fork and exec.
-		_ = syscall.Flock(int(handle.Fd()), syscall.LOCK_UN)
-		_ = handle.Close()
+		unlock()
 	}
 	err = errors.Join(os.RemoveAll(exchangePath), durable.CreateDirectory(exchangePath, 0o700),
-		durable.CreateDirectory(directory.getRoundsPath(), 0o700))
+		durable.CreateDirectory(directory.getRoundsPath(), 0o700),
+		durable.CreateDirectory(directory.getStatePath(), 0o700))
 	if err != nil {
 		release()
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -31,6 +32,8 @@ type participation struct {
 	record *Record
 	// roundContext ends with the certified result. One validator's deadline could be false, or move in an outage.
 	roundContext context.Context
+	// uploadDeadline is that of the round's task.
+	uploadDeadline atomic.Pointer[time.Time]
 }
 
 // runRound returns once round has ended, and its record is complete or in the backlog.
@@ -101,10 +104,12 @@ func (work *participation) contribute() error {
 		return work.newFailure(OutcomeAbsent, "the consortium has paused training")
 	case !work.round.WasCheckInOpen():
 		return work.newFailure(OutcomeAbsent, "the roster was sealed before the agent saw the round")
-	case work.trainer.waitUntilAvailable(work.roundContext) != nil:
-		return work.newFailure(OutcomeAbsent, "no trainer connected to the socket")
 	}
-	update, err := work.prepareUpdate()
+	hasReturned, err := work.trainer.waitUntilAvailable(work.roundContext)
+	if err != nil {
+		return work.newFailure(OutcomeAbsent, err.Error())
+	}
+	update, err := work.prepareUpdate(hasReturned)
 	if err != nil {
 		return err
 	}
@@ -117,12 +122,15 @@ func (work *participation) contribute() error {
 	return err
 }
 
-// prepareUpdate checks in while the trainer works or, if the sample count is not yet known, after it.
-func (work *participation) prepareUpdate() (*workstation.Update, error) {
+// prepareUpdate checks in while the trainer works or, if the sample count is not yet known, after it. For a
+// trainer that hasReturned in the middle of the round, it checks in first: if the roster is sealed, a run would only
+// make that trainer late for the next round too.
+func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update, error) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancelCause(work.roundContext)
 	defer cancel(nil)
+	checkedIn := make(chan struct{})
 	startCheckIn := func(sampleCount uint32) {
 		if err := work.Directory.saveRecord(work.record); err != nil {
 			cancel(err)
@@ -132,7 +140,8 @@ func (work *participation) prepareUpdate() (*workstation.Update, error) {
 			// A failed trainer does not cancel the check-in, which might then be finalized or not.
 			err := work.round.CheckIn(work.roundContext, sampleCount)
 			if err == nil {
-				_, err = work.round.WaitForRoster(ctx)
+				close(checkedIn)
+				err = work.waitForRoster(ctx)
 			}
 			if err != nil {
 				cancel(err)
@@ -145,6 +154,13 @@ func (work *participation) prepareUpdate() (*workstation.Update, error) {
 	isCountUsable := sampleCount >= 1 && sampleCount <= work.round.GetMaxSampleCount()
 	if isCountUsable {
 		startCheckIn(sampleCount)
+	}
+	if isCountUsable && hasReturned {
+		select {
+		case <-checkedIn:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w before the check-in was finalized", context.Cause(ctx))
+		}
 	}
 	trained, err := work.trainModel(ctx)
 	if err != nil {
@@ -175,13 +191,21 @@ func (work *participation) prepareUpdate() (*workstation.Update, error) {
 	return update, err
 }
 
+func (work *participation) waitForRoster(ctx context.Context) error {
+	roster, err := work.round.WaitForRoster(ctx)
+	if err == nil {
+		work.uploadDeadline.Store(&roster.Deadline)
+	}
+	return err
+}
+
 // trainModel returns the trainer's file and notes the sample count that it reports.
 func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 	submitTimeout, roundPeriod := work.round.GetSchedule()
 	deadline := estimateDeadline(time.Now(), submitTimeout, roundPeriod)
 	task := task{
 		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
-		studyFields: listStudyFields(work.round),
+		studyFields: listStudyFields(work.round), uploadDeadline: &work.uploadDeadline,
 	}
 	// Each collection frees a model-sized buffer just before another is allocated: first the previous trained file,
 	// then the previous model. See journal/workstation-agent.md.
@@ -193,12 +217,16 @@ func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	runtime.GC()
+	startedAt := time.Now()
 	trained, err := work.trainer.train(ctx, task)
-	if err != nil && ctx.Err() != nil {
+	if err != nil && errors.Is(context.Cause(ctx), errRoundEnded) {
+		return nil, work.recordOverrun(time.Since(startedAt))
+	} else if err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("%w before the trainer returned a model", context.Cause(ctx))
 	} else if err != nil {
 		return nil, work.newFailure(OutcomeTrainerFailed, err.Error())
 	}
+	work.overrunCount = 0
 	sampleCount, err := readSampleCount(trained)
 	if err != nil {
 		return nil, work.newFailure(workstation.OutcomeRefused, "trained model: "+err.Error())

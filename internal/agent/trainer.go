@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,12 +19,15 @@ type task struct {
 	isLast bool
 	// studyFields is the result of listStudyFields.
 	studyFields []taskField
+	// uploadDeadline holds the end of uploads, as one validator states it, once the roster is sealed.
+	uploadDeadline *atomic.Pointer[time.Time]
 }
 
 // trainer turns a global model into a trained one. The agent calls it from one goroutine.
 type trainer interface {
-	// waitUntilAvailable waits until a check-in is likely to be followed by an update.
-	waitUntilAvailable(ctx context.Context) error
+	// waitUntilAvailable waits until a check-in is likely to be followed by an update. hasReturned reports a trainer
+	// that has come back from an earlier round during the wait.
+	waitUntilAvailable(ctx context.Context) (hasReturned bool, err error)
 	// train returns the trained file, which is not yet validated. It returns promptly once ctx ends.
 	train(ctx context.Context, task task) ([]byte, error)
 	// reportOutcome is called once in each round, after its outcome is saved.

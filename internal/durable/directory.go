@@ -23,6 +23,12 @@ func createDirectory(directory string, mode fs.FileMode, syncDirectory func(stri
 	if err := os.MkdirAll(directory, mode); err != nil {
 		return err
 	}
+	if len(changedParents) > 0 {
+		err := restrictAccess(directory, mode)
+		if err != nil {
+			return errors.Join(err, os.Remove(directory))
+		}
+	}
 	for _, parent := range changedParents {
 		if err := syncDirectory(parent); err != nil {
 			return err

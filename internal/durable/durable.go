@@ -8,14 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
 )
 
 // ReplaceFile atomically sets the content of path. mode applies if the file is new.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
-	// renameio syncs the file but not the rename, and by default puts the temporary file in $TMPDIR.
-	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+	err := replaceFile(path, content, mode)
+	if err != nil {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
@@ -36,17 +34,13 @@ func CreateFile(path string, mode fs.FileMode, write func(io.Writer) error) erro
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
+	err = restrictAccess(path, mode)
+	if err == nil {
+		err = write(file)
+	}
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return SyncDirectory(filepath.Dir(path))
-}
-
-// SyncDirectory makes the creations, renames and removals in directory durable.
-func SyncDirectory(directory string) error {
-	handle, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
 }

@@ -1,13 +1,10 @@
 package durable
 
-import (
-	"os"
-	"path/filepath"
-)
+import "path/filepath"
 
 // RenameFile moves a synced file to newPath in the same directory.
 func RenameFile(oldPath, newPath string) error {
-	err := os.Rename(oldPath, newPath)
+	err := renameFile(oldPath, newPath)
 	if err != nil {
 		return err
 	}

@@ -76,8 +76,7 @@ func (process *Process) Kill() {
 // Stop asks the process to shut down, even if it is paused, and kills it after shutdownTimeout.
 func (process *Process) Stop() {
 	process.isStopping.Store(true)
-	process.Signal(syscall.SIGTERM)
-	process.Signal(syscall.SIGCONT)
+	process.requestShutdown()
 	select {
 	case <-process.exited:
 	case <-time.After(shutdownTimeout):

@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"strconv"
+)
+
+func (trainer *socketTrainer) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/task", trainer.serveTask)
+	mux.HandleFunc("GET /v1/rounds/{round}/end", trainer.serveEnd)
+	mux.HandleFunc("PUT /v1/rounds/{round}/update", func(writer http.ResponseWriter, request *http.Request) {
+		trainer.serveResult(writer, request, trainer.acceptUpdate)
+	})
+	mux.HandleFunc("PUT /v1/rounds/{round}/failure", func(writer http.ResponseWriter, request *http.Request) {
+		trainer.serveResult(writer, request, trainer.acceptFailure)
+	})
+	return mux
+}
+
+// serveTask waits for a task of a round later than after_round.
+func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *http.Request) {
+	afterRound, err := strconv.ParseUint(cmp.Or(request.FormValue("after_round"), "0"), 10, 64)
+	if err != nil {
+		http.Error(writer, "after_round: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	var fetched task
+	trainer.changeState(func() {
+		trainer.waitingCount++
+		// A run that cannot end in time would overlap the next round and make the trainer late for that one too.
+		offered := trainer.assignment
+		if offered != nil && !offered.isFetched && !trainer.timer.canFinish(offered.uploadDeadline.Load()) {
+			afterRound = max(afterRound, offered.round)
+		}
+	})
+	err = trainer.waitUntil(request.Context(), func() bool {
+		offered := trainer.assignment
+		if offered == nil || offered.isAnswered || offered.round <= afterRound {
+			return false
+		}
+		fetched, offered.isFetched = offered.task, true
+		trainer.timer.startRun(offered.round)
+		return true
+	})
+	trainer.changeState(func() { trainer.waitingCount-- })
+	if err != nil {
+		http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
+		return
+	}
+	for name, value := range map[string]any{
+		"Content-Type":       "application/octet-stream",
+		"Content-Length":     len(fetched.model),
+		"Fedledger-Round":    fetched.round,
+		"Fedledger-Seed":     fetched.seed,
+		"Fedledger-Deadline": fetched.deadline.Unix(),
+		"Fedledger-Is-Last":  fetched.isLast,
+	} {
+		writer.Header().Set(name, fmt.Sprint(value))
+	}
+	for _, field := range fetched.studyFields {
+		writer.Header().Set(field.header, field.value)
+	}
+	_, _ = writer.Write(fetched.model) // A trainer that disconnects may ask again.
+}
+
+// serveEnd waits until the agent no longer expects an update for the round, so that the trainer can stop its run.
+func (trainer *socketTrainer) serveEnd(writer http.ResponseWriter, request *http.Request) {
+	round, err := strconv.ParseUint(request.PathValue("round"), 10, 64)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	err = trainer.waitUntil(request.Context(), func() bool {
+		return trainer.assignment == nil || trainer.assignment.round != round
+	})
+	if err != nil {
+		http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
+	}
+}
+
+// serveResult accepts the round's first update or failure, and answers each with the round's outcome once that is on
+// disk.
+func (trainer *socketTrainer) serveResult(
+	writer http.ResponseWriter, request *http.Request, accept func(round uint64, request *http.Request) error,
+) {
+	round, err := strconv.ParseUint(request.PathValue("round"), 10, 64)
+	if err == nil {
+		err = accept(round, request)
+	}
+	// A client that is still sending would not see the response.
+	_, _ = io.Copy(io.Discard, request.Body)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if trainer.waitUntil(request.Context(), func() bool {
+		return round != trainer.offeredRound || round <= trainer.reportedRound
+	}) != nil {
+		http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
+		return
+	}
+	record, err := trainer.directory.LoadRecord(round)
+	if errors.Is(err, fs.ErrNotExist) {
+		record = &Record{
+			Version: recordVersion,
+			Round:   round,
+			Outcome: OutcomeAbsent,
+			Reason:  "the agent has not checked in for this round",
+		}
+	} else if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(record) // The record is on disk for a trainer that has disconnected.
+}
+
+func (trainer *socketTrainer) acceptUpdate(round uint64, request *http.Request) error {
+	trainer.mutex.Lock()
+	trainer.timer.finishRun(round)
+	offered := trainer.assignment
+	isExpected := offered != nil && offered.round == round && !offered.isAnswered
+	trainer.mutex.Unlock()
+	if !isExpected {
+		return nil
+	}
+	trained, err := offered.readTrainedFile(request.Body, request.ContentLength)
+	if err != nil {
+		return err
+	}
+	trainer.changeState(func() {
+		if !offered.isAnswered {
+			offered.trained, offered.isAnswered = trained, true
+		}
+	})
+	return nil
+}
+
+func (trainer *socketTrainer) acceptFailure(round uint64, request *http.Request) error {
+	reason, err := io.ReadAll(io.LimitReader(request.Body, maxFailureBytes))
+	if err != nil {
+		return err
+	}
+	trainer.changeState(func() {
+		offered := trainer.assignment
+		if offered != nil && offered.round == round && !offered.isAnswered {
+			offered.failure = fmt.Errorf("the trainer reported %q", reason)
+			offered.isAnswered = true
+		}
+	})
+	return nil
+}
