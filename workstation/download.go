@@ -44,3 +44,12 @@ func (round *Round) downloadModel(ctx context.Context, attempt *attempt, base []
 	}
 	return model, nil
 }
+
+// ListTensorRules returns "averaged" or "kept" for each tensor, in the model's order. A trained file may omit the kept
+// ones.
+func (round *Round) ListTensorRules() (rules []string) {
+	for _, spec := range round.opening.Manifest.Tensors {
+		rules = append(rules, string(spec.Rule))
+	}
+	return rules
+}

@@ -38,7 +38,7 @@ func TestPartialDownloadIsVerifiedAndFallsBackToTheWholeModel(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := newCluster(t, 4, 1)
 			round := requireValue(cluster.newClient(0, Config{}).WaitForRound(t.Context(), 1))
-			round.opening.Manifest = manifest
+			round.opening.Manifest = *manifest
 			round.opening.Model = sha256.Sum256(expected)
 			_, round.client.model = buildAdapterModel(test.cachedBackbone, 0)
 			var flags []bool

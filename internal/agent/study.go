@@ -16,7 +16,13 @@ type taskField struct {
 
 // listStudyFields returns what the ledger tells every trainer of round.
 func listStudyFields(round *workstation.Round) []taskField {
+	// One letter for each tensor keeps the largest manifest within the limits on a header and a variable.
+	var ruleLetters []byte
+	for _, rule := range round.ListTensorRules() {
+		ruleLetters = append(ruleLetters, rule[0])
+	}
 	return []taskField{
+		{"FEDLEDGER_RULES", "Fedledger-Rules", string(ruleLetters)},
 		{"FEDLEDGER_CONFIGURATION", "Fedledger-Configuration", formatConfiguration(round.GetConfiguration())},
 		{"FEDLEDGER_MODEL_DIGEST", "Fedledger-Model-Digest", round.GetModelDigest()},
 		{"FEDLEDGER_APPLIED_ROUNDS", "Fedledger-Applied-Rounds", strconv.FormatUint(round.GetAppliedRoundCount(), 10)},

@@ -11,7 +11,7 @@ func (session *Session) prepareArtifactReply() (sendArtifact func(data []byte)) 
 	if !request.HasKeptTensors || *request.Digest != node.state.Snapshot.Model {
 		return func(data []byte) { reply(&protocol.Response{Body: data}) }
 	}
-	manifest := node.state.Manifest
+	manifest := node.state.Snapshot.Membership.Manifest
 	// Unlike the whole model, this body is a copy for one client, so it counts toward that client's memory budget.
 	session.expectBulkResponse(max(request.responseSize.Bytes, manifest.GetAveragedSize()))
 	return func(data []byte) {
