@@ -79,7 +79,9 @@ lint-go: $(GOLANGCI_LINT) ## Lint the Go code with and without GOEXPERIMENT=simd
 $(GOLANGCI_LINT):
 	$(WITHOUT_SIMD) GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-cross: ## Build and vet for arm64
+cross: ## Build and vet for arm64, and build the product for Windows and macOS
+	GOOS=windows GOARCH=amd64 go build -o /dev/null ./cmd/fedledger
+	GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/fedledger
 	GOARCH=arm64 go build ./...
 	GOARCH=arm64 go vet ./...
 

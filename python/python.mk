@@ -6,7 +6,8 @@ EXAMPLE_ENVIRONMENT := .tools/python-examples
 HAS_PYTHON := $(shell $(PYTHON) -c 'import ensurepip, sys; print("yes" * (sys.version_info >= (3, 11)))' 2>/dev/null)
 WITH_BINARIES := PATH="$(CURDIR)/bin:$$PATH" FLWR_TELEMETRY_ENABLED=0
 
-.PHONY: test-python lint-python test-examples wheel measure-training compare-flower compare-accuracy
+.PHONY: test-python lint-python test-examples test-flower-versions test-pretrained test-wine
+.PHONY: wheel measure-training compare-flower compare-accuracy
 
 test:: test-python
 lint:: lint-python
@@ -17,7 +18,7 @@ check-types = for paths in python examples/*/; do \
 
 ifeq ($(HAS_PYTHON),yes)
 test-python: build $(TEST_ENVIRONMENT)/installed ## Run the tests of the Python package that need only NumPy
-	$(WITH_BINARIES) $(TEST_ENVIRONMENT)/bin/pytest -q python/tests --ignore python/tests/frameworks
+	$(WITH_BINARIES) $(TEST_ENVIRONMENT)/bin/pytest -q python/tests/test_*.py
 
 lint-python: $(TEST_ENVIRONMENT)/installed ## Check the format, lint and types of the Python code
 	cd python && ../$(TEST_ENVIRONMENT)/bin/ruff format --config pyproject.toml --check . ../examples
@@ -28,9 +29,22 @@ test-python lint-python:
 	@echo "Skipped the Python $(if $(filter test-%,$@),tests,linters): $(PYTHON) is not Python 3.11 or later with the venv module."
 endif
 
-test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train both examples with PyTorch and Flower (installs 6 GB)
+test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train the examples with PyTorch, Flower and Opacus (installs 6 GB)
 	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/pytest -q -rP python/tests/frameworks
 	$(call check-types,$(EXAMPLE_ENVIRONMENT))
+
+test-flower-versions: build .tools/python-flower-oldest/installed .tools/python-flower-newest/installed ## Test the adapter at both ends of Flower's version range
+	$(WITH_BINARIES) .tools/python-flower-oldest/bin/pytest -q python/tests/flower
+	$(WITH_BINARIES) .tools/python-flower-newest/bin/pytest -q python/tests/flower
+
+test-pretrained: build $(EXAMPLE_ENVIRONMENT)/installed ## Train t5-small and distilgpt2 from Hugging Face (downloads 600 MB)
+	$(EXAMPLE_ENVIRONMENT)/bin/pip install --quiet --requirement python/requirements/pretrained.txt
+	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/pytest -q python/tests/pretrained
+
+test-wine: build $(TEST_ENVIRONMENT)/installed ## Run the Windows agent and audit commands under Wine
+	GOOS=windows GOARCH=amd64 go build -o bin/windows/ ./cmd/fedledger
+	GOOS=windows GOARCH=amd64 go test -c -o bin/windows/ ./internal/durable
+	$(WITH_BINARIES) $(TEST_ENVIRONMENT)/bin/pytest -q python/tests/windows
 
 wheel: $(TEST_ENVIRONMENT)/installed ## Write the Python package's wheel to dist/
 	$(TEST_ENVIRONMENT)/bin/pip wheel --quiet --no-deps --wheel-dir dist ./python

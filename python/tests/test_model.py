@@ -83,3 +83,9 @@ def test_invalid_input_names_the_cause(tmp_path: Path) -> None:
         convert_trained_tensors([], parse_file(content))
     with pytest.raises(TypeError, match="tensor 'x' has dtype object"):
         fedledger.save_model({"x": None}, tmp_path / "model")
+
+
+def test_header_may_start_with_whitespace() -> None:
+    header = b' \n{"x": {"dtype": "U8", "shape": [1], "data_offsets": [0, 1]}}'
+    content = len(header).to_bytes(8, "little") + header + b"\x07"
+    assert_same_arrays(copy_to_arrays(parse_file(content)), safetensors.numpy.load(content))

@@ -42,6 +42,7 @@ class StoredTensor(NamedTuple):
 
     dtype: str
     array: Array
+    tied_to: str | None = None
 
 
 def get_storage_type(dtype: str) -> str:
@@ -54,7 +55,7 @@ def get_storage_type(dtype: str) -> str:
 def parse_file(content: bytes) -> dict[str, StoredTensor]:
     """Return read-only views of the tensors in `content`, tied ones included, in the order of its metadata."""
     data_offset = _PREFIX_SIZE + int.from_bytes(content[:_PREFIX_SIZE], "little")
-    if data_offset > len(content) or content[_PREFIX_SIZE : _PREFIX_SIZE + 1] != b"{":
+    if data_offset > len(content) or not content[_PREFIX_SIZE:data_offset].lstrip().startswith(b"{"):
         raise ValueError("the file does not start with a complete safetensors header")
     header = json.loads(content[_PREFIX_SIZE:data_offset])
     metadata = header.pop("__metadata__", None) or {}
@@ -65,7 +66,8 @@ def parse_file(content: bytes) -> dict[str, StoredTensor]:
             raise ValueError(f"truncated file: tensor {name!r} ends at byte {end} of {len(content)}")
         array = np.frombuffer(memoryview(content)[start:end], get_storage_type(entry["dtype"]))
         tensors[name] = StoredTensor(entry["dtype"], array.reshape(entry["shape"]))
-    tensors |= {alias: tensors[source] for alias, source in json.loads(metadata.get(TIED_KEY, "{}")).items()}
+    ties = json.loads(metadata.get(TIED_KEY, "{}"))
+    tensors |= {alias: tensors[source]._replace(tied_to=source) for alias, source in ties.items()}
     return {name: tensors[name] for name in json.loads(metadata[ORDER_KEY])} if ORDER_KEY in metadata else tensors
 
 
@@ -75,7 +77,7 @@ def encode_file(tensors: Mapping[str, StoredTensor], metadata: Mapping[str, str]
     parts = []
     offset = 0
     # Descending item size aligns every tensor.
-    for name, (dtype, array) in sorted(tensors.items(), key=lambda item: -item[1].array.itemsize):
+    for name, (dtype, array, _) in sorted(tensors.items(), key=lambda item: -item[1].array.itemsize):
         header[name] = {"dtype": dtype, "shape": array.shape, "data_offsets": [offset, offset + array.nbytes]}
         parts.append(array.ravel().view(np.uint8).data)
         offset += array.nbytes

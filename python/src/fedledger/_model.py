@@ -3,7 +3,7 @@
 import json
 import os
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
 
@@ -38,9 +38,9 @@ def save_model(tensors: Tensors, path: str | os.PathLike[str]) -> None:
     sources: dict[object, str] = {}
     ties = {}
     for name, value in named.items():
-        dtype, array = stored[name]
-        # The array of a tensor on a GPU is a copy, so the tensor's own address counts.
-        location = (value.device, value.data_ptr()) if _is_torch_tensor(value) else array.ctypes.data
+        dtype, array, _ = stored[name]
+        # The array of a tensor on a GPU is a copy, so the tensor's own address and strides count.
+        location = (value.device, value.data_ptr(), value.stride()) if _is_torch_tensor(value) else array.ctypes.data
         source = sources.setdefault((location, dtype, array.shape, array.strides), name)
         if source != name and array.size > 0:
             ties[name] = source
@@ -67,16 +67,21 @@ def copy_to_state_dict(model: Mapping[str, StoredTensor]) -> dict[str, "torch.Te
 
     return {
         name: torch.from_numpy(array.copy()).view(getattr(torch, TORCH_DTYPES[dtype]))
-        for name, (dtype, array) in model.items()
+        for name, (dtype, array, _) in model.items()
     }
 
 
-def convert_trained_tensors(tensors: Tensors, model: Mapping[str, StoredTensor]) -> dict[str, StoredTensor]:
+def convert_trained_tensors(
+    tensors: Tensors, model: Mapping[str, StoredTensor], kept_names: Container[str] = ()
+) -> dict[str, StoredTensor]:
     """Name `tensors` and round their floats to the dtypes of `model`. The agent refuses any other mismatch."""
     if not isinstance(tensors, Mapping):
-        if len(tensors) != len(model):
-            raise ValueError(f"len(tensors) is {len(tensors)}, expected the model's {len(model)}")
-        tensors = dict(zip(model, tensors, strict=True))
+        names = [name for name in model if len(tensors) == len(model) or name not in kept_names]
+        if len(tensors) != len(names):
+            raise ValueError(
+                f"len(tensors) is {len(tensors)}, expected the model's {len(model)} or the {len(names)} averaged ones"
+            )
+        tensors = dict(zip(names, tensors, strict=True))
     stored = {name: _store_tensor(name, value) for name, value in tensors.items()}
     return {
         name: _convert_dtype(tensor, model[name].dtype) if name in model else tensor for name, tensor in stored.items()

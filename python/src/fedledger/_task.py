@@ -1,12 +1,15 @@
 """One round, as a trainer sees it."""
 
 import numbers
+import os
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, SupportsFloat
 
 from fedledger._format import SAMPLE_COUNT_KEY, Array, StoredTensor, encode_file
 from fedledger._model import Tensors, convert_trained_tensors, copy_to_arrays, copy_to_state_dict
+from fedledger._network import match_network
 
 if TYPE_CHECKING:
     import torch
@@ -46,17 +49,58 @@ class Task:
     """The number of rounds that have trained the global model. It skips aborted rounds and follows a rollback."""
     metric_names: tuple[str, ...] = ()
     """The metrics that the consortium aggregates."""
+    state_directory: Path | None = None
+    """A private directory that outlasts rounds and processes."""
+    _rules: str = field(default="", repr=False)
     _is_sent: bool = field(default=False, repr=False)
+    _view_names: frozenset[str] = field(default=frozenset(), repr=False)
+    _unused: dict[str, StoredTensor] = field(default_factory=dict, repr=False)
+
+    def list_kept_names(self) -> list[str]:
+        """Return the tensors that no round changes, and that `send` therefore does not need."""
+        return [name for name, rule in zip(self._model, self._rules, strict=False) if rule == "k"]
+
+    def load_state(self, name: str) -> bytes | None:
+        """Return what `save_state` last stored under `name` on this workstation, or None."""
+        if self.state_directory is None or not (self.state_directory / name).exists():
+            return None
+        return (self.state_directory / name).read_bytes()
+
+    def save_state(self, name: str, content: bytes) -> None:
+        """Replace the file `name` in `state_directory` atomically, and sync it."""
+        if self.state_directory is None:
+            raise RuntimeError("state_directory is None: the agent is older than this package")
+        temporary_path = self.state_directory / f"{name}.partial"
+        with temporary_path.open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(self.state_directory / name)
+        if os.name == "posix":
+            descriptor = os.open(self.state_directory, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
 
     def get_arrays(self) -> dict[str, Array]:
         """Return a copy of the model, in the model's order. BF16 is widened to float32; 8-bit floats are uint8."""
         return copy_to_arrays(self._model)
 
-    def get_state_dict(self) -> dict[str, "torch.Tensor"]:
-        """Return a copy of the model as CPU tensors, for `torch.nn.Module.load_state_dict`."""
-        return copy_to_state_dict(self._model)
+    def get_state_dict(self, network: "torch.nn.Module | None" = None) -> dict[str, "torch.Tensor"]:
+        """Return a copy of the model as CPU tensors, for `torch.nn.Module.load_state_dict`.
 
-    def send(self, tensors: Tensors, *, sample_count: int, metrics: Mapping[str, SupportsFloat] | None = None) -> Outcome:
+        With `network`, the result also has the tied weights and slices that the file omits. It lacks the tensors that
+        `network` lacks, and `send` returns those unchanged.
+        """
+        if network is None:
+            return copy_to_state_dict(self._model)
+        state_dict, self._view_names, self._unused = match_network(self._model, network)
+        return state_dict
+
+    def send(
+        self, tensors: Tensors, *, sample_count: int, metrics: Mapping[str, SupportsFloat] | None = None
+    ) -> Outcome:
         """Hand the trained model to the agent, once, and wait for the outcome.
 
         `sample_count` is the number of training samples, which weights the update and is public.
@@ -72,7 +116,10 @@ class Task:
         for name, value in (metrics or {}).items():
             if name in self.metric_names:
                 metadata[_METRIC_KEY_PREFIX + name] = _format_metric(name, value)
-        parts = encode_file(convert_trained_tensors(tensors, self._model), metadata)
+        if isinstance(tensors, Mapping):
+            tensors = {name: value for name, value in tensors.items() if name not in self._view_names}
+        trained = convert_trained_tensors(tensors, self._model, set(self.list_kept_names()))
+        parts = encode_file(self._unused | trained, metadata)
         self._is_sent = True
         return self._send_file(parts)
 

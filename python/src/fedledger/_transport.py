@@ -8,7 +8,7 @@ import os
 import socket
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -27,17 +27,19 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
     to the agent of `directory`, by default $FEDLEDGER_DIRECTORY or the current one. It reconnects when the agent
     restarts, and raises ConnectionError if there is none for `connect_timeout` seconds.
     """
-    if directory is None and "FEDLEDGER_INPUT" in os.environ:
+    socket_path = find_socket_path(directory)
+    if socket_path is None:
+        state_directory = os.environ.get("FEDLEDGER_STATE_DIRECTORY")
         yield Task(
             int(os.environ["FEDLEDGER_ROUND"]),
             float(os.environ["FEDLEDGER_DEADLINE"]),
             int(os.environ["FEDLEDGER_SEED"]),
             parse_file(Path(os.environ["FEDLEDGER_INPUT"]).read_bytes()),
             functools.partial(_write_output, Path(os.environ["FEDLEDGER_OUTPUT"])),
+            state_directory=Path(state_directory) if state_directory else None,
             **_parse_study_fields(lambda name: os.environ.get("FEDLEDGER_" + name.upper().replace("-", "_"), "")),
         )
         return
-    socket_path = Path(directory or os.environ.get("FEDLEDGER_DIRECTORY", "."), "exchange", "trainer.sock")
     round_number, is_last = 0, False
     while not is_last:
         task, is_last = _fetch_task(socket_path, round_number, connect_timeout)
@@ -45,9 +47,31 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
         yield task
 
 
+def find_socket_path(directory: str | os.PathLike[str] | None) -> Path | None:
+    """Return the agent's socket, or None in a command that the agent has started."""
+    if directory is None and "FEDLEDGER_INPUT" in os.environ:
+        return None
+    if not hasattr(socket, "AF_UNIX"):
+        raise OSError("this Python has no Unix sockets; start the trainer with `fedledger workstation run -- COMMAND`")
+    return Path(directory or os.environ.get("FEDLEDGER_DIRECTORY", "."), "exchange", "trainer.sock")
+
+
+def report_failure(socket_path: Path, round_number: int, reason: str) -> None:
+    body = memoryview(reason.encode(errors="replace"))
+    with suppress(*_DISCONNECTION_ERRORS):
+        _send_request(_connect(socket_path), "PUT", f"/v1/rounds/{round_number}/failure", [body])
+
+
+def wait_for_round_end(socket_path: Path, round_number: int) -> None:
+    """Wait until the agent expects no update for the round. An agent that stops loses the round too."""
+    with suppress(*_DISCONNECTION_ERRORS):
+        _send_request(_connect(socket_path), "GET", f"/v1/rounds/{round_number}/end")
+
+
 def _parse_study_fields(get_field: Callable[[str], str]) -> dict[str, Any]:
     return {
         "configuration": json.loads(get_field("Configuration") or "{}"),
+        "_rules": get_field("Rules"),
         "model_digest": get_field("Model-Digest"),
         "applied_round_count": int(get_field("Applied-Rounds") or 0),
         "metric_names": tuple(filter(None, get_field("Metrics").split(","))),
@@ -80,6 +104,7 @@ def _fetch_task(socket_path: Path, after_round: int, connect_timeout: float) -> 
             int(headers["Fedledger-Seed"]),
             parse_file(model),
             functools.partial(_send_update, socket_path, round_number),
+            state_directory=socket_path.absolute().parents[1] / "trainer",
             **_parse_study_fields(functools.partial(_read_header, headers)),
         )
         return task, headers["Fedledger-Is-Last"] == "true"

@@ -1,45 +1,32 @@
-"""Run an unedited Flower client through a fedledger workstation agent: `fedledger-flower MODULE:ATTRIBUTE`.
-
-No Flower server takes part. The client's metrics go to this process's log and nowhere else.
-"""
+"""Run an unedited Flower app through a fedledger workstation agent. No Flower server takes part."""
 
 import argparse
 import logging
 import os
 import pkgutil
-import random
 import sys
 import time
 import tomllib
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
+from pathlib import Path
 from typing import Any, TypeAlias
 
-import numpy as np
-from flwr.app import (
-    DEFAULT_TTL,
-    Array,
-    ArrayRecord,
-    ConfigRecord,
-    Context,
-    Message,
-    MessageType,
-    Metadata,
-    RecordDict,
-)
-from flwr.client import Client, NumPyClient
-from flwr.clientapp import ClientApp
-from flwr.common import Code, bytes_to_ndarray
+from flwr.app import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, Metadata, RecordDict
 
-from fedledger import Outcome, Task, Tensors, receive_tasks
+from fedledger import Outcome, Task, run_trainer, seed_generators
+from fedledger._flower_app import FlowerClient, can_evaluate, create_app, has_client_fn
+from fedledger._flower_records import decode_state, encode_state, flatten_config, read_evaluate_reply, read_train_reply
 
-FlowerClient: TypeAlias = ClientApp | NumPyClient | Client | Callable[[Context], Client]
+__all__ = ["Adapter", "Config", "FlowerClient", "main"]
+
 Config: TypeAlias = Mapping[str, bool | int | float | str]
 
-_logger = logging.getLogger(__name__)
+_LOGGER = logging.getLogger("fedledger.flower")
+_STATE_NAME = "flower-context"
 
 
 class Adapter:
-    """Trains a Flower client on tasks. `Context.state` lasts as long as this object."""
+    """Evaluates and trains a Flower client on tasks."""
 
     def __init__(
         self,
@@ -49,92 +36,87 @@ class Adapter:
         run_config: Config | None = None,
         fit_config: Config | None = None,
     ) -> None:
-        self._app = _create_app(client)
+        self._app = create_app(client)
+        self._node_config = dict(node_config or {})
+        self._run_config = dict(run_config or {})
         self._fit_config = dict(fit_config or {})
-        self._context = Context(
-            run_id=0,
-            node_id=0,
-            node_config=dict(node_config or {}),
-            state=RecordDict(),
-            run_config=dict(run_config or {}),
-        )
 
     def run_task(self, task: Task) -> Outcome:
-        """Seed the global generators of Python, NumPy and PyTorch, train, and send the result."""
-        random.seed(task.seed)
-        np.random.seed(task.seed)
-        if "torch" in sys.modules:
-            sys.modules["torch"].manual_seed(task.seed)
-        reply = self._app(self._create_message(task), self._context)
-        if reply.has_error():
-            raise RuntimeError(f"the client failed in round {task.round_number}: {reply.error.reason}")
-        read_reply = _read_fit_reply if "fitres.parameters" in reply.content else _read_train_reply
-        tensors, sample_count, metrics = read_reply(reply.content)
-        outcome = task.send(tensors, sample_count=sample_count)
-        _logger.info("round %d: metrics %s, outcome %s", task.round_number, metrics, outcome)
+        """Evaluate the global model, train it, save `Context.state` and send the result."""
+        seed_generators()
+        saved_state = task.load_state(_STATE_NAME)
+        context = Context(
+            run_id=0,
+            node_id=0,
+            node_config=dict(self._node_config),
+            state=RecordDict() if saved_state is None else decode_state(saved_state),
+            run_config=self._run_config | flatten_config(task.configuration),
+        )
+        evaluation = self._evaluate_model(task, context)
+        tensors, sample_count, metrics = read_train_reply(self._call_app(task, context, MessageType.TRAIN))
+        if context.state or saved_state is not None:
+            task.save_state(_STATE_NAME, encode_state(context.state))
+        outcome = task.send(tensors, sample_count=sample_count, metrics=evaluation)
+        _LOGGER.info("round %d: evaluation %s, metrics %s, outcome %s", task.round_number, evaluation, metrics, outcome)
         return outcome
 
-    def _create_message(self, task: Task) -> Message:
+    def _evaluate_model(self, task: Task, context: Context) -> dict[str, float]:
+        if not can_evaluate(self._app):
+            return {}
+        try:
+            return read_evaluate_reply(self._call_app(task, context, MessageType.EVALUATE))
+        except Exception:
+            # Flower evaluates after the first training, so an app may depend on state that does not exist yet.
+            _LOGGER.exception("round %d: evaluate failed, so the update has no metrics", task.round_number)
+            return {}
+
+    def _call_app(self, task: Task, context: Context, message_type: str) -> RecordDict:
+        try:
+            reply = self._app(self._create_message(task, message_type), context)
+        except KeyError as error:
+            error.add_note(
+                f"if the app's server would send {error}, set it with `fedledger governance propose configuration "
+                "KEY=VALUE` or --fit-config"
+            )
+            raise
+        if reply.has_error():
+            raise RuntimeError(f"the client failed in round {task.round_number}: {reply.error.reason}")
+        return reply.content
+
+    def _create_message(self, task: Task, message_type: str) -> Message:
         arrays = ArrayRecord({name: Array(array) for name, array in task.get_arrays().items()})
-        number = task.round_number
-        config = ConfigRecord(
-            {"server_round": number, "server-round": number, "seed": task.seed, "deadline": task.deadline}
-        )
-        config.update(self._fit_config)
-        # Flower's mods require exactly one ArrayRecord, and only a private attribute tells client_fn from @app.train().
-        keys = ("arrays", "config") if self._app._call is None else ("fitins.parameters", "fitins.config")
-        content = RecordDict({keys[0]: arrays, keys[1]: config})
+        config: dict[str, Any] = {
+            **self._run_config,
+            "server_round": task.round_number,
+            "server-round": task.round_number,
+            "applied-rounds": task.applied_round_count,
+            "model-digest": task.model_digest,
+            "seed": task.seed,
+            "deadline": task.deadline,
+            **self._fit_config,
+            **flatten_config(task.configuration),
+        }
+        # Flower's mods require exactly one ArrayRecord, so a message cannot have the keys of both client APIs.
+        prefix = "fitins" if message_type == MessageType.TRAIN else "evaluateins"
+        keys = (f"{prefix}.parameters", f"{prefix}.config") if has_client_fn(self._app) else ("arrays", "config")
+        content = RecordDict({keys[0]: arrays, keys[1]: ConfigRecord(config)})
         metadata = Metadata(
             run_id=0,
-            message_id=str(number),
+            message_id=f"{message_type}-{task.round_number}",
             src_node_id=0,
             dst_node_id=0,
             reply_to_message_id="",
-            group_id=str(number),
+            group_id=str(task.round_number),
             created_at=time.time(),
             ttl=DEFAULT_TTL,
-            message_type=MessageType.TRAIN,
+            message_type=message_type,
         )
         return Message(content=content, metadata=metadata)  # type: ignore[call-overload,no-any-return,unused-ignore]
 
 
-def _create_app(client: FlowerClient) -> ClientApp:
-    if isinstance(client, ClientApp):
-        return client
-    if isinstance(client, NumPyClient | Client):
-
-        def get_client(context: Context) -> Client:
-            return client.to_client()
-
-        return ClientApp(get_client)
-    if isinstance(client, type) or not callable(client):
-        raise TypeError(f"the client is {client!r}, expected a ClientApp, a client_fn or an instance of NumPyClient")
-    return ClientApp(client)
-
-
-def _read_fit_reply(content: RecordDict) -> tuple[Tensors, Any, dict[str, Any]]:
-    status = content.config_records["fitres.status"]
-    if status["code"] != Code.OK.value:
-        raise RuntimeError(f"the client's fit failed: {status['message']!r}")
-    return (
-        [bytes_to_ndarray(array.data) for array in content.array_records["fitres.parameters"].values()],
-        content.metric_records["fitres.num_examples"]["num_examples"],
-        dict(content.config_records["fitres.metrics"]),
-    )
-
-
-def _read_train_reply(content: RecordDict) -> tuple[Tensors, Any, dict[str, Any]]:
-    metrics = {key: value for record in content.metric_records.values() for key, value in record.items()}
-    if len(content.array_records) != 1 or "num-examples" not in metrics:
-        raise ValueError(
-            f"the reply has ArrayRecords {list(content.array_records)} and metrics {list(metrics)}, "
-            "expected one ArrayRecord and the metric 'num-examples'"
-        )
-    (record,) = content.array_records.values()
-    arrays = {name: array.numpy() for name, array in record.items()}
-    # ArrayRecord numbers the elements of a list, whatever their names in the model.
-    is_positional = list(arrays) == [str(index) for index in range(len(arrays))]
-    return list(arrays.values()) if is_positional else arrays, metrics["num-examples"], metrics
+def _load_app_table(project_path: Path) -> Any:
+    project = tomllib.loads(project_path.read_text("utf-8")) if project_path.exists() else {}
+    return project.get("tool", {}).get("flwr", {}).get("app", {})
 
 
 def _parse_setting(text: str) -> tuple[str, Any]:
@@ -150,8 +132,13 @@ def _parse_setting(text: str) -> tuple[str, Any]:
 def main() -> None:
     """Run the command line."""
     parser = argparse.ArgumentParser(prog="fedledger-flower", description=__doc__)
-    parser.add_argument("client", metavar="MODULE:ATTRIBUTE", help="a ClientApp, client_fn or NumPyClient instance")
-    parser.add_argument("--app-directory", default=".", help="the directory from which to import MODULE")
+    parser.add_argument(
+        "client",
+        nargs="?",
+        metavar="MODULE:ATTRIBUTE",
+        help="a ClientApp, client_fn or NumPyClient instance; by default the clientapp of pyproject.toml",
+    )
+    parser.add_argument("--app-directory", default=".", help="the directory of MODULE and pyproject.toml")
     parser.add_argument("--directory", help="the agent's directory, unless the agent starts this command")
     for flag, target in (
         ("node", "context.node_config"),
@@ -167,21 +154,28 @@ def main() -> None:
             help=f"an entry of {target}; VALUE is TOML or plain text",
         )
     arguments = parser.parse_args()
-    _logger.addHandler(logging.StreamHandler(sys.stdout))
-    _logger.setLevel(logging.INFO)
-    _logger.propagate = False
+    project_path = Path(arguments.app_directory, "pyproject.toml")
+    try:
+        app_table = _load_app_table(project_path)
+    except (OSError, ValueError) as error:
+        parser.error(f"{project_path}: {error}")
+    client_name = arguments.client or app_table.get("components", {}).get("clientapp")
+    if not client_name:
+        parser.error(f"expected MODULE:ATTRIBUTE, or tool.flwr.app.components.clientapp in {project_path}")
+    _LOGGER.addHandler(logging.StreamHandler(sys.stdout))
+    _LOGGER.setLevel(logging.INFO)
+    _LOGGER.propagate = False
     # `fedledger demo` sets these variables, and Flower's simulations use these keys.
     variables = {"partition-id": "FEDLEDGER_PARTITION_INDEX", "num-partitions": "FEDLEDGER_PARTITION_COUNT"}
     partition = {key: int(os.environ[variable]) for key, variable in variables.items() if variable in os.environ}
     sys.path.insert(0, arguments.app_directory)
     adapter = Adapter(
-        pkgutil.resolve_name(arguments.client),
+        pkgutil.resolve_name(client_name),
         node_config=partition | dict(arguments.node_config),
-        run_config=dict(arguments.run_config),
+        run_config=flatten_config(app_table.get("config", {})) | dict(arguments.run_config),
         fit_config=dict(arguments.fit_config),
     )
-    for task in receive_tasks(arguments.directory):
-        adapter.run_task(task)
+    run_trainer(adapter.run_task, arguments.directory)
 
 
 if __name__ == "__main__":

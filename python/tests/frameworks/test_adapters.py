@@ -12,16 +12,8 @@ from flwr.clientapp import ClientApp
 from flwr.clientapp.mod import LocalDpMod
 
 import fedledger
-from fedledger._format import parse_file
 from fedledger.flower import Adapter, FlowerClient
-
-
-def create_task(model_path: Path, output_path: Path) -> fedledger.Task:
-    def write_output(parts: list[memoryview]) -> fedledger.Outcome:
-        output_path.write_bytes(b"".join(parts))
-        return fedledger.Outcome("unknown")
-
-    return fedledger.Task(3, 0, 42, parse_file(model_path.read_bytes()), write_output)
+from file_task import create_task
 
 
 @pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16, torch.float64, torch.float8_e4m3fn, torch.int64])
@@ -42,6 +34,34 @@ def test_tied_and_channels_last_parameters_are_saved(tmp_path: Path) -> None:
     fedledger.save_model(network.state_dict(keep_vars=True), tmp_path / "model")
     assert rb"{\"1.weight\": \"0.weight\"}" in (tmp_path / "model").read_bytes()
     torch.testing.assert_close(fedledger.load_state_dict(tmp_path / "model"), network.state_dict(), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("metadata", [{}, {"fedledger.tied": '{"query": "fused", "transposed": "fused"}'}])
+def test_network_with_ties_and_slices_loads_a_file_without_them(metadata: dict[str, str], tmp_path: Path) -> None:
+    expected = {"fused": torch.rand(3, 3), "obsolete_mask": torch.ones(2)}
+    safetensors.torch.save_file(expected, tmp_path / "model", metadata)
+    network = torch.nn.Module()
+    fused = torch.zeros(3, 3)
+    for name, view in {"head": fused, "fused": fused, "query": fused[1:], "transposed": fused.T}.items():
+        network.register_buffer(name, view)
+    task = create_task(tmp_path / "model", tmp_path / "trained")
+    with pytest.warns(UserWarning, match="obsolete_mask"):
+        network.load_state_dict(task.get_state_dict(network))
+    fused[1:] += 1
+    expected["fused"][1:] += 1
+    task.send(network.state_dict(), sample_count=1)
+    torch.testing.assert_close(safetensors.torch.load_file(tmp_path / "trained"), expected, rtol=0, atol=0)
+    network.register_buffer("untied", torch.zeros(1))
+    with pytest.warns(UserWarning), pytest.raises(RuntimeError, match=r"Missing key.*untied"):
+        network.load_state_dict(task.get_state_dict(network))
+
+
+def test_no_integer_seed_reproduces_the_seeded_torch_generator() -> None:
+    fedledger.seed_generators()
+    noise = torch.randn(100_000)
+    assert abs(noise.mean()) < 0.03 and abs(noise.std() - 1) < 0.03
+    torch.manual_seed(torch.initial_seed())
+    assert not torch.equal(torch.randn(100_000), noise)
 
 
 class AddingClient(NumPyClient):  # type: ignore[misc,unused-ignore]

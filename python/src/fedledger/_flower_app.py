@@ -1,0 +1,71 @@
+"""All that the adapter needs of Flower's private attributes. pyproject.toml bounds the versions for that reason."""
+
+import copy
+import functools
+import inspect
+import logging
+from collections.abc import Callable
+from typing import TypeAlias
+
+from flwr.app import Context, Message
+from flwr.client import Client, NumPyClient
+from flwr.client.mod import secagg_mod, secaggplus_mod
+from flwr.clientapp import ClientApp
+
+from fedledger._random import seed_generators
+
+FlowerClient: TypeAlias = ClientApp | NumPyClient | Client | Callable[[Context], Client]
+_Handler: TypeAlias = Callable[[Message, Context], Message]
+
+_LOGGER = logging.getLogger("fedledger.flower")
+
+
+def create_app(client: FlowerClient) -> ClientApp:
+    """Return an app for `client`, which is not modified, without secure-aggregation mods."""
+    app = copy.copy(_convert_client(client))
+    if app._call is not None:
+        app._call = _rebuild_mods(app._call)
+    app._registered_funcs = {name: _rebuild_mods(handler) for name, handler in app._registered_funcs.items()}
+    return app
+
+
+def has_client_fn(app: ClientApp) -> bool:
+    return app._call is not None
+
+
+def can_evaluate(app: ClientApp) -> bool:
+    return has_client_fn(app) or "evaluate.default" in app._registered_funcs
+
+
+def _convert_client(client: FlowerClient) -> ClientApp:
+    if isinstance(client, ClientApp):
+        return client
+    if isinstance(client, NumPyClient | Client):
+
+        def get_client(context: Context) -> Client:
+            return client.to_client()
+
+        return ClientApp(get_client)
+    if isinstance(client, type) or not callable(client):
+        raise TypeError(f"the client is {client!r}, expected a ClientApp, a client_fn or an instance of NumPyClient")
+    return ClientApp(client)
+
+
+def _rebuild_mods(handler: _Handler) -> _Handler:
+    # Flower holds the mods of a handler only in nested closures, one for each mod.
+    if not getattr(handler, "__qualname__", "").startswith("make_ffn."):
+        return functools.partial(_call_and_reseed, handler)
+    variables = inspect.getclosurevars(handler).nonlocals
+    mod = variables["_mod"]
+    call_next = _rebuild_mods(variables["_ffn"])
+    if mod in (secagg_mod, secaggplus_mod):
+        _LOGGER.warning("skipping %s, because fedledger itself aggregates securely", mod.__name__)
+        return call_next
+    return lambda message, context: mod(message, context, call_next)
+
+
+def _call_and_reseed(handler: _Handler, message: Message, context: Context) -> Message:
+    reply = handler(message, context)
+    # Mods draw their noise next, from global generators that the app may have given a constant seed.
+    seed_generators()
+    return reply

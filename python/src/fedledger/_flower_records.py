@@ -1,0 +1,97 @@
+"""Conversions to and from Flower's records."""
+
+import json
+import pickle
+from collections.abc import Mapping
+from typing import Any
+
+from flwr.app import Array, ArrayRecord, ConfigRecord, MetricRecord, RecordDict
+from flwr.common import Code, bytes_to_ndarray
+
+from fedledger._model import Tensors
+
+_SCALAR_TYPES = {bool, int, float, str, bytes}
+
+
+def flatten_config(table: Mapping[str, Any], prefix: str = "") -> dict[str, Any]:
+    """Join nested keys with dots, as Flower does. A value that no ConfigRecord can hold becomes JSON text."""
+    config = {}
+    for key, value in table.items():
+        types = set(map(type, value if isinstance(value, list) else [value]))
+        if isinstance(value, Mapping):
+            config |= flatten_config(value, f"{prefix}{key}.")
+        else:
+            is_supported = len(types) <= 1 and types <= _SCALAR_TYPES
+            config[prefix + key] = value if is_supported else json.dumps(value, default=str)
+    return config
+
+
+def encode_state(state: RecordDict) -> bytes:
+    """Encode `state` with built-in types only, so that another version of Flower can read it."""
+    arrays = {
+        name: {key: (array.dtype, tuple(array.shape), array.stype, array.data) for key, array in record.items()}
+        for name, record in state.array_records.items()
+    }
+    metrics = {name: dict(record) for name, record in state.metric_records.items()}
+    configs = {name: dict(record) for name, record in state.config_records.items()}
+    return pickle.dumps((arrays, metrics, configs))
+
+
+def decode_state(content: bytes) -> RecordDict:
+    """Decode a result of `encode_state`, which must come from this workstation."""
+    arrays, metrics, configs = pickle.loads(content)
+    state = RecordDict()
+    for name, record in arrays.items():
+        state[name] = ArrayRecord({key: Array(*fields) for key, fields in record.items()})
+    state.update({name: MetricRecord(record) for name, record in metrics.items()})
+    state.update({name: ConfigRecord(record) for name, record in configs.items()})
+    return state
+
+
+def read_evaluate_reply(content: RecordDict) -> dict[str, float]:
+    """Return the numeric metrics of either client API. The loss of `evaluate` is named "loss"."""
+    metrics: dict[str, Any] = _merge_metric_records(content)
+    if "evaluateres.status" in content:
+        status = content.config_records["evaluateres.status"]
+        if status["code"] == Code.EVALUATE_NOT_IMPLEMENTED.value:
+            return {}
+        if status["code"] != Code.OK.value:
+            raise RuntimeError(f"the client's evaluate failed: {status['message']!r}")
+        metrics = dict(content.config_records["evaluateres.metrics"]) | metrics
+    if 0 in (metrics.get("num_examples"), metrics.get("num-examples")):
+        return {}
+    return {name: value for name, value in metrics.items() if isinstance(value, int | float)}
+
+
+def read_train_reply(content: RecordDict) -> tuple[Tensors, Any, dict[str, Any]]:
+    """Return the tensors, the sample count and the metrics of either client API."""
+    return _read_fit_reply(content) if "fitres.parameters" in content else _read_message_reply(content)
+
+
+def _merge_metric_records(content: RecordDict) -> dict[str, Any]:
+    return {key: value for record in content.metric_records.values() for key, value in record.items()}
+
+
+def _read_fit_reply(content: RecordDict) -> tuple[Tensors, Any, dict[str, Any]]:
+    status = content.config_records["fitres.status"]
+    if status["code"] != Code.OK.value:
+        raise RuntimeError(f"the client's fit failed: {status['message']!r}")
+    return (
+        [bytes_to_ndarray(array.data) for array in content.array_records["fitres.parameters"].values()],
+        content.metric_records["fitres.num_examples"]["num_examples"],
+        dict(content.config_records["fitres.metrics"]),
+    )
+
+
+def _read_message_reply(content: RecordDict) -> tuple[Tensors, Any, dict[str, Any]]:
+    metrics = _merge_metric_records(content)
+    if len(content.array_records) != 1 or "num-examples" not in metrics:
+        raise ValueError(
+            f"the reply has ArrayRecords {list(content.array_records)} and metrics {list(metrics)}, "
+            "expected one ArrayRecord and the metric 'num-examples'"
+        )
+    (record,) = content.array_records.values()
+    arrays = {name: array.numpy() for name, array in record.items()}
+    # ArrayRecord numbers the elements of a list, whatever their names in the model.
+    is_positional = list(arrays) == [str(index) for index in range(len(arrays))]
+    return list(arrays.values()) if is_positional else arrays, metrics["num-examples"], metrics

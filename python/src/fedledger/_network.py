@@ -1,0 +1,39 @@
+"""The differences between a model file and the state_dict of the network that loads it."""
+
+import warnings
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, NamedTuple
+
+from fedledger._format import StoredTensor
+from fedledger._model import copy_to_state_dict
+
+if TYPE_CHECKING:
+    import torch
+
+
+class NetworkMatch(NamedTuple):
+    state_dict: dict[str, "torch.Tensor"]
+    view_names: frozenset[str]
+    """The network's tied weights and slices, whose values another of its tensors loads."""
+    unused: dict[str, StoredTensor]
+    """The model's tensors that the network lacks."""
+
+
+def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module") -> NetworkMatch:
+    """Compare `model` with `network`. Any other missing tensor is left for `load_state_dict` to report."""
+    own = network.state_dict()
+    storages = {name: (tensor.device, tensor.untyped_storage().data_ptr()) for name, tensor in own.items()}
+    sources = {name for name in own if name in model and model[name].tied_to is None}
+    loaded_storages = {storages[name] for name in sources}
+    # Loading a view into itself changes nothing, whatever its shape and the order of loading.
+    views = {name: own[name] for name in own if name not in sources and storages[name] in loaded_storages}
+    loaded = {name: model[name] for name in own if name in model and name not in views}
+    used_sources = {tensor.tied_to or name for name, tensor in loaded.items()}
+    unused = {name: tensor for name, tensor in model.items() if (tensor.tied_to or name) not in used_sources}
+    if unused:
+        warnings.warn(
+            f"the network lacks {len(unused)} tensors of the model, such as {next(iter(unused))!r}, which are sent "
+            "unchanged; `--tensor PATTERN=kept` saves their upload and keeps noise out of them",
+            stacklevel=3,
+        )
+    return NetworkMatch(copy_to_state_dict(loaded) | views, frozenset(views), unused)
