@@ -85,7 +85,8 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Budgets against floods by members](flood-budgets.md) | |
 | [Storage: Pebble for records, files for blobs](storage.md) | |
 | [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |
-| [Garbage collection: a quarter of the live heap plus 64 MiB](garbage-collection.md) | |
+| [Garbage collection: a quarter of the live heap plus 64 MiB](garbage-collection.md) | The size of the reserve, and keeping it while idle: [update-spool.md](update-spool.md) |
+| [A fixed working set, and a spool for the other updates](update-spool.md) | |
 | [Dashboard and metrics: computed on request, over a bounded window](dashboard-and-metrics.md) | |
 
 ## Measurements and the demo
