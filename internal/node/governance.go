@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
@@ -51,8 +52,12 @@ func (node *Node) iterateOperatorTasks(yield func(*operatorTask) bool) {
 	}
 }
 
-// updateIdleRound asks to end the round if nobody checks in and a change is waiting. It reports whether the
-// phase's timer may run.
+// maxPausedRoundAge ends a round of a paused ledger. Only a round's result puts an agreed time in the log, and a
+// statement is final only once the log has a time after its period.
+const maxPausedRoundAge = time.Hour
+
+// updateIdleRound asks to end the round if nobody checks in, and a change is waiting or the round has reached
+// maxPausedRoundAge. It reports whether the phase's timer may run.
 func (node *Node) updateIdleRound() (canStartTimer bool) {
 	state := node.state
 	roles := node.roles
@@ -60,7 +65,8 @@ func (node *Node) updateIdleRound() (canStartTimer bool) {
 	if state.Phase != protocol.PhaseCheckIn || node.isEpochUnproven() {
 		return false
 	}
-	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() {
+	isPausedRoundOver := state.Membership.IsPaused && node.Host.Now().Sub(state.GetTime()) >= maxPausedRoundAge
+	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
 		return len(state.CheckIns) > 0
 	}
 	isPeerBusy := node.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase)
