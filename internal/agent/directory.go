@@ -26,6 +26,7 @@ const configVersion = 1
 //	trust.json         the verified epochs, the validators' addresses and the checkpoint of the last receipt
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	rounds/ROUND.json  a Record, with the receipt
+//	rounds/*.epochs    the epoch proofs that the receipts of one epoch share
 //	rounds/*.answer    the Answer of an investigated round's Record
 //	updates/           mode 0700: each unmasked update, until no investigation can ask about it
 //	trainer/           mode 0700: what the trainer keeps between rounds

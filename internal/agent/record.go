@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,11 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/workstation"
 )
 
-const recordVersion = 1
+const recordVersion = 2
 
 // Outcomes of a round besides those of package workstation.
 const (
@@ -54,10 +52,7 @@ func (directory Directory) getRecordPath(round uint64) string {
 
 func (directory Directory) saveRecord(record *Record) error {
 	record.UpdatedAt = time.Now().UTC().Truncate(time.Millisecond)
-	content, err := json.Marshal(record)
-	if err == nil {
-		err = durable.ReplaceFile(directory.getRecordPath(record.Round), append(content, '\n'), 0o600)
-	}
+	err := writeRecordFile(directory.getRecordPath(record.Round), *record)
 	if err != nil {
 		return fmt.Errorf("save the record of round %d: %w", record.Round, err)
 	}
@@ -71,19 +66,19 @@ func (directory Directory) LoadRecord(round uint64) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	var record Record
-	if err := json.Unmarshal(content, &record); err != nil {
+	record, err := DecodeRecordFile(path, content)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if record.Version != recordVersion || record.Round != round {
-		return nil, fmt.Errorf("%s: version=%d, round=%d, expected %d and %d",
+	if record.Version < 1 || record.Version > recordVersion || record.Round != round {
+		return nil, fmt.Errorf("%s: version=%d, round=%d, expected 1 to %d and %d",
 			path, record.Version, record.Round, recordVersion, round)
 	}
 	record.Answer, err = directory.loadAnswerStatus(round)
 	if err != nil {
 		return nil, err
 	}
-	return &record, nil
+	return record, nil
 }
 
 // IterateRecords yields a record for each round from the first to the last that the agent saw, oldest first, or only
