@@ -9,6 +9,9 @@ FUZZ_TIME ?= 10s
 MUTATION_JOBS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 3 + 2 )))
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+# The stock witness of cmd/fedledger's TestWitness*, which finds it by this variable.
+TORCHWOOD_VERSION := v0.6.1
+export LITEWITNESS := $(CURDIR)/.tools/torchwood-$(TORCHWOOD_VERSION)/litewitness
 
 WITHOUT_SIMD := GOEXPERIMENT=nosimd
 # The packages whose files depend on the experiment.
@@ -22,7 +25,7 @@ SLOW_PACKAGES := /cmd/|/cli|/bench/|/(agent|ledger|validator|dashboard|migration
 SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|CommandsOnRealLedger|NoFusedMultiplyAdd
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: help build simulator demo test test-go test-quick test-mutations test-toolchains golden record-ledger lint lint-go cross race fuzz install dist clean
+.PHONY: help build simulator demo test test-go witness-tools test-quick test-mutations test-toolchains golden record-ledger lint lint-go cross race fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -39,7 +42,7 @@ demo: build ## Train a model on a local consortium, e.g. DEMO_FLAGS='--validator
 
 test:: test-go ## Run the tests
 
-test-go: ## Run the Go tests, and those of the kernels again without GOEXPERIMENT=simd
+test-go: witness-tools ## Run the Go tests, and those of the kernels again without GOEXPERIMENT=simd
 	go test ./...
 	$(WITHOUT_SIMD) go test $(KERNEL_PACKAGES)
 	$(WITHOUT_SIMD) go test ./internal/cli/doctor -run SIMD
@@ -62,7 +65,7 @@ test-toolchains: ## Test the kernels and formats, and replay the stored ledger, 
 record-ledger: ## Record the stored ledger again, after an intended change of the execution rules
 	go test ./internal/testing/replay -count 1 -run TestRecordLedger -record
 
-race: ## Run the Go tests under the race detector (needs a C compiler)
+race: witness-tools ## Run the Go tests under the race detector (needs a C compiler)
 	CGO_ENABLED=1 go test -race -timeout 20m ./...
 
 fuzz: ## Run each fuzz target for FUZZ_TIME
@@ -78,6 +81,10 @@ lint-go: $(GOLANGCI_LINT) ## Lint the Go code with and without GOEXPERIMENT=simd
 
 $(GOLANGCI_LINT):
 	$(WITHOUT_SIMD) GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+witness-tools:
+	test -x "$(LITEWITNESS)" || $(WITHOUT_SIMD) GOBIN="$$(dirname "$(LITEWITNESS)")" go install \
+		filippo.io/torchwood/cmd/witnessctl@$(TORCHWOOD_VERSION) filippo.io/torchwood/cmd/litewitness@$(TORCHWOOD_VERSION)
 
 cross: ## Build and vet for arm64, and build the product for Windows and macOS
 	GOOS=windows GOARCH=amd64 go build -o /dev/null ./cmd/fedledger

@@ -7,6 +7,9 @@
 //	checkpoint     a signed note by a quorum of validators
 //	entries.jsonl  exactly the entries that it covers, one a line
 //	epochs.jsonl   for each change of validators, the previous quorum's proof of it; absent until the first change
+//	segments/      older entries that Compress has moved out of entries.jsonl, with the index segments.jsonl
+//
+// SubmitCheckpoint and Genesis.RequireWitnesses expose a rewrite of the log even by a quorum of validators.
 package audit
 
 import (
@@ -16,6 +19,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // The verdicts on a directory. Any other error, such as a failed read, is no verdict.
@@ -26,8 +30,19 @@ var (
 	ErrIncomplete = errors.New("incomplete")
 )
 
+// Mistakes in the input, which are no verdict on the ledger.
+var (
+	// ErrOtherLedger reports a log, receipt or cosignature that belongs to another genesis file.
+	ErrOtherLedger = errors.New("wrong genesis file")
+	// ErrConvertedFile reports a file of the log whose encoding or line ends have changed.
+	ErrConvertedFile = errors.New("an editor or a transfer has converted the file")
+)
+
 // Genesis is the root of trust of a ledger.
-type Genesis struct{ parsed *membership.Genesis }
+type Genesis struct {
+	parsed    *membership.Genesis
+	witnessed witnessRequirement
+}
 
 // ParseGenesis parses a genesis file and verifies the signatures of all founding hospitals.
 func ParseGenesis(data []byte) (*Genesis, error) {
@@ -39,7 +54,17 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Genesis{parsed}, nil
+	return &Genesis{parsed: parsed}, nil
+}
+
+// requireOwnLedger leaves a malformed checkpoint to the verification of its signatures.
+func (genesis *Genesis) requireOwnLedger(checkpoint string) error {
+	head, err := auditlog.ParseHead(checkpoint)
+	if ledger := genesis.parsed.ComputeLedgerID(); err == nil && head.Ledger != ledger {
+		return fmt.Errorf("%w: this is of ledger %s, but the genesis file is of ledger %s",
+			ErrOtherLedger, head.Ledger, ledger)
+	}
+	return nil
 }
 
 // Epoch identifies a set of validators together with all changes that led to it.
@@ -63,8 +88,10 @@ type Checkpoint struct {
 	Root string `json:"root"`
 }
 
+func formatOrigin(ledger wire.Digest) string { return "fedledger/v1/" + ledger.String() }
+
 func newCheckpoint(head auditlog.Head) Checkpoint {
-	return Checkpoint{Origin: "fedledger/v1/" + head.Ledger.String(), Size: head.Size, Root: formatRoot(head.Root)}
+	return Checkpoint{Origin: formatOrigin(head.Ledger), Size: head.Size, Root: formatRoot(head.Root)}
 }
 
 // String returns the first three lines of the checkpoint file, joined by spaces.

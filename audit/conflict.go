@@ -17,7 +17,7 @@ const conflictDirectoryName = "conflicts"
 var (
 	// ErrFork reports two checkpoints with a quorum's signatures each, of which neither extends the other.
 	ErrFork = errors.New("fork")
-	// ErrRollback reports that every validator that answered has an older checkpoint than the local one.
+	// ErrRollback reports that every validator that answered is behind the local checkpoint or a witness.
 	ErrRollback = errors.New("rollback")
 )
 
@@ -65,10 +65,14 @@ type sampledTree struct {
 	roots map[int64]wire.Digest
 }
 
-func newSampledTree(sources []*source) *sampledTree {
-	tree := &sampledTree{roots: map[int64]wire.Digest{}}
+// newSampledTree starts at frontier, and does not sample the sources that are shorter than that.
+func newSampledTree(frontier auditlog.Frontier, sources []*source) *sampledTree {
+	tree := &sampledTree{Frontier: frontier, roots: map[int64]wire.Digest{}}
 	for _, source := range sources {
-		tree.roots[source.head.Size] = wire.Digest{}
+		if source.head.Size >= max(frontier.Size, 1) {
+			// appendEntry replaces the root at each later size.
+			tree.roots[source.head.Size] = frontier.GetRoot()
+		}
 	}
 	return tree
 }
@@ -99,7 +103,8 @@ func (tree *sampledTree) readEntries(reader *entryReader, size int64) error {
 // findForkedSource returns a source whose checkpoint is no longer than tree and is not a prefix of it, or nil.
 func (tree *sampledTree) findForkedSource(sources []*source) *source {
 	for _, source := range sources {
-		if head := source.head; head.Size > 0 && head.Size <= tree.Size && tree.roots[head.Size] != head.Root {
+		root, isSampled := tree.roots[source.head.Size]
+		if isSampled && source.head.Size <= tree.Size && root != source.head.Root {
 			return source
 		}
 	}

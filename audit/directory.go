@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ type logDirectory struct {
 	// trusted has followed epochs and those of the genesis file.
 	trusted   *auditlog.Verifier
 	hasMarker bool
+	// segmentRecords is parallel to segments, and shorter after an interrupted Compress.
+	segments       []segment
+	segmentRecords []segmentRecord
 }
 
 // openDirectory takes a lock of lockMode, which close releases.
@@ -50,6 +54,9 @@ func openDirectory(genesis *Genesis, path string, lockMode durable.LockMode) (*l
 	}
 	directory := &logDirectory{path: path, unlock: unlock, genesis: genesis}
 	err = directory.loadCheckpoint()
+	if err == nil {
+		err = directory.loadSegments()
+	}
 	if err != nil {
 		directory.close()
 		return nil, err
@@ -69,7 +76,18 @@ func (directory *logDirectory) readOptionalFile(name string) ([]byte, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return data, err
+	if err != nil {
+		return nil, err
+	}
+	return data, checkUnconverted(name, data)
+}
+
+// formatLines returns one line of JSON for each value.
+func formatLines[T any](values []T) (lines []byte) {
+	for _, value := range values {
+		lines = append(append(lines, auditlog.FormatEntry(value)...), '\n')
+	}
+	return lines
 }
 
 // writeFile replaces a file atomically and durably.
@@ -81,10 +99,17 @@ func (directory *logDirectory) loadCheckpoint() error {
 	checkpoint, checkpointError := directory.readOptionalFile(checkpointFileName)
 	epochsFile, epochsError := directory.readOptionalFile(epochsFileName)
 	marker, markerError := directory.readOptionalFile(markerFileName)
-	if err := errors.Join(checkpointError, epochsError, markerError); err != nil {
+	if err := cmp.Or(checkpointError, epochsError, markerError); err != nil {
 		return err
 	}
-	directory.checkpoint, directory.hasMarker = string(checkpoint), marker != nil
+	if len(checkpoint) > 0 && !bytes.HasSuffix(checkpoint, []byte("\n")) {
+		return fmt.Errorf("%w: the last line of %s has no line end", ErrIncomplete, checkpointFileName)
+	}
+	directory.checkpoint = string(checkpoint)
+	directory.hasMarker = marker != nil
+	if err := directory.genesis.requireOwnLedger(directory.checkpoint); err != nil {
+		return fmt.Errorf("%s: %w", directory.getPath(checkpointFileName), err)
+	}
 	verifier := auditlog.NewVerifier(directory.genesis.parsed.GetCommittee())
 	for line := range bytes.Lines(epochsFile) {
 		var err error
@@ -119,6 +144,13 @@ func (directory *logDirectory) loadCheckpoint() error {
 	if end.Epoch == head.Epoch && head.Size > end.Size {
 		return fmt.Errorf("%w: the checkpoint's size is %d, but epoch %d ended at size %d",
 			ErrTampered, head.Size, head.Epoch, end.Size)
+	}
+	return nil
+}
+
+func (directory *logDirectory) requireCheckpoint() error {
+	if directory.checkpoint == "" {
+		return fmt.Errorf("%w: %s does not exist", ErrIncomplete, directory.getPath(checkpointFileName))
 	}
 	return nil
 }

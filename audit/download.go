@@ -17,7 +17,9 @@ type syncer struct {
 	*logDirectory
 	sources []*source
 	local   *source
-	file    *os.File
+	// references holds the sources and the witnessed heads, none of which the log may contradict.
+	references []*source
+	file       *os.File
 	// tree and tailOffset describe the entries of the local checkpoint.
 	tree       *sampledTree
 	tailOffset int64
@@ -25,26 +27,30 @@ type syncer struct {
 
 // scanEntries checks the local entries against the local checkpoint.
 func (syncer *syncer) scanEntries(ctx context.Context) error {
-	reader, err := syncer.openEntries(ctx, 0)
+	syncer.tree = newSampledTree(syncer.getArchivedFrontier(), syncer.references)
+	reader, err := syncer.openEntries(ctx, syncer.tree.Size, 0)
 	if err != nil {
 		return err
 	}
 	defer reader.close()
-	syncer.tree = newSampledTree(syncer.sources)
 	if err := syncer.tree.readEntries(reader, syncer.head.Size); err != nil {
 		return err
 	}
+	// checkEnd moves the reader from the end of the last segment to entries.jsonl.
+	err = reader.checkEnd(&syncer.tree.Frontier)
 	syncer.tailOffset = reader.offset
-	return reader.checkEnd(&syncer.tree.Frontier)
+	return err
 }
 
 // downloadLargestLog returns the source whose verified entries the file now holds.
 func (syncer *syncer) downloadLargestLog(ctx context.Context) (*source, error) {
-	if forked := syncer.tree.findForkedSource(syncer.sources); forked != nil {
+	if forked := syncer.tree.findForkedSource(syncer.references); forked != nil {
 		return nil, syncer.saveConflict(ErrFork, syncer.local, forked)
 	}
-	if largest := syncer.sources[0]; largest.head.Size > 0 && largest.head.Size < syncer.head.Size {
-		return nil, syncer.saveConflict(ErrRollback, syncer.local, largest)
+	for _, known := range append([]*source{syncer.local}, syncer.genesis.witnessed.heads...) {
+		if largest := syncer.sources[0]; largest.head.Size > 0 && largest.head.Size < known.head.Size {
+			return nil, syncer.saveConflict(ErrRollback, known, largest)
+		}
 	}
 	var failures []error
 	for _, source := range syncer.sources {
@@ -90,6 +96,9 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 		}
 		return syncer.explainMismatch(ctx, source)
 	}
+	if witnessed := tree.findForkedSource(syncer.genesis.witnessed.heads); err == nil && witnessed != nil {
+		return errors.Join(syncer.saveConflict(ErrFork, witnessed, source), syncer.file.Truncate(syncer.tailOffset))
+	}
 	if forked := tree.findForkedSource(syncer.sources); err == nil && forked != nil {
 		return errors.Join(syncer.saveConflict(ErrFork, source, forked), syncer.truncateEntries(syncer.tailOffset))
 	}
@@ -98,14 +107,14 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 
 // resumeTail keeps the whole lines of the tail, up to maxSize entries in all, and returns the tree that ends with them.
 func (syncer *syncer) resumeTail(ctx context.Context, maxSize int64) (*sampledTree, error) {
-	reader, err := syncer.openEntries(ctx, syncer.tailOffset)
+	reader, err := syncer.openEntries(ctx, syncer.head.Size, syncer.tailOffset)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.close()
 	tree := syncer.tree.cloneTree()
 	if err := tree.readEntries(reader, maxSize); err != nil && !errors.Is(err, ErrIncomplete) &&
-		!errors.Is(err, ErrTampered) {
+		!errors.Is(err, ErrTampered) && !errors.Is(err, ErrConvertedFile) {
 		return nil, err
 	}
 	return tree, syncer.truncateEntries(reader.offset)
@@ -119,7 +128,7 @@ func (syncer *syncer) truncateEntries(sizeBytes int64) error {
 // explainMismatch tells a fork from a validator that sent wrong entries: after a fork, its whole log has its root.
 func (syncer *syncer) explainMismatch(ctx context.Context, mismatched *source) error {
 	locals := []*source{syncer.local}
-	tree := newSampledTree(locals)
+	tree := newSampledTree(auditlog.Frontier{}, locals)
 	if syncer.head.Size > 0 && mismatched.extendTree(ctx, tree, func([]byte) error { return nil }) == nil &&
 		tree.findForkedSource(locals) != nil {
 		return syncer.saveConflict(ErrFork, syncer.local, mismatched)
@@ -133,11 +142,7 @@ func (syncer *syncer) commitCheckpoint(source *source, epochs []auditlog.Proof) 
 		return err
 	}
 	if len(epochs) > len(syncer.epochs) {
-		var lines []byte
-		for _, proof := range epochs {
-			lines = append(append(lines, auditlog.FormatEntry(proof)...), '\n')
-		}
-		if err := syncer.writeFile(epochsFileName, lines); err != nil {
+		if err := syncer.writeFile(epochsFileName, formatLines(epochs)); err != nil {
 			return err
 		}
 	}

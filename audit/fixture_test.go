@@ -65,7 +65,7 @@ func newTestGenesis(workstationCount int) *Genesis {
 			MaxSampleCount: testSampleCount,
 		})
 	}
-	return &Genesis{genesis}
+	return &Genesis{parsed: genesis}
 }
 
 // testLog writes what validators would, and holds their keys, so it can also sign a log that breaks the rules.

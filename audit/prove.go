@@ -61,7 +61,7 @@ func (proof *CreditProof) visitEntry(replay *replay, entry entry, line []byte) {
 	if entry.Round != proof.Round {
 		return
 	}
-	switch index := replay.frontier.Size - 1; body := entry.body.(type) {
+	switch index := replay.tree.Size - 1; body := entry.body.(type) {
 	case *auditlog.RoundOpen:
 		proof.FirstIndex = index
 	case *auditlog.Contribution:
@@ -84,10 +84,7 @@ func (proof *CreditProof) addEvidence(ctx context.Context, replay *replay) error
 		return fmt.Errorf("%w: the log ends in round %d, before the result of round %d",
 			ErrIncomplete, replay.state.domain.Round, proof.Round)
 	}
-	path, err := tlog.ProveRecord(replay.head.Size, proof.Index,
-		tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
-			return replay.computeHashes(ctx, indexes)
-		}))
+	path, err := tlog.ProveRecord(replay.head.Size, proof.Index, replay.newHashReader(ctx))
 	if err != nil {
 		return err
 	}
@@ -97,30 +94,4 @@ func (proof *CreditProof) addEvidence(ctx context.Context, replay *replay) error
 		proof.Epochs = append(proof.Epochs, ProvenEntry{Entry: epoch.Entry, Proof: epoch.Text})
 	}
 	return nil
-}
-
-// computeHashes returns the tree's hashes at the tlog storage indexes. The directory stores none, so it reads all
-// entries.
-func (directory *logDirectory) computeHashes(ctx context.Context, indexes []int64) ([]tlog.Hash, error) {
-	reader, err := directory.openEntries(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.close()
-	var frontier auditlog.Frontier
-	hashes := make([]tlog.Hash, len(indexes))
-	for firstIndex := int64(0); frontier.Size < directory.head.Size; {
-		line, err := reader.readEntry()
-		if err != nil {
-			return nil, err
-		}
-		completed := frontier.AppendAndListHashes(line)
-		for position, index := range indexes {
-			if offset := index - firstIndex; offset >= 0 && offset < int64(len(completed)) {
-				hashes[position] = completed[offset]
-			}
-		}
-		firstIndex += int64(len(completed))
-	}
-	return hashes, reader.checkEnd(&frontier)
 }

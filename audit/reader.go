@@ -2,6 +2,8 @@ package audit
 
 import (
 	"bufio"
+	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -9,34 +11,106 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
 )
 
 const bufferSizeBytes = 1 << 20
 
-// entryReader reads entries.jsonl.
+// entryReader reads the segments and then entries.jsonl.
 type entryReader struct {
 	ctx       context.Context
 	directory *logDirectory
+	segment   segment
 	file      *os.File
 	buffer    *bufio.Reader
-	// entryCount counts the entries read, and offset is that of the next one.
-	entryCount, offset int64
+	// index is that of the next entry in the log, and offset is its position in the content of segment.
+	index, offset int64
 }
 
-func (directory *logDirectory) openEntries(ctx context.Context, offset int64) (*entryReader, error) {
-	file, err := os.Open(directory.getPath(entriesFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrIncomplete, err)
-	} else if err != nil {
+// openEntries starts at the entry at index, which is at offset in its file. Only entries.jsonl allows an offset.
+func (directory *logDirectory) openEntries(ctx context.Context, index, offset int64) (*entryReader, error) {
+	reader := &entryReader{
+		ctx: ctx, directory: directory, buffer: bufio.NewReaderSize(nil, bufferSizeBytes), index: index,
+	}
+	if err := reader.openSegment(offset); err != nil {
+		reader.close()
 		return nil, err
 	}
-	buffer := bufio.NewReaderSize(io.NewSectionReader(file, offset, math.MaxInt64-offset), bufferSizeBytes)
-	return &entryReader{ctx: ctx, directory: directory, file: file, buffer: buffer, offset: offset}, nil
+	return reader, nil
 }
 
 func (reader *entryReader) close() { _ = reader.file.Close() }
+
+func (reader *entryReader) openSegment(offset int64) (err error) {
+	reader.segment = reader.directory.findSegment(reader.index)
+	reader.offset = offset
+	path := reader.directory.getPath(reader.segment.name)
+	if reader.segment.isArchived {
+		return fmt.Errorf("%w: %s is absent; restore it from the archive, or link to it", ErrIncomplete, path)
+	}
+	reader.file, err = os.Open(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && reader.index == reader.directory.head.Size:
+		// Compress has moved all entries to segments.
+		reader.buffer.Reset(bytes.NewReader(nil))
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+	case err != nil:
+		return err
+	}
+	var content io.Reader = io.NewSectionReader(reader.file, offset, math.MaxInt64-offset)
+	if strings.HasSuffix(path, compressedSuffix) {
+		content, err = gzip.NewReader(bufio.NewReaderSize(content, bufferSizeBytes))
+		if err != nil {
+			return reader.classifyReadError(err)
+		}
+	}
+	reader.buffer.Reset(content)
+	return nil
+}
+
+// classifyReadError turns the end of a file and invalid gzip data into verdicts. A failed read is no verdict.
+func (reader *entryReader) classifyReadError(err error) error {
+	_, isSystemError := errors.AsType[*fs.PathError](err)
+	switch current := reader.segment; {
+	case err == nil || isSystemError:
+		return err
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return fmt.Errorf("%w: %s has %d entries, but the checkpoint covers %d", ErrIncomplete,
+			current.name, reader.index-current.start, min(current.end, reader.directory.head.Size)-current.start)
+	default:
+		return fmt.Errorf("%w: %s: %w", ErrTampered, current.name, err)
+	}
+}
+
+// hasMoreData reports whether the current file has unread content.
+func (reader *entryReader) hasMoreData() (bool, error) {
+	_, err := reader.buffer.Peek(1)
+	if errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return err == nil, reader.classifyReadError(err)
+}
+
+// advanceSegment opens the next file once all entries of the current one are read.
+func (reader *entryReader) advanceSegment() error {
+	if reader.index < reader.segment.end {
+		return nil
+	}
+	hasMoreData, err := reader.hasMoreData()
+	if err != nil {
+		return err
+	}
+	if hasMoreData {
+		return fmt.Errorf("%w: %s has more than the %d entries that its name states",
+			ErrTampered, reader.segment.name, reader.segment.end-reader.segment.start)
+	}
+	reader.close()
+	return reader.openSegment(0)
+}
 
 // readEntry returns the next entry, which is valid until the next call. The end of the file, with or without an
 // unterminated line before it, is ErrIncomplete.
@@ -44,18 +118,22 @@ func (reader *entryReader) readEntry() ([]byte, error) {
 	if reader.ctx.Err() != nil {
 		return nil, context.Cause(reader.ctx)
 	}
-	line, err := reader.buffer.ReadSlice('\n')
-	switch {
-	case len(line) > auditlog.MaxEntryBytes+1:
-		return nil, newEntryError(reader.entryCount,
-			fmt.Errorf("the entry has more than %d bytes", auditlog.MaxEntryBytes))
-	case errors.Is(err, io.EOF):
-		return nil, fmt.Errorf("%w: %s has %d entries, but the checkpoint covers %d",
-			ErrIncomplete, entriesFileName, reader.entryCount, reader.directory.head.Size)
-	case err != nil:
+	if err := reader.advanceSegment(); err != nil {
 		return nil, err
 	}
-	reader.entryCount++
+	line, err := reader.buffer.ReadSlice('\n')
+	switch conversion := detectConversion(line); {
+	case conversion != "":
+		return nil, newConversionError(reader.directory.formatEntryLocation(reader.index), conversion)
+	case len(line) > auditlog.MaxEntryBytes+1:
+		return nil, reader.directory.newEntryError(reader.index,
+			fmt.Errorf("the entry has more than %d bytes", auditlog.MaxEntryBytes))
+	case len(line) > 0 && errors.Is(err, io.EOF):
+		return nil, fmt.Errorf("%w; its last line has no line end", reader.classifyReadError(err))
+	case err != nil:
+		return nil, reader.classifyReadError(err)
+	}
+	reader.index++
 	reader.offset += int64(len(line))
 	return line[:len(line)-1], nil
 }
@@ -68,16 +146,25 @@ func (reader *entryReader) checkEnd(frontier *auditlog.Frontier) error {
 		return fmt.Errorf("%w: the first %d entries have root %s, but the checkpoint has %s",
 			ErrTampered, head.Size, formatRoot(root), formatRoot(head.Root))
 	}
-	switch _, err := reader.buffer.Peek(1); {
-	case errors.Is(err, io.EOF):
-		return nil
-	case err == nil && !reader.directory.hasMarker:
-		return newEntryError(head.Size, fmt.Errorf("the checkpoint covers only %d entries", head.Size))
-	default:
+	if err := reader.advanceSegment(); err != nil {
 		return err
 	}
+	hasMoreData, err := reader.hasMoreData()
+	if !hasMoreData || reader.directory.hasMarker {
+		return err
+	}
+	if _, err := reader.readEntry(); errors.Is(err, ErrConvertedFile) {
+		return err
+	}
+	return reader.directory.newEntryError(head.Size, fmt.Errorf("the checkpoint covers only %d entries", head.Size))
 }
 
-func newEntryError(index int64, cause error) error {
-	return fmt.Errorf("%w: %s, line %d: %w", ErrTampered, entriesFileName, index+1, cause)
+// requireCompleteSync follows checkEnd.
+func (reader *entryReader) requireCompleteSync() error {
+	hasMoreData, err := reader.hasMoreData()
+	if hasMoreData {
+		return fmt.Errorf("%w: an interrupted sync left entries that the checkpoint does not cover; sync again",
+			ErrIncomplete)
+	}
+	return err
 }

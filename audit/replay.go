@@ -27,12 +27,14 @@ const (
 // the next window and applies the rules to it in order.
 type replay struct {
 	*logDirectory
-	state    *ledgerState
-	frontier auditlog.Frontier
+	state *ledgerState
+	tree  *sampledTree
 	// epochEndCount counts the elements of epochEnds that the log has reached.
 	epochEndCount int
 	// roundEpoch is the epoch of the latest round_open entry.
 	roundEpoch uint64
+	// firstUnwitnessedResult is nil without a witness policy.
+	firstUnwitnessedResult *auditlog.RoundResult
 }
 
 // signedContribution is a contribution with the key and the domain that the log gives for it.
@@ -55,24 +57,23 @@ func replayDirectory(
 		return err
 	}
 	defer directory.close()
-	if directory.checkpoint == "" {
-		return fmt.Errorf("%w: %s does not exist", ErrIncomplete, directory.getPath(checkpointFileName))
+	if err := directory.requireCheckpoint(); err != nil {
+		return err
 	}
-	reader, err := directory.openEntries(ctx, 0)
+	reader, err := directory.openEntries(ctx, 0, 0)
 	if err != nil {
 		return err
 	}
 	defer reader.close()
 	replay := &replay{logDirectory: directory, state: newLedgerState(genesis)}
+	replay.tree = newSampledTree(auditlog.Frontier{}, genesis.witnessed.heads)
 	if err := replay.checkEntries(reader, visit); err != nil {
 		return err
 	}
-	if err := cmp.Or(reader.checkEnd(&replay.frontier), replay.checkSigningEpoch()); err != nil {
+	err = cmp.Or(reader.checkEnd(&replay.tree.Frontier), replay.checkSigningEpoch(), reader.requireCompleteSync(),
+		replay.checkWitnesses())
+	if err != nil {
 		return err
-	}
-	if _, err := reader.buffer.Peek(1); err == nil {
-		return fmt.Errorf("%w: an interrupted sync left entries that the checkpoint does not cover; sync again",
-			ErrIncomplete)
 	}
 	return finish(replay)
 }
@@ -80,13 +81,13 @@ func replayDirectory(
 // checkEntries returns the error of the first invalid entry.
 func (replay *replay) checkEntries(reader *entryReader, visit visitor) error {
 	var verification errgroup.Group
-	for replay.frontier.Size < replay.head.Size {
+	for replay.tree.Size < replay.head.Size {
 		lines, readError := readWindow(reader)
 		contributions, ruleError := replay.applyWindow(lines, visit)
 		if err := verification.Wait(); err != nil {
 			return err
 		}
-		verification.Go(func() error { return verifySignatures(contributions) })
+		verification.Go(func() error { return replay.verifySignatures(contributions) })
 		if err := cmp.Or(ruleError, readError); err != nil {
 			return cmp.Or(verification.Wait(), err)
 		}
@@ -96,13 +97,14 @@ func (replay *replay) checkEntries(reader *entryReader, visit visitor) error {
 
 // readWindow also returns the lines before an error.
 func readWindow(reader *entryReader) (lines [][]byte, err error) {
-	for endOffset := reader.offset + maxWindowBytes; reader.offset < endOffset && len(lines) < maxWindowEntries &&
-		reader.entryCount < reader.directory.head.Size; {
+	sizeBytes := 0
+	for sizeBytes < maxWindowBytes && len(lines) < maxWindowEntries && reader.index < reader.directory.head.Size {
 		line, err := reader.readEntry()
 		if err != nil {
 			return lines, err
 		}
 		lines = append(lines, bytes.Clone(line))
+		sizeBytes += len(line)
 	}
 	return lines, nil
 }
@@ -116,12 +118,12 @@ func (replay *replay) applyWindow(lines [][]byte, visit visitor) ([]signedContri
 	})
 	contributions := make([]signedContribution, 0, len(lines))
 	for position, entry := range entries {
-		index, err := replay.frontier.Size, parseErrors[position]
+		index, err := replay.tree.Size, parseErrors[position]
 		if err == nil {
 			err = replay.applyEntry(entry, lines[position])
 		}
 		if err != nil {
-			return contributions, newEntryError(index, err)
+			return contributions, replay.newEntryError(index, err)
 		}
 		if contribution, isContribution := entry.body.(*auditlog.Contribution); isContribution {
 			contributions = append(contributions, signedContribution{
@@ -146,10 +148,13 @@ func (replay *replay) applyEntry(entry entry, line []byte) error {
 	if entry.Type == auditlog.TypeRoundOpen {
 		replay.roundEpoch = replay.state.domain.Epoch
 	}
-	replay.frontier.Append(line)
+	replay.tree.appendEntry(line)
+	if replay.firstUnwitnessedResult == nil && !replay.genesis.witnessed.isWitnessed(replay.tree.Size) {
+		replay.firstUnwitnessedResult, _ = entry.body.(*auditlog.RoundResult)
+	}
 	if remaining := replay.epochEnds[replay.epochEndCount:]; len(remaining) > 0 &&
-		remaining[0].Size == replay.frontier.Size {
-		if replay.epochEndCount++; remaining[0].Root != replay.frontier.GetRoot() {
+		remaining[0].Size == replay.tree.Size {
+		if replay.epochEndCount++; remaining[0].Root != replay.tree.GetRoot() {
 			return fmt.Errorf("the log up to here is not the one that the validators of epoch %d signed last",
 				remaining[0].Epoch)
 		}
@@ -167,7 +172,7 @@ func (replay *replay) checkSigningEpoch() error {
 	return replay.requireCurrentCheckpoint()
 }
 
-func verifySignatures(contributions []signedContribution) error {
+func (replay *replay) verifySignatures(contributions []signedContribution) error {
 	batchErrors := make([]error, (len(contributions)+batchSize-1)/batchSize)
 	parallel.ForEachRange(len(contributions), batchSize, func(start, end int) {
 		claims := make([]identity.Claim, end-start)
@@ -178,7 +183,7 @@ func verifySignatures(contributions []signedContribution) error {
 		}
 		if invalid := identity.FindInvalidClaims(claims); len(invalid) > 0 {
 			signed := contributions[start+invalid[0]]
-			batchErrors[start/batchSize] = newEntryError(signed.index,
+			batchErrors[start/batchSize] = replay.newEntryError(signed.index,
 				fmt.Errorf("the signature is not by the key that workstation %q had in round %d",
 					signed.Workstation, signed.Round))
 		}

@@ -21,15 +21,34 @@ type Period struct {
 	To   time.Time `json:"to,omitzero"`
 }
 
-// Credit is what one hospital has contributed to the ended rounds of a period.
-type Credit struct {
-	Hospital               string `json:"hospital"`
+// Totals counts contributions and their samples by the outcome of their rounds.
+type Totals struct {
 	PublishedContributions uint64 `json:"published_contributions"`
 	AbortedContributions   uint64 `json:"aborted_contributions"`
 	PublishedSamples       uint64 `json:"published_samples"`
 	AbortedSamples         uint64 `json:"aborted_samples"`
 	FailedContributions    uint64 `json:"failed_contributions"`
 	FailedSamples          uint64 `json:"failed_samples"`
+}
+
+func (totals *Totals) addContribution(outcome string, sampleCount uint32) {
+	switch outcome {
+	case auditlog.OutcomePublished:
+		totals.PublishedContributions++
+		totals.PublishedSamples += uint64(sampleCount)
+	case auditlog.OutcomeFailed:
+		totals.FailedContributions++
+		totals.FailedSamples += uint64(sampleCount)
+	default:
+		totals.AbortedContributions++
+		totals.AbortedSamples += uint64(sampleCount)
+	}
+}
+
+// Credit is what one hospital has contributed to the ended rounds of a period.
+type Credit struct {
+	Hospital string `json:"hospital"`
+	Totals
 	// Claim and Findings are as of the statement's checkpoint.
 	Claim
 	Findings
@@ -38,7 +57,8 @@ type Credit struct {
 // Statement is the credit of each hospital that is or was a member, sorted by name.
 type Statement struct {
 	Period
-	// IsFinal reports that a round has ended at or after To, so no later round can fall in the period.
+	// IsFinal reports that a round has ended at or after To, so no later round can fall in the period. Under a
+	// witness policy that round is also witnessed.
 	IsFinal bool `json:"final"`
 	// Checkpoint is the part of the log that the statement rests on. If IsFinal, it ends with the first such round,
 	// so every longer copy of the log gives the same statement. Otherwise it is the directory's checkpoint.
@@ -46,6 +66,8 @@ type Statement struct {
 	Credits    []Credit   `json:"hospitals"`
 	// Rounds lists the published rounds of the period that had a norm test.
 	Rounds []RoundNorm `json:"rounds,omitempty"`
+	// Workstations lists each workstation that is or was enrolled, sorted by hospital and name.
+	Workstations []WorkstationCredit `json:"workstations,omitempty"`
 }
 
 // ComputeStatement verifies directory as Verify does, and returns the statement of period.
@@ -57,6 +79,7 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 	}
 	builder := &statementBuilder{
 		statement: Statement{Period: period}, credits: map[string]Credit{}, cases: map[caseKey]*caseCredit{},
+		workstationTotals: map[string]Totals{},
 	}
 	if err := replayDirectory(ctx, genesis, directory, builder.visitEntry, func(replay *replay) error {
 		if !builder.statement.IsFinal {
@@ -70,9 +93,10 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 }
 
 type statementBuilder struct {
-	statement Statement
-	credits   map[string]Credit
-	cases     map[caseKey]*caseCredit
+	statement         Statement
+	credits           map[string]Credit
+	cases             map[caseKey]*caseCredit
+	workstationTotals map[string]Totals
 	// pending holds the contributions of the round in progress.
 	pending      []*auditlog.Contribution
 	isPeriodOver bool
@@ -95,7 +119,8 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 		builder.pending = builder.pending[:0]
 	case *auditlog.RoundOpen:
 		// The block that ends a round ends with this entry.
-		if builder.statement.IsFinal = builder.isPeriodOver; builder.isPeriodOver {
+		builder.statement.IsFinal = builder.isPeriodOver && replay.genesis.witnessed.isWitnessed(replay.tree.Size)
+		if builder.statement.IsFinal {
 			builder.completeStatement(replay)
 		}
 	default:
@@ -106,26 +131,20 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 func (builder *statementBuilder) creditRound(outcome string) {
 	for _, contribution := range builder.pending {
 		credit := builder.credits[contribution.Hospital]
-		switch outcome {
-		case auditlog.OutcomePublished:
-			credit.PublishedContributions++
-			credit.PublishedSamples += uint64(contribution.SampleCount)
-		case auditlog.OutcomeFailed:
-			credit.FailedContributions++
-			credit.FailedSamples += uint64(contribution.SampleCount)
-		default:
-			credit.AbortedContributions++
-			credit.AbortedSamples += uint64(contribution.SampleCount)
-		}
+		credit.addContribution(outcome, contribution.SampleCount)
 		builder.credits[contribution.Hospital] = credit
+		totals := builder.workstationTotals[contribution.Workstation]
+		totals.addContribution(outcome, contribution.SampleCount)
+		builder.workstationTotals[contribution.Workstation] = totals
 	}
 }
 
 func (builder *statementBuilder) completeStatement(replay *replay) {
 	builder.statement.Checkpoint = newCheckpoint(auditlog.Head{
-		Ledger: replay.head.Ledger, Size: replay.frontier.Size, Root: replay.frontier.GetRoot(),
+		Ledger: replay.head.Ledger, Size: replay.tree.Size, Root: replay.tree.GetRoot(),
 	})
 	builder.sumUnverifiedCredit()
+	builder.statement.Workstations = builder.listWorkstationCredits(replay.state)
 	claims := replay.state.listClaims()
 	for _, name := range slices.Sorted(maps.Keys(replay.state.hospitals)) {
 		credit := builder.credits[name]

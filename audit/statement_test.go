@@ -100,3 +100,28 @@ func TestFailedRoundKeepsItsCredits(t *testing.T) {
 		t.Errorf("row is %q, expected only failed_contributions=1 and failed_samples=100", row)
 	}
 }
+
+func TestStatementByWorkstation(t *testing.T) {
+	log := newGovernedLog(newTestGenesis(5))
+	statement, err := ComputeStatement(t.Context(), log.genesis, log.writeDirectory(t), Period{})
+	requireSuccess(t, err)
+	var output strings.Builder
+	requireSuccess(t, statement.WriteWorkstationCSV(&output))
+	records, err := csv.NewReader(strings.NewReader(output.String())).ReadAll()
+	requireSuccess(t, err)
+	var actual []string
+	for _, record := range records[1:] {
+		actual = append(actual, strings.Join(record[:8], " "))
+	}
+	expected := []string{
+		"'=new,site joiner 1 0 0 100 0 0",
+		"hospital-0 workstation-0 2 1 0 200 100 0",
+		"hospital-0 workstation-4 1 0 0 100 0 0",
+		"hospital-1 workstation-1 1 1 0 100 100 0",
+		"hospital-2 workstation-2 2 0 0 200 0 0",
+		"hospital-3 workstation-3 0 0 0 0 0 0",
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("rows are %q, expected %q", actual, expected)
+	}
+}

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"os"
+	"slices"
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/durable"
@@ -58,6 +59,7 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 	syncer := &syncer{
 		logDirectory: local,
 		sources:      sources,
+		references:   slices.Concat(genesis.witnessed.heads, sources),
 		local:        &source{name: directory, checkpoint: local.checkpoint, head: local.head},
 	}
 	if syncer.file, err = os.OpenFile(local.getPath(entriesFileName), os.O_CREATE|os.O_WRONLY|os.O_APPEND,

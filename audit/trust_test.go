@@ -13,7 +13,7 @@ func (log *testLog) exportGenesis() *Genesis {
 	for _, proof := range log.epochs {
 		exported.Epochs = append(exported.Epochs, membership.EpochProof(proof))
 	}
-	return &Genesis{&exported}
+	return &Genesis{parsed: &exported}
 }
 
 // newBranchedLog returns a log in which the founders end their epoch otherwise than in newGovernedLog.

@@ -41,7 +41,7 @@ func runInvestigations(t *testing.T) *nodetest.Cluster {
 func TestVerdictsOfRealValidators(t *testing.T) {
 	t.Parallel()
 	cluster := runInvestigations(t)
-	genesis := &Genesis{cluster.Genesis}
+	genesis := &Genesis{parsed: cluster.Genesis}
 	source := cluster.Validators[0]
 	lines := source.Call(source.Key, protocol.Request{Operation: protocol.GetEntries, End: math.MaxInt64}).Entries
 	checkpoint := source.Call(source.Key, protocol.Request{Operation: protocol.GetCheckpoint}).Checkpoint

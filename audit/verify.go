@@ -20,6 +20,8 @@ type Report struct {
 	SkippedRoundCount   int64 `json:"skipped_rounds"`
 	GuiltyVerdictCount  int64 `json:"guilty_verdicts"`
 	OverdueVerdictCount int64 `json:"overdue_verdicts"`
+	// WitnessedEntryCount is the length of the prefix whose cosignatures satisfy the witness policy, if there is one.
+	WitnessedEntryCount int64 `json:"witnessed_entries"`
 }
 
 // Verify checks the log in directory: the quorum of its checkpoint across all changes of validators, the Merkle
@@ -54,6 +56,7 @@ func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, e
 	}
 	if err := replayDirectory(ctx, genesis, directory, countEntry, func(replay *replay) error {
 		report.Checkpoint, report.Epoch = newCheckpoint(replay.head), replay.head.Epoch
+		report.WitnessedEntryCount = genesis.witnessed.size
 		return nil
 	}); err != nil {
 		return nil, err

@@ -6,13 +6,13 @@ import (
 	"testing"
 )
 
-// runStorageScript runs the script name after the walkthrough has trained two rounds.
-func runStorageScript(t *testing.T, name string) {
+// runStorageScript runs preamble and the script name after the walkthrough has trained two rounds.
+func runStorageScript(t *testing.T, name string, preamble ...string) {
 	t.Parallel()
 	blocks := listWalkthroughBlocks(t)
 	end := 1 + slices.IndexFunc(blocks, func(block string) bool { return strings.Contains(block, "--wait-rounds") })
 	runScript(t, strings.Join(blocks[:end], "")+readFile(t, "testdata", "functions.sh")+
-		readFile(t, "testdata", "storage_functions.sh")+readFile(t, "testdata", name))
+		readFile(t, "testdata", "storage_functions.sh")+strings.Join(preamble, "")+readFile(t, "testdata", name))
 }
 
 func TestConsortiumNeverStartsAgainAfterATotalLoss(t *testing.T) {

@@ -1,16 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/audit"
 )
+
+const auditorKeyUsage = "directory with the identity.key of an enrolled auditor"
 
 // auditVerdicts gives each negative verdict an exit code. Code 2 is that of a Go panic.
 var auditVerdicts = map[error]int{audit.ErrTampered: 3, audit.ErrIncomplete: 4, audit.ErrRollback: 5, audit.ErrFork: 6}
@@ -27,28 +30,46 @@ func classifyError(err error) (exitCode int, verdictName string) {
 
 func newAuditCommand() *cobra.Command {
 	return newGroupCommand("audit", "Copy the ledger's log, verify it offline and account by it",
-		newAuditSyncCommand(), newAuditVerifyCommand(), newAuditStatementCommand(), newAuditProveCommand())
+		newAuditSyncCommand(), newAuditVerifyCommand(), newAuditStatementCommand(), newAuditProveCommand(),
+		newAuditReceiptCommand(), newAuditCompressCommand(), newAuditWitnessCommand(), newAuditLogKeyCommand())
 }
 
 // auditAction returns the JSON form of a command's result, and a function that prints its text form.
-type auditAction func(genesis *audit.Genesis, directory string) (result any, printText func() error, err error)
+type auditAction[Input any] func(genesis *audit.Genesis, input Input) (result any, printText func() error, err error)
 
-// configureAuditCommand adds the argument, the flags and the output that all audit commands share.
-func configureAuditCommand(command *cobra.Command, action auditAction) *cobra.Command {
+// configureAuditCommand is configureWitnessedOutput for a command whose only argument is a copy of the log.
+func configureAuditCommand(command *cobra.Command, action auditAction[string]) *cobra.Command {
+	command.Use += " DIRECTORY"
+	command.Args = cobra.ExactArgs(1)
+	return configureWitnessedOutput(command, func(genesis *audit.Genesis, paths []string) (any, func() error, error) {
+		return action(genesis, paths[0])
+	})
+}
+
+// configureWitnessedOutput is configureAuditOutput with the flags that add witnesses to the root of trust.
+func configureWitnessedOutput(command *cobra.Command, action auditAction[[]string]) *cobra.Command {
+	var flags witnessFlags
+	flags.registerFlags(command)
+	return configureAuditOutput(command, func(genesis *audit.Genesis, arguments []string) (any, func() error, error) {
+		genesis, err := flags.requireWitnesses(command, genesis)
+		if err != nil {
+			return nil, nil, err
+		}
+		return action(genesis, arguments)
+	})
+}
+
+// configureAuditOutput adds the flags and the output that all audit commands share.
+func configureAuditOutput(command *cobra.Command, action auditAction[[]string]) *cobra.Command {
 	genesisPath := command.Flags().String("genesis", "genesis.json",
 		"the ledger's genesis file, from a source that you trust")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	command.Use, command.Args = command.Use+" DIRECTORY", cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		genesisFile, err := os.ReadFile(*genesisPath)
+		genesis, err := loadAuditFile("--genesis", *genesisPath, audit.ParseGenesis)
 		if err != nil {
-			return fmt.Errorf("--genesis: %w", err)
+			return err
 		}
-		genesis, err := audit.ParseGenesis(genesisFile)
-		if err != nil {
-			return fmt.Errorf("%s: %w", *genesisPath, err)
-		}
-		result, printText, err := action(genesis, arguments[0])
+		result, printText, err := action(genesis, arguments)
 		switch _, verdictName := classifyError(err); {
 		case verdictName != "" && *isJSON:
 			return errors.Join(err, writeJSON(command.OutOrStdout(),
@@ -73,21 +94,41 @@ func newAuditSyncCommand() *cobra.Command {
 only moves forward: a rollback (exit code 5) or a fork (6) is refused, and both checkpoints are saved in
 DIRECTORY/conflicts.`,
 	}
-	command.Flags().StringVar(&options.KeyDirectory,
-		"key-directory", ".", "directory with the identity.key of an enrolled auditor")
+	command.Flags().StringVar(&options.KeyDirectory, "key-directory", ".", auditorKeyUsage)
 	command.Flags().StringArrayVar(&options.Validators, "validator", nil,
 		"ask only this validator: a hospital's name or KEY@HOST:PORT (repeatable)")
 	return configureAuditCommand(command, func(genesis *audit.Genesis, directory string) (any, func() error, error) {
 		result, err := audit.Sync(command.Context(), genesis, directory, options)
 		return result, func() error {
-			for _, name := range slices.Sorted(maps.Keys(result.Failures)) {
-				command.PrintErrf("warning: %s: %q\n", name, result.Failures[name])
-			}
+			printFailures(command, result.Failures)
 			command.PrintErrf("trusting the validators of epoch %d and later; ", result.TrustedEpoch.Number)
 			command.PrintErrf("compare the fingerprint of epoch %d with a hospital's: %s\n",
 				result.LatestEpoch.Number, result.LatestEpoch.Fingerprint)
 			_, err := fmt.Fprintf(command.OutOrStdout(), "%d new entries from %s\ncheckpoint: %s\n",
 				result.NewEntryCount, result.Validator, result.Checkpoint)
+			return err
+		}, err
+	})
+}
+
+func printFailures(command *cobra.Command, failures map[string]string) {
+	for _, name := range slices.Sorted(maps.Keys(failures)) {
+		command.PrintErrf("warning: %s: %q\n", name, failures[name])
+	}
+}
+
+func newAuditCompressCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "compress DIRECTORY",
+		Short: "Move the entries of a copy of the log into a compressed segment",
+		Long: `Move the entries of DIRECTORY/entries.jsonl into a gzip file in DIRECTORY/segments. All commands read
+segments. 'sync', 'witness' and 'compress' also work while segments are archived elsewhere.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return configureAuditOutput(command, func(genesis *audit.Genesis, arguments []string) (any, func() error, error) {
+		paths, err := audit.Compress(command.Context(), genesis, arguments[0])
+		return map[string][]string{"segments": append([]string{}, paths...)}, func() error {
+			_, err := fmt.Fprintln(command.OutOrStdout(), "new segments:", cmp.Or(strings.Join(paths, ", "), "none"))
 			return err
 		}, err
 	})
@@ -100,7 +141,7 @@ func newAuditVerifyCommand() *cobra.Command {
 		Long: `Verify the quorums across all changes of validators, the Merkle root, each workstation's own
 signature, one credit for each workstation and round, each round's counts, and the evidence for each verdict.
 
-Exit codes: 0 valid, 3 tampered, 4 incomplete, 1 any other error.`,
+Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 a witness has cosigned another log, 1 any other error.`,
 	}
 	return configureAuditCommand(command, func(genesis *audit.Genesis, directory string) (any, func() error, error) {
 		report, err := audit.Verify(command.Context(), genesis, directory)
@@ -110,11 +151,19 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 1 any other error.`,
 		}{"valid", report}
 		return result, func() error {
 			_, err := fmt.Fprintf(command.OutOrStdout(),
-				"valid: %s, %d contributions; signed in epoch %d\ncheckpoint: %s\n",
-				describeRoundCounts(report), report.ContributionCount, report.Epoch, report.Checkpoint)
+				"valid: %s, %d contributions; signed in epoch %d\ncheckpoint: %s\nwitnessed: %s\n",
+				describeRoundCounts(report), report.ContributionCount, report.Epoch, report.Checkpoint,
+				describeWitnessedEntries(report))
 			return err
 		}, err
 	})
+}
+
+func describeWitnessedEntries(report *audit.Report) string {
+	if report.WitnessedEntryCount == 0 {
+		return "not checked; only --witness-policy detects a rewrite by a quorum before this copy's first sync"
+	}
+	return fmt.Sprintf("the first %d of %d entries", report.WitnessedEntryCount, report.Checkpoint.Size)
 }
 
 func describeRoundCounts(report *audit.Report) string {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,24 +12,36 @@ import (
 )
 
 func newAuditStatementCommand() *cobra.Command {
-	var period audit.Period
 	command := &cobra.Command{
 		Use:   "statement",
-		Short: "Verify a copy of the log and print each hospital's credit as CSV",
-		Long: `Verify a copy of the log and print each hospital's credit as CSV. A round belongs to the period
-[--from, --to) that holds the agreed time of its result. A time is a UTC date (2027-01-31) or
+		Short: "Verify a copy of the log and print each hospital's or workstation's credit as CSV",
+		Long: `Verify a copy of the log and print each hospital's credit as CSV. A round belongs to the --month, or the
+period [--from, --to), that holds the agreed time of its result. A time is a date (2027-01-31) in --time-zone, or
 RFC 3339 (2027-01-31T12:00:00Z).`,
-		Example: "  fedledger audit statement --genesis genesis.json --from 2027-01-01 --to 2027-02-01 log/",
+		Example: "  fedledger audit statement --genesis genesis.json --month 2027-01 --time-zone Europe/Berlin log/",
 	}
-	timeFormats := []string{time.DateOnly, time.RFC3339Nano}
-	command.Flags().TimeVar(&period.From, "from", time.Time{}, timeFormats, "start of the period, included")
-	command.Flags().TimeVar(&period.To, "to", time.Time{}, timeFormats, "end of the period, excluded")
+	var flags periodFlags
+	flags.registerFlags(command)
+	isByWorkstation := command.Flags().Bool("by-workstation", false, "print one row for each workstation")
 	return configureAuditCommand(command, func(genesis *audit.Genesis, directory string) (any, func() error, error) {
-		statement, err := audit.ComputeStatement(command.Context(), genesis, directory, period)
-		if err == nil && !period.To.IsZero() && !statement.IsFinal {
-			command.PrintErrln("warning: no round in this copy ended at or after --to, so the statement is not final")
+		period, err := flags.parsePeriod()
+		if err != nil {
+			return nil, nil, err
 		}
-		return statement, func() error { return statement.WriteCSV(command.OutOrStdout()) }, err
+		statement, err := audit.ComputeStatement(command.Context(), genesis, directory, period)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !period.To.IsZero() && !statement.IsFinal {
+			command.PrintErrln("warning: the statement is not final until this copy has a round that ended after the " +
+				"period, and under --witness-policy until that round is witnessed")
+		}
+		writeCSV := statement.WriteWorkstationCSV
+		if !*isByWorkstation {
+			writeCSV = statement.WriteCSV
+			statement.Workstations = nil
+		}
+		return statement, func() error { return writeCSV(command.OutOrStdout()) }, nil
 	})
 }
 

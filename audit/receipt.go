@@ -1,0 +1,149 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"tavora.example/fedledger/internal/auditlog"
+)
+
+// Receipt has the JSON form of workstation.Receipt, and of a CreditProof that shows a credit.
+type Receipt struct {
+	Round       uint64 `json:"round"`
+	Workstation string `json:"workstation"`
+	Hospital    string `json:"hospital"`
+	SampleCount uint32 `json:"sample_count"`
+	ProvenEntry
+	Epochs []ProvenEntry `json:"epochs,omitempty"`
+}
+
+// ReceiptReport describes a valid receipt.
+type ReceiptReport struct {
+	Round       uint64 `json:"round"`
+	Workstation string `json:"workstation"`
+	Hospital    string `json:"hospital"`
+	SampleCount uint32 `json:"sample_count"`
+	// Index is that of the contribution in the log, from 0.
+	Index int64 `json:"index"`
+	// Checkpoint is the receipt's own, which the validators of Epoch signed.
+	Checkpoint Checkpoint `json:"checkpoint"`
+	Epoch      uint64     `json:"epoch"`
+	// Outcome is that of the round, if the receipt was compared with a log that has its result.
+	Outcome string `json:"outcome,omitempty"`
+}
+
+// VerifyReceipt checks that a quorum of validators signed what receipt states. A negative verdict wraps ErrTampered, or
+// ErrIncomplete if genesis knows that their epoch has ended; VerifyReceiptInLog then decides.
+func VerifyReceipt(genesis *Genesis, receipt *Receipt) (*ReceiptReport, error) {
+	if genesis.witnessed.isRequired {
+		return nil, errors.New("a witness policy needs a copy of the log, which links the receipt to the cosignatures")
+	}
+	trusted, err := auditlog.NewGenesisVerifier(genesis.parsed)
+	if err != nil {
+		return nil, err
+	}
+	report, err := receipt.verifyInclusion(genesis)
+	if err != nil {
+		return nil, err
+	}
+	if err := receipt.verifyQuorum(trusted, report.Epoch); err != nil {
+		return nil, err
+	}
+	if _, err := trusted.VerifyCheckpoint(receipt.getProof().GetCheckpoint()); errors.Is(err, auditlog.ErrEndedEpoch) {
+		return nil, fmt.Errorf("%w: the receipt is of epoch %d, whose keys could sign anything since it has ended; "+
+			"verify it against a copy of the log", ErrIncomplete, report.Epoch)
+	}
+	return report, nil
+}
+
+// VerifyReceiptInLog verifies directory as Verify does, and checks that its log extends the one of receipt, which may
+// be of any epoch. The error wraps ErrFork if a quorum signed receipt and the log contradicts it.
+func VerifyReceiptInLog(
+	ctx context.Context, genesis *Genesis, directory string, receipt *Receipt,
+) (*ReceiptReport, error) {
+	report, err := receipt.verifyInclusion(genesis)
+	if err != nil {
+		return nil, err
+	}
+	isContradicted := false
+	compareEntry := func(replay *replay, entry entry, line []byte) {
+		size := replay.tree.Size
+		isContradicted = isContradicted || size == report.Index+1 && string(line) != receipt.Entry ||
+			size == report.Checkpoint.Size && formatRoot(replay.tree.GetRoot()) != report.Checkpoint.Root
+		if result, isResult := entry.body.(*auditlog.RoundResult); isResult && result.Round == receipt.Round {
+			report.Outcome = result.Outcome
+		}
+	}
+	err = replayDirectory(ctx, genesis, directory, compareEntry, func(replay *replay) error {
+		switch err := receipt.verifyQuorum(replay.trusted, report.Epoch); {
+		case err != nil:
+			return err
+		case isContradicted:
+			return fmt.Errorf("%w: a quorum of epoch %d signed the receipt, but the log, signed in epoch %d, differs "+
+				"from the receipt's in its first %d entries",
+				ErrFork, report.Epoch, replay.head.Epoch, report.Checkpoint.Size)
+		case replay.head.Size < report.Checkpoint.Size:
+			return fmt.Errorf("%w: the receipt's checkpoint has %d entries, but this copy has %d; sync it. "+
+				"If the validators have no more, they have lost entries",
+				ErrIncomplete, report.Checkpoint.Size, replay.head.Size)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+func (proven ProvenEntry) getProof() auditlog.Proof {
+	return auditlog.Proof{Entry: proven.Entry, Text: proven.Proof}
+}
+
+// verifyInclusion checks everything but the signatures of the receipt's checkpoint.
+func (receipt *Receipt) verifyInclusion(genesis *Genesis) (*ReceiptReport, error) {
+	if err := genesis.requireOwnLedger(receipt.getProof().GetCheckpoint()); err != nil {
+		return nil, fmt.Errorf("the receipt: %w", err)
+	}
+	index, checkpoint, inclusionError := receipt.getProof().VerifyInclusion()
+	entry, entryError := auditlog.ParseEntry[auditlog.Contribution]([]byte(receipt.Entry), auditlog.TypeContribution)
+	if err := cmp.Or(inclusionError, entryError); err != nil {
+		return nil, fmt.Errorf("%w: the receipt: %w", ErrTampered, err)
+	}
+	if entry.Round != receipt.Round || entry.Workstation != receipt.Workstation || entry.Hospital != receipt.Hospital ||
+		entry.SampleCount != receipt.SampleCount {
+		return nil, fmt.Errorf("%w: the receipt's round, workstation, hospital or sample_count differs from its "+
+			"entry, which has %d, %q, %q and %d",
+			ErrTampered, entry.Round, entry.Workstation, entry.Hospital, entry.SampleCount)
+	}
+	head, _ := auditlog.ParseHead(checkpoint) // VerifyInclusion has parsed it.
+	return &ReceiptReport{
+		Round: entry.Round, Workstation: entry.Workstation, Hospital: entry.Hospital, SampleCount: entry.SampleCount,
+		Index: index, Checkpoint: newCheckpoint(head), Epoch: head.Epoch,
+	}, nil
+}
+
+// verifyQuorum checks the receipt's checkpoint against the validators of its epoch, whether or not that has ended.
+func (receipt *Receipt) verifyQuorum(trusted *auditlog.Verifier, epoch uint64) error {
+	var proofs []auditlog.Proof
+	for _, proven := range receipt.Epochs {
+		proofs = append(proofs, proven.getProof())
+	}
+	verifier, err := trusted.Extend(proofs)
+	if _, isBranch := errors.AsType[*auditlog.BranchError](err); isBranch {
+		return fmt.Errorf("%w: the receipt: %w", ErrFork, err)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the receipt: %w", ErrTampered, err)
+	}
+	if epoch > verifier.GetEpoch() {
+		return fmt.Errorf("%w: the receipt is of epoch %d, but only the validators up to epoch %d are proven; supply "+
+			"the record's .epochs file, a later genesis file or a current copy of the log",
+			ErrIncomplete, epoch, verifier.GetEpoch())
+	}
+	if _, err := verifier.Rewind(epoch).VerifyCheckpoint(receipt.getProof().GetCheckpoint()); err != nil {
+		return fmt.Errorf("%w: the receipt: %w", ErrTampered, err)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	segmentDirectoryName = "segments"
+	// segmentIndexFileName lists the frontier at the end of each segment. It is outside segmentDirectoryName, so that
+	// it stays when that directory is archived.
+	segmentIndexFileName = "segments.jsonl"
+	segmentNameFormat    = "%012d-%012d.jsonl"
+	compressedSuffix     = ".gz"
+)
+
+// segment is a file with the entries in [start, end).
+type segment struct {
+	start, end int64
+	// name is relative to the log directory. If isArchived, no such file exists.
+	name       string
+	isArchived bool
+}
+
+// segmentRecord is a line of the segment index. It needs no signature: a wrong one misses the checkpoint's root.
+type segmentRecord struct {
+	Size   int64         `json:"size"`
+	Hashes []wire.Digest `json:"hashes"`
+}
+
+func formatSegmentName(start, end int64) string {
+	return filepath.Join(segmentDirectoryName, fmt.Sprintf(segmentNameFormat, start, end))
+}
+
+// getSegmentedSize returns the number of entries before those of entries.jsonl.
+func (directory *logDirectory) getSegmentedSize() int64 {
+	if len(directory.segments) == 0 {
+		return 0
+	}
+	return directory.segments[len(directory.segments)-1].end
+}
+
+// getArchivedFrontier returns the tree up to the end of the last archived segment. All later entries are readable.
+func (directory *logDirectory) getArchivedFrontier() auditlog.Frontier {
+	for index, record := range slices.Backward(directory.segmentRecords) {
+		if directory.segments[index].isArchived {
+			return auditlog.Frontier(record)
+		}
+	}
+	return auditlog.Frontier{}
+}
+
+func (directory *logDirectory) loadSegments() error {
+	index, err := directory.readOptionalFile(segmentIndexFileName)
+	if err != nil {
+		return err
+	}
+	for line := range bytes.Lines(index) {
+		var record segmentRecord
+		if json.Unmarshal(line, &record) != nil || record.Size <= directory.getSegmentedSize() ||
+			len(record.Hashes) != bits.OnesCount64(uint64(record.Size)) {
+			return fmt.Errorf("%w: %s, line %d: expected a size above %d and one hash for each of its set bits",
+				ErrTampered, segmentIndexFileName, len(directory.segments)+1, directory.getSegmentedSize())
+		}
+		directory.segmentRecords = append(directory.segmentRecords, record)
+		directory.appendSegment(record.Size)
+	}
+	if err := directory.loadUnindexedSegments(); err != nil {
+		return err
+	}
+	if size := directory.getSegmentedSize(); size > directory.head.Size {
+		return fmt.Errorf("%w: the segments hold %d entries, but the checkpoint is missing or covers only %d",
+			ErrIncomplete, size, directory.head.Size)
+	}
+	return nil
+}
+
+// loadUnindexedSegments finds what an interrupted Compress has renamed and not yet added to the index.
+func (directory *logDirectory) loadUnindexedSegments() error {
+	files, err := os.ReadDir(directory.getPath(segmentDirectoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, file := range files {
+		var start, end int64
+		_, _ = fmt.Sscanf(file.Name(), segmentNameFormat, &start, &end) // Any other name fails the comparison.
+		if file.Name() == fmt.Sprintf(segmentNameFormat, directory.getSegmentedSize(), end) && end > start {
+			directory.appendSegment(end)
+		}
+	}
+	return err
+}
+
+// appendSegment prefers the plain file, which Compress removes only once the compressed one is complete.
+func (directory *logDirectory) appendSegment(end int64) {
+	isAbsent := func(name string) bool {
+		_, err := os.Stat(directory.getPath(name))
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	added := segment{start: directory.getSegmentedSize(), end: end}
+	added.name = formatSegmentName(added.start, end)
+	if isAbsent(added.name) {
+		added.name += compressedSuffix
+		added.isArchived = isAbsent(added.name)
+	}
+	directory.segments = append(directory.segments, added)
+}
+
+// findSegment returns the file that holds the entry at index. entries.jsonl is the last one, and has no end.
+func (directory *logDirectory) findSegment(index int64) segment {
+	for _, candidate := range directory.segments {
+		if index < candidate.end {
+			return candidate
+		}
+	}
+	return segment{start: directory.getSegmentedSize(), end: math.MaxInt64, name: entriesFileName}
+}
+
+// formatEntryLocation returns the file and line of the entry at index.
+func (directory *logDirectory) formatEntryLocation(index int64) string {
+	holder := directory.findSegment(index)
+	return fmt.Sprintf("%s, line %d", holder.name, index-holder.start+1)
+}
+
+func (directory *logDirectory) newEntryError(index int64, cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrTampered, directory.formatEntryLocation(index), cause)
+}

@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// WorkstationCredit is what one workstation has contributed to the ended rounds of a period.
+type WorkstationCredit struct {
+	Hospital    string `json:"hospital"`
+	Workstation string `json:"workstation"`
+	Totals
+}
+
+func (builder *statementBuilder) listWorkstationCredits(state *ledgerState) (credits []WorkstationCredit) {
+	for name, record := range state.workstations {
+		credits = append(credits, WorkstationCredit{record.Hospital, name, builder.workstationTotals[name]})
+	}
+	slices.SortStableFunc(credits, func(left, right WorkstationCredit) int {
+		return cmp.Or(cmp.Compare(left.Hospital, right.Hospital), cmp.Compare(left.Workstation, right.Workstation))
+	})
+	return credits
+}
+
+// WriteWorkstationCSV writes a header and one row for each workstation.
+func (statement *Statement) WriteWorkstationCSV(output io.Writer) error {
+	writer := bufio.NewWriter(output)
+	fmt.Fprintln(writer, "hospital,workstation,published_contributions,aborted_contributions,failed_contributions,"+
+		"published_samples,aborted_samples,failed_samples,from,to,final,checkpoint")
+	for _, credit := range statement.Workstations {
+		fmt.Fprintf(writer, "%s,%s,%d,%d,%d,%d,%d,%d,%s,%s,%t,%s\n",
+			formatTextCell(credit.Hospital), formatTextCell(credit.Workstation),
+			credit.PublishedContributions, credit.AbortedContributions, credit.FailedContributions,
+			credit.PublishedSamples, credit.AbortedSamples, credit.FailedSamples,
+			formatTime(statement.From), formatTime(statement.To), statement.IsFinal, statement.Checkpoint)
+	}
+	return writer.Flush()
+}

@@ -1,0 +1,145 @@
+package audit
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	cosignature "github.com/transparency-dev/formats/note"
+	"golang.org/x/mod/sumdb/note"
+
+	"tavora.example/fedledger/internal/auditlog"
+)
+
+// witnessedFile is the content of witnessed.json.
+type witnessedFile struct {
+	// CosignedCheckpoint is a C2SP checkpoint without extension lines, signed by the submitter and the witnesses.
+	CosignedCheckpoint string `json:"cosigned_checkpoint"`
+	// Checkpoint and Epochs prove that a quorum signed the same head, so that no witness can invent a fork.
+	Checkpoint string           `json:"checkpoint"`
+	Epochs     []auditlog.Proof `json:"epochs,omitempty"`
+}
+
+// WitnessOptions configures Genesis.RequireWitnesses.
+type WitnessOptions struct {
+	Policy *WitnessPolicy
+	// Files holds the content of each witnessed.json, by a name for messages. Fetch them before Sync.
+	Files map[string][]byte
+	// NotBefore bounds what can be rewritten unnoticed. Earlier cosignatures do not satisfy Policy, and each round that
+	// ended earlier must be witnessed.
+	NotBefore time.Time
+}
+
+// witnessRequirement is what the witnesses say about the log. The zero value requires nothing.
+type witnessRequirement struct {
+	isRequired bool
+	notBefore  time.Time
+	// heads holds each head with a cosignature of any age. The log must extend them all.
+	heads []*source
+	// size is the number of entries that recent cosignatures cover under the policy.
+	size int64
+}
+
+// RequireWitnesses returns a root of trust with which Sync, Verify and the operations that include it also require the
+// log to extend what the witnesses have cosigned. A contradiction is ErrFork.
+func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, error) {
+	if options.Policy == nil || options.NotBefore.IsZero() {
+		return nil, errors.New("WitnessOptions.Policy and WitnessOptions.NotBefore are required")
+	}
+	requirement := witnessRequirement{isRequired: true, notBefore: options.NotBefore.Truncate(time.Second)}
+	cosignedSizes := map[*policyNode]int64{}
+	for _, name := range slices.Sorted(maps.Keys(options.Files)) {
+		file, head, err := genesis.parseWitnessedFile(options.Files[name])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		var cosigners []string
+		for _, witness := range options.Policy.witnesses {
+			_, signedAt, err := witness.verifyCosignature(head, file.CosignedCheckpoint)
+			if err != nil {
+				continue
+			}
+			cosigners = append(cosigners, witness.name)
+			if !signedAt.Before(requirement.notBefore) {
+				cosignedSizes[witness] = max(cosignedSizes[witness], head.Size)
+			}
+		}
+		if len(cosigners) == 0 {
+			return nil, fmt.Errorf("%s has no valid cosignature by a witness of the policy", name)
+		}
+		requirement.heads = append(requirement.heads,
+			&source{name: "witness " + strings.Join(cosigners, ", "), checkpoint: file.Checkpoint, head: head})
+	}
+	requirement.size = options.Policy.quorum.computeWitnessedSize(cosignedSizes)
+	return &Genesis{parsed: genesis.parsed, witnessed: requirement}, nil
+}
+
+// parseWitnessedFile verifies the validators' signatures. Their epoch may have ended, or be one that a rewritten log
+// no longer holds, so they are followed from the founders on.
+func (genesis *Genesis) parseWitnessedFile(content []byte) (file witnessedFile, head auditlog.Head, err error) {
+	if err := json.Unmarshal(content, &file); err != nil {
+		return file, head, fmt.Errorf("expected the JSON file that 'fedledger audit witness' writes: %w", err)
+	}
+	if err := genesis.requireOwnLedger(file.Checkpoint); err != nil {
+		return file, head, err
+	}
+	verifier, err := auditlog.NewVerifier(genesis.parsed.GetCommittee()).Extend(file.Epochs)
+	if err != nil {
+		return file, head, err
+	}
+	head, _ = auditlog.ParseHead(file.Checkpoint) // VerifyCheckpoint reports a malformed checkpoint.
+	head, err = verifier.Rewind(head.Epoch).VerifyCheckpoint(file.Checkpoint)
+	return file, head, err
+}
+
+// formatWitnessText returns the text that witnesses cosign. Some refuse a checkpoint with the epoch line.
+func formatWitnessText(head auditlog.Head) string {
+	checkpoint := newCheckpoint(head)
+	return fmt.Sprintf("%s\n%d\n%s\n", checkpoint.Origin, checkpoint.Size, checkpoint.Root)
+}
+
+// verifyCosignature returns the witness's signature of head in signedNote, and its timestamp.
+func (node *policyNode) verifyCosignature(head auditlog.Head, signedNote string) (note.Signature, time.Time, error) {
+	opened, err := note.Open([]byte(signedNote), note.VerifierList(node.verifier))
+	if err != nil || opened.Text != formatWitnessText(head) {
+		return note.Signature{}, time.Time{}, errors.New("no cosignature verifies under its key in the policy")
+	}
+	signedAt, err := cosignature.CoSigV1Timestamp(opened.Sigs[0])
+	return opened.Sigs[0], signedAt, err
+}
+
+// isWitnessed reports whether the first size entries need no further cosignature.
+func (requirement witnessRequirement) isWitnessed(size int64) bool {
+	return !requirement.isRequired || size <= requirement.size
+}
+
+// checkWitnesses follows the replay of a valid log.
+func (replay *replay) checkWitnesses() error {
+	requirement := replay.genesis.witnessed
+	if forked := replay.tree.findForkedSource(requirement.heads); forked != nil {
+		return fmt.Errorf("%w: the log was rewritten: %s cosigned its first %d entries with root %s, but in this "+
+			"copy they have root %s, and quorums of validators signed both", ErrFork, forked.name, forked.head.Size,
+			formatRoot(forked.head.Root), formatRoot(replay.tree.roots[forked.head.Size]))
+	}
+	for _, witnessed := range requirement.heads {
+		if witnessed.head.Size > replay.head.Size {
+			return fmt.Errorf("%w: %s cosigned %d entries, but this copy has %d; sync with the same witness options, "+
+				"which reports a rollback if the validators have no more",
+				ErrIncomplete, witnessed.name, witnessed.head.Size, replay.head.Size)
+		}
+	}
+	if requirement.isRequired && requirement.size == 0 {
+		return fmt.Errorf("%w: the cosignatures since %s do not satisfy the witness policy; fetch current ones",
+			ErrIncomplete, formatTime(requirement.notBefore))
+	}
+	// Validators can keep a cosignature recent but useless by serving an old checkpoint to its submitter.
+	if result := replay.firstUnwitnessedResult; result != nil && result.Time.Before(requirement.notBefore) {
+		return fmt.Errorf("%w: round %d ended at %s and is not witnessed, expected all rounds before %s to be",
+			ErrIncomplete, result.Round, formatTime(result.Time), formatTime(requirement.notBefore))
+	}
+	return nil
+}

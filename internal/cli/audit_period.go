@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+	_ "time/tzdata" // Windows and minimal containers have no time zone database.
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/audit"
+)
+
+// periodFlags holds the options that select the period of a statement.
+type periodFlags struct{ from, to, month, timeZone string }
+
+func (flags *periodFlags) registerFlags(command *cobra.Command) {
+	command.Flags().StringVar(&flags.from, "from", "", "start of the period, included")
+	command.Flags().StringVar(&flags.to, "to", "", "end of the period, excluded")
+	command.Flags().StringVar(&flags.month, "month", "", "the period as a calendar month, such as 2027-01")
+	command.Flags().StringVar(&flags.timeZone, "time-zone", "UTC",
+		"IANA time zone of --month and of dates, such as Europe/Berlin")
+}
+
+func (flags *periodFlags) parsePeriod() (audit.Period, error) {
+	location, err := time.LoadLocation(flags.timeZone)
+	if err != nil || flags.timeZone == "" {
+		return audit.Period{}, fmt.Errorf("--time-zone is %q, expected an IANA name such as Europe/Berlin",
+			flags.timeZone)
+	}
+	if flags.month == "" {
+		from, fromError := parsePeriodLimit("--from", flags.from, location)
+		to, toError := parsePeriodLimit("--to", flags.to, location)
+		return audit.Period{From: from, To: to}, errors.Join(fromError, toError)
+	}
+	if flags.from != "" || flags.to != "" {
+		return audit.Period{}, errors.New("--month excludes --from and --to")
+	}
+	month, err := time.Parse("2006-1", flags.month)
+	if err != nil {
+		return audit.Period{}, fmt.Errorf("--month is %q, expected YEAR-MONTH such as 2027-01", flags.month)
+	}
+	return audit.Period{From: getDayStart(month, location), To: getDayStart(month.AddDate(0, 1, 0), location)}, nil
+}
+
+func parsePeriodLimit(flagName, text string, location *time.Location) (time.Time, error) {
+	if date, err := time.Parse(time.DateOnly, text); err == nil {
+		return getDayStart(date, location), nil
+	}
+	limit, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil && text != "" {
+		return limit, fmt.Errorf("%s is %q, expected a date (2027-01-31) or RFC 3339 (2027-01-31T12:00:00Z)",
+			flagName, text)
+	}
+	return limit, nil
+}
+
+// getDayStart returns the first instant of date in location.
+func getDayStart(date time.Time, location *time.Location) time.Time {
+	start := time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, location)
+	if start.Day() != date.Day() {
+		// Daylight saving time skips midnight here, and time.Date has chosen 23:00 of the day before.
+		_, start = start.ZoneBounds()
+	}
+	return start
+}
