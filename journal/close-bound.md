@@ -47,10 +47,10 @@ they fire earlier than they would.
   The attackers now have unlimited links, and the test counts their heads.
 - **Censoring from the deadline cost nothing,** because the changes of leader ran during the grace period. The attackers now
   lead honestly until the result votes, which raised the close at 1 Gbit/s from 15 to 39 s. Before the new view timeout, those 19 terms
-  took 27 s, which is more than L.
+  took 27 s, which is more than L. With it the whole close takes 21 s.
 - **It found a congestion collapse in the new repair.** At 100 Mbit/s the round was still open after 200 s. A request expired
   when no useful shard had arrived for one timeout, so once copies filled the link, every request expired and made more copies.
-  A source's timeout now doubles with each expiry, and the round closes in 128 s.
+  A source's timeout now doubles with each expiry, and the round closes in 128 s (136 s after the changes to pacing and the close).
 - **Wrong guess: shards waited behind the flooders' models** on a first-in, first-out uplink. Letting the receivers take turns
   did not end the failure. That model stays, because the bound assumes such a transport.
 

@@ -44,3 +44,6 @@ These lost on paper:
 
 Only sealing lost mechanisms. The rest of the reduction merges constants that had one meaning and nearly one value, or uses
 `grace_period`.
+
+The [update spool](update-spool.md) then added minFreeDiskBytes, minFreeDiskVectorCount and maxOwnUploadCount. That makes 14,
+one more than the target.
