@@ -133,6 +133,14 @@ func createFile(path, keyType string, seed [32]byte, publicKey fmt.Stringer) (er
 	return errors.Join(err, os.Remove(file.Name()), durable.SyncDirectory(directory))
 }
 
+// hasPublicShareKey also accepts the P-256 key that a file of version 1 states for the seed of a share key.
+func hasPublicShareKey(key any, publicKeyText string) bool {
+	shareKey, isShareKey := key.(*escrow.PrivateShareKey)
+	var publicKey escrow.PublicShareKey
+	err := publicKey.UnmarshalText([]byte(publicKeyText))
+	return isShareKey && err == nil && shareKey.HasPublicKey(publicKey)
+}
+
 func loadFile[Public fmt.Stringer, Private interface{ GetPublicKey() Public }](
 	path, keyType string, derive func([32]byte) Private,
 ) (Private, error) {
@@ -150,7 +158,7 @@ func loadFile[Public fmt.Stringer, Private interface{ GetPublicKey() Public }](
 	}
 	var seed [32]byte
 	if len(fields) == 4 && wire.DecodeHex(seed[:], []byte(fields[2])) == nil {
-		if key := derive(seed); key.GetPublicKey().String() == fields[3] {
+		if key := derive(seed); key.GetPublicKey().String() == fields[3] || hasPublicShareKey(key, fields[3]) {
 			return key, nil
 		}
 	}
