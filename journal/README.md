@@ -32,7 +32,8 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 
 | Entry | Superseded |
 |---|---|
-| [Share escrow: what verifiable sharing costs](share-escrow.md) | |
+| [Share escrow: what verifiable sharing costs](share-escrow.md) | HPKE, by [check-in-cost.md](check-in-cost.md); the limit on hints, by [check-in-admission.md](check-in-admission.md) |
+| [Why punctual workstations missed the roster](check-in-admission.md) | |
 | [The neighbor graph and the cost of unmasking](neighbor-graph-and-unmasking.md) | |
 | [Validators share the expansion of the masks](shared-unmasking.md) | |
 | [Mask expansion](mask-expansion.md) | |
@@ -95,7 +96,8 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [Baseline](baseline.md) | |
 | [The scenario runner](scenario-runner.md) | |
-| [Where a round with a small model spends its CPU](small-model-round.md) | |
+| [Where a round with a small model spends its CPU](small-model-round.md) | The library for Diffie-Hellman, by [check-in-cost.md](check-in-cost.md) |
+| [The CPU of check-in, and vector curve arithmetic that lost](check-in-cost.md) | |
 | [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |
 | [Comparing with Flower's SecAgg+](flower-comparison.md) | |
 | [Timing the commands](command-timings.md) | |
