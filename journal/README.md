@@ -117,3 +117,4 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | |
 | [The time of the tests](test-time.md) | |
+| [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |

@@ -51,8 +51,10 @@ func (trainer *commandTrainer) waitForPreviousRun() {
 func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []byte, err error) {
 	// The previous run ends beside this round's check-in. Until then it may hold the GPU and write its output.
 	trainer.waitForPreviousRun()
-	defer func() { err = errors.Join(err, os.RemoveAll(trainer.inputPath), os.RemoveAll(trainer.outputPath)) }()
-	err = errors.Join(os.RemoveAll(trainer.outputPath), os.WriteFile(trainer.inputPath, task.model, 0o600))
+	// On Windows the removal fails while a descendant has a file open. The next round or the agent's end repeats it.
+	defer func() { _ = errors.Join(os.RemoveAll(trainer.inputPath), os.RemoveAll(trainer.outputPath)) }()
+	err = errors.Join(os.RemoveAll(trainer.inputPath), os.RemoveAll(trainer.outputPath),
+		os.WriteFile(trainer.inputPath, task.model, 0o600))
 	if err != nil {
 		return nil, err
 	}

@@ -45,10 +45,18 @@ func TestTrainerThatReturnsAfterTheRosterGetsTheNextRound(t *testing.T) {
 	}
 	// A refusal by Mask proves that the roster of round 3 is sealed.
 	clients[1].requireOutcome(t, 3, encodeModel("", 1), workstation.OutcomeRefused)
-	round, _, err := clients[0].fetchTask(t.Context(), 1)
-	if err != nil || round != 4 {
-		t.Errorf("round=%d, error=%v, expected the task of round 4", round, err)
-	}
+	// The outage delays the refusal of the check-in.
+	cluster.stopValidators[0]()
+	var trainer sync.WaitGroup
+	trainer.Go(func() {
+		round, _, err := clients[0].fetchTask(t.Context(), 1)
+		if err != nil || round <= 3 {
+			t.Errorf("round=%d, error=%v, expected a task after round 3", round, err)
+		}
+	})
+	cluster.waitForLog(0, `operation="check in" round=3`)
+	cluster.startValidator(0)
+	trainer.Wait()
 }
 
 func TestTrainingThatNeverFitsIsReported(t *testing.T) {

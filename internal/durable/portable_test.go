@@ -8,8 +8,22 @@ import (
 	"time"
 )
 
-func TestExclusiveLockConflictsWithEveryOther(t *testing.T) {
+// createTestDirectory is t.TempDir for Wine 8.0, where os.RemoveAll fails on a directory that is not empty.
+func createTestDirectory(t *testing.T) string {
 	directory := t.TempDir()
+	t.Cleanup(func() {
+		// The cleanup of t.TempDir reports any file that remains.
+		entries, _ := os.ReadDir(directory)
+		for _, entry := range entries {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+		_ = os.Remove(directory)
+	})
+	return directory
+}
+
+func TestExclusiveLockConflictsWithEveryOther(t *testing.T) {
+	directory := createTestDirectory(t)
 	for _, first := range []LockMode{ExclusiveLock, SharedLock} {
 		for _, second := range []LockMode{ExclusiveLock, SharedLock} {
 			unlockFirst, err := LockDirectory(directory, first)
@@ -33,7 +47,7 @@ func TestExclusiveLockConflictsWithEveryOther(t *testing.T) {
 }
 
 func TestReplaceFileSucceedsBesideAReader(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "record")
+	path := filepath.Join(createTestDirectory(t), "record")
 	reader, err := os.Create(path)
 	if err != nil {
 		t.Fatal(err)

@@ -13,7 +13,8 @@ func TestUpdateMayOmitKeptTensors(t *testing.T) {
 	if !slices.Equal(actual, []float64{7, 1}) {
 		t.Errorf("backbone and head are %v, expected 7 and 1", actual)
 	}
-	_, err := encodeUpdate(manifest, global, buildFile(nil, newF32("backbone", 7)), newPlainEncoding(1, 1), Weight{1, 1})
+	withoutHead := buildFile(nil, newF32("backbone", 7))
+	_, err := encodeUpdate(manifest, global, withoutHead, newPlainEncoding(1, 1), Weight{1, 1})
 	checkError(t, err, `tensor "head" is missing; only a tensor with the rule "kept" may be omitted`)
 	_, err = manifest.Canonicalize(buildFile(nil, newF32("head", 1)))
 	checkError(t, err, `tensor "backbone" is missing`)

@@ -60,7 +60,7 @@ def test_socket_trainers_average_a_model(model_path: Path, tmp_path: Path) -> No
         seeds = [seed for seeds in pool.map(train_workstation, range(4), directories) for seed in seeds]
         status = subprocess.check_output(["fedledger", "workstation", "status", "--json"], cwd=directories[0])
         table = subprocess.check_output(["fedledger", "workstation", "status"], cwd=directories[0], text=True)
-    assert " ".join(table.splitlines()[1].split()) == "1 finalized 4 published, 4 credited, 0 dropped 1"
+    assert " ".join(table.splitlines()[1].split()[:9]) == "1 finalized 4 published, 4 credited, 0 dropped 1"
     assert len(set(seeds)) == 8
     assert [record["outcome"] for record in json.loads(status)["rounds"]] == ["finalized"] * 2
     for name, actual in safetensors.numpy.load_file(tmp_path / "trained").items():

@@ -15,7 +15,7 @@ _SCALAR_TYPES = {bool, int, float, str, bytes}
 
 def flatten_config(table: Mapping[str, Any], prefix: str = "") -> dict[str, Any]:
     """Join nested keys with dots, as Flower does. A value that no ConfigRecord can hold becomes JSON text."""
-    config = {}
+    config: dict[str, Any] = {}
     for key, value in table.items():
         types = set(map(type, value if isinstance(value, list) else [value]))
         if isinstance(value, Mapping):

@@ -13,7 +13,8 @@ import pytest
 import fedledger
 from founded_consortium import found_consortium, start_process
 
-WINDOWS_PROGRAM = ["wine", str(Path(__file__).parents[3] / "bin/windows/fedledger.exe")]
+PROGRAM_DIRECTORY = Path(__file__).parents[3] / "bin/windows"
+WINDOWS_PROGRAM = ["wine", str(PROGRAM_DIRECTORY / "fedledger.exe")]
 # Round 1 fails. Round 2 hangs beside a descendant that keeps creating a file, and round 3 fails if that continues.
 TRAINER_SCRIPT = """@echo off
 if "%1"=="worker" goto work
@@ -32,6 +33,13 @@ goto work
 """
 
 
+def install_random_library(path: Path) -> None:
+    """Go's runtime imports ProcessPrng, which Wine 8.0 lacks. This library forwards it to Wine's RtlGenRandom."""
+    if not path.exists():
+        Path("exports.def").write_text("EXPORTS\nProcessPrng = advapi32.SystemFunction036\n")
+        subprocess.run(["ld", "-m", "i386pep", "--shared", "--entry=0", "-o", path, "exports.def"], check=True)
+
+
 @pytest.fixture(autouse=True)
 def create_wine_prefix(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     monkeypatch.chdir(tmp_path)
@@ -39,12 +47,14 @@ def create_wine_prefix(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Itera
         monkeypatch.setenv("WINEPREFIX", prefix)
         monkeypatch.setenv("WINEDEBUG", "-all")
         subprocess.run(["wine", "wineboot", "--init"], check=True, timeout=180)
+        install_random_library(Path(prefix, "drive_c/windows/system32/bcryptprimitives.dll"))
         yield
         subprocess.run(["wineserver", "--kill"], check=False)
 
 
 def test_agent_and_audit_run_on_windows(tmp_path: Path) -> None:
-    subprocess.run([*WINDOWS_PROGRAM, "version"], check=True, timeout=120)
+    durable_tests = "-test.run=ExclusiveLock|BesideAReader"
+    subprocess.run(["wine", PROGRAM_DIRECTORY / "durable.test.exe", durable_tests], check=True, timeout=120)
     fedledger.save_model([np.zeros(3)], "model")
     Path("train.bat").write_text(TRAINER_SCRIPT, newline="\r\n")
     settings = ["submit_timeout=15s", "investigation_interval=1"]
