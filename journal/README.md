@@ -61,6 +61,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [The workstation agent and its trainers](workstation-agent.md) | |
 | [Workstation failover](workstation-failover.md) | The selection of a gateway, by [failover-state-machine.md](failover-state-machine.md) |
 | [Failover as a state machine](failover-state-machine.md) | |
+| [The standby gateway](standby-gateway.md) | |
 | [Failover at full size is bound by one link](failover-throughput.md) | The wait for silent validators, by [failover-state-machine.md](failover-state-machine.md) |
 | [When a countersigned batch is overdue](overdue-batches.md) | |
 | [Workstations that reach only their own validator](firewalled-workstations.md) | |

@@ -5,9 +5,8 @@ import "time"
 // A second attempt inside the hospital costs no wide-area upload, so it starts on weaker evidence than one at another
 // hospital. The first attempt stays open and keeps its own timeouts (journal/standby-gateway.md).
 const (
-	// A batch is repeated inside the hospital after minLocalBatchTimeout, and localOverdueFactor times the median.
+	// A batch is repeated inside the hospital after minLocalBatchTimeout, and the median with addMargin.
 	minLocalBatchTimeout = time.Second
-	localOverdueFactor   = 2
 	// In each round that is a multiple of preferenceRoundCount, all workstations try their validator first again. That
 	// reunites a hospital at one gateway, and renews the validator's norm level before it expires.
 	preferenceRoundCount = 8
@@ -97,11 +96,12 @@ func (attempt *Attempt) recordReadyGateway(now time.Time, gateway Gateway, media
 	switch batch := attempt.batch; {
 	case hedge.isHeartbeatLate:
 		hedge.isDue = true
-	case median <= 0:
-	case median <= now.Sub(batch.committedAt)/localOverdueFactor:
+	case median <= 0 || median > max(now.Sub(batch.committedAt), hedge.probeAt.Sub(batch.committedAt)):
+		// The median is compared before it is multiplied, so that a false one cannot overflow.
+	case addMargin(median) <= now.Sub(batch.committedAt):
 		hedge.isDue = true
-	case median < hedge.probeAt.Sub(batch.committedAt)/localOverdueFactor:
-		hedge.probeAt = batch.committedAt.Add(localOverdueFactor * median)
+	case addMargin(median) < hedge.probeAt.Sub(batch.committedAt):
+		hedge.probeAt = batch.committedAt.Add(addMargin(median))
 	}
 }
 

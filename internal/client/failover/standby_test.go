@@ -32,7 +32,7 @@ func TestBatchIsRepeatedAtTheStandby(t *testing.T) {
 	}{
 		"late heartbeat":    {isHeartbeatLate: true},
 		"after the minimum": {median: time.Millisecond, expected: time.Second},
-		"twice the median":  {median: 700 * time.Millisecond, expected: 1400 * time.Millisecond},
+		"1.5 medians":       {median: 700 * time.Millisecond, expected: 1050 * time.Millisecond},
 		"slow link":         {median: time.Millisecond, ownBatchTime: 4 * time.Second, expected: 6 * time.Second},
 		"no median":         {expected: never},
 		"not if unready":    {isHeartbeatLate: true, verdict: VerdictFailed, expected: never},
