@@ -61,7 +61,10 @@ func newInvestigationBody(entryType string) any {
 // recordTrigger derives from result the trigger of the investigation that must follow it, if any.
 func (state *ledgerState) recordTrigger(result *auditlog.RoundResult) error {
 	state.result = result
-	state.isAfterFailure = state.isAfterFailure || result.Outcome == auditlog.OutcomeFailed
+	// No hospital is at fault for the failure of a round that an upgrade interrupts, so no investigation follows it.
+	if result.Outcome == auditlog.OutcomeFailed && state.roundProtocol == state.protocol {
+		state.isAfterFailure = true
+	}
 	switch {
 	case result.NormBudget == 0: // The round is not published, or is of format version 1.
 		return nil

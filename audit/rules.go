@@ -85,6 +85,8 @@ type ledgerState struct {
 	// protocol is the version of the rules in force. canReopen is set by an upgrade entry before the roster.
 	protocol  int
 	canReopen bool
+	// roundProtocol is protocol as of the latest round_open entry.
+	roundProtocol int
 	// hospitals and workstations also hold those that were removed. roundHospitals is as of the round's opening.
 	hospitals, roundHospitals map[string]auditlog.Hospital
 	workstations              map[string]*enrollment
@@ -153,6 +155,7 @@ func (state *ledgerState) applyEntry(entry entry) error {
 		state.domain.Round, state.stage, state.roundHospitals = body.Round, stageCheckIn, maps.Clone(state.hospitals)
 		state.rosterCount, state.creditCount, state.sampleCount = 0, 0, 0
 		state.hospitalSampleCounts = map[string]uint64{}
+		state.roundProtocol = state.protocol
 	case *auditlog.Roster:
 		state.stage, state.rosterCount = stageSubmit, body.WorkstationCount
 		state.rosterDigest = body.RosterDigest

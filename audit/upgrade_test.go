@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -28,5 +29,23 @@ func TestRoundOpensAgainOnlyAfterAnUpgradeBeforeItsRoster(t *testing.T) {
 		"from protocol 1 to 99":         newTestLog(genesis).reopenAfterUpgrade(99),
 	} {
 		requireError(t, verifyLog(log), ErrTampered, expectedText)
+	}
+}
+
+func TestRoundThatTheUpgradeFailsNeedsNoInvestigation(t *testing.T) {
+	genesis := newTestGenesis(4)
+	genesis.parsed.Version = 1
+	interrupted := newTestLog(genesis).sealRoster(0)
+	interrupted.appendEntry(auditlog.Upgrade{Header: interrupted.newHeader(auditlog.TypeUpgrade), Protocol: 2})
+	reopened := newTestLog(genesis).reopenAfterUpgrade(2).sealRoster(0)
+	for log, expected := range map[*testLog]error{interrupted: nil, reopened: ErrTampered} {
+		log.endRound(auditlog.OutcomeFailed).openRound().sealRoster()
+		log.appendEntry(auditlog.RoundResult{
+			Header: log.newHeader(auditlog.TypeRoundResult), Outcome: auditlog.OutcomePublished, Time: getTestHour(2),
+			DropoutCount: log.getRosterSize(), IsModelApplied: true, NormBudget: 1,
+		}).openRound()
+		if _, err := Verify(t.Context(), genesis, log.writeDirectory(t)); !errors.Is(err, expected) {
+			t.Errorf("error is %v, expected %v", err, expected)
+		}
 	}
 }

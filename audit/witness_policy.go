@@ -37,8 +37,9 @@ type policyNode struct {
 // ParseWitnessPolicy parses a C2SP tlog-policy file. It ignores log lines, because the genesis file names the log.
 func ParseWitnessPolicy(data []byte) (*WitnessPolicy, error) {
 	parser := policyParser{nodes: map[string]*policyNode{}}
-	isSeparator := func(character rune) bool { return strings.ContainsRune(" \t\r", character) }
-	for index, line := range strings.Split(string(data), "\n") {
+	isSeparator := func(character rune) bool { return character == ' ' || character == '\t' }
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
+	for index, line := range strings.Split(text, "\n") {
 		fields := strings.FieldsFunc(line, isSeparator)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
