@@ -77,6 +77,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Keys of ended epochs, and rewritten logs](ended-epochs.md) | |
 | [A lost ledger does not begin again](lost-ledger.md) | |
 | [Verifying the log offline](offline-audit.md) | |
+| [Outside witnesses, and what auditors lacked](outside-witnesses.md) | |
 
 ## Network, storage and operation
 
