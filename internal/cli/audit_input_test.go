@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func TestReceiptFileInEachSavedForm(t *testing.T) {
+	const receipt = "{\r\n\"workstation\": \"Röntgen\", \"entry\": \"e\", \"proof\": \"p\"\r\n}\r\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(receipt)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for content, expected := range map[string]string{
+		"\ufeff" + receipt: "Röntgen",
+		utf16:              "Röntgen",
+		`{"version": 2, "receipt": ` + receipt + "}": "Röntgen",
+		`{"version": 2, "outcome": "late"}`:          "holds no receipt",
+		`{"credited": false,` + receipt[1:]:          "is no receipt",
+		"valid":                                      "one JSON object",
+	} {
+		path := filepath.Join(t.TempDir(), "receipt.json")
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		decoded, err := readAuditFile(path)
+		if actual := fmt.Sprint(parseReceipt(path, decoded)); err != nil || !strings.Contains(actual, expected) {
+			t.Errorf("%q gives %s with read error %v, expected %q", content, actual, err, expected)
+		}
+	}
+}
