@@ -167,18 +167,20 @@ func decodeConsistent(
 // requestAllSums asks for every missing sum: at once when f+1 announcements refute the candidate, and otherwise when
 // the expected sums are overdue.
 func (aggregator *Aggregator) requestAllSums(isCandidateRefuted bool) {
-	collector, now := &aggregator.decoding, aggregator.Host.Now()
-	retryDelay := aggregator.computeRetryDelay(0)
+	collector := &aggregator.decoding
+	now := aggregator.Host.Now()
 	isFirst := collector.requestedAt.IsZero()
 	waitTime := now.Sub(cmp.Or(collector.requestedAt, aggregator.closedAt))
-	isOverdue := waitTime >= aggregator.computeRetryDelay(len(collector.received)/2)
+	timeout := aggregator.computeRetryDelay(len(collector.received) / 2)
 	if isFirst && !collector.substitutedAt.IsZero() {
 		// The senders write to their recipients in turns, so no sum is complete before the time of k sums.
-		isOverdue = now.Sub(collector.substitutedAt) >= aggregator.computeRetryDelay(aggregator.State.Layout.RowCount)
+		waitTime = now.Sub(collector.substitutedAt)
+		timeout = aggregator.computeRetryDelay(aggregator.State.Layout.RowCount)
 	}
-	// Sums that are still arriving are not lost.
-	isLost := isOverdue && now.Sub(collector.receivedAt) >= retryDelay
-	if isLost || isFirst && isCandidateRefuted {
+	// Sums that are still arriving are not lost. They postpone the first request by one more timeout at most, because
+	// each faulty sender could otherwise add a second.
+	isLost := waitTime >= timeout && now.Sub(collector.receivedAt) >= aggregator.computeRetryDelay(0)
+	if isLost || isFirst && (isCandidateRefuted || waitTime >= 2*timeout) {
 		collector.requestedAt = now
 		for index := range collector.received {
 			// A late sum is more often slow than lost, so the first request goes only to the other validators.

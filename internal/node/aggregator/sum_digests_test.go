@@ -3,6 +3,7 @@ package aggregator_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -64,5 +65,32 @@ func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
 	cluster.RequirePublished(credited...)
 	if forgedCount != 2 {
 		t.Errorf("%d digests were forged, expected 2", forgedCount)
+	}
+}
+
+// The regular senders of the victim are all faulty, and each sum arrives just before the transfers would count as idle.
+func TestStaggeredSumsPostponeTheRequestOnlyOnce(t *testing.T) {
+	const faultyCount, victim = 4, 4
+	const sumInterval, maxDecodingTime = 950 * time.Millisecond, 2500 * time.Millisecond
+	cluster := startSubmitPhase(t, 3*faultyCount+1, 1)
+	var announcedAt, votedAt time.Time
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		kind := envelope.Message.Kind
+		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		switch {
+		case envelope.From < faultyCount && kind == wire.KindShardSum && envelope.To == victim:
+			envelope.Delay = time.Duration(envelope.From+1) * sumInterval
+		case envelope.From < faultyCount:
+			envelope.IsDropped = isVote
+		case envelope.From == victim && kind == wire.KindShardSumDigest:
+			announcedAt = cluster.GetTime()
+		case envelope.From == victim && isVote:
+			votedAt = cluster.GetTime()
+		}
+	}
+	cluster.Upload(cluster.Workstations...)
+	cluster.RequirePublished(cluster.Workstations...)
+	if elapsed := votedAt.Sub(announcedAt); elapsed < sumInterval || elapsed > maxDecodingTime {
+		t.Errorf("validator %d voted after %v, expected %v to %v", victim, elapsed, sumInterval, maxDecodingTime)
 	}
 }

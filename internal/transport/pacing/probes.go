@@ -3,6 +3,8 @@ package pacing
 import (
 	"slices"
 	"time"
+
+	"tavora.example/fedledger/internal/identity"
 )
 
 const (
@@ -37,15 +39,15 @@ func (log *probeLog) openProbe(sample rateSample) (sequence uint64) {
 // countFaulty returns f for a validator with peerCount peers.
 func countFaulty(peerCount int) int { return peerCount / 3 }
 
-// addReply completes a probe once all but f peers have replied. At least half of those are honest, so faulty peers can
-// neither hold up the result nor raise its lower median above every honest delay.
+// addReply completes a probe once q−1 peers have replied, so the rate adapts whenever the ledger runs. At least half of
+// those are honest, so faulty peers cannot raise the lower median above every honest delay.
 func (log *probeLog) addReply(sequence uint64, delay time.Duration, peerCount int) (_ rateSample, isComplete bool) {
 	open := &log.probes[sequence%maxOpenProbeCount]
 	if open.sequence != sequence {
 		return rateSample{}, false
 	}
 	open.delays = append(open.delays, delay)
-	if len(open.delays) < peerCount-countFaulty(peerCount) {
+	if len(open.delays) < identity.GetQuorum(peerCount+1)-1 {
 		return rateSample{}, false
 	}
 	slices.Sort(open.delays)

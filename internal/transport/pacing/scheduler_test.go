@@ -48,8 +48,10 @@ type network struct {
 	replyAsFaulty func(path *Path, sequence uint64)
 	// isFaultyBlocked makes the faulty peers read nothing.
 	isFaultyBlocked bool
-	afterWarmUp     func()
-	maxRate         float64
+	// isLastPeerSilent makes one more peer answer no probe.
+	isLastPeerSilent bool
+	afterWarmUp      func()
+	maxRate          float64
 }
 
 // measure fills sentBytes and each maxDelay over measuredTime, in virtual time.
@@ -88,6 +90,9 @@ func (network *network) answerProbes(paths []*Path, sequence uint64) {
 	for index, path := range paths {
 		if index < testFaultyCount && network.replyAsFaulty != nil {
 			go network.replyAsFaulty(path, sequence)
+			continue
+		}
+		if index == testPeerCount-1 && network.isLastPeerSilent {
 			continue
 		}
 		delay := network.uplink.getDelay() + network.downlinks[index].getDelay() + commonJitter
@@ -179,6 +184,14 @@ func TestFaultyPeersCannotChangeTheRate(t *testing.T) {
 			sender.measure(t)
 			sender.requireFullUplinkWithShortQueue(t)
 		})
+	}
+}
+
+func TestSchedulerFindsTheRateWithExactlyAQuorum(t *testing.T) {
+	for _, rate := range []float64{testLinkRate, 10 * testLinkRate} {
+		sender := &network{uplink: fifoLink{rate: rate}, replyAsFaulty: func(*Path, uint64) {}, isLastPeerSilent: true}
+		sender.measure(t)
+		sender.requireFullUplinkWithShortQueue(t)
 	}
 }
 
