@@ -7,7 +7,7 @@ HAS_PYTHON := $(shell $(PYTHON) -c 'import ensurepip, sys; print("yes" * (sys.ve
 WITH_BINARIES := PATH="$(CURDIR)/bin:$$PATH" FLWR_TELEMETRY_ENABLED=0
 
 .PHONY: test-python lint-python test-examples test-flower-versions test-pretrained test-wine
-.PHONY: wheel measure-training compare-flower compare-accuracy
+.PHONY: wheel measure-training measure-study compare-flower compare-accuracy
 
 test:: test-python
 lint:: lint-python
@@ -52,11 +52,14 @@ wheel: $(TEST_ENVIRONMENT)/installed ## Write the Python package's wheel to dist
 measure-training: build $(TEST_ENVIRONMENT)/installed ## Measure the local time and the agent's memory for large models
 	$(WITH_BINARIES) $(TEST_ENVIRONMENT)/bin/python python/tools/measure_training.py $(MEASURE_FLAGS)
 
+measure-study: build $(TEST_ENVIRONMENT)/installed ## Time the commands of a study with a large model
+	$(WITH_BINARIES) $(TEST_ENVIRONMENT)/bin/python python/tools/measure_study.py $(MEASURE_FLAGS)
+
 compare-flower: build .tools/python-flower/installed ## Time Flower's SecAgg+ and fedledger, e.g. COMPARE_FLAGS=--help
 	$(WITH_BINARIES) .tools/python-flower/bin/python python/tools/compare_flower.py $(COMPARE_FLAGS)
 
-compare-accuracy: build .tools/python-accuracy/installed ## Compare with plain federated averaging, e.g. COMPARE_FLAGS=resnet
-	$(WITH_BINARIES) .tools/python-accuracy/bin/python python/tools/compare_accuracy.py $(COMPARE_FLAGS)
+compare-accuracy: build $(EXAMPLE_ENVIRONMENT)/installed ## Compare with plain federated averaging, e.g. COMPARE_FLAGS=resnet
+	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/python python/tools/compare_accuracy.py $(COMPARE_FLAGS)
 
 .tools/python-%/installed: python/requirements/%.txt python/pyproject.toml
 	$(PYTHON) -m venv $(@D)

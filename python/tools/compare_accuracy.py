@@ -35,7 +35,7 @@ TASKS = {
         "examples/breast_cancer", "create_model.py", "-m fedledger.flower client:app", "evaluate.py"
     ),
     "scans": Commands("examples/scans", "create_model.py", "train.py", "evaluate.py"),
-    "resnet": Commands("python/tools", *(f"fine_tune_resnet.py {step}" for step in ("create", "train", "evaluate"))),
+    "resnet": Commands("examples/study", "create_model.py", "train.py", "evaluate.py"),
 }
 
 

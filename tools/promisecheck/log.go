@@ -229,7 +229,7 @@ func (check *checker) replayChange(log *replayedLog, round *roundLog, index int,
 		quorum := getQuorum(len(round.hospitals))
 		log.hasDecision = check.require(promiseGovernance, len(approvers) >= quorum,
 			"entry %d applies a proposal with %d approvers, expected %d", index, len(approvers), quorum)
-		if log.changeKinds[parsed.Proposal] == "set_model" {
+		if kind := log.changeKinds[parsed.Proposal]; kind == "set_model" || kind == "roll_back" {
 			log.modelDigest = ""
 		}
 		log.hasGenesisSettings = log.hasGenesisSettings && log.changeKinds[parsed.Proposal] != "set_settings"

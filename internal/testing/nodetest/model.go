@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -21,13 +22,15 @@ func (cluster *Cluster) ReplaceModel(file []byte) {
 		}
 		return response
 	}
+	manifest, err := model.InferManifest(file, model.InferOptions{})
+	cluster.RequireNoError(err)
 	idleRound := running[0].Node.GetStatus().Round
 	motion := &governance.Motion{
-		Change:            governance.NewModelChange(&cluster.Genesis.Membership.Manifest, file),
+		Change:            governance.NewModelChange(manifest, file),
 		ExpiresUnixMillis: cluster.GetTime().Add(time.Hour).UnixMilli(),
 	}
 	sendRequest(protocol.Request{Operation: protocol.BeginModelUpload, Action: &governance.Action{Propose: motion}})
-	_, err := session.GetModelUpload().ReadFrom(bytes.NewReader(file))
+	_, err = session.GetModelUpload().ReadFrom(bytes.NewReader(file))
 	cluster.RequireNoError(err)
 	proposal := sendRequest(protocol.Request{Operation: protocol.FinishUpload}).Outcome.Proposal
 	cluster.RunFor(time.Second)

@@ -43,6 +43,9 @@ type testLedger struct {
 	findings []investigation.Finding
 	// aggregateNorm is that of the next published round, whose budget is 1,000.
 	aggregateNorm uint64
+	// evaluation is that of the next published round.
+	evaluation        *auditlog.Evaluation
+	evaluationSummary protocol.EvaluationSummary
 }
 
 func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
@@ -86,7 +89,7 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 	}.FormatCheckpoint(&identity.Committee{}, nil)
 	visit(&node.Inspection{
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
-		NormLimit: 0.5, Findings: ledger.findings,
+		NormLimit: 0.5, Findings: ledger.findings, Evaluation: ledger.evaluationSummary,
 	})
 }
 
@@ -142,6 +145,7 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 	if outcome == auditlog.OutcomePublished {
 		result.AggregateNorm = ledger.aggregateNorm
 		result.NormBudget = 1000
+		result.Evaluation = ledger.evaluation
 		result.IsModelApplied = result.AggregateNorm <= 2*result.NormBudget
 		result.IsInvestigated = result.AggregateNorm > 0
 	}

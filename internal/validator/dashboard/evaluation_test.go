@@ -1,0 +1,57 @@
+package dashboard
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// newEvaluatedLedger has its best model in round 2, then a lasting drop, and then one round without an evaluation.
+func newEvaluatedLedger(t *testing.T) *testLedger {
+	ledger := newTestLedger(t, 4)
+	ledger.members.Settings.Metrics = "accuracy:0:1,loss:3:0"
+	ledger.evaluationSummary = protocol.EvaluationSummary{BestModel: wire.Digest{1}, BestRound: 2, DropRoundCount: 3}
+	for index, value := range []auditlog.Decimal{"0.1", "0.6", "0.9", "0.5", "0.4", "0.25"} {
+		ledger.evaluation = &auditlog.Evaluation{
+			ModelRound: uint64(index), DropRoundCount: uint64(max(0, index-2)),
+			Metrics: []auditlog.MetricValue{{Name: "accuracy", Value: value}},
+		}
+		ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+	}
+	ledger.evaluation = nil
+	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+	return ledger
+}
+
+func TestMetricsOfEvaluations(t *testing.T) {
+	_, body := newEvaluatedLedger(t).sendRequest(t, http.MethodGet, "", "/metrics")
+	for _, expected := range []string{
+		`fedledger_model_metric{metric="accuracy"} 0.25`,
+		"fedledger_model_lasting_drop 1",
+		"fedledger_model_unevaluated_rounds 1",
+	} {
+		if !strings.Contains(body, expected+"\n") {
+			t.Errorf("the metrics lack %s", expected)
+		}
+	}
+}
+
+func TestEvaluationsInBrowser(t *testing.T) {
+	t.Parallel()
+	ctx := startBrowser(t)
+	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(newEvaluatedLedger(t).server.URL)))
+	for selector, expected := range map[string]string{
+		"#evaluation-note":      "Lasting drop: for 3 evaluations, accuracy",
+		"#metric-0 circle.best": "Model of round 2: 0.9",
+		"#metric-0 circle.drop": "Model of round 3: 0.5",
+		"#metric-1":             "Too few reports",
+	} {
+		waitForText(ctx, t, selector, expected)
+	}
+}
