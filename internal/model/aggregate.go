@@ -84,31 +84,46 @@ type tensorStep struct {
 
 func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
 	resolution := step.normLimit / step.scale
-	if step.dtype == safetensors.F32 && step.statisticUnits == nil && step.optimizer == nil &&
+	if step.optimizer != nil {
+		step.optimizeChunk(chunk, sums, resolution)
+		return
+	}
+	if step.dtype == safetensors.F32 && step.statisticUnits == nil &&
 		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums[chunk.start:chunk.end], resolution) {
 		return
 	}
 	smallest, largest := step.dtype.GetPositiveRange()
 	lowest := -largest
-	var buffer, differenceBuffer tile
+	var buffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := buffer.load(step.dtype, step.global, start, chunk.end)
-		differences := differenceBuffer[:len(values)]
 		for index, sum := range sums[start:][:len(values)] {
 			if step.statisticUnits != nil {
 				resolution = step.statisticUnits[start+index] / step.scale
 			}
-			// The outer conversion forbids a fused multiply-add.
-			differences[index] = float64(float64(sum) * resolution)
-		}
-		if step.optimizer != nil {
-			step.optimizer.transformTile(differences, chunk.updateOffset+start)
-		}
-		for index, difference := range differences {
 			if step.isVariance {
 				lowest = max(values[index]/2, smallest)
 			}
-			values[index] = clampValue(values[index]+difference, lowest, largest)
+			// The outer conversion forbids a fused multiply-add.
+			values[index] = clampValue(values[index]+float64(float64(sum)*resolution), lowest, largest)
+		}
+		step.dtype.EncodeFloats(step.next[start*step.dtype.GetSize():], values)
+	}
+}
+
+// optimizeChunk is separate from the loop of applyChunk, so that FedAvg needs only one pass over each tile.
+func (step *tensorStep) optimizeChunk(chunk chunk, sums []int32, resolution float64) {
+	_, largest := step.dtype.GetPositiveRange()
+	var valueBuffer, differenceBuffer tile
+	for start := chunk.start; start < chunk.end; start += tileLength {
+		values := valueBuffer.load(step.dtype, step.global, start, chunk.end)
+		differences := differenceBuffer[:len(values)]
+		for index, sum := range sums[start:][:len(values)] {
+			differences[index] = float64(sum) * resolution
+		}
+		step.optimizer.transformTile(differences, chunk.updateOffset+start)
+		for index, difference := range differences {
+			values[index] = clampValue(values[index]+difference, -largest, largest)
 		}
 		step.dtype.EncodeFloats(step.next[start*step.dtype.GetSize():], values)
 	}

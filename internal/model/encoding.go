@@ -40,7 +40,8 @@ func (encoding Encoding) getScale(weight Weight, parameterCount int) float64 {
 
 // getNoisyNorm returns the norm that is reserved for an update of norm 1 with its noise and its metrics.
 func (encoding Encoding) getNoisyNorm() float64 {
-	return math.Sqrt(1 + float64(noiseMargin*encoding.NoiseRatio*encoding.NoiseRatio) + encoding.getSquaredMetricsNorm())
+	squaredNoiseNorm := float64(noiseMargin * encoding.NoiseRatio * encoding.NoiseRatio)
+	return math.Sqrt(1 + squaredNoiseNorm + encoding.getSquaredMetricsNorm())
 }
 
 // getMaxRelativeNorm returns the largest norm, relative to the limit, whose encoding is expected to fit the budget.

@@ -26,7 +26,7 @@ for task in fedledger.receive_tasks():
 
 
 def read_metrics(directory: Path, round_number: int) -> object:
-    record = json.loads((directory / "rounds" / f"{round_number}.json").read_text())
+    record = json.loads(sorted(directory.glob("rounds/*.json"))[round_number - 1].read_text())
     return record["result"]["evaluation"]["metrics"]
 
 
