@@ -6,6 +6,8 @@ mkdir "${1:?expected the path of a new directory}"
 cd "$1"
 trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 hospitals=(north east south west)
+# The four trainers share this machine's cores with each other and with the validators.
+export OMP_NUM_THREADS=${OMP_NUM_THREADS:-$((($(getconf _NPROCESSORS_ONLN) + 7) / 8))} OMP_WAIT_POLICY=passive
 
 # approve_proposal ID adds the two approvals that complete the quorum, and waits until the change is applied.
 approve_proposal() {
@@ -33,7 +35,7 @@ for index in "${!hospitals[@]}"; do
 	sed -i.default "s/^dashboard_address = .*/dashboard_address = '127.0.0.1:${ports[index + 4]}'/" "$name/config.toml"
 done
 fedledger genesis assemble --name "Digit study" --model model.safetensors --set round_period=0s \
-	--set metrics=accuracy:0:1,loss:3:0 --configuration learning_rate=0.0005 ./*/request.json >>setup.log
+	--set metrics=accuracy:0:1,loss:3:0 --configuration learning_rate=0.002 ./*/request.json >>setup.log
 flags=(--fingerprint "$(fedledger genesis fingerprint draft.json)" --model model.safetensors)
 for name in "${hospitals[@]}"; do
 	fedledger genesis sign draft.json --directory "$name" "${flags[@]}" >"$name.signature"
@@ -44,18 +46,18 @@ for index in "${!hospitals[@]}"; do
 	fedledger genesis install genesis.json --directory "$name" "${flags[@]}" >>setup.log
 	fedledger validator run --directory "$name" &>"$name.log" &
 	fedledger workstation run --directory "$name-ct" &>"$name-agent.log" &
-	FEDLEDGER_DIRECTORY=$name-ct FEDLEDGER_PARTITION_INDEX=$index OMP_NUM_THREADS=${OMP_NUM_THREADS:-1} \
+	FEDLEDGER_DIRECTORY=$name-ct FEDLEDGER_PARTITION_INDEX=$index \
 		python "$example_directory/train.py" "$name.fault" >"$name-trainer.log" &
 done
 echo "The dashboard is at http://127.0.0.1:${ports[4]}"
 
 echo "2. Fine-tune"
 fedledger validator status --directory north --wait >/dev/null
-wait_for_rounds 6
+wait_for_rounds 3
 fedledger model history --directory north
 
 echo "3. Change the learning rate by vote"
-fedledger governance propose configuration learning_rate=0.0002 --directory north >/dev/null
+fedledger governance propose configuration learning_rate=0.0005 --directory north >/dev/null
 approve_proposal 1
 wait_for_rounds 1
 tail -n 3 west-trainer.log

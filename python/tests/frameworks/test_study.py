@@ -40,7 +40,7 @@ def test_study_example(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert exported_accuracy == pytest.approx(float(best_accuracy), abs=0.06)
     for name in ("north", "east", "south", "west"):
         learning_rates = re.findall(r"learning_rate=(\S+)", (directory / f"{name}-trainer.log").read_text())
-        assert list(dict.fromkeys(learning_rates)) == ["0.0005", "0.0002"]
+        assert list(dict.fromkeys(learning_rates)) == ["0.002", "0.0005"]
 
 
 def run_trainer(directory: Path, index: int) -> list[tuple[Any, Any]]:
