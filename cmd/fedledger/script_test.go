@@ -18,7 +18,7 @@ import (
 const (
 	// scriptTimeout only ends a script that is stuck.
 	scriptTimeout   = 4 * time.Minute
-	scriptPortCount = 16
+	scriptPortCount = 32
 	maxOutputBytes  = 6000
 )
 
