@@ -35,4 +35,4 @@ grep -E '"w" .* kept' <<< "$output"
 grep 'No difference from the current manifest' <<< "$output"
 
 audit_log
-expect_output '^south,.*,4000,2000$' fedledger audit statement log --genesis genesis.json
+expect_output '^south(,[^,]*){10},4000,2000,' fedledger audit statement log --genesis genesis.json
