@@ -53,6 +53,25 @@ func TestDemoTrainsBetterModelThanLoneHospital(t *testing.T) {
 	}
 }
 
+// The default noise would hide one missing update of 19. Without it, only rounding remains.
+func TestDemoWithoutNoiseGivesTheExactMean(t *testing.T) {
+	t.Parallel()
+	output, err := newDemoCommand(t, t.TempDir(),
+		"--validators", "4", "--workstations", "20", "--rounds", "1", "--set", "noise_ratio=0").CombinedOutput()
+	if err != nil || !regexp.MustCompile(`(?m)^ +1 +19 +1 .* within the noise bound 0\.000 `).Match(output) {
+		t.Errorf("error is %v, expected 19 credits and a bound of 0.000:\n%s", err, output)
+	}
+}
+
+func TestDemoAcceptsAServerOptimizer(t *testing.T) {
+	t.Parallel()
+	output, err := newDemoCommand(t, t.TempDir(), "--validators", "4", "--workstations", "8", "--rounds", "1",
+		"--set", "server_optimizer=fedavgm", "--set", "server_learning_rate=3").CombinedOutput()
+	if err != nil || !regexp.MustCompile(`(?m)^ +1 .* not compared: fedavgm`).Match(output) {
+		t.Errorf("error is %v, expected a round that is not compared with the mean:\n%s", err, output)
+	}
+}
+
 func TestInterruptStopsAllValidators(t *testing.T) {
 	t.Parallel()
 	layout := localcluster.Layout{Directory: filepath.Join(t.TempDir(), "consortium")}

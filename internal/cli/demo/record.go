@@ -60,6 +60,11 @@ func (record *roundRecord) checkResult(settings membership.Settings) (comment st
 	case record.hasGarbage:
 		return fmt.Sprintf("skipped: the aggregate's norm is %d times its budget, so the model stays",
 			result.AggregateNorm/result.NormBudget), nil
+	case result.ContributionCount != len(record.creditedModels):
+		return "", fmt.Errorf("the ledger credits %d workstations, but %d have a receipt",
+			result.ContributionCount, len(record.creditedModels))
+	case settings.GetOptimizer().Algorithm != "":
+		return fmt.Sprintf("not compared: %s does not step by the mean", settings.ServerOptimizer), nil
 	}
 	deviation, err := record.compareWithAverage(settings)
 	return fmt.Sprintf("%.3f, within the noise bound %.3f at norm limit %g",
@@ -70,10 +75,6 @@ func (record *roundRecord) checkResult(settings membership.Settings) (comment st
 // that have a receipt, within the bound on noise and rounding.
 func (record *roundRecord) compareWithAverage(settings membership.Settings) (synthetic.Deviation, error) {
 	result := record.result
-	if result.ContributionCount != len(record.creditedModels) {
-		return synthetic.Deviation{}, fmt.Errorf("the ledger credits %d workstations, but %d have a receipt",
-			result.ContributionCount, len(record.creditedModels))
-	}
 	settings.NormLimit = result.NormLimit
 	encoding := settings.GetEncoding(0, result.ContributionCount+result.DropoutCount)
 	deviation, err := synthetic.CompareWithAverage(record.globalModel, record.nextModel,

@@ -28,10 +28,10 @@ func TestComparisonDetectsWrongModelAndWrongCount(t *testing.T) {
 			t.Fatal(err)
 		}
 		record := roundRecord{
-			result:      &workstation.Result{ContributionCount: test.contributionCount, NormLimit: 16},
+			result:      &workstation.Result{IsPublished: true, ContributionCount: test.contributionCount, NormLimit: 16},
 			globalModel: initialModel, nextModel: nextModel, creditedModels: trainedModels,
 		}
-		_, err = record.compareWithAverage(membership.Settings{NoiseRatio: new(0.1)})
+		_, err = record.checkResult(membership.Settings{NoiseRatio: new(0.1)})
 		if (err == nil) != (test.expectedError == "") ||
 			err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%+v: error is %v", test, err)
