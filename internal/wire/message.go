@@ -18,7 +18,6 @@ const (
 const (
 	KindLedgerConsensusBase Kind = 0
 	KindLedgerPayloadBase   Kind = 64
-	KindLedgerBulkBase      Kind = 128
 )
 
 // Kinds on LaneConsensus.

@@ -99,7 +99,7 @@ func TestMaskedUpdatesSumToThePlainSum(t *testing.T) {
 		}
 		field.AddVector(sum, ledger.GetMaskedUpdate(1, uint32(id)))
 	}
-	prg.NewMaskSet(requireValue(graph.ListUnmaskTerms(isCredited, secrets))).AddTo(sum, 0)
+	prg.NewMaskSet(slices.Concat(requireValue(graph.ListUnmaskTermsByMember(isCredited, secrets))...)).AddTo(sum, 0)
 	actual := make([]int32, parameterCount)
 	if field.LiftSigned(actual, sum); !slices.Equal(actual, expected) {
 		t.Error("the unmasked sum differs from the sum of the credited updates")

@@ -3,7 +3,6 @@ package mask
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -36,14 +35,9 @@ func (graph *Graph) ListMaskTerms(position int, secrets escrow.Secrets) ([]prg.T
 	return terms, nil
 }
 
-// ListUnmaskTerms returns the terms to add to the sum of the credited masked updates to remove every mask.
-// secrets holds, by position, the published self-mask seed of a credited member and the mask key of any other.
-func (graph *Graph) ListUnmaskTerms(isCredited []bool, secrets []escrow.Scalar) ([]prg.Term, error) {
-	terms, err := graph.ListUnmaskTermsByMember(isCredited, secrets)
-	return slices.Concat(terms...), err
-}
-
-// ListUnmaskTermsByMember splits the result of ListUnmaskTerms by the position whose masked update each term is in.
+// ListUnmaskTermsByMember returns the terms to add to the sum of the credited masked updates to remove every mask, by
+// the position whose masked update each term is in. secrets holds, by position, the published self-mask seed of a
+// credited member and the mask key of any other.
 func (graph *Graph) ListUnmaskTermsByMember(isCredited []bool, secrets []escrow.Scalar) ([][]prg.Term, error) {
 	memberCount := len(graph.members)
 	if len(isCredited) != memberCount || len(secrets) != memberCount {

@@ -76,7 +76,7 @@ func TestUnmaskedSumEqualsPlaintextSum(t *testing.T) {
 			}
 			field.AddVector(actual, masked)
 		}
-		prg.NewMaskSet(requireValue(graph.ListUnmaskTerms(isCredited, listPublishedSecrets(isCredited, secrets)))).
+		prg.NewMaskSet(listUnmaskTerms(graph, isCredited, listPublishedSecrets(isCredited, secrets))).
 			AddTo(actual, 0)
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("unmasked sum=%v, expected %v", actual, expected)
@@ -103,7 +103,7 @@ func TestUnmaskTermsOmitMasksBetweenCreditedMembers(t *testing.T) {
 			}
 		}
 	}
-	unmaskTerms := requireValue(graph.ListUnmaskTerms(isCredited, listPublishedSecrets(isCredited, secrets)))
+	unmaskTerms := listUnmaskTerms(graph, isCredited, listPublishedSecrets(isCredited, secrets))
 	if expected := len(termCounts) - creditedEndpointCount; len(unmaskTerms) != expected {
 		t.Errorf("len(unmaskTerms)=%d, expected %d", len(unmaskTerms), expected)
 	}
@@ -153,15 +153,15 @@ func TestInvalidKeysAndArgumentsReturnErrors(t *testing.T) {
 	requireError("position outside the roster", err)
 	_, err = graph.ListMaskTerms(0, secrets[1])
 	requireError("secrets of another member", err)
-	_, err = graph.ListUnmaskTerms(isCredited, published[:1])
+	_, err = graph.ListUnmaskTermsByMember(isCredited, published[:1])
 	requireError("too few secrets", err)
-	_, err = graph.ListUnmaskTerms(isCredited, []escrow.Scalar{secrets[0].SelfMaskSeed, published[1]})
+	_, err = graph.ListUnmaskTermsByMember(isCredited, []escrow.Scalar{secrets[0].SelfMaskSeed, published[1]})
 	requireError("self-mask seed of a dropout", err)
 	for _, key := range []escrow.Point{{}, {1}, {2}} {
 		graph = newTestGraph([]Member{members[0], {members[1].Workstation, members[1].Hospital, key}})
 		_, err = graph.ListMaskTerms(0, secrets[0])
 		requireError("masking with an invalid neighbor key", err)
-		_, err = graph.ListUnmaskTerms(isCredited, published)
+		_, err = graph.ListUnmaskTermsByMember(isCredited, published)
 		requireError("unmasking with an invalid neighbor key", err)
 	}
 }
@@ -193,8 +193,12 @@ func BenchmarkListUnmaskTerms(b *testing.B) {
 		published := listPublishedSecrets(isCredited, secrets)
 		b.Run(test.name, func(b *testing.B) {
 			for b.Loop() {
-				b.ReportMetric(float64(len(requireValue(graph.ListUnmaskTerms(isCredited, published)))), "terms")
+				b.ReportMetric(float64(len(listUnmaskTerms(graph, isCredited, published))), "terms")
 			}
 		})
 	}
+}
+
+func listUnmaskTerms(graph *Graph, isCredited []bool, secrets []escrow.Scalar) []prg.Term {
+	return slices.Concat(requireValue(graph.ListUnmaskTermsByMember(isCredited, secrets))...)
 }
