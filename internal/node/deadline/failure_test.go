@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
@@ -75,6 +76,39 @@ func startSlowRecovery(t *testing.T) *nodetest.Cluster {
 	cluster.Upload(cluster.Workstations...)
 	waitForPhase(cluster, protocol.PhaseRecovery)
 	return cluster
+}
+
+// Backups of different moments give a quorum the blocks of a round without its shares and shards.
+func TestRoundFailsAfterAQuorumIsRestoredWithinIt(t *testing.T) {
+	for name, startRound := range map[string]func(*testing.T) (cluster *nodetest.Cluster, creditCount int){
+		"submit": func(t *testing.T) (*nodetest.Cluster, int) {
+			cluster := startSubmitPhase(t)
+			credited := cluster.Workstations[:2*faultyIndex]
+			cluster.Upload(credited...)
+			return cluster, len(credited)
+		},
+		"recovery": func(t *testing.T) (*nodetest.Cluster, int) {
+			cluster := startSlowRecovery(t)
+			cluster.RunFor(time.Second) // The shares are ordered, so only the shards are lost.
+			return cluster, len(cluster.Workstations)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, creditCount := startRound(t)
+			cluster.Validators[faultyIndex].Stop()
+			for index := range faultyIndex {
+				restored := cluster.Validators[index]
+				restored.Stop()
+				custody.DeleteEndedRounds(restored.Disk, 2)
+				restored.Start()
+			}
+			cluster.Intercept = nil
+			cluster.RunFor(failureTime)
+			requireFailedRound(t, cluster, creditCount)
+			cluster.RunRound(cluster.Workstations[:2*faultyIndex]...)
+		})
+	}
 }
 
 func TestSlowLinksDoNotFailARound(t *testing.T) {

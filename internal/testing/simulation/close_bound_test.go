@@ -60,6 +60,12 @@ func TestWorstAdversaryStaysInsideTheCloseBound(t *testing.T) {
 	result := runSchedule(t, schedule)
 	requireCount(t, result, "rounds published", 1)
 	requireCount(t, result, "late chains", headCount)
+	requireCount(t, result, "investigations sampled", 1)
+	// An attack that no longer forces the repairs would pass the bound too.
+	const minResponseCount = (validatorCount - quorum) * headCount * threshold
+	if count := result.Counts["repair responses"]; count < minResponseCount {
+		t.Errorf("%d shards were served, expected at least %d", count, minResponseCount)
+	}
 	deadline := result.FaultStarts[0] + submitTimeout
 	closeTime := result.FaultStarts[1] - deadline
 	t.Logf("uploads closed after %v and the round after %v of %v, with %d shards served",

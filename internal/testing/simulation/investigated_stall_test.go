@@ -19,3 +19,13 @@ func TestInvestigatedRoundsEndDespiteStallsAndRestarts(t *testing.T) {
 		}
 	})
 }
+
+// Two faulty leaders order their quotas while honest validators restart, so blocks are abandoned and proposed again.
+func TestSpentQuotasKeepTheStoreWithinItsBound(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.GenerateStallSchedule(478, 7)
+	schedule.Settings.InvestigationInterval = 1
+	if count := runSchedule(t, schedule).Counts["quotas spent early"]; count < 2 {
+		t.Errorf("%d quotas were spent early, expected at least 2", count)
+	}
+}

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"math"
 	"strings"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // observedStore tells a process when its node has written.
@@ -83,9 +85,28 @@ func (validator *validator) checkStoreSize() {
 	bytesPerBlock := 512 + 2*validatorCount*len(identity.Signature{})
 	limit := min(len(world.history.rounds),
 		retainedRoundCount)*blocksPerValidator*validatorCount*bytesPerBlock + len(world.history.entries)*bytesPerEntry
-	if sizeBytes := validator.disk.GetSizeBytes(); sizeBytes > limit {
+	if sizeBytes := validator.disk.GetSizeBytes() - validator.sumQuotaPayloadBytes(); sizeBytes > limit {
 		world.fail("validator %d stores %d bytes, expected at most %d", validator.index, sizeBytes, limit)
 	}
+}
+
+// sumQuotaPayloadBytes returns the size of up to two stored copies of each payload of StallSpentQuota, because the
+// ledger orders one before its round and again in it. Further copies and all references count toward the limit.
+func (validator *validator) sumQuotaPayloadBytes() (sizeBytes int) {
+	remainingCounts := map[wire.Digest]int{}
+	for _, digest := range validator.world.quotaPayloads {
+		remainingCounts[digest] = 2
+	}
+	const table = "ledger.payload"
+	validator.disk.Scan(store.NewKey(table), store.NewKey(table, math.MaxUint64), func(key, value []byte) bool {
+		digest := wire.Digest(key[len(key)-len(wire.Digest{}):])
+		if remainingCounts[digest] > 0 {
+			remainingCounts[digest]--
+			sizeBytes += len(key) + len(value)
+		}
+		return true
+	})
+	return sizeBytes
 }
 
 // logHandler fails the run if an honest node logs an error or rejects the message of an honest node as invalid.

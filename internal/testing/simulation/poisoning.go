@@ -31,6 +31,10 @@ const (
 	// TacticLateRefutation moves it into the edge to an accomplice, which takes the strike and refutes much later.
 	// The source is the same in each round, so that one suspension lifts as many strikes as possible.
 	TacticLateRefutation Tactic = "is refuted late by an accomplice"
+	// TacticSilentAccomplice is TacticLateRefutation with an accomplice that never answers.
+	TacticSilentAccomplice Tactic = "lies about a silent accomplice"
+	// TacticOfflineNeighbor has an honest neighbor that loses its update in the role of that accomplice.
+	TacticOfflineNeighbor Tactic = "lies about an honest neighbor that never answers"
 	// TacticBelowTrigger is TacticFalseUpdate with an excess that keeps the aggregate within its budget.
 	TacticBelowTrigger Tactic = "stays below the trigger"
 )
@@ -50,6 +54,22 @@ type poisoning struct {
 	source, accomplice *workstation
 	// excess is what the source adds to its first coordinate.
 	excess int32
+}
+
+func (plan *poisoning) isAccompliceSilent() bool {
+	return plan.tactic == TacticSilentAccomplice || plan.tactic == TacticOfflineNeighbor
+}
+
+// hasOfflineNeighborIn reports whether plan, which may be nil, makes an honest workstation of home lose its update.
+func (plan *poisoning) hasOfflineNeighborIn(home *validator) bool {
+	return plan != nil && plan.tactic == TacticOfflineNeighbor && plan.accomplice.home == home
+}
+
+// hasHospitalLostUpdate reports that strikes may keep the honest workstation off a roster.
+func (workstation *workstation) hasHospitalLostUpdate() bool {
+	return slices.ContainsFunc(workstation.home.world.history.rounds, func(round *roundHistory) bool {
+		return round.poisoning.hasOfflineNeighborIn(workstation.home)
+	})
 }
 
 func (workstation *workstation) isMalicious() bool { return workstation.home.hospital.IsMalicious }
@@ -82,17 +102,17 @@ func (world *world) planPoisoning(masks mask.Context, members protocol.MemberLis
 	plan := &poisoning{tactic: drawElement(world.random, world.schedule.Tactics...), excess: garbageValue}
 	position := drawElement(world.random, positions...)
 	switch plan.tactic {
-	case TacticLateRefutation:
+	case TacticLateRefutation, TacticSilentAccomplice:
 		position = positions[0]
 	case TacticBelowTrigger:
 		// The budget is above 2²⁶. This leaves room for the honest updates, which are nearly orthogonal.
 		plan.excess = 3 << 24
 	}
 	plan.source = getWorkstation(position)
-	if plan.tactic == TacticSharedEdge || plan.tactic == TacticLateRefutation {
+	if plan.tactic == TacticSharedEdge || plan.tactic == TacticLateRefutation || plan.isAccompliceSilent() {
 		graph := mask.NewGraph(masks.Domain, masks.Roster, masks.Model, members)
 		for _, neighbor := range graph.ListNeighbors(position) {
-			if slices.Contains(positions, neighbor) {
+			if slices.Contains(positions, neighbor) != (plan.tactic == TacticOfflineNeighbor) {
 				plan.accomplice = getWorkstation(neighbor)
 			}
 		}
@@ -109,6 +129,9 @@ func (current *participation) delayAnswer(actor *actor) (isAnswering bool) {
 	plan := actor.history.rounds[current.round-1].poisoning
 	if plan == nil {
 		return true
+	}
+	if plan.isAccompliceSilent() {
+		return plan.accomplice != current.workstation
 	}
 	isLate := plan.tactic == TacticLateRefutation && plan.accomplice == current.workstation
 	for isLate && uint64(len(actor.history.rounds)) < current.round+lateAnswerRoundCount {

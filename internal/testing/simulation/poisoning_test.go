@@ -68,6 +68,35 @@ func TestSkippedRoundsStayWithinTheBound(t *testing.T) {
 	}
 }
 
+// The accomplice takes strikes until it is kept off, and then the source takes its own.
+func TestSilentAccompliceKeepsSkippedRoundsWithinTheBound(t *testing.T) {
+	t.Parallel()
+	const roundCount = 16
+	result := runSchedule(t, newPoisonedSchedule(7, roundCount, simulation.TacticSilentAccomplice))
+	requireCount(t, result, "rounds published", roundCount)
+	requireCount(t, result, "verdicts guilty", 0)
+	requireCount(t, result, "verdicts overdue", result.Counts["rounds skipped"])
+	if incident := "source " + string(simulation.TacticSilentAccomplice); result.Counts[incident] == 0 {
+		t.Errorf("count of %q is 0, expected more", incident)
+	}
+	t.Log(result.Counts)
+}
+
+// The ledger cannot tell this case from the previous one, so the bound of 4f = 4 does not apply.
+func TestFalseEdgeToAnOfflineWorkstationConvictsNoHonestHospital(t *testing.T) {
+	t.Parallel()
+	const roundCount = 6
+	schedule := newPoisonedSchedule(4, roundCount, simulation.TacticOfflineNeighbor)
+	for index := range schedule.Hospitals {
+		schedule.Hospitals[index].WorkstationCount = 4
+	}
+	result := runSchedule(t, schedule)
+	requireCount(t, result, "rounds skipped", roundCount)
+	requireCount(t, result, "verdicts guilty", 0)
+	requireCount(t, result, "verdicts overdue", result.Counts["honest strikes"])
+	t.Log(result.Counts)
+}
+
 func TestSamplingCatchesAnUpdateBelowTheTrigger(t *testing.T) {
 	t.Parallel()
 	schedule := newPoisonedSchedule(4, 24, simulation.TacticBelowTrigger)

@@ -68,6 +68,7 @@ func isNotice(payload protocol.Payload) bool {
 // addFuturePayloads replaces the contents of the first proposal with payloads in each round.
 func (stalling *stallingHost) addFuturePayloads(proposal *consensus.Proposal) (isRewritten bool) {
 	author := stalling.validator
+	committee := author.world.history.getCurrentCommittee()
 	nextRound := uint64(len(author.world.history.rounds) + 1)
 	if stalling.spentRound < nextRound && len(proposal.Block.References) > 0 {
 		author.world.count("quotas spent early")
@@ -77,13 +78,14 @@ func (stalling *stallingHost) addFuturePayloads(proposal *consensus.Proposal) (i
 		for index := range int64(mempool.QuotaPayloadCount) {
 			body := wire.Encode(protocol.Notice{UnixMillis: index})
 			payload := protocol.Payload{Round: nextRound, Kind: protocol.PayloadDropoutNotice, Body: body}
-			stalling.payloads = append(stalling.payloads, author.signPayload(payload))
+			payload = author.signPayload(payload)
+			stalling.payloads = append(stalling.payloads, payload)
+			author.world.quotaPayloads = append(author.world.quotaPayloads, payload.ComputeDigest(committee.Ledger))
 		}
 	}
 	if proposal.Block.Header.View != stalling.view {
 		return false
 	}
-	committee := author.world.history.getCurrentCommittee()
 	var references []safety.Reference
 	for _, payload := range stalling.payloads {
 		digest := payload.ComputeDigest(committee.Ledger)

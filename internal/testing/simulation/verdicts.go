@@ -15,11 +15,16 @@ func (history *history) checkVerdict(verdict *auditlog.Verdict) {
 	world.count("verdicts " + verdict.Verdict)
 	world.count("verdicts for " + verdict.Reason)
 	isNamed := func(candidate *validator) bool { return candidate.name == verdict.Hospital }
-	hospital := world.validators[slices.IndexFunc(world.validators, isNamed)].hospital
+	named := world.validators[slices.IndexFunc(world.validators, isNamed)]
+	hospital := named.hospital
 	isTimely := len(world.schedule.Tactics) > 0 && len(world.schedule.Faults) == 0
+	round := history.rounds[verdict.Round-1]
 	switch {
 	case hospital.IsMalicious:
-		history.rounds[verdict.Round-1].hasNamedSource = true
+		round.hasNamedSource = true
+	case round.poisoning.hasOfflineNeighborIn(named) && verdict.Verdict == auditlog.VerdictOverdue:
+		world.count("honest strikes")
+		round.hasNamedSource = true
 	case hospital.isHonest() && (verdict.Verdict == auditlog.VerdictGuilty || isTimely):
 		world.fail("an honest hospital has the verdict %+v", verdict)
 	}
@@ -41,7 +46,7 @@ func (history *history) checkSkippedRounds() {
 		return
 	}
 	world.count("rounds skipped")
-	limit := 0
+	limit := world.result.Counts["honest strikes"]
 	for _, hospital := range world.schedule.Hospitals {
 		if hospital.IsMalicious {
 			limit += skippedRoundsPerHospital
