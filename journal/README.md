@@ -8,7 +8,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | Entry | Superseded |
 |---|---|
 | [Stable leader or rotation](stable-leader-or-rotation.md) | |
-| [Leader election and timeouts](leader-election-and-timeouts.md) | |
+| [Leader election and timeouts](leader-election-and-timeouts.md) | The backoff for slow terms: [pacing](pacing.md#view-timeout) |
 | [Payload dissemination](payload-dissemination.md) | |
 | [Finality in real processes](finality-in-processes.md) | |
 | [The whole validator runs on one event loop](one-event-loop.md) | |
@@ -85,6 +85,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [CBOR frames on upgraded HTTP, not Protocol Buffers over gRPC](transport-encoding.md) | |
 | [Links between validators: acknowledge, and dial before closing](peer-links.md) | |
+| [Pacing bulk data](pacing.md) | |
 | [Budgets against floods by members](flood-budgets.md) | |
 | [Storage: Pebble for records, files for blobs](storage.md) | |
 | [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |
