@@ -14,7 +14,7 @@ timed apart. Rows 2 and 3 had 4 cores a machine and a shorter `submit_timeout_s`
 
 | | Design | Mean rate | View changes in a round | Repair, each validator | Receipt p99 | `round_s` |
 |---|---|---|---|---|---|---|
-| 1 | Hold a standing queue of 40 ms: rate = throughput · (1 + (40 ms − delay)/400 ms), from each probe | Between 1 and 50 MB/s | 19 and 29 leader changes | 180 MB | Not merged | Not merged; closes of 8 and 16 s |
+| 1 | Hold a standing queue of 40 ms: rate = throughput · (1 + (40 ms − delay)/400 ms), from each probe | Swings from 1 to 50 MB/s | 19 and 29 leader changes | 180 MB | Not merged | Not merged; closes of 8 and 16 s |
 | 2 | Reduce at 20 ms, by a bounded step, then grow slowly. Repair only once no batch is being finalized | 9.8 MB/s | 7 | 0 | 13.9 s | 17.6 s |
 | 3 | Average the throughput over about 7 probes. Two spare recipients. Pings on the payload lane | 10.9 MB/s | 4 and 2 | 0 | 10.9 and 10.3 s | 16.6 and 16.9 s |
 
@@ -31,6 +31,20 @@ timed apart. Rows 2 and 3 had 4 cores a machine and a shorter `submit_timeout_s`
 
 Rejected on paper: a window of acknowledged bytes for all peers, which f peers can fill by not acknowledging; and the kernel's
 round-trip time, which ends at a proxy.
+
+## Result
+
+One run each, on 60 machines of 8 cores. `full-size` had a `submit_timeout_s` of 14.
+
+| Setting | `round_s` | Receipt p99 | Egress | View changes after round 1 |
+|---|---|---|---|---|
+| `stragglers`, 100 Mbit/s, MTU 1,500 | 13.0, 16.4, 12.3 s | 10.8 s | 0.32 GB | 2 |
+| The same, MTU 60,000 | 11.7, 15.9, 16.3 s | 12.8 s | 0.34 GB | 1 |
+| `full-size`, 1 Gbit/s, MTU 60,000 | 5.7 s; 7.4 s with an investigation | 3.2 s | 0.130 GB; 0.147 GB | 0 |
+
+Jitter on a single machine set the worst round of rows 1 and 3. In row 1, samples of 20 to 47 ms held it at 5.5 MB/s for 8 s.
+In row 3, one sample of 25 ms ended its initial growth at 30 MB/s, and the last receipt came 1.4 s after the median. That made
+the round slower than the 4.6 s without pacing. The growth is now reset only by two such samples in a row. That change has not been timed on machines.
 
 ## View timeout
 

@@ -68,6 +68,10 @@ func (controller *rateController) addSample(sample rateSample) {
 	switch {
 	case sample.endDelay >= maxDelay:
 		controller.reduceRate(throughput)
+		// A queue outlasts one probe, because the next is sent before the reduction. Jitter usually does not.
+		if sample.startDelay >= maxDelay {
+			controller.growth = minGrowth
+		}
 	case isRateLimited && sample.rate <= controller.rate:
 		controller.raiseRate(throughput)
 	}
@@ -78,7 +82,6 @@ func (controller *rateController) reduceRate(throughput float64) {
 	factor := min(drainFactor, max(1-controller.delays.getStandingDelay().Seconds(), 0.5))
 	reducedRate := max(factor*throughput, lossFactor*controller.rate/(1+controller.growth), minRate)
 	controller.rate = min(controller.rate, reducedRate)
-	controller.growth = minGrowth
 }
 
 func (controller *rateController) raiseRate(throughput float64) {

@@ -1,0 +1,22 @@
+package pacing
+
+import (
+	"testing"
+	"time"
+)
+
+func TestJitterOfOneProbeDoesNotEndTheInitialGrowth(t *testing.T) {
+	const gigabitRate = 125e6
+	controller := newRateController()
+	sample := rateSample{duration: probeInterval}
+	for _, delay := range []time.Duration{25 * time.Millisecond, 0, 0, 0, 0, 0} {
+		sample.rate = controller.rate
+		sample.sentBytes = int(controller.rate * probeInterval.Seconds())
+		sample.startDelay = sample.endDelay
+		sample.endDelay = delay
+		controller.addSample(sample)
+	}
+	if controller.rate < gigabitRate {
+		t.Errorf("the rate is %.0f, expected at least %.0f", controller.rate, gigabitRate)
+	}
+}
