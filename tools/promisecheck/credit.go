@@ -65,6 +65,8 @@ func (check *checker) checkHistory(log *replayedLog) {
 		case !slices.Contains(check.report.Rounds[line.Round-1].FaultyValidators, hospital) &&
 			!slices.Contains(check.assumedFaulty, hospital):
 			check.require(promiseCredit, hasReceipt, "%s has no receipt", subject)
+		case check.isServedByStandby(hospital, line.Round):
+			check.require(promiseStandby, hasReceipt, "%s has no receipt", subject)
 		case !hasReceipt:
 			uncreditedCount++
 		}
@@ -95,11 +97,13 @@ func (check *checker) checkResults(log *replayedLog) {
 			result.SampleCount == round.sampleCount && round.sampleCount == uint64(sampleCount*len(round.credits)),
 			"the counts in the result of round %d differ from its %d credits and its roster of %d",
 			number, len(round.credits), rosterCount)
-		switch result.Outcome {
-		case "published":
+		switch {
+		case round.isInterrupted:
+			check.checkInterruption(number, result)
+		case result.Outcome == "published":
 			check.checkSurvivors(number, round)
 			check.checkAggregate(log, number, round)
-		case "failed":
+		case result.Outcome == "failed":
 			check.checkFailure(number, round)
 		default:
 			messageCount := check.report.Rounds[index].RecoveryMessageCount

@@ -28,6 +28,7 @@ type entry struct {
 	Epoch, Proposal            uint64
 	Ledger, Signature          hexBytes
 	UpdateDigest               hexBytes `json:"declared_update_digest"`
+	Version1UpdateDigest       hexBytes `json:"update_digest"`
 	BatchBinding               hexBytes `json:"batch_binding"`
 	SampleCount                uint64   `json:"sample_count"`
 	WorkstationCount           int      `json:"workstation_count"`
@@ -53,6 +54,9 @@ type roundLog struct {
 	// hasGenesisSettings is false once a proposal has changed the settings.
 	hasGenesisSettings bool
 	isInvestigated     bool
+	// isInterrupted marks a round with an upgrade entry, and isReopened one that opened again after it.
+	isInterrupted, isReopened bool
+	epoch                     int
 }
 
 // epochLog holds the validators that may sign a log of minSize to maxSize entries.
@@ -142,6 +146,7 @@ func (check *checker) replayLog() *replayedLog {
 }
 
 func (check *checker) openRound(log *replayedLog, opening *entry) {
+	isReopened := check.discardReopenedRound(log, opening)
 	count := len(log.rounds)
 	check.require(promiseOrder, opening.Round == count+1 && (count == 0 || log.rounds[count-1].result != nil),
 		"round %d opens, expected the result of round %d and then the next", opening.Round, count)
@@ -161,6 +166,8 @@ func (check *checker) openRound(log *replayedLog, opening *entry) {
 		hospitals:          maps.Clone(log.hospitals),
 		workstations:       maps.Clone(log.workstations),
 		hasGenesisSettings: log.hasGenesisSettings,
+		isReopened:         isReopened,
+		epoch:              len(log.epochs),
 	})
 }
 
@@ -182,6 +189,8 @@ func (check *checker) replayRoundEntry(log *replayedLog, index int, parsed *entr
 		check.require(promiseSkip, parsed.IsModelApplied || parsed.ModelDigest == log.modelDigest,
 			"round %d changes the model without model_applied", parsed.Round)
 		round.result, round.resultIndex, log.modelDigest = parsed, index, parsed.ModelDigest
+	case "upgrade":
+		check.replayUpgrade(log, round, index)
 	case "investigation":
 		round.isInvestigated = check.require(promiseOrder, round.result != nil && round.result.Outcome == "published",
 			"entry %d investigates a round that is not published", index)
@@ -209,7 +218,7 @@ func (check *checker) replayContribution(log *replayedLog, round *roundLog, inde
 	round.sampleCount += parsed.SampleCount
 	enrolled := round.workstations[name]
 	digest := hashContribution(log.ledger, uint64(len(log.epochs)), uint64(parsed.Round), parsed.SampleCount,
-		parsed.UpdateDigest, parsed.BatchBinding)
+		log.getUpdateDigest(parsed), parsed.BatchBinding)
 	check.require(promiseSignature, round.isEligible(name) && enrolled.Hospital == parsed.Hospital &&
 		parsed.SampleCount <= enrolled.MaxSampleCount &&
 		len(enrolled.Key) == ed25519.PublicKeySize &&

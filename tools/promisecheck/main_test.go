@@ -351,7 +351,7 @@ func TestFalsifiedRecordFails(t *testing.T) {
 			},
 		},
 		"slow close": {
-			promiseClose, func(run *fixture) { run.report["rounds"] = []object{{"close_s": 100}, {}} },
+			promiseClose, func(run *fixture) { run.report["rounds"] = []object{{"close_s": 14}, {}} },
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -369,7 +369,6 @@ func TestFalsifiedTimesFail(t *testing.T) {
 		promiseGap:    func(run *fixture) { run.setCommits(0, 11) },
 	} {
 		run := newFixture()
-		run.entries = run.entries[:decisionIndex] // The quorum stays the same.
 		doctor(run)
 		requireBroken(t, run, promise)
 	}
@@ -386,6 +385,13 @@ func TestGrowingResourceUseFails(t *testing.T) {
 		run.report["rounds"], run.scenario["rounds"] = rounds, minSoakRounds
 		run.scenario["expect"] = object{"outcomes": slices.Repeat([]string{"any"}, minSoakRounds)}
 		requireBroken(t, run, promiseFlat)
+	}
+}
+
+func requireKept(t *testing.T, run *fixture, promise string) {
+	t.Helper()
+	if exitCode, output := run.runChecker(t); exitCode != 0 || !strings.Contains(output, "kept    "+promise) {
+		t.Errorf("exit code is %d, expected 0 and a check of %q:\n%s", exitCode, promise, output)
 	}
 }
 

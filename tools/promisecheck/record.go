@@ -68,6 +68,7 @@ type reportFile struct {
 	ValueBits uint8 `json:"value_bits"`
 	Rounds    []struct {
 		FaultyValidators     []int   `json:"faulty_validators"`
+		FaultyStandbys       []int   `json:"faulty_standbys"`
 		CloseSeconds         float64 `json:"close_s"`
 		RecoveryMessageCount int     `json:"recovery_message_count"`
 		ResidentBytes        int64   `json:"max_validator_rss_bytes"`

@@ -25,6 +25,8 @@ const (
 	// clockTolerance is the error of the machines' clocks.
 	clockTolerance = 100 * time.Millisecond
 	viewTimeout    = 400 * time.Millisecond
+	// electionTime is what the close bound allows for each change of leader.
+	electionTime = 100 * time.Millisecond
 	// minSoakRounds is the length from which a run shows a trend in resource use.
 	minSoakRounds = 100
 	// writeBufferBytes is what two write-ahead logs of the record store may hold.
@@ -44,7 +46,7 @@ type commit struct {
 
 // readCommits returns nothing unless the validators logged at level debug.
 func (check *checker) readCommits() []commit {
-	byHeight := map[int]commit{}
+	byHeight := map[[2]int]commit{}
 	for validator := range check.genesis.Membership.Hospitals {
 		// Logs are optional.
 		text, _ := os.ReadFile(filepath.Join(check.directory, "logs", fmt.Sprintf("validator-%d.log", validator)))
@@ -53,8 +55,9 @@ func (check *checker) readCommits() []commit {
 				executedAt, err := time.Parse(time.RFC3339Nano, match[1])
 				height, _ := strconv.Atoi(match[2]) // The pattern matched digits.
 				round, _ := strconv.Atoi(match[3])
-				if first, isKnown := byHeight[height]; err == nil && (!isKnown || executedAt.Before(first.executedAt)) {
-					byHeight[height] = commit{
+				key := [2]int{round, height}
+				if first, isKnown := byHeight[key]; err == nil && (!isKnown || executedAt.Before(first.executedAt)) {
+					byHeight[key] = commit{
 						executedAt, round, match[4] == "recovery" && match[5] == "false", match[5] == "true",
 					}
 				}
@@ -75,13 +78,18 @@ func (check *checker) checkProgress(log *replayedLog) {
 		fmt.Fprintln(check.output, "not checked: commit gaps and time to resume, which need the logs of "+
 			"--log-level debug")
 	}
-	if len(log.epochs) > 1 {
-		fmt.Fprintln(check.output, "not checked: stalls, commit gaps and time to resume, because the quorum changes "+
-			"during the run")
-		return
+	epochEnd := farFuture
+	if count := slices.IndexFunc(log.rounds, func(round *roundLog) bool { return round.epoch > 1 }); count > 0 &&
+		log.rounds[count-1].result != nil {
+		fmt.Fprintf(check.output, "not checked: stalls, commit gaps and time to resume after round %d, because the "+
+			"quorum changes\n", count)
+		commits = slices.DeleteFunc(commits, func(each commit) bool { return each.round > count })
+		epochEnd = log.rounds[count-1].result.Time
 	}
 	for _, loss := range check.listQuorumLosses(func(period faultPeriod) bool { return period.ScenarioIndex >= 0 }) {
-		check.checkQuorumLoss(loss, commits)
+		if loss.start.Before(epochEnd) {
+			check.checkQuorumLoss(loss, commits)
+		}
 	}
 	losses, longestGaps := check.listQuorumLosses(isAnyFault), map[int]time.Duration{}
 	for position := 1; position < len(commits); position++ {
@@ -129,18 +137,22 @@ func (check *checker) checkQuorumLoss(loss interval, commits []commit) {
 	}
 }
 
+// computeOrderingBound returns the term L of the close bound.
+func computeOrderingBound(validatorCount int) time.Duration {
+	return 4*viewTimeout + time.Duration(getFaultLimit(validatorCount)+1)*(2*viewTimeout+electionTime)
+}
+
 // checkDeadlines uses only the terms G + 4·L of the close bound, so it is stricter than docs/guarantees.md.
 func (check *checker) checkDeadlines(log *replayedLog) {
 	settings, losses := check.genesis.Membership.Settings, check.listQuorumLosses(isAnyFault)
 	var longestClose, longestDelay time.Duration
 	for index, round := range log.rounds[:min(len(log.rounds), check.scenario.Rounds)] {
-		if round.roster == nil || round.result == nil || !round.hasGenesisSettings ||
+		if round.roster == nil || round.result == nil || !round.hasGenesisSettings || round.isInterrupted ||
 			round.result.Time.Equal(round.roster.Time) {
 			continue
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
-		bound := time.Duration(settings.GracePeriod) +
-			4*time.Duration(getFaultLimit(len(round.hospitals))+1)*16*viewTimeout
+		bound := time.Duration(settings.GracePeriod) + 4*computeOrderingBound(len(round.hospitals))
 		deadline := round.roster.Time.Add(time.Duration(settings.SubmitTimeout))
 		period := time.Duration(settings.RoundPeriod).Milliseconds()
 		if period > 0 {

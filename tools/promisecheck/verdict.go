@@ -9,6 +9,7 @@ const (
 	promiseSkip      = "exactly the published rounds without garbage change the model"
 	promiseVerdict   = "a verdict names a source of each round's garbage, and each false answer is found guilty"
 	promiseInnocence = "no other hospital is guilty, and none is overdue unless a fault delays its answers"
+	promiseClearance = "no hospital is cleared for a round in which it sent garbage"
 	promiseExclusion = "no source of garbage is credited in a round that opens after its verdict"
 )
 
@@ -34,6 +35,10 @@ func (check *checker) replayInvestigationEntry(log *replayedLog, index int, pars
 	isInvestigated := parsed.Round >= 1 && parsed.Round <= len(log.rounds) && log.rounds[parsed.Round-1].isInvestigated
 	check.require(promiseOrder, isInvestigated, "entry %d is of round %d, which has no investigation",
 		index, parsed.Round)
+	if isInvestigated && parsed.Type == "clearance" {
+		check.require(promiseClearance, check.listGarbageSources(log, parsed.Round)[parsed.Hospital] == nil,
+			"entry %d clears %s for round %d", index, parsed.Hospital, parsed.Round)
+	}
 	if isInvestigated && parsed.Type == "verdict" {
 		log.verdicts = append(log.verdicts, loggedVerdict{parsed, len(log.rounds)})
 	}

@@ -67,3 +67,15 @@ func TestSuspensionNeedsADecisionOrAVerdict(t *testing.T) {
 	run.entries = append(run.entries, suspension)
 	requireBroken(t, run, promiseGovernance)
 }
+
+func TestSourceOfGarbageMustNotBeCleared(t *testing.T) {
+	for hospital, expectedCount := range map[int]int{1: 0, 2: 1} {
+		check, log := newGarbageRun()
+		log.rounds[0].isInvestigated = true
+		clearance := &entry{member: member{Hospital: formatHospitalName(hospital)}, Type: "clearance", Round: 1}
+		check.replayInvestigationEntry(log, 0, clearance)
+		if actual := check.violations[promiseClearance]; len(actual) != expectedCount {
+			t.Errorf("hospital %d: the violations are %q, expected %d", hospital, actual, expectedCount)
+		}
+	}
+}

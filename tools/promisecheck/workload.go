@@ -19,6 +19,7 @@ type scenarioFile struct {
 	Parameters, Rounds int
 	Hospitals          []int
 	Firewall           string
+	HasStandbys        bool               `json:"standby_gateways"`
 	WorkstationFaults  []workstationFault `json:"workstation_faults"`
 	Expect             struct {
 		Outcomes      []string
