@@ -96,16 +96,20 @@ func selectValidators(
 		return known, nil
 	}
 	for _, selector := range selectors {
-		keyText, address, _ := strings.Cut(selector, "@")
-		validator := auditlog.EpochValidator{Hospital: address, Address: address}
 		if index := slices.IndexFunc(known, func(validator auditlog.EpochValidator) bool {
 			return validator.Hospital == selector
 		}); index >= 0 {
-			validator = known[index]
-		} else if validator.Key.UnmarshalText([]byte(keyText)) != nil || address == "" {
+			selected = append(selected, known[index])
+			continue
+		}
+		if !strings.Contains(selector, "@") {
 			return nil, fmt.Errorf("validator is %q, expected the name of a member hospital or KEY@HOST:PORT", selector)
 		}
-		selected = append(selected, validator)
+		validator, err := auditlog.ParseValidator(selector)
+		if err != nil {
+			return nil, err
+		}
+		selected = append(selected, *validator)
 	}
 	return selected, nil
 }

@@ -15,13 +15,13 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -106,7 +106,7 @@ func newAgent(options Options) (*agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesisFile, err := os.ReadFile(config.ResolvePath(string(directory), configuration.GenesisPath))
+	genesisFile, err := textfile.ReadFile(config.ResolvePath(string(directory), configuration.GenesisPath))
 	if err != nil {
 		return nil, fmt.Errorf("read genesis_path: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
@@ -95,7 +96,7 @@ func (directory Directory) Initialize(
 // LoadConfig reads config.toml. An unknown key is an error.
 func (directory Directory) LoadConfig() (Config, error) {
 	path := directory.joinPath(config.FileName)
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("load workstation configuration (--directory selects it, and 'fedledger "+
 			"workstation init' creates it): %w", err)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -12,10 +13,13 @@ func ParseValidator(text string) (*EpochValidator, error) {
 	if text == "" {
 		return nil, nil
 	}
-	key, address, _ := strings.Cut(text, "@")
-	validator := &EpochValidator{Hospital: address, Address: address}
-	if validator.Key.UnmarshalText([]byte(key)) != nil || membership.ValidateAddress(address) != nil {
-		return nil, fmt.Errorf("validator is %q, expected KEY@HOST:PORT with a key of 64 hexadecimal digits", text)
+	keyText, address, _ := strings.Cut(text, "@")
+	key, err := identity.ParsePublicKey(keyText)
+	if err == nil {
+		err = membership.ValidateAddress(address)
 	}
-	return validator, nil
+	if err != nil {
+		return nil, fmt.Errorf("validator is %q, expected KEY@HOST:PORT: %w", text, err)
+	}
+	return &EpochValidator{Hospital: address, Address: address, Key: key}, nil
 }

@@ -3,38 +3,18 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"tavora.example/fedledger/audit"
+	"tavora.example/fedledger/internal/durable/textfile"
 )
-
-// maxAuditFileBytes holds a genesis file or a receipt with thousands of epochs, and refuses a log given by mistake.
-const maxAuditFileBytes = 128 << 20
-
-// readAuditFile returns a text file as UTF-8 without a byte order mark. Windows PowerShell redirects output as UTF-16.
-func readAuditFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	decoder := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
-	content, err := io.ReadAll(io.LimitReader(decoder, maxAuditFileBytes+1))
-	if len(content) > maxAuditFileBytes {
-		err = fmt.Errorf("%s has more than %d bytes", path, maxAuditFileBytes)
-	}
-	return content, errors.Join(err, file.Close())
-}
 
 // loadAuditFile parses the file at path, which is the value of flagName.
 func loadAuditFile[T any](flagName, path string, parse func([]byte) (*T, error)) (*T, error) {
-	content, err := readAuditFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flagName, err)
 	}
@@ -79,7 +59,7 @@ func (flags *witnessFlags) requireWitnesses(command *cobra.Command, genesis *aud
 	options := audit.WitnessOptions{Policy: policy, Files: map[string][]byte{}}
 	options.NotBefore = time.Now().Add(-flags.maxAge)
 	for _, path := range flags.witnessedPaths {
-		options.Files[path], err = readAuditFile(path)
+		options.Files[path], err = textfile.ReadFile(path)
 		if err != nil {
 			return nil, fmt.Errorf("--witnessed: %w", err)
 		}

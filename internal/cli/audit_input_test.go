@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"tavora.example/fedledger/internal/durable/textfile"
 )
 
 func TestReceiptFileInEachSavedForm(t *testing.T) {
@@ -28,7 +30,7 @@ func TestReceiptFileInEachSavedForm(t *testing.T) {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		decoded, err := readAuditFile(path)
+		decoded, err := textfile.ReadFile(path)
 		if actual := fmt.Sprint(parseReceipt(path, decoded)); err != nil || !strings.Contains(actual, expected) {
 			t.Errorf("%q gives %s with read error %v, expected %q", content, actual, err, expected)
 		}

@@ -16,7 +16,7 @@ func writeEnrollmentLine(output io.Writer, directory agent.Directory, name, hosp
 	if err != nil {
 		return err
 	}
-	fields := []string{name, key.GetPublicKey().String(), fmt.Sprint(maxCount)}
+	fields := []string{name, key.GetPublicKey().FormatWithChecksum(), fmt.Sprint(maxCount)}
 	if hospital != "" {
 		fields = append(fields, fmt.Sprintf("%x", governance.ProvePossession(key, hospital)))
 	}

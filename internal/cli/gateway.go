@@ -53,7 +53,7 @@ func newGatewayInitCommand() *cobra.Command {
 		}
 		return &report{enrollment, func(table io.Writer) {
 			fmt.Fprintf(table, "the standby has key %v\nat the validator, run 'fedledger gateway enroll' with %s\n",
-				enrollment.Standby.Key, filepath.Join(*directory, founding.StandbyFileName))
+				enrollment.Standby.Key.FormatWithChecksum(), filepath.Join(*directory, founding.StandbyFileName))
 		}}, nil
 	})
 }

@@ -75,7 +75,9 @@ func parseAuditors(assignments []string) (auditors []membership.Auditor, err err
 	keys, err := parseAssignments(assignments)
 	for _, name := range slices.Sorted(maps.Keys(keys)) {
 		auditor := membership.Auditor{Name: name}
-		if err := auditor.Key.UnmarshalText([]byte(keys[name])); err != nil {
+		var err error
+		auditor.Key, err = identity.ParsePublicKey(keys[name])
+		if err != nil {
 			return nil, fmt.Errorf("the key of auditor %q: %w", name, err)
 		}
 		auditors = append(auditors, auditor)
@@ -175,14 +177,14 @@ func writeMembers(
 	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples")
 	for _, hospital := range hospitals {
 		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d\n",
-			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key, hospital.Address,
+			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key.FormatWithChecksum(), hospital.Address,
 			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name])
 	}
 	if len(auditors) > 0 {
 		fmt.Fprintln(table, "\nauditor\tkey")
 	}
 	for _, auditor := range auditors {
-		fmt.Fprintf(table, "%s\t%v\n", auditor.Name, auditor.Key)
+		fmt.Fprintf(table, "%s\t%v\n", auditor.Name, auditor.Key.FormatWithChecksum())
 	}
 	fmt.Fprintln(table, "\nsetting\tvalue")
 	values := settings.ListValues()

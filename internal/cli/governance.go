@@ -82,7 +82,8 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 		}
 		for _, proposal := range overview.Proposals {
 			fmt.Fprintf(table, "%d\t%s\t%s\t%v\n",
-				proposal.ID, proposal.Proposer, describeProposalState(&proposal, overview.Quorum), proposal.Change)
+				proposal.ID, proposal.Proposer, describeProposalState(&proposal, overview.Quorum),
+				formatChange(proposal.Change))
 		}
 	}}, nil
 }
@@ -108,7 +109,8 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		description.ManifestDifferences = manifest.ListDifferences(overview.Manifest)
 	}
 	return &report{description, func(table io.Writer) {
-		fmt.Fprintf(table, "proposal\t%d\ndigest\t%v\nchange\t%v\n", id, description.Digest, proposal.Change)
+		fmt.Fprintf(table, "proposal\t%d\ndigest\t%v\nchange\t%v\n",
+			id, description.Digest, formatChange(proposal.Change))
 		if proposal.Change.SampleQuota != 0 && proposal.Round == 0 {
 			writeProposedSampleQuota(table, &proposal.Change, overview)
 		}
@@ -125,6 +127,11 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 			writeManifestDifferences(table, description.ManifestDifferences)
 		}
 	}}, err
+}
+
+// formatChange adds the checksum to the key of change, so that it reads as its owner's command printed it.
+func formatChange(change governance.Change) string {
+	return strings.ReplaceAll(change.String(), change.Key.String(), change.Key.FormatWithChecksum())
 }
 
 func writeManifestDifferences(table io.Writer, differences []string) {

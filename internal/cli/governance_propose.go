@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 )
 
@@ -112,7 +113,9 @@ func parseNamedChange(change *governance.Change, arguments []string, _ *model.Ma
 			return nil, fmt.Errorf("the sample quota is %q, expected a positive whole number", arguments[1])
 		}
 	case governance.AddAuditor:
-		if err := change.Key.UnmarshalText([]byte(arguments[1])); err != nil {
+		var err error
+		change.Key, err = identity.ParsePublicKey(arguments[1])
+		if err != nil {
 			return nil, fmt.Errorf("the auditor's key: %w", err)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 const workstationListHelp = "FILE is CSV with the columns name,public_key,max_sample_count and optionally\n" +
-	"possession_proof, as 'fedledger workstation init' prints them."
+	"possession_proof, as 'fedledger workstation init' prints them. A header allows other columns and orders."
 
 func newHospitalCommand() *cobra.Command {
 	return newGroupCommand("hospital", "Make a hospital's keys and manage its workstations",
@@ -64,7 +64,8 @@ func newHospitalInitCommand() *cobra.Command {
 		}
 		return &report{request, func(table io.Writer) {
 			fmt.Fprintf(table, "hospital %q has key %v\nsend %s to the other hospitals\n",
-				application.Name, request.Hospital.Key, filepath.Join(*directory, founding.RequestFileName))
+				application.Name, request.Hospital.Key.FormatWithChecksum(),
+				filepath.Join(*directory, founding.RequestFileName))
 		}}, nil
 	})
 }
@@ -152,7 +153,8 @@ func newHospitalWorkstationsCommand() *cobra.Command {
 			fmt.Fprintln(table, "name\tpublic key\tmax sample count\trevoked")
 			for _, workstation := range overview.Workstations {
 				fmt.Fprintf(table, "%s\t%v\t%d\t%t\n",
-					workstation.Name, workstation.Key, workstation.MaxSampleCount, workstation.IsRevoked)
+					workstation.Name, workstation.Key.FormatWithChecksum(),
+					workstation.MaxSampleCount, workstation.IsRevoked)
 			}
 		}}, nil
 	})
@@ -175,7 +177,7 @@ func newAuditorCommand() *cobra.Command {
 			}
 			return &report{
 				map[string]any{"key": key.GetPublicKey()}, func(table io.Writer) {
-					fmt.Fprintln(table, key.GetPublicKey())
+					fmt.Fprintln(table, key.GetPublicKey().FormatWithChecksum())
 				},
 			}, nil
 		}))

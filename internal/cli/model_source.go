@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/transport"
@@ -153,7 +153,7 @@ func (options *modelSourceFlags) selectOwnValidator() error {
 }
 
 func loadGenesisFile(path string) (*membership.Genesis, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,7 @@ func NewRootCommand() *cobra.Command {
 		newAuditorCommand(),
 		newDemoCommand(),
 		newDoctorCommand(),
+		newEncryptionCommand(),
 		newGatewayCommand(),
 		newGenesisCommand(),
 		newGovernanceCommand(),

@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile/encryption"
 )
 
 func newValidatorBackupCommand() *cobra.Command {
@@ -16,14 +17,26 @@ func newValidatorBackupCommand() *cobra.Command {
 		Short: "Check the ledger, the log and the models, and write them with the identity key to a new archive",
 		Long: `Write the identity key, the configuration, the genesis file, the ledger, the log and the retained
 models to a new archive. The validator may be running. Data that is damaged or incomplete is refused.
-The archive is not encrypted: whoever holds it can act as the hospital.`,
+Whoever can read the archive can act as the hospital. It is encrypted for each --recipient and for the key
+in ` + encryption.KeyFileVariable + ", and is plaintext without either.",
 		Args: cobra.ExactArgs(1),
 	}
 	directory := addValidatorDirectoryFlag(command)
 	includesData := command.Flags().Bool("include-data", true,
 		"with =false, omit the ledger, the log and the models, which the peers must then supply")
+	recipients := command.Flags().StringArray("recipient", nil,
+		"also encrypt for this `PUBLIC_KEY` of 'fedledger encryption init' or age-keygen; repeatable")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
-		contents, err := operator.WriteBackup(command.Context(), *directory, arguments[0], *includesData)
+		keyring, err := encryption.LoadKeyring()
+		if err != nil {
+			return nil, err
+		}
+		for _, recipient := range *recipients {
+			if err := keyring.AddRecipient(recipient); err != nil {
+				return nil, fmt.Errorf("--recipient: %w", err)
+			}
+		}
+		contents, err := operator.WriteBackup(command.Context(), *directory, arguments[0], *includesData, keyring)
 		if err != nil {
 			return nil, err
 		}

@@ -24,7 +24,7 @@ func TestWorkstationInitKeepsItsKey(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "new")
 	arguments := []string{"--name", "CT, room 1", "--max-sample-count", "5000"}
 	first, err := runWorkstationCommand(directory, "init", arguments...)
-	if err != nil || !regexp.MustCompile(`^"CT, room 1",[0-9a-f]{64},5000\n$`).MatchString(first) {
+	if err != nil || !regexp.MustCompile(`^"CT, room 1",[0-9a-f]{64}-[0-9a-f]{8},5000\n$`).MatchString(first) {
 		t.Fatalf("output is %q (error %v), expected one CSV line", first, err)
 	}
 	if second, err := runWorkstationCommand(directory, "init", arguments...); err != nil || second != first {

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -21,6 +20,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/membership"
 )
@@ -141,7 +141,7 @@ func Write(directory string, config Config) error {
 // Load reads config.toml in directory. An unknown key is an error.
 func Load(directory string) (Config, error) {
 	path := filepath.Join(directory, FileName)
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("load validator configuration (--directory selects it, and 'fedledger hospital "+
 			"init' creates it): %w", err)
@@ -159,8 +159,7 @@ func Load(directory string) (Config, error) {
 // DecodeFile parses the TOML content of path into destination. It accepts a byte order mark, refuses unknown keys,
 // and names path and the line in its errors.
 func DecodeFile(path string, content []byte, destination any) error {
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
-	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(destination)
+	err := toml.NewDecoder(textfile.NewReader(bytes.NewReader(content))).DisallowUnknownFields().Decode(destination)
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))

@@ -2,7 +2,7 @@
 //
 // A file is one line: its type, its format version, and the hexadecimal 32-byte seed and public key. The public key
 // lets an operator identify the file and lets the loader detect corruption. Files have mode 0600, are durable once
-// created, and are never overwritten. Errors never show their content.
+// created, and never change their key. Errors never show their content. Package encryption may wrap the line.
 package keyfile
 
 import (
@@ -17,6 +17,7 @@ import (
 
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -123,7 +124,8 @@ func createFile(path, keyType string, seed [32]byte, publicKey fmt.Stringer) (er
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(file, keyType, formatVersion, hex.EncodeToString(seed[:]), publicKey)
+	line := fmt.Appendln(nil, keyType, formatVersion, hex.EncodeToString(seed[:]), publicKey)
+	err = encryption.WriteContent(file, line)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Link(file.Name(), path)
 	}
@@ -145,7 +147,7 @@ func loadFile[Public fmt.Stringer, Private interface{ GetPublicKey() Public }](
 	path, keyType string, derive func([32]byte) Private,
 ) (Private, error) {
 	var noKey Private
-	content, err := os.ReadFile(path)
+	content, err := encryption.ReadFile(path)
 	if err != nil {
 		return noKey, fmt.Errorf("load key: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
@@ -115,7 +116,7 @@ func LoadNodeConfig(directory string, settings config.Config) (loaded node.Confi
 	loaded.TimeoutFactor = settings.TimeoutFactor
 	loaded.TrustStore = trustfile.Directory(directory)
 	genesisPath := config.ResolvePath(directory, settings.GenesisPath)
-	genesisFile, err := os.ReadFile(genesisPath)
+	genesisFile, err := textfile.ReadFile(genesisPath)
 	if err != nil {
 		return loaded, fmt.Errorf("genesis_path ('fedledger genesis install' creates the file): %w", err)
 	}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"os"
 
+	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
@@ -24,7 +24,7 @@ type SignatureFile struct {
 
 // LoadDraft reads a genesis file that may still lack signatures.
 func LoadDraft(path string) (*membership.Genesis, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func LoadDraft(path string) (*membership.Genesis, error) {
 
 // LoadSignature reads a signature file that is meant for charter. Complete verifies the signature.
 func LoadSignature(path string, charter *membership.Charter) (*SignatureFile, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -52,9 +52,9 @@ func LoadSignature(path string, charter *membership.Charter) (*SignatureFile, er
 	return file, nil
 }
 
-// decodeJSON accepts a byte order mark and refuses unknown fields.
+// decodeJSON refuses unknown fields.
 func decodeJSON(data []byte, destination any) error {
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(destination)
 }

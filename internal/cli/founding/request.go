@@ -12,11 +12,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
@@ -99,7 +99,7 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 
 // LoadRequest reads and verifies a request file.
 func LoadRequest(path string) (*Request, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

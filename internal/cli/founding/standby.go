@@ -1,7 +1,6 @@
 package founding
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
@@ -63,14 +63,12 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 
 // LoadStandby reads the file that InitializeStandby wrote at path.
 func LoadStandby(path string) (*governance.StandbyEnrollment, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
 	var enrollment governance.StandbyEnrollment
-	err = decoder.Decode(&enrollment)
+	err = decodeJSON(content, &enrollment)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not the %s of 'fedledger gateway init': %w", path, StandbyFileName, err)
 	}

@@ -16,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/logstore"
@@ -80,7 +81,10 @@ func readBackupContents(records store.Store) (contents BackupContents, err error
 }
 
 // WriteBackup creates the file backupPath from the validator in directory, which may be running.
-func WriteBackup(ctx context.Context, directory, backupPath string, includesData bool) (BackupContents, error) {
+// It is encrypted for the recipients of keyring, which must include those of encryption.LoadKeyring.
+func WriteBackup(
+	ctx context.Context, directory, backupPath string, includesData bool, keyring *encryption.Keyring,
+) (BackupContents, error) {
 	var contents BackupContents
 	configuration, err := config.Load(directory)
 	if err != nil {
@@ -95,10 +99,10 @@ func WriteBackup(ctx context.Context, directory, backupPath string, includesData
 			paths[name] = filepath.Join(directory, name)
 		}
 	}
-	err = createFile(backupPath, func(output io.Writer) error {
+	writeArchive := func(output io.Writer) error {
 		archive := zip.NewWriter(output)
 		for _, name := range slices.Sorted(maps.Keys(paths)) {
-			if err := addFile(archive, name, paths[name]); err != nil {
+			if err := addFile(archive, name, paths[name], keyring); err != nil {
 				return err
 			}
 		}
@@ -110,7 +114,8 @@ func WriteBackup(ctx context.Context, directory, backupPath string, includesData
 			}
 		}
 		return errors.Join(archive.SetComment(backupFormat), archive.Close())
-	})
+	}
+	err = createFile(backupPath, func(output io.Writer) error { return keyring.Encrypt(output, writeArchive) })
 	return contents, err
 }
 
@@ -166,12 +171,17 @@ func openCompleteView(ctx context.Context, dataDirectory string) (*store.View, e
 	return nil, err
 }
 
-func addFile(archive *zip.Writer, name, path string) error {
+// addFile adds the plaintext of path, so that a recipient of the backup needs no other key to restore it.
+func addFile(archive *zip.Writer, name, path string, keyring *encryption.Keyring) error {
 	source, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(addContent(archive, name, source), source.Close())
+	plaintext, err := keyring.Decrypt(source)
+	if err == nil {
+		err = addContent(archive, name, plaintext)
+	}
+	return errors.Join(err, source.Close())
 }
 
 func addContent(archive *zip.Writer, name string, content io.Reader) error {

@@ -11,6 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/store"
 )
@@ -107,7 +108,9 @@ const (
 )
 
 func writeBackup(t *testing.T, directory, backupPath string, includesData bool) error {
-	_, err := WriteBackup(t.Context(), directory, backupPath, includesData)
+	keyring, err := encryption.LoadKeyring()
+	requireNoError(t, err)
+	_, err = WriteBackup(t.Context(), directory, backupPath, includesData, keyring)
 	return err
 }
 

@@ -14,17 +14,45 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/store"
 )
 
-func openBackup(backupPath string) (*zip.ReadCloser, error) {
-	archive, err := zip.OpenReader(backupPath)
+// backupArchive is an open backup. An encrypted one is decrypted as it is read, without a temporary file.
+type backupArchive struct {
+	*zip.Reader
+	io.Closer
+}
+
+func openBackup(backupPath string) (*backupArchive, error) {
+	file, err := os.Open(backupPath)
 	if err != nil {
 		return nil, fmt.Errorf("open backup %s: %w", backupPath, err)
 	}
+	archive, err := readArchive(file)
+	if err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return &backupArchive{archive, file}, nil
+}
+
+func readArchive(file *os.File) (*zip.Reader, error) {
+	keyring, err := encryption.LoadKeyring()
+	if err != nil {
+		return nil, err
+	}
+	plaintext, err := keyring.Decrypt(file)
+	if err != nil {
+		return nil, err
+	}
+	archive, err := zip.NewReader(plaintext, plaintext.Size())
+	if err != nil {
+		return nil, fmt.Errorf("open backup %s: %w", file.Name(), err)
+	}
 	if archive.Comment != backupFormat {
-		_ = archive.Close()
-		return nil, fmt.Errorf("%s has format %.40q, expected %q", backupPath, archive.Comment, backupFormat)
+		return nil, fmt.Errorf("%s has format %.40q, expected %q", file.Name(), archive.Comment, backupFormat)
 	}
 	return archive, nil
 }
@@ -38,14 +66,14 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 		return BackupContents{}, err
 	}
 	defer func() { _ = archive.Close() }()
-	paths, err := planRestore(&archive.Reader, directory)
+	paths, err := planRestore(archive.Reader, directory)
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 	}
 	hasData := false
 	// Pebble's marker of its MANIFEST sorts last among the data, so the store refuses an interrupted restore.
 	for _, name := range slices.Sorted(maps.Keys(paths)) {
-		if err := extractFile(&archive.Reader, name, paths[name]); err != nil {
+		if err := extractFile(archive.Reader, name, paths[name]); err != nil {
 			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 		}
 		hasData = hasData || strings.HasPrefix(name, dataPrefix)
@@ -74,6 +102,13 @@ func extractFile(archive *zip.Reader, name, path string) error {
 	if !fs.ValidPath(name) {
 		return fmt.Errorf("file name %q leaves the archive's root", name)
 	}
+	if name == keyfile.IdentityFileName {
+		content, err := fs.ReadFile(archive, name)
+		if err != nil {
+			return err
+		}
+		return createFile(path, func(output io.Writer) error { return encryption.WriteContent(output, content) })
+	}
 	return createFile(path, func(output io.Writer) error { return copyFromArchive(output, archive, name) })
 }
 
@@ -94,10 +129,12 @@ func planRestore(archive *zip.Reader, directory string) (map[string]string, erro
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, saved) {
+		if existing, err := encryption.ReadFile(path); err == nil && bytes.Equal(existing, saved) {
 			delete(paths, name)
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		} else if err == nil {
 			return nil, fmt.Errorf("%s exists and differs from the backup; restore into a new directory", path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
 	for _, name := range optionalFileNames {

@@ -26,6 +26,10 @@ func TestWorkstationListAcceptsTypedAndExportedFiles(t *testing.T) {
 		"\ufeff\"Name\",Public_Key,max_sample_count\r\n\r\n\"CT, room 1\",KEY1,5000\r\n,,\r\n  " +
 			"\r\nRöntgen,KEY2,7\r\n\r\n",
 		" \"CT, room 1\", KEY1 , 5000,\n\nRo\u0308ntgen ,KEY2,\t7,,\n",
+		"sep=;\rCT, room 1;KEY1;5 000\rRöntgen;KEY2;7,00\r",
+		"CT, room 1\tKEY1\t5000.0\nRöntgen\t" + secondKey.FormatWithChecksum() + "\t7",
+		"Scanners, by room;;\n\nMax Sample Count;Room;Name;Public Key\n5000;1,2;CT, room 1;KEY1\n7;;Röntgen;KEY2",
+		"\tpublic_key\tnote\tname\tmax_sample_count\n0\tKEY1\t\tCT, room 1\t5000\n1\tKEY2\ta;b\tRöntgen\t7",
 	} {
 		if actual, err := parseWorkstationList("list.csv", expandKeys(content)); err != nil ||
 			!slices.Equal(actual, expected) {
@@ -49,12 +53,16 @@ func TestWorkstationListMixesLinesWithAndWithoutAProof(t *testing.T) {
 func TestWorkstationListNamesFileAndLine(t *testing.T) {
 	for content, expected := range map[string]string{
 		"\r\na,KEY1,5\r\n\r\nb,KEY2":           "list.csv:4: the line has 2",
-		"a;KEY1;5":                             "list.csv:1: the line has 1",
+		"a KEY1 5":                             "list.csv:1: the line has 1",
+		"a,KEY1-00000000,5":                    "list.csv:1: public_key is invalid",
+		"a,KEY1\nname,public_key":              "list.csv:1: the line has 2",
+		"name,public_key,name":                 "list.csv:1: the header repeats the column name",
+		"PK\x03\x04\x00":                       "list.csv:1: the file is binary",
 		"a,KEY1,1,000":                         "list.csv:1: the line has 4",
 		"a,KEY1,1.000":                         `list.csv:1: max_sample_count is "1.000"`,
 		"a,KEY1,0":                             `list.csv:1: max_sample_count is "0"`,
 		"\na,KEY1ff,5":                         "list.csv:2: public_key is",
-		"name,max_sample_count,public_key":     "list.csv:1: public_key is",
+		"name,public_key":                      "list.csv:1: the header lacks the column max_sample_count",
 		"R\xf6ntgen,KEY1,5":                    "list.csv:1: name is",
 		"a,KEY1,5\nb,KEY1,5":                   `list.csv:2: workstation "b" repeats the name or the key of line 1`,
 		"a,KEY1,5\n\na,KEY2,5":                 `list.csv:3: workstation "a" repeats`,

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/keyfile/encryption"
+	"tavora.example/fedledger/internal/store"
+)
+
+func newEncryptionCommand() *cobra.Command {
+	return newGroupCommand("encryption", "Encrypt keys and backups at rest",
+		newEncryptionInitCommand(), newEncryptionApplyCommand())
+}
+
+func newEncryptionInitCommand() *cobra.Command {
+	return configureReportCommand(&cobra.Command{
+		Use:   "init FILE",
+		Short: "Create an encryption key in the age format, and print its public key",
+		Long: "Create an encryption key in the age format, and print its public key.\n" +
+			"While " + encryption.KeyFileVariable + " names FILE, new keys and backups are encrypted for it.",
+		Args: cobra.ExactArgs(1),
+	}, func(arguments []string) (*report, error) {
+		recipient, err := encryption.CreateKeyFile(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		return &report{map[string]any{"recipient": recipient}, func(output io.Writer) {
+			fmt.Fprintln(output, recipient)
+		}}, nil
+	})
+}
+
+func newEncryptionApplyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "apply",
+		Short: "Encrypt a stopped process's existing keys for the first key in " + encryption.KeyFileVariable,
+		Args:  cobra.NoArgs,
+	}
+	directory := command.Flags().String("directory", ".", "directory of a validator, standby, workstation or auditor")
+	return configureReportCommand(command, func([]string) (*report, error) {
+		paths, err := encryptDirectory(*directory)
+		if err != nil {
+			return nil, err
+		}
+		return &report{map[string]any{"paths": paths}, func(output io.Writer) {
+			for _, path := range paths {
+				fmt.Fprintln(output, "encrypted", path)
+			}
+		}}, nil
+	})
+}
+
+// encryptDirectory takes the lock of the directory's process. A running validator may lack the encryption key, and
+// a share key that it deletes meanwhile would be written again.
+func encryptDirectory(directory string) ([]string, error) {
+	keyDirectory, unlock, err := lockKeyDirectory(directory)
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, whose process must be stopped: %w", directory, err)
+	}
+	defer unlock()
+	return keyfile.EncryptKeys(keyDirectory)
+}
+
+func lockKeyDirectory(directory string) (keyDirectory string, unlock func(), err error) {
+	keyDirectory = config.GetKeyDirectory(directory)
+	if _, err := os.Stat(keyDirectory); errors.Is(err, fs.ErrNotExist) {
+		unlock, err = durable.LockDirectory(directory, durable.ExclusiveLock)
+		return directory, unlock, err
+	}
+	configuration, err := config.Load(directory)
+	if err != nil {
+		return "", nil, err
+	}
+	unlock, err = store.LockRecords(config.ResolvePath(directory, configuration.DataDirectory))
+	return keyDirectory, unlock, err
+}

@@ -1,0 +1,62 @@
+package operator
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+)
+
+// tableRow holds the trimmed values of one row, without the empty ones at its end.
+type tableRow struct {
+	line   int
+	fields []string
+}
+
+// delimiterPatterns find the delimiter beside the header public_key, or else after the first key. Counting
+// delimiters would be misled by titles and names that contain them.
+var delimiterPatterns = []*regexp.Regexp{
+	regexp.MustCompile(`(?i)public.?key["\x{a0} ]*([,;\t|])|([,;\t|])["\x{a0} ]*public.?key["\x{a0} ]*\n`),
+	regexp.MustCompile(`[[:xdigit:]-]{60,}["\x{a0} ]*(?:\t*([,;|])|(\t))`),
+}
+
+func detectDelimiter(text string) rune {
+	for _, pattern := range delimiterPatterns {
+		if match := pattern.FindStringSubmatch(text); match != nil {
+			return rune((match[1] + match[2])[0])
+		}
+	}
+	return ','
+}
+
+// parseTable returns the rows of content that are not empty.
+func parseTable(path string, content []byte) (rows []tableRow, err error) {
+	text := strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(string(content))
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma = detectDelimiter(text)
+	reader.FieldsPerRecord = -1
+	// With tabs, the option would also skip empty cells.
+	reader.TrimLeadingSpace = reader.Comma != '\t'
+	for {
+		fields, err := reader.Read()
+		if malformed, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
+			return nil, fmt.Errorf("%s:%d: %w; %s", path, malformed.Line, malformed.Err, saveAdvice)
+		}
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		}
+		line, _ := reader.FieldPos(0)
+		for index := range fields {
+			fields[index] = strings.TrimSpace(fields[index])
+		}
+		for len(fields) > 0 && fields[len(fields)-1] == "" {
+			fields = fields[:len(fields)-1]
+		}
+		// Excel reads a first line such as "sep=;" as the choice of a delimiter.
+		if len(fields) > 1 || len(fields) == 1 && fields[0] != "sep=" {
+			rows = append(rows, tableRow{line, fields})
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package keyfile
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/keyfile/encryption"
+)
+
+// EncryptKeys encrypts each key file in keyDirectory for the first key of encryption.KeyFileVariable, and returns
+// their paths. It changes nothing unless it can read all. No process may rotate the share keys meanwhile.
+func EncryptKeys(keyDirectory string) ([]string, error) {
+	if os.Getenv(encryption.KeyFileVariable) == "" {
+		return nil, fmt.Errorf("%s is not set, expected the file of 'fedledger encryption init'",
+			encryption.KeyFileVariable)
+	}
+	numbers, err := listShareKeyNumbers(keyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	paths := []string{filepath.Join(keyDirectory, IdentityFileName)}
+	for _, number := range numbers {
+		paths = append(paths, getShareKeyPath(keyDirectory, number))
+	}
+	ciphertexts := make([]bytes.Buffer, len(paths))
+	for index, path := range paths {
+		content, err := encryption.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := encryption.WriteContent(&ciphertexts[index], content); err != nil {
+			return nil, err
+		}
+	}
+	for index, path := range paths {
+		if err := durable.ReplaceFile(path, ciphertexts[index].Bytes(), 0o600); err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}

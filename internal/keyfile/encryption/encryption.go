@@ -1,0 +1,147 @@
+// Package encryption encrypts key files and backups at rest, in the age format.
+package encryption
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"filippo.io/age"
+
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/durable/textfile"
+)
+
+// KeyFileVariable is the environment variable that holds the path of an age identity file.
+const KeyFileVariable = "FEDLEDGER_ENCRYPTION_KEY_FILE"
+
+const formatPrefix = "age-encryption.org/"
+
+// Keyring holds the keys that decrypt, and the recipients of new files. The zero value writes plaintext.
+type Keyring struct {
+	identities []age.Identity
+	recipients []age.Recipient
+}
+
+// CreateKeyFile writes a new age identity to the new file path, and returns its recipient.
+func CreateKeyFile(path string) (recipient string, err error) {
+	key, err := age.GenerateX25519Identity()
+	if err != nil {
+		return "", err
+	}
+	return key.Recipient().String(), durable.CreateFile(path, 0o600, func(output io.Writer) error {
+		_, err := fmt.Fprintf(output, "# public key: %v\n%v\n", key.Recipient(), key)
+		return err
+	})
+}
+
+// LoadKeyring reads the file of KeyFileVariable, if that is set. Its first key encrypts, and each key decrypts.
+func LoadKeyring() (*Keyring, error) {
+	path := os.Getenv(KeyFileVariable)
+	if path == "" {
+		return &Keyring{}, nil
+	}
+	content, err := textfile.ReadFile(path)
+	if err != nil {
+		// The cause is not wrapped, because callers take fs.ErrNotExist for a missing key and create a new one.
+		return nil, fmt.Errorf("%s: %s", KeyFileVariable, err.Error())
+	}
+	// The parser's error is omitted, because it can quote a part of a secret key.
+	identities, _ := age.ParseIdentities(bytes.NewReader(content))
+	if len(identities) > 0 {
+		switch first := identities[0].(type) {
+		case *age.X25519Identity:
+			return &Keyring{identities, []age.Recipient{first.Recipient()}}, nil
+		case *age.HybridIdentity:
+			return &Keyring{identities, []age.Recipient{first.Recipient()}}, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is %q, expected an age identity file, as 'fedledger encryption init' writes it",
+		KeyFileVariable, path)
+}
+
+// AddRecipient makes new files readable with the key of the age recipient text too.
+func (keyring *Keyring) AddRecipient(text string) error {
+	recipients, err := age.ParseRecipients(bytes.NewBufferString(text))
+	if err != nil {
+		return errors.New("invalid recipient, expected a public key that starts with age1")
+	}
+	keyring.recipients = append(keyring.recipients, recipients...)
+	return nil
+}
+
+// HasRecipients reports whether Encrypt encrypts.
+func (keyring *Keyring) HasRecipients() bool { return len(keyring.recipients) > 0 }
+
+// Encrypt sends what write produces to output, as plaintext if keyring has no recipients.
+func (keyring *Keyring) Encrypt(output io.Writer, write func(io.Writer) error) error {
+	if !keyring.HasRecipients() {
+		return write(output)
+	}
+	plaintext, err := age.Encrypt(output, keyring.recipients...)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(plaintext), plaintext.Close())
+}
+
+// IsEncrypted reports whether content starts like an age file.
+func IsEncrypted(content io.ReaderAt) bool {
+	prefix := make([]byte, len(formatPrefix))
+	_, _ = content.ReadAt(prefix, 0) // A short read leaves zero bytes, which do not match.
+	return string(prefix) == formatPrefix
+}
+
+// Decrypt returns the plaintext of file, which need not be encrypted. Each read is authenticated.
+func (keyring *Keyring) Decrypt(file *os.File) (*io.SectionReader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if !IsEncrypted(file) {
+		return io.NewSectionReader(file, 0, info.Size()), nil
+	}
+	if len(keyring.identities) == 0 {
+		return nil, fmt.Errorf("%s is encrypted, and %s is not set", file.Name(), KeyFileVariable)
+	}
+	plaintext, sizeBytes, err := age.DecryptReaderAt(file, info.Size(), keyring.identities...)
+	if _, isOtherKey := errors.AsType[*age.NoIdentityMatchError](err); isOtherKey {
+		return nil, fmt.Errorf("%s is encrypted for another key than those in %s", file.Name(), KeyFileVariable)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("encrypted file %s is corrupt: %w", file.Name(), err)
+	}
+	return io.NewSectionReader(plaintext, 0, sizeBytes), nil
+}
+
+// ReadFile returns the plaintext of path, using the keyring of the environment.
+func ReadFile(path string) ([]byte, error) {
+	keyring, err := LoadKeyring()
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	plaintext, err := keyring.Decrypt(file)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(plaintext)
+}
+
+// WriteContent writes content to output, using the keyring of the environment.
+func WriteContent(output io.Writer, content []byte) error {
+	keyring, err := LoadKeyring()
+	if err != nil {
+		return err
+	}
+	return keyring.Encrypt(output, func(plaintext io.Writer) error {
+		_, err := plaintext.Write(content)
+		return err
+	})
+}
