@@ -27,7 +27,7 @@ func (acceptor *Acceptor) upgrade(connection *Connection) (err error) {
 		_, _ = io.CopyN(io.Discard, socket, maxUpgradeBytes)
 		return err
 	}
-	if connection.Key, err = getRemoteKey(plaintext.ConnectionState()); err != nil {
+	if connection.Key, err = GetRemoteKey(plaintext.ConnectionState()); err != nil {
 		return err
 	}
 	request, err := http.ReadRequest(bufio.NewReader(io.LimitReader(plaintext, maxUpgradeBytes)))

@@ -77,7 +77,8 @@ func (upgrader *upgrader) upgrade(ctx context.Context, address, path string) (io
 func (upgrader *upgrader) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	transport := &http.Transport{
-		Proxy: getProxy,
+		Proxy:                  getProxy,
+		OnProxyConnectResponse: checkProxyResponse,
 		// net/http detaches a dial from its request, which is useless for a connection that is never reused.
 		DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
 			return upgrader.connect(ctx, address)
@@ -95,11 +96,7 @@ func (upgrader *upgrader) RoundTrip(request *http.Request) (*http.Response, erro
 		if socket := upgrader.socket.Load(); socket != nil {
 			_ = socket.Close()
 		}
-		// crypto/tls does not export received alerts.
-		if strings.Contains(err.Error(), "remote error: tls: bad certificate") {
-			return nil, ErrKeyRejected
-		}
-		return nil, err
+		return nil, classifyHandshakeError(err)
 	}
 	if plaintext, isUpgraded := response.Body.(io.ReadWriter); isUpgraded {
 		response.Body = &stream{plaintext: plaintext, socket: upgrader.socket.Load()}

@@ -38,6 +38,15 @@ func getCertificate(key *identity.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoding.([]byte)}, PrivateKey: signer}, nil
 }
 
+// NewPinnedTLSConfig is newTLSConfig for connections that carry plain HTTP instead of frames.
+func NewPinnedTLSConfig(key *identity.PrivateKey, verifyKey func(identity.PublicKey) error) (*tls.Config, error) {
+	certificate, err := getCertificate(key)
+	if err != nil {
+		return nil, err
+	}
+	return newTLSConfig(certificate, verifyKey), nil
+}
+
 // newTLSConfig returns a configuration for either side. TLS checks that the other side holds the private key of
 // its certificate, and verifyKey replaces the check of the chain.
 func newTLSConfig(certificate tls.Certificate, verifyKey func(identity.PublicKey) error) *tls.Config {
@@ -49,7 +58,11 @@ func newTLSConfig(certificate tls.Certificate, verifyKey func(identity.PublicKey
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			key, err := getRemoteKey(state)
+			key, err := GetRemoteKey(state)
+			if err != nil && len(state.PeerCertificates) > 0 {
+				return fmt.Errorf("%w: its certificate's issuer is %.200q: %w",
+					ErrForeignTLS, state.PeerCertificates[0].Issuer, err)
+			}
 			if err != nil {
 				return err
 			}
@@ -58,7 +71,8 @@ func newTLSConfig(certificate tls.Certificate, verifyKey func(identity.PublicKey
 	}
 }
 
-func getRemoteKey(state tls.ConnectionState) (identity.PublicKey, error) {
+// GetRemoteKey returns the identity key in the certificate of the other side.
+func GetRemoteKey(state tls.ConnectionState) (identity.PublicKey, error) {
 	if len(state.PeerCertificates) != 1 {
 		return identity.PublicKey{}, fmt.Errorf("the other side sent %d certificates, expected 1",
 			len(state.PeerCertificates))

@@ -113,7 +113,11 @@ func isConnected(status *protocol.Status, hospital string) bool {
 }
 
 func getConnectionFix(probe probe) string {
-	switch {
+	switch proxyFix := getProxyFix(probe.err); {
+	case proxyFix != "":
+		return proxyFix
+	case errors.Is(probe.err, transport.ErrForeignTLS):
+		return inspectionFix
 	case isVersionMismatch(probe.err):
 		return versionFix
 	case errors.Is(probe.err, transport.ErrKeyRejected):
