@@ -3,6 +3,7 @@ package identity
 import (
 	"fmt"
 	"hash/crc32"
+	"strconv"
 	"strings"
 )
 
@@ -16,11 +17,12 @@ func (key PublicKey) FormatWithChecksum() string {
 func ParsePublicKey(text string) (PublicKey, error) {
 	var key PublicKey
 	text = strings.Trim(text, " \t\r\n")
-	digits, _, hasChecksum := strings.Cut(text, "-")
+	digits, checksumText, hasChecksum := strings.Cut(text, "-")
 	if key.UnmarshalText([]byte(digits)) != nil {
 		return PublicKey{}, fmt.Errorf("key is %.80q, expected 64 hexadecimal digits, a hyphen and a checksum", text)
 	}
-	if hasChecksum && !strings.EqualFold(text, key.FormatWithChecksum()) {
+	checksum, err := strconv.ParseUint(checksumText, 16, 32)
+	if hasChecksum && (err != nil || len(checksumText) != 8 || uint32(checksum) != crc32.ChecksumIEEE(key[:])) {
 		return PublicKey{}, fmt.Errorf("key %.80q does not match its checksum; copy it again from its owner", text)
 	}
 	return key, nil
