@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -113,8 +114,18 @@ func (acceptor *Acceptor) SetAccess(
 ) {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
-	acceptor.config.Mesh.setPeers(peers, maxBodyBytes)
 	acceptor.isClient = isClient
+	// A peer's pacing is fixed at its start, so a peer that needs another leaves and joins again.
+	retained := maps.Clone(peers)
+	maps.DeleteFunc(retained, acceptor.config.Mesh.isPacingOutdated)
+	if len(retained) < len(peers) {
+		acceptor.setPeers(retained, maxBodyBytes)
+	}
+	acceptor.setPeers(peers, maxBodyBytes)
+}
+
+func (acceptor *Acceptor) setPeers(peers map[identity.PublicKey]string, maxBodyBytes int) {
+	acceptor.config.Mesh.setPeers(peers, maxBodyBytes)
 	for key, state := range acceptor.keys {
 		for lane, connections := range state.connections {
 			if len(connections) > 0 && !acceptor.isAllowed(key, wire.Lane(lane)) {

@@ -15,7 +15,7 @@ type PacingPolicy struct {
 	IsLocal map[identity.PublicKey]bool
 }
 
-// SetPacingPolicy applies to the peers that Acceptor.SetAccess adds afterwards, and must not run with that.
+// SetPacingPolicy applies from the next Acceptor.SetAccess, and must not run with that.
 func (mesh *Mesh) SetPacingPolicy(policy PacingPolicy) { mesh.pacingPolicy = policy }
 
 // SetMaxRate caps the paced data at bytesPerSecond. With 0 there is no cap.
@@ -26,9 +26,21 @@ func isLoopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
+func (mesh *Mesh) needsPacing(key identity.PublicKey, address string) bool {
+	return !isLoopback(address) && !mesh.pacingPolicy.IsLocal[key]
+}
+
+// isPacingOutdated reports whether key is a peer that would be paced or probed differently if it started at address.
+func (mesh *Mesh) isPacingOutdated(key identity.PublicKey, address string) bool {
+	peer := mesh.getPeer(key)
+	isPaced := mesh.needsPacing(key, address)
+	isProbed := isPaced && !mesh.pacingPolicy.IsStandby[key]
+	return peer != nil && (isPaced != (peer.path != nil) || isProbed != peer.isProbed)
+}
+
 // startPacing registers peer with the scheduler until ctx ends, unless its data uses no wide-area link.
 func (mesh *Mesh) startPacing(ctx context.Context, peer *peer) {
-	if isLoopback(*peer.address.Load()) || mesh.pacingPolicy.IsLocal[peer.key] {
+	if !mesh.needsPacing(peer.key, *peer.address.Load()) {
 		return
 	}
 	peer.isProbed = !mesh.pacingPolicy.IsStandby[peer.key]

@@ -33,6 +33,27 @@ func TestProbesSetTheRateOfAPacedPeer(t *testing.T) {
 	})
 }
 
+// A hospital could otherwise enroll its standby at a loopback address, move it, and request data that is never paced.
+func TestPeerThatLeavesALoopbackAddressIsPaced(t *testing.T) {
+	t.Parallel()
+	first, second := startTestValidator(t, 1, serveEcho), startTestValidator(t, 2, serveEcho)
+	second.setPeerAddresses(map[identity.PublicKey]string{first.key: first.address})
+	for number, host := range []string{"127.0.0.1", "0.0.0.0", "127.0.0.1"} {
+		address := strings.Replace(second.address, "127.0.0.1", host, 1)
+		first.setPeerAddresses(map[identity.PublicKey]string{second.key: address})
+		if isPaced := first.getPeer(second.key).path != nil; isPaced == isLoopback(address) {
+			t.Fatalf("isPaced is %t for address %s, expected the opposite", isPaced, address)
+		}
+		first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number))
+		second.receiveMessage(t)
+		second.Send(first.key, wire.NewMessage(wire.KindShardDelivery, number))
+		// A reconnect may repeat an earlier message.
+		for isCurrent := false; !isCurrent; {
+			isCurrent = bytes.Equal(first.receiveMessage(t).Header, wire.Encode(number))
+		}
+	}
+}
+
 func TestSilenceCountsFromTheWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := pacing.NewScheduler(func(uint64) {})
