@@ -28,7 +28,9 @@ func TestComparisonDetectsWrongModelAndWrongCount(t *testing.T) {
 			t.Fatal(err)
 		}
 		record := roundRecord{
-			result:      &workstation.Result{IsPublished: true, ContributionCount: test.contributionCount, NormLimit: 16},
+			result: &workstation.Result{
+				IsPublished: true, ContributionCount: test.contributionCount, NormLimit: 16,
+			},
 			globalModel: initialModel, nextModel: nextModel, creditedModels: trainedModels,
 		}
 		_, err = record.checkResult(membership.Settings{NoiseRatio: new(0.1)})

@@ -101,5 +101,8 @@ func (history *history) listRetainedArtifacts() []wire.Digest {
 			digests, publishedCount = append(digests, result.AggregateDigest, result.ModelDigest), publishedCount+1
 		}
 	}
+	if history.optimizerState != (wire.Digest{}) {
+		digests = append(digests, history.optimizerState)
+	}
 	return digests
 }

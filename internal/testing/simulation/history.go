@@ -29,6 +29,8 @@ type history struct {
 	batchShards map[wire.Digest][][]uint32
 	// artifacts holds the expected content of each model and aggregate.
 	artifacts map[wire.Digest][]byte
+	// optimizerState is the digest of the latest one in artifacts, or zero.
+	optimizerState wire.Digest
 }
 
 type plainUpdate struct {

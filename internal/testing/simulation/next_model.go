@@ -1,6 +1,9 @@
 package simulation
 
-import "tavora.example/fedledger/internal/model"
+import (
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/wire"
+)
 
 // computeNextModel checks the norm fields of the result of round, and applies the sum of the credited plaintexts.
 func (history *history) computeNextModel(round *roundHistory) (nextModel []byte, isApplied bool) {
@@ -21,6 +24,21 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 		result.NormLimit.GetValue() != encoding.NormLimit {
 		world.fail("result is %+v, expected the norm test %+v and the limit %g", result, test, encoding.NormLimit)
 	}
-	global := history.artifacts[round.opening.ModelDigest]
-	return world.genesis.Membership.Manifest.ApplyAggregate(global, round.sum, encoding, credited, test)
+	current := model.TrainingState{
+		Model: history.artifacts[round.opening.ModelDigest], OptimizerState: history.artifacts[history.optimizerState],
+	}
+	optimizer := world.schedule.Settings.GetOptimizer()
+	manifest := &world.genesis.Membership.Manifest
+	next, isApplied := manifest.ApplyOptimizer(optimizer, current, round.sum, encoding, credited, test)
+	var expectedState wire.Digest
+	if isApplied && next.OptimizerState != nil {
+		world.count("optimizer steps")
+		expectedState = wire.HashBytes(next.OptimizerState)
+		history.optimizerState = expectedState
+		history.artifacts[expectedState] = next.OptimizerState
+	}
+	if result.OptimizerStateDigest != expectedState {
+		world.fail("result is %+v, expected the optimizer state %v", result, expectedState)
+	}
+	return next.Model, isApplied
 }
