@@ -117,6 +117,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [The independent promise check](promise-check.md) | |
 | [Model review of the round's code](review-findings.md) | |
 | [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
+| [A model review of chains, standbys, share encryption, pacing and studies](review-of-the-final-protocol.md) | |
 | [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | |
 | [The time of the tests](test-time.md) | |
