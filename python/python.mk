@@ -49,6 +49,8 @@ test-wine: build $(TEST_ENVIRONMENT)/installed ## Run the Windows agent and audi
 wheel: $(TEST_ENVIRONMENT)/installed ## Write the Python package's wheel to dist/
 	$(TEST_ENVIRONMENT)/bin/pip wheel --quiet --no-deps --wheel-dir dist ./python
 
+dist: wheel
+
 measure-training: build $(TEST_ENVIRONMENT)/installed ## Measure the local time and the agent's memory for large models
 	$(WITH_BINARIES) $(TEST_ENVIRONMENT)/bin/python python/tools/measure_training.py $(MEASURE_FLAGS)
 

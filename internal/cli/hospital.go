@@ -23,7 +23,7 @@ const workstationListHelp = "FILE is CSV with the columns name,public_key,max_sa
 func newHospitalCommand() *cobra.Command {
 	return newGroupCommand("hospital", "Make a hospital's keys and manage its workstations",
 		newHospitalInitCommand(), newHospitalEnrollCommand(), newHospitalRevokeCommand(),
-		newHospitalWorkstationsCommand())
+		newHospitalInviteCommand(), newHospitalWorkstationsCommand())
 }
 
 func newHospitalInitCommand() *cobra.Command {

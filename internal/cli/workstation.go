@@ -13,6 +13,7 @@ import (
 func newWorkstationCommand() *cobra.Command {
 	return newGroupCommand("workstation", "Train a model through the ledger",
 		newWorkstationInitCommand(),
+		newWorkstationJoinCommand(),
 		newWorkstationRunCommand(),
 		newWorkstationStatusCommand(),
 	)
@@ -21,6 +22,14 @@ func newWorkstationCommand() *cobra.Command {
 func addWorkstationDirectoryFlag(command *cobra.Command, directory *agent.Directory) {
 	command.Flags().StringVar((*string)(directory),
 		"directory", ".", "workstation directory, with config.toml and identity.key")
+}
+
+func addWorkstationConfigFlags(command *cobra.Command, configuration *agent.Config) {
+	flags := command.Flags()
+	flags.Uint32Var(&configuration.SampleCount, "sample-count", 0,
+		"the number of training samples, until the trainer reports one")
+	flags.StringVar(&configuration.ValidatorAddress,
+		"validator-address", "", "host:port of the hospital's validator, if not the address on the ledger")
 }
 
 func newWorkstationInitCommand() *cobra.Command {
@@ -59,14 +68,11 @@ func newWorkstationInitCommand() *cobra.Command {
 	flags.StringVar(&name, "name", "", "the workstation's name on the ledger")
 	flags.Uint32Var(&maxSampleCount, "max-sample-count", 0,
 		"the most samples that the workstation may ever claim in a round")
-	flags.Uint32Var(&configuration.SampleCount, "sample-count", 0,
-		"the number of training samples, until the trainer reports one")
 	flags.StringVar(&configuration.Hospital,
 		"hospital", "", "the workstation's hospital; required unless the genesis file enrolls the key")
 	flags.StringVar(&configuration.GenesisPath, "genesis", configuration.GenesisPath,
 		"the genesis file; a relative path starts at --directory")
-	flags.StringVar(&configuration.ValidatorAddress,
-		"validator-address", "", "host:port of the hospital's validator, if not the address on the ledger")
+	addWorkstationConfigFlags(command, &configuration)
 	return command
 }
 

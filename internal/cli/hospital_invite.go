@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/cli/invitation"
+	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+)
+
+func newHospitalInviteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "invite --max-sample-count COUNT NAME...",
+		Short: "Enroll workstations over the network, as each runs 'fedledger workstation join'",
+		Long: `Print a command with a secret invitation to standard error, and enroll each named workstation
+that runs it. The invitation ends when all have joined, or after --timeout.
+It never replaces the key of an enrolled workstation.`,
+		Example: "  fedledger hospital invite --max-sample-count 5000 ct-{1..40}",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	flags := command.Flags()
+	maxSampleCount := flags.Uint32("max-sample-count", 0, "the most samples that each workstation may claim in a round")
+	listenAddress := flags.String("listen-address", ":7401", "local host:port on which this command listens")
+	address := flags.String("address", "",
+		"host:port that workstations dial (default: the hospital's host on the ledger, with the listening port)")
+	requireFlags(command, "max-sample-count")
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, names []string,
+	) (*report, error) {
+		server := &invitation.Server{Progress: command.ErrOrStderr()}
+		server.Offer.MaxSampleCount = *maxSampleCount
+		hospital, err := configureInvitationServer(ctx, server, client, flags.Lookup("directory").Value.String(), names)
+		if err != nil {
+			return nil, err
+		}
+		listener, err := net.Listen("tcp", *listenAddress)
+		if err != nil {
+			return nil, fmt.Errorf("--listen-address: %w", err)
+		}
+		defer func() { _ = listener.Close() }()
+		host, _, _ := net.SplitHostPort(hospital.Address)
+		_, port, _ := net.SplitHostPort(listener.Addr().String())
+		dialedAddress := cmp.Or(*address, net.JoinHostPort(host, port))
+		if err := membership.ValidateAddress(dialedAddress); err != nil {
+			return nil, fmt.Errorf("--address: %w", err)
+		}
+		created, err := server.CreateInvitation(dialedAddress)
+		if err != nil {
+			return nil, err
+		}
+		command.PrintErrf("Run this on each workstation:\n  fedledger workstation join %s\n", created.FormatText())
+		if err := server.ServeInvitation(ctx, listener); err != nil {
+			return nil, err
+		}
+		return &report{map[string]any{"workstation_count": len(server.Names)}, func(output io.Writer) {
+			fmt.Fprintf(output, "%d workstations are enrolled from the next round on\n", len(server.Names))
+		}}, nil
+	})
+}
+
+// configureInvitationServer completes server from the ledger, and returns the operator's hospital.
+func configureInvitationServer(
+	ctx context.Context, server *invitation.Server, client *operator.Client, directory string, names []string,
+) (*membership.Hospital, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	overview, err := client.GetOverview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	index := membership.FindHospital(overview.Hospitals, status.Hospital)
+	if index < 0 {
+		return nil, errors.New("the validator's key belongs to no member hospital")
+	}
+	hospital := &overview.Hospitals[index]
+	for _, name := range names {
+		name = operator.NormalizeName(name)
+		if err := membership.ValidateName(name); err != nil {
+			return nil, err
+		}
+		if !slices.Contains(server.Names, name) {
+			server.Names = append(server.Names, name)
+		}
+	}
+	server.EnrolledKeys = map[string]identity.PublicKey{}
+	for _, workstation := range overview.Workstations {
+		if !workstation.IsRevoked {
+			server.EnrolledKeys[workstation.Name] = workstation.Key
+		}
+	}
+	server.SubmitEnrollment = func(ctx context.Context, enrollment governance.Enrollment) error {
+		_, err := client.Submit(ctx, &governance.Action{Enroll: []governance.Enrollment{enrollment}}, nil)
+		return err
+	}
+	if err := checkInvitationLimits(server, hospital, overview); err != nil {
+		return nil, err
+	}
+	return hospital, completeOffer(&server.Offer, hospital, directory)
+}
+
+// checkInvitationLimits fails before anyone has visited a workstation. The ledger enforces the same limits.
+func checkInvitationLimits(
+	server *invitation.Server, hospital *membership.Hospital, overview *governance.Overview,
+) error {
+	newCount := len(server.ListMissingNames())
+	maxSampleCount := server.Offer.MaxSampleCount
+	sampleCount := uint64(newCount) * uint64(maxSampleCount)
+	for _, workstation := range overview.Workstations {
+		if !workstation.IsRevoked {
+			sampleCount += uint64(workstation.MaxSampleCount)
+		}
+	}
+	switch workstationCount := len(server.EnrolledKeys) + newCount; {
+	case newCount == 0:
+		return errors.New("all named workstations are enrolled; revoke one before it joins with a new key")
+	case maxSampleCount < 1 || int(maxSampleCount) > overview.Settings.MaxSampleCount:
+		return fmt.Errorf("--max-sample-count is %d, expected 1 to %d",
+			maxSampleCount, overview.Settings.MaxSampleCount)
+	case workstationCount > hospital.Quota || sampleCount > hospital.SampleQuota:
+		return fmt.Errorf("the hospital would have %d workstations with %d samples, but its quotas are %d and %d; "+
+			"see 'fedledger governance propose'", workstationCount, sampleCount, hospital.Quota, hospital.SampleQuota)
+	}
+	return nil
+}
+
+func completeOffer(offer *invitation.Offer, hospital *membership.Hospital, directory string) error {
+	genesis, err := founding.ExportGenesis(directory)
+	if err != nil {
+		return err
+	}
+	offer.Hospital = hospital.Name
+	isUnchangedFounder := slices.ContainsFunc(genesis.Membership.Hospitals, func(founder membership.Hospital) bool {
+		return founder.Key == hospital.Key && founder.Address == hospital.Address
+	})
+	if !isUnchangedFounder {
+		offer.BootstrapPeer = hospital.Key.FormatWithChecksum() + "@" + hospital.Address
+	}
+	offer.GenesisFile, err = genesis.Format()
+	return err
+}

@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/agent"
+	"tavora.example/fedledger/internal/cli/invitation"
+	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
+)
+
+const invitationVariable = "FEDLEDGER_INVITATION"
+
+func newWorkstationJoinCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "join [INVITATION]",
+		Short: "Create a workstation's key, fetch the genesis file and enroll, through 'fedledger hospital invite'",
+		Long: "Create a workstation's key and configuration unless they exist, fetch the genesis file, and enroll.\n" +
+			"INVITATION is what 'fedledger hospital invite' prints. It defaults to $" + invitationVariable + ",\n" +
+			"which other users of the machine cannot read.",
+		Args: cobra.MaximumNArgs(1),
+	}
+	var directory agent.Directory
+	configuration := agent.GetDefaultConfig()
+	addWorkstationDirectoryFlag(command, &directory)
+	addWorkstationConfigFlags(command, &configuration)
+	nameFlag := command.Flags().String("name", "", "the workstation's name on the ledger (default: the host name)")
+	return configureReportCommand(command, func(arguments []string) (*report, error) {
+		text := os.Getenv(invitationVariable)
+		if len(arguments) > 0 {
+			text = arguments[0]
+		}
+		parsed, err := invitation.ParseText(text)
+		if err != nil {
+			return nil, err
+		}
+		name := operator.NormalizeName(*nameFlag)
+		if name == "" {
+			name, _ = os.Hostname() // ValidateName refuses the empty result of a failure.
+		}
+		if err := membership.ValidateName(name); err != nil {
+			return nil, fmt.Errorf("--name: %w", err)
+		}
+		offer, err := parsed.FetchOffer(command.Context())
+		if err != nil {
+			return nil, err
+		}
+		key, err := installOffer(directory, configuration, offer)
+		if err != nil {
+			return nil, err
+		}
+		// The directory is complete before the enrollment, so a lost response loses nothing.
+		if err := parsed.EnrollKey(command.Context(), key, offer.Hospital, name); err != nil {
+			return nil, err
+		}
+		result := map[string]any{"name": name, "hospital": offer.Hospital, "key": key.GetPublicKey()}
+		return &report{result, func(output io.Writer) {
+			fmt.Fprintf(output, "hospital %q has enrolled %q with key %s\n",
+				offer.Hospital, name, key.GetPublicKey().FormatWithChecksum())
+		}}, nil
+	})
+}
+
+// installOffer prepares directory for the agent. It refuses a directory of another hospital or ledger.
+func installOffer(
+	directory agent.Directory, configuration agent.Config, offer *invitation.Offer,
+) (*identity.PrivateKey, error) {
+	genesis, err := membership.ParseGenesis(offer.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
+	configuration.Hospital = offer.Hospital
+	configuration.BootstrapPeer = offer.BootstrapPeer
+	if key, _, hasPeer := strings.Cut(offer.BootstrapPeer, "@"); hasPeer && configuration.ValidatorAddress != "" {
+		configuration.BootstrapPeer = key + "@" + configuration.ValidatorAddress
+	}
+	existing, err := directory.LoadConfig()
+	if err == nil {
+		configuration = existing
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if configuration.Hospital != offer.Hospital {
+		return nil, fmt.Errorf("hospital is %q in the existing config.toml of %s, expected %q",
+			configuration.Hospital, directory, offer.Hospital)
+	}
+	if configuration.SampleCount > offer.MaxSampleCount {
+		return nil, fmt.Errorf("the sample count is %d, expected at most the invitation's --max-sample-count of %d",
+			configuration.SampleCount, offer.MaxSampleCount)
+	}
+	if _, _, err := directory.Initialize(configuration); err != nil {
+		return nil, err
+	}
+	if _, err := replaceGenesis(config.ResolvePath(string(directory), configuration.GenesisPath), genesis); err != nil {
+		return nil, err
+	}
+	return keyfile.LoadIdentity(string(directory))
+}
