@@ -60,3 +60,27 @@ Without a flood, the busiest validator used 2.1 to 2.6 CPU seconds a round befor
 - If the flooders' own workstations take part, the others wait for them while their throttled gateways fail them over:
   3.04 to 16.46 s, measured before the last version. Only the flooders' workstations lost credit.
 - A flooder can have its ledger quota of valid junk ordered in every round. A quota for each payload kind would end that.
+
+## Uploads, handshakes and separate machines
+
+Two more faults, `upload_flood` and `handshake_flood`, try what the first flooder left out. Guests' updates now go to the
+[spool](update-spool.md). Writing the second showed three faults in the acceptor. An unauthenticated connection could make
+TLS buffer 256 KiB, or 1 GB for all 4,096; it now has 16 KiB. One source could take the whole handshake rate, and evict the
+pending handshakes of all others; both are now shared by source address. A fixed rate for each address would have been simpler,
+but would throttle a hospital behind one proxy when nobody floods.
+
+13 virtual machines of 8 cores, 1 Gbit/s, 40 ms, MTU 60,000; 40 workstations each, 5 million parameters, 4 flooders. Healthy
+validators ran in control groups of 2 GiB without swap. None was killed and no credit was lost. One run each:
+
+| Faults | `round_s` without | With | Ratio of the means |
+|---|---|---|---|
+| `upload_flood` | 3.50, 3.36 | 4.87, 6.26 | 1.62 |
+| `flood` and `handshake_flood` | 3.67, 2.98, 2.82, 3.06 | 4.64, 6.11, 5.90, 6.42, 5.76, 4.91, 4.89, 5.60 | 1.77 |
+| `flood` | 3.33, 2.91, 2.97 | 4.88, 9.09, 4.59, 8.13, 7.52 | 2.23, a miss |
+
+In the last run a sampled investigation overlapped every flooded round and no healthy one. We did not separate its cost from the flood's.
+
+We had blamed shared CPU for the slowdown when the flooders' workstations take part. A timeline of 7 validators on one machine
+(1.89 s to 12.99 s) shows 10.2 s from the check-in deadline to the roster, which is the grace period: a throttled gateway
+cannot finish its group, and says that it is busy. Ignoring the busy flag of a peer in debt would beat this flooder, but not a
+liar that stays within its budget, and could cost an honest validator that catches up its batch. It remains a miss.
