@@ -48,6 +48,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Clipping, noise and the adaptive limit](clipping-and-noise.md) | |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |
 | [Model retention](model-retention.md) | |
+| [Federated evaluation, server optimizers and rollback](federated-evaluation.md) | |
 | [Model review of the norm test and investigations, before they were built](norm-design-review.md) | |
 | [How answers reach the ledger](investigation-ledger.md) | |
 | [Who answers an investigation, and from what](answering-investigations.md) | |

@@ -1,0 +1,48 @@
+# Federated evaluation, server optimizers and rollback
+
+## Problem
+
+A pretrained ResNet-18 trained at once, but nobody could see whether it improved, a new learning rate meant editing every
+workstation, and undoing a round meant an export and a new proposal. The simulator and the promise check test sums, not use, so
+neither could show this.
+
+## Metrics
+
+The options were compared by calculation; only the chosen one was built.
+
+| Option | Result |
+|---|---|
+| Plain values in the check-in | Shows each workstation's value |
+| A second secure aggregation | Needs its own masks, bounds and investigations |
+| More coordinates with the model's noise | The deviation is 0.5/√d of the limit: 0.09 for 31 parameters, which drowns a metric, and 0.00015 for ResNet-18, which hides nothing |
+| More coordinates with their own share of the budget and own deviation | Chosen. Masks, shards, the norm test and proofs only see a longer vector |
+
+- A pair (score, 1 − score) gives the reporters' weight without a count, at a norm of at most 1. The pair (1, score) needs √2.
+- The metrics' share is added to the reserved norm, not taken from the limit, so declaring a metric changes no clipping. Share 1/4,
+  1/2 and 1 let a dishonest update be 2%, 10% and 34% larger, and have 4.6, 2.5 and 1.5 times √k its weight on one of k metrics. We chose 1/2.
+  Removing that influence needs a range proof for each workstation in each round.
+- Validators vote on the integer sums, and execution derives values, the best model and the alert, so all agree on them.
+- With 4 workstations the best of 10,000 noisy scores is about 3.8 points too high, so a fixed tolerance of 5 points would alert
+  on a constant model about once in 1,000 rounds. The tolerance therefore grows by four deviations.
+- A false best score would keep the alert on for good. A rollback, which needs a quorum, starts a new comparison.
+
+## Optimizers
+
+- The state is an artifact whose digest is in the snapshot. In the snapshot itself, FedAdam would add 800 MB at 100 million parameters.
+- F32 moments halve that against F64. After 8 rounds the distance to Flower's float64 result is 2.1e-7 (FedAvgM) and 8.4e-8 (FedAdam),
+  for weights that moved by 0.14 and 0.015.
+- On `examples/scans` with default noise, one run of 6 rounds gave 100% with FedAvg, 99.9% with FedAvgM, 99.9% with FedAdam at a
+  learning rate of 0.003, and 56% at 0.001. So 0.003 is the default.
+- Flower's bias correction has the exponent t + 1, where Adam has t. We follow Flower. Powers are computed by squaring.
+- The first version sent FedAvg through the optimizers' buffer of differences. On an overloaded machine, three alternating runs
+  varied by a factor of 2 to 3 and could not show its cost, so FedAvg got its own loop back.
+
+## Rollback
+
+The proposal names a retained model and carries its manifest, because execution cannot read artifacts. It states the optimizer's
+settings, so approvers see them. It does not restore the configuration: a team often lowers the learning rate first.
+
+## The example
+
+At a learning rate of 0.0005, 95% took 8 rounds and the whole study 15. At 0.002 it took 4 and 12. One clipped update of one
+workstation in four, on the first convolution, took the accuracy from 98% to 18%.
