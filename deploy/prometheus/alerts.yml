@@ -85,12 +85,60 @@ groups:
           fix: The dashboard shows the abort reason and the hospitals without credit.
 
       - alert: FedledgerLowParticipation
-        expr: fedledger_last_round_credited_workstations / fedledger_last_round_eligible_workstations < 0.8
+        expr: >-
+          fedledger_last_round_credited_workstations / fedledger_last_round_eligible_workstations < 0.8
+          and fedledger_paused == 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the eligible workstations are credited.
           fix: Run 'fedledger workstation status' on the workstations without credit.
+
+      - alert: FedledgerNoCredit
+        expr: >-
+          min without (workstation, state, reason) (fedledger_own_workstation_lost_rounds) >= 2
+          and fedledger_paused == 0
+        labels: {severity: critical}
+        annotations:
+          summary: This hospital has earned nothing in the last {{ $value }} rounds.
+          fix: The dashboard has the cause for each workstation.
+
+      - alert: FedledgerWorkstationLosingCredit
+        expr: fedledger_own_workstation_lost_rounds >= 3 and ignoring (workstation, state, reason) fedledger_paused == 0
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Workstation {{ $labels.workstation }} has had no credit for {{ $value }} rounds.
+            Ledger: {{ $labels.state }}. Agent: {{ $labels.reason }}.
+          fix: The dashboard has the agent's reason. If it is unreported, check that the agent runs.
+
+      # The minimum count keeps a single dropout after a restart from exceeding the ratio.
+      - alert: FedledgerCreditLow
+        expr: >-
+          sum without (state) (fedledger_own_recent_outcomes{state!="credited"})
+            / sum without (state) (fedledger_own_recent_outcomes) > 0.2
+          and sum without (state) (fedledger_own_recent_outcomes) >= 100
+          and fedledger_paused == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: This hospital has lost {{ $value | humanizePercentage }} of its possible credits in recent rounds.
+          fix: The dashboard lists the workstations that lose the most.
+
+      - alert: FedledgerSuspended
+        expr: fedledger_own_suspended == 1
+        labels: {severity: critical}
+        annotations:
+          summary: This hospital is suspended, so it earns nothing.
+          fix: Remove the cause, then run 'fedledger governance propose resume-hospital NAME'.
+
+      - alert: FedledgerApprovalRequested
+        expr: fedledger_proposals_awaiting_approval > 0
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "Open proposals that await this hospital: {{ $value }}."
+          fix: Review them with 'fedledger governance show'. To agree, run 'fedledger governance approve ID'.
 
       - alert: FedledgerAggregateOverBudget
         expr: fedledger_last_aggregate_norm > fedledger_last_aggregate_budget and fedledger_last_aggregate_skipped == 0

@@ -74,6 +74,32 @@ tests:
       - {series: 'fedledger_model_unevaluated_rounds{instance="unevaluated"}', values: 3x40}
       - {series: 'fedledger_own_strikes{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_own_strikes{instance="overdue"}', values: 1x40}
+      - {series: 'fedledger_paused{instance="dropouts"}', values: 0x40}
+      - {series: 'fedledger_paused{instance="losing"}', values: 0x40}
+      - {series: 'fedledger_paused{instance="no-credit"}', values: 0x40}
+      - {series: 'fedledger_paused{instance="intermittent"}', values: 0x40}
+      - {series: 'fedledger_last_round_credited_workstations{instance="paused"}', values: 0x40}
+      - {series: 'fedledger_last_round_eligible_workstations{instance="paused"}', values: 2400x40}
+      - {series: 'fedledger_own_workstation_lost_rounds{instance="healthy", workstation="a"}', values: 0x40}
+      - {series: 'fedledger_own_workstation_lost_rounds{instance="healthy", workstation="b"}', values: 2x40}
+      - {series: 'fedledger_own_workstation_lost_rounds{instance="losing", workstation="a"}', values: 0x40}
+      - {series: 'fedledger_own_workstation_lost_rounds{instance="no-credit", workstation="a"}', values: 2x40}
+      - {series: 'fedledger_own_workstation_lost_rounds{instance="no-credit", workstation="b"}', values: 2x40}
+      - {series: 'fedledger_own_workstation_lost_rounds{instance="paused", workstation="a"}', values: 3x40}
+      - series: 'fedledger_own_workstation_lost_rounds{instance="losing", workstation="b", state="dropout", reason="late"}'
+        values: 3x40
+      - {series: 'fedledger_own_recent_outcomes{instance="healthy", state="credited"}', values: 95x40}
+      - {series: 'fedledger_own_recent_outcomes{instance="healthy", state="dropout"}', values: 5x40}
+      - {series: 'fedledger_own_recent_outcomes{instance="intermittent", state="credited"}', values: 70x40}
+      - {series: 'fedledger_own_recent_outcomes{instance="intermittent", state="dropout"}', values: 15x40}
+      - {series: 'fedledger_own_recent_outcomes{instance="intermittent", state="absent"}', values: 15x40}
+      - {series: 'fedledger_own_recent_outcomes{instance="restarted", state="credited"}', values: 3x40}
+      - {series: 'fedledger_own_recent_outcomes{instance="restarted", state="absent"}', values: 1x40}
+      - {series: 'fedledger_paused{instance="restarted"}', values: 0x40}
+      - {series: 'fedledger_own_suspended{instance="healthy"}', values: 0x40}
+      - {series: 'fedledger_own_suspended{instance="suspended"}', values: 1x40}
+      - {series: 'fedledger_proposals_awaiting_approval{instance="healthy"}', values: 0x40}
+      - {series: 'fedledger_proposals_awaiting_approval{instance="proposal"}', values: 1x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -97,3 +123,16 @@ tests:
           - {labels: '{alertname="FedledgerLowParticipation", instance="dropouts"}', value: 1}
           - {labels: '{alertname="FedledgerDiskSpaceLow", instance="full"}', value: 1}
           - {labels: '{alertname="FedledgerLogIncomplete", instance="gap"}', value: 1}
+          - {labels: '{alertname="FedledgerNoCredit", instance="no-credit"}', value: 1}
+          - {labels: '{alertname="FedledgerWorkstationLosingCredit", instance="losing"}', value: 1}
+          - {labels: '{alertname="FedledgerCreditLow", instance="intermittent"}', value: 1}
+          - {labels: '{alertname="FedledgerSuspended", instance="suspended"}', value: 1}
+          - {labels: '{alertname="FedledgerApprovalRequested", instance="proposal"}', value: 1}
+    alert_rule_test:
+      - alertname: FedledgerWorkstationLosingCredit
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: losing, workstation: b, state: dropout, reason: late}
+            exp_annotations:
+              summary: "Workstation b has had no credit for 3 rounds. Ledger: dropout. Agent: late."
+              fix: The dashboard has the agent's reason. If it is unreported, check that the agent runs.

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,8 @@ type agent struct {
 	configuredSampleCount, reportedSampleCount uint32
 	// overrunCount counts the rounds that have ended during training since the trainer last returned a model.
 	overrunCount int
+	// reporters holds the failure reports in progress.
+	reporters sync.WaitGroup
 }
 
 // Run takes part in rounds until ctx ends or options.LastRound has ended, and then returns nil.
@@ -166,6 +169,7 @@ func (agent *agent) runRounds(ctx context.Context) error {
 		return nil
 	})
 	err = group.Wait()
+	agent.reporters.Wait()
 	if err != nil {
 		return err
 	}

@@ -68,6 +68,8 @@ type testCluster struct {
 	// firewalls holds the firewall of each workstation. Those with an even index drop packets, and the others refuse.
 	firewalls []partition.Firewall
 	addresses []string
+	// dashboardAddress is that of validator 0.
+	dashboardAddress string
 }
 
 func newTestCluster(
@@ -78,7 +80,7 @@ func newTestCluster(
 	directory, err := os.MkdirTemp("", "agent-")
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
-	ports, err := localcluster.ReservePorts(hospitalCount)
+	ports, err := localcluster.ReservePorts(hospitalCount + 1)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
 	consortium := localcluster.Consortium{
@@ -92,11 +94,14 @@ func newTestCluster(
 	}
 	consortium.Manifest, err = model.InferManifest(consortium.Model, model.InferOptions{})
 	requireNoError(t, err)
-	for _, address := range ports.Addresses {
+	addresses := ports.Addresses[:hospitalCount:hospitalCount]
+	for _, address := range addresses {
 		consortium.Hospitals = append(consortium.Hospitals,
 			localcluster.Hospital{Address: address, WorkstationCount: workstationsPerHospital})
 	}
-	cluster := &testCluster{t: t, layout: localcluster.Layout{Directory: directory}, addresses: ports.Addresses}
+	cluster := &testCluster{t: t, layout: localcluster.Layout{Directory: directory}, addresses: addresses}
+	cluster.dashboardAddress = ports.Addresses[hospitalCount]
+	consortium.Hospitals[0].DashboardAddress = cluster.dashboardAddress
 	cluster.stopValidators = map[int]func(){}
 	_, err = localcluster.Found(cluster.layout, consortium)
 	requireNoError(t, err)

@@ -24,6 +24,7 @@ func TestFailureOnTheSocketIsRecordedAndCostsOneRound(t *testing.T) {
 	_, _, err = client.call(t.Context(), http.MethodGet, "/v1/rounds/1/end", nil)
 	requireNoError(t, err)
 	cluster.waitForRecord(0, 1, OutcomeTrainerFailed, `"unreadable\nscan"`)
+	cluster.requireTrainerFailureReported("unreadable")
 	client.requireTask(t, 2)
 	client.requireOutcome(t, 2, encodeModel("", 1, 2), workstation.OutcomeFinalized)
 }

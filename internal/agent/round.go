@@ -73,6 +73,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round) erro
 	}
 	if err != nil {
 		agent.logger.Warn("no contribution", "round", record.Round, "outcome", record.Outcome, "reason", record.Reason)
+		agent.startFailureReport(ctx, *record)
 	}
 	if err := agent.Directory.saveRecord(record); err != nil {
 		return err

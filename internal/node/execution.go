@@ -47,6 +47,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	if state.IsMigrating() {
 		return node.endMigratedRound(next)
 	}
+	node.recordParticipation()
 	node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
 		"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
 		"reason", state.Result.AbortReason)

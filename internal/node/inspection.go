@@ -1,9 +1,12 @@
 package node
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
@@ -25,6 +28,12 @@ type Inspection struct {
 	NormLimit  float64
 	Findings   []investigation.Finding
 	Evaluation protocol.EvaluationSummary
+	// EndedRounds holds the latest rounds whose end this process has executed, oldest first.
+	EndedRounds  []Participation
+	CurrentRound Participation
+	// FailureReports holds the latest report of each of this hospital's workstations, by ID.
+	FailureReports map[uint32]protocol.FailureReport
+	OpenProposals  []governance.Proposal
 }
 
 // Inspect returns the validator's current state. It does not read the disk.
@@ -38,6 +47,11 @@ func (node *Node) Inspect() *Inspection {
 		NormLimit:  state.GetNormLimit(),
 		Evaluation: state.Snapshot.Evaluation,
 		Findings:   investigation.ListFindings(state.Investigations.ListOpen()),
+
+		EndedRounds:    slices.Clone(node.participations),
+		CurrentRound:   newParticipation(state),
+		FailureReports: maps.Clone(node.failureReports),
+		OpenProposals:  slices.Clone(state.Governance.ListOpenProposals()),
 	}
 	inspection.Checkpoint, _ = node.certifier.GetLatest()
 	roles := node.roles

@@ -22,6 +22,7 @@ import (
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
@@ -117,6 +118,9 @@ type Node struct {
 	// lastBatchTime outlives the gateway that measured it.
 	lastBatchTime time.Duration
 	normReports   normReports
+	// participations and failureReports serve only Inspect.
+	participations []Participation
+	failureReports map[uint32]protocol.FailureReport
 	// updateAt is when the scheduled update runs. It is zero during an update.
 	updateAt     time.Time
 	cancelUpdate func()

@@ -46,6 +46,7 @@ var routes = map[protocol.Operation]route{
 	protocol.GetEntries:       {roleMember, needsRoles, (*Session).answerEntries},
 	protocol.ListModels:       {roleMember, needsRoles, (*Session).answerModelList},
 	protocol.GetStatus:        {roleMember, needsNothing, (*Session).answerStatus},
+	protocol.ReportFailure:    {roleWorkstation, needsLedger, (*Session).recordFailureReport},
 	protocol.GetGovernance:    {roleOperator, needsLedger, (*Session).answerGovernance},
 	protocol.SubmitAction:     {roleOperator, needsLedger, (*Session).advanceOperatorTask},
 	protocol.BeginModelUpload: {roleOperator, needsLedger, (*Session).advanceOperatorTask},

@@ -68,6 +68,8 @@ const (
 	SubmitAnswer
 	// SubmitRefutations carries Refutations. It waits until no dispute is open, and then responds like GetStanding.
 	SubmitRefutations
+	// ReportFailure carries FailureReport to the workstation's own validator. The response is empty.
+	ReportFailure
 )
 
 // MaxEntriesPerResponse bounds the answer to GetEntries.
@@ -100,6 +102,8 @@ type Request struct {
 	QueuedFor time.Duration `cbor:",omitempty"`
 	// NormLevel is that of the update before clipping and noise. Only BeginUpload at the own hospital has it.
 	NormLevel model.NormLevel `cbor:",omitempty"`
+	// FailureReport has its own round.
+	FailureReport FailureReport `cbor:",omitempty"`
 }
 
 // Response is the header of a validator's answer. Only what Proof and Checkpoint certify can be trusted.

@@ -51,6 +51,7 @@ var requestTypes = map[Operation]requestType{
 	SubmitAction:     {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
 	BeginModelUpload: {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
+	ReportFailure:    {scalarLimits, func(r *Request) []any { return []any{&r.FailureReport} }},
 	ListModels:       {scalarLimits, listNoArguments},
 
 	GetStanding:       {scalarLimits, listRound},

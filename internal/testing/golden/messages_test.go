@@ -172,6 +172,7 @@ var operations = map[string]protocol.Operation{
 	"GetStanding":       protocol.GetStanding,
 	"SubmitAnswer":      protocol.SubmitAnswer,
 	"SubmitRefutations": protocol.SubmitRefutations,
+	"ReportFailure":     protocol.ReportFailure,
 }
 
 func addRequests(t *testing.T, vectors golden.Vectors) {

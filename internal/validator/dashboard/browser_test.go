@@ -59,15 +59,28 @@ func evaluateScript[T any](ctx context.Context, t *testing.T, expression string)
 	return value
 }
 
+// waitForText waits until selector matches an element whose text contains expected.
 func waitForText(ctx context.Context, t *testing.T, selector, expected string) {
 	t.Helper()
-	for actual := ""; !strings.Contains(actual, expected); time.Sleep(20 * time.Millisecond) {
-		text, err := chromedp.Run(ctx,
-			chromedp.Evaluate[string](`document.querySelector("`+selector+`")?.textContent ?? ""`))
+	script := `[...document.querySelectorAll("` + selector + `")].slice(0, 1).map((element) => element.textContent)`
+	var actual []string
+	for {
+		texts, err := chromedp.Run(ctx, chromedp.Evaluate[[]string](script))
 		if err != nil {
 			t.Fatalf("%s has text %q, expected %q: %v", selector, actual, expected, err)
 		}
-		actual = text
+		actual = texts
+		if len(actual) > 0 && strings.Contains(actual[0], expected) {
+			return
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func waitForTexts(ctx context.Context, t *testing.T, expectedBySelector map[string]string) {
+	t.Helper()
+	for selector, expected := range expectedBySelector {
+		waitForText(ctx, t, selector, expected)
 	}
 }
 
@@ -89,7 +102,7 @@ func TestDashboardInBrowser(t *testing.T) {
 		"#phases .active":          "31 of 58 credited",
 		"#phases .done":            "58 of 60 checked in",
 		"#last-result":             "Round 2 aborted",
-		"#readiness":               "Ready",
+		"#readiness":               "Round aborted",
 		"#identity":                markupName,
 		"#committee-size":          "19 more may fail",
 		"#quorum-meter":            "quorum 40",
@@ -114,11 +127,11 @@ func TestDashboardInBrowser(t *testing.T) {
 	}
 
 	requireSuccess(t, chromedp.Do(ctx, chromedp.SendKeys(chromedp.CSS("[name=workstation]"), "workstation-1"),
-		chromedp.SendKeys(chromedp.CSS("[name=round]"), "1"), chromedp.Click(chromedp.CSS("button"))))
+		chromedp.SendKeys(chromedp.CSS("[name=round]"), "1"), chromedp.Click(chromedp.CSS("form button"))))
 	waitForText(ctx, t, "#receipt", "workstation-1 of "+markupName+" is credited in round 1 with 1,250 samples")
 	requireSuccess(t, chromedp.Do(ctx, chromedp.SendKeys(chromedp.CSS("[name=workstation]"), "0"),
-		chromedp.Click(chromedp.CSS("button"))))
-	waitForText(ctx, t, "#receipt", "No receipt: ")
+		chromedp.Click(chromedp.CSS("form button"))))
+	waitForText(ctx, t, "#receipt", "No receipt: \"workstation-10\"")
 
 	requirePolicyEnforced(ctx, t)
 
@@ -130,6 +143,7 @@ func TestDashboardInBrowser(t *testing.T) {
 	waitForText(ctx, t, "#problem", "39 of 60 validators are connected, expected at least 40")
 	ledger.server.Close()
 	waitForText(ctx, t, ".stale #readiness", "No answer")
+	waitForText(ctx, t, "#problem", "Last updated 2")
 }
 
 // requirePolicyEnforced checks that the browser refuses the page other origins and markup from strings.

@@ -1,8 +1,6 @@
 package dashboard
 
 import (
-	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -30,16 +28,11 @@ func newEvaluatedLedger(t *testing.T) *testLedger {
 }
 
 func TestMetricsOfEvaluations(t *testing.T) {
-	_, body := newEvaluatedLedger(t).sendRequest(t, http.MethodGet, "", "/metrics")
-	for _, expected := range []string{
+	newEvaluatedLedger(t).requireMetrics(t,
 		`fedledger_model_metric{metric="accuracy"} 0.25`,
 		"fedledger_model_lasting_drop 1",
 		"fedledger_model_unevaluated_rounds 1",
-	} {
-		if !strings.Contains(body, expected+"\n") {
-			t.Errorf("the metrics lack %s", expected)
-		}
-	}
+	)
 }
 
 func TestEvaluationsInBrowser(t *testing.T) {

@@ -1,8 +1,6 @@
 package dashboard
 
 import (
-	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -37,8 +35,7 @@ func newInvestigatedLedger(t *testing.T) *testLedger {
 }
 
 func TestMetricsOfInvestigations(t *testing.T) {
-	_, body := newInvestigatedLedger(t).sendRequest(t, http.MethodGet, "", "/metrics")
-	for _, expected := range []string{
+	newInvestigatedLedger(t).requireMetrics(t,
 		"fedledger_norm_limit 0.5",
 		"fedledger_recent_skipped_rounds 1",
 		"fedledger_last_aggregate_norm 50000",
@@ -50,11 +47,7 @@ func TestMetricsOfInvestigations(t *testing.T) {
 		`fedledger_investigation_cases{hospital="hospital-2",status="unanswered"} 1`,
 		`fedledger_recent_unverified_contributions{hospital="hospital-0"} 1`,
 		`fedledger_recent_unverified_contributions{hospital="hospital-3"} 0`,
-	} {
-		if !strings.Contains(body, expected+"\n") {
-			t.Errorf("the metrics lack %s", expected)
-		}
-	}
+	)
 }
 
 func TestInvestigationsInBrowser(t *testing.T) {

@@ -1,15 +1,18 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
@@ -46,10 +49,17 @@ type testLedger struct {
 	// evaluation is that of the next published round.
 	evaluation        *auditlog.Evaluation
 	evaluationSummary protocol.EvaluationSummary
+	// abortReason and uncreditedStates apply to the next rounds. By default, a workstation without credit is a dropout.
+	abortReason      string
+	uncreditedStates map[int]node.WorkstationState
+	endedRounds      []node.Participation
+	reports          map[uint32]protocol.FailureReport
+	proposals        []governance.Proposal
 }
 
 func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
 	ledger := &testLedger{log: logstore.New(store.NewMemory())}
+	ledger.members.Settings = membership.GetDefaultSettings()
 	ledger.status = protocol.Status{
 		Hospital: "hospital-0",
 		IsReady:  true,
@@ -78,6 +88,13 @@ func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
 	return ledger
 }
 
+// getURL takes the mutex, which orders the test's earlier writes before the requests of a browser.
+func (ledger *testLedger) getURL() string {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	return ledger.server.URL
+}
+
 func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
@@ -90,6 +107,11 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 	visit(&node.Inspection{
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
 		NormLimit: 0.5, Findings: ledger.findings, Evaluation: ledger.evaluationSummary,
+		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,
+		CurrentRound: node.Participation{
+			Round:  status.Round,
+			States: slices.Repeat([]node.WorkstationState{node.StateAbsent}, len(ledger.members.Workstations)),
+		},
 	})
 }
 
@@ -128,8 +150,15 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 	round.RosterAt, round.ClosedAt, round.EndedAt = round.OpenedAt.Add(time.Minute),
 		round.OpenedAt.Add(590*time.Second), round.OpenedAt.Add(10*time.Minute)
 	round.CheckInDueAt, round.Outcome = round.RosterAt, outcome
+	states := make([]node.WorkstationState, len(ledger.members.Workstations))
+	for index := range states {
+		states[index] = cmp.Or(ledger.uncreditedStates[index], node.StateOnRoster)
+	}
+	ledger.endedRounds = append(ledger.endedRounds,
+		node.Participation{Round: round.Round, IsIdle: ledger.members.IsPaused, States: states})
 	var entries []any
 	for _, index := range indexes {
+		states[index] = node.StateCredited
 		workstation := ledger.members.Workstations[index]
 		entries = append(entries, auditlog.Contribution{
 			Header:      ledger.newHeader(auditlog.TypeContribution),
@@ -148,6 +177,8 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 		result.Evaluation = ledger.evaluation
 		result.IsModelApplied = result.AggregateNorm <= 2*result.NormBudget
 		result.IsInvestigated = result.AggregateNorm > 0
+	} else {
+		result.AbortReason = ledger.abortReason
 	}
 	ledger.appendEntries(append(entries, result)...)
 	ledger.openRound()

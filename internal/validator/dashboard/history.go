@@ -11,11 +11,12 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/round"
 )
 
 const (
-	// historyRoundCount is the number of ended rounds that credits cover: one day of 10-minute rounds.
-	historyRoundCount = 144
+	// historyRoundCount is the number of ended rounds that credits cover.
+	historyRoundCount = node.HistoryRoundCount
 	// maxEntriesPerRequest bounds the work of a request that finds the cache empty. Later requests extend the period.
 	maxEntriesPerRequest = 100_000
 )
@@ -32,6 +33,8 @@ type roundResult struct {
 	NormBudget        uint64    `json:"norm_budget"`
 	IsSkipped         bool      `json:"skipped"`
 	IsInvestigated    bool      `json:"investigated"`
+	// IsIdle is that of node.Participation.
+	IsIdle bool `json:"idle"`
 
 	Evaluation *auditlog.Evaluation `json:"evaluation,omitempty"`
 }
@@ -87,7 +90,11 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 		isUnverified[found.caseKey] = found.Status != statusLate
 	}
 	for _, summary := range slices.Backward(summaries) {
-		results = append(results, summary.result)
+		result := summary.result
+		participation := findParticipation(inspection, result.Round)
+		result.IsIdle = participation != nil && participation.IsIdle ||
+			result.AbortReason == round.ErrEndedForChange.Error()
+		results = append(results, result)
 		for _, hospital := range slices.Sorted(maps.Keys(summary.countsByHospital)) {
 			credit := getCredit(hospital)
 			if isUnverified[caseKey{summary.result.Round, hospital}] {

@@ -2,8 +2,8 @@ package dashboard
 
 import (
 	"net/http"
+	"runtime/debug"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -23,6 +23,14 @@ var getProcessRegistry = sync.OnceValue(func() *prometheus.Registry {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return registry
 })
+
+// GetProgramVersion returns the module version that the Go toolchain recorded in this binary.
+func GetProgramVersion() string {
+	if build, isKnown := debug.ReadBuildInfo(); isKnown {
+		return build.Main.Version
+	}
+	return "(unknown)"
+}
 
 // serveMetrics computes every value from one inspection, so the values agree and the validator updates no counter.
 func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) {
@@ -52,6 +60,8 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addNormMetrics(collector.inspection, collector.recent.Results)
 	sink.addEvaluationMetrics(newEvaluationState(collector.inspection), collector.recent.Results)
 	sink.addFindingMetrics(collector.inspection.Status.Hospital, collector.recent)
+	sink.addOwnHospitalMetrics(summarizeOwnHospital(collector.inspection))
+	sink.addLabeledGauge("build_info", "1, with the program's version.", "version", GetProgramVersion(), 1)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
 		float64(collector.inspection.Log.CountMissing()))
 	if availableBytes, totalBytes, err := store.MeasureSpace(collector.dataDirectory); err == nil {
@@ -119,7 +129,7 @@ func (sink metricSink) addLedgerMetrics(status *protocol.Status) {
 }
 
 func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
-	status, settings := inspection.Status, inspection.Membership.Settings
+	status := inspection.Status
 	round := status.Rounds[len(status.Rounds)-1]
 	sink.addGauge("round", "Number of the round in progress.", float64(status.Round))
 	sink.addGauge("paused", "1 if the consortium has paused training.", convertBool(inspection.Membership.IsPaused))
@@ -130,8 +140,7 @@ func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
 	sink.addGauge("round_age_seconds", "Time since this process saw the round open.",
 		status.Time.Sub(round.OpenedAt).Seconds())
 	sink.addGauge("round_schedule_seconds", "Sum of round_period, both timeouts and both grace periods.",
-		time.Duration(settings.RoundPeriod+settings.CheckInTimeout+settings.SubmitTimeout+
-			2*settings.GracePeriod).Seconds())
+		computeRoundSchedule(&inspection.Membership.Settings).Seconds())
 	for state, count := range map[string]int{
 		"eligible": round.EligibleCount, "checked_in": round.RosterCount, "credited": round.CreditedCount,
 	} {

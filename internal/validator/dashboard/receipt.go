@@ -1,14 +1,20 @@
 package dashboard
 
 import (
+	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
 )
+
+// outcomeHeader describes the round of a receipt, whose own format has no field for that.
+const outcomeHeader = "Fedledger-Round-Outcome"
 
 // receipt has the JSON form of workstation.Receipt, so workstation.VerifyReceipt checks it.
 type receipt struct {
@@ -22,7 +28,7 @@ type receipt struct {
 
 func (handler *handler) serveReceipt(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
-	round, err := strconv.ParseUint(query.Get("round"), 10, 64)
+	round, err := strconv.ParseUint(strings.TrimSpace(query.Get("round")), 10, 64)
 	if err != nil || round == 0 {
 		newTextResponse(http.StatusBadRequest, "round is %.40q, expected a number from 1 on",
 			query.Get("round")).ServeHTTP(writer, request)
@@ -33,25 +39,88 @@ func (handler *handler) serveReceipt(writer http.ResponseWriter, request *http.R
 	})
 }
 
-// findReceipt answers with status 404 only if no receipt can ever exist, and with 409 if it may later.
-func findReceipt(inspection *node.Inspection, round uint64, name string) http.Handler {
-	status := inspection.Status
-	if !slices.ContainsFunc(inspection.Membership.Workstations, func(workstation membership.Workstation) bool {
-		return workstation.Name == name
-	}) {
-		return newTextResponse(http.StatusBadRequest, "no workstation named %.200q was enrolled up to round %d",
-			name, status.Round)
+func normalizeName(name string) string {
+	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
+}
+
+// findWorkstation returns the ID of the workstation called query. Without an exact match it ignores letter case, white
+// space and Unicode composition.
+func findWorkstation(workstations []membership.Workstation, query string) (id int, err error) {
+	var similarNames []string
+	normalizedQuery := normalizeName(query)
+	for candidateID, workstation := range workstations {
+		if workstation.Name == strings.TrimSpace(query) {
+			return candidateID, nil
+		}
+		if strings.EqualFold(normalizeName(workstation.Name), normalizedQuery) {
+			id = candidateID
+			similarNames = append(similarNames, workstation.Name)
+		}
 	}
+	switch len(similarNames) {
+	case 0:
+		return 0, fmt.Errorf("no workstation named %.200q is known to this validator", query)
+	case 1:
+		return id, nil
+	}
+	return 0, fmt.Errorf("%.200q matches the workstations %q, expected exactly one of these names", query, similarNames)
+}
+
+// describeOutcome returns ASCII text. summary is nil unless the log holds the round's result.
+func describeOutcome(summary *roundSummary) string {
+	switch {
+	case summary == nil:
+		return "This validator has no result of the round yet."
+	case summary.result.IsSkipped:
+		return "The round was published, but its aggregate was skipped."
+	case summary.result.Outcome == auditlog.OutcomePublished:
+		return "The round was published."
+	}
+	return fmt.Sprintf("The round %s, so it did not change the model.", summary.result.Outcome)
+}
+
+var stateDescriptions = map[node.WorkstationState]string{
+	node.StateNotEnrolled: "it was not enrolled then",
+	node.StateSuspended:   "its hospital was suspended",
+	node.StateExcluded:    "an investigation kept it off the roster",
+	node.StateAbsent:      "it was absent, with no finalized check-in",
+	node.StateCheckedIn:   "it checked in, but the round ended before the uploads",
+	node.StateOnRoster:    "it checked in and then dropped out",
+}
+
+func describeMissingCredit(inspection *node.Inspection, result *roundResult, id int) string {
+	if participation := findParticipation(inspection, result.Round); participation != nil {
+		if participation.IsIdle {
+			return "the round was idle, for a pause or a governance change"
+		}
+		return stateDescriptions[participation.GetState(id)]
+	}
+	if result.DropoutCount == 0 {
+		return "it was on no roster, so it did not drop out"
+	}
+	return "this validator no longer holds the roster, so it cannot tell a dropout from an absence"
+}
+
+// findReceipt answers with status 404 only if no receipt can ever exist, and with 409 if it may later.
+func findReceipt(inspection *node.Inspection, round uint64, query string) http.Handler {
+	status := inspection.Status
+	id, err := findWorkstation(inspection.Membership.Workstations, query)
+	if err != nil {
+		return newTextResponse(http.StatusBadRequest, "%v", err)
+	}
+	name := inspection.Membership.Workstations[id].Name
 	if round > status.Round {
 		return newTextResponse(http.StatusConflict, "round %d has not opened: this validator is in round %d",
 			round, status.Round)
 	}
 	start, entries := inspection.Log.ListRound(round)
 	offset := auditlog.FindContribution(entries, name)
+	summary := summarizeRound(entries)
 	switch {
 	case offset >= 0:
-	case summarizeRound(entries) != nil:
-		return newTextResponse(http.StatusNotFound, "%q was not credited in round %d", name, round)
+	case summary != nil:
+		return newTextResponse(http.StatusNotFound, "%q was not credited in round %d: %s. %s", name, round,
+			describeMissingCredit(inspection, &summary.result, id), describeOutcome(summary))
 	case round == status.Round:
 		return newTextResponse(http.StatusConflict, "%q is not credited so far in round %d, which is in progress",
 			name, round)
@@ -65,7 +134,9 @@ func findReceipt(inspection *node.Inspection, round uint64, name string) http.Ha
 	}
 	// FindContribution has parsed it.
 	contribution, _ := auditlog.ParseEntry[auditlog.Contribution](entries[offset], auditlog.TypeContribution)
-	return newJSONResponse(receipt{
-		round, name, contribution.Hospital, contribution.SampleCount, *proof, inspection.Epochs,
+	body := receipt{round, name, contribution.Hospital, contribution.SampleCount, *proof, inspection.Epochs}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(outcomeHeader, describeOutcome(summary))
+		newJSONResponse(body).ServeHTTP(writer, request)
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
 	"time"
 
 	"tavora.example/fedledger/internal/node"
@@ -14,14 +16,18 @@ import (
 type state struct {
 	Consortium string           `json:"consortium"`
 	Status     *protocol.Status `json:"status"`
-	// UnreadyReason is empty while the validator is ready.
-	UnreadyReason string        `json:"unready_reason"`
-	IsPaused      bool          `json:"paused"`
-	Deadline      time.Time     `json:"deadline,omitzero"`
-	Timings       []roundTiming `json:"timings"`
-	NormLimit     float64       `json:"norm_limit"`
+	Version    string           `json:"version"`
+	Notices    noticeList       `json:"notices"`
+	IsPaused   bool             `json:"paused"`
+	Deadline   time.Time        `json:"deadline,omitzero"`
+	Timings    []roundTiming    `json:"timings"`
+	NormLimit  float64          `json:"norm_limit"`
 	recentRounds
-	Evaluation evaluationState `json:"evaluation"`
+	Evaluation         evaluationState `json:"evaluation"`
+	Own                ownHospital     `json:"own"`
+	SuspendedHospitals []string        `json:"suspended_hospitals"`
+	// Missing describes the round in the query, or by default the latest that was not idle.
+	Missing missingWorkstations `json:"missing"`
 }
 
 // roundTiming holds the wall time of each phase of an ended round, waits for deadlines included.
@@ -38,14 +44,32 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		body := state{
 			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.Membership.IsPaused,
 			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds), NormLimit: inspection.NormLimit,
+			Version: GetProgramVersion(), Own: summarizeOwnHospital(inspection), SuspendedHospitals: []string{},
 		}
-		if err := CheckReadiness(status); err != nil {
-			body.UnreadyReason = err.Error()
+		for _, hospital := range inspection.Membership.Hospitals {
+			if hospital.IsSuspended {
+				body.SuspendedHospitals = append(body.SuspendedHospitals, hospital.Name)
+			}
 		}
 		body.Evaluation = newEvaluationState(inspection)
 		body.recentRounds = handler.history.summarize(inspection)
+		body.Notices = listNotices(inspection, body.Results, body.Own)
+		body.Missing = listMissing(inspection, selectRound(request.URL.Query().Get("round"), body.Results))
 		return newJSONResponse(body)
 	})
+}
+
+// selectRound returns the round in query if results has it, and otherwise the latest that was not idle, or 0.
+func selectRound(query string, results []roundResult) (selected uint64) {
+	for _, result := range slices.Backward(results) {
+		if strconv.FormatUint(result.Round, 10) == query {
+			return result.Round
+		}
+		if selected == 0 && !result.IsIdle {
+			selected = result.Round
+		}
+	}
+	return selected
 }
 
 func countConnected(status *protocol.Status) (count int) {

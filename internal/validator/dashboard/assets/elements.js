@@ -13,7 +13,31 @@ export function setContent(id, ...children) {
   const element = getElement(id);
   const replacement = element.cloneNode(false);
   replacement.append(...children);
-  if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
+  if (replacement.isEqualNode(element)) return;
+  const focusedId = element.contains(document.activeElement) ? document.activeElement.id : "";
+  element.replaceChildren(...replacement.childNodes);
+  if (focusedId) getElement(focusedId)?.focus({ preventScroll: true });
+}
+
+/** Fills the table with id, which stays empty without items. Each of columns is [heading, getCell, className]. */
+export function setTable(id, items, columns) {
+  const createRow = (item) => createElement("tr", {},
+    ...columns.map(([, getCell, className = ""]) => createElement("td", { className }, ...[getCell(item) ?? ""].flat())));
+  const headings = columns.map(([heading, , className = ""]) => createElement("th", { scope: "col", className }, heading));
+  const parts = [createElement("thead", {}, createElement("tr", {}, ...headings)), createElement("tbody", {}, ...items.map(createRow))];
+  setContent(id, ...(items.length > 0 ? parts : []));
+}
+
+export const createTag = (className, label) => createElement("span", { className: `tag ${className}` }, label);
+
+export const createFigure = (value, caption) =>
+  [createElement("strong", {}, value), " ", createElement("span", { className: "muted" }, caption)];
+
+/** Returns the whole name of hospital, with a tag if it is the own one or suspended. */
+export function createHospitalName(hospital, { status, suspended_hospitals: suspendedHospitals }) {
+  return createElement("span", { className: "name" }, createElement("bdi", {}, hospital),
+    ...(hospital === status.hospital ? [" ", createTag("info", "this hospital")] : []),
+    ...(suspendedHospitals.includes(hospital) ? [" ", createTag("critical", "suspended")] : []));
 }
 
 /** Returns a horizontal bar. Each of segments is [className, fraction]. */

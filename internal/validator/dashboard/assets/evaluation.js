@@ -17,7 +17,7 @@ function listPoints(state, name) {
   });
 }
 
-const formatValue = (value) => String(Number(value.toPrecision(4)));
+export const formatValue = (value) => String(Number(value.toPrecision(4)));
 
 function drawCurve(id, points) {
   const { width, height } = getElement(id).getBoundingClientRect();

@@ -1,41 +1,63 @@
-// Polls the validator while the page is visible, and looks up receipts.
+// Polls the validator while the page is visible.
 
-import { createElement, formatCount, getElement, setContent } from "./elements.js";
+import { getElement } from "./elements.js";
 import { renderEvaluation } from "./evaluation.js";
 import { renderFindings, renderNorms } from "./investigations.js";
-import { renderCredits, renderHeader, renderPlots, renderReadiness, renderRound, renderValidators } from "./panels.js";
+import { renderOwnHospital, renderProposals } from "./own_hospital.js";
+import { renderCredits, renderHeader, renderNotices, renderPlots, renderRound, renderValidators } from "./panels.js";
+import { clearReceipt, lookUpReceipt } from "./receipt.js";
+import { LatestRequest } from "./request.js";
+import { renderMissing, renderPastRounds } from "./rounds.js";
 
 const pollIntervalMillis = 1000;
-const requestTimeoutMillis = 10_000;
+const renderers = [
+  renderHeader, renderRound, renderValidators, renderProposals, renderOwnHospital, renderMissing, renderPastRounds,
+  renderPlots, renderNorms, renderFindings, renderEvaluation, renderCredits,
+];
 
-async function fetchJSON(url) {
-  const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMillis) });
-  if (!response.ok) throw new Error((await response.text()).trim());
-  return response.json();
+const stateRequest = new LatestRequest();
+let pollTimer;
+let updatedAt;
+// An empty value selects the latest round.
+let selectedRound = "";
+
+function markStale(severity, label, cause) {
+  const time = updatedAt?.toISOString().slice(0, 19).replace("T", " ");
+  document.body.classList.add("stale");
+  renderNotices([{ severity, label, text: `${cause}. ${time ? `Last updated ${time} UTC.` : "No data has arrived."}` }]);
 }
 
 async function pollState() {
-  // An animation frame waits while the page is hidden.
-  const scheduleNextPoll = () => setTimeout(() => requestAnimationFrame(pollState), pollIntervalMillis);
-  const state = await fetchJSON("api/state").catch((error) => renderReadiness("No answer", `The validator does not answer, so this page is outdated: ${error.message}`));
-  scheduleNextPoll();
-  document.body.classList.toggle("stale", !state);
-  if (state) [renderHeader, renderRound, renderValidators, renderPlots, renderNorms, renderFindings, renderEvaluation, renderCredits].forEach((render) => render(state));
-}
-
-async function lookUpReceipt(event) {
-  event.preventDefault();
-  const url = `api/receipt?${new URLSearchParams(new FormData(event.target))}`;
-  try {
-    const receipt = await fetchJSON(url);
-    setContent("receipt",
-      createElement("p", {}, `${receipt.workstation} of ${receipt.hospital} is credited in round ${receipt.round} with ${formatCount(receipt.sample_count)} samples. `,
-        createElement("a", { href: url, download: `receipt-${receipt.round}.json` }, "Download the receipt")),
-      createElement("pre", {}, `${receipt.entry}\n\n${receipt.proof}`));
-  } catch (error) {
-    setContent("receipt", createElement("p", {}, `No receipt: ${error.message}.`));
+  clearTimeout(pollTimer);
+  if (document.hidden) {
+    stateRequest.cancel();
+    // Without this, a tab that is shown again would claim its old state until the next response.
+    markStale("idle", "Outdated", "a hidden tab does not refresh");
+    return;
   }
+  const response = await stateRequest.send(`api/state?round=${selectedRound}`);
+  if (!response) return;
+  pollTimer = setTimeout(pollState, pollIntervalMillis);
+  if (response.status !== 200) {
+    markStale("critical", "No answer", `the validator does not answer (${response.text})`);
+    return;
+  }
+  const state = JSON.parse(response.text);
+  updatedAt = new Date();
+  document.body.classList.remove("stale");
+  renderers.forEach((render) => render(state));
 }
 
+function selectRound(event) {
+  const round = event.target.dataset.round;
+  if (round === undefined) return;
+  selectedRound = round;
+  getElement("missing-panel").scrollIntoView({ block: "nearest" });
+  pollState();
+}
+
+document.addEventListener("click", selectRound);
+document.addEventListener("visibilitychange", pollState);
 getElement("receipt-form").addEventListener("submit", lookUpReceipt);
+getElement("receipt-form").addEventListener("input", clearReceipt);
 pollState();

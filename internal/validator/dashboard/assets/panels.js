@@ -1,7 +1,8 @@
 // Each function renders one panel from the body of api/state.
 
-import { createBar, createElement, formatCount, formatDuration, formatTime, getElement, setContent } from "./elements.js";
+import { createBar, createElement, createHospitalName, createTag, formatCount, formatDuration, formatTime, getElement, setContent } from "./elements.js";
 import { drawPlot } from "./plot.js";
+import { createRoundButton, getOutcome } from "./rounds.js";
 
 const getSecondsBetween = (start, end) => (Date.parse(end) - Date.parse(start)) / 1000;
 
@@ -11,18 +12,21 @@ function classifyPeer(peer, status) {
   return peer.round + 1 < status.round ? "lagging" : "connected";
 }
 
-export function renderHeader({ consortium, status, unready_reason: unreadyReason }) {
-  document.title = `${status.hospital} · fedledger`;
-  setContent("identity", createElement("bdi", {}, consortium), " · ", createElement("bdi", {}, status.hospital || "not a member"));
+export function renderHeader({ consortium, status, notices, version }) {
+  document.title = `${status.hospital || "Not a member"} · fedledger`;
+  setContent("identity", createElement("bdi", {}, consortium), " · ",
+    createElement("b", {}, createElement("bdi", {}, status.hospital || "not a member")), status.standby ? " (standby gateway)" : "");
   setContent("ledger", `Epoch ${status.epoch} · height ${formatCount(status.height)} · ${formatCount(status.checkpoint_size)} certified log entries`);
-  renderReadiness(unreadyReason ? "Not ready" : "Ready", unreadyReason && `Not ready: ${unreadyReason}.`);
+  setContent("version", `fedledger ${version}`);
+  renderNotices(notices);
 }
 
-export function renderReadiness(label, problem) {
-  getElement("readiness").className = `badge ${problem ? "disconnected" : "connected"}`;
-  getElement("problem").hidden = !problem;
-  setContent("readiness", label);
-  setContent("problem", problem);
+/** Shows notices, of which the first is the most severe. */
+export function renderNotices(notices) {
+  getElement("readiness").className = `badge ${notices[0]?.severity ?? "connected"}`;
+  setContent("readiness", notices[0]?.label ?? "Ready");
+  setContent("problem", ...notices.map(({ severity, label, text }) =>
+    createElement("li", { className: severity }, createElement("b", {}, `${label}: `), text)));
 }
 
 export function renderRound({ status, deadline, paused, results }) {
@@ -52,8 +56,12 @@ export function renderRound({ status, deadline, paused, results }) {
   }));
   const last = results.at(-1);
   setContent("last-result", last
-    ? `Round ${last.round} ${last.skipped ? "skipped" : last.outcome}: ${formatCount(last.contribution_count)} credited, ${formatCount(last.dropout_count)} dropped out. ${last.abort_reason ?? ""}`
+    ? `Round ${last.round} ${getOutcome(last)}: ${formatCount(last.contribution_count)} credited, ${formatCount(last.dropout_count)} dropped out.`
     : "No ended round is in this validator's log yet.");
+  const unpublished = results.filter((result) => result.abort_reason && !result.idle);
+  setContent("last-abort", ...(unpublished.length === 0 ? [] : [
+    `${unpublished.length} of the last ${results.length} rounds aborted or failed, most recently round `,
+    createRoundButton("last-abort", unpublished.at(-1).round), "."]));
 }
 
 export function renderValidators({ status }) {
@@ -84,14 +92,15 @@ export function renderPlots({ status, timings, results }) {
   });
   drawPlot("dropout-plot", {
     lastRound, unit: "", minMaximum: 4, emptyText: "No ended round yet",
-    bars: results.map((result) => ({
+    bars: results.filter((result) => !result.idle).map((result) => ({
       round: result.round, segments: [[result.outcome, result.dropout_count]],
       description: `${result.outcome}, ${result.dropout_count} of ${result.dropout_count + result.contribution_count} dropped out`,
     })),
   });
 }
 
-export function renderCredits({ status, results, credits }) {
+export function renderCredits(pageState) {
+  const { status, results, credits } = pageState;
   const [first, last] = [results[0], results.at(-1)];
   setContent("credit-period", first
     ? `Contributions in rounds ${first.round} to ${last.round}, closed ${formatTime(first.time)} to ${formatTime(last.time)} UTC`
@@ -104,8 +113,10 @@ export function renderCredits({ status, results, credits }) {
   setContent("credits", ...credits.map((credit, index) => {
     const { hospital, published_contributions: publishedCount, aborted_contributions: abortedCount, failed_contributions: failedCount, unverified_contributions: unverifiedCount } = credit;
     const state = index < status.peers.length ? classifyPeer(status.peers[index], status) : "former";
-    return createElement("li", { title: `${hospital} (${state} validator): ${publishedCount} in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
-      createElement("span", { className: `marker ${state}` }), createElement("bdi", { className: "name" }, hospital),
+    const name = createHospitalName(hospital, pageState);
+    if (state === "former") name.append(" ", createTag("former", "former member"));
+    return createElement("li", { className: hospital === status.hospital ? "own" : "", title: `${hospital} (${state} validator): ${publishedCount} in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
+      createElement("span", { className: `marker ${state}` }), name,
       createBar(["published", (publishedCount - unverifiedCount) / maximum], ["unverified", unverifiedCount / maximum], ["aborted", abortedCount / maximum], ["failed", failedCount / maximum]),
       createElement("span", { className: "count" }, formatCredit(credit), formatUnverified(unverifiedCount)));
   }));

@@ -1,0 +1,80 @@
+package node
+
+import "tavora.example/fedledger/internal/round"
+
+// HistoryRoundCount is the number of ended rounds that monitoring covers: one day of 10-minute rounds.
+const HistoryRoundCount = 144
+
+// WorkstationState says how far a workstation has come in a round.
+type WorkstationState uint8
+
+// Values of WorkstationState.
+const (
+	// StateNotEnrolled is that of a workstation before its enrollment and after its revocation.
+	StateNotEnrolled WorkstationState = iota
+	// StateSuspended means that its hospital is suspended.
+	StateSuspended
+	// StateExcluded means that an investigation keeps it off rosters.
+	StateExcluded
+	// StateAbsent means that it has no finalized check-in.
+	StateAbsent
+	// StateCheckedIn is final only in a round that aborted without a roster.
+	StateCheckedIn
+	// StateOnRoster is that of a dropout once the uploads have ended.
+	StateOnRoster
+	StateCredited
+)
+
+// Participation holds the state of each workstation in one round. It is immutable. The log cannot replace it, because
+// it holds only the digest of a roster.
+type Participation struct {
+	Round uint64
+	// IsIdle marks a round that offered no credit: training was paused, or it ended early for a governance change.
+	IsIdle bool
+	// States is indexed by workstation ID.
+	States []WorkstationState
+}
+
+// GetState returns the state of workstation, which may have been enrolled after the round.
+func (participation *Participation) GetState(workstation int) WorkstationState {
+	if workstation >= len(participation.States) {
+		return StateNotEnrolled
+	}
+	return participation.States[workstation]
+}
+
+func newParticipation(state *round.State) Participation {
+	members := state.Membership
+	isSuspended := map[string]bool{}
+	for _, hospital := range members.Hospitals {
+		isSuspended[hospital.Name] = hospital.IsSuspended
+	}
+	states := make([]WorkstationState, len(members.Workstations))
+	for id := range uint32(len(states)) {
+		workstation := &members.Workstations[id]
+		switch _, isCredited := state.FindCredit(id); {
+		case isCredited:
+			states[id] = StateCredited
+		case state.CheckIns[id] != nil && state.Roster != nil:
+			states[id] = StateOnRoster
+		case state.CheckIns[id] != nil:
+			states[id] = StateCheckedIn
+		case isSuspended[workstation.Hospital] && !workstation.IsRevoked:
+			states[id] = StateSuspended
+		case state.Directory.GetEligibleHospital(id) < 0:
+			states[id] = StateNotEnrolled
+		case state.Investigations.CheckEligibility(id) != nil:
+			states[id] = StateExcluded
+		default:
+			states[id] = StateAbsent
+		}
+	}
+	hasEndedForChange := state.Result != nil && state.Result.AbortReason == round.ErrEndedForChange.Error()
+	return Participation{Round: state.Domain.Round, IsIdle: members.IsPaused || hasEndedForChange, States: states}
+}
+
+// recordParticipation runs when the round has its result.
+func (node *Node) recordParticipation() {
+	node.participations = append(node.participations, newParticipation(node.state))
+	node.participations = node.participations[max(0, len(node.participations)-HistoryRoundCount):]
+}

@@ -1,0 +1,54 @@
+// Renders the credit that this hospital loses, and the proposals that await its approval.
+
+import { createElement, createFigure, createTag, formatCount, formatTime, getElement, setContent, setTable } from "./elements.js";
+import { lossLabels } from "./rounds.js";
+
+// The arguments of createTag for each state in the round in progress.
+const progressTags = {
+  credited: ["done", "credited"], dropout: ["info", "checked in"], no_roster: ["info", "checked in"],
+  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"], excluded: ["critical", "excluded"],
+};
+
+function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: round, last_lost_state: state, report }) {
+  const lines = [];
+  if (round) {
+    lines.push(createElement("div", {}, `Round ${round}: ${lossLabels[state]} `,
+      lostCount > 1 ? createTag("critical", `${lostCount} in a row`) : ""));
+  }
+  if (report) {
+    lines.push(createElement("div", { className: "muted" },
+      `Agent, round ${report.round}: ${report.outcome.replace("_", " ")}: `, createElement("bdi", {}, report.reason)));
+  } else if (lostCount > 1 && (state === "absent" || state === "dropout")) {
+    lines.push(createElement("div", { className: "muted" }, "No report: check that the agent runs and reaches this validator"));
+  }
+  return lines;
+}
+
+export function renderOwnHospital({ own, status }) {
+  const { credited: creditedCount = 0, ...lostCounts } = own.counts;
+  const totalCount = Object.values(own.counts).reduce((sum, count) => sum + count, 0);
+  const losses = Object.entries(lostCounts).map(([state, count]) => `${formatCount(count)} ${lossLabels[state]}`);
+  setContent("own-note", own.round_count === 1 ? "in the last round" : own.round_count ? `in the last ${own.round_count} rounds` : "");
+  setContent("own-credit", ...(totalCount === 0
+    ? createFigure("", own.workstations.length ? "No round with training has ended since this validator started." : "No workstation is enrolled.")
+    : createFigure(formatCount(creditedCount), `of ${formatCount(totalCount)} possible credits · ${losses.join(", ") || "none lost"}`)));
+  const createProgressTag = ({ current_state: state }) =>
+    state === "dropout" && status.phase === "recovery" ? createTag("warning", lossLabels.dropout) : createTag(...progressTags[state]);
+  setTable("own-workstations", own.workstations, [
+    ["Workstation", (workstation) => createElement("bdi", {}, workstation.name), "nowrap"],
+    ["This round", createProgressTag],
+    ["Lost", (workstation) => workstation.lost_count, "number"],
+    ["Latest loss", describeLoss, "text"],
+  ]);
+}
+
+export function renderProposals({ own, status }) {
+  getElement("approvals").hidden = own.proposals.length === 0;
+  setTable("proposals", own.proposals, [
+    ["ID", (proposal) => proposal.id],
+    ["Change", (proposal) => proposal.change, "text"],
+    ["Proposer", (proposal) => createElement("bdi", {}, proposal.proposer)],
+    ["Approvals", (proposal) => `${proposal.approval_count} of ${status.quorum}`, "nowrap"],
+    ["Expires (UTC)", (proposal) => formatTime(proposal.expires_at), "nowrap"],
+  ]);
+}

@@ -1,0 +1,86 @@
+// Renders the table of past rounds, and the workstations that the selected round lacked.
+
+import {
+  createElement, createFigure, createHospitalName, createTag, formatCount, formatDuration, formatTime, getElement,
+  setContent, setTable,
+} from "./elements.js";
+import { formatValue } from "./evaluation.js";
+
+export const lossLabels = {
+  dropout: "dropped out", absent: "absent", suspended: "suspended", excluded: "excluded by an investigation",
+  no_roster: "round aborted before uploads",
+};
+
+export const getOutcome = (result) => result.idle ? "idle" : result.skipped ? "skipped" : result.outcome;
+
+/** Returns a button that selects round. Its ID lets setContent keep the focus. */
+export function createRoundButton(idPrefix, round, isSelected = false) {
+  const button = createElement("button", {
+    id: `${idPrefix}-${round}`, className: "link", ariaLabel: `Round ${round}`, ariaCurrent: isSelected ? "true" : null,
+  }, round);
+  button.dataset.round = round;
+  return button;
+}
+
+function describeResult({ idle: isIdle, abort_reason: abortReason, evaluation }) {
+  if (isIdle) return "No training, for a pause or a governance change";
+  // The rule names a workstation that did its part, which readers would otherwise take for the cause.
+  if (abortReason?.includes(" has neighbors that ")) {
+    return `Too many others were missing to hide the update of a healthy workstation (${abortReason})`;
+  }
+  if (!evaluation) return abortReason;
+  const values = evaluation.metrics.map(({ name, value }) => `${name} ${formatValue(Number(value))}`);
+  return `Model of round ${evaluation.model_round}: ${values.join(", ")}`;
+}
+
+export function renderPastRounds({ results, timings, missing }) {
+  const formatPhase = (phase) => (result) => {
+    const timing = timings.find((candidate) => candidate.round === result.round);
+    return timing && formatDuration(timing[`${phase}_s`]);
+  };
+  const formatNorm = ({ aggregate_norm: norm, norm_budget: budget }) =>
+    budget ? `${formatCount(Number((100 * norm / budget).toPrecision(3)))}%` : "";
+  setTable("rounds", results.toReversed(), [
+    ["Round", (result) => createRoundButton("round", result.round, result.round === missing.round)],
+    ["Closed (UTC)", (result) => formatTime(result.time), "nowrap"],
+    ["Outcome", (result) => createTag(getOutcome(result), getOutcome(result))],
+    ["Credited", (result) => formatCount(result.contribution_count), "number"],
+    ["Dropouts", (result) => formatCount(result.dropout_count), "number"],
+    ["Check-in", formatPhase("check_in"), "number"],
+    ["Submit", formatPhase("submit"), "number"],
+    ["Recovery", formatPhase("recovery"), "number"],
+    ["Norm", formatNorm, "number"],
+    ["Details", describeResult, "text"],
+  ]);
+}
+
+function summarizeMissing({ round, known: isKnown, hospitals }, result) {
+  if (round === 0) return createFigure("", "No round with training has ended yet.");
+  if (result.idle) return createFigure("", "The round was idle, so nobody lost credit.");
+  if (!isKnown) return createFigure(formatCount(result.dropout_count), "dropped out. Names are known only for rounds that this validator has followed since its start.");
+  const missingCount = hospitals.reduce((sum, hospital) => sum + hospital.missing_count, 0);
+  return createFigure(formatCount(missingCount), `missing, ${formatCount(result.contribution_count)} credited · ${getOutcome(result)}`);
+}
+
+function listNames({ names: namesByState }) {
+  return Object.entries(namesByState).map(([state, names]) => createElement("div", {},
+    createTag(state === "dropout" ? "warning" : state === "absent" ? "idle" : "critical", lossLabels[state]),
+    ...names.flatMap((name, index) => [index > 0 ? ", " : " ", createElement("bdi", {}, name)])));
+}
+
+export function renderMissing(state) {
+  const { missing, results } = state;
+  setContent("missing-title", missing.round ? `Missing in round ${missing.round}` : "Missing");
+  setContent("missing-note", ...summarizeMissing(missing, results.find((result) => result.round === missing.round)));
+  getElement("follow-latest").hidden = missing.round === (results.findLast((result) => !result.idle)?.round ?? 0);
+  const describeWorkstations = (hospital) => {
+    const states = Object.keys(hospital.names);
+    const isWholeHospital = states.length === 1 && hospital.missing_count === hospital.enrolled_count && hospital.enrolled_count > 1;
+    return listNames(isWholeHospital ? { names: { [states[0]]: ["all workstations"] } } : hospital);
+  };
+  setTable("missing", missing.hospitals, [
+    ["Hospital", (hospital) => createHospitalName(hospital.hospital, state)],
+    ["Missing", (hospital) => `${hospital.missing_count} of ${hospital.enrolled_count}`, "number"],
+    ["Workstations", describeWorkstations, "text"],
+  ]);
+}

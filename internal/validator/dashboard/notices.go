@@ -1,0 +1,139 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// The severities are class names of the page.
+const (
+	severityCritical = "critical"
+	severityWarning  = "warning"
+	severityInfo     = "info"
+)
+
+// The numbers of consecutive rounds without credit that raise a notice, as in deploy/prometheus/alerts.yml. Single
+// dropouts are normal.
+const (
+	minWorkstationLostCount = 3
+	minHospitalLostCount    = 2
+)
+
+// notice is a condition that the operator must know of. The label of the most severe one replaces "Ready".
+type notice struct {
+	Severity string `json:"severity"`
+	Label    string `json:"label"`
+	Text     string `json:"text"`
+}
+
+type noticeList []notice
+
+func (notices *noticeList) addNotice(severity, label, format string, arguments ...any) {
+	*notices = append(*notices, notice{severity, label, fmt.Sprintf(format, arguments...)})
+}
+
+// listNotices returns the most severe first.
+func listNotices(inspection *node.Inspection, results []roundResult, own ownHospital) noticeList {
+	notices := noticeList{}
+	notices.addReadiness(inspection.Status)
+	// The rounds of a validator that is not ready are outdated, so they support no other statement.
+	if len(notices) == 0 {
+		notices.addRounds(inspection, results)
+		notices.addOwnHospital(inspection, own)
+	}
+	severities := []string{severityCritical, severityWarning, severityInfo}
+	slices.SortStableFunc(notices, func(left, right notice) int {
+		return cmp.Compare(slices.Index(severities, left.Severity), slices.Index(severities, right.Severity))
+	})
+	return notices
+}
+
+func (notices *noticeList) addReadiness(status *protocol.Status) {
+	switch err := CheckReadiness(status); {
+	case err == nil:
+	case status.Conflict != "":
+		notices.addNotice(severityCritical, "Halted", "%v.", err)
+	case status.Hospital == "":
+		notices.addNotice(severityCritical, "Not a member", "%v.", err)
+	case countConnected(status) < status.Quorum:
+		notices.addNotice(severityCritical, "Ledger stalled",
+			"%v. Nothing is finalized, unless the others still reach each other. Run 'fedledger doctor'.", err)
+	default:
+		notices.addNotice(severityWarning, "Catching up", "%v, so this page may be behind the ledger.", err)
+	}
+}
+
+// computeRoundSchedule returns the age at which a round has passed all its deadlines.
+func computeRoundSchedule(settings *membership.Settings) time.Duration {
+	return time.Duration(settings.RoundPeriod + settings.CheckInTimeout + settings.SubmitTimeout +
+		2*settings.GracePeriod)
+}
+
+func (notices *noticeList) addRounds(inspection *node.Inspection, results []roundResult) {
+	if inspection.Membership.IsPaused {
+		notices.addNotice(severityInfo, "Paused", "the consortium has paused training. One empty round ends each hour.")
+		return
+	}
+	status := inspection.Status
+	settings := &inspection.Membership.Settings
+	round := status.Rounds[len(status.Rounds)-1]
+	switch age := status.Time.Sub(round.OpenedAt); {
+	case round.RosterCount == 0 && age > time.Duration(settings.CheckInTimeout+settings.GracePeriod):
+		notices.addNotice(severityCritical, "No check-ins",
+			"no workstation has checked in for round %d, which waits until one does.", status.Round)
+	case age > computeRoundSchedule(settings):
+		notices.addNotice(severityCritical, "Round overdue", "round %d has passed all its deadlines in phase %v.",
+			status.Round, status.Phase)
+	}
+	unpublishedCount := 0
+	for _, result := range slices.Backward(results) {
+		if result.Outcome == auditlog.OutcomePublished || result.IsIdle {
+			break
+		}
+		unpublishedCount++
+	}
+	if unpublishedCount == 1 {
+		last := results[len(results)-1]
+		notices.addNotice(severityWarning, "Round "+last.Outcome, "round %d did not change the model.", last.Round)
+	} else if unpublishedCount > 1 {
+		notices.addNotice(severityCritical, "Rounds aborting",
+			"the last %d rounds aborted or failed, so the model does not change.", unpublishedCount)
+	}
+	if inspection.Evaluation.HasLastingDrop() {
+		notices.addNotice(severityWarning, "Model degraded", "its first metric stays short of that of round %d.",
+			inspection.Evaluation.BestRound)
+	}
+}
+
+func (notices *noticeList) addOwnHospital(inspection *node.Inspection, own ownHospital) {
+	countLosing := func(minLostCount int) (count int) {
+		for _, workstation := range own.Workstations {
+			if workstation.ConsecutiveLostCount >= minLostCount {
+				count++
+			}
+		}
+		return count
+	}
+	switch {
+	case own.IsSuspended:
+		notices.addNotice(severityCritical, "Suspended", "this hospital earns nothing until a quorum resumes it.")
+	case inspection.Membership.IsPaused || len(own.Workstations) == 0:
+	case countLosing(minHospitalLostCount) == len(own.Workstations):
+		notices.addNotice(severityCritical, "No credit", "this hospital has earned nothing in the last %d rounds.",
+			own.Workstations[len(own.Workstations)-1].ConsecutiveLostCount)
+	case countLosing(minWorkstationLostCount) > 0:
+		notices.addNotice(severityWarning, "Losing credit",
+			"no credit in the last %d rounds for %d of this hospital's %d workstations.",
+			minWorkstationLostCount, countLosing(minWorkstationLostCount), len(own.Workstations))
+	}
+	if len(own.Proposals) > 0 {
+		notices.addNotice(severityInfo, "Approval requested", "review the proposals with 'fedledger governance show'.")
+	}
+}

@@ -1,0 +1,137 @@
+package dashboard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// ownHospital describes the credit and the pending approvals of the validator's hospital. Idle rounds do not count.
+type ownHospital struct {
+	IsSuspended bool `json:"suspended"`
+	RoundCount  int  `json:"round_count"`
+	// CountsByState counts each workstation once in each of those rounds.
+	CountsByState map[string]int `json:"counts"`
+	// Workstations has those that lose the most first, and no revoked ones.
+	Workstations []ownWorkstation `json:"workstations"`
+	// Proposals holds the open ones that lack both a quorum and this hospital's approval.
+	Proposals []awaitingProposal `json:"proposals"`
+}
+
+type ownWorkstation struct {
+	Name      string `json:"name"`
+	LostCount int    `json:"lost_count"`
+	// ConsecutiveLostCount counts the rounds since its last credit.
+	ConsecutiveLostCount int `json:"consecutive_lost_count"`
+	// LastLostRound and LastLostState describe its latest round without credit.
+	LastLostRound uint64 `json:"last_lost_round,omitempty"`
+	LastLostState string `json:"last_lost_state,omitempty"`
+	CurrentState  string `json:"current_state"`
+	// Report is the agent's latest one, unless that is about an idle round or an earlier interruption.
+	Report protocol.FailureReport `json:"report,omitzero"`
+}
+
+type awaitingProposal struct {
+	ID            uint64    `json:"id"`
+	Proposer      string    `json:"proposer"`
+	Change        string    `json:"change"`
+	ApprovalCount int       `json:"approval_count"`
+	ExpiresAt     time.Time `json:"expires_at"`
+}
+
+func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
+	name := inspection.Status.Hospital
+	members := inspection.Membership
+	own := ownHospital{
+		CountsByState: map[string]int{}, Workstations: []ownWorkstation{}, Proposals: []awaitingProposal{},
+	}
+	index := membership.FindHospital(members.Hospitals, name)
+	if index < 0 {
+		return own
+	}
+	own.IsSuspended = members.Hospitals[index].IsSuspended
+	rounds := slices.DeleteFunc(slices.Clone(inspection.EndedRounds), func(ended node.Participation) bool {
+		return ended.IsIdle
+	})
+	own.RoundCount = len(rounds)
+	for id, workstation := range members.Workstations {
+		if workstation.Hospital != name || workstation.IsRevoked {
+			continue
+		}
+		own.Workstations = append(own.Workstations, summarizeWorkstation(inspection, rounds, id))
+		for _, ended := range rounds {
+			if state := ended.GetState(id); state != node.StateNotEnrolled {
+				own.CountsByState[stateNames[state]]++
+			}
+		}
+	}
+	slices.SortStableFunc(own.Workstations, func(left, right ownWorkstation) int {
+		return cmp.Or(cmp.Compare(right.ConsecutiveLostCount, left.ConsecutiveLostCount),
+			cmp.Compare(right.LostCount, left.LostCount))
+	})
+	for _, proposal := range inspection.OpenProposals {
+		isUndecided := len(proposal.Approvers) < inspection.Status.Quorum &&
+			inspection.Status.Time.Before(proposal.GetExpiry())
+		if isUndecided && proposal.Outcome == "" && !slices.Contains(proposal.Approvers, name) {
+			own.Proposals = append(own.Proposals, awaitingProposal{
+				proposal.ID, proposal.Proposer, proposal.Change.String(), len(proposal.Approvers), proposal.GetExpiry(),
+			})
+		}
+	}
+	return own
+}
+
+func summarizeWorkstation(inspection *node.Inspection, rounds []node.Participation, id int) ownWorkstation {
+	current := &inspection.CurrentRound
+	report := inspection.FailureReports[uint32(id)]
+	summary := ownWorkstation{
+		Name: inspection.Membership.Workstations[id].Name, CurrentState: stateNames[current.GetState(id)],
+	}
+	for _, ended := range rounds {
+		state := ended.GetState(id)
+		if state == node.StateCredited || state == node.StateNotEnrolled {
+			summary.ConsecutiveLostCount = 0
+			continue
+		}
+		if summary.ConsecutiveLostCount == 0 {
+			summary.Report = protocol.FailureReport{}
+		}
+		if report.Round == ended.Round {
+			summary.Report = report
+		}
+		summary.LostCount++
+		summary.ConsecutiveLostCount++
+		summary.LastLostRound = ended.Round
+		summary.LastLostState = stateNames[state]
+	}
+	if report.Round == current.Round && !current.IsIdle {
+		summary.Report = report
+	}
+	return summary
+}
+
+func (sink metricSink) addOwnHospitalMetrics(own ownHospital) {
+	sink.addGauge("own_suspended", "1 if this hospital is suspended.", convertBool(own.IsSuspended))
+	sink.addGauge("proposals_awaiting_approval", "Open proposals that lack a quorum and this hospital's approval.",
+		float64(len(own.Proposals)))
+	for _, state := range stateNames {
+		sink.addLabeledGauge("own_recent_outcomes", "Outcomes of this hospital's workstations in the last 144 rounds.",
+			"state", state, float64(own.CountsByState[state]))
+	}
+	for _, workstation := range own.Workstations {
+		labels := prometheus.Labels{"workstation": workstation.Name, "state": "", "reason": ""}
+		if workstation.ConsecutiveLostCount > 0 {
+			labels["state"] = workstation.LastLostState
+			labels["reason"] = cmp.Or(workstation.Report.Outcome, "unreported")
+		}
+		sink.addMetric(prometheus.GaugeValue, "own_workstation_lost_rounds",
+			"Consecutive rounds without credit, with the last state on the ledger and the agent's reason.",
+			float64(workstation.ConsecutiveLostCount), labels)
+	}
+}
