@@ -2,8 +2,10 @@ package validator_test
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,6 +20,7 @@ import (
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -70,6 +73,7 @@ type testConsortium struct {
 // foundTestConsortium reserves ports, so that a validator can return to its address. changeHospital may be nil.
 func foundTestConsortium(
 	t testing.TB, changeHospital func(index int, hospital *localcluster.Hospital),
+	settingChanges ...func(*membership.Settings),
 ) *testConsortium {
 	ports, err := localcluster.ReservePorts(2 * validatorCount)
 	requireSuccess(t, err)
@@ -81,6 +85,9 @@ func foundTestConsortium(
 	}
 	description := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 10}
 	description.Settings.RoundPeriod = 0
+	for _, changeSettings := range settingChanges {
+		changeSettings(&description.Settings)
+	}
 	description.Manifest, description.Model = model.NewFlatModel(100)
 	for index, address := range consortium.listenAddresses {
 		hospital := localcluster.Hospital{
@@ -173,7 +180,11 @@ func submitUpdate(ctx context.Context, client *workstation.Client, value int32) 
 	if _, err := round.WaitForRoster(ctx); err != nil {
 		return err
 	}
-	update, err := round.MaskEncoded(func(encoded []int32) { encoded[0] = value })
+	trained, err := trainModel(ctx, round, value)
+	if err != nil {
+		return err
+	}
+	update, err := round.Mask(trained)
 	if err != nil {
 		return err
 	}
@@ -182,4 +193,19 @@ func submitUpdate(ctx context.Context, client *workstation.Client, value int32) 
 	}
 	_, err = round.WaitForResult(ctx)
 	return err
+}
+
+// trainModel returns the model of round with value as its first parameter, and with the metric "accuracy".
+func trainModel(ctx context.Context, round *workstation.Round, value int32) ([]byte, error) {
+	content, err := round.GetModel(ctx)
+	if err != nil {
+		return nil, err
+	}
+	file, err := safetensors.Parse(slices.Clone(content))
+	if err != nil {
+		return nil, err
+	}
+	binary.LittleEndian.PutUint32(file.Tensors[0].Data, math.Float32bits(float32(value)))
+	file.Metadata = map[string]string{model.MetricKeyPrefix + "accuracy": "0.5"}
+	return safetensors.Encode(file)
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -15,7 +17,15 @@ var metricNamePattern = regexp.MustCompile(`fedledger_[a-z_]+`)
 
 // startConsortiumAfterRound returns once validator 0 has executed the end of round 1.
 func startConsortiumAfterRound(t *testing.T) (consortium *testConsortium, metrics string) {
-	consortium = foundTestConsortium(t, nil)
+	standbyPorts, err := localcluster.ReservePorts(1)
+	requireSuccess(t, err)
+	t.Cleanup(standbyPorts.Release)
+	// Some series exist only with a standby gateway, which need not run, or with a declared metric.
+	consortium = foundTestConsortium(t, func(index int, hospital *localcluster.Hospital) {
+		if index == 0 {
+			hospital.StandbyAddress = standbyPorts.Addresses[0]
+		}
+	}, func(settings *membership.Settings) { settings.Metrics = "accuracy:0:1" })
 	consortium.startValidators(t)
 	consortium.runRound(t)
 	for deadline := time.Now().Add(testTimeout); !strings.Contains(metrics,
@@ -35,7 +45,8 @@ func TestMetricsDescribeRoundAndCoverAlertRulesAndManual(t *testing.T) {
 		"fedledger_quorum_validators 3", "fedledger_committee_validators 4",
 		`fedledger_peer_connected{hospital="hospital-0"} 1`,
 		`fedledger_round_phase{phase="check_in"} 1`, `fedledger_round_workstations{state="eligible"} 8`,
-		"fedledger_round_schedule_seconds 380",
+		"fedledger_round_schedule_seconds 286", "fedledger_standby_up 0",
+		`fedledger_own_recent_outcomes{state="credited"} 2`,
 		"fedledger_last_round_published 1", "fedledger_last_round_credited_workstations 8",
 		"fedledger_last_round_dropouts 0",
 	} {

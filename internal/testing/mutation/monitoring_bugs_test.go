@@ -1,0 +1,13 @@
+package mutation
+
+func init() {
+	bugs = append(bugs, bug{
+		name: "another hospital may report failures", file: "node/failure_reports.go",
+		original: " || state.Membership.Hospitals[self].Name != hospital", replacement: "",
+		detectors: []string{"node.TestValidatorKeepsOnlyLatestValidReportOfOwnWorkstation"},
+	}, bug{
+		name: "the message of a trainer reaches the dashboard", file: "agent/failure_report.go",
+		original: "record.Reason = withheldTrainerReason", replacement: "record.Reason += withheldTrainerReason",
+		detectors: []string{"agent.TestFailureOnTheSocketIsRecordedAndCostsOneRound"},
+	})
+}
