@@ -21,3 +21,20 @@ neither sees memory.
 | Idle memory | Returned after 30 s with under 128 MiB of allocation | Faulting it in again at a check-in would hold it through minutes of training. A round after a pause now pays the page faults |
 
 The alternatives were rejected by calculation, apart from "no limit".
+
+## Measurements
+
+One run each on 13 virtual machines of 8 cores and 32 GiB, at 1 Gbit/s, 40 ms and MTU 60,000, with 5% dropouts.
+
+| Size | `round_s` (check-in + ingest + close) | Validator | Runner |
+|---|---|---|---|
+| 13 hospitals of 40, 100,000,000 parameters | 44.8 (0.4 + 38.0 + 6.4) | 4.71 GB | 17.0 GB |
+| 13 of 400, 5,000,000 parameters, two rounds | 20.3 (0.8 + 15.6 + 3.8), 22.7 (1.5 + 17.4 + 3.8) | 1.49 GB | 10.0 GB |
+| 60 of 400, 10,000 parameters, up to 5 hospitals on a machine | 31.3 (10.7 + 11.7 + 8.8) | 0.66 GB | 3.9 GB |
+
+The second run failed its check. Round 1 was sampled for an investigation, and an honest hospital was found overdue when round 2
+ended. Its 380 simulated workstations share 8 cores, so by calculation their answers need about 60 s, and the upload phase had 25 s.
+
+On one loaded machine, the validator of a hospital of 400 peaked at 1.30 GB and held 0.19 GB once idle. For a hospital of 40, three
+alternating pairs of five rounds gave a median `ingest_s` of 1.05, 1.64 and 1.57 before, and 1.13, 1.24 and 1.66 after. The load
+average rose from 56 to over 165, and the worst rounds were 2.24 s and 4.35 s, so this excludes only a large difference.
