@@ -123,3 +123,4 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | |
 | [The time of the tests](test-time.md) | |
 | [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
+| [Invitations, encrypted keys and supplied files](hospital-setup.md) | |
