@@ -47,7 +47,9 @@ func TestPastRoundsAndCommitteeChangeInBrowser(t *testing.T) {
 			ledger.members.Hospitals = append(ledger.members.Hospitals, membership.Hospital{Name: name})
 		}
 	})
+	requireSuccess(t, chromedp.Do(ctx, chromedp.Click(chromedp.CSS("#follow-latest"))))
 	waitForTexts(ctx, t, map[string]string{
+		"#missing-title":           "round 3",
 		"#readiness.connected":     "Ready",
 		"#ledger":                  "Epoch 2",
 		"#committee-size":          "of 5 connected · 1 more may fail",

@@ -9,7 +9,7 @@ const progressTags = {
   absent: ["idle", "no check-in"], suspended: ["critical", "suspended"], excluded: ["critical", "excluded"],
 };
 
-function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: round, last_lost_state: state, report }) {
+function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: round, last_lost_state: state, report }, isStandby) {
   const lines = [];
   if (round) {
     lines.push(createElement("div", {}, `Round ${round}: ${lossLabels[state]} `,
@@ -18,8 +18,8 @@ function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: roun
   if (report) {
     lines.push(createElement("div", { className: "muted" },
       `Agent, round ${report.round}: ${report.outcome.replace("_", " ")}: `, createElement("bdi", {}, report.reason)));
-  } else if (lostCount > 1 && (state === "absent" || state === "dropout")) {
-    lines.push(createElement("div", { className: "muted" }, "No report: check that the agent runs and reaches this validator"));
+  } else if (!isStandby && lostCount > 1 && (state === "absent" || state === "dropout")) {
+    lines.push(createElement("div", { className: "muted" }, "No report: check that the agent runs"));
   }
   return lines;
 }
@@ -38,7 +38,7 @@ export function renderOwnHospital({ own, status }) {
     ["Workstation", (workstation) => createElement("bdi", {}, workstation.name), "nowrap"],
     ["This round", createProgressTag],
     ["Lost", (workstation) => workstation.lost_count, "number"],
-    ["Latest loss", describeLoss, "text"],
+    ["Latest loss", (workstation) => describeLoss(workstation, status.standby), "text"],
   ]);
 }
 

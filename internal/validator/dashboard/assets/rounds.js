@@ -59,13 +59,18 @@ function summarizeMissing({ round, known: isKnown, hospitals }, result) {
   if (result.idle) return createFigure("", "The round was idle, so nobody lost credit.");
   if (!isKnown) return createFigure(formatCount(result.dropout_count), "dropped out. Names are known only for rounds that this validator has followed since its start.");
   const missingCount = hospitals.reduce((sum, hospital) => sum + hospital.missing_count, 0);
-  return createFigure(formatCount(missingCount), `missing, ${formatCount(result.contribution_count)} credited · ${getOutcome(result)}`);
+  return createFigure(formatCount(missingCount), `missing at ${hospitals.length} ${hospitals.length === 1 ? "hospital" : "hospitals"} · ${formatCount(result.contribution_count)} credited · ${getOutcome(result)}`);
 }
 
-function listNames({ names: namesByState }) {
-  return Object.entries(namesByState).map(([state, names]) => createElement("div", {},
-    createTag(state === "dropout" ? "warning" : state === "absent" ? "idle" : "critical", lossLabels[state]),
-    ...names.flatMap((name, index) => [index > 0 ? ", " : " ", createElement("bdi", {}, name)])));
+function listNames({ names: namesByState, missing_count: missingCount, enrolled_count: enrolledCount }) {
+  const groups = Object.entries(namesByState).sort(([, left], [, right]) => left.length - right.length);
+  return groups.map(([state, names], groupIndex) => {
+    // If the whole hospital is missing, the names of its largest group add nothing.
+    const isRemainder = missingCount === enrolledCount && groupIndex === groups.length - 1 && names.length > 1;
+    const labels = isRemainder ? [groupIndex === 0 ? "all workstations" : "all others"] : names;
+    return createElement("div", {}, createTag({ dropout: "warning", absent: "idle" }[state] ?? "critical", lossLabels[state]),
+      ...labels.flatMap((label, index) => [index > 0 ? ", " : " ", createElement("bdi", {}, label)]));
+  });
 }
 
 export function renderMissing(state) {
@@ -73,14 +78,9 @@ export function renderMissing(state) {
   setContent("missing-title", missing.round ? `Missing in round ${missing.round}` : "Missing");
   setContent("missing-note", ...summarizeMissing(missing, results.find((result) => result.round === missing.round)));
   getElement("follow-latest").hidden = missing.round === (results.findLast((result) => !result.idle)?.round ?? 0);
-  const describeWorkstations = (hospital) => {
-    const states = Object.keys(hospital.names);
-    const isWholeHospital = states.length === 1 && hospital.missing_count === hospital.enrolled_count && hospital.enrolled_count > 1;
-    return listNames(isWholeHospital ? { names: { [states[0]]: ["all workstations"] } } : hospital);
-  };
   setTable("missing", missing.hospitals, [
     ["Hospital", (hospital) => createHospitalName(hospital.hospital, state)],
     ["Missing", (hospital) => `${hospital.missing_count} of ${hospital.enrolled_count}`, "number"],
-    ["Workstations", describeWorkstations, "text"],
+    ["Workstations", listNames, "text"],
   ]);
 }
