@@ -93,6 +93,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Garbage collection: a quarter of the live heap plus 64 MiB](garbage-collection.md) | The size of the reserve, and keeping it while idle: [update-spool.md](update-spool.md) |
 | [A fixed working set, and a spool for the other updates](update-spool.md) | |
 | [Dashboard and metrics: computed on request, over a bounded window](dashboard-and-metrics.md) | |
+| [Showing a hospital the credit that it loses](lost-credit-monitoring.md) | |
 
 ## Measurements and the demo
 
