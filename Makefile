@@ -6,7 +6,9 @@ export CGO_ENABLED := 0
 
 PREFIX ?= $(HOME)/.local
 FUZZ_TIME ?= 10s
-MUTATION_JOBS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 3 + 2 )))
+# The timeout of one package. On 2 cores, the simulator's tests can exceed Go's default of 10 minutes.
+TEST_TIMEOUT ?= 30m
+MUTATION_JOBS ?= $(shell echo $$(( $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) / 3 + 2 )))
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 # The stock witness of cmd/fedledger's TestWitness*, which finds it by this variable.
@@ -21,11 +23,15 @@ GO_TOOLCHAINS ?= go1.26.8 go1.27.3
 TOOLCHAIN_PACKAGES = $(shell go list -deps ./internal/round | grep "^$$(go list -m)/") \
 	./internal/testing/replay ./internal/testing/golden ./internal/testing/architecture ./audit
 # test-quick leaves out the packages that start processes or sweep over seeds, and these single tests.
-SLOW_PACKAGES := /cmd/|/cli|/bench/|/(agent|ledger|validator|dashboard|migration|privacy|simulation)$$
-SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|CommandsOnRealLedger|NoFusedMultiplyAdd
+SLOW_PACKAGES := /cmd/|/cli|/bench/|/(agent|ledger|validator|dashboard|catchup|deadline|investigator|migration|privacy|simulation)$$
+SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|ViewOfARunningStore|CommandsOnRealLedger|NoFusedMultiplyAdd
+# These tests run each scenario on one goroutine. The parallel code that they call has tests in its own packages.
+SEQUENTIAL_PACKAGES := /(ledger|catchup|deadline|migration|architecture|privacy|simulation)$$
+RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: help build simulator demo test test-go witness-tools test-quick test-mutations test-toolchains golden record-ledger lint lint-go cross race fuzz install dist clean
+.PHONY: help build simulator demo test test-go witness-tools test-quick test-mutations test-toolchains
+.PHONY: golden record-ledger lint lint-go cross race fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -43,7 +49,7 @@ demo: build ## Train a model on a local consortium, e.g. DEMO_FLAGS='--validator
 test:: test-go ## Run the tests
 
 test-go: witness-tools ## Run the Go tests, and those of the kernels again without GOEXPERIMENT=simd
-	go test ./...
+	go test -timeout $(TEST_TIMEOUT) ./...
 	$(WITHOUT_SIMD) go test $(KERNEL_PACKAGES)
 	$(WITHOUT_SIMD) go test ./internal/cli/doctor -run SIMD
 
@@ -65,8 +71,9 @@ test-toolchains: ## Test the kernels and formats, and replay the stored ledger, 
 record-ledger: ## Record the stored ledger again, after an intended change of the execution rules
 	go test ./internal/testing/replay -count 1 -run TestRecordLedger -record
 
-race: witness-tools ## Run the Go tests under the race detector (needs a C compiler)
-	CGO_ENABLED=1 go test -race -timeout 20m ./...
+race: witness-tools ## Run the tests of concurrent code under the race detector (needs a C compiler)
+	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)')
+	$(RACE_TEST) ./internal/testing/simulation -run 'RoundsWithoutFaults|SeedReplaysExactly'
 
 fuzz: ## Run each fuzz target for FUZZ_TIME
 	@set -e; for target in $$(git grep -o '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | sed 's|/[^/]*:func |:|'); do \

@@ -26,7 +26,7 @@ func TestAlertRules(t *testing.T) {
 			}
 		}
 	}
-	if _, err := exec.LookPath("promtool"); err != nil {
+	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("evaluating the rules needs promtool on the PATH")
 	}
 	command := exec.CommandContext(t.Context(), "promtool", "test", "rules", rulesDirectory+"alerts_test.yml")
