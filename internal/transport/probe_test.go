@@ -21,14 +21,22 @@ func TestProbesSetTheRateOfAPacedPeer(t *testing.T) {
 	// A connection to the unspecified address goes to 127.0.0.1, but is paced.
 	pacedAddress := strings.Replace(second.address, "127.0.0.1", "0.0.0.0", 1)
 	first.setPeerAddresses(map[identity.PublicKey]string{second.key: pacedAddress})
-	body, initialRate := makeRandomBytes(16<<20), first.scheduler.GetRate()
+	body := makeRandomBytes(64 << 10)
 	number := 0
-	waitUntil(t, "a probe has changed the rate", func() bool {
+	transferBody := func() {
 		number++
 		first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number).WithBody(body))
 		if message := second.receiveMessage(t); !bytes.Equal(message.Body, body) {
 			t.Fatalf("message %d has %d other bytes", number, len(message.Body))
 		}
+	}
+	// Probes change only a rate that the sender reaches. The first transfer lowers it to one that any machine does.
+	first.scheduler.SetMaxRate(100e3)
+	transferBody()
+	first.scheduler.SetMaxRate(0)
+	initialRate := first.scheduler.GetRate()
+	waitUntil(t, "a probe has changed the rate", func() bool {
+		transferBody()
 		return first.scheduler.GetRate() != initialRate
 	})
 }
