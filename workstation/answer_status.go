@@ -33,7 +33,10 @@ func (client *Client) reportAnswer(owed *obligation, state AnswerState, reason s
 		return true
 	case state == AnswerOpen:
 		client.logger.Info("answering an investigation", "round", owed.round)
-	case state != AnswerReleased:
+	case state == AnswerOverdue:
+		// The answer is in progress and the check-in follows it, so the operator has nothing to do.
+		client.logger.Warn("the check-in waits for an overdue answer", "round", owed.round, "reason", reason)
+	case state == AnswerFailed:
 		client.logger.Error("an investigation lacks its answer", "round", owed.round, "state", state, "reason", reason)
 	case owed.state != "":
 		client.logger.Info("the investigation needs no further answer", "round", owed.round)

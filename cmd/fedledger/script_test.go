@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,6 +22,11 @@ const (
 	scriptPortCount = 32
 	maxOutputBytes  = 6000
 )
+
+// removedKeyError matches the errors of an agent whose key a script has revoked or replaced. It logs the second one if
+// its last round is sampled for an investigation.
+var removedKeyError = regexp.MustCompile(
+	`validators refuse this workstation|an investigation lacks its answer.* key \S+ is not enrolled`)
 
 // TestMain makes the test binary the fedledger command when a script calls it by that name.
 func TestMain(m *testing.M) {
@@ -96,7 +102,7 @@ func checkLogs(t *testing.T, directory string) {
 	requireNoError(t, err)
 	for _, path := range paths {
 		for line := range strings.Lines(readFile(t, path)) {
-			isExpected := strings.Contains(line, "validators refuse this workstation")
+			isExpected := removedKeyError.MatchString(line)
 			if strings.HasPrefix(line, "panic:") || strings.Contains(line, "DATA RACE") ||
 				strings.Contains(line, "level=ERROR") && !isExpected {
 				t.Errorf("%s: %s", filepath.Base(path), line)

@@ -58,7 +58,12 @@ stop_validators
 for name in "${hospitals[@]}"; do expect_output "ledger in round" restore_hospital $name $name.zip; done
 start_validators
 wait_until_ready "${hospitals[@]}"
-[ "$(get_field round fedledger validator status --directory north)" = "$round" ]
+for name in "${hospitals[@]}"; do
+  holds_log $name saved-log
+  # Backups hold no share keys. Each validator announces a new one, which can end one round of the paused ledger.
+  restored_round=$(get_field round fedledger validator status --directory $name)
+  ((restored_round >= round && restored_round <= round + ${#hospitals[@]}))
+done
 apply_change resume
 for name in north-mri {north,south,east,west}-ct; do start_workstation $name; done
 fedledger validator status --directory north --wait-rounds 1
