@@ -2,14 +2,12 @@ package workstation
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/transport"
 )
 
 // confirmEpoch precedes an exchange with another hospital's validator. A client that has been out of contact may trust
@@ -72,12 +70,8 @@ func (client *Client) fetchEpochs(
 ) (*auditlog.Verifier, error) {
 	ctx, cancel := context.WithTimeout(ctx, client.pool.silenceTimeout)
 	defer cancel()
-	opened, err := client.pool.dial(ctx, target)
 	// An honest hospital may have replaced its key. Its answer is verified, whoever sends it.
-	if mismatch, isMismatch := errors.AsType[*transport.WrongServerKeyError](err); isMismatch {
-		target.Key = mismatch.Actual
-		opened, err = client.pool.dial(ctx, target)
-	}
+	opened, _, err := client.dialAnyKey(ctx, target)
 	if err != nil {
 		return nil, err
 	}

@@ -81,11 +81,7 @@ func (client *Client) recoverOwnValidator(ctx context.Context) error {
 func (client *Client) refreshValidators(ctx context.Context, own validator) error {
 	ctx, cancel := context.WithTimeout(ctx, client.pool.silenceTimeout)
 	defer cancel()
-	opened, err := client.pool.dial(ctx, own)
-	if mismatch, isMismatch := errors.AsType[*transport.WrongServerKeyError](err); isMismatch {
-		own.Key = mismatch.Actual
-		opened, err = client.pool.dial(ctx, own)
-	}
+	opened, own, err := client.dialAnyKey(ctx, own)
 	if errors.Is(err, transport.ErrKeyRejected) {
 		return client.newEnrollmentRefusal()
 	} else if err != nil {
@@ -104,6 +100,17 @@ func (client *Client) refreshValidators(ctx context.Context, own validator) erro
 		return &transport.WrongServerKeyError{Actual: own.Key, Expected: certified.Key}
 	}
 	return nil
+}
+
+// dialAnyKey connects to the address of target, and returns target with the key that the server presents. The server
+// is not authenticated, so the caller must verify each response.
+func (client *Client) dialAnyKey(ctx context.Context, target validator) (connection, validator, error) {
+	opened, err := client.pool.dial(ctx, target)
+	if mismatch, isMismatch := errors.AsType[*transport.WrongServerKeyError](err); isMismatch {
+		target.Key = mismatch.Actual
+		opened, err = client.pool.dial(ctx, target)
+	}
+	return opened, target, err
 }
 
 func (client *Client) newEnrollmentRefusal() *protocol.Refusal {

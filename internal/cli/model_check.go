@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 )
@@ -56,7 +57,7 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 	var manifest *model.Manifest
 	settings := membership.GetDefaultSettings()
 	if genesisPath != "" {
-		genesis, err := loadGenesisFile(genesisPath)
+		genesis, err := founding.LoadGenesis(genesisPath)
 		if err != nil {
 			return nil, err
 		}

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/transport"
@@ -112,7 +112,7 @@ func (options modelSourceFlags) listSources() (sources []*modelSource, err error
 	}
 	key, keyErr := keyfile.LoadIdentity(options.keyDirectory)
 	selected, selectionErr := auditlog.ParseValidator(options.validator)
-	genesis, genesisErr := loadGenesisFile(options.genesisPath)
+	genesis, genesisErr := founding.LoadGenesis(options.genesisPath)
 	if err := errors.Join(keyErr, selectionErr, genesisErr); err != nil {
 		return nil, err
 	}
@@ -150,16 +150,4 @@ func (options *modelSourceFlags) selectOwnValidator() error {
 	options.genesisPath = config.ResolvePath(directory, configuration.GenesisPath)
 	options.validator = cmp.Or(options.validator, client.FormatValidator())
 	return nil
-}
-
-func loadGenesisFile(path string) (*membership.Genesis, error) {
-	content, err := textfile.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := membership.ParseGenesis(content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return genesis, nil
 }

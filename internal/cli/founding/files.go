@@ -24,11 +24,20 @@ type SignatureFile struct {
 
 // LoadDraft reads a genesis file that may still lack signatures.
 func LoadDraft(path string) (*membership.Genesis, error) {
+	return loadGenesisFile(path, membership.ParseDraft)
+}
+
+// LoadGenesis reads a genesis file that all founders have signed.
+func LoadGenesis(path string) (*membership.Genesis, error) {
+	return loadGenesisFile(path, membership.ParseGenesis)
+}
+
+func loadGenesisFile(path string, parse func([]byte) (*membership.Genesis, error)) (*membership.Genesis, error) {
 	data, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := membership.ParseDraft(data)
+	genesis, err := parse(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
