@@ -8,8 +8,8 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | Entry | Superseded |
 |---|---|
 | [Stable leader or rotation](stable-leader-or-rotation.md) | |
-| [Leader election and timeouts](leader-election-and-timeouts.md) | The backoff for slow terms: [pacing](pacing.md#view-timeout) |
-| [Payload dissemination](payload-dissemination.md) | |
+| [Leader election and timeouts](leader-election-and-timeouts.md) | The backoff for slow terms, by [pacing.md](pacing.md#view-timeout) |
+| [Payload dissemination](payload-dissemination.md) | The limit of 32 digests for awaited certificates, by [second-review-of-epochs-and-stalls.md](second-review-of-epochs-and-stalls.md) |
 | [Finality in real processes](finality-in-processes.md) | |
 | [The whole validator runs on one event loop](one-event-loop.md) | |
 | [Keeping curve25519-voi](signature-library.md) | |
@@ -23,9 +23,9 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [When a gateway seals](sealing-policy.md) | All, by [sealing-rule.md](sealing-rule.md) |
 | [A sealing rule with two constants](sealing-rule.md) | |
 | [The close bound and cumulative batches](close-bound.md) | |
-| [Notices wait for certificates instead of listing them](deadline-notices.md) | |
-| [What faulty hospitals could do to a deadline](stalled-phases.md) | |
-| [An exit from recovery](failed-rounds.md) | |
+| [Notices wait for certificates instead of listing them](deadline-notices.md) | Timers that join at f+1, by [stalled-phases.md](stalled-phases.md) |
+| [What faulty hospitals could do to a deadline](stalled-phases.md) | Relaying 32 payloads at a time, by [second-review-of-epochs-and-stalls.md](second-review-of-epochs-and-stalls.md) |
+| [An exit from recovery](failed-rounds.md) | The close bound of 24 minutes, by [close-bound.md](close-bound.md); the rule for repeated updates, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [Survivors and weights](survivors-and-weights.md) | |
 
 ## Secure aggregation
@@ -34,8 +34,8 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [Share escrow: what verifiable sharing costs](share-escrow.md) | HPKE, by [check-in-cost.md](check-in-cost.md); the limit on hints, by [check-in-admission.md](check-in-admission.md) |
 | [Why punctual workstations missed the roster](check-in-admission.md) | |
-| [The neighbor graph and the cost of unmasking](neighbor-graph-and-unmasking.md) | |
-| [Validators share the expansion of the masks](shared-unmasking.md) | |
+| [The neighbor graph and the cost of unmasking](neighbor-graph-and-unmasking.md) | The curve library, by [share-escrow.md](share-escrow.md) and [check-in-cost.md](check-in-cost.md) |
+| [Validators share the expansion of the masks](shared-unmasking.md) | Sending shard sums to all, by [pacing.md](pacing.md) |
 | [Mask expansion](mask-expansion.md) | |
 | [Erasure code, fingerprints and field kernels](erasure-code-kernels.md) | |
 | [The hash of updates and shards](bulk-hash.md) | |
@@ -44,13 +44,13 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 
 | Entry | Superseded |
 |---|---|
-| [Encoding float models as integers](model-encoding.md) | The bounds on coordinates and their scale, by [clipping-and-noise.md](clipping-and-noise.md) |
+| [Encoding float models as integers](model-encoding.md) | The bounds on coordinates and their scale, by [clipping-and-noise.md](clipping-and-noise.md); rounding to nearest, by the same; truncated variances, by [variances-and-update-digests.md](variances-and-update-digests.md) |
 | [Clipping, noise and the adaptive limit](clipping-and-noise.md) | |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |
 | [Model retention](model-retention.md) | |
 | [Federated evaluation, server optimizers and rollback](federated-evaluation.md) | |
 | [Model review of the norm test and investigations, before they were built](norm-design-review.md) | |
-| [How answers reach the ledger](investigation-ledger.md) | |
+| [How answers reach the ledger](investigation-ledger.md) | The second expansion of many masks, by [close-bound.md](close-bound.md) |
 | [Who answers an investigation, and from what](answering-investigations.md) | |
 | [Model review of the investigation code](investigation-review.md) | |
 | [The sketch kernel](sketch-kernel.md) | |
@@ -59,22 +59,23 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 
 | Entry | Superseded |
 |---|---|
-| [The workstation agent and its trainers](workstation-agent.md) | |
-| [Workstation failover](workstation-failover.md) | The selection of a gateway, by [failover-state-machine.md](failover-state-machine.md) |
+| [The workstation agent and its trainers](workstation-agent.md) | One message for both Flower APIs, by [library-assumptions.md](library-assumptions.md); tasks for a late trainer, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
+| [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
+| [Workstation failover](workstation-failover.md) | The selection of a gateway, by [failover-state-machine.md](failover-state-machine.md); needing f+1 refusals behind a firewall, by [firewalled-workstations.md](firewalled-workstations.md) |
 | [Failover as a state machine](failover-state-machine.md) | |
 | [The standby gateway](standby-gateway.md) | |
-| [Failover at full size is bound by one link](failover-throughput.md) | The wait for silent validators, by [failover-state-machine.md](failover-state-machine.md) |
+| [Failover at full size is bound by one link](failover-throughput.md) | The wait for silent validators, by [failover-state-machine.md](failover-state-machine.md); the pause for guests, by [sealing-rule.md](sealing-rule.md) |
 | [When a countersigned batch is overdue](overdue-batches.md) | |
-| [Workstations that reach only their own validator](firewalled-workstations.md) | |
-| [The workstation's CPU from trained model to receipt](workstation-masking-cost.md) | |
+| [Workstations that reach only their own validator](firewalled-workstations.md) | The delay of 5.7 s, by [failover-state-machine.md](failover-state-machine.md) |
+| [The workstation's CPU from trained model to receipt](workstation-masking-cost.md) | Recognizing a repeat, by [clipping-and-noise.md](clipping-and-noise.md) |
 
 ## Governance and trust
 
 | Entry | Superseded |
 |---|---|
-| [Governance: actions, replay and idle rounds](governance.md) | |
-| [Changing the validators](changing-validators.md) | |
-| [Sample quotas, approvals and key possession](quotas-and-approvals.md) | |
+| [Governance: actions, replay and idle rounds](governance.md) | The wait of `approve`, by [quotas-and-approvals.md](quotas-and-approvals.md); the idle timeout after a check-in, by [stalled-phases.md](stalled-phases.md); the forms of a list, by [hospital-setup.md](hospital-setup.md) |
+| [Changing the validators](changing-validators.md) | The default backup, by [lost-ledger.md](lost-ledger.md) and [storage-damage.md](storage-damage.md); starting from the founding file, by [ended-epochs.md](ended-epochs.md) |
+| [Sample quotas, approvals and key possession](quotas-and-approvals.md) | Inherited bounds, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [Keys of ended epochs, and rewritten logs](ended-epochs.md) | |
 | [A lost ledger does not begin again](lost-ledger.md) | |
 | [Verifying the log offline](offline-audit.md) | |
@@ -88,10 +89,11 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Links between validators: acknowledge, and dial before closing](peer-links.md) | |
 | [Pacing bulk data](pacing.md) | |
 | [Budgets against floods by members](flood-budgets.md) | |
-| [Storage: Pebble for records, files for blobs](storage.md) | |
+| [Storage: Pebble for records, files for blobs](storage.md) | Tolerating a silent rollback, by [storage-damage.md](storage-damage.md) |
 | [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |
-| [Garbage collection: a quarter of the live heap plus 64 MiB](garbage-collection.md) | The size of the reserve, and keeping it while idle: [update-spool.md](update-spool.md) |
+| [Garbage collection: a quarter of the live heap plus 64 MiB](garbage-collection.md) | The size of the reserve, and keeping it while idle, by [update-spool.md](update-spool.md) |
 | [A fixed working set, and a spool for the other updates](update-spool.md) | |
+| [Invitations, encrypted keys and supplied files](hospital-setup.md) | |
 | [Dashboard and metrics: computed on request, over a bounded window](dashboard-and-metrics.md) | |
 | [Showing a hospital the credit that it loses](lost-credit-monitoring.md) | |
 
@@ -100,13 +102,14 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | Entry | Superseded |
 |---|---|
 | [Baseline](baseline.md) | |
-| [The scenario runner](scenario-runner.md) | |
-| [Where a round with a small model spends its CPU](small-model-round.md) | The library for Diffie-Hellman, by [check-in-cost.md](check-in-cost.md) |
+| [The scenario runner](scenario-runner.md) | Six batches a round, by [sealing-rule.md](sealing-rule.md); all updates in memory, by [update-spool.md](update-spool.md) |
+| [Where a round with a small model spends its CPU](small-model-round.md) | The library for Diffie-Hellman, by [check-in-cost.md](check-in-cost.md); the pause before sealing, by [sealing-rule.md](sealing-rule.md) |
 | [The CPU of check-in, and vector curve arithmetic that lost](check-in-cost.md) | |
 | [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |
 | [Comparing with Flower's SecAgg+](flower-comparison.md) | |
-| [Timing the commands](command-timings.md) | |
-| [The demo's learning task](synthetic-task.md) | |
+| [Timing the commands](command-timings.md) | The forms of a list, by [hospital-setup.md](hospital-setup.md); killing a process group, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
+| [Timings on an overloaded machine](timings-under-load.md) | |
+| [The demo's learning task](synthetic-task.md) | The bound and the accuracies, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [The demo's deadlines](demo-deadlines.md) | |
 
 ## Tests, reviews and structure
@@ -115,13 +118,11 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [Background reading: BFT ledgers, secure aggregation and their interaction](background-reading.md) | |
 | [Deterministic simulation](simulation.md) | |
-| [Testing the ledger](ledger-testing.md) | |
+| [Testing the ledger](ledger-testing.md) | The lack of a CPU quota, by [flood-budgets.md](flood-budgets.md) |
 | [The independent promise check](promise-check.md) | |
-| [Model review of the round's code](review-findings.md) | |
+| [Model review of the round's code](review-findings.md) | Repair and the close bound, by [close-bound.md](close-bound.md); unlimited requests, by [flood-budgets.md](flood-budgets.md); delayed batches, by [stalled-phases.md](stalled-phases.md) |
 | [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
 | [A model review of chains, standbys, share encryption, pacing and studies](review-of-the-final-protocol.md) | |
-| [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md) |
+| [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md); unbounded decoding and handshakes, by [flood-budgets.md](flood-budgets.md); idle memory, by [update-spool.md](update-spool.md); the seed of `LocalDpMod`, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | |
 | [The time of the tests](test-time.md) | |
-| [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
-| [Invitations, encrypted keys and supplied files](hospital-setup.md) | |

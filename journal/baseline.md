@@ -136,7 +136,7 @@ which differs from afc7315 by the early probes that [were removed](failover-thro
 On family 26, afc7315 took 23.4 and 24.0 s for full-size, and 24.7, 26.2, 24.4 and 24.4 s with two other seeds and a 40 s deadline;
 the baseline did not run beside it. One full-count round took 5.9 s while the host was quieter.
 
-Neither commit was timed on 60 machines again, because the machine time had run out.
+Neither commit was timed on 60 machines again.
 
 ## Open questions
 

@@ -30,7 +30,7 @@ below that count.
 | Smaller budgets | The target allows 5 for a validator, its guests and its standby together. `stragglers` alone needs 4 and the reserve |
 | Slots that expire during the phase | A liar collects certificates early and orders them at the deadline |
 | Repair the sum of a gateway's batches, without a commitment to it | 19 liars and 2 honest holders fit a false codeword |
-| One helper decodes each batch for all | Its shards cannot be verified if the root has garbage at their indexes |
+| One validator decodes each batch for all | Its shards cannot be verified if the root has garbage at their indexes |
 | One batch in flight, each a child of a finalized head | A leader that delays the parent past the grace period costs the last batch its credit. So a child follows at once, and the ledger holds it for its parent |
 | A new chain after each restart | Each adds a head to the bound, so a restarted gateway decodes its head |
 | Serve first those that did not sign, so that liars cannot request shards | Liars need not sign honest batches either. A flood of requests can halve a victim's rate, and the bound excludes it |

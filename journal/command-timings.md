@@ -1,7 +1,7 @@
 # Timing the commands
 
 **Problem.** The benchmarks time rounds. Nobody had timed the commands around them, or given them inputs that their
-authors had not chosen. A reviewer (a model that had read only the manual) founded a consortium command by command and did both.
+authors had not chosen. In a model review, a model that had read only the manual founded a consortium command by command and did both.
 
 ## Figures
 

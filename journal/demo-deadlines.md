@@ -15,7 +15,7 @@ All runs below are 60 validators and 2,400 workstations on a 32-core machine tha
 |---|---|---|
 | From the core count | 6.8 s | Two runs. Credited, of 2,280: 1,685, 2,280; then 1,455 and an aborted round with 707 |
 | From a timed burst of local training, 24,000 runs' worth | 153 s | Measured in a load spike; uploads took 8.4 s |
-| The same, 10,800 runs' worth | 21.9 s | 2,280 in both completed rounds; uploads took 5.2 s and 3.5 s. In a third, cut off by my time limit, they took 32 s |
+| The same, 10,800 runs' worth | 21.9 s | 2,280 in both completed rounds; uploads took 5.2 s and 3.5 s. In a third, cut off by the run's timeout, they took 32 s |
 | The same, 19,200 runs' worth (chosen) | 28.9 s; 81.8 s in a load spike | 2,280 in every round; uploads took 4 to 7 s |
 
 The core count says nothing about slow cores or other load, and timing real work covers both. Uploads cost 54 to 104
@@ -75,7 +75,7 @@ suspended the read timeout, and resume it. A starved client then blamed the vali
 |---|---|---|---|---|---|---|
 | 2 | 100 to 270, on 32 cores | 20 | 283.8 s | 443 s, 404 s | 893 s | 2,280 credited in both |
 | 32 | 100 to 170 | 4 | 28.9 s | Five of 39 to 42 s | 209 s | 2,280 in all five; accuracy 85.0% against 67.5% alone |
-| 32 | 240 falling to 116 | 13 | 81.8 s | Four of 92 to 105 s | Cut off at 400 s by my time limit | 2,280 in all four |
+| 32 | 240 falling to 116 | 13 | 81.8 s | Four of 92 to 105 s | Cut off at 400 s by the run's timeout | 2,280 in all four |
 
 None changed its leader. The second round on 2 cores cost 344 core-seconds, so its floor is 172 s; the rest is the wait
 for the deadline. Five rounds on 2 cores, about 35 minutes at this pace, were not run.

@@ -35,4 +35,5 @@ login, so the agent withholds that text.
 - Adding a paused instance to the rule tests showed that `FedledgerLowParticipation` fired during a pause: the hourly empty
   round credits 0 of 2,400.
 - A hidden tab stopped polling but kept its green badge. It now marks itself outdated when it is hidden.
-- conda-forge's `prometheus` has no `promtool`. The rules were tested with Debian's 2.42.
+
+The alert rules were tested with `promtool` 2.42.

@@ -26,7 +26,7 @@ The proof's algebra held. The protocol around it did not.
 
 ## The group
 
-ristretto255 would give unique encodings, but the only available release of its Go package is of 2019. The proof uses
+ristretto255 would give unique encodings, but the release of its Go package that we evaluated is of 2019. The proof uses
 `filippo.io/edwards25519`, as the share escrow does, and multiplies each verification equation by the cofactor.
 
 ## The proof's cost

@@ -165,7 +165,7 @@ validators. Round 3 had a 30/30 partition of 11 s.
   one core. After the first power cut, countersignatures missed their 3 s and workstations failed over. A selection whose
   probes take over 150 ms probes up to 21 validators, and on a saturated core they all do: that machine made 47,000
   connections for 2,480 failed attempts, and calls of round 2 were still open three minutes later. It never recovered, and
-  had not written its record when the machines' time ran out. For the merge, a placeholder with no receipts and no export
+  had not written its record when the run was stopped. For the merge, a placeholder with no receipts and no export
   marked that validator as faulty. Its credits are in the sums that were checked.
 - **The five** were refused as late in the check-in of round 4, which opened 4 s after a restart. They were on the slowest
   client machine, with 201 workstations on a core that was 99% busy in round 5. They had left their own validator during its
@@ -175,7 +175,7 @@ validators. Round 3 had a 30/30 partition of 11 s.
   their validators counted as faulty.
 
 The reviewing model blamed the test: 200 workstations to a core, with deadlines sized from a rehearsal on 32 shared cores. A real
-workstation has its own machine, where 21 probes cost little. That was an inference, and there was no machine time for a
+workstation has its own machine, where 21 probes cost little. That was an inference, and there was no
 second run. The probes' amplification of an overload was left open. **It was a regression:** afc7315 removes the probes
 that started after 1.5 s of silence, and the same layout then kept every promise (next section).
 

@@ -1,7 +1,7 @@
 # Model review of the round's code
 
 **Problem.** The gateway, custody, aggregation, catch-up and node code passed the end-to-end scenarios and the random
-simulation, and had no directed tests. A reviewer (a model that did not write it) read it against the design's
+simulation, and had no directed tests. A model that did not write it read it against the design's
 requirements, wrote a test for each suspicion, and ran it before changing anything.
 
 No wrong sum, doubled or forged credit, fork or exposure was found. All findings cost availability or credit.

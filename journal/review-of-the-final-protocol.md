@@ -55,7 +55,7 @@ The ledger sees the same entries in both cases. Opening the edges to a silent wo
 expire would void the bound in the first case. Withholding each neighbor's clearance would let one silent workstation make all credit unverified.
 So this is a limit of the design, which docs/investigations.md now states.
 
-## Tests that others changed
+## Changed tests
 
 | Test | Verdict |
 |---|---|

@@ -9,7 +9,7 @@ that things work, and none of their times is a measurement of the product.
 A *site* runs some hospitals and writes a record; a *merge* turns records into the output and checks it. `run` is
 one site with every hospital. A separate single-machine path would have been shorter, but then the definitions of
 the figures would exist twice. Records name logs and aggregates by digest and keep each checkpoint once, because
-60 copies of a 20 MB aggregate cannot be copied back from a cluster.
+60 copies of a 20 MB aggregate are too much to collect from 60 machines.
 
 A site whose only validator is dead sees no progress, so its stall timeout would fire and its later faults would never
 start. Each site therefore also follows two validators that no fault lists.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-An engineer has a training script and will not rewrite it. Masking must stay in Go, a failed trainer must cost one round
+A data scientist has a training script and will not rewrite it. Masking must stay in Go, a failed trainer must cost one round
 at most, and the hand-over must take under 0.3 s and five times the model's memory at 5 million parameters.
 
 ## Decisions by analysis
@@ -62,5 +62,5 @@ Agent CPU at 5 million was 0.19 to 0.23 s before and 0.13 to 0.25 s after, on an
 
 ## Test environments
 
-PyPI's torch for Linux brings its CUDA libraries: the examples' environment is 5.9 GB and took 73 s to install from a
-warm cache. `make test` therefore has its own of 184 MB (18 s), and the PyTorch and Flower tests run with the examples.
+The torch wheel for Linux brings its CUDA libraries: the examples' environment is 5.9 GB and took 73 s to install, with
+little time for downloads. `make test` therefore has its own of 184 MB (18 s), and the PyTorch and Flower tests run with the examples.

@@ -1,4 +1,4 @@
-"""Trains published files whose tied weights are omitted. It downloads 600 MB from huggingface.co."""
+"""Trains published files whose tied weights are omitted. It downloads 600 MB from Hugging Face."""
 
 import subprocess
 import sys
