@@ -61,7 +61,7 @@ So this is a limit of the design, which docs/investigations.md now states.
 |---|---|
 | The demo's comparison with the mean | Weaker, since its bound includes the noise. A run without noise now requires a bound below 0.0005 |
 | `TestWorstAdversaryStaysInsideTheCloseBound` | Its limit is the stated formula without Q and U. It would also have passed an attack that forced no repair, so it now requires 22,800 served shards (50,091 are) and the investigation |
-| Python's `check_round` | Weaker, and not tightened. It tests the noise's norm from both sides, but no longer BatchNorm's statistics. Package `model` tests those, and `test_agent.py` the exact mean |
+| Python's `check_round` | Weaker: it had stopped checking BatchNorm's statistics, and allowed 3.2% on the clipping factor. It now checks each statistic to 7 deviations of the noise, and the factor to 10⁻⁶ |
 | `TestChosenDropoutsAroundAVictim` | Stricter: only the neighbor rule now stops the attack |
 | `TestRepeatedUpdate`, the bound and disk-full cases, `TestApplyAggregateKeepsGlobal` | Their mechanisms are gone. The differencing tests, `TestUpdateIsClippedToTheLimit`, `TestUpdateIsStoredBeforeItCanBeUploaded` and `TestOverflowSaturates` cover the replacements |
 | The simulator's failover | It keeps the timeouts of 1 and 3 s. In 100 schedules, ca54d32 and the new code have 1,124 and 1,116 credits, 196 and 215 repair responses, and 2,184 and 1,939 retried refusals |

@@ -42,8 +42,21 @@ def train_example(name: str, round_count: int, command: list[str]) -> Any:
     return evaluation
 
 
+def compute_statistic_units(model: Any) -> dict[str, Any]:
+    """Return, for each BatchNorm statistic, the difference that counts as much as the norm limit does in a weight."""
+    units = {}
+    for name in model:
+        if name.endswith("running_var"):
+            variances = model[name].astype(np.float64)
+            units[name] = np.maximum(variances + variances.mean(), 1e-5)
+            units[name.replace("running_var", "running_mean")] = np.sqrt(units[name])
+    statistics_limit, statistics_share = 0.25, 0.5
+    factor = np.sqrt(sum(unit.size for unit in units.values())) * statistics_limit / statistics_share
+    return {name: factor * unit for name, unit in units.items()}
+
+
 def check_round(round_number: int, specs: list[Any]) -> None:
-    """Require that the next weights are the mean of the clipped updates, with noise of the documented norm."""
+    """Require that the next model is the mean of the clipped updates, with noise of the documented norm."""
     paths = [f"trained-{round_number}-{index}" for index in range(WORKSTATION_COUNT)]
     counts = [int(safetensors.safe_open(path, "numpy").metadata()["fedledger.sample_count"]) for path in paths]
     assert len(set(counts)) == WORKSTATION_COUNT, "the split must be uneven"
@@ -65,13 +78,22 @@ def check_round(round_number: int, specs: list[Any]) -> None:
     steps = np.array([compute_step(update) for update in updates])
     norms = np.linalg.norm(steps, axis=1)
     factors = np.array([record["clipping"]["factor"] for record in records])
-    # Statistics take up to 3.2% of the limit.
-    np.testing.assert_allclose(factors, np.minimum(1, limit / norms), rtol=0.032)
+    units = compute_statistic_units(previous)
+    differences = {name: np.array([update[name] for update in updates], np.float64) - previous[name] for name in units}
+    squares = sum((np.square(differences[name] / units[name]).sum(axis=1) for name in units), np.zeros(len(updates)))
+    expected_factors = 1 / np.sqrt(np.maximum(1, np.square(norms / limit) + np.minimum(squares, 0.25)))
+    np.testing.assert_allclose(factors, expected_factors, rtol=1e-6)
     expected = np.average(steps * factors[:, None], axis=0, weights=counts)
     deviation = 0.5 * limit / np.sqrt(expected.size) * np.linalg.norm(counts) / sum(counts)
     noise = (compute_step(following) - expected) / deviation
     assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
     assert abs(noise @ expected) / np.linalg.norm(expected) < 7, "the step has the wrong length"
+    statistics_factors = factors * np.sqrt(0.25 / np.maximum(squares, 0.25))
+    for name, unit in units.items():
+        mean = previous[name] + np.average(differences[name] * statistics_factors[:, None], axis=0, weights=counts)
+        if name.endswith("running_var"):
+            mean = np.maximum(mean, previous[name] / 2)
+        np.testing.assert_array_less(np.abs(following[name] - mean), 7 * deviation / limit * unit, err_msg=name)
     print(f"round {round_number}, samples {counts}: limit {limit}, norms {norms.round(2)}")
 
 
