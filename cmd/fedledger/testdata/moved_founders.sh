@@ -71,3 +71,14 @@ stop_process east
 fedledger validator status --directory west --wait-rounds 1
 audit_log --validator "$peer"
 expect_output 'signed in epoch 4' fedledger audit verify log --genesis genesis.json
+
+# A workstation that joins by invitation learns the current address with it. Here a revoked name gets a new key.
+stop_process north-mri
+fedledger hospital revoke north-mri --directory north
+fedledger hospital invite north-mri --max-sample-count 1000 --listen-address 127.0.0.1:$((PORT + 10)) \
+  --directory north > invite.log 2>&1 &
+wait_until grep -s 'fedledger' invite.log
+FEDLEDGER_INVITATION=$(sed -n 's/.*workstation join //p' invite.log) \
+  fedledger workstation join --directory joined --name north-mri --sample-count 100
+start_workstation joined
+wait_until has_new_receipt joined
