@@ -5,7 +5,9 @@ import "slices"
 const promiseUpgrade = "an upgrade happens once, and its round keeps its credits and publishes nothing"
 
 func (log *replayedLog) isUpgraded() bool {
-	return slices.ContainsFunc(log.rounds, func(round *roundLog) bool { return round.isInterrupted || round.isReopened })
+	return slices.ContainsFunc(log.rounds, func(round *roundLog) bool {
+		return round.isInterrupted || round.isReopened
+	})
 }
 
 func (check *checker) replayUpgrade(log *replayedLog, round *roundLog, index int) {
