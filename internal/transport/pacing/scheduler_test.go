@@ -64,10 +64,12 @@ func (network *network) measure(t *testing.T) {
 		}
 		scheduler.SetMaxRate(network.maxRate)
 		ctx, cancel := context.WithCancel(t.Context())
-		go scheduler.Run(ctx)
+		// Each writer queues before the first grant. Otherwise Go's scheduler decides who gets the initial burst.
 		for index, path := range paths {
 			go network.writeWithoutEnd(ctx, index, path)
+			synctest.Wait()
 		}
+		go scheduler.Run(ctx)
 		time.Sleep(warmUpTime)
 		network.mutex.Lock()
 		clear(network.sentBytes[:])
