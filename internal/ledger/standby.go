@@ -59,9 +59,12 @@ func (instance *instance) resumeEarlyEntries() {
 	queue := &instance.validation
 	var waiting []*mempool.Entry
 	for _, entry := range queue.earlyEntries {
-		if instance.isHeld(entry) && instance.isAuthorKeyUnknown(entry) {
+		switch {
+		case !instance.isHeld(entry):
+			// startValidation would return it to earlyEntries, and each such pass starts a job.
+		case instance.isAuthorKeyUnknown(entry):
 			waiting = append(waiting, entry)
-		} else {
+		default:
 			queue.entries = append(queue.entries, entry)
 		}
 	}

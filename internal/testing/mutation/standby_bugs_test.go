@@ -33,6 +33,12 @@ func init() {
 			detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
 		},
 		{
+			name: "standby: an evicted payload is validated without end", file: "ledger/standby.go",
+			original:    "case !instance.isHeld(entry):",
+			replacement: "case !instance.isHeld(entry): queue.addEntry(entry)",
+			detectors:   []string{"ledger.TestEvictedPayloadOfALaterRoundLeavesTheValidationQueues"},
+		},
+		{
 			name: "standby: a standby has guests", file: "node/custody/budget.go",
 			original:    "account.Gateway.IsStandby() && account.IsGuest",
 			replacement: "false",
