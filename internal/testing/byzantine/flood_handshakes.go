@@ -4,10 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
@@ -36,7 +40,19 @@ func (adversary *Adversary) startHandshakeFlood(
 	start(stalledHandshakeCount, floodRedialDelay, adversary.stallHandshake)
 }
 
+// getSocketSlots leaves a quarter of the descriptors to the flooder's own validator, which exits without them.
+var getSocketSlots = sync.OnceValue(func() *semaphore.Weighted {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
+	return semaphore.NewWeighted(int64(min(limit.Cur, math.MaxInt32)) * 3 / 4)
+})
+
 func useSocket(ctx context.Context, victim membership.Hospital, use func(net.Conn)) {
+	slots := getSocketSlots()
+	if slots.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer slots.Release(1)
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", victim.Address)
 	if err != nil {
 		return
