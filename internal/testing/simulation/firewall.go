@@ -23,8 +23,19 @@ func (schedule *Schedule) drawFirewalls() {
 // settleRound learns the outcome of round from the own validator alone, as a firewalled workstation does after a
 // restart. That validator must prove the credit or its absence, whatever it has lost or missed during the run.
 func (workstation *workstation) settleRound(actor *actor, round uint64) {
-	result := workstation.requestWithFailover(actor, protocol.Request{Operation: protocol.GetResult, Round: round})
-	answer := workstation.requestWithFailover(actor, protocol.Request{Operation: protocol.GetReceipt, Round: round})
+	resultRequest := protocol.Request{Operation: protocol.GetResult, Round: round}
+	result := workstation.requestWithFailover(actor, resultRequest)
+	answer := workstation.runWithFailover(actor, operation{
+		round: round, proveRefusal: proveByResult(round),
+		exchange: func(opened *connection) *protocol.Response {
+			// Like the real client, it waits for the result at the same gateway, which may lag behind the other.
+			response := opened.call(resultRequest, nil)
+			if response.Refusal != nil {
+				return response
+			}
+			return opened.call(protocol.Request{Operation: protocol.GetReceipt, Round: round}, nil)
+		},
+	})
 	key := workstation.key.GetPublicKey()
 	if answer.Refusal == nil {
 		_, err := workstation.trust.VerifyReceipt(answer, round, key)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -51,7 +52,7 @@ func (world *world) foundConsortium() {
 	world.initialModel, world.genesis = initialModel, &membership.Genesis{Charter: membership.Charter{
 		Version:           membership.GenesisVersion,
 		Name:              "simulation",
-		FoundedUnixMillis: startTime.Add(-time.Hour).UnixMilli(),
+		FoundedUnixMillis: startTime.Add(-schedule.getGenesisAge()).UnixMilli(),
 		Model:             wire.HashBytes(initialModel),
 		Membership:        members,
 	}}
@@ -107,4 +108,13 @@ func (world *world) addWorkstation(home *validator) membership.Workstation {
 
 func (world *world) newTrust() *submission.Trust {
 	return submission.NewTrust(world.history.committees[0], world.genesis.Membership.Hospitals)
+}
+
+// getGenesisAge makes either all honest validators or none start by asking their peers for later epochs. At an age of
+// exactly auditlog.TrustPeriod their clocks would disagree, and some would still be starting after a whole check-in.
+func (schedule *Schedule) getGenesisAge() time.Duration {
+	if schedule.Seed%4 == 3 {
+		return auditlog.TrustPeriod / 2
+	}
+	return 2 * auditlog.TrustPeriod
 }
