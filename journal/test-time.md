@@ -14,3 +14,32 @@ in the store. Fewer seeds or cases would weaken those tests, so they keep their 
 `make test-quick` at first used 275 core-seconds with a warm build cache, which is over a minute on 4 cores. It now also
 leaves out `go vet` and the tests of the commands, the benchmark runner, the dashboard, the coalition attacks and package `ledger`.
 That leaves 189 core-seconds with no cached result. It took 71 s on 4 cores that it shared at load average 72 to 92; idle cores were not available.
+
+## CI with twice the tests
+
+The simulator's tests then grew to 580 core-seconds. The close bound at 60 validators takes 140 s on one goroutine, and
+its profile is flat, so it keeps its workload. The race detector now skips seven packages whose scenarios run on one
+goroutine or only read source code, and `.ci/run` overlaps its targets on 16 or more cores.
+
+| Target, in a new clone with empty Go and pip caches, at load average 60 to 180 | Seconds | Core-seconds |
+|---|---|---|
+| `test` | 336 | 2,278 |
+| `test-toolchains` | 168 | 961 |
+| `test-mutations` | 132 | 2,281 |
+| `cross` | 118 | 795 |
+| `test-flower-versions` | 106 | 146 |
+| `lint`, up to one finding | 91 | 590 |
+| `race`, with one intermittent failure | 195 | 3,285 |
+| `test-examples`, a third of it the installation | 659 | 2,239 |
+| All | 691 | 12,892 |
+
+`race` starts after the other Go targets. Beside them, at load average 440, two scripts reached their timeout and two
+agent tests missed a round's deadline of 6 s. `make test-quick` also leaves out three packages of `node` and one test of
+the store, and takes 42 s and 130 core-seconds on 4 shared cores.
+
+| Intermittent failure | Cause |
+|---|---|
+| A script's agent logged an error | One round in 16 is investigated. A replaced key cannot answer, and an overdue answer in progress was an error, now a warning. Setting the default interval to 1 reproduces such cases |
+| The round after a total loss | Restored validators announce share keys, which ends the paused round. The check raced with that |
+| Probes did not change the rate | The test required 24 MB/s of a loaded machine |
+| A slow downlink's queue, 1 run in 300 | One writer could start first and take the whole initial burst. The 20 s of queue that built up before the first reply drained at only 0.6 s a second |
