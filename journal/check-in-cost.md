@@ -60,6 +60,27 @@ so a field element is 12 floats and products use fused multiply-add. Microsecond
 
 The best combination would save an estimated 2 to 4% of a round over the library, for 700 lines of field arithmetic on secrets.
 
+## What lost: delayed acknowledgements and timer slack
+
+Commit 3b713a7 on 32 idle Zen 3 cores: three alternating runs of one `full-count` round, with a 5 s upload deadline. All variants
+became faster as the machine warmed up, so compare the runs at the same position.
+
+| Variant | `round_s` | Core-seconds |
+|---|---|---|
+| Unchanged | 7.66, 7.04, 6.83 | 214, 193, 191 |
+| Every acknowledgement delayed by 250 ms | 7.21, 6.71, 6.78 | 200, 191, 191 |
+| Linux timer slack of 1 ms instead of 50 µs | 7.02, 6.40, 7.13 | 196, 181, 178 |
+| Both | 6.46, 6.44, 5.89 | 182, 182, 172 |
+
+- **Acknowledgements.** The estimate was up to 10 core-seconds. Apart from the machine's first run, the gain is -1 to 14, with a
+  median of 2. Three more pairs of two-round runs had medians of 7.09 s without the delay and 7.15 s with it, not counting investigated
+  rounds. The delay also has a cost: after a stall, a new handshake could finish before the old connection's heartbeat arrives,
+  which restarts a large transfer ([peer-links.md](peer-links.md)).
+- **Timer slack** (`echo 1000000 > /proc/self/timerslack_ns` in the runner's shell) saved 5 to 10% of the CPU in all six pairs,
+  presumably wake-ups of the monitor threads of 61 Go runtimes. It is a setting of the host that should help ca54d32 as well, and a hospital
+  runs one validator on a machine. So the runner does not set it, and no published figure uses it.
+- **Pacing** has no part in these rounds: a peer at a loopback address is neither paced nor probed.
+
 ## Estimated and left out
 
 | Option | Core-seconds | Why not |
@@ -69,7 +90,6 @@ The best combination would save an estimated 2 to 4% of a round over the library
 | Symmetric keys kept between rounds | 10, from the second round | A workstation's stolen state would open its later shares |
 | Verification by q validators only | 7 | Slower with any fault, and recovery loses its slack |
 | Evaluation points from −30 to 30 | 1 | Too little for a change of format |
-| Fewer acknowledgements in the transport | Up to 10 | Not tried. It affects the detection of dead links |
 | A roster that a workstation reads in part | | Not tried. At 24,000 members it downloads and hashes 912 KB, beside 40 MB of model and update |
 
 No remaining item has a tenth of the round. Reaching 0.65 needs validators to share the unmasking key agreements as they
