@@ -72,7 +72,7 @@ became faster as the machine warmed up, so compare the runs at the same position
 | Linux timer slack of 1 ms instead of 50 µs | 7.02, 6.40, 7.13 | 196, 181, 178 |
 | Both | 6.46, 6.44, 5.89 | 182, 182, 172 |
 
-- **Acknowledgements.** The estimate was up to 10 core-seconds. Apart from the machine's first run, the gain is -1 to 14, with a
+- **Acknowledgements.** The estimate was up to 10 core-seconds. Apart from the machine's first run, the gain is −1 to 14, with a
   median of 2. Three more pairs of two-round runs had medians of 7.09 s without the delay and 7.15 s with it, not counting investigated
   rounds. The delay also has a cost: after a stall, a new handshake could finish before the old connection's heartbeat arrives,
   which restarts a large transfer ([peer-links.md](peer-links.md)).
