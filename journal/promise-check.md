@@ -271,4 +271,14 @@ scenarios (seeds 100000 to 100007) passed. **20 of 139,491 simulated schedules f
 | 5 standby schedules had no proof of a missing credit, such as seed 1004400457 with 5 | The simulated workstation got the result from its validator, and the refusal from a standby that lagged. The real client asks one gateway for both | **Test replaced:** it does as the real client. The eight mutations that the simulator must detect still fail it |
 | The handshake flooder's own validator exited in round 3 | Against 59 victims it used all of its 20,000 descriptors. Its 40 workstations have no record, and a placeholder without receipts stood in for the merge | The flooder now takes three quarters of them |
 | **`promisecheck` reported the credit of a healthy hospital broken for 48 of 8,634** in the upgrade run | All were of hospital 6, in the first round of protocol 2. Its validator was 28 blocks behind when that round opened, and was ready 12 s later; the check-in lasted 12 s. Calls over loopback timed out on its machine, where 50 restarted workstations each asked all 60 validators for later epochs. The other 8 early hospitals lost nothing | None. A validator that is catching up is not in the connected quorum, but that overload caused its lag is an inference |
-| Hospitals 25 to 31 lost most credits in rounds 2 and 3, and 56 in round 4. Hospital 29 was `overdue` until its late answer | Not promised, since their validators lost power in those rounds. They shared one client machine, on which connections timed out and standbys lagged by 15 s after the first cut. The 35 hospitals of the other five lost 6 credits in all | None. The cause was not found |
+| Hospitals 25 to 31 lost most credits in rounds 2 and 3, and 56 in round 4. Hospital 29 was `overdue` until its late answer | `promisecheck` excuses them because their validators lost power in those rounds, but in rounds 3 and 4 the losses began before the cut. They shared one client machine, on which connections timed out and standbys lagged by 15 s after the first cut. The 35 hospitals of the other five lost 6 credits in all | None. The cause was not found |
+
+### After the fixes, on 359b8ac
+
+**The two runs on 60 machines were not repeated,** because the machines were in use. The flooder's fix is therefore untested at
+that size; its failure did not appear with 4 validators. Since 1070b6f the product has gained the fix above, and failure reports
+and participation counts for monitoring.
+
+The 20 failing seeds and 6,000 new schedules passed with the fixes. On 359b8ac, on one overloaded machine, so did 2739 more
+schedules, far from the million that was planned. Of 30 random scenarios (seeds from 300000, up to 31 hospitals), 18 finished in
+the time available, and passed the runner, the scenario checker and `promisecheck`. The others were stopped or not started.
