@@ -106,6 +106,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Where a round with a small model spends its CPU](small-model-round.md) | The library for Diffie-Hellman, by [check-in-cost.md](check-in-cost.md); the pause before sealing, by [sealing-rule.md](sealing-rule.md) |
 | [The CPU of check-in, and vector curve arithmetic that lost](check-in-cost.md) | |
 | [Protocol 2 against the release on one machine](one-machine-runs.md) | |
+| [Protocol 2 on 60 machines](sixty-machine-runs.md) | |
 | [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |
 | [Comparing with Flower's SecAgg+](flower-comparison.md) | |
 | [Timing the commands](command-timings.md) | The forms of a list, by [hospital-setup.md](hospital-setup.md); killing a process group, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
