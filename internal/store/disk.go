@@ -65,10 +65,19 @@ func newDisk(files vfs.FS, directory string) *Disk {
 
 func openDisk(files vfs.FS, directory string) (*Disk, error) {
 	disk := newDisk(files, directory)
-	if failure := disk.runGuarded("open "+directory, func() error { return disk.open(directory) }); failure != nil {
+	if failure := disk.runGuarded("open "+directory, disk.checkRecords); failure != nil {
 		return nil, failure
 	}
-	return disk, nil
+	failure := disk.runGuarded("open "+directory, func() error { return disk.open(directory) })
+	if failure == nil {
+		return disk, nil
+	}
+	// A compaction can find corruption while the records open, and Pebble then keeps its lock.
+	err := disk.markIfCorrupt(failure)
+	if errors.Is(err, ErrCorrupt) {
+		return nil, fmt.Errorf("%w; %w", err, ErrMayStayLocked)
+	}
+	return nil, err
 }
 
 func (disk *Disk) newPebbleOptions() *pebble.Options {
@@ -94,6 +103,9 @@ func (disk *Disk) newPebbleOptions() *pebble.Options {
 
 // checkRecords precedes the opening for writing, in which Pebble deletes the tables that a damaged MANIFEST omits.
 func (disk *Disk) checkRecords() error {
+	if err := disk.prepareDirectory(disk.directory); err != nil {
+		return err
+	}
 	view, err := openView(disk.files, disk.directory)
 	if err != nil {
 		return err
@@ -112,12 +124,6 @@ func (disk *Disk) checkRecords() error {
 func (disk *Disk) GetRollback() error { return disk.rollback }
 
 func (disk *Disk) open(directory string) (err error) {
-	if err := disk.prepareDirectory(directory); err != nil {
-		return err
-	}
-	if err := disk.checkRecords(); err != nil {
-		return err
-	}
 	disk.database, err = pebble.Open(disk.files.PathJoin(directory, recordDirectoryName), disk.newPebbleOptions())
 	if errors.Is(err, syscall.EAGAIN) {
 		return errors.New("another process holds the directory; is the validator running already?")
@@ -149,6 +155,11 @@ func (disk *Disk) Close() error {
 	if failure == nil {
 		return nil
 	}
+	return disk.markIfCorrupt(failure)
+}
+
+// markIfCorrupt returns failure. If that is an ErrCorrupt, the next Open fails before it locks the records.
+func (disk *Disk) markIfCorrupt(failure *Failure) error {
 	if errors.Is(failure, ErrCorrupt) {
 		err := disk.replaceFile(disk.files.PathJoin(disk.directory, corruptionMarkerName), []byte(failure.Error()))
 		if err != nil {

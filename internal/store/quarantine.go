@@ -8,6 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// ErrMayStayLocked accompanies an ErrCorrupt of Open after which Quarantine may succeed only in a new process.
+var ErrMayStayLocked = errors.New("the records may stay locked until the process exits")
+
 const (
 	// corruptionMarkerName makes the next Open fail, which would not otherwise read the damaged part of a table.
 	corruptionMarkerName = recordDirectoryName + "/CORRUPT"

@@ -29,6 +29,9 @@ func openStore(dataDirectory string, logger *slog.Logger) (*store.Disk, error) {
 		return nil, cause
 	}
 	quarantinePath, err := store.Quarantine(dataDirectory)
+	if err != nil && errors.Is(cause, store.ErrMayStayLocked) {
+		return nil, cause
+	}
 	if err != nil {
 		// The result does not wrap cause, because a restart would fail in the same way.
 		return nil, fmt.Errorf("%s; move the records aside: %w", cause.Error(), err)
