@@ -82,12 +82,3 @@ FEDLEDGER_INVITATION=$(sed -n 's/.*workstation join //p' invite.log) \
   fedledger workstation join --directory joined --name north-mri --sample-count 100
 start_workstation joined
 wait_until has_new_receipt joined
-
-# If a round was sampled for an investigation while west-ct was paused, the agent correctly logs an overdue answer as
-# an error. Such a line is exempt from the check of the logs only once the same round's answer has been released.
-stop_process west-ct
-for ((round = 1; round < first_round; round++)); do
-  if grep -q "needs no further answer\" round=$round\$" west-ct.log; then
-    edit_file west-ct.log "/lacks its answer\" round=$round state=overdue /d"
-  fi
-done
