@@ -41,3 +41,10 @@ Custody now writes one segment at a time, with all deliveries verified meanwhile
 Writing and syncing 40 MB on a fresh virtual machine took 201-229 ms through the page cache and 48-57 ms with
 `O_DIRECT` (`dd`, three runs), because fresh cache pages are faulted in from the hypervisor. On a machine with a warm
 cache both took 28-39 ms. Blobs of 2 MiB or more are now written directly where the file system allows it.
+
+## Corruption found while the records open
+
+A validator that started on a damaged table once exited with "lock held by current process" instead of refilling. The probable
+cause: a compaction reported the corruption while Pebble was opening, so the records were still locked when they were to be moved
+aside. Such a failure now writes the corruption marker and restarts the process, as one at run time does. Marking after any failed
+move was rejected, because another running validator may hold that lock. No test reproduces the race.
