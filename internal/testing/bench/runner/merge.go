@@ -72,7 +72,7 @@ func Merge(ctx context.Context, options MergeOptions) error {
 	return source.mergeParts(parts, contents, options.OutputDirectory, options.Summary)
 }
 
-// mergeEndpoints waits for every machine's part, reads all validators itself, and then lets the machines exit.
+// mergeEndpoints waits for every machine's part, reads the contents that they name, and then lets the machines exit.
 func mergeEndpoints(ctx context.Context, source *plan, options MergeOptions) (err error) {
 	directory, err := os.MkdirTemp("", "fedledger-merge-")
 	if err != nil {
@@ -104,14 +104,29 @@ func mergeEndpoints(ctx context.Context, source *plan, options MergeOptions) (er
 			return fmt.Errorf("a machine ran ledger %s, expected that of the plan", part.Ledger)
 		}
 	}
-	var validators []*record.Validator
-	for _, part := range parts {
-		validators, part.Exports = append(validators, part.Validators...), nil
-	}
-	if parts[0].Exports, err = exporters.finish(ctx, validators); err != nil {
+	if err := readLongestExport(ctx, exporters, parts); err != nil {
 		return err
 	}
 	return source.mergeParts(parts, []*record.ContentStore{store}, options.OutputDirectory, options.Summary)
+}
+
+// readLongestExport repeats the export with the longest log, this time with its contents. The other exports consist of
+// digests, which the merge compares with those aggregates and with prefixes of that log.
+func readLongestExport(ctx context.Context, exporters *exporterSet, parts []*record.Part) error {
+	var longest *record.Export
+	for _, part := range parts {
+		for index, export := range part.Exports {
+			if longest == nil || export.LogBytes > longest.LogBytes {
+				longest = &part.Exports[index]
+			}
+		}
+	}
+	if longest == nil {
+		return errors.New("no machine has exported a validator")
+	}
+	exports, err := exporters.finish(ctx, []*record.Validator{{Index: longest.Validator}})
+	*longest = exports[0]
+	return err
 }
 
 func requestFile(ctx context.Context, endpoint, path string) (*http.Response, error) {
