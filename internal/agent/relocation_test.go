@@ -156,14 +156,7 @@ func (cluster *testCluster) prepareValidator(
 	genesis, err := cluster.layout.LoadGenesis()
 	requireNoError(cluster.t, err)
 	requireNoError(cluster.t, founding.InstallGenesis(directory, genesis))
-	hospital := request.Hospital
-	change := governance.Change{
-		Kind: kind, Name: hospital.Name, Address: address, Key: hospital.Key, ShareKey: hospital.ShareKey,
-	}
-	if kind == governance.AddHospital {
-		change.Quota = hospital.Quota
-	}
-	return change
+	return governance.NewValidatorChange(kind, request.Hospital, request.Signature)
 }
 
 func (cluster *testCluster) newOperator(index int) *operator.Client {

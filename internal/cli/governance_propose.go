@@ -144,14 +144,6 @@ func parseHospitalRequest(change *governance.Change, arguments []string, _ *mode
 		return nil, fmt.Errorf("%s lists %d workstations, which only a founder's request may; run 'fedledger "+
 			"hospital init' again without --workstations, and enroll them afterwards", arguments[0], count)
 	}
-	hospital := request.Hospital
-	change.Name = hospital.Name
-	change.Address = hospital.Address
-	change.Key = hospital.Key
-	change.ShareKey = hospital.ShareKey
-	if change.Kind == governance.AddHospital {
-		change.Quota = hospital.Quota
-		change.SampleQuota = hospital.SampleQuota
-	}
+	*change = governance.NewValidatorChange(change.Kind, request.Hospital, request.Signature)
 	return nil, nil
 }

@@ -19,11 +19,11 @@ type Kind string
 
 // Kinds of change, with the fields that each uses.
 const (
-	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, Quota, SampleQuota
+	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, Quota, SampleQuota, RequestProof
 	RemoveHospital  Kind = "remove_hospital"  // Name
 	SuspendHospital Kind = "suspend_hospital" // Name
 	ResumeHospital  Kind = "resume_hospital"  // Name
-	ReplaceKey      Kind = "replace_key"      // Name, Address, Key, ShareKey
+	ReplaceKey      Kind = "replace_key"      // Name, Address, Key, ShareKey, RequestProof
 	SetAddress      Kind = "set_address"      // Name, Address
 	SetQuota        Kind = "set_quota"        // Name, Quota
 	SetSampleQuota  Kind = "set_sample_quota" // Name, SampleQuota
@@ -60,6 +60,8 @@ type Change struct {
 	Quota    int                   `json:"quota,omitzero"`
 	// SampleQuota may be 0 for AddHospital, which then applies the default.
 	SampleQuota uint64 `json:"sample_quota,omitzero"`
+	// RequestProof binds ShareKey to Key.
+	RequestProof RequestProof `json:"request_proof,omitzero"`
 	// Round is an investigated round, or that of a retained model.
 	Round uint64 `json:"round,omitzero"`
 	// Settings holds only the settings or configuration keys that change, so that concurrent proposals do not undo
@@ -94,7 +96,7 @@ func (change *Change) CheckModel(file []byte) error {
 	return nil
 }
 
-// describe returns change in words, and a copy with only the fields that those words state.
+// describe returns change in words, and a copy with only the fields that those words state or the stated key signs.
 func (change *Change) describe() (text string, stated Change) {
 	stated = Change{Kind: change.Kind, Name: change.Name}
 	switch change.Kind {
@@ -104,6 +106,7 @@ func (change *Change) describe() (text string, stated Change) {
 		stated.ShareKey = change.ShareKey
 		stated.Quota = change.Quota
 		stated.SampleQuota = change.SampleQuota
+		stated.RequestProof = change.RequestProof
 		sampleQuota := "the median sample quota"
 		if change.SampleQuota != 0 {
 			sampleQuota = fmt.Sprint("sample quota ", change.SampleQuota)
@@ -112,6 +115,7 @@ func (change *Change) describe() (text string, stated Change) {
 			change.Name, change.Address, change.Quota, sampleQuota, change.Key), stated
 	case ReplaceKey:
 		stated.Address, stated.Key, stated.ShareKey = change.Address, change.Key, change.ShareKey
+		stated.RequestProof = change.RequestProof
 		return fmt.Sprintf("replace the validator of hospital %q with key %v at %q",
 			change.Name, change.Key, change.Address), stated
 	case SetAddress:
@@ -182,6 +186,8 @@ func (change Change) validate() error {
 		return fmt.Errorf("change has the unknown kind %q", change.Kind)
 	case !bytes.Equal(encoding, wire.Encode(stated)):
 		return fmt.Errorf("change sets a field that kind %q does not use", change.Kind)
+	case change.Kind == AddHospital || change.Kind == ReplaceKey:
+		return change.verifyRequest()
 	case change.Kind != SetModel && manifest == nil:
 		return nil
 	}

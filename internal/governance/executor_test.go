@@ -43,8 +43,9 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	wrongDigest, invalid := NewModelChange(manifest, file), model.Manifest{Tensors: slices.Clone(manifest.Tensors)}
 	wrongDigest.ManifestDigest[0]++
 	invalid.Tensors[0].Rule = "summed"
-	takenKey, takenAddress := newAddition("new"), newAddition("new")
-	takenKey.Key, takenAddress.Address = deriveKey("hospital-1"), "hospital-1:1"
+	takenKey := newSignedChange(AddHospital, "new", "hospital-1")
+	takenAddress := newAddition("new")
+	takenAddress.Address = "hospital-1:1"
 	for expected, change := range map[string]Change{
 		"number of hospitals is 3": {Kind: RemoveHospital, Name: "hospital-0"},
 		`"absent" is not a member`: {Kind: SuspendHospital, Name: "absent"},

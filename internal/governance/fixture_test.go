@@ -34,9 +34,11 @@ type testLedger struct {
 	entries    []any
 }
 
-func deriveKey(name string) identity.PublicKey {
-	return identity.PublicKey(wire.HashBytes([]byte(name)))
+func derivePrivateKey(name string) *identity.PrivateKey {
+	return identity.NewKeyFromSeed(wire.HashBytes([]byte(name)))
 }
+
+func deriveKey(name string) identity.PublicKey { return derivePrivateKey(name).GetPublicKey() }
 
 func deriveShareKey(name string) escrow.PublicShareKey {
 	return escrow.DeriveShareKey(wire.HashBytes([]byte(name))).GetPublicKey()
@@ -44,18 +46,18 @@ func deriveShareKey(name string) escrow.PublicShareKey {
 
 func formatHospital(index int) string { return fmt.Sprint("hospital-", index) }
 
-func newAddition(name string) Change {
-	return Change{
-		Kind: AddHospital, Name: name, Address: name + ":1", Key: deriveKey(name), ShareKey: deriveShareKey(name),
+func newSignedChange(kind Kind, name, keyName string) Change {
+	hospital := membership.Hospital{
+		Name: name, Address: name + ":1", Key: deriveKey(keyName), ShareKey: deriveShareKey(keyName),
 		Quota: testQuota, SampleQuota: 1000 * testQuota,
 	}
+	digest := membership.ComputeRequestDigest(membership.RequestVersion, hospital, nil)
+	return NewValidatorChange(kind, hospital, derivePrivateKey(keyName).Sign(digest))
 }
 
-func newReplacement(name, keyName string) Change {
-	return Change{
-		Kind: ReplaceKey, Name: name, Address: name + ":1", Key: deriveKey(keyName), ShareKey: deriveShareKey(keyName),
-	}
-}
+func newAddition(name string) Change { return newSignedChange(AddHospital, name, name) }
+
+func newReplacement(name, keyName string) Change { return newSignedChange(ReplaceKey, name, keyName) }
 
 func newEnrollAction(name, keyName string) Action {
 	return Action{Enroll: []Enrollment{{Name: name, Key: deriveKey(keyName), MaxSampleCount: 1000}}}

@@ -23,12 +23,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// RequestVersion is the version of the request file's format.
-	RequestVersion = 1
-	// RequestFileName is the name of a hospital's own request in its validator directory.
-	RequestFileName = "request.json"
-)
+// RequestFileName is the name of a hospital's own request in its validator directory.
+const RequestFileName = "request.json"
 
 // Request is a hospital's signed application to found or join a consortium. It holds nothing secret.
 type Request struct {
@@ -72,7 +68,7 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 	if err != nil {
 		return nil, err
 	}
-	request := &Request{Version: RequestVersion, Hospital: membership.Hospital{
+	request := &Request{Version: membership.RequestVersion, Hospital: membership.Hospital{
 		Name: application.Name, Address: application.Address, Quota: application.Quota,
 		Key: key.GetPublicKey(), ShareKey: shareKeys[len(shareKeys)-1].GetPublicKey(), Standby: application.Standby,
 	}}
@@ -125,9 +121,9 @@ func ParseRequest(data []byte) (*Request, error) {
 // Verify checks the signature, and that the request enrolls workstations for its own hospital only.
 func (request *Request) Verify() error {
 	name := request.Hospital.Name
-	if request.Version != RequestVersion {
+	if request.Version != membership.RequestVersion {
 		return fmt.Errorf("the request of hospital %q has version %d, expected %d",
-			name, request.Version, RequestVersion)
+			name, request.Version, membership.RequestVersion)
 	}
 	if err := membership.ValidateName(name); err != nil {
 		return fmt.Errorf("hospital %w", err)
@@ -144,7 +140,6 @@ func (request *Request) Verify() error {
 	return nil
 }
 
-// computeDigest uses the zero domain, because no ledger exists yet.
 func (request *Request) computeDigest() wire.Digest {
-	return wire.Domain{}.Hash("founding-request", request.Version, request.Hospital, request.Workstations)
+	return membership.ComputeRequestDigest(request.Version, request.Hospital, request.Workstations)
 }

@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
@@ -38,11 +39,12 @@ func (cluster *Cluster) AddHospital() *Validator {
 	}
 	cluster.Validators = append(cluster.Validators, added)
 	added.Start()
-	change := governance.Change{
-		Kind: governance.AddHospital, Name: name, Address: name + ":1", Key: added.Key.GetPublicKey(),
-		ShareKey: added.ShareKey.GetPublicKey(), Quota: 1,
+	hospital := membership.Hospital{
+		Name: name, Address: name + ":1", Key: added.Key.GetPublicKey(), ShareKey: added.ShareKey.GetPublicKey(),
+		Quota: 1,
 	}
-	cluster.ApproveChange(change)
+	signature := added.Key.Sign(membership.ComputeRequestDigest(membership.RequestVersion, hospital, nil))
+	cluster.ApproveChange(governance.NewValidatorChange(governance.AddHospital, hospital, signature))
 	cluster.WaitForAll("the next epoch", func(validator *Validator) bool {
 		status := validator.Node.GetStatus()
 		return status.IsReady && status.Epoch == nextEpoch && status.CheckpointSize == status.LogSize

@@ -157,11 +157,9 @@ func (validator *validator) selectAction(overview *governance.Overview, isPropos
 	change := world.schedule.Changes[overview.Epoch-membership.FirstEpoch]
 	proposed := governance.Change{Kind: change.Kind}
 	if change.Joining >= 0 {
-		joining := world.validators[change.Joining].getMembership()
-		proposed.Name = joining.Name
-		proposed.Address = joining.Address
-		proposed.Key = joining.Key
-		proposed.ShareKey = joining.ShareKey
+		joining := world.validators[change.Joining]
+		digest := membership.ComputeRequestDigest(membership.RequestVersion, joining.getMembership(), nil)
+		proposed = governance.NewValidatorChange(change.Kind, joining.getMembership(), joining.key.Sign(digest))
 	} else {
 		proposed.Name = world.validators[change.Leaving].name
 	}
