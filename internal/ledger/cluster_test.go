@@ -12,7 +12,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -61,7 +61,7 @@ type node struct {
 	cluster     *cluster
 	index       int
 	key         *identity.PrivateKey
-	disk        *store.Memory
+	disk        *memorystore.Store
 	process     *process // nil while the node is down
 	ledger      *Ledger
 	state       applicationState
@@ -116,7 +116,7 @@ func (cluster *cluster) newCommittee(epoch uint64) *identity.Committee {
 
 func (cluster *cluster) addNode(key *identity.PrivateKey) *node {
 	node := &node{
-		cluster: cluster, index: len(cluster.nodes), key: key, disk: store.NewMemory(), state: cluster.history[0],
+		cluster: cluster, index: len(cluster.nodes), key: key, disk: memorystore.New(), state: cluster.history[0],
 		clockOffset: cluster.drawDuration(time.Hour),
 	}
 	cluster.nodes = append(cluster.nodes, node)

@@ -8,11 +8,12 @@ import (
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/wire"
 )
 
 func (node *node) wipeAndStart() {
-	node.disk = store.NewMemory()
+	node.disk = memorystore.New()
 	node.startAt(0)
 }
 
@@ -146,7 +147,7 @@ func TestSubmitAfterRestartDoesNotRepeatAPayload(t *testing.T) {
 			body := author.submitBody("data")
 			cluster.requireExecuted(body, author, time.Second)
 			if !hasBlocks {
-				author.disk = store.NewMemory()
+				author.disk = memorystore.New()
 			}
 			author.startAt(author.state.height)
 			digest := author.ledger.Submit(protocol.PayloadBatch, []byte(body))

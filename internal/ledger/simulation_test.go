@@ -10,7 +10,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
 var (
@@ -22,7 +22,7 @@ var (
 // faultSchedule draws faults. At most f keys are Twins or lose their disks; any number of nodes crash.
 type faultSchedule struct {
 	*cluster
-	oldDisks []*store.Memory // by node; nil for a node whose disk is reliable
+	oldDisks []*memorystore.Store // by node; nil for a node whose disk is reliable
 }
 
 func newFaultSchedule(test testing.TB, validatorCount int, seed uint64) *faultSchedule {
@@ -31,7 +31,7 @@ func newFaultSchedule(test testing.TB, validatorCount int, seed uint64) *faultSc
 		cluster.options.LeaderPolicy = consensus.RotatingLeader
 	}
 	cluster.addNode(cluster.keys[validatorCount])
-	schedule := &faultSchedule{cluster, make([]*store.Memory, 2*validatorCount)}
+	schedule := &faultSchedule{cluster, make([]*memorystore.Store, 2*validatorCount)}
 	// The faulty keys are the first leaders in half of the schedules.
 	faulty := cluster.random.Perm(validatorCount)
 	if seed%2 == 0 {
@@ -39,7 +39,7 @@ func newFaultSchedule(test testing.TB, validatorCount int, seed uint64) *faultSc
 	}
 	for _, index := range faulty[:identity.GetFaultLimit(validatorCount)] {
 		if cluster.random.IntN(3) == 0 {
-			schedule.oldDisks[index] = store.NewMemory()
+			schedule.oldDisks[index] = memorystore.New()
 		} else {
 			cluster.nodes[index].isByzantine, cluster.addNode(cluster.keys[index]).isByzantine = true, true
 		}
@@ -117,7 +117,7 @@ func (schedule *faultSchedule) replaceDisks() {
 		}
 		schedule.restartLater(node)
 		node.disk, node.state, node.snapshotHeight = schedule.oldDisks[index], schedule.history[0], 0
-		schedule.oldDisks[index] = store.NewMemory()
+		schedule.oldDisks[index] = memorystore.New()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -164,7 +164,7 @@ func TestValidatorWithAnEmptyDiskFetchesTheOptimizerState(t *testing.T) {
 	// Two validators lose their data in turn, so each quorum has a vote that depends on a fetched state.
 	for _, validator := range cluster.Validators[2:] {
 		validator.Stop()
-		validator.Disk = store.NewMemory()
+		validator.Disk = memorystore.New()
 		validator.Start()
 		cluster.WaitUntil("the catch-up", func() bool { return validator.Node.GetStatus().IsReady })
 		cluster.RunFor(5 * time.Second)

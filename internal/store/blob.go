@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"net/url"
 	"slices"
@@ -64,21 +63,12 @@ func (disk *Disk) ReadBlob(name string) ([]byte, bool) {
 }
 
 func (disk *Disk) readBlobFile(name string) ([]byte, error) {
-	file, err := disk.files.Open(disk.getBlobPath(name))
+	content, err := readFile(disk.files, disk.getBlobPath(name))
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if info.Size() < blobHeaderSize {
+	if len(content) < blobHeaderSize {
 		return nil, errCorruptBlob
-	}
-	content := allocateAligned(int(info.Size()))
-	if _, err := io.ReadFull(file, content); err != nil {
-		return nil, err
 	}
 	header, data := content[:blobHeaderSize], content[blobHeaderSize:]
 	if !bytes.Equal(header, computeBlobHeader(name, data)) {
@@ -89,7 +79,7 @@ func (disk *Disk) readBlobFile(name string) ([]byte, error) {
 
 // ListBlobs implements Store.
 func (disk *Disk) ListBlobs(directory string) []string {
-	return selectBlobNames(disk.listBlobNames(), directory)
+	return SelectBlobNames(disk.listBlobNames(), directory)
 }
 
 func (disk *Disk) listBlobNames() []string {
@@ -118,8 +108,8 @@ func ignoreAbsence(err error) error {
 	return err
 }
 
-// selectBlobNames returns the sorted base names of those names that are directly in directory.
-func selectBlobNames(names []string, directory string) []string {
+// SelectBlobNames returns the sorted base names of those names that are directly in directory.
+func SelectBlobNames(names []string, directory string) []string {
 	prefix := strings.TrimPrefix(strings.TrimSuffix(directory, "/")+"/", "/")
 	var selected []string
 	for _, name := range names {
@@ -130,6 +120,3 @@ func selectBlobNames(names []string, directory string) []string {
 	slices.Sort(selected)
 	return selected
 }
-
-// allocateAligned returns length zero bytes at a 4-byte boundary. The runtime packs only allocations under 16 bytes.
-func allocateAligned(length int) []byte { return make([]byte, length, max(length, 16)) }

@@ -219,10 +219,10 @@ func (disk *Disk) commit(batch *Batch, options *pebble.WriteOptions) error {
 	changes := disk.database.NewBatch()
 	var err error
 	for _, change := range batch.operations {
-		if change.end == nil {
-			err = errors.Join(err, changes.Set(change.key, change.value, nil))
-		} else if bytes.Compare(change.key, change.end) < 0 {
-			err = errors.Join(err, changes.DeleteRange(change.key, change.end, nil))
+		if change.End == nil {
+			err = errors.Join(err, changes.Set(change.Key, change.Value, nil))
+		} else if bytes.Compare(change.Key, change.End) < 0 {
+			err = errors.Join(err, changes.DeleteRange(change.Key, change.End, nil))
 		}
 	}
 	if err != nil {

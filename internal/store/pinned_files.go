@@ -109,6 +109,7 @@ func (pinned *pinnedFiles) addFile(source vfs.FS, directory, name string) (err e
 	return errors.Join(err, file.Close())
 }
 
+// readFile returns the content of path at a 4-byte boundary.
 func readFile(files vfs.FS, path string) ([]byte, error) {
 	file, err := files.Open(path)
 	if err != nil {
@@ -119,7 +120,8 @@ func readFile(files vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content := make([]byte, info.Size())
+	// The runtime packs only allocations under 16 bytes.
+	content := make([]byte, info.Size(), max(info.Size(), 16))
 	_, err = io.ReadFull(file, content)
 	return content, err
 }

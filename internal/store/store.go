@@ -43,20 +43,23 @@ func (failure *Failure) Error() string {
 func (failure *Failure) Unwrap() error { return failure.Cause }
 
 // Batch is a list of changes to records. The zero value is empty.
-type Batch struct{ operations []operation }
+type Batch struct{ operations []Operation }
 
-// operation sets key to value, or deletes [key, end) if end is not nil.
-type operation struct{ key, value, end []byte }
+// Operation sets Key to Value, or deletes [Key, End) if End is not nil.
+type Operation struct{ Key, Value, End []byte }
+
+// ListOperations returns the changes in order. The caller must not modify them.
+func (batch *Batch) ListOperations() []Operation { return batch.operations }
 
 // Set stores value at key. The caller must not modify either afterwards.
 func (batch *Batch) Set(key, value []byte) *Batch {
-	batch.operations = append(batch.operations, operation{key: key, value: value})
+	batch.operations = append(batch.operations, Operation{Key: key, Value: value})
 	return batch
 }
 
 // DeleteRange removes the records in [start, end).
 func (batch *Batch) DeleteRange(start, end []byte) *Batch {
-	batch.operations = append(batch.operations, operation{key: start, end: end})
+	batch.operations = append(batch.operations, Operation{Key: start, End: end})
 	return batch
 }
 

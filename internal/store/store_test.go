@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -12,96 +12,63 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
-)
 
-const testDirectory = "/validator/data"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
+)
 
 // crashableStore is a Store with a way to lose power. crash may keep a part of the unsynced data, chosen by seed.
 type crashableStore struct {
-	Store
+	store.Store
 	crash func(seed uint64)
 	close func()
 }
 
-type testingT interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-}
-
-func openTestDisk(t testingT, files vfs.FS) *Disk {
-	t.Helper()
-	disk, err := openDisk(files, testDirectory)
-	if err != nil {
-		t.Fatalf("openDisk: %v", err)
-	}
-	return disk
-}
-
-func closeTestDisk(t testingT, disk *Disk) {
-	t.Helper()
-	if err := disk.Close(); err != nil {
-		t.Fatalf("Close: %v", err)
-	}
-}
-
-func newCrashableMemory(testingT) *crashableStore {
-	memory := NewMemory()
+func newCrashableMemory(store.TestingT) *crashableStore {
+	memory := memorystore.New()
 	return &crashableStore{
 		Store: memory, close: func() {}, crash: func(seed uint64) { memory.CrashKeeping(int(seed % 4)) },
 	}
 }
 
-func newCrashableDisk(t testingT) *crashableStore {
+func newCrashableDisk(t store.TestingT) *crashableStore {
 	files := vfs.NewCrashableMem()
-	disk := openTestDisk(t, files)
-	subject := &crashableStore{Store: disk, close: func() { closeTestDisk(t, disk) }}
+	disk := store.OpenTestDisk(t, files)
+	subject := &crashableStore{Store: disk, close: func() { store.CloseTestDisk(t, disk) }}
 	subject.crash = func(seed uint64) {
 		files = files.CrashClone(vfs.CrashCloneCfg{
 			UnsyncedDataPercent: int(seed%4) * 33, RNG: rand.New(rand.NewPCG(seed, 0)),
 		})
-		closeTestDisk(t, disk)
-		disk = openTestDisk(t, files)
+		store.CloseTestDisk(t, disk)
+		disk = store.OpenTestDisk(t, files)
 		subject.Store = disk
 	}
 	return subject
 }
 
-func runOnBothStores(t *testing.T, test func(t *testing.T, newStore func(testingT) *crashableStore)) {
+func runOnBothStores(t *testing.T, test func(t *testing.T, newStore func(store.TestingT) *crashableStore)) {
 	t.Run("Memory", func(t *testing.T) { test(t, newCrashableMemory) })
 	t.Run("Disk", func(t *testing.T) { test(t, newCrashableDisk) })
-}
-
-func readRecords(store Store, start, end string) map[string]string {
-	records := map[string]string{}
-	store.Scan([]byte(start), []byte(end), func(key, value []byte) bool {
-		records[string(key)] = string(value)
-		return true
-	})
-	return records
-}
-
-func selectRecords(records map[string]string, isKept func(key string) bool) map[string]string {
-	selected := maps.Clone(records)
-	maps.DeleteFunc(selected, func(key, _ string) bool { return !isKept(key) })
-	return selected
 }
 
 // After a crash, the records must equal the state after some batch that is not older than the last synced one.
 func TestRecordsMatchModelAcrossCrashes(t *testing.T) {
 	t.Parallel()
 	keys := rapid.StringMatching("[a-d]{1,2}")
-	runOnBothStores(t, func(t *testing.T, newStore func(testingT) *crashableStore) {
+	runOnBothStores(t, func(t *testing.T, newStore func(store.TestingT) *crashableStore) {
 		rapid.Check(t, func(t *rapid.T) {
-			store, states := newStore(t), []map[string]string{{}}
-			defer func() { store.close() }()
+			subject, states := newStore(t), []map[string]string{{}}
+			defer func() { subject.close() }()
 			writeBatch := func(t *rapid.T) {
-				batch, state := new(Batch), maps.Clone(states[len(states)-1])
+				batch, state := new(store.Batch), maps.Clone(states[len(states)-1])
 				for range rapid.IntRange(0, 3).Draw(t, "operationCount") {
 					key := keys.Draw(t, "key")
 					if rapid.IntRange(0, 3).Draw(t, "operation") == 0 {
 						end := keys.Draw(t, "end")
 						batch.DeleteRange([]byte(key), []byte(end))
-						state = selectRecords(state, func(other string) bool { return other < key || other >= end })
+						state = store.SelectRecords(state, func(other string) bool {
+							return other < key || other >= end
+						})
 						continue
 					}
 					// The longest value spans blocks of the write-ahead log, so that a crash can tear it.
@@ -111,10 +78,10 @@ func TestRecordsMatchModelAcrossCrashes(t *testing.T) {
 					state[key] = string(value)
 				}
 				if states = append(states, state); rapid.Bool().Draw(t, "isSynced") {
-					store.WriteSynced(batch)
+					subject.WriteSynced(batch)
 					states = states[len(states)-1:]
 				} else {
-					store.Write(batch)
+					subject.Write(batch)
 				}
 			}
 			t.Repeat(map[string]func(*rapid.T){
@@ -122,18 +89,19 @@ func TestRecordsMatchModelAcrossCrashes(t *testing.T) {
 				"read": func(t *rapid.T) {
 					state, start, end := states[len(states)-1], keys.Draw(t, "start"), keys.Draw(t, "end")
 					expected, isExpected := state[start]
-					if value, isFound := store.Get([]byte(start)); isFound != isExpected || string(value) != expected {
+					if value, isFound := subject.Get([]byte(start)); isFound != isExpected ||
+						string(value) != expected {
 						t.Fatalf("Get(%q) = %d bytes, %v, expected %d bytes, %v",
 							start, len(value), isFound, len(expected), isExpected)
 					}
-					if !maps.Equal(readRecords(store, start, end),
-						selectRecords(state, func(key string) bool { return key >= start && key < end })) {
+					if !maps.Equal(store.ReadRecords(subject, start, end),
+						store.SelectRecords(state, func(key string) bool { return key >= start && key < end })) {
 						t.Fatalf("Scan(%q, %q) differs from the model", start, end)
 					}
 				},
 				"crash": func(t *rapid.T) {
-					store.crash(rapid.Uint64().Draw(t, "seed"))
-					actual := readRecords(store, "a", "z")
+					subject.crash(rapid.Uint64().Draw(t, "seed"))
+					actual := store.ReadRecords(subject, "a", "z")
 					if !slices.ContainsFunc(states, func(state map[string]string) bool {
 						return maps.Equal(state, actual)
 					}) {
@@ -147,63 +115,63 @@ func TestRecordsMatchModelAcrossCrashes(t *testing.T) {
 }
 
 func TestScanIsOrderedAndAllowsWrites(t *testing.T) {
-	runOnBothStores(t, func(t *testing.T, newStore func(testingT) *crashableStore) {
-		store := newStore(t)
-		defer store.close()
+	runOnBothStores(t, func(t *testing.T, newStore func(store.TestingT) *crashableStore) {
+		subject := newStore(t)
+		defer subject.close()
 		for _, number := range []uint64{256, 1, 300, 2} {
-			store.Write(new(Batch).Set(NewKey("table", number), []byte("value")))
+			subject.Write(new(store.Batch).Set(store.NewKey("table", number), []byte("value")))
 		}
 		var actual [][]byte
-		store.Scan(NewKey("table"), NewKey("table", 1000), func(key, value []byte) bool {
-			store.Write(new(Batch).DeleteRange(NewKey("table", 0), NewKey("table", 300)))
+		subject.Scan(store.NewKey("table"), store.NewKey("table", 1000), func(key, value []byte) bool {
+			subject.Write(new(store.Batch).DeleteRange(store.NewKey("table", 0), store.NewKey("table", 300)))
 			actual = append(actual, key)
 			clear(value)
 			return len(actual) < 3
 		})
 		if expected := [][]byte{
-			NewKey("table", 1), NewKey("table", 2), NewKey("table", 256),
+			store.NewKey("table", 1), store.NewKey("table", 2), store.NewKey("table", 256),
 		}; !slices.EqualFunc(actual, expected, bytes.Equal) {
 			t.Errorf("visited %q, expected %q", actual, expected)
 		}
-		value, _ := store.Get(NewKey("table", 300))
+		value, _ := subject.Get(store.NewKey("table", 300))
 		clear(value)
-		if value, _ := store.Get(NewKey("table", 300)); string(value) != "value" {
+		if value, _ := subject.Get(store.NewKey("table", 300)); string(value) != "value" {
 			t.Errorf("Get returned shared memory: the value is now %q", value)
 		}
 	})
 }
 
 func TestBlobsSurviveCrash(t *testing.T) {
-	runOnBothStores(t, func(t *testing.T, newStore func(testingT) *crashableStore) {
-		store := newStore(t)
-		defer store.close()
+	runOnBothStores(t, func(t *testing.T, newStore func(store.TestingT) *crashableStore) {
+		subject := newStore(t)
+		defer subject.close()
 		expected := map[string]string{
 			"shards/1/b": "first", "shards/1/a": "", "shards/10/c": "x", "shards/d%2F.tmp": "odd name", "../e": "y",
 		}
 		var writers sync.WaitGroup
 		for name, content := range expected {
 			writers.Go(func() {
-				store.WriteBlob(name, []byte("replaced"))
-				store.WriteBlob(name, []byte(content[:len(content)/2]), nil, []byte(content[len(content)/2:]))
+				subject.WriteBlob(name, []byte("replaced"))
+				subject.WriteBlob(name, []byte(content[:len(content)/2]), nil, []byte(content[len(content)/2:]))
 			})
 		}
 		writers.Wait()
-		store.crash(0)
+		subject.crash(0)
 		for name, content := range expected {
-			data, isFound := store.ReadBlob(name)
+			data, isFound := subject.ReadBlob(name)
 			if !isFound || string(data) != content || uintptr(unsafe.Pointer(unsafe.SliceData(data)))%4 != 0 {
 				t.Errorf("ReadBlob(%q) = %q at %p, %v, expected aligned %q", name, data, data, isFound, content)
 			}
 		}
-		store.DeleteBlob("shards/10/c")
-		store.DeleteBlob("absent")
-		if _, isFound := store.ReadBlob("shards/10/c"); isFound {
+		subject.DeleteBlob("shards/10/c")
+		subject.DeleteBlob("absent")
+		if _, isFound := subject.ReadBlob("shards/10/c"); isFound {
 			t.Error("a deleted blob is readable")
 		}
 		for directory, expected := range map[string]string{
 			"shards/1": "[a b]", "shards": "[d%2F.tmp]", "shards/10": "[]", "absent": "[]",
 		} {
-			if actual := fmt.Sprint(store.ListBlobs(directory)); actual != expected {
+			if actual := fmt.Sprint(subject.ListBlobs(directory)); actual != expected {
 				t.Errorf("ListBlobs(%q) = %s, expected %s", directory, actual, expected)
 			}
 		}
@@ -211,19 +179,20 @@ func TestBlobsSurviveCrash(t *testing.T) {
 }
 
 func TestMemoryCloneAndCrashAreIndependent(t *testing.T) {
-	original := NewMemory()
-	original.WriteSynced(new(Batch).Set([]byte("a"), []byte("1")))
-	original.Write(new(Batch).Set([]byte("b"), []byte("2")))
-	original.Write(new(Batch).Set([]byte("c"), []byte("3")))
+	original := memorystore.New()
+	original.WriteSynced(new(store.Batch).Set([]byte("a"), []byte("1")))
+	original.Write(new(store.Batch).Set([]byte("b"), []byte("2")))
+	original.Write(new(store.Batch).Set([]byte("c"), []byte("3")))
 	original.WriteBlob("blob", make([]byte, 10))
 	clone := original.Clone()
 	original.Crash()
 	clone.CrashKeeping(1)
 	clone.DeleteBlob("blob")
-	if actual := fmt.Sprint(readRecords(original, "a", "z"), original.GetSizeBytes()); actual != "map[a:1] 12" {
+	actual := fmt.Sprint(store.ReadRecords(original, "a", "z"), original.GetSizeBytes())
+	if actual != "map[a:1] 12" {
 		t.Errorf("the original holds %s", actual)
 	}
-	if actual := fmt.Sprint(readRecords(clone, "a", "z"), clone.GetSizeBytes()); actual != "map[a:1 b:2] 4" {
+	if actual := fmt.Sprint(store.ReadRecords(clone, "a", "z"), clone.GetSizeBytes()); actual != "map[a:1 b:2] 4" {
 		t.Errorf("the clone holds %s", actual)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -98,7 +99,7 @@ func TestCatchUpWithLyingAndStallingPeers(t *testing.T) {
 					}
 				}
 			}
-			lagging.Disk = store.NewMemory()
+			lagging.Disk = memorystore.New()
 			lagging.Start()
 			if requireCaughtUp(t, cluster, lagging, results); len(faultySenders) != 3 {
 				t.Fatalf("the faulty validators served kinds %v, expected a snapshot, entries and an artifact",
@@ -226,7 +227,7 @@ func TestCorruptLogIsNeverSignedOrProvenAndIsReplacedFromPeers(t *testing.T) {
 		target.Call(workstation.Key, protocol.Request{Operation: protocol.GetReceipt, Round: 1})
 		target.Call(cluster.Workstations[0].Key, protocol.Request{Operation: protocol.GetReceipt, Round: 1})
 	}()
-	target.Disk = store.NewMemory()
+	target.Disk = memorystore.New()
 	target.Start()
 	cluster.Validators[3].Start()
 	requireCaughtUp(t, cluster, target, results)

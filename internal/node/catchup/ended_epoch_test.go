@@ -15,8 +15,8 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/forgery"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -114,18 +114,18 @@ func TestEndedEpochCannotReplaceTheLog(t *testing.T) {
 	target := honest[0]
 	for name, loseState := range map[string]func(){
 		"rolled back": func() { target.Disk = backup.Clone() },
-		"wiped":       func() { target.Disk = store.NewMemory() },
+		"wiped":       func() { target.Disk = memorystore.New() },
 		"without a trust file, as in version 1, then wiped": func() {
 			target.TrustStore = nodetest.MemoryTrustStore{}
 			target.Start()
-			target.Disk = store.NewMemory()
+			target.Disk = memorystore.New()
 		},
 		"new, with an exported genesis file": func() {
 			for _, proof := range target.TrustStore.Epochs {
 				cluster.Genesis.Epochs = append(cluster.Genesis.Epochs, membership.EpochProof(proof))
 			}
 			target.TrustStore = nodetest.MemoryTrustStore{}
-			target.Disk = store.NewMemory()
+			target.Disk = memorystore.New()
 		},
 	} {
 		loseState()

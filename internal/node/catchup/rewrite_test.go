@@ -9,7 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -30,7 +30,7 @@ func requireHalted(t *testing.T, validator *nodetest.Validator, expectedEntries 
 func newRewrittenCluster(t *testing.T, laterRoundCount int) *nodetest.Cluster {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	cluster.RunRound(cluster.Workstations...)
-	var backups []*store.Memory
+	var backups []*memorystore.Store
 	for _, validator := range cluster.Validators[:3] {
 		backups = append(backups, validator.Disk.Clone())
 	}

@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -20,7 +20,7 @@ const failureTime = 13 * time.Minute
 // exceedFaultLimit stops the faulty validator and wipes validator 2.
 func exceedFaultLimit(cluster *nodetest.Cluster) {
 	cluster.Validators[faultyIndex].Stop()
-	cluster.Validators[2].Disk = store.NewMemory()
+	cluster.Validators[2].Disk = memorystore.New()
 	restartValidator(cluster, 2)
 }
 

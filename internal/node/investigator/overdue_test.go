@@ -8,7 +8,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -30,7 +30,7 @@ func TestLateAnswerClearsAfterANewEpochAndASnapshot(t *testing.T) {
 	late := cluster.makeLastWorkstationOverdue()
 	cluster.RunRound(cluster.Workstations[:7]...)
 	added := cluster.AddHospital()
-	cluster.Validators[3].Disk = store.NewMemory()
+	cluster.Validators[3].Disk = memorystore.New()
 	cluster.restartValidators(cluster.Validators[3])
 	cluster.requireRefusedCheckIn(cluster.Workstations[7], "owes an answer for round 1")
 	late.Relay = added

@@ -7,11 +7,11 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
 func TestProofGivesTheFrontierBeforeItsEntry(t *testing.T) {
-	log := New(store.NewMemory())
+	log := New(memorystore.New())
 	key := identity.NewKeyFromSeed([32]byte{})
 	committee := &identity.Committee{Epoch: 1, Keys: []identity.PublicKey{key.GetPublicKey()}}
 	var frontier auditlog.Frontier

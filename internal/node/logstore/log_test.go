@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
 const entriesPerRound = 5
@@ -62,9 +63,9 @@ func areEqual(left, right [][]byte) bool { return slices.EqualFunc(left, right, 
 func TestAnyPatternOfGapsIsProvableAndBackfilled(t *testing.T) {
 	const size = 70
 	all := newHistory(size, 0)
-	peer := all.appendRange(New(store.NewMemory()), 0, size)
+	peer := all.appendRange(New(memorystore.New()), 0, size)
 	rapid.Check(t, func(t *rapid.T) {
-		records, isStored := store.NewMemory(), make([]bool, size+1)
+		records, isStored := memorystore.New(), make([]bool, size+1)
 		findGap := func(start int) int { return start + slices.Index(isStored[start:], false) }
 		for range rapid.IntRange(0, 6).Draw(t, "appendCount") {
 			start := rapid.IntRange(0, size-1).Draw(t, "start")
@@ -115,7 +116,7 @@ func TestAnyPatternOfGapsIsProvableAndBackfilled(t *testing.T) {
 func TestBackfillRefusesFalseSegments(t *testing.T) {
 	const size = 60
 	all := newHistory(size, 60_000)
-	peer := all.appendRange(New(store.NewMemory()), 0, size)
+	peer := all.appendRange(New(memorystore.New()), 0, size)
 	for name, falsify := range map[string]func(*Segment){
 		"changed entry":   func(segment *Segment) { segment.Entries[3] = []byte("{}") },
 		"omitted entry":   func(segment *Segment) { segment.Entries = segment.Entries[1:] },
@@ -126,7 +127,7 @@ func TestBackfillRefusesFalseSegments(t *testing.T) {
 		"start after gap": func(segment *Segment) { segment.Start++ },
 		"negative start":  func(segment *Segment) { segment.Start = -1 },
 	} {
-		log := all.appendRange(New(store.NewMemory()), 0, 3)
+		log := all.appendRange(New(memorystore.New()), 0, 3)
 		segment, err := peer.ReadSegment(3, size)
 		if err != nil || len(segment.Entries) != 35 {
 			t.Fatalf("ReadSegment failed with %v or does not have the 35 entries that reach 2 MiB", err)
@@ -148,7 +149,7 @@ func TestBackfillRefusesFalseSegments(t *testing.T) {
 func TestBackfillDuringAppend(t *testing.T) {
 	const joinSize, size = 150, 300
 	all := newHistory(size, 0)
-	peer, log := all.appendRange(New(store.NewMemory()), 0, size), New(store.NewMemory())
+	peer, log := all.appendRange(New(memorystore.New()), 0, size), New(memorystore.New())
 	var appending sync.WaitGroup
 	appending.Go(func() {
 		for index := joinSize; index < size; index++ {
@@ -168,7 +169,7 @@ func TestBackfillDuringAppend(t *testing.T) {
 }
 
 func TestCrashLosesOnlyWholeAppends(t *testing.T) {
-	all, records := newHistory(30, 0), store.NewMemory()
+	all, records := newHistory(30, 0), memorystore.New()
 	all.appendRange(all.appendRange(New(records), 0, 10), 10, 20)
 	records.CrashKeeping(1)
 	log := New(records)
@@ -185,7 +186,7 @@ func TestCorruptionIsNeverProven(t *testing.T) {
 	for _, key := range [][]byte{
 		store.NewKey(entryTable, 2), store.NewKey(hashTable, uint64(tlog.StoredHashIndex(0, 3))),
 	} {
-		records := store.NewMemory()
+		records := memorystore.New()
 		log := all.appendRange(New(records), 0, 8)
 		value, _ := records.Get(key)
 		value[5] ^= 1

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
 func deleteRecord(key []byte) *store.Batch {
@@ -15,7 +16,7 @@ func deleteRecord(key []byte) *store.Batch {
 func TestEachDamagedRecordIsFoundAndRefilled(t *testing.T) {
 	const size, chunkSize = 37, 7
 	all := newHistory(size, 0)
-	intact := store.NewMemory()
+	intact := memorystore.New()
 	peer := all.appendRange(New(intact), 0, size)
 	discardDamaged := func(log *Log) (count int) {
 		for start := int64(0); start < size; start += chunkSize {
@@ -23,7 +24,7 @@ func TestEachDamagedRecordIsFoundAndRefilled(t *testing.T) {
 		}
 		return count
 	}
-	if count := discardDamaged(peer) + discardDamaged(all.appendRange(New(store.NewMemory()), 11, 30)); count > 0 {
+	if count := discardDamaged(peer) + discardDamaged(all.appendRange(New(memorystore.New()), 11, 30)); count > 0 {
 		t.Fatalf("%d entries of intact logs count as damaged", count)
 	}
 	intact.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
@@ -56,7 +57,7 @@ func TestEachDamagedRecordIsFoundAndRefilled(t *testing.T) {
 
 func TestReadEntriesStopsAtALostEntry(t *testing.T) {
 	all := newHistory(10, 0)
-	records := store.NewMemory()
+	records := memorystore.New()
 	log := all.appendRange(New(records), 0, 10)
 	records.Write(deleteRecord(store.NewKey(entryTable, 4)))
 	if entries := log.ReadEntries(2, 10); !areEqual(entries, all.entries[2:4]) {

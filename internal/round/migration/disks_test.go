@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -46,7 +47,7 @@ func (recording *recording) newCluster(t *testing.T, disks [][]int) *nodetest.Cl
 	cluster.Committee = cluster.Genesis.GetCommittee()
 	for index, validator := range cluster.Validators {
 		validator.Stop()
-		validator.Disk = store.NewMemory()
+		validator.Disk = memorystore.New()
 		for _, valueIndex := range disks[index] {
 			if stored := recording.Values[valueIndex]; stored.IsBlob {
 				validator.Disk.WriteBlob(string(stored.Key), stored.Value)

@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -29,7 +29,7 @@ type Log struct {
 func NewLog(
 	genesis *membership.Genesis, committee *identity.Committee, keys []*identity.PrivateKey, trueEntries [][]byte,
 ) *Log {
-	log := &Log{genesis: genesis, committee: committee, keys: keys, entries: logstore.New(store.NewMemory())}
+	log := &Log{genesis: genesis, committee: committee, keys: keys, entries: logstore.New(memorystore.New())}
 	log.appendEntries(trueEntries...)
 	log.ProveNewEntry(auditlog.Contribution{
 		Header: auditlog.Header{Type: auditlog.TypeContribution, Round: 1}, Workstation: "forged", SampleCount: 1 << 20,

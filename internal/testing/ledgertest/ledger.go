@@ -17,7 +17,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/mask"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -66,7 +66,7 @@ func FormatWorkstation(id int) string { return "workstation-" + strconv.Itoa(id)
 // New returns a ledger in the check-in phase of round 1. Workstation i belongs to hospital i mod hospitalCount.
 func New(hospitalCount, workstationCount, parameterCount int) *Ledger {
 	manifest, file := model.NewFlatModel(parameterCount)
-	ledger := &Ledger{Model: file, changed: make(chan struct{}), log: logstore.New(store.NewMemory())}
+	ledger := &Ledger{Model: file, changed: make(chan struct{}), log: logstore.New(memorystore.New())}
 	members := membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
 	for index := range hospitalCount {
 		name := FormatHospital(index)

@@ -15,7 +15,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -93,7 +93,7 @@ func NewClusterOfSize(
 			Index:    index,
 			Key:      identity.NewKeyFromSeed(deriveSeed(name)),
 			ShareKey: escrow.DeriveShareKey(deriveSeed(name, "shares")),
-			Disk:     store.NewMemory(),
+			Disk:     memorystore.New(),
 			cluster:  cluster,
 		}
 		cluster.Validators = append(cluster.Validators, validator)

@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
 // SubmitAction submits action as the validator's operator, and ends the test if it is refused.
@@ -35,7 +35,7 @@ func (cluster *Cluster) AddHospital() *Validator {
 	nextEpoch := cluster.listRunning()[0].Node.GetStatus().Epoch + 1
 	added := &Validator{
 		Index: index, Key: identity.NewKeyFromSeed(deriveSeed(name)),
-		ShareKey: escrow.DeriveShareKey(deriveSeed(name, "shares")), Disk: store.NewMemory(), cluster: cluster,
+		ShareKey: escrow.DeriveShareKey(deriveSeed(name, "shares")), Disk: memorystore.New(), cluster: cluster,
 	}
 	cluster.Validators = append(cluster.Validators, added)
 	added.Start()

@@ -12,7 +12,7 @@ import (
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -22,7 +22,7 @@ type Validator struct {
 	Index    int
 	Key      *identity.PrivateKey
 	ShareKey *escrow.PrivateShareKey
-	Disk     *store.Memory
+	Disk     *memorystore.Store
 	// TrustStore survives the replacement of Disk.
 	TrustStore MemoryTrustStore
 	// Spool and WorkingSetBytes are those of node.Config from the next Start on.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
 // FaultKind names what a Fault does to its targets.
@@ -95,7 +95,7 @@ func (world *world) beginFault(index int) {
 		switch fault.Kind {
 		case FaultWipe:
 			validator.crash()
-			validator.disk = store.NewMemory()
+			validator.disk = memorystore.New()
 		case FaultRollback:
 			validator.crash()
 			validator.rollBackDisk()

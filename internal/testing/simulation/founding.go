@@ -12,8 +12,8 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -70,7 +70,7 @@ func (world *world) addValidator(
 	added := &validator{
 		world: world, index: len(world.validators), hospital: hospital, name: name, key: key, firstShareKey: shareKey,
 		shareKeys: []*escrow.PrivateShareKey{shareKey}, trueShards: map[wire.Digest][]byte{},
-		disk: store.NewMemory(),
+		disk: memorystore.New(),
 	}
 	world.validators = append(world.validators, added)
 	world.validatorsByKey[key.GetPublicKey()] = append(world.validatorsByKey[key.GetPublicKey()], added)

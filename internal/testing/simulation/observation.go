@@ -10,35 +10,36 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // observedStore tells a process when its node has written.
 type observedStore struct {
-	*store.Memory
+	*memorystore.Store
 	process *process
 }
 
 // Write implements store.Store.
 func (observed observedStore) Write(batch *store.Batch) {
 	observed.process.hasWritten = true
-	observed.Memory.Write(batch)
+	observed.Store.Write(batch)
 }
 
 // WriteSynced implements store.Store.
 func (observed observedStore) WriteSynced(batch *store.Batch) {
 	observed.process.hasWritten = true
-	observed.Memory.WriteSynced(batch)
+	observed.Store.WriteSynced(batch)
 }
 
 // WriteBlob implements store.Store.
 func (observed observedStore) WriteBlob(name string, parts ...[]byte) {
 	observed.process.syncedBlobs = append(observed.process.syncedBlobs, bytes.Join(parts, nil))
-	observed.Memory.WriteBlob(name, parts...)
+	observed.Store.WriteBlob(name, parts...)
 }
 
 // getDurableDisk returns what the validator would hold after a power loss. The caller must not modify it.
-func (validator *validator) getDurableDisk() *store.Memory {
+func (validator *validator) getDurableDisk() *memorystore.Store {
 	if validator.disk.GetUnsyncedCount() == 0 {
 		return validator.disk
 	}

@@ -8,7 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
 // GetStandbyIndex returns the element of Fault.Targets that selects the standby gateway of hospital.
@@ -61,7 +61,7 @@ func (world *world) addStandby(site *validator) membership.Standby {
 	addInstance := func() {
 		added := &validator{
 			world: world, index: GetStandbyIndex(site.index), hospital: description, name: site.name, key: key,
-			site: site, disk: store.NewMemory(),
+			site: site, disk: memorystore.New(),
 		}
 		world.standbys = append(world.standbys, added)
 		world.validatorsByKey[key.GetPublicKey()] = append(world.validatorsByKey[key.GetPublicKey()], added)

@@ -9,9 +9,9 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/byzantine"
 	"tavora.example/fedledger/internal/testing/memoryspool"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
@@ -30,11 +30,11 @@ type validator struct {
 	// shareKeys, like key, survives the loss of disk. firstShareKey is the one that the validator joins with.
 	shareKeys     []*escrow.PrivateShareKey
 	firstShareKey *escrow.PrivateShareKey
-	disk          *store.Memory
+	disk          *memorystore.Store
 	// trustStore also survives the loss of disk.
 	trustStore nodetest.MemoryTrustStore
 	// backups holds a copy of disk from the start of each phase.
-	backups []*store.Memory
+	backups []*memorystore.Store
 	// syncedBlobs holds the content of each blob that any process of this validator has written.
 	syncedBlobs [][]byte
 	// trueShards has an element for each batch that was delivered, which is nil unless the true shard was.

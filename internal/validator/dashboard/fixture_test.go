@@ -19,7 +19,7 @@ import (
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/investigation"
-	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
 // markupName is the name of hospital 1.
@@ -58,7 +58,7 @@ type testLedger struct {
 }
 
 func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
-	ledger := &testLedger{log: logstore.New(store.NewMemory())}
+	ledger := &testLedger{log: logstore.New(memorystore.New())}
 	ledger.members.Settings = membership.GetDefaultSettings()
 	ledger.status = protocol.Status{
 		Hospital: "hospital-0",

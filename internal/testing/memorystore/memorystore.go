@@ -1,4 +1,5 @@
-package store
+// Package memorystore is a store.Store without a disk. The product never links it.
+package memorystore
 
 import (
 	"bytes"
@@ -8,40 +9,42 @@ import (
 	"sync"
 
 	"github.com/RaduBerinde/btreemap"
+
+	"tavora.example/fedledger/internal/store"
 )
 
 type recordTree = btreemap.BTreeMap[string, []byte]
 
-// Memory is a Store for tests and simulation, which can lose what a power loss may lose.
-type Memory struct {
+// Store can lose what a power loss may lose.
+type Store struct {
 	mutex sync.Mutex
 	// current equals durable with unsyncedBatches applied.
 	current, durable *recordTree
-	unsyncedBatches  [][]operation
+	unsyncedBatches  [][]store.Operation
 	blobs            map[string][]byte
 	// deletedBlobs holds the blobs deleted since the last WriteBlob. A crash restores them.
 	deletedBlobs map[string][]byte
 }
 
-// NewMemory returns an empty store.
-func NewMemory() *Memory {
+// New returns an empty store.
+func New() *Store {
 	const treeDegree = 8
 	records := btreemap.New[string, []byte](treeDegree, strings.Compare)
-	return &Memory{
+	return &Store{
 		current: records, durable: records.Clone(), blobs: map[string][]byte{}, deletedBlobs: map[string][]byte{},
 	}
 }
 
-// Get implements Store.
-func (memory *Memory) Get(key []byte) ([]byte, bool) {
+// Get implements store.Store.
+func (memory *Store) Get(key []byte) ([]byte, bool) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	_, value, isFound := memory.current.Get(string(key))
 	return bytes.Clone(value), isFound
 }
 
-// Scan implements Store. visit sees a snapshot and may use the store.
-func (memory *Memory) Scan(start, end []byte, visit func(key, value []byte) bool) {
+// Scan implements store.Store. visit sees a snapshot and may use the store.
+func (memory *Store) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	memory.mutex.Lock()
 	snapshot := memory.current.Clone()
 	memory.mutex.Unlock()
@@ -52,36 +55,36 @@ func (memory *Memory) Scan(start, end []byte, visit func(key, value []byte) bool
 	}
 }
 
-// Write implements Store.
-func (memory *Memory) Write(batch *Batch) {
+// Write implements store.Store.
+func (memory *Store) Write(batch *store.Batch) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
-	applyOperations(memory.current, batch.operations)
-	memory.unsyncedBatches = append(memory.unsyncedBatches, slices.Clip(batch.operations))
+	applyOperations(memory.current, batch.ListOperations())
+	memory.unsyncedBatches = append(memory.unsyncedBatches, batch.ListOperations())
 }
 
-// WriteSynced implements Store.
-func (memory *Memory) WriteSynced(batch *Batch) {
+// WriteSynced implements store.Store.
+func (memory *Store) WriteSynced(batch *store.Batch) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
-	applyOperations(memory.current, batch.operations)
+	applyOperations(memory.current, batch.ListOperations())
 	memory.durable, memory.unsyncedBatches = memory.current.Clone(), nil
 }
 
-func applyOperations(records *recordTree, operations []operation) {
+func applyOperations(records *recordTree, operations []store.Operation) {
 	for _, change := range operations {
-		if change.end == nil {
-			records.ReplaceOrInsert(string(change.key), change.value)
+		if change.End == nil {
+			records.ReplaceOrInsert(string(change.Key), change.Value)
 			continue
 		}
-		for key := range records.Clone().Ascend(btreemap.GE(string(change.key)), btreemap.LT(string(change.end))) {
+		for key := range records.Clone().Ascend(btreemap.GE(string(change.Key)), btreemap.LT(string(change.End))) {
 			records.Delete(key)
 		}
 	}
 }
 
-// WriteBlob implements Store.
-func (memory *Memory) WriteBlob(name string, parts ...[]byte) {
+// WriteBlob implements store.Store.
+func (memory *Store) WriteBlob(name string, parts ...[]byte) {
 	data := bytes.Join(parts, nil)
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
@@ -89,26 +92,27 @@ func (memory *Memory) WriteBlob(name string, parts ...[]byte) {
 	clear(memory.deletedBlobs)
 }
 
-// ReadBlob implements Store.
-func (memory *Memory) ReadBlob(name string) ([]byte, bool) {
+// ReadBlob implements store.Store.
+func (memory *Store) ReadBlob(name string) ([]byte, bool) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	data, isFound := memory.blobs[name]
 	if !isFound {
 		return nil, false
 	}
-	return append(allocateAligned(len(data))[:0], data...), true
+	// The runtime aligns each allocation of at least 16 bytes.
+	return append(make([]byte, 0, max(len(data), 16)), data...), true
 }
 
-// ListBlobs implements Store.
-func (memory *Memory) ListBlobs(directory string) []string {
+// ListBlobs implements store.Store.
+func (memory *Store) ListBlobs(directory string) []string {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
-	return selectBlobNames(slices.Collect(maps.Keys(memory.blobs)), directory)
+	return store.SelectBlobNames(slices.Collect(maps.Keys(memory.blobs)), directory)
 }
 
-// DeleteBlob implements Store.
-func (memory *Memory) DeleteBlob(name string) {
+// DeleteBlob implements store.Store.
+func (memory *Store) DeleteBlob(name string) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	if data, isFound := memory.blobs[name]; isFound {
@@ -118,11 +122,11 @@ func (memory *Memory) DeleteBlob(name string) {
 }
 
 // Crash simulates a power loss that loses every unsynced batch.
-func (memory *Memory) Crash() { memory.CrashKeeping(0) }
+func (memory *Store) Crash() { memory.CrashKeeping(0) }
 
 // CrashKeeping simulates a power loss that keeps at most the first keptBatchCount unsynced batches.
 // Blobs that were deleted since the last WriteBlob reappear.
-func (memory *Memory) CrashKeeping(keptBatchCount int) {
+func (memory *Store) CrashKeeping(keptBatchCount int) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	for _, operations := range memory.unsyncedBatches[:min(keptBatchCount, len(memory.unsyncedBatches))] {
@@ -134,17 +138,17 @@ func (memory *Memory) CrashKeeping(keptBatchCount int) {
 }
 
 // GetUnsyncedCount returns the number of batches that a crash may lose.
-func (memory *Memory) GetUnsyncedCount() int {
+func (memory *Store) GetUnsyncedCount() int {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	return len(memory.unsyncedBatches)
 }
 
 // Clone returns an independent store with the same synced and unsynced content.
-func (memory *Memory) Clone() *Memory {
+func (memory *Store) Clone() *Store {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
-	return &Memory{
+	return &Store{
 		current:         memory.current.Clone(),
 		durable:         memory.durable.Clone(),
 		unsyncedBatches: slices.Clone(memory.unsyncedBatches),
@@ -154,7 +158,7 @@ func (memory *Memory) Clone() *Memory {
 }
 
 // GetSizeBytes returns the total length of all readable keys, values and blobs.
-func (memory *Memory) GetSizeBytes() (sizeBytes int) {
+func (memory *Store) GetSizeBytes() (sizeBytes int) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	for key, value := range memory.current.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
