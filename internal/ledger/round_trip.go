@@ -27,6 +27,9 @@ type roundTripMeter struct {
 	// Both are by validator index.
 	roundTrips      []time.Duration
 	unansweredSince []time.Time
+	// peak is the highest quorum round trip of the recent past, and was last reached at peakAt.
+	peak   time.Duration
+	peakAt time.Time
 }
 
 func newRoundTripMeter(validatorCount int, now time.Time) roundTripMeter {
@@ -48,6 +51,17 @@ func (meter *roundTripMeter) getQuorumRoundTrip(quorum int, now time.Time) time.
 	}
 	slices.Sort(roundTrips)
 	return min(roundTrips[quorum-1], maxRoundTrip)
+}
+
+// getRecentRoundTrip returns the highest quorum round trip of the last holdTime. The next pong after a queue has
+// drained is fast, but the leader's step that waited for that queue is still in progress.
+func (meter *roundTripMeter) getRecentRoundTrip(quorum int, now time.Time, holdTime time.Duration) time.Duration {
+	current := meter.getQuorumRoundTrip(quorum, now)
+	if current >= meter.peak || now.Sub(meter.peakAt) >= holdTime {
+		meter.peak = current
+		meter.peakAt = now
+	}
+	return meter.peak
 }
 
 func (instance *instance) sendPings(now time.Time) {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,5 +43,31 @@ func TestLeadersThatProposeAndStallCannotRaiseTheTimeout(t *testing.T) {
 	t.Logf("commit gap: %v", cluster.requireCommit(author, faultyCount*maxTermTime))
 	if len(proposers) != faultyCount {
 		t.Errorf("%d faulty leaders have proposed, expected %d", len(proposers), faultyCount)
+	}
+}
+
+// At the close, all validators broadcast a large payload at once, and the leader's uplink is the last to drain.
+func TestTimeoutOutlastsThePayloadQueueThatRaisedIt(t *testing.T) {
+	const drainTime, leaderDrainTime = 450 * time.Millisecond, 700 * time.Millisecond
+	cluster := startCluster(t, 7, Options{})
+	observer := cluster.getLastLeader()
+	leader := cluster.getLeader(observer)
+	for _, sender := range cluster.nodes {
+		drainedAt := cluster.Elapsed + drainTime
+		if sender == leader {
+			drainedAt = cluster.Elapsed + leaderDrainTime
+		}
+		sender.alterMessage = func(to *node, message *wire.Message) bool {
+			if message.Kind.GetLane() != wire.LanePayload || cluster.Elapsed >= drainedAt {
+				return true
+			}
+			cluster.RunAfter(drainedAt-cluster.Elapsed, func() { sender.process.Send(to.key.GetPublicKey(), *message) })
+			return false
+		}
+		sender.submitBody(strings.Repeat(strconv.Itoa(sender.index), 1<<20))
+	}
+	cluster.requireCommit(observer, time.Minute)
+	if actual := cluster.getLeader(observer); actual != leader {
+		t.Errorf("the leader is validator %d, expected still %d", actual.index, leader.index)
 	}
 }

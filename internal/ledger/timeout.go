@@ -68,7 +68,8 @@ func (instance *instance) getBaseTimeout() time.Duration {
 
 // getNetworkTimeout returns the time for the two round trips of a step that needs a fetch, and a quarter more.
 func (instance *instance) getNetworkTimeout() time.Duration {
-	return instance.roundTrips.getQuorumRoundTrip(instance.committee.GetQuorum(), instance.host.Now()) * 5 / 2
+	holdTime := instance.ledger.config.Options.ViewTimeout
+	return instance.roundTrips.getRecentRoundTrip(instance.committee.GetQuorum(), instance.host.Now(), holdTime) * 5 / 2
 }
 
 // getViewTimeout returns the time that the leader has for one step.
