@@ -5,6 +5,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -28,9 +29,12 @@ type Host interface {
 	ReadRandom(buffer []byte)
 }
 
-// Broadcast sends message to each of keys except self.
+// Broadcast sends message to each of keys except self. It starts after self, because validators often broadcast at the
+// same moment, and would otherwise all fill the queue of the same downlink.
 func Broadcast(host Host, keys []identity.PublicKey, self identity.PublicKey, message wire.Message) {
-	for _, key := range keys {
+	start := slices.Index(keys, self) + 1
+	for offset := range keys {
+		key := keys[(start+offset)%len(keys)]
 		if key != self {
 			host.Send(key, message)
 		}
