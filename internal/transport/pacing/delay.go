@@ -40,3 +40,5 @@ func (delays *recentDelays) addSample(delay time.Duration) {
 
 // getStandingDelay returns the part of the delay that neither jitter nor one lost probe explains.
 func (delays *recentDelays) getStandingDelay() time.Duration { return slices.Min(delays[:]) }
+
+func (delays *recentDelays) isFalling() bool { return delays[0] < delays[len(delays)-1] }

@@ -95,6 +95,8 @@ type Writer struct {
 	SetWaiting func(isWaiting bool)
 	// Priority applies to the next writes.
 	Priority wire.Priority
+	// requestedAt is when the previous chunk began to wait for its grant. That wait counts toward the next pause.
+	requestedAt time.Time
 }
 
 // Write returns once all of data was granted and written.
@@ -123,10 +125,11 @@ func (writer *Writer) reserveChunk(remainingBytes int) (int, error) {
 	if pause >= time.Millisecond && writer.Priority != wire.PriorityPayload {
 		sizeBytes = limitedBytes
 		select {
-		case <-time.After(pause):
+		case <-time.After(pause - time.Since(writer.requestedAt)):
 		case <-writer.Context.Done():
 		}
 	}
+	writer.requestedAt = time.Now()
 	waiting := &request{priority: writer.Priority, sizeBytes: sizeBytes, granted: make(chan struct{})}
 	return sizeBytes, scheduler.waitForGrant(writer.Context, waiting)
 }

@@ -1,6 +1,9 @@
 package pacing
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Rates are in bytes per second. journal/pacing.md gives the measurements behind these values.
 const (
@@ -21,6 +24,8 @@ const (
 	growthAcceleration = 1.1
 	// throughputDecay weights earlier intervals, so that the jitter of one probe hardly changes the throughput.
 	throughputDecay = 0.85
+	// minCapacityTime is the shortest measurement of the capacity. Jitter of maxDelay changes it by less than 10%.
+	minCapacityTime = 3 * probeInterval
 )
 
 // rateSample describes the interval between two probes.
@@ -38,8 +43,8 @@ type rateSample struct {
 // rateController keeps the rate just below that of the uplink.
 type rateController struct {
 	rate float64
-	// uncongestedRate is the rate before the latest congestion.
-	uncongestedRate float64
+	// capacity is the highest throughput since the link last had a standing queue.
+	capacity float64
 	// growth is the fraction by which the next probe without congestion raises the rate.
 	growth float64
 	// drainedBytes have left the queue in drainSeconds. Both are decaying sums over the current transfer.
@@ -48,7 +53,7 @@ type rateController struct {
 }
 
 func newRateController() rateController {
-	return rateController{rate: initialRate, uncongestedRate: initialRate, growth: maxGrowth}
+	return rateController{rate: initialRate, growth: maxGrowth}
 }
 
 func (controller *rateController) addSample(sample rateSample) {
@@ -57,6 +62,7 @@ func (controller *rateController) addSample(sample rateSample) {
 	if !isRateLimited && !sample.isNetworkLimited {
 		controller.drainedBytes = 0
 		controller.drainSeconds = 0
+		controller.restoreRate(sample)
 		return
 	}
 	// The bytes between two probes leave the queue between them too. That gives the throughput without any
@@ -65,6 +71,7 @@ func (controller *rateController) addSample(sample rateSample) {
 	controller.drainedBytes = throughputDecay*controller.drainedBytes + float64(sample.sentBytes)
 	controller.drainSeconds = throughputDecay*controller.drainSeconds + drainTime.Seconds()
 	throughput := controller.drainedBytes / controller.drainSeconds
+	controller.updateCapacity(throughput)
 	switch {
 	case sample.endDelay >= maxDelay:
 		controller.reduceRate(throughput)
@@ -73,7 +80,26 @@ func (controller *rateController) addSample(sample rateSample) {
 			controller.growth = minGrowth
 		}
 	case isRateLimited && sample.rate <= controller.rate:
-		controller.raiseRate(throughput)
+		controller.raiseRate()
+	}
+	controller.restoreRate(sample)
+}
+
+func (controller *rateController) updateCapacity(throughput float64) {
+	switch {
+	case controller.delays.getStandingDelay() >= maxDelay && !controller.delays.isFalling():
+		controller.capacity = throughput
+	case slices.Max(controller.delays[:]) < maxDelay && controller.drainSeconds >= minCapacityTime.Seconds():
+		// The throughput includes the bytes that a full queue drops, so only a time without a queue proves a rate.
+		controller.capacity = max(controller.capacity, min(throughput, controller.rate))
+	}
+}
+
+// restoreRate undoes the reductions once the delay has ended. Jitter or unpaced bursts would otherwise reduce the rate
+// faster than it grows.
+func (controller *rateController) restoreRate(sample rateSample) {
+	if sample.endDelay < maxDelay {
+		controller.rate = max(controller.rate, drainFactor*controller.capacity)
 	}
 }
 
@@ -84,10 +110,7 @@ func (controller *rateController) reduceRate(throughput float64) {
 	controller.rate = min(controller.rate, reducedRate)
 }
 
-func (controller *rateController) raiseRate(throughput float64) {
-	// While a queue drains, the throughput is that of the link, so the rate can return to it at once.
-	restoredRate := min(drainFactor*throughput, controller.uncongestedRate)
-	controller.rate = max(controller.rate*(1+controller.growth), restoredRate)
-	controller.uncongestedRate = controller.rate
+func (controller *rateController) raiseRate() {
+	controller.rate *= 1 + controller.growth
 	controller.growth = min(controller.growth*growthAcceleration, maxGrowth)
 }

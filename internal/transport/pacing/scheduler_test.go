@@ -50,8 +50,10 @@ type network struct {
 	isFaultyBlocked bool
 	// isLastPeerSilent makes one more peer answer no probe.
 	isLastPeerSilent bool
-	afterWarmUp      func()
-	maxRate          float64
+	// addDisturbance, if set, runs before each probe and returns its further jitter.
+	addDisturbance func(sequence uint64) time.Duration
+	afterWarmUp    func()
+	maxRate        float64
 }
 
 // measure fills sentBytes and each maxDelay over measuredTime, in virtual time.
@@ -89,6 +91,9 @@ func (network *network) answerProbes(paths []*Path, sequence uint64) {
 	defer network.mutex.Unlock()
 	random := rand.New(rand.NewPCG(sequence, 0))
 	commonJitter := time.Duration(random.Int64N(int64(8 * time.Millisecond)))
+	if network.addDisturbance != nil {
+		commonJitter += network.addDisturbance(sequence)
+	}
 	for index, path := range paths {
 		if index < testFaultyCount && network.replyAsFaulty != nil {
 			go network.replyAsFaulty(path, sequence)
@@ -166,6 +171,56 @@ func TestRateFollowsALinkThatBecomesFaster(t *testing.T) {
 	sender.measure(t)
 	if rate := sender.getRate(0, testPeerCount); rate < 5*testLinkRate {
 		t.Errorf("the mean rate is %.0f, expected at least %.0f", rate, 5*testLinkRate)
+	}
+}
+
+func TestRateFollowsALinkThatBecomesSlower(t *testing.T) {
+	sender := &network{uplink: fifoLink{rate: 4 * testLinkRate}}
+	sender.addDisturbance = func(sequence uint64) time.Duration {
+		if sequence == uint64(warmUpTime/2/probeInterval) {
+			sender.uplink.rate = testLinkRate
+		}
+		return 0
+	}
+	sender.measure(t)
+	sender.requireFullUplinkWithShortQueue(t)
+}
+
+func TestRecurringJitterDoesNotAccumulateReductions(t *testing.T) {
+	// A busy virtual machine measured these delays on a link without a queue.
+	jitterMillis := []time.Duration{4, 11, 5, 19, 16, 14, 1, 11, 21, 31, 11, 26, 14, 17, 14, 8, 15, 26, 4, 7, 9, 13, 11}
+	for _, rate := range []float64{testLinkRate, 10 * testLinkRate} {
+		sender := &network{uplink: fifoLink{rate: rate}}
+		sender.afterWarmUp = func() {
+			sender.addDisturbance = func(sequence uint64) time.Duration {
+				return jitterMillis[sequence%uint64(len(jitterMillis))] * time.Millisecond
+			}
+		}
+		sender.measure(t)
+		utilization := sender.getRate(0, testPeerCount) / rate
+		t.Logf("utilization: %.3f", utilization)
+		if utilization < 0.85 {
+			t.Errorf("the utilization at %.0f bytes per second is %.2f, expected at least 0.85", rate, utilization)
+		}
+	}
+}
+
+func TestRateReturnsAfterABurstOfUnpacedData(t *testing.T) {
+	// A leader sends two proposals and a certificate to all peers.
+	const burstBytes, probesPerBurst = 600_000, 25
+	sender := &network{uplink: fifoLink{rate: testLinkRate}}
+	sender.addDisturbance = func(sequence uint64) time.Duration {
+		if sequence%probesPerBurst == 0 {
+			sender.uplink.enqueueBytes(burstBytes)
+		}
+		return 0
+	}
+	sender.measure(t)
+	unpacedRate := burstBytes / (probesPerBurst * probeInterval).Seconds()
+	utilization := (sender.getRate(0, testPeerCount) + unpacedRate) / testLinkRate
+	t.Logf("utilization: %.3f", utilization)
+	if utilization < 0.95 {
+		t.Errorf("the utilization is %.2f, expected at least 0.95", utilization)
 	}
 }
 
