@@ -59,6 +59,8 @@ type Config struct {
 	// OnFork receives a verified commit proof that contradicts the executed chain. The owner must then stop passing on
 	// the ledger's messages. The default panics with a *store.Failure.
 	OnFork func(proof *safety.QuorumCertificate)
+	// OnValidated, if not nil, receives each valid payload, which may never be finalized. It must not call the Ledger.
+	OnValidated func(payload *protocol.Payload)
 }
 
 // Status describes a validator's progress.

@@ -202,6 +202,9 @@ func (instance *instance) finishValidation(tasks []validationTask) {
 		case task.verdict == nil:
 			instance.pool.AcceptEntry(entry, task.isSigned)
 			queue.isLeaderCurrent = queue.isLeaderCurrent && task.isSigned
+			if onValidated := instance.ledger.config.OnValidated; onValidated != nil {
+				onValidated(entry.Payload)
+			}
 		default:
 			instance.rejectPayload(entry, task.verdict)
 		}

@@ -63,6 +63,12 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	return nil
 }
 
+func (node *Node) handleValidPayload(payload *protocol.Payload) {
+	if payload.Kind == protocol.PayloadRecovery && node.roles != nil && node.roles.aggregator != nil {
+		node.roles.aggregator.HandlePendingRecovery(payload)
+	}
+}
+
 // loadSnapshot returns the last stored snapshot, or that of the genesis file.
 func (node *Node) loadSnapshot() (*round.Snapshot, error) {
 	data, isFound := node.Store.Get(snapshotKey)

@@ -164,6 +164,7 @@ func (node *Node) Start() error {
 		Options:      node.LedgerOptions,
 		GetHospitals: func() []membership.Hospital { return node.state.Membership.Hospitals },
 		OnFork:       node.haltOnFork,
+		OnValidated:  node.handleValidPayload,
 	})
 	node.investigationRoles = node.newInvestigationRoles()
 	node.catchup = catchup.New(catchup.Config{

@@ -58,8 +58,12 @@ type Aggregator struct {
 	ownSum   shardSummer
 	decoding sumCollector
 	sketches sketchCollector
-	// attemptedMessageCount is the number of recovery messages at the last attempt to recover the secrets.
+	// pendingShares holds, by validator index, the first recovery message that arrived before it was ordered.
+	pendingShares [][]byte
+	// attemptedMessageCount recovery messages were ordered at the last attempt to recover the secrets, and
+	// hasNewShares is set if pendingShares has grown since.
 	attemptedMessageCount int
+	hasNewShares          bool
 	isRecovering          bool
 	// seed is that of the norm test. It is set with masks.
 	seed wire.Digest
@@ -70,6 +74,8 @@ type Aggregator struct {
 	// derivedAt is when masks was set. resumeAt is the end of the pause after the quota of stripes, once that has
 	// begun.
 	derivedAt, resumeAt time.Time
+	// hasExpanded marks, by index, the other validators that have announced a stripe.
+	hasExpanded map[identity.ValidatorIndex]bool
 	// maskedSum and the stripes add up to the aggregate. model is the round's model.
 	maskedSum      []uint32
 	model          inputArtifact
@@ -84,15 +90,18 @@ func New(config Config) *Aggregator {
 	var secret wire.Digest
 	config.Host.ReadRandom(secret[:])
 	aggregator := &Aggregator{
-		Config:   config,
-		stripes:  newStripes(config.State.Layout.ParameterCount, validatorCount),
-		sketches: newSketchCollector(newSketchCode(config.State.Layout)),
+		Config:        config,
+		pendingShares: make([][]byte, validatorCount),
+		hasExpanded:   map[identity.ValidatorIndex]bool{},
+		stripes:       newStripes(config.State.Layout.ParameterCount, validatorCount),
+		sketches:      newSketchCollector(newSketchCode(config.State.Layout)),
 		decoding: sumCollector{
 			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
 				return config.State.Layout.NewSumDecoder(secret)
 			}),
 			received:      make([]receivedSum, validatorCount),
 			announcements: make([]protocol.ShardSumDigest, validatorCount),
+			expectedSince: make([]time.Time, validatorCount),
 			sentAt:        make([]time.Time, validatorCount),
 		},
 	}
@@ -112,6 +121,7 @@ func (aggregator *Aggregator) Update() {
 		aggregator.updateShardSum()
 	}
 	aggregator.updateSketches()
+	aggregator.updateCandidate()
 	if aggregator.closure == nil || aggregator.isPublishing {
 		return
 	}
@@ -120,7 +130,10 @@ func (aggregator *Aggregator) Update() {
 	hasInputs := aggregator.loadInputs()
 	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
 	hasSeed := aggregator.masks != nil
-	if aggregator.updateStripes() && hasSeed && aggregator.maskedSum != nil && hasInputs {
+	hasStripes := aggregator.updateStripes()
+	// The ledger records the release of the shares before the result that they open.
+	isReleaseOrdered := aggregator.State.CountRecoveryMessages() >= aggregator.State.Committee.GetThreshold()
+	if hasStripes && hasSeed && aggregator.maskedSum != nil && hasInputs && isReleaseOrdered {
 		aggregator.publish()
 	}
 }

@@ -3,7 +3,6 @@ package aggregator
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -26,16 +25,16 @@ type sumCollector struct {
 	getDecoder    func() *dispersal.SumDecoder
 	received      []receivedSum
 	announcements []protocol.ShardSumDigest
-	// senders lists the announcers whose sums are on their way after requestSubstitutes.
-	senders []int
+	// expectedSince is when a regular sender announced its sum, or a substitute was asked for it.
+	expectedSince []time.Time
 	// candidate is nil until k sums have arrived.
 	candidate *candidate
 	// attemptedCount sums of all batches had a fingerprint at the last attempt to decode.
 	attemptedCount int
 	isDecoding     bool
-	// substitutedAt is the time of requestSubstitutes, and requestedAt that of the last request for all sums.
-	substitutedAt, requestedAt, receivedAt time.Time
-	sentAt                                 []time.Time
+	// announcedAt is when k+f sums were announced, and requestedAt the time of the last request for all sums.
+	announcedAt, requestedAt, receivedAt time.Time
+	sentAt                               []time.Time
 }
 
 // receivedSum is one validator's sum of its shards of the first batchCount batches.
@@ -43,6 +42,7 @@ type receivedSum struct {
 	batchCount int
 	// earlyCount counts its sums that arrived before the close was finalized here.
 	earlyCount int
+	receivedAt time.Time
 	// sum and fingerprint are nil until the sum is checked, and if it is malformed.
 	sum, fingerprint []uint32
 }
@@ -68,8 +68,10 @@ func (aggregator *Aggregator) HandleShardSum(from identity.ValidatorIndex, batch
 	if !isUseful {
 		return nil
 	}
-	*received = receivedSum{batchCount: batchCount, earlyCount: received.earlyCount + 1}
 	collector.receivedAt = aggregator.Host.Now()
+	*received = receivedSum{
+		batchCount: batchCount, earlyCount: received.earlyCount + 1, receivedAt: collector.receivedAt,
+	}
 	sum, getDecoder := field.AsVector[uint32](body), collector.getDecoder
 	aggregator.runWork(func() func() {
 		fingerprint, err := getDecoder().Fingerprint(sum)
@@ -99,6 +101,25 @@ func (aggregator *Aggregator) sendShardSum(to int, sum []uint32) {
 		wire.NewMessage(wire.KindShardSum, reference).WithBody(field.AsBytes(sum)))
 }
 
+// listCheckedSums returns, by validator index, the well-formed sums of all batches, and how many there are.
+func (aggregator *Aggregator) listCheckedSums() (sums, fingerprints [][]uint32, checkedCount int) {
+	sums = make([][]uint32, aggregator.State.Layout.ShardCount)
+	fingerprints = make([][]uint32, len(sums))
+	for index, received := range aggregator.decoding.received {
+		if aggregator.hasReceived(index) && received.sum != nil {
+			sums[index] = received.sum
+			fingerprints[index] = received.fingerprint
+			checkedCount++
+		}
+	}
+	return sums, fingerprints, checkedCount
+}
+
+// hasReceived reports whether a sum of all batches has arrived from the validator with index.
+func (aggregator *Aggregator) hasReceived(index int) bool {
+	return aggregator.decoding.received[index].batchCount == len(aggregator.State.Batches)
+}
+
 // updateDecoding accepts the masked sum once k+f shard sums lie on one codeword, of which k are then honest. Their
 // digests show that if the first k sums are right. Otherwise it takes the bytes of k+f right ones.
 func (aggregator *Aggregator) updateDecoding() {
@@ -106,16 +127,7 @@ func (aggregator *Aggregator) updateDecoding() {
 	if collector.isDecoding || aggregator.maskedSum != nil {
 		return
 	}
-	sums, fingerprints, checkedCount := make([][]uint32, layout.ShardCount), make([][]uint32, layout.ShardCount), 0
-	for index, received := range collector.received {
-		if received.batchCount == len(aggregator.State.Batches) && received.sum != nil {
-			sums[index], fingerprints[index] = received.sum, received.fingerprint
-			checkedCount++
-		}
-	}
-	if collector.candidate == nil && checkedCount >= layout.RowCount {
-		aggregator.computeCandidate(sums)
-	}
+	sums, fingerprints, checkedCount := aggregator.listCheckedSums()
 	matchCount, mismatchCount := aggregator.countAnnouncements()
 	if matchCount >= 2*layout.RowCount-1 {
 		aggregator.setMaskedSum(collector.candidate.maskedSum)
@@ -172,9 +184,9 @@ func (aggregator *Aggregator) requestAllSums(isCandidateRefuted bool) {
 	isFirst := collector.requestedAt.IsZero()
 	waitTime := now.Sub(cmp.Or(collector.requestedAt, aggregator.closedAt))
 	timeout := aggregator.computeRetryDelay(len(collector.received) / 2)
-	if isFirst && !collector.substitutedAt.IsZero() {
+	if isFirst && !collector.announcedAt.IsZero() {
 		// The senders write to their recipients in turns, so no sum is complete before the time of k sums.
-		waitTime = now.Sub(collector.substitutedAt)
+		waitTime = now.Sub(collector.announcedAt)
 		timeout = aggregator.computeRetryDelay(aggregator.State.Layout.RowCount)
 	}
 	// Sums that are still arriving are not lost. They postpone the first request by one more timeout at most, because
@@ -184,7 +196,7 @@ func (aggregator *Aggregator) requestAllSums(isCandidateRefuted bool) {
 		collector.requestedAt = now
 		for index := range collector.received {
 			// A late sum is more often slow than lost, so the first request goes only to the other validators.
-			if !isFirst || !slices.Contains(collector.senders, index) {
+			if !isFirst || !aggregator.hasAnnounced(index) || collector.expectedSince[index].IsZero() {
 				aggregator.requestShardSum(index)
 			}
 		}
@@ -192,7 +204,7 @@ func (aggregator *Aggregator) requestAllSums(isCandidateRefuted bool) {
 }
 
 func (aggregator *Aggregator) requestShardSum(index int) {
-	if aggregator.decoding.received[index].batchCount != len(aggregator.State.Batches) {
+	if !aggregator.hasReceived(index) {
 		reference := protocol.ShardSumReference{Round: aggregator.State.Domain.Round}
 		aggregator.Host.Send(aggregator.State.Committee.Keys[index],
 			wire.NewMessage(wire.KindShardSumRequest, reference))

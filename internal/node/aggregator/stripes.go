@@ -26,22 +26,27 @@ const (
 
 // stripe is a range of the sum of the masks. Validators share the expansion: each starts at a different stripe and
 // announces the digest of each one that it expands. A stripe is known once it is expanded locally, or once f+1
-// validators, and so an honest one, have announced the digest of the bytes that its first validator sent.
+// validators, and so an honest one, have announced the digest of the bytes that one of its senders sent.
 // Nobody depends on a peer: whatever is unknown after a short pause, a validator expands itself.
 type stripe struct {
 	start, end int
 	// announcements holds the first digest from each validator.
 	announcements map[int]wire.Digest
-	// offered is the unverified content from the stripe's first validator, once offeredDigest is computed.
-	offered       []uint32
-	offeredDigest wire.Digest
-	isOffered     bool
+	// offers holds the unverified content from the stripe's two senders, in order of arrival.
+	offers []*offer
 	// isAccepted is set once values holds the offered content. It cancels an expansion in progress.
 	isAccepted atomic.Bool
 	// values is nil until the stripe is known.
 	values []uint32
 	// hospitalSketches is set if the stripe was sketched while it was expanded.
 	hospitalSketches []sketch.Sketch
+}
+
+// offer is one sender's content of a stripe. values is nil until digest is computed.
+type offer struct {
+	sender identity.ValidatorIndex
+	values []uint32
+	digest wire.Digest
 }
 
 func newStripes(parameterCount, validatorCount int) []*stripe {
@@ -61,10 +66,16 @@ func (aggregator *Aggregator) getFirstStripe(validator identity.ValidatorIndex) 
 	return int(validator) * len(aggregator.stripes) / len(aggregator.State.Committee.Keys)
 }
 
-// isStripeSender reports whether validator is the lowest one that starts at the stripe with index.
-func (aggregator *Aggregator) isStripeSender(validator, index int) bool {
-	return aggregator.getFirstStripe(identity.ValidatorIndex(validator)) == index &&
-		(validator == 0 || aggregator.getFirstStripe(identity.ValidatorIndex(validator-1)) != index)
+// getStripeSenders returns the lowest validator that starts at the stripe with index, and the lowest whose quota ends
+// with it. The latter sends the stripe only if the former has not announced it by then.
+func (aggregator *Aggregator) getStripeSenders(index int) (first, backup identity.ValidatorIndex) {
+	stripeCount := len(aggregator.stripes)
+	getLowestValidator := func(firstStripe int) identity.ValidatorIndex {
+		validatorCount := len(aggregator.State.Committee.Keys)
+		return identity.ValidatorIndex((firstStripe*validatorCount + stripeCount - 1) / stripeCount)
+	}
+	backupStart := (index + stripeCount + 1 - aggregator.getStripeQuota()) % stripeCount
+	return getLowestValidator(index), getLowestValidator(backupStart)
 }
 
 // updateStripes expands the next unknown stripe, and reports whether all are known.
@@ -89,13 +100,15 @@ func (aggregator *Aggregator) getStripeQuota() int {
 	return (aggregator.State.Committee.GetThreshold()*len(aggregator.stripes) + validatorCount - 1) / validatorCount
 }
 
-// updatePause starts the pause at its first call, and reports whether it is in progress.
+// updatePause starts the pause at its first call, and reports whether it is in progress. There is none while a
+// validator is silent, because the others must then exceed their quotas anyway.
 func (aggregator *Aggregator) updatePause() (isPaused bool) {
 	now := aggregator.Host.Now()
 	if aggregator.resumeAt.IsZero() {
 		aggregator.resumeAt = now.Add(min(now.Sub(aggregator.derivedAt)/pauseDivisor, maxPause))
 	}
-	if !now.Before(aggregator.resumeAt) {
+	isAnySilent := len(aggregator.hasExpanded) < len(aggregator.State.Committee.Keys)-1
+	if isAnySilent || !now.Before(aggregator.resumeAt) {
 		return false
 	}
 	aggregator.RequestUpdate(aggregator.resumeAt.Sub(now))
@@ -123,11 +136,14 @@ func (aggregator *Aggregator) expandStripe(index int) {
 			if part.isAccepted.Load() {
 				return // values may be incomplete.
 			}
-			part.values, part.offered = values, nil
+			part.values = values
+			part.offers = nil
 			self := context.Committee.Keys[aggregator.Self]
 			host.Broadcast(aggregator.Host, context.Committee.Keys, self,
 				wire.NewMessage(wire.KindStripeDigest, reference))
-			if aggregator.isStripeSender(int(aggregator.Self), index) {
+			first, backup := aggregator.getStripeSenders(index)
+			isUnsent := part.announcements[int(first)] != reference.Digest
+			if aggregator.Self == first || aggregator.Self == backup && isUnsent {
 				aggregator.sendStripe(reference)
 			}
 		}
@@ -165,6 +181,7 @@ func (aggregator *Aggregator) HandleStripe(
 	if reference.Index < 0 || reference.Index >= len(aggregator.stripes) {
 		return fmt.Errorf("stripe index is %d, expected below %d", reference.Index, len(aggregator.stripes))
 	}
+	aggregator.hasExpanded[from] = true
 	part := aggregator.stripes[reference.Index]
 	if part.values != nil {
 		return nil
@@ -173,20 +190,24 @@ func (aggregator *Aggregator) HandleStripe(
 		part.announcements[int(from)] = reference.Digest
 		aggregator.acceptOffer(part)
 	}
-	if message.Kind != wire.KindStripe || part.isOffered {
+	isRepeated := slices.ContainsFunc(part.offers, func(earlier *offer) bool { return earlier.sender == from })
+	if message.Kind != wire.KindStripe || isRepeated {
 		return nil
 	}
-	if expected := field.ElementSize * (part.end - part.start); len(message.Body) != expected ||
-		!aggregator.isStripeSender(int(from), reference.Index) {
-		return fmt.Errorf("stripe %d has %d bytes from validator %d, expected %d from its first validator",
-			reference.Index, len(message.Body), from, expected)
+	first, backup := aggregator.getStripeSenders(reference.Index)
+	expectedBytes := field.ElementSize * (part.end - part.start)
+	if len(message.Body) != expectedBytes || from != first && from != backup {
+		return fmt.Errorf("stripe %d has %d bytes from validator %d, expected %d from validator %d or %d",
+			reference.Index, len(message.Body), from, expectedBytes, first, backup)
 	}
-	part.isOffered = true
+	offered := &offer{sender: from}
+	part.offers = append(part.offers, offered)
 	domain := aggregator.State.Domain
 	aggregator.runWork(func() func() {
 		digest := hashStripe(domain, message.Body)
 		return func() {
-			part.offered, part.offeredDigest = field.AsVector[uint32](message.Body), digest
+			offered.values = field.AsVector[uint32](message.Body)
+			offered.digest = digest
 			aggregator.acceptOffer(part)
 		}
 	})
@@ -194,19 +215,18 @@ func (aggregator *Aggregator) HandleStripe(
 }
 
 func (aggregator *Aggregator) acceptOffer(part *stripe) {
-	if part.offered == nil || part.values != nil {
-		return
-	}
-	matchCount := 0
-	for _, digest := range part.announcements {
-		if digest == part.offeredDigest {
-			matchCount++
+	for _, offered := range part.offers {
+		matchCount := 0
+		for _, digest := range part.announcements {
+			if digest == offered.digest {
+				matchCount++
+			}
 		}
-	}
-	if matchCount >= aggregator.State.Committee.GetThreshold() {
-		part.values = part.offered
-		part.isAccepted.Store(true)
-		aggregator.RequestUpdate(0)
+		if part.values == nil && offered.values != nil && matchCount >= aggregator.State.Committee.GetThreshold() {
+			part.values = offered.values
+			part.isAccepted.Store(true)
+			aggregator.RequestUpdate(0)
+		}
 	}
 }
 

@@ -49,8 +49,8 @@ func TestValidatorSkipsStripesThatEnoughPeersAnnounce(t *testing.T) {
 		envelope.IsDropped = envelope.From >= 5 && len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 	})
 	cluster.RequirePublished(credited...)
-	if expandedCount := countMessages(cluster, wire.KindStripeDigest, slow, 0); expandedCount != 1 {
-		t.Errorf("the slow validator expanded %d of 7 stripes, expected only the one that it must send", expandedCount)
+	if expandedCount := countMessages(cluster, wire.KindStripeDigest, slow, 0); expandedCount != 0 {
+		t.Errorf("the slow validator expanded %d of 7 stripes, expected 0", expandedCount)
 	}
 }
 

@@ -1,6 +1,9 @@
 package aggregator
 
 import (
+	"slices"
+	"time"
+
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
@@ -11,7 +14,8 @@ import (
 // candidate is the codeword through the first k shard sums. It is the right one if k+f validators have announced the
 // digests of its shards, because k of those are honest and k shards determine a codeword.
 type candidate struct {
-	maskedSum []uint32
+	batchCount int
+	maskedSum  []uint32
 	// digests is by validator index, and nil until a worker has computed it.
 	digests []wire.Digest
 }
@@ -44,6 +48,9 @@ func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 func (aggregator *Aggregator) HandleShardSumDigest(from identity.ValidatorIndex, announced *protocol.ShardSumDigest) {
 	if announced.BatchCount > aggregator.decoding.announcements[from].BatchCount {
 		aggregator.decoding.announcements[from] = *announced
+		if aggregator.isRegularSender(int(from)) {
+			aggregator.decoding.expectedSince[from] = aggregator.Host.Now()
+		}
 		if aggregator.closure != nil && aggregator.hasAnnounced(int(from)) {
 			aggregator.RequestUpdate(0)
 		}
@@ -55,10 +62,25 @@ func (aggregator *Aggregator) hasAnnounced(index int) bool {
 	return aggregator.decoding.announcements[index].BatchCount == len(aggregator.State.Batches)
 }
 
-// computeCandidate takes sums by validator index, of which at least k are not nil.
-func (aggregator *Aggregator) computeCandidate(sums [][]uint32) {
-	context, result := aggregator.State.Context, &candidate{}
-	aggregator.decoding.candidate = result
+// updateCandidate computes the candidate once k sums of all batches have arrived. Before the close it does so only for
+// the batches of this validator's own early sum, so at most once.
+func (aggregator *Aggregator) updateCandidate() {
+	collector := &aggregator.decoding
+	context := aggregator.State.Context
+	batchCount := len(aggregator.State.Batches)
+	if collector.candidate != nil && collector.candidate.batchCount != batchCount {
+		collector.candidate = nil
+	}
+	isDue := aggregator.closure != nil || batchCount > 0 && aggregator.ownSum.sentBatchCount == batchCount
+	if !isDue || collector.candidate != nil || aggregator.maskedSum != nil {
+		return
+	}
+	sums, _, checkedCount := aggregator.listCheckedSums()
+	if checkedCount < context.Layout.RowCount {
+		return
+	}
+	result := &candidate{batchCount: batchCount}
+	collector.candidate = result
 	aggregator.runWork(func() func() {
 		// Every shard is interpolated from the same k sums. The digest of a further received sum would match its
 		// announcement without lying on the codeword.
@@ -67,7 +89,10 @@ func (aggregator *Aggregator) computeCandidate(sums [][]uint32) {
 			digests[index] = hashShardSum(context.Domain, context.Layout.RepairShard(sums, index))
 		})
 		maskedSum := context.Layout.Decode(sums)
-		return func() { *result = candidate{maskedSum: maskedSum, digests: digests} }
+		return func() {
+			result.maskedSum = maskedSum
+			result.digests = digests
+		}
 	})
 }
 
@@ -89,30 +114,72 @@ func (aggregator *Aggregator) countAnnouncements() (matchCount, mismatchCount in
 	return matchCount, mismatchCount
 }
 
-// requestSubstitutes runs once, when k+f validators have announced their sums. For each of the k−1 regular senders that
-// is not among them, it asks the nearest other announcer, so that a silent or slow validator delays nobody.
+// getPredecessor returns the index of the validator at distance before this one. It is its own inverse.
+func (aggregator *Aggregator) getPredecessor(distance int) int {
+	validatorCount := aggregator.State.Layout.ShardCount
+	return (int(aggregator.Self) + validatorCount - distance) % validatorCount
+}
+
+func (aggregator *Aggregator) isRegularSender(index int) bool {
+	return aggregator.getPredecessor(index) < aggregator.State.Layout.RowCount
+}
+
+// requestSubstitutes keeps k sums received or on their way, from the nearest announcers, once k+f validators have
+// announced theirs. So a validator that is silent, slow or withholds its sum delays nobody for long.
 func (aggregator *Aggregator) requestSubstitutes() {
-	collector, layout := &aggregator.decoding, aggregator.State.Layout
-	if !collector.substitutedAt.IsZero() {
-		return
-	}
-	getPredecessor := func(distance int) int {
-		return (int(aggregator.Self) + layout.ShardCount - distance) % layout.ShardCount
-	}
-	var distances []int
+	collector := &aggregator.decoding
+	layout := aggregator.State.Layout
+	now := aggregator.Host.Now()
+	var announcers []int
 	for distance := range layout.ShardCount {
-		if aggregator.hasAnnounced(getPredecessor(distance)) {
-			distances = append(distances, distance)
+		if index := aggregator.getPredecessor(distance); aggregator.hasAnnounced(index) {
+			announcers = append(announcers, index)
 		}
 	}
-	if len(distances) < 2*layout.RowCount-1 {
+	if len(announcers) < 2*layout.RowCount-1 {
 		return
 	}
-	collector.substitutedAt = aggregator.Host.Now()
-	for _, distance := range distances[:layout.RowCount] {
-		collector.senders = append(collector.senders, getPredecessor(distance))
-		if distance >= layout.RowCount {
-			aggregator.requestShardSum(getPredecessor(distance))
+	if collector.announcedAt.IsZero() {
+		collector.announcedAt = now
+	}
+	timeout, hasTimeout := aggregator.computeTransferTimeout(announcers)
+	neededCount := layout.RowCount
+	for _, index := range announcers {
+		if collector.expectedSince[index].IsZero() {
+			collector.expectedSince[index] = now
+			aggregator.requestShardSum(index)
+		}
+		remaining := timeout - now.Sub(collector.expectedSince[index])
+		switch {
+		case aggregator.hasReceived(index) || !hasTimeout:
+			neededCount--
+		case remaining > 0:
+			neededCount--
+			aggregator.RequestUpdate(remaining)
+		default:
+			// An overdue sender gets two substitutes, because those may be faulty too.
+			neededCount++
+		}
+		if neededCount == 0 {
+			return
 		}
 	}
+}
+
+// computeTransferTimeout returns twice the median time of the sums that have arrived from announcers, with some slack.
+// Faulty senders can shorten it, which costs n sums at most, and requestAllSums bounds what they can add.
+func (aggregator *Aggregator) computeTransferTimeout(announcers []int) (timeout time.Duration, isKnown bool) {
+	collector := &aggregator.decoding
+	var transferTimes []time.Duration
+	for _, index := range announcers {
+		since := collector.expectedSince[index]
+		if index != int(aggregator.Self) && aggregator.hasReceived(index) && !since.IsZero() {
+			transferTimes = append(transferTimes, max(collector.received[index].receivedAt.Sub(since), 0))
+		}
+	}
+	if len(transferTimes) == 0 {
+		return 0, false
+	}
+	slices.Sort(transferTimes)
+	return 2*transferTimes[(len(transferTimes)-1)/2] + aggregator.TimeoutFactor.Scale(minRetryDelay)/4, true
 }

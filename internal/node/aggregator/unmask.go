@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/prg"
+	"tavora.example/fedledger/internal/wire"
 )
 
 func (aggregator *Aggregator) releaseShares() {
@@ -16,15 +17,51 @@ func (aggregator *Aggregator) releaseShares() {
 	}
 }
 
-// updateUnmasking tries to recover the secrets whenever more recovery messages are ordered, then derives the masks.
-func (aggregator *Aggregator) updateUnmasking() {
-	state, closure := aggregator.State, aggregator.closure
-	threshold, messageCount := state.Committee.GetThreshold(), state.CountRecoveryMessages()
-	if aggregator.isRecovering || messageCount < threshold || messageCount == aggregator.attemptedMessageCount {
+// HandlePendingRecovery keeps the shares of a recovery message that may never be ordered. A secret is verified against
+// its commitment, so all sets of valid shares give the same one, and unmasking can overlap their ordering.
+func (aggregator *Aggregator) HandlePendingRecovery(payload *protocol.Payload) {
+	state := aggregator.State
+	if payload.Round != state.Domain.Round || state.Roster == nil ||
+		int(payload.Author) >= len(aggregator.pendingShares) || aggregator.pendingShares[payload.Author] != nil {
 		return
 	}
-	aggregator.isRecovering, aggregator.attemptedMessageCount = true, messageCount
-	messages := append([][]byte(nil), state.RecoveryMessages...)
+	recovery, err := wire.Decode[protocol.Recovery](payload.Body)
+	if err == nil && len(recovery.Shares) == escrow.ScalarLength*len(state.Roster.Members) {
+		aggregator.pendingShares[payload.Author] = recovery.Shares
+		aggregator.hasNewShares = true
+		aggregator.RequestUpdate(0)
+	}
+}
+
+// listShares returns, by validator index, the ordered recovery message or else the pending one, and how many there are.
+func (aggregator *Aggregator) listShares() (messages [][]byte, messageCount int) {
+	messages = slices.Clone(aggregator.pendingShares)
+	for index, ordered := range aggregator.State.RecoveryMessages {
+		if ordered != nil {
+			messages[index] = ordered
+		}
+		if messages[index] != nil {
+			messageCount++
+		}
+	}
+	return messages, messageCount
+}
+
+// updateUnmasking tries to recover the secrets whenever more recovery messages are known, then derives the masks.
+func (aggregator *Aggregator) updateUnmasking() {
+	closure := aggregator.closure
+	threshold := aggregator.State.Committee.GetThreshold()
+	orderedCount := aggregator.State.CountRecoveryMessages()
+	if aggregator.isRecovering || !aggregator.hasNewShares && orderedCount == aggregator.attemptedMessageCount {
+		return
+	}
+	messages, messageCount := aggregator.listShares()
+	if messageCount < threshold {
+		return
+	}
+	aggregator.isRecovering = true
+	aggregator.hasNewShares = false
+	aggregator.attemptedMessageCount = orderedCount
 	aggregator.runWork(func() func() {
 		targets := make([]escrow.RecoveryTarget, len(closure.IsCredited))
 		for position, checkIn := range closure.Roster.CheckIns {
