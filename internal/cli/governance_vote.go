@@ -16,7 +16,7 @@ type voteFunction func(ctx context.Context, client *operator.Client, id uint64) 
 func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve ID", Short: "Approve a proposal for this hospital"}
 	digestText := command.Flags().String("digest", "",
-		"the digest that 'governance show ID' printed (default: that of the proposal that is open now)")
+		"the digest that 'governance show ID' printed (required if several proposals await approval)")
 	return configureVoteCommand(command, func(ctx context.Context, client *operator.Client, id uint64) error {
 		if !command.Flags().Changed("digest") {
 			return client.ApproveProposal(ctx, id, nil)

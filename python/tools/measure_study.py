@@ -17,10 +17,10 @@ def time_commands(consortium: Path) -> None:
     for hospital, command in (
         (0, "model history"),
         (0, "model export best.safetensors --best"),
-        (0, "governance propose configuration learning_rate=0.1"),
         (0, "governance propose rollback 1"),
-        (1, "governance approve 2"),
-        (2, "governance approve 2"),
+        (1, "governance approve 1"),
+        (2, "governance approve 1"),
+        (0, "governance propose configuration learning_rate=0.1"),
     ):
         arguments = ["fedledger", *command.split(), "--directory", str(Path("hospitals", str(hospital)))]
         durations = []

@@ -6,6 +6,7 @@ digest=$(get_field digest fedledger governance propose suspend-hospital west --d
 fedledger governance propose suspend-hospital east --directory north
 expect_failure 'proposal 2 has digest' fedledger governance approve 2 --digest "$digest" --directory east
 expect_failure '--digest' fedledger governance approve 2 --digest '' --directory east
+expect_failure 'proposals .1 2. await' fedledger governance approve 2 --directory east
 expect_output 'approved by +north$' fedledger governance show 2 --directory north
 
 # A hospital needs a quorum to claim more samples, for an enrolled workstation or for a new one.

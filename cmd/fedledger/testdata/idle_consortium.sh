@@ -32,8 +32,8 @@ expect_output 'enrolled from round 2' fedledger hospital enroll north.csv --dire
 # A withdrawn or expired proposal is never applied.
 propose suspend-hospital west
 expect_failure 'only that hospital' fedledger governance withdraw 1 --directory west
-propose quota west 9 --expires-in 5s
-wait_until expect_failure 'expected a time within' fedledger governance approve 2 --directory south
+digest=$(get_field digest propose quota west 9 --expires-in 5s)
+wait_until expect_failure 'expected a time within' fedledger governance approve 2 --digest "$digest" --directory south
 fedledger governance withdraw 1 --directory north
 expect_failure 'proposal 1 is withdrawn' fedledger governance show 1 --directory north --wait
 expect_failure 'proposal 2 is expired' fedledger governance show 2 --directory north --wait

@@ -15,9 +15,14 @@ import (
 // maxExecutionLag bounds the wait for a validator to execute a proposal that another has executed.
 const maxExecutionLag = 3 * time.Second
 
-// ApproveProposal approves proposal id if it has digest. With a nil digest, the proposal must exist already.
+// ApproveProposal approves proposal id if it has digest. With a nil digest, the proposal must exist already, and be
+// the only one that awaits the hospital's approval.
 func (client *Client) ApproveProposal(ctx context.Context, id uint64, digest *wire.Digest) error {
-	action, err := buildApproval(ctx, id, digest, client.getOverview)
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	action, err := buildApproval(ctx, status.Hospital, id, digest, client.getOverview)
 	if err == nil {
 		_, err = client.Submit(ctx, action, nil)
 	}
@@ -28,26 +33,43 @@ type overviewQuery func(ctx context.Context, proposalID uint64) (*governance.Ove
 
 // buildApproval waits for proposal id only if digest is not nil. The operator could not have read a proposal that
 // arrives during the wait, so only a digest makes it safe to approve.
-func buildApproval(ctx context.Context, id uint64, digest *wire.Digest, get overviewQuery) (*governance.Action, error) {
+func buildApproval(
+	ctx context.Context, hospital string, id uint64, digest *wire.Digest, get overviewQuery,
+) (*governance.Action, error) {
+	var proposals []governance.Proposal
 	var proposal *governance.Proposal
 	err := waitForExecution(ctx, func() (bool, error) {
 		overview, err := get(ctx, id)
 		if err != nil {
 			return false, err
 		}
-		proposal = governance.FindProposal(overview.Proposals, id)
+		proposals = overview.Proposals
+		proposal = governance.FindProposal(proposals, id)
 		return proposal != nil || digest == nil, nil
 	})
-	switch {
+	switch awaitingIDs := listAwaitingIDs(proposals, hospital); {
 	case err != nil:
 		return nil, err
 	case proposal == nil:
 		return nil, fmt.Errorf("proposal %d is not open; 'fedledger governance show' lists the proposals", id)
+	case digest == nil && len(awaitingIDs) > 1 && slices.Contains(awaitingIDs, id):
+		// A mistyped ID, or one that a faulty proposer has taken first, leaves the intended proposal open too.
+		return nil, fmt.Errorf("proposals %v await this hospital's approval, so --digest is required; "+
+			"read 'fedledger governance show %d', which prints it", awaitingIDs, id)
 	case digest == nil:
 		return proposal.NewApproval(), nil
 	default:
 		return &governance.Action{Approve: id, ProposalDigest: *digest}, nil
 	}
+}
+
+func listAwaitingIDs(proposals []governance.Proposal, hospital string) (ids []uint64) {
+	for _, proposal := range proposals {
+		if proposal.Outcome == "" && !slices.Contains(proposal.Approvers, hospital) {
+			ids = append(ids, proposal.ID)
+		}
+	}
+	return ids
 }
 
 // WaitForPeers gives the connected validators time to reach this one's height, so that their operators find a
