@@ -67,7 +67,11 @@ func configureModelCommand(
 			requests.Go(func() { failures[index] = source.fetchOpening(command.Context()) })
 		}
 		requests.Wait()
-		for _, source := range sortByLatestOpening(sources) {
+		sources, err = selectCurrentSources(sources)
+		if err != nil {
+			return nil, err
+		}
+		for _, source := range sources {
 			cause := fmt.Errorf("--timeout of %v has passed", options.timeout)
 			ctx, cancel := context.WithTimeoutCause(command.Context(), options.timeout, cause)
 			result, err := read(ctx, source, arguments)
@@ -94,14 +98,26 @@ func (source *modelSource) fetchOpening(ctx context.Context) (err error) {
 	return nil
 }
 
-// sortByLatestOpening returns the sources that have answered, so that none can present an old model as the current one.
-func sortByLatestOpening(sources []*modelSource) []*modelSource {
-	sources = slices.DeleteFunc(sources, func(source *modelSource) bool { return source.opening == nil })
-	slices.SortStableFunc(sources, func(left, right *modelSource) int {
-		first, second := left.opening.Domain, right.opening.Domain
-		return cmp.Or(cmp.Compare(second.Epoch, first.Epoch), cmp.Compare(second.Round, first.Round))
+// selectCurrentSources returns the sources with an opening of the latest epoch that any has proven, latest round first.
+// One honest answer thus suffices against an old model, and against one that the keys of an ended epoch have signed.
+func selectCurrentSources(sources []*modelSource) (current []*modelSource, err error) {
+	verifier := sources[0].GetTrust().GetVerifier()
+	for _, source := range sources[1:] {
+		verifier, err = verifier.Extend(source.GetTrust().ListEpochProofs())
+		if err != nil {
+			return nil, fmt.Errorf("hospital %q and another contradict each other; use a recent genesis file: %w",
+				source.name, err)
+		}
+	}
+	for _, source := range sources {
+		if source.opening != nil && source.opening.Domain.Epoch == verifier.GetEpoch() {
+			current = append(current, source)
+		}
+	}
+	slices.SortStableFunc(current, func(left, right *modelSource) int {
+		return cmp.Compare(right.opening.Domain.Round, left.opening.Domain.Round)
 	})
-	return sources
+	return current, nil
 }
 
 func (options modelSourceFlags) listSources() (sources []*modelSource, err error) {
