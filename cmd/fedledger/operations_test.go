@@ -79,7 +79,8 @@ func TestGovernanceScripts(t *testing.T) {
 		return strings.Contains(block, "genesis combine")
 	})
 	names := []string{
-		"claims_and_approvals", "idle_consortium", "model_and_pause", "model_export", "moved_founders", "rewritten_log",
+		"claims_and_approvals", "idle_consortium", "invitation", "model_and_pause", "model_export", "moved_founders",
+		"rewritten_log",
 	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {

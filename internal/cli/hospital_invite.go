@@ -95,11 +95,9 @@ func configureInvitationServer(
 			server.Names = append(server.Names, name)
 		}
 	}
-	server.EnrolledKeys = map[string]identity.PublicKey{}
-	for _, workstation := range overview.Workstations {
-		if !workstation.IsRevoked {
-			server.EnrolledKeys[workstation.Name] = workstation.Key
-		}
+	server.EnrolledKeys = indexActiveKeys(overview)
+	server.FetchEnrolledKeys = func(ctx context.Context) (map[string]identity.PublicKey, error) {
+		return fetchActiveKeys(ctx, client)
 	}
 	server.SubmitEnrollment = func(ctx context.Context, enrollment governance.Enrollment) error {
 		_, err := client.Submit(ctx, &governance.Action{Enroll: []governance.Enrollment{enrollment}}, nil)
@@ -109,6 +107,29 @@ func configureInvitationServer(
 		return nil, err
 	}
 	return hospital, completeOffer(&server.Offer, hospital, directory)
+}
+
+func fetchActiveKeys(ctx context.Context, client *operator.Client) (map[string]identity.PublicKey, error) {
+	// The wait also replaces a connection that the validator has closed since the last workstation joined.
+	if _, err := client.WaitUntilReady(ctx, 0); err != nil {
+		return nil, err
+	}
+	overview, err := client.GetOverview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return indexActiveKeys(overview), nil
+}
+
+// indexActiveKeys returns the keys of the hospital's workstations that are not revoked, by name.
+func indexActiveKeys(overview *governance.Overview) map[string]identity.PublicKey {
+	keys := map[string]identity.PublicKey{}
+	for _, workstation := range overview.Workstations {
+		if !workstation.IsRevoked {
+			keys[workstation.Name] = workstation.Key
+		}
+	}
+	return keys
 }
 
 // checkInvitationLimits fails before anyone has visited a workstation. The ledger enforces the same limits.

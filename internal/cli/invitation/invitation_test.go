@@ -25,7 +25,8 @@ func TestInvitationEnrollsOnlyInvitedNamesOnce(t *testing.T) {
 	var submittedNames []string
 	server := &Server{
 		Names: []string{"ct", "mri", "old"}, EnrolledKeys: map[string]identity.PublicKey{"old": {9}},
-		Progress: io.Discard,
+		Progress:          io.Discard,
+		FetchEnrolledKeys: func(context.Context) (map[string]identity.PublicKey, error) { return nil, nil },
 		SubmitEnrollment: func(_ context.Context, enrollment governance.Enrollment) error {
 			submittedNames = append(submittedNames, enrollment.Name)
 			if enrollment.Name == "mri" {

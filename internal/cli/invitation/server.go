@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -27,6 +28,8 @@ type Server struct {
 	Names []string
 	// EnrolledKeys holds the hospital's active workstations by name. The server adds to it, and replaces no key.
 	EnrolledKeys map[string]identity.PublicKey
+	// FetchEnrolledKeys returns those that are active now. The operator may have enrolled some in the meantime.
+	FetchEnrolledKeys func(context.Context) (map[string]identity.PublicKey, error)
 	// SubmitEnrollment waits for the ledger's decision. Calls do not overlap.
 	SubmitEnrollment func(context.Context, governance.Enrollment) error
 	// Progress receives a line for each enrollment that a holder of the invitation requests.
@@ -34,7 +37,7 @@ type Server struct {
 
 	invitation Invitation
 	tlsConfig  *tls.Config
-	// mutex guards EnrolledKeys, SubmitEnrollment and Progress.
+	// mutex guards EnrolledKeys, both functions and Progress.
 	mutex sync.Mutex
 }
 
@@ -62,7 +65,8 @@ func (server *Server) ServeInvitation(ctx context.Context, listener net.Listener
 		// The request's context is not used, because a client that disconnects must not leave the outcome unknown.
 		if err := server.handleEnrollment(ctx, request); err != nil {
 			http.Error(writer, err.Error(), http.StatusConflict)
-		} else if len(server.ListMissingNames()) == 0 {
+		}
+		if len(server.ListMissingNames()) == 0 {
 			stop(nil)
 		}
 	})
@@ -132,6 +136,12 @@ func (server *Server) handleEnrollment(ctx context.Context, request *http.Reques
 }
 
 func (server *Server) enrollWorkstation(ctx context.Context, enrollment governance.Enrollment) error {
+	activeKeys, err := server.FetchEnrolledKeys(ctx)
+	if err != nil {
+		return err
+	}
+	// A name that has been revoked stays in the map, so that a holder of the invitation cannot take it again.
+	maps.Copy(server.EnrolledKeys, activeKeys)
 	switch enrolledKey, isEnrolled := server.EnrolledKeys[enrollment.Name]; {
 	case !slices.Contains(server.Names, enrollment.Name):
 		return fmt.Errorf("name %q is not invited; --name selects another", enrollment.Name)
