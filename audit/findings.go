@@ -7,11 +7,16 @@ type Findings struct {
 	// Skipped credit is that of rounds whose aggregate was not applied, whoever caused that.
 	SkippedContributions uint64 `json:"skipped_contributions"`
 	SkippedSamples       uint64 `json:"skipped_samples"`
-	// Unverified credit is that of investigated rounds in which the hospital is guilty or has no clearance.
+	// Unverified credit is that of investigated rounds in which the hospital is guilty or has no clearance, and
+	// unconfirmed credit.
 	UnverifiedContributions uint64 `json:"unverified_contributions"`
 	UnverifiedSamples       uint64 `json:"unverified_samples"`
 	GuiltyVerdicts          uint64 `json:"guilty_verdicts"`
 	OverdueVerdicts         uint64 `json:"overdue_verdicts"`
+	// Unconfirmed credit has its clearance, but another hospital has not completed its answers for that round. The
+	// clearance then rests on edges whose other end has not confirmed them, and those can hide any update.
+	UnconfirmedContributions uint64 `json:"unconfirmed_contributions"`
+	UnconfirmedSamples       uint64 `json:"unconfirmed_samples"`
 }
 
 // RoundNorm is the norm test of one published round.
@@ -34,7 +39,7 @@ type caseKey struct {
 // caseCredit is a hospital's credit in an investigated round.
 type caseCredit struct {
 	contributionCount, sampleCount uint64
-	isCleared                      bool
+	isCleared, isGuilty            bool
 }
 
 // recordNormTest takes the result of a round of the period.
@@ -80,6 +85,7 @@ func (builder *statementBuilder) recordFinding(entry entry) {
 		judged.isCleared = false
 		credit := builder.credits[body.Hospital]
 		if body.Verdict == auditlog.VerdictGuilty {
+			judged.isGuilty = true
 			credit.GuiltyVerdicts++
 		} else {
 			credit.OverdueVerdicts++
@@ -89,12 +95,24 @@ func (builder *statementBuilder) recordFinding(entry entry) {
 }
 
 func (builder *statementBuilder) sumUnverifiedCredit() {
+	// One missing answer affects every hospital, because accomplices can pass an excess to the hospital with the edge.
+	hasMissingAnswers := map[uint64]bool{}
 	for key, investigated := range builder.cases {
-		if !investigated.isCleared {
-			credit := builder.credits[key.hospital]
-			credit.UnverifiedContributions += investigated.contributionCount
-			credit.UnverifiedSamples += investigated.sampleCount
-			builder.credits[key.hospital] = credit
+		if !investigated.isCleared && !investigated.isGuilty {
+			hasMissingAnswers[key.round] = true
 		}
+	}
+	for key, investigated := range builder.cases {
+		if investigated.isCleared && !hasMissingAnswers[key.round] {
+			continue
+		}
+		credit := builder.credits[key.hospital]
+		credit.UnverifiedContributions += investigated.contributionCount
+		credit.UnverifiedSamples += investigated.sampleCount
+		if investigated.isCleared {
+			credit.UnconfirmedContributions += investigated.contributionCount
+			credit.UnconfirmedSamples += investigated.sampleCount
+		}
+		builder.credits[key.hospital] = credit
 	}
 }

@@ -160,14 +160,15 @@ func (statement *Statement) WriteCSV(output io.Writer) error {
 	fmt.Fprintln(writer, "hospital,published_contributions,aborted_contributions,published_samples,aborted_samples,"+
 		"from,to,final,checkpoint,failed_contributions,failed_samples,sample_quota,enrolled_samples,"+
 		"skipped_contributions,skipped_samples,unverified_contributions,unverified_samples,"+
-		"guilty_verdicts,overdue_verdicts")
+		"guilty_verdicts,overdue_verdicts,unconfirmed_contributions,unconfirmed_samples")
 	for _, credit := range statement.Credits {
 		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%s,%t,%s,%d,%d,%d,%d,", formatTextCell(credit.Hospital),
 			credit.PublishedContributions, credit.AbortedContributions, credit.PublishedSamples, credit.AbortedSamples,
 			formatTime(statement.From), formatTime(statement.To), statement.IsFinal, statement.Checkpoint,
 			credit.FailedContributions, credit.FailedSamples, credit.SampleQuota, credit.EnrolledSamples)
-		fmt.Fprintf(writer, "%d,%d,%d,%d,%d,%d\n", credit.SkippedContributions, credit.SkippedSamples,
-			credit.UnverifiedContributions, credit.UnverifiedSamples, credit.GuiltyVerdicts, credit.OverdueVerdicts)
+		fmt.Fprintf(writer, "%d,%d,%d,%d,%d,%d,%d,%d\n", credit.SkippedContributions, credit.SkippedSamples,
+			credit.UnverifiedContributions, credit.UnverifiedSamples, credit.GuiltyVerdicts, credit.OverdueVerdicts,
+			credit.UnconfirmedContributions, credit.UnconfirmedSamples)
 	}
 	return writer.Flush()
 }

@@ -61,7 +61,7 @@ func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
 		t.Errorf("statement is\n%s\nexpected\n%s", actual, expected)
 	}
 	citation := strings.Join(strings.Split(shortLog.signCheckpoint(), "\n")[:3], " ")
-	if !strings.HasSuffix(expected, ","+citation+",0,0,200,200,0,0,0,0,0,0\n") {
+	if !strings.HasSuffix(expected, ","+citation+",0,0,200,200,0,0,0,0,0,0,0,0\n") {
 		t.Errorf("statement is\n%s\nexpected it to cite %s", expected, citation)
 	}
 }
@@ -96,7 +96,7 @@ func TestFailedRoundKeepsItsCredits(t *testing.T) {
 		t.Errorf("report is %+v, expected 1 failed round with 2 contributions", report)
 	}
 	row := strings.Split(formatStatement(t, log, Period{}), "\n")[1]
-	if !strings.HasPrefix(row, "hospital-0,0,0,0,0,") || !strings.HasSuffix(row, ",1,100,200,200,0,0,0,0,0,0") {
+	if !strings.HasPrefix(row, "hospital-0,0,0,0,0,") || !strings.HasSuffix(row, ",1,100,200,200,0,0,0,0,0,0,0,0") {
 		t.Errorf("row is %q, expected only failed_contributions=1 and failed_samples=100", row)
 	}
 }

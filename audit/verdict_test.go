@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
@@ -38,23 +39,59 @@ func runInvestigations(t *testing.T) *nodetest.Cluster {
 	return cluster
 }
 
+func copyClusterLog(t *testing.T, cluster *nodetest.Cluster) (directory string, log []byte) {
+	source := cluster.Validators[0]
+	lines := source.Call(source.Key, protocol.Request{Operation: protocol.GetEntries, End: math.MaxInt64}).Entries
+	checkpoint := source.Call(source.Key, protocol.Request{Operation: protocol.GetCheckpoint}).Checkpoint
+	directory = t.TempDir()
+	writeTestFile(t, directory, entriesFileName, joinLines(lines))
+	writeTestFile(t, directory, checkpointFileName, []byte(checkpoint))
+	return directory, joinLines(lines)
+}
+
 func TestVerdictsOfRealValidators(t *testing.T) {
 	t.Parallel()
 	cluster := runInvestigations(t)
 	genesis := &Genesis{parsed: cluster.Genesis}
-	source := cluster.Validators[0]
-	lines := source.Call(source.Key, protocol.Request{Operation: protocol.GetEntries, End: math.MaxInt64}).Entries
-	checkpoint := source.Call(source.Key, protocol.Request{Operation: protocol.GetCheckpoint}).Checkpoint
-	directory := t.TempDir()
-	writeTestFile(t, directory, entriesFileName, joinLines(lines))
-	writeTestFile(t, directory, checkpointFileName, []byte(checkpoint))
+	directory, log := copyClusterLog(t, cluster)
 	report, err := Verify(t.Context(), genesis, directory)
 	requireSuccess(t, err)
 	if report.SkippedRoundCount != 1 || report.GuiltyVerdictCount != 2 || report.OverdueVerdictCount != 2 {
 		t.Errorf("report is %+v, expected 1 skipped round and 2 verdicts of each kind", report)
 	}
 	requireFindings(t, genesis, directory)
-	requireForgeriesAreDetected(t, genesis, joinLines(lines))
+	requireForgeriesAreDetected(t, genesis, log)
+}
+
+// Hospital 0 commits to a false edge with workstation 3, which answers late.
+func TestCreditIsUnverifiedWhileAnEdgeIsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 4, 1, func(settings *membership.Settings) { settings.InvestigationInterval = 1 })
+	requireUnverifiedCounts := func(expected ...uint64) {
+		t.Helper()
+		cluster.RunFor(20 * nodetest.Latency)
+		directory, _ := copyClusterLog(t, cluster)
+		statement, err := ComputeStatement(t.Context(), &Genesis{parsed: cluster.Genesis}, directory, Period{})
+		requireSuccess(t, err)
+		var actual []uint64
+		for _, credit := range statement.Credits {
+			actual = append(actual, credit.UnverifiedContributions)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("unverified contributions are %v, expected %v", actual, expected)
+		}
+	}
+	workstations := cluster.Workstations
+	cluster.RunRound(workstations...)
+	workstations[1].Respondent.AnswerUntilReleased()
+	workstations[2].Respondent.AnswerUntilReleased()
+	workstations[0].Respondent.AnswerWithFalseEdges(3)
+	requireUnverifiedCounts(1, 1, 1, 1)
+	late := workstations[3].Respondent
+	late.SendRequest(late.BuildRequest(late.FetchStanding()))
+	requireUnverifiedCounts(1, 1, 1, 1) // The dispute is open.
+	late.AnswerUntilReleased()
+	requireUnverifiedCounts(1, 0, 0, 0)
 }
 
 func requireFindings(t *testing.T, genesis *Genesis, directory string) {
@@ -64,8 +101,9 @@ func requireFindings(t *testing.T, genesis *Genesis, directory string) {
 	requireSuccess(t, statement.WriteCSV(&output))
 	rows := strings.Split(output.String(), "\n")
 	for index, expected := range []string{
-		",skipped_samples,unverified_contributions,unverified_samples,guilty_verdicts,overdue_verdicts",
-		",1,10,0,0,0,0", ",1,10,1,10,1,0", ",1,10,1,10,1,0", ",1,10,1,10,0,1", ",1,10,0,0,0,1",
+		",skipped_samples,unverified_contributions,unverified_samples,guilty_verdicts,overdue_verdicts," +
+			"unconfirmed_contributions,unconfirmed_samples",
+		",1,10,1,10,0,0,1,10", ",1,10,1,10,1,0,0,0", ",1,10,1,10,1,0,0,0", ",1,10,1,10,0,1,0,0", ",1,10,1,10,0,1,1,10",
 	} {
 		if !strings.HasSuffix(rows[index], expected) {
 			t.Errorf("row %d is %q, expected it to end with %q", index, rows[index], expected)

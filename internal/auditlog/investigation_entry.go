@@ -63,8 +63,8 @@ type Investigation struct {
 	Credited []byte `json:"credited"`
 }
 
-// HospitalSketch states what the masked sketches of a hospital's answers must add up to. From this entry until its
-// Clearance, and after a guilty Verdict, the hospital's credit for the round is unverified.
+// HospitalSketch states what the masked sketches of a hospital's answers must add up to. From this entry on, the
+// hospital's credit for the round is unverified, unless Clearance says otherwise.
 type HospitalSketch struct {
 	Header
 	Hospital string `json:"hospital"`
@@ -107,7 +107,8 @@ type DisputeEnd struct {
 }
 
 // Clearance records that all answers of a hospital are complete and add up to its sketch. It removes the strike of an
-// overdue Verdict. A later Refutation can still find the hospital guilty.
+// overdue Verdict. A later Refutation can still find the hospital guilty, so its credit is verified only once every
+// other hospital of the round has a Clearance or a guilty Verdict too.
 type Clearance struct {
 	Header
 	Hospital string `json:"hospital"`
@@ -128,7 +129,7 @@ type Verdict struct {
 }
 
 // InvestigationEnd closes an investigation and removes its strikes. It follows the RoundResult of a later round.
-// The credit of a hospital without a Clearance stays unverified.
+// Unverified credit stays so.
 type InvestigationEnd struct {
 	Header
 	Outcome string `json:"outcome"`

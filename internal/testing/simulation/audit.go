@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -17,6 +18,13 @@ const (
 	// custodyDirectory holds the blobs of package custody, whose names start with their round and a dash.
 	custodyDirectory = "custody-v1"
 )
+
+// LogCopy is the input of an offline audit.
+type LogCopy struct {
+	Genesis    *membership.Genesis
+	Entries    [][]byte
+	Checkpoint string
+}
 
 // auditValidators waits until all rounds and faults have ended. It ends the run once every honest validator has
 // served the whole log, its checkpoint and the retained artifacts, and has deleted the shares of ended rounds.
@@ -73,6 +81,7 @@ func (actor *actor) auditValidator(target *validator) bool {
 		actor.fail("validator %d serves %d entries, which do not match its checkpoint of size %d",
 			target.index, frontier.Size, head.Size)
 	}
+	actor.result.Log = LogCopy{actor.genesis, actor.history.entries[:head.Size], response.Checkpoint}
 	retained := actor.history.listRetainedArtifacts()
 	for _, digest := range retained {
 		response := opened.call(protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}, nil)

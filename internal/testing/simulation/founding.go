@@ -56,6 +56,10 @@ func (world *world) foundConsortium() {
 		Model:             wire.HashBytes(initialModel),
 		Membership:        members,
 	}}
+	world.genesis.Signatures = map[string]identity.Signature{}
+	for _, founder := range members.Hospitals {
+		world.genesis.Signatures[founder.Name] = world.genesis.Sign(world.validatorsByKey[founder.Key][0].key)
+	}
 	requireNoError(world.genesis.Validate(), "validate the genesis file")
 	world.history = newHistory(world)
 	permanent := slices.DeleteFunc(slices.Clone(world.workstations), func(workstation *workstation) bool {

@@ -35,6 +35,8 @@ const (
 	TacticSilentAccomplice Tactic = "lies about a silent accomplice"
 	// TacticOfflineNeighbor has an honest neighbor that loses its update in the role of that accomplice.
 	TacticOfflineNeighbor Tactic = "lies about an honest neighbor that never answers"
+	// TacticLostNeighbor is TacticOfflineNeighbor with the last workstation as the neighbor in every round.
+	TacticLostNeighbor Tactic = "lies about the one honest workstation that never answers"
 	// TacticBelowTrigger is TacticFalseUpdate with an excess that keeps the aggregate within its budget.
 	TacticBelowTrigger Tactic = "stays below the trigger"
 )
@@ -57,19 +59,27 @@ type poisoning struct {
 }
 
 func (plan *poisoning) isAccompliceSilent() bool {
-	return plan.tactic == TacticSilentAccomplice || plan.tactic == TacticOfflineNeighbor
+	return plan.tactic == TacticSilentAccomplice || plan.isAccompliceHonest()
+}
+
+func (plan *poisoning) isAccompliceHonest() bool {
+	return plan.tactic == TacticOfflineNeighbor || plan.tactic == TacticLostNeighbor
 }
 
 // hasOfflineNeighborIn reports whether plan, which may be nil, makes an honest workstation of home lose its update.
 func (plan *poisoning) hasOfflineNeighborIn(home *validator) bool {
-	return plan != nil && plan.tactic == TacticOfflineNeighbor && plan.accomplice.home == home
+	return plan != nil && plan.isAccompliceHonest() && plan.accomplice.home == home
 }
 
-// hasHospitalLostUpdate reports that strikes may keep the honest workstation off a roster.
-func (workstation *workstation) hasHospitalLostUpdate() bool {
-	return slices.ContainsFunc(workstation.home.world.history.rounds, func(round *roundHistory) bool {
-		return round.poisoning.hasOfflineNeighborIn(workstation.home)
-	})
+// mayBeExcluded reports that the honest workstation has lost an update, or that two of its hospital have.
+func (workstation *workstation) mayBeExcluded() bool {
+	hasLostUpdate := map[string]bool{}
+	for _, round := range workstation.home.world.history.rounds {
+		if round.poisoning.hasOfflineNeighborIn(workstation.home) {
+			hasLostUpdate[round.poisoning.accomplice.name] = true
+		}
+	}
+	return hasLostUpdate[workstation.name] || len(hasLostUpdate) >= 2
 }
 
 func (workstation *workstation) isMalicious() bool { return workstation.home.hospital.IsMalicious }
@@ -109,10 +119,14 @@ func (world *world) planPoisoning(masks mask.Context, members protocol.MemberLis
 		plan.excess = 3 << 24
 	}
 	plan.source = getWorkstation(position)
+	world.result.PoisonSources[masks.Domain.Round] = plan.source.home.name
 	if plan.tactic == TacticSharedEdge || plan.tactic == TacticLateRefutation || plan.isAccompliceSilent() {
 		graph := mask.NewGraph(masks.Domain, masks.Roster, masks.Model, members)
 		for _, neighbor := range graph.ListNeighbors(position) {
-			if slices.Contains(positions, neighbor) != (plan.tactic == TacticOfflineNeighbor) {
+			if plan.tactic == TacticLostNeighbor && int(members[neighbor].Workstation) != len(world.workstations)-1 {
+				continue
+			}
+			if slices.Contains(positions, neighbor) != plan.isAccompliceHonest() {
 				plan.accomplice = getWorkstation(neighbor)
 			}
 		}

@@ -35,7 +35,7 @@ func TestEachTacticNamesAMaliciousHospital(t *testing.T) {
 	} {
 		t.Run(string(tactic), func(t *testing.T) {
 			t.Parallel()
-			result := runSchedule(t, newPoisonedSchedule(7, 4, tactic))
+			result := runPoisonedSchedule(t, newPoisonedSchedule(7, 4, tactic))
 			for _, incident := range []string{expectedIncident, "source " + string(tactic), "agent restarts"} {
 				if result.Counts[incident] == 0 {
 					t.Errorf("count of %q is 0, expected more", incident)
@@ -56,7 +56,8 @@ func TestSkippedRoundsStayWithinTheBound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := runSchedule(t, newPoisonedSchedule(*poisonedHospitalCount, *poisonedRoundCount, tactics...))
+			schedule := newPoisonedSchedule(*poisonedHospitalCount, *poisonedRoundCount, tactics...)
+			result := runPoisonedSchedule(t, schedule)
 			requireCount(t, result, "rounds published", int(*poisonedRoundCount))
 			for _, incident := range []string{"rounds skipped", "verdicts guilty", "enrollments with a new key"} {
 				if result.Counts[incident] == 0 {
@@ -72,7 +73,7 @@ func TestSkippedRoundsStayWithinTheBound(t *testing.T) {
 func TestSilentAccompliceKeepsSkippedRoundsWithinTheBound(t *testing.T) {
 	t.Parallel()
 	const roundCount = 16
-	result := runSchedule(t, newPoisonedSchedule(7, roundCount, simulation.TacticSilentAccomplice))
+	result := runPoisonedSchedule(t, newPoisonedSchedule(7, roundCount, simulation.TacticSilentAccomplice))
 	requireCount(t, result, "rounds published", roundCount)
 	requireCount(t, result, "verdicts guilty", 0)
 	requireCount(t, result, "verdicts overdue", result.Counts["rounds skipped"])
@@ -90,18 +91,32 @@ func TestFalseEdgeToAnOfflineWorkstationConvictsNoHonestHospital(t *testing.T) {
 	for index := range schedule.Hospitals {
 		schedule.Hospitals[index].WorkstationCount = 4
 	}
-	result := runSchedule(t, schedule)
+	result := runPoisonedSchedule(t, schedule)
 	requireCount(t, result, "rounds skipped", roundCount)
 	requireCount(t, result, "verdicts guilty", 0)
 	requireCount(t, result, "verdicts overdue", result.Counts["honest strikes"])
 	t.Log(result.Counts)
 }
 
+// The source hides behind that workstation until it is off rosters, and then takes its own strikes.
+func TestOneLostWorkstationAddsTwoSkippedRounds(t *testing.T) {
+	t.Parallel()
+	const roundCount = 10
+	schedule := newPoisonedSchedule(4, roundCount, simulation.TacticLostNeighbor)
+	for index := range schedule.Hospitals {
+		schedule.Hospitals[index].WorkstationCount = 3
+	}
+	result := runPoisonedSchedule(t, schedule)
+	requireCount(t, result, "rounds published", roundCount)
+	requireCount(t, result, "honest strikes", 2)
+	requireCount(t, result, "rounds skipped", 2+4)
+}
+
 func TestSamplingCatchesAnUpdateBelowTheTrigger(t *testing.T) {
 	t.Parallel()
 	schedule := newPoisonedSchedule(4, 24, simulation.TacticBelowTrigger)
 	schedule.Settings.InvestigationInterval = 4
-	result := runSchedule(t, schedule)
+	result := runPoisonedSchedule(t, schedule)
 	requireCount(t, result, "verdicts guilty", 1)
 	requireCount(t, result, "investigations skipped", 0)
 	requireCount(t, result, "investigations over_budget", 0)

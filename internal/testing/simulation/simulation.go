@@ -43,6 +43,10 @@ type Result struct {
 	CommitTimes, FaultStarts []time.Duration
 	// MaxQueueDelay is the longest time that a message waited for one link.
 	MaxQueueDelay time.Duration
+	// Log is what the last audited validator served.
+	Log LogCopy
+	// PoisonSources holds, by round, the name of the hospital with an oversized update.
+	PoisonSources map[uint64]string
 }
 
 // Counts maps the name of an incident to its number of occurrences.
@@ -93,6 +97,7 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 		signatures:        newSignatureRecord(),
 		pendingFaultCount: len(schedule.Faults),
 	}
+	world.result.PoisonSources = map[uint64]string{}
 	defer func() {
 		if value := recover(); value != nil {
 			failure, isViolation := value.(violation)

@@ -6,8 +6,11 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 )
 
-// skippedRoundsPerHospital is the bound that docs/investigations.md states.
-const skippedRoundsPerHospital = 4
+// These are the bounds that docs/investigations.md states.
+const (
+	skippedRoundsPerHospital        = 4
+	skippedRoundsPerLostWorkstation = 2
+)
 
 // checkVerdict requires that no honest hospital is guilty, nor overdue in a schedule without other faults.
 func (history *history) checkVerdict(verdict *auditlog.Verdict) {
@@ -24,9 +27,24 @@ func (history *history) checkVerdict(verdict *auditlog.Verdict) {
 		round.hasNamedSource = true
 	case round.poisoning.hasOfflineNeighborIn(named) && verdict.Verdict == auditlog.VerdictOverdue:
 		world.count("honest strikes")
+		history.checkLostWorkstation(round.poisoning.accomplice)
 		round.hasNamedSource = true
 	case hospital.isHonest() && (verdict.Verdict == auditlog.VerdictGuilty || isTimely):
 		world.fail("an honest hospital has the verdict %+v", verdict)
+	}
+}
+
+// checkLostWorkstation bounds the rounds whose source has hidden in an edge to lost.
+func (history *history) checkLostWorkstation(lost *workstation) {
+	roundCount := 0
+	for _, round := range history.rounds {
+		if round.poisoning != nil && round.poisoning.accomplice == lost {
+			roundCount++
+		}
+	}
+	if roundCount > skippedRoundsPerLostWorkstation {
+		history.world.fail("the silence of %s hides the source of %d rounds, expected at most %d",
+			lost.name, roundCount, skippedRoundsPerLostWorkstation)
 	}
 }
 

@@ -135,7 +135,7 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 	}
 	// A round that aborts at its roster credits nobody.
 	if round := actor.history.rounds[current.round-1]; current.isPinned() && current.isLive() &&
-		current.receipt == "" && (!current.hasHospitalLostUpdate() || current.update != nil) &&
+		current.receipt == "" && (!current.mayBeExcluded() || current.update != nil) &&
 		(response.Refusal == nil || response.Refusal.Code != protocol.RefusalAborted || len(round.credits) > 0) {
 		actor.fail("the live %s of the correct %s has no receipt in round %d: %v",
 			current.name, current.home.name, current.round, response.Refusal)
@@ -159,7 +159,7 @@ func (workstation *workstation) makeCheckIn(
 func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
 	_, _, err := current.participation.VerifyRoster(response)
 	if errors.Is(err, submission.ErrNotOnRoster) &&
-		(current.fault == workstationChecksInTwice || current.isMalicious() || current.hasHospitalLostUpdate()) {
+		(current.fault == workstationChecksInTwice || current.isMalicious() || current.mayBeExcluded()) {
 		return false
 	}
 	requireNoError(err, "verify a roster")

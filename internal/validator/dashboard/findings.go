@@ -77,6 +77,22 @@ func listFindings(summaries []*roundSummary, open []investigation.Finding) []fin
 	return findings
 }
 
+// newUnverifiedPredicate applies the rule of audit.Findings: a case has unverified credit if its hospital is guilty,
+// or if any hospital has missing answers for its round.
+func newUnverifiedPredicate(findings []finding) func(caseKey) bool {
+	isGuilty := map[caseKey]bool{}
+	hasMissingAnswers := map[uint64]bool{}
+	for _, found := range findings {
+		switch found.Status {
+		case statusGuilty:
+			isGuilty[found.caseKey] = true
+		case statusPending, statusOverdue, statusUnanswered:
+			hasMissingAnswers[found.Round] = true
+		}
+	}
+	return func(key caseKey) bool { return isGuilty[key] || hasMissingAnswers[key.Round] }
+}
+
 func (sink metricSink) addNormMetrics(inspection *node.Inspection, results []roundResult) {
 	sink.addGauge("norm_limit", "Limit on the L2 norm of an update in the round in progress.", inspection.NormLimit)
 	var latest *roundResult

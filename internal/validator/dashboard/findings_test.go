@@ -45,8 +45,8 @@ func TestMetricsOfInvestigations(t *testing.T) {
 		`&amp;",status="guilty"} 1`,
 		`fedledger_investigation_cases{hospital="hospital-0",status="overdue"} 1`,
 		`fedledger_investigation_cases{hospital="hospital-2",status="unanswered"} 1`,
-		`fedledger_recent_unverified_contributions{hospital="hospital-0"} 1`,
-		`fedledger_recent_unverified_contributions{hospital="hospital-3"} 0`,
+		`fedledger_recent_unverified_contributions{hospital="hospital-0"} 2`,
+		`fedledger_recent_unverified_contributions{hospital="hospital-3"} 1`,
 	)
 }
 
@@ -61,7 +61,7 @@ func TestInvestigationsInBrowser(t *testing.T) {
 		"#norm-plot":                "Round 2: scaled, 120% of its budget",
 		"#findings li:nth-child(1)": "GuiltyRound 1" + markupName,
 		"#findings li:nth-child(2)": "OverdueRound 3hospital-0",
-		"#credits li:nth-child(1)":  "3 (1 unverified)",
+		"#credits li:nth-child(1)":  "3 (2 unverified)",
 	} {
 		waitForText(ctx, t, selector, expected)
 	}

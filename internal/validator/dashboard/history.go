@@ -45,7 +45,7 @@ type hospitalCredit struct {
 	PublishedCount int    `json:"published_contributions"`
 	AbortedCount   int    `json:"aborted_contributions"`
 	FailedCount    int    `json:"failed_contributions"`
-	// UnverifiedCount is the part of PublishedCount that an investigation has not cleared.
+	// UnverifiedCount is the part of PublishedCount that an investigation has not verified.
 	UnverifiedCount int `json:"unverified_contributions"`
 }
 
@@ -85,10 +85,7 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 	}
 	summaries := history.loadSummaries(inspection.Log, inspection.Status.Round-1)
 	findings := listFindings(summaries, inspection.Findings)
-	isUnverified := map[caseKey]bool{}
-	for _, found := range findings {
-		isUnverified[found.caseKey] = found.Status != statusLate
-	}
+	isUnverified := newUnverifiedPredicate(findings)
 	for _, summary := range slices.Backward(summaries) {
 		result := summary.result
 		participation := findParticipation(inspection, result.Round)
@@ -97,7 +94,7 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 		results = append(results, result)
 		for _, hospital := range slices.Sorted(maps.Keys(summary.countsByHospital)) {
 			credit := getCredit(hospital)
-			if isUnverified[caseKey{summary.result.Round, hospital}] {
+			if isUnverified(caseKey{summary.result.Round, hospital}) {
 				credit.UnverifiedCount += summary.countsByHospital[hospital]
 			}
 			switch summary.result.Outcome {
