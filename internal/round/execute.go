@@ -67,7 +67,8 @@ func (state *State) executePayload(payload *protocol.Payload) {
 	case payload.Kind == protocol.PayloadAnswers:
 		state.Investigations.RecordSummary(&decodeValidated[protocol.AnswerCertificate](payload).Summary)
 	case payload.Kind == protocol.PayloadAnswerNotice:
-		state.Investigations.CountNotice(payload.Author, decodeValidated[protocol.AnswerNotice](payload).Round)
+		notice := decodeValidated[protocol.AnswerNotice](payload)
+		state.Investigations.CountNotice(payload.Author, notice.Round, state.Domain.Round)
 	case payload.Kind == protocol.PayloadGovernance:
 		state.executeGovernance(payload)
 	case payload.Kind == protocol.PayloadEquivocation:

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -16,7 +17,7 @@ import (
 // saveInterval is the most waiting time that a restart loses.
 const saveInterval = time.Second
 
-var elapsedKey = store.NewKey("investigator/elapsed")
+var timersKey = store.NewKey("investigator/timers")
 
 // Ledger is the part of the ledger that a Notifier uses.
 type Ledger interface {
@@ -31,9 +32,9 @@ type Notifier struct {
 	Ledger Ledger
 	Peers  *peers.Table
 
-	// elapsed holds, by investigated round, how long workstations have been able to answer. It is stored, because
-	// validators that keep restarting would otherwise block rosters for ever. Its loss only costs time.
-	elapsed            map[uint64]time.Duration
+	// timers is by investigated round. It is stored, because validators that keep restarting would otherwise block
+	// rosters for ever. Its loss only costs time.
+	timers             map[uint64]answerTimer
 	updatedAt, savedAt time.Time
 	// notices is by investigated round, and belongs to state, because payloads are void once their round has ended.
 	state   *round.State
@@ -42,6 +43,14 @@ type Notifier struct {
 	hasPendingAnswers bool
 	// resumeTimes holds, by investigated round, the end of its one wait for certificates that a round's end voided.
 	resumeTimes map[uint64]time.Time
+}
+
+// answerTimer measures how long the workstations of one investigation have been able to answer.
+type answerTimer struct {
+	Elapsed time.Duration
+	// LastAnswerTime is the value of Elapsed at which the investigation reached AnswerCount answers.
+	LastAnswerTime time.Duration
+	AnswerCount    int
 }
 
 type notice struct {
@@ -62,21 +71,19 @@ func (notifier *Notifier) Update(state *round.State) {
 	notifier.updatedAt = now
 	isAnyRunning := false
 	isAnyPending := false
-	for _, investigation := range state.Investigations.ListOpen() {
-		if !investigation.IsPending() {
+	for _, open := range state.Investigations.ListOpen() {
+		if !open.IsPending() {
 			continue
 		}
-		if notifier.Peers.HasQuorum(state.Committee) && !notifier.hasTimedOut(investigation.Round) {
-			notifier.elapsed[investigation.Round] += step
-			isAnyRunning = true
-		}
+		isRunning := notifier.advanceTimer(open, step)
+		isAnyRunning = isAnyRunning || isRunning
 		isAnyPending = true
-		notifier.updateNotice(investigation.Round, hasVoidedAnswers)
+		notifier.updateNotice(open, hasVoidedAnswers)
 	}
 	notifier.hasPendingAnswers = isAnyPending && len(notifier.Ledger.ListPending(protocol.PayloadAnswers)) > 0
 	if isAnyRunning && now.Sub(notifier.savedAt) >= saveInterval {
 		notifier.savedAt = now
-		batch := new(store.Batch).Set(elapsedKey, wire.Encode(notifier.elapsed))
+		batch := new(store.Batch).Set(timersKey, wire.Encode(notifier.timers))
 		notifier.Host.Go(func() func() {
 			notifier.Store.WriteSynced(batch)
 			return nil
@@ -87,16 +94,16 @@ func (notifier *Notifier) Update(state *round.State) {
 func (notifier *Notifier) enterRound(state *round.State) {
 	if notifier.state == nil {
 		notifier.updatedAt = notifier.Host.Now()
-		notifier.elapsed = map[uint64]time.Duration{}
+		notifier.timers = map[uint64]answerTimer{}
 		notifier.resumeTimes = map[uint64]time.Time{}
-		data, _ := notifier.Store.Get(elapsedKey)
-		if saved, err := wire.Decode[map[uint64]time.Duration](data); err == nil {
-			maps.Copy(notifier.elapsed, *saved)
+		data, _ := notifier.Store.Get(timersKey)
+		if saved, err := wire.Decode[map[uint64]answerTimer](data); err == nil {
+			maps.Copy(notifier.timers, *saved)
 		}
 	}
 	notifier.state = state
 	notifier.notices = map[uint64]*notice{}
-	maps.DeleteFunc(notifier.elapsed, func(investigated uint64, _ time.Duration) bool {
+	maps.DeleteFunc(notifier.timers, func(investigated uint64, _ answerTimer) bool {
 		return state.Investigations.FindAnswerable(investigated) == nil
 	})
 	maps.DeleteFunc(notifier.resumeTimes, func(investigated uint64, _ time.Time) bool {
@@ -104,14 +111,37 @@ func (notifier *Notifier) enterRound(state *round.State) {
 	})
 }
 
-func (notifier *Notifier) hasTimedOut(investigated uint64) bool {
-	return notifier.elapsed[investigated] >= time.Duration(notifier.state.Membership.Settings.SubmitTimeout)
+// advanceTimer adds step to the timer of pending, while a quorum is connected.
+func (notifier *Notifier) advanceTimer(pending *investigation.Investigation, step time.Duration) (isRunning bool) {
+	timer := notifier.timers[pending.Round]
+	// An expired timer runs on for as long as an answer could extend it, so that its bound includes this time.
+	isRunning = notifier.Peers.HasQuorum(notifier.state.Committee) &&
+		timer.Elapsed < notifier.computeTimeout(pending, timer.Elapsed)
+	if isRunning {
+		timer.Elapsed += step
+	}
+	if pending.AnswerCount > timer.AnswerCount {
+		timer.AnswerCount = pending.AnswerCount
+		timer.LastAnswerTime = timer.Elapsed
+	}
+	notifier.timers[pending.Round] = timer
+	return isRunning
 }
 
-func (notifier *Notifier) updateNotice(investigated uint64, hasVoidedAnswers bool) {
+func (notifier *Notifier) computeTimeout(
+	pending *investigation.Investigation, lastAnswerTime time.Duration,
+) time.Duration {
+	submitTimeout := time.Duration(notifier.state.Membership.Settings.SubmitTimeout)
+	return pending.ComputeTimeout(notifier.state.Domain.Round, submitTimeout, lastAnswerTime)
+}
+
+func (notifier *Notifier) updateNotice(pending *investigation.Investigation, hasVoidedAnswers bool) {
 	state := notifier.state
+	investigated := pending.Round
+	timer := notifier.timers[investigated]
 	// A workstation may answer only when it next takes part, so the round after the investigated one must end too.
-	isDue := state.Domain.Round >= investigated+2 && notifier.hasTimedOut(investigated)
+	isDue := state.Domain.Round >= investigated+2 &&
+		timer.Elapsed >= notifier.computeTimeout(pending, timer.LastAnswerTime)
 	// One of f+1 notices is honest, which a validator that was away for a while relies on.
 	if !isDue && state.Investigations.GetNoticeCount(investigated) < state.Committee.GetThreshold() {
 		return

@@ -33,6 +33,7 @@ func (tracker *Tracker) recordAnswer(investigation *Investigation, verified *pro
 	}
 	item.Disputes = investigation.compareEdges(item, verified)
 	item.EarlierEdges = nil
+	investigation.AnswerCount++
 	hospital.Remainder = new(hospital.Remainder.Subtract(verified.MaskedSketch))
 	entry := auditlog.Answer{
 		Header:      investigation.newHeader(auditlog.TypeAnswer),

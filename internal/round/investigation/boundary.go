@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// ExpiryCount later investigations end one whose aggregate was within its budget. Lost disks would otherwise give
-	// every honest hospital three strikes in time. It exceeds MaxStrikeCount, so that constant silence reaches that.
+	// ExpiryCount later investigations end one whose aggregate was applied. Lost disks would otherwise give every honest
+	// hospital three strikes in time. It exceeds MaxStrikeCount, so that constant silence reaches that.
 	ExpiryCount = 8
 	// MaxOverdueBytes bounds the part of a snapshot that lets workstations answer after their deadline.
 	MaxOverdueBytes = 16 << 20
@@ -41,7 +41,7 @@ func (tracker *Tracker) findOutcome(investigation *Investigation, canceledRounds
 		return auditlog.OutcomeCompleted
 	case slices.Contains(canceledRounds, investigation.Round):
 		return auditlog.OutcomeCanceled
-	case investigation.isWithinBudget() && isOld && !investigation.IsPending():
+	case investigation.Trigger != auditlog.TriggerSkipped && isOld && !investigation.IsPending():
 		return auditlog.OutcomeExpired
 	}
 	return ""

@@ -65,7 +65,7 @@ func (ledger *ledger) endRound(trigger string, canceledRounds ...uint64) {
 func (ledger *ledger) recordAnswers(round uint64, workstations ...uint32) {
 	summary := &protocol.AnswerSummary{Round: round}
 	for _, workstation := range workstations {
-		verified := protocol.VerifiedAnswer{Workstation: workstation, Hospital: identity.HospitalIndex(workstation)}
+		verified := protocol.VerifiedAnswer{Workstation: workstation, Hospital: ledger.roster[workstation].Hospital}
 		for _, neighbor := range ledger.roster {
 			if neighbor.Workstation != workstation {
 				edge := protocol.Edge{Neighbor: neighbor.Workstation, Hospital: neighbor.Hospital}
@@ -82,8 +82,12 @@ func (ledger *ledger) runInvestigation(trigger string, workstations ...uint32) {
 	round := ledger.round
 	ledger.endRound(trigger)
 	ledger.recordAnswers(round, workstations...)
+	ledger.passDeadline(round)
+}
+
+func (ledger *ledger) passDeadline(round uint64) {
 	for author := range identity.ValidatorIndex(3) {
-		ledger.CountNotice(author, round)
+		ledger.CountNotice(author, round, ledger.round)
 	}
 }
 

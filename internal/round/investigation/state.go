@@ -51,6 +51,10 @@ type Investigation struct {
 	Cases []Case
 	// HasPenalty is set by a conviction that counts against its hospital (late_clearance.go).
 	HasPenalty bool `cbor:",omitempty"`
+	// AnswerCount is the number of recorded answers.
+	AnswerCount int `cbor:",omitempty"`
+	// DeadlineRound is the round in which hospitals became overdue, or 0.
+	DeadlineRound uint64 `cbor:",omitempty"`
 }
 
 // Status is the state of a Case. Every status can change to StatusGuilty, which is final.

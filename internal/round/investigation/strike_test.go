@@ -65,3 +65,40 @@ func TestWithheldAnswerPreventsNoSample(t *testing.T) {
 		}
 	}
 }
+
+// The workstation is on each of these rosters before its first deadline.
+func TestOneLostWorkstationDoesNotExcludeItsHospital(t *testing.T) {
+	ledger := newLedger(t)
+	for _, trigger := range []string{auditlog.TriggerSampled, auditlog.TriggerSkipped, auditlog.TriggerSkipped} {
+		ledger.endRound(trigger)
+	}
+	for round := uint64(1); round <= 3; round++ {
+		ledger.recordAnswers(round, 0, 1, 2)
+		ledger.passDeadline(round)
+	}
+	ledger.requireStanding(3, false)
+	ledger.replaceKey()
+	ledger.requireStanding(3, true)
+	ledger.runInvestigation(auditlog.TriggerSkipped, 0, 1, 2)
+	ledger.replaceKey()
+	ledger.requireStanding(4, false)
+}
+
+func TestSimultaneousStrikesForTwoWorkstationsExcludeTheirHospital(t *testing.T) {
+	for name, lastAnswers := range map[string][]uint32{"another one": {0, 1, 3}, "both": {0, 1}} {
+		ledger := newLedger(t)
+		ledger.members.Workstations[2].Hospital = "hospital-3"
+		ledger.roster[2].Hospital = 3
+		for range 3 {
+			ledger.endRound(auditlog.TriggerSampled)
+		}
+		for index, answers := range [][]uint32{{0, 1, 2}, {0, 1, 2}, lastAnswers} {
+			ledger.recordAnswers(uint64(index+1), answers...)
+			ledger.passDeadline(uint64(index + 1))
+		}
+		ledger.replaceKey()
+		if ledger.CheckEligibility(3) == nil {
+			t.Errorf("%s: hospital 3 is eligible, expected its exclusion", name)
+		}
+	}
+}

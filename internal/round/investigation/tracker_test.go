@@ -25,10 +25,10 @@ func TestNewKeysDoNotAvoidTheThirdStrike(t *testing.T) {
 	ledger.requireStanding(1, true)
 }
 
-func TestOnlyStrikesOfRoundsWithinTheirBudgetExpire(t *testing.T) {
+func TestOnlyStrikesOfAppliedRoundsExpire(t *testing.T) {
 	for trigger, expectedStrikeCount := range map[string]int{
 		auditlog.TriggerSampled: 0, auditlog.TriggerAfterFailure: 0,
-		auditlog.TriggerSkipped: 1, auditlog.TriggerOverBudget: 1,
+		auditlog.TriggerSkipped: 1, auditlog.TriggerOverBudget: 0,
 	} {
 		ledger := newLedger(t)
 		ledger.runInvestigation(trigger, 0, 1, 2)
@@ -48,7 +48,7 @@ func TestRepeatedAnswersAndNoticesCountOnce(t *testing.T) {
 	ledger.endRound(auditlog.TriggerSkipped)
 	ledger.recordAnswers(1, 0, 0)
 	for _, author := range []identity.ValidatorIndex{0, 1, 1, 0} {
-		ledger.CountNotice(author, 1)
+		ledger.CountNotice(author, 1, ledger.round)
 	}
 	ledger.requireStanding(0, true)
 	if actual := ledger.countAnswerEntries(); actual != 1 {

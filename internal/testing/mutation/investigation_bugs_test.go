@@ -19,9 +19,9 @@ var investigationBugs = []bug{{
 	detectors:   []string{"round/investigation.TestRepeatedAnswersAndNoticesCountOnce"},
 }, {
 	name: "strikes of skipped rounds expire", file: "round/investigation/boundary.go",
-	original:    "investigation.isWithinBudget() && ",
+	original:    "investigation.Trigger != auditlog.TriggerSkipped && ",
 	replacement: "",
-	detectors:   []string{"round/investigation.TestOnlyStrikesOfRoundsWithinTheirBudgetExpire"},
+	detectors:   []string{"round/investigation.TestOnlyStrikesOfAppliedRoundsExpire"},
 }, {
 	name: "one validator certifies an answer", file: "round/investigations.go",
 	original:    "committee.GetThreshold()",
@@ -39,7 +39,7 @@ var investigationBugs = []bug{{
 	detectors:   []string{"node/investigator.TestSkippedRoundBlocksTheRosterAfterNextUntilItsVerdicts"},
 }, {
 	name: "restart resets the wait for answers", file: "node/investigator/notifier.go",
-	original:    "maps.Copy(notifier.elapsed, *saved)",
+	original:    "maps.Copy(notifier.timers, *saved)",
 	replacement: "_ = saved",
 	detectors:   []string{"node/investigator.TestSkippedRoundBlocksTheRosterAfterNextUntilItsVerdicts"},
 }, {

@@ -11,6 +11,29 @@ var verdictBugs = []bug{{
 		"round/investigation.TestOneConvictionLiftsOneStrikeOfSkippedRounds",
 	},
 }, {
+	name: "answers do not extend their timeout", file: "node/investigator/notifier.go",
+	original:    "timer.LastAnswerTime = timer.Elapsed",
+	replacement: "",
+	detectors:   []string{"node/investigator.TestSlowAnswersToASampleAreNotOverdue"},
+}, {
+	name: "answers extend their timeout without a bound", file: "round/investigation/timeout.go",
+	original:    "min(timeout, maxExtendedTimeout)",
+	replacement: "timeout",
+	detectors:   []string{"node/investigator.TestHospitalCannotPostponeItsVerdictBeyondTenMinutes"},
+}, {
+	name: "new keys continue one outage", file: "round/investigation/exclusions.go",
+	original:    " || lastRound > investigation.DeadlineRound",
+	replacement: "",
+	detectors:   []string{"round/investigation.TestNewKeysDoNotAvoidTheThirdStrike"},
+}, {
+	name: "unconfirmed edge verifies credit", file: "../audit/findings.go",
+	original:    "hasMissingAnswers[key.round] = true",
+	replacement: "hasMissingAnswers[key.round] = false",
+	detectors: []string{
+		"../audit.TestCreditIsUnverifiedWhileAnEdgeIsUnconfirmed",
+		"testing/simulation.TestOneLostWorkstationAddsTwoSkippedRounds",
+	},
+}, {
 	name: "phase ends over a censored answer", file: "node/deadline/notice.go",
 	original:    "isAnswerPending() || isNoticePending()",
 	replacement: "isAnswerPending() && isNoticePending()",

@@ -1,0 +1,69 @@
+package investigator_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/testing/nodetest"
+)
+
+// answerWithDoublingGaps sends one answer after 4 s, the next after 8 s, and so on.
+func (cluster *fixture) answerWithDoublingGaps(owing []*nodetest.Respondent, afterAnswer func()) {
+	startedAt := cluster.GetTime()
+	for index, respondent := range owing {
+		cluster.RunFor(startedAt.Add(nodetest.PhaseTimeout / 2 << index).Sub(cluster.GetTime()))
+		respondent.AnswerUntilReleased()
+		afterAnswer()
+	}
+}
+
+func TestSlowAnswersToASampleAreNotOverdue(t *testing.T) {
+	cluster := newFixture(t)
+	owing := cluster.runOnlyInvestigatedRound()
+	cluster.RunRound(cluster.Workstations...)
+	answerAll(owing[:4]...)
+	cluster.answerWithDoublingGaps(owing[4:], func() {
+		cluster.RunFor(2 * time.Second)
+		cluster.restartValidators(cluster.Validators...)
+	})
+	cluster.requireVerdicts()
+	cluster.requireEntryCount(auditlog.TypeClearance, 4)
+}
+
+func TestSlowAnswersToASkippedRoundLeaveOnlyTheSourceOverdue(t *testing.T) {
+	cluster := newFixture(t)
+	cluster.runSkippedRound()
+	owing := takeRespondents(cluster.Workstations)
+	answerAll(cluster.runInvestigatedRound(cluster.Workstations...)...)
+	answerAll(owing[3:7]...)
+	cluster.answerWithDoublingGaps(owing[:3], func() { cluster.requireVerdicts() })
+	cluster.RunFor(5 * nodetest.PhaseTimeout)
+	cluster.requireVerdicts("1 hospital-3 missing_answers")
+}
+
+func startAnswers(owing []*nodetest.Respondent) {
+	for _, respondent := range owing {
+		startRequest(respondent, respondent.BuildRequest(respondent.FetchStanding()))
+	}
+}
+
+// Hospital 0 sends its ninth answer after almost 9 minutes, and its tenth never.
+func TestHospitalCannotPostponeItsVerdictBeyondTenMinutes(t *testing.T) {
+	const workstationCount = 10
+	cluster := newFixtureOfSize(t, workstationCount)
+	members := slices.Clone(cluster.Workstations[:workstationCount])
+	for hospital := 1; hospital < 4; hospital++ {
+		members = append(members, cluster.Workstations[hospital*workstationCount:][:3]...)
+	}
+	owing := cluster.runInvestigatedRound(members...)
+	deadline := cluster.GetTime().Add(10 * time.Minute)
+	startAnswers(owing[workstationCount:])
+	cluster.RunFor(nodetest.PhaseTimeout - time.Second)
+	answerAll(owing[0])
+	startAnswers(cluster.runInvestigatedRound(members...))
+	cluster.answerWithDoublingGaps(owing[1:workstationCount-1], func() { cluster.requireVerdicts() })
+	cluster.RunFor(deadline.Sub(cluster.GetTime()) + time.Second)
+	cluster.requireVerdicts("1 hospital-0 missing_answers")
+}
