@@ -30,7 +30,7 @@ test-python lint-python:
 endif
 
 test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train the examples with PyTorch, Flower and Opacus (installs 6 GB)
-	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/pytest -q -rP python/tests/frameworks
+	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/pytest -q python/tests/frameworks
 	$(call check-types,$(EXAMPLE_ENVIRONMENT))
 
 test-flower-versions: build .tools/python-flower-oldest/installed .tools/python-flower-newest/installed ## Test the adapter at both ends of Flower's version range
