@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/safety"
 )
@@ -19,9 +18,7 @@ type fetcher struct {
 	// missingBlock is a certified block that is needed and not held.
 	missingBlock     *Locator
 	blocks, payloads fetchTimer
-	// requested lists the payloads of the last request, of whole blocks, and requestedBytes their size.
-	requested      []Locator
-	requestedBytes int
+	window           fetchWindow
 	// cursor runs over the peers that claim the data, and fallbackCursor over all that are alive.
 	cursor, fallbackCursor int
 }
@@ -80,50 +77,10 @@ func (instance *instance) fetchBlocks(now time.Time, initialDelay, retryInterval
 		request.Missing = *fetcher.missingBlock
 	}
 	if fetcher.blocks.isDue(Locator{Height: request.Height}, now, initialDelay, retryInterval) {
-		for _, source := range instance.selectSources(request.Height+1, fetcher.missingBlock != nil,
-			fetcher.blocks.attemptCount, now) {
+		isKnownToExist := fetcher.missingBlock != nil
+		sources, _ := instance.selectSources(request.Height+1, isKnownToExist, fetcher.blocks.attemptCount, now)
+		for _, source := range sources {
 			instance.send(source, KindBlockRequest, request)
-		}
-	}
-}
-
-// fetchPayloads keeps one request in flight, and allows it the time that its answer takes on a slow link.
-func (instance *instance) fetchPayloads(now time.Time, initialDelay, retryInterval time.Duration) {
-	fetcher := &instance.fetcher
-	index := slices.IndexFunc(instance.chain.required, func(block *trackedBlock) bool {
-		return len(block.payloads) < len(block.References)
-	})
-	if index < 0 {
-		fetcher.payloads.isWaiting, fetcher.requested = false, nil
-		return
-	}
-	first := instance.chain.required[index]
-	item := Locator{Height: first.Header.Height, Digest: first.digest}
-	if last := len(fetcher.requested) - 1; last >= 0 && first != instance.chain.proposed &&
-		fetcher.requested[last].Height >= item.Height {
-		item = fetcher.payloads.item // The answer to the last request covers this block too.
-	}
-	if !fetcher.payloads.isDue(item, now, initialDelay,
-		retryInterval+host.ComputeSlowLinkTime(fetcher.requestedBytes)) {
-		return
-	}
-	fetcher.requested, fetcher.requestedBytes = nil, 0
-	for _, block := range instance.chain.required[index:] {
-		locators, bodyBytes := fetcher.requested, fetcher.requestedBytes
-		for _, reference := range block.References[len(block.payloads):] {
-			if instance.pool.GetEntry(reference.Digest) == nil {
-				locators, bodyBytes = append(locators, Locator{Height: block.Header.Height, Digest: reference.Digest}),
-					bodyBytes+int(reference.BodyBytes)
-			}
-		}
-		if len(locators) > maxListLength || bodyBytes > maxResponseBodyBytes {
-			break
-		}
-		fetcher.requested, fetcher.requestedBytes = locators, bodyBytes
-	}
-	if len(fetcher.requested) > 0 {
-		for _, source := range instance.selectSources(first.Header.Height, true, fetcher.payloads.attemptCount, now) {
-			instance.send(source, KindPayloadRequest, fetcher.requested)
 		}
 	}
 }
@@ -132,18 +89,16 @@ func (instance *instance) fetchPayloads(now time.Time, initialDelay, retryInterv
 // exist, retries add any live peer, because after a crash its only holders may claim nothing.
 func (instance *instance) selectSources(
 	height uint64, isKnownToExist bool, attemptCount int, now time.Time,
-) []identity.PublicKey {
-	var sources []identity.PublicKey
+) (sources []identity.PublicKey, claimant *peer) {
 	fetcher, peers := &instance.fetcher, &instance.ledger.peers
-	claimant := instance.findLocalSource(height)
+	claimant = instance.findLocalSource(height)
 	if claimant == nil || attemptCount > 1 {
 		claimant = peers.findNext(&fetcher.cursor, func(peer *peer) bool {
 			return peer.hasExecuted(instance.committee.Epoch, height)
 		})
 	}
 	if claimant != nil {
-		// A claim earns one request. The next heartbeat or a valid answer renews it.
-		claimant.epoch, claimant.height = 0, 0
+		claimant.isClaimSpent = true
 		sources = append(sources, claimant.key)
 	} else if !instance.replica.IsLeader() {
 		sources = append(sources, instance.committee.Keys[instance.replica.GetLeader()])
@@ -157,7 +112,7 @@ func (instance *instance) selectSources(
 			sources = append(sources, other.key)
 		}
 	}
-	return sources
+	return sources, claimant
 }
 
 func (instance *instance) handleBlocks(from identity.PublicKey, response *Blocks) error {
@@ -184,7 +139,7 @@ func (instance *instance) handleBlocks(from identity.PublicKey, response *Blocks
 	}
 	if source := instance.ledger.peers.byKey[from]; !source.hasExecuted(instance.committee.Epoch,
 		instance.chain.getDecidedHeight()) {
-		source.epoch, source.height = instance.committee.Epoch, instance.chain.getDecidedHeight()
+		source.recordClaim(instance.committee.Epoch, instance.chain.getDecidedHeight())
 	}
 	return instance.replica.AdoptCertificates(&safety.Certificates{Highest: *response.Proof})
 }

@@ -132,7 +132,7 @@ func (ledger *Ledger) HandleMessage(from identity.PublicKey, message wire.Messag
 // NotePeer records that from is alive and claims to have executed height in epoch. The claim is not trusted.
 func (ledger *Ledger) NotePeer(from identity.PublicKey, epoch, height uint64) {
 	peer := ledger.peers.notePeer(from, ledger.config.Host.Now())
-	peer.epoch, peer.height = epoch, height
+	peer.recordClaim(epoch, height)
 	instance := ledger.instance
 	isStartingStandby := !ledger.isReady && instance.isStandby()
 	if isStartingStandby || peer.hasExecuted(instance.committee.Epoch, instance.chain.getDecidedHeight()+1) {

@@ -19,13 +19,21 @@ type peer struct {
 	heardAt       time.Time
 	bannedUntil   time.Time
 	epoch, height uint64
+	// isClaimSpent suspends those claims from a request until the next heartbeat or a fast answer.
+	isClaimSpent bool
 	// Each peer gets one disk read of each kind at a time.
 	isReadingBlocks, isReadingPayloads bool
 }
 
 // hasExecuted reports whether the peer claims to hold the block at height of epoch, or the end of that epoch.
 func (peer *peer) hasExecuted(epoch, height uint64) bool {
-	return peer.epoch > epoch || peer.epoch == epoch && peer.height >= height
+	return !peer.isClaimSpent && (peer.epoch > epoch || peer.epoch == epoch && peer.height >= height)
+}
+
+func (peer *peer) recordClaim(epoch, height uint64) {
+	peer.epoch = epoch
+	peer.height = height
+	peer.isClaimSpent = false
 }
 
 func (peer *peer) isAlive(now time.Time) bool {

@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+)
+
+const (
+	// transferSlackFactor lets an answer share the slowest link with as much other traffic.
+	transferSlackFactor = 2
+	// backoffStep is the number of halvings or doublings of one backoff. An answer undoes one.
+	backoffStep = 2
+	// maxHalvingCount makes the lowest size limit of a request 64 KiB. One payload is requested whatever its size.
+	maxHalvingCount = 7
+	// maxDoublingCount adapts the timeout to a downlink of about 1 Mbit/s.
+	maxDoublingCount = 6
+)
+
+// fetchWindow is the congestion control of the requests for payloads. A request cannot be canceled, so each repetition
+// adds copies to a downlink that may be the cause of the timeout. See journal/overload-after-outages.md.
+type fetchWindow struct {
+	// requested lists the payloads of the outstanding request, and requestedBytes is their size.
+	requested      []Locator
+	requestedBytes int
+	// claimant is the peer that got the request and claims to hold its payloads, or nil.
+	claimant *peer
+	// halvingCount applies to the size limit of a request, and doublingCount to its timeout.
+	halvingCount, doublingCount int
+	// lateClaimants holds those whose requests have timed out since the last doubling or fast answer.
+	lateClaimants []*peer
+}
+
+func (window *fetchWindow) getTimeout(retryInterval time.Duration) time.Duration {
+	transferTime := transferSlackFactor * host.ComputeSlowLinkTime(window.requestedBytes)
+	return (retryInterval + transferTime) << window.doublingCount
+}
+
+// recordTimeout lowers the size limit. It doubles the timeout only after threshold different claimants have missed
+// it, because one of those is honest. Faulty peers that withhold their answers therefore cannot lengthen it.
+func (window *fetchWindow) recordTimeout(threshold int) {
+	window.halvingCount = min(window.halvingCount+backoffStep, maxHalvingCount)
+	if window.claimant != nil && !slices.Contains(window.lateClaimants, window.claimant) {
+		window.lateClaimants = append(window.lateClaimants, window.claimant)
+	}
+	if len(window.lateClaimants) >= threshold {
+		window.doublingCount = min(window.doublingCount+backoffStep, maxDoublingCount)
+		window.lateClaimants = nil
+	}
+}
+
+// recordAnswer ends the outstanding request. isFast states that it was not repeated and took under half its timeout.
+func (window *fetchWindow) recordAnswer(isFast bool) {
+	window.halvingCount = max(0, window.halvingCount-1)
+	if isFast {
+		window.doublingCount = max(0, window.doublingCount-1)
+		window.lateClaimants = nil
+	}
+	window.requested = nil
+	window.requestedBytes = 0
+}
+
+// selectPayloads makes the outstanding request the longest prefix of missing that is within the size limit.
+func (window *fetchWindow) selectPayloads(missing iter.Seq2[Locator, int]) {
+	window.requested = nil
+	window.requestedBytes = 0
+	for locator, bodyBytes := range missing {
+		isFull := window.requestedBytes+bodyBytes > maxResponseBodyBytes>>window.halvingCount
+		if len(window.requested) == maxListLength || len(window.requested) > 0 && isFull {
+			return
+		}
+		window.requested = append(window.requested, locator)
+		window.requestedBytes += bodyBytes
+	}
+}
+
+// isOutstanding reports whether the first element of missing has been requested.
+func (window *fetchWindow) isOutstanding(missing iter.Seq2[Locator, int]) bool {
+	for locator := range missing {
+		return slices.Contains(window.requested, locator)
+	}
+	return false
+}
+
+// fetchPayloads keeps one request outstanding.
+func (instance *instance) fetchPayloads(now time.Time, initialDelay, retryInterval time.Duration) {
+	timer := &instance.fetcher.payloads
+	window := &instance.fetcher.window
+	isOutstanding := window.isOutstanding(instance.iterateMissingPayloads)
+	if !isOutstanding && len(window.requested) > 0 {
+		instance.finishPayloadRequest(now, retryInterval)
+	}
+	index := slices.IndexFunc(instance.chain.required, func(block *trackedBlock) bool {
+		return len(block.payloads) < len(block.References)
+	})
+	if index < 0 {
+		timer.isWaiting = false
+		return
+	}
+	first := instance.chain.required[index]
+	item := Locator{Height: first.Header.Height, Digest: first.digest}
+	if isOutstanding && first != instance.chain.proposed {
+		item = timer.item // The answer to the outstanding request covers this block too.
+	}
+	if !timer.isDue(item, now, initialDelay, window.getTimeout(retryInterval)) {
+		return
+	}
+	if isOutstanding {
+		window.recordTimeout(instance.committee.GetThreshold())
+	}
+	window.selectPayloads(instance.iterateMissingPayloads)
+	if len(window.requested) == 0 {
+		return
+	}
+	sources, claimant := instance.selectSources(window.requested[0].Height, true, timer.attemptCount, now)
+	window.claimant = claimant
+	for _, source := range sources {
+		instance.send(source, KindPayloadRequest, window.requested)
+	}
+}
+
+func (instance *instance) finishPayloadRequest(now time.Time, retryInterval time.Duration) {
+	fetcher := &instance.fetcher
+	timer := &fetcher.payloads
+	isFast := timer.attemptCount == 1 && now.Sub(timer.requestedAt) < fetcher.window.getTimeout(retryInterval)/2
+	if claimant := fetcher.window.claimant; isFast && claimant != nil {
+		// The same peer gets the next request, because each turn of a faulty one would cost a timeout.
+		claimant.isClaimSpent = false
+		fetcher.cursor = slices.Index(instance.ledger.peers.order, claimant) + len(instance.ledger.peers.order) - 1
+	}
+	fetcher.window.recordAnswer(isFast)
+	// The rest of the same block is requested without another initial delay.
+	*timer = fetchTimer{isWaiting: true, item: timer.item}
+}
+
+// iterateMissingPayloads yields the locator and the body size of each required payload that the pool lacks, in order.
+func (instance *instance) iterateMissingPayloads(yield func(Locator, int) bool) {
+	for _, block := range instance.chain.required {
+		for _, reference := range block.References[len(block.payloads):] {
+			locator := Locator{Height: block.Header.Height, Digest: reference.Digest}
+			if instance.pool.GetEntry(reference.Digest) == nil && !yield(locator, int(reference.BodyBytes)) {
+				return
+			}
+		}
+	}
+}
