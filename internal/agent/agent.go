@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -43,6 +44,8 @@ type Options struct {
 
 	// isDirectoryOwner is set by Run, which locks Directory.
 	isDirectoryOwner bool
+	// listener, if not nil, replaces the trainer's Unix socket.
+	listener net.Listener
 }
 
 type agent struct {
@@ -76,7 +79,7 @@ func Run(ctx context.Context, options Options) error {
 	if len(options.Command) > 0 {
 		agent.trainer, err = newCommandTrainer(options)
 	} else {
-		agent.trainer, err = newSocketTrainer(options.Directory)
+		agent.trainer, err = newSocketTrainer(options.Directory, options.listener)
 		agent.logger.Info("serving a trainer", "socket", options.Directory.GetSocketPath())
 	}
 	if err != nil {

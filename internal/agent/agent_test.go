@@ -9,80 +9,85 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/workstation"
 )
 
 var soakRoundCount = flag.Uint64("soak-rounds", 80, "the number of rounds of TestSoakKeepsResourcesFlat")
 
 func TestRestartRecoversTheReceiptOfAnInterruptedRound(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
-	stopAgent := cluster.startAgent(0)
-	// The other trainers keep round 1 open until the agent has stopped.
-	var clients []*socketClient
-	for index := range hospitalCount {
-		if index > 0 {
-			cluster.startAgent(index)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		stopAgent := cluster.startAgent(0)
+		// The other trainers keep round 1 open until the agent has stopped.
+		var clients []*socketClient
+		for index := range hospitalCount {
+			if index > 0 {
+				cluster.startAgent(index)
+			}
+			clients = append(clients, cluster.newSocketClient(index))
+			clients[index].requireTask(t, 1)
 		}
-		clients = append(clients, cluster.newSocketClient(index))
-		clients[index].requireTask(t, 1)
-	}
-	receipt := clients[0].requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized).Receipt
-	stopAgent()
-	// This is the record that a crash between the upload and the receipt leaves.
-	directory := cluster.getDirectory(0)
-	record, err := directory.LoadRecord(1)
-	requireNoError(t, err)
-	record.Outcome, record.Receipt = workstation.OutcomeUnknown, nil
-	requireNoError(t, directory.saveRecord(record))
-	for _, client := range clients[1:] {
-		client.requireOutcome(t, 1, encodeModel("", 3, 4), workstation.OutcomeFinalized)
-	}
+		receipt := clients[0].requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized).Receipt
+		stopAgent()
+		// This is the record that a crash between the upload and the receipt leaves.
+		directory := cluster.getDirectory(0)
+		record, err := directory.LoadRecord(1)
+		requireNoError(t, err)
+		record.Outcome, record.Receipt = workstation.OutcomeUnknown, nil
+		requireNoError(t, directory.saveRecord(record))
+		for _, client := range clients[1:] {
+			client.requireOutcome(t, 1, encodeModel("", 3, 4), workstation.OutcomeFinalized)
+		}
 
-	cluster.startAgent(0)
-	recovered := cluster.waitForRecord(0, 1, workstation.OutcomeFinalized, "").Receipt
-	genesisFile, err := os.ReadFile(cluster.layout.GetGenesisPath())
-	requireNoError(t, err)
-	genesis, err := workstation.ParseGenesis(genesisFile)
-	requireNoError(t, err)
-	if err := workstation.VerifyReceipt(genesis, recovered); err != nil || recovered.Entry != receipt.Entry {
-		t.Errorf("recovered entry %s (error %v), expected %s", recovered.Entry, err, receipt.Entry)
-	}
-	cluster.newSocketClient(0).requireTask(t, 2)
+		cluster.startAgent(0)
+		recovered := cluster.waitForRecord(0, 1, workstation.OutcomeFinalized, "").Receipt
+		genesisFile, err := os.ReadFile(cluster.layout.GetGenesisPath())
+		requireNoError(t, err)
+		genesis, err := workstation.ParseGenesis(genesisFile)
+		requireNoError(t, err)
+		if err := workstation.VerifyReceipt(genesis, recovered); err != nil || recovered.Entry != receipt.Entry {
+			t.Errorf("recovered entry %s (error %v), expected %s", recovered.Entry, err, receipt.Entry)
+		}
+		cluster.newSocketClient(0).requireTask(t, 2)
+	})
 }
 
 func TestRestartDuringTrainingCostsOneRound(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
-	client, stopAgent := startSocketTest(cluster)
-	client.requireTask(t, 1)
-	stopAgent()
-	cluster.startTrainingAgent(0)
-	cluster.waitForRecord(0, 1, workstation.OutcomeLate, "interrupted")
-	cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "")
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
+		client, stopAgent := startSocketTest(cluster)
+		client.requireTask(t, 1)
+		stopAgent()
+		cluster.startTrainingAgent(0)
+		cluster.waitForRecord(0, 1, workstation.OutcomeLate, "interrupted")
+		cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "")
+	})
 }
 
 func TestValidatorOutagesDuringTraining(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
-	cluster.firewalls[0].AllowedAddresses = cluster.addresses // Only this workstation fails over.
-	client, _ := startSocketTest(cluster)
-	client.requireTask(t, 1)
-	for _, stop := range cluster.stopValidators {
-		stop()
-	}
-	for index := range hospitalCount {
-		cluster.startValidator(index)
-	}
-	client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		cluster.firewalls[0].AllowedAddresses = cluster.addresses // Only this workstation fails over.
+		client, _ := startSocketTest(cluster)
+		client.requireTask(t, 1)
+		for _, stop := range cluster.stopValidators {
+			stop()
+		}
+		for index := range hospitalCount {
+			cluster.startValidator(index)
+		}
+		client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized)
 
-	client.requireTask(t, 2)
-	cluster.stopValidators[0]()
-	client.requireOutcome(t, 2, encodeModel("", 3, 4), workstation.OutcomeFinalized)
+		client.requireTask(t, 2)
+		cluster.stopValidators[0]()
+		client.requireOutcome(t, 2, encodeModel("", 3, 4), workstation.OutcomeFinalized)
+	})
 }
 
 func TestMain(m *testing.M) {
 	runtime.MemProfileRate = 4096
+	transport.DialContext = dialMemoryOrTCP
 	os.Exit(m.Run())
 }
 
@@ -112,7 +117,7 @@ func estimateLiveHeapBytes() int {
 
 // The figures cover this whole process, which holds the four validators too, so the test is not parallel.
 func TestSoakKeepsResourcesFlat(t *testing.T) {
-	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+	cluster := newRealTimeCluster(t, longTimeout)
 	client, _ := startSocketTest(cluster)
 	type usage struct{ goroutineCount, descriptorCount, heapBytes int }
 	// The minimum over a quarter of the rounds leaves out the work in progress.
@@ -145,14 +150,15 @@ func TestSoakKeepsResourcesFlat(t *testing.T) {
 }
 
 func TestRecordsOfAnotherLedgerAreRefused(t *testing.T) {
-	t.Parallel()
-	directory := newTestCluster(t, 1, longTimeout, longTimeout).getDirectory(0)
-	requireNoError(t, os.Mkdir(directory.getRoundsPath(), 0o700))
-	requireNoError(t, directory.saveRecord(&Record{Version: recordVersion, LedgerID: "other", Round: 7}))
-	if err := Run(t.Context(), Options{Directory: directory, Stderr: t.Output()}); err == nil ||
-		!strings.Contains(err.Error(), "records of ledger other") {
-		t.Errorf("error is %v, expected it to name the other ledger", err)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		directory := newTestCluster(t, 1, longTimeout, longTimeout).getDirectory(0)
+		requireNoError(t, os.Mkdir(directory.getRoundsPath(), 0o700))
+		requireNoError(t, directory.saveRecord(&Record{Version: recordVersion, LedgerID: "other", Round: 7}))
+		if err := Run(t.Context(), Options{Directory: directory, Stderr: t.Output()}); err == nil ||
+			!strings.Contains(err.Error(), "records of ledger other") {
+			t.Errorf("error is %v, expected it to name the other ledger", err)
+		}
+	})
 }
 
 func TestIterateRecordsReportsMissedRounds(t *testing.T) {

@@ -56,47 +56,49 @@ func (cluster *testCluster) stopAgentBeforeResult() {
 }
 
 func TestAgentAnswersBeforeItEndsAfterLastRound(t *testing.T) {
-	t.Parallel()
-	cluster := newInvestigatedCluster(t, longTimeout)
-	cluster.startOtherAgents(0)
-	requireNoError(t, Run(t.Context(), Options{
-		Directory: cluster.getDirectory(0), LastRound: 1, Stdout: io.Discard, Stderr: io.Discard,
-		Command:          []string{"sh", "-c", `cp "$FEDLEDGER_INPUT" "$FEDLEDGER_OUTPUT"`},
-		WrapRoundTripper: cluster.firewalls[0].WrapRoundTripper,
-	}))
-	if paths := cluster.listStoredUpdates(0); len(paths) != 0 {
-		t.Fatalf("the stored updates are %v, expected none", paths)
-	}
-	cluster.waitForAnswer(0, workstation.AnswerReleased)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newInvestigatedCluster(t, longTimeout)
+		cluster.startOtherAgents(0)
+		requireNoError(t, Run(t.Context(), Options{
+			Directory: cluster.getDirectory(0), LastRound: 1, Stdout: io.Discard, Stderr: io.Discard,
+			Command:          []string{"sh", "-c", copyInputScript},
+			WrapRoundTripper: cluster.firewalls[0].WrapRoundTripper,
+		}))
+		if paths := cluster.listStoredUpdates(0); len(paths) != 0 {
+			t.Fatalf("the stored updates are %v, expected none", paths)
+		}
+		cluster.waitForAnswer(0, workstation.AnswerReleased)
+	})
 }
 
 func TestCorruptUpdateIsReportedAndItsRestorationEndsTheExclusion(t *testing.T) {
-	t.Parallel()
-	cluster := newInvestigatedCluster(t, shortTimeout)
-	cluster.stopAgentBeforeResult()
-	path := cluster.listStoredUpdates(0)[0]
-	content, err := os.ReadFile(path)
-	requireNoError(t, err)
-	content[0] ^= 1
-	requireNoError(t, os.WriteFile(path, content, 0o600))
-	cluster.waitForRecord(1, 2, workstation.OutcomeFinalized, "")
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newInvestigatedCluster(t, shortTimeout)
+		cluster.stopAgentBeforeResult()
+		path := cluster.listStoredUpdates(0)[0]
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		content[0] ^= 1
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+		cluster.waitForRecord(1, 2, workstation.OutcomeFinalized, "")
 
-	cluster.startTrainingAgent(0)
-	reason := cluster.waitForAnswer(0, workstation.AnswerFailed)
-	if !strings.Contains(reason, "corrupt") || !strings.Contains(reason, "new key") {
-		t.Errorf("the reason is %q, expected the corruption and the remedy", reason)
-	}
-	cluster.waitForLog(0, "owes an answer for round 1")
-
-	content[0] ^= 1
-	requireNoError(t, os.WriteFile(path, content, 0o600))
-	cluster.waitForAnswer(0, workstation.AnswerReleased)
-	waitUntil(t, "workstation 0 is credited again", func() bool {
-		for record, err := range cluster.getDirectory(0).IterateRecords(0) {
-			if err == nil && record.Round > 1 && record.Receipt != nil {
-				return true
-			}
+		cluster.startTrainingAgent(0)
+		reason := cluster.waitForAnswer(0, workstation.AnswerFailed)
+		if !strings.Contains(reason, "corrupt") || !strings.Contains(reason, "new key") {
+			t.Errorf("the reason is %q, expected the corruption and the remedy", reason)
 		}
-		return false
+		cluster.waitForLog(0, "owes an answer for round 1")
+
+		content[0] ^= 1
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+		cluster.waitForAnswer(0, workstation.AnswerReleased)
+		waitUntil(t, "workstation 0 is credited again", func() bool {
+			for record, err := range cluster.getDirectory(0).IterateRecords(0) {
+				if err == nil && record.Round > 1 && record.Receipt != nil {
+					return true
+				}
+			}
+			return false
+		})
 	})
 }

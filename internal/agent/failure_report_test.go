@@ -9,8 +9,9 @@ import (
 // waitForDashboard returns the body of path at validator 0 once it contains expected.
 func (cluster *testCluster) waitForDashboard(path, expected string) (body string) {
 	cluster.t.Helper()
+	client := http.Client{Transport: &http.Transport{DialContext: dialMemoryOrTCP, DisableKeepAlives: true}}
 	waitUntil(cluster.t, path+" contains "+expected, func() bool {
-		response, err := http.Get("http://" + cluster.dashboardAddress + path)
+		response, err := client.Get("http://" + cluster.dashboardAddress + path)
 		requireNoError(cluster.t, err)
 		defer func() { _ = response.Body.Close() }()
 		content, err := io.ReadAll(response.Body)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -70,19 +71,35 @@ type testCluster struct {
 	addresses []string
 	// dashboardAddress is that of validator 0.
 	dashboardAddress string
+	usesRealTime     bool
+	trainerAddresses map[int]string
 }
 
+// newTestCluster starts a cluster on in-memory connections, inside runInVirtualTime.
 func newTestCluster(
 	t *testing.T, workstationsPerHospital int, checkInTimeout, submitTimeout time.Duration,
 	changes ...func(*membership.Settings),
 ) *testCluster {
+	cluster := &testCluster{t: t, trainerAddresses: map[int]string{}}
+	cluster.foundConsortium(workstationsPerHospital, checkInTimeout, submitTimeout, changes)
+	return cluster
+}
+
+// newRealTimeCluster starts a cluster on sockets. Its test must not rely on any round meeting a short submitTimeout.
+func newRealTimeCluster(t *testing.T, submitTimeout time.Duration) *testCluster {
+	cluster := &testCluster{t: t, usesRealTime: true}
+	cluster.foundConsortium(1, longTimeout, submitTimeout, nil)
+	return cluster
+}
+
+func (cluster *testCluster) foundConsortium(
+	workstationsPerHospital int, checkInTimeout, submitTimeout time.Duration, changes []func(*membership.Settings),
+) {
+	t := cluster.t
 	// The path of t.TempDir is too long for a socket.
 	directory, err := os.MkdirTemp("", "agent-")
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
-	ports, err := localcluster.ReservePorts(hospitalCount + 1)
-	requireNoError(t, err)
-	t.Cleanup(ports.Release)
 	consortium := localcluster.Consortium{
 		Name: "test", Settings: membership.GetDefaultSettings(), Model: encodeModel("", 0, 0), MaxSampleCount: 100,
 	}
@@ -94,13 +111,14 @@ func newTestCluster(
 	}
 	consortium.Manifest, err = model.InferManifest(consortium.Model, model.InferOptions{})
 	requireNoError(t, err)
-	addresses := ports.Addresses[:hospitalCount:hospitalCount]
-	for _, address := range addresses {
+	for range hospitalCount {
+		address := cluster.reserveAddress()
+		cluster.addresses = append(cluster.addresses, address)
 		consortium.Hospitals = append(consortium.Hospitals,
 			localcluster.Hospital{Address: address, WorkstationCount: workstationsPerHospital})
 	}
-	cluster := &testCluster{t: t, layout: localcluster.Layout{Directory: directory}, addresses: addresses}
-	cluster.dashboardAddress = ports.Addresses[hospitalCount]
+	cluster.layout = localcluster.Layout{Directory: directory}
+	cluster.dashboardAddress = cluster.reserveAddress()
 	consortium.Hospitals[0].DashboardAddress = cluster.dashboardAddress
 	cluster.stopValidators = map[int]func(){}
 	_, err = localcluster.Found(cluster.layout, consortium)
@@ -111,13 +129,12 @@ func newTestCluster(
 		_, _, err := cluster.getDirectory(index).Initialize(configuration)
 		requireNoError(t, err)
 		cluster.firewalls = append(cluster.firewalls, partition.Firewall{
-			AllowedAddresses: []string{ports.Addresses[index/workstationsPerHospital]}, DropsPackets: index%2 == 0,
+			AllowedAddresses: []string{cluster.addresses[index/workstationsPerHospital]}, DropsPackets: index%2 == 0,
 		})
 	}
 	for index := range hospitalCount {
 		cluster.startValidator(index)
 	}
-	return cluster
 }
 
 // startInBackground calls run until stop is called or the test ends.
@@ -135,12 +152,19 @@ func (cluster *testCluster) startInBackground(run func(context.Context) error) (
 }
 
 func (cluster *testCluster) startValidator(index int) {
+	directory := cluster.layout.GetValidatorDirectory(index)
+	configuration, err := config.Load(directory)
+	requireNoError(cluster.t, err)
+	options := validator.Options{
+		Directory:         directory,
+		Logger:            slog.New(slog.DiscardHandler),
+		Listener:          cluster.listenInMemory(configuration.ListenAddress),
+		DashboardListener: cluster.listenInMemory(configuration.DashboardAddress),
+	}
 	cluster.stopValidators[index] = cluster.startInBackground(func(ctx context.Context) error {
 		// A failure at shutdown counts too: Pebble then reports leaked iterators, which pin memtables that the soak
 		// test does not measure.
-		if err := validator.Run(ctx, validator.Options{
-			Directory: cluster.layout.GetValidatorDirectory(index), Logger: slog.New(slog.DiscardHandler),
-		}); err != nil {
+		if err := validator.Run(ctx, options); err != nil {
 			cluster.t.Errorf("validator %d: %v", index, err)
 		}
 		return nil
@@ -157,6 +181,7 @@ func (cluster *testCluster) startAgent(index int, command ...string) (stop func(
 	options := Options{
 		Directory: cluster.getDirectory(index), Command: command, Stdout: io.Discard, Stderr: logFile,
 		WrapRoundTripper: cluster.firewalls[index].WrapRoundTripper,
+		listener:         cluster.listenInMemory(cluster.getTrainerAddress(index)),
 	}
 	return cluster.startInBackground(func(ctx context.Context) error {
 		return errors.Join(Run(ctx, options), logFile.Close())
@@ -224,14 +249,16 @@ func waitUntil(t *testing.T, description string, isTrue func() bool) {
 type socketClient struct{ http.Client }
 
 func (cluster *testCluster) newSocketClient(index int) *socketClient {
-	path := cluster.getDirectory(index).GetSocketPath()
-	waitUntil(cluster.t, path+" accepts connections", func() bool {
-		connection, err := net.Dial("unix", path)
+	address := cluster.getTrainerAddress(index)
+	waitUntil(cluster.t, address+" accepts connections", func() bool {
+		connection, err := dialMemoryOrTCP(cluster.t.Context(), "unix", address)
 		return err == nil && connection.Close() == nil
 	})
 	return &socketClient{http.Client{Timeout: longTimeout, Transport: &http.Transport{
 		DisableKeepAlives: true,
-		DialContext:       func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", path) },
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return dialMemoryOrTCP(ctx, "unix", address)
+		},
 	}}}
 }
 

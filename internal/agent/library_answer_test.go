@@ -87,57 +87,60 @@ func (cluster *testCluster) waitForFirstClearance() {
 }
 
 func TestLibraryWithDefaultConfigAnswersAfterRestart(t *testing.T) {
-	t.Parallel()
-	cluster := newInvestigatedCluster(t, longTimeout)
-	config := workstation.Config{WrapRoundTripper: cluster.firewalls[0].WrapRoundTripper}
-	clients := cluster.newLibraryClients(config)
-	contributeAll(t, 1, clients)
-	clients[0].Close()
-	clients[0] = cluster.newLibraryClient(0, config)
-	contributeAll(t, 2, clients)
-	cluster.waitForFirstClearance()
-	cluster.waitForEntry(`"type":"clearance"`, `"round":1,`, `"hospital-1"`)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newInvestigatedCluster(t, longTimeout)
+		config := workstation.Config{WrapRoundTripper: cluster.firewalls[0].WrapRoundTripper}
+		clients := cluster.newLibraryClients(config)
+		contributeAll(t, 1, clients)
+		clients[0].Close()
+		clients[0] = cluster.newLibraryClient(0, config)
+		contributeAll(t, 2, clients)
+		cluster.waitForFirstClearance()
+		cluster.waitForEntry(`"type":"clearance"`, `"round":1,`, `"hospital-1"`)
+	})
 }
 
 func TestLibraryAnswersThroughAnotherHospital(t *testing.T) {
-	t.Parallel()
-	cluster := newInvestigatedCluster(t, longTimeout)
-	clients := cluster.newLibraryClients(workstation.Config{KeepsUpdatesInMemory: true})
-	contributeAll(t, 1, clients)
-	if paths := cluster.listStoredUpdates(0); len(paths) != 0 {
-		t.Errorf("the stored updates are %v, expected none", paths)
-	}
-	cluster.stopValidators[0]()
-	requireNoError(t, clients[0].WaitForAnswers(t.Context()))
-	cluster.waitForFirstClearance()
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newInvestigatedCluster(t, longTimeout)
+		clients := cluster.newLibraryClients(workstation.Config{KeepsUpdatesInMemory: true})
+		contributeAll(t, 1, clients)
+		if paths := cluster.listStoredUpdates(0); len(paths) != 0 {
+			t.Errorf("the stored updates are %v, expected none", paths)
+		}
+		cluster.stopValidators[0]()
+		requireNoError(t, clients[0].WaitForAnswers(t.Context()))
+		cluster.waitForFirstClearance()
+	})
 }
 
 func TestOverdueWorkstationChecksInOnceItHasAnswered(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, shortTimeout, func(settings *membership.Settings) {
-		settings.InvestigationInterval = 1
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, shortTimeout, func(settings *membership.Settings) {
+			settings.InvestigationInterval = 1
+		})
+		overdue, reportOverdue := context.WithCancel(t.Context())
+		defer reportOverdue()
+		clients := cluster.newLibraryClients(workstation.Config{
+			WrapRoundTripper: cluster.firewalls[0].WrapRoundTripper,
+			RegenerateUpdate: func(_ context.Context, _ uint64, use func([]int32)) error {
+				<-overdue.Done()
+				use([]int32{1, 2})
+				return nil
+			},
+			OnAnswerChange: func(status workstation.AnswerStatus) {
+				if status.State == workstation.AnswerOverdue {
+					reportOverdue()
+				}
+			},
+		})
+		contributeAll(t, 1, clients)
+		contributeAll(t, 2, clients)
+		for _, client := range clients[1:] {
+			requireNoError(t, client.WaitForAnswers(t.Context()))
+		}
+		cluster.waitForEntry(`"verdict":"overdue"`, `"hospital-0"`)
+		contributeAll(t, 3, clients)
+		cluster.waitForFirstClearance()
 	})
-	overdue, reportOverdue := context.WithCancel(t.Context())
-	defer reportOverdue()
-	clients := cluster.newLibraryClients(workstation.Config{
-		WrapRoundTripper: cluster.firewalls[0].WrapRoundTripper,
-		RegenerateUpdate: func(_ context.Context, _ uint64, use func([]int32)) error {
-			<-overdue.Done()
-			use([]int32{1, 2})
-			return nil
-		},
-		OnAnswerChange: func(status workstation.AnswerStatus) {
-			if status.State == workstation.AnswerOverdue {
-				reportOverdue()
-			}
-		},
-	})
-	contributeAll(t, 1, clients)
-	contributeAll(t, 2, clients)
-	for _, client := range clients[1:] {
-		requireNoError(t, client.WaitForAnswers(t.Context()))
-	}
-	cluster.waitForEntry(`"verdict":"overdue"`, `"hospital-0"`)
-	contributeAll(t, 3, clients)
-	cluster.waitForFirstClearance()
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,59 +16,70 @@ import (
 )
 
 func TestFailureOnTheSocketIsRecordedAndCostsOneRound(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, shortTimeout)
-	client, _ := startSocketTest(cluster)
-	client.requireTask(t, 1)
-	_, _, err := client.call(t.Context(), http.MethodPut, "/v1/rounds/1/failure", []byte("unreadable\nscan"))
-	requireNoError(t, err)
-	_, _, err = client.call(t.Context(), http.MethodGet, "/v1/rounds/1/end", nil)
-	requireNoError(t, err)
-	cluster.waitForRecord(0, 1, OutcomeTrainerFailed, `"unreadable\nscan"`)
-	cluster.requireTrainerFailureReported("unreadable")
-	client.requireTask(t, 2)
-	client.requireOutcome(t, 2, encodeModel("", 1, 2), workstation.OutcomeFinalized)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, shortTimeout)
+		client, _ := startSocketTest(cluster)
+		client.requireTask(t, 1)
+		_, _, err := client.call(t.Context(), http.MethodPut, "/v1/rounds/1/failure", []byte("unreadable\nscan"))
+		requireNoError(t, err)
+		_, _, err = client.call(t.Context(), http.MethodGet, "/v1/rounds/1/end", nil)
+		requireNoError(t, err)
+		cluster.waitForRecord(0, 1, OutcomeTrainerFailed, `"unreadable\nscan"`)
+		cluster.requireTrainerFailureReported("unreadable")
+		client.requireTask(t, 2)
+		client.requireOutcome(t, 2, encodeModel("", 1, 2), workstation.OutcomeFinalized)
+	})
 }
 
 func TestTrainerThatReturnsAfterTheRosterGetsTheNextRound(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
-	var clients []*socketClient
-	for index := range hospitalCount {
-		cluster.startAgent(index)
-		clients = append(clients, cluster.newSocketClient(index))
-	}
-	clients[0].requireTask(t, 1)
-	// No trainer sends an update, so each round lasts until its deadline.
-	for round := uint64(1); round <= 3; round++ {
-		for _, client := range clients[1:] {
-			client.requireTask(t, round)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
+		var clients []*socketClient
+		for index := range hospitalCount {
+			cluster.startAgent(index)
+			clients = append(clients, cluster.newSocketClient(index))
 		}
-	}
-	// A refusal by Mask proves that the roster of round 3 is sealed.
-	clients[1].requireOutcome(t, 3, encodeModel("", 1), workstation.OutcomeRefused)
-	// The outage delays the refusal of the check-in.
-	cluster.stopValidators[0]()
-	var trainer sync.WaitGroup
-	trainer.Go(func() {
-		round, _, err := clients[0].fetchTask(t.Context(), 1)
-		if err != nil || round <= 3 {
-			t.Errorf("round=%d, error=%v, expected a task after round 3", round, err)
+		clients[0].requireTask(t, 1)
+		// No trainer sends an update, so each round lasts until its deadline.
+		for round := uint64(1); round <= 3; round++ {
+			for _, client := range clients[1:] {
+				client.requireTask(t, round)
+			}
 		}
+		// A refusal by Mask proves that the roster of round 3 is sealed.
+		clients[1].requireOutcome(t, 3, encodeModel("", 1), workstation.OutcomeRefused)
+		// The outage delays the refusal of the check-in.
+		cluster.stopValidators[0]()
+		var trainer sync.WaitGroup
+		trainer.Go(func() {
+			round, _, err := clients[0].fetchTask(t.Context(), 1)
+			if err != nil || round <= 3 {
+				t.Errorf("round=%d, error=%v, expected a task after round 3", round, err)
+			}
+		})
+		cluster.waitForLog(0, `operation="check in" round=3`)
+		cluster.startValidator(0)
+		trainer.Wait()
 	})
-	cluster.waitForLog(0, `operation="check in" round=3`)
-	cluster.startValidator(0)
-	trainer.Wait()
 }
 
 func TestTrainingThatNeverFitsIsReported(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, shortTimeout)
+	cluster := newRealTimeCluster(t, shortTimeout)
 	cluster.startAgent(0, "sleep", "600")
 	for index := 1; index < hospitalCount; index++ {
 		cluster.startTrainingAgent(index)
 	}
-	cluster.waitForRecord(0, 3, workstation.OutcomeLate, "submit_timeout")
+	// A round that a loaded machine aborts has another outcome, so any round from the third on counts.
+	waitUntil(t, "a late record names submit_timeout", func() bool {
+		for record, err := range cluster.getDirectory(0).IterateRecords(0) {
+			if err == nil && record.Round >= 3 && record.Outcome != workstation.OutcomeRoundAborted &&
+				record.Result != nil && strings.Contains(record.Reason, "before the trainer returned") {
+				cluster.waitForRecord(0, record.Round, workstation.OutcomeLate, "submit_timeout")
+				return true
+			}
+		}
+		return false
+	})
 	cluster.waitForLog(0, `level=ERROR msg="training does not fit the round"`)
 }
 

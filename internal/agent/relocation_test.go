@@ -21,42 +21,45 @@ func TestAgentFollowsANewKeyAtTheSameAddress(t *testing.T) {
 	t.Parallel()
 	for _, isRunning := range []bool{true, false} {
 		t.Run(fmt.Sprint("isRunning=", isRunning), func(t *testing.T) {
-			t.Parallel()
-			cluster := newTestCluster(t, 1, longTimeout, longTimeout)
-			if isRunning {
-				cluster.startAgent(0)
-			}
-			cluster.stopValidators[0]() // The key is lost, so the old validator cannot report the change.
-			cluster.applyChange(cluster.prepareValidator(governance.ReplaceKey, 0, cluster.addresses[0]))
-			cluster.startValidator(joiningIndex)
-			if !isRunning {
-				cluster.startAgent(0)
-			}
-			cluster.trainUntilCredited(0)
+			runInVirtualTime(t, func(t *testing.T) {
+				cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+				if isRunning {
+					cluster.startAgent(0)
+				}
+				cluster.stopValidators[0]() // The key is lost, so the old validator cannot report the change.
+				cluster.applyChange(cluster.prepareValidator(governance.ReplaceKey, 0, cluster.addresses[0]))
+				cluster.startValidator(joiningIndex)
+				if !isRunning {
+					cluster.startAgent(0)
+				}
+				cluster.trainUntilCredited(0)
+			})
 		})
 	}
 }
 
 func TestDepartedValidatorProvesItsSuccessor(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
-	round := cluster.applyChange(cluster.prepareValidator(governance.ReplaceKey, 0, cluster.allowNewAddress(0)))
-	cluster.startValidator(joiningIndex)
-	requireNoError(t, cluster.newOperator(0).WaitForRoundEnd(t.Context(), round))
-	cluster.startAgent(0)
-	cluster.trainUntilCredited(0)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		round := cluster.applyChange(cluster.prepareValidator(governance.ReplaceKey, 0, cluster.allowNewAddress(0)))
+		cluster.startValidator(joiningIndex)
+		requireNoError(t, cluster.newOperator(0).WaitForRoundEnd(t.Context(), round))
+		cluster.startAgent(0)
+		cluster.trainUntilCredited(0)
+	})
 }
 
 func TestRestartedAgentKeepsANewAddress(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
-	stopAgent := cluster.startAgent(0)
-	address := cluster.allowNewAddress(0)
-	round := cluster.applyChange(newAddressChange(address))
-	cluster.moveValidatorAfterOpening(address, round+1)
-	stopAgent()
-	cluster.startAgent(0)
-	cluster.trainUntilCredited(0)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
+		stopAgent := cluster.startAgent(0)
+		address := cluster.allowNewAddress(0)
+		round := cluster.applyChange(newAddressChange(address))
+		cluster.moveValidatorAfterOpening(address, round+1)
+		stopAgent()
+		cluster.startAgent(0)
+		cluster.trainUntilCredited(0)
+	})
 }
 
 // moveValidatorAfterOpening moves validator 0 once agent 0 has seen round open.
@@ -72,27 +75,29 @@ func (cluster *testCluster) moveValidatorAfterOpening(address string, round uint
 }
 
 func TestAgentThatMissedAnAddressNamesTheFix(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
-	address := cluster.allowNewAddress(0)
-	cluster.applyChange(newAddressChange(address))
-	cluster.moveValidator(address)
-	cluster.applyLoggedFix(0, address)
-	cluster.trainUntilCredited(0)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		address := cluster.allowNewAddress(0)
+		cluster.applyChange(newAddressChange(address))
+		cluster.moveValidator(address)
+		cluster.applyLoggedFix(0, address)
+		cluster.trainUntilCredited(0)
+	})
 }
 
 func TestAgentOfAnAddedHospitalNeedsOnlyItsAddress(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
-	cluster.firewalls = append(cluster.firewalls, partition.Firewall{DropsPackets: true})
-	address := cluster.allowNewAddress(joiningIndex)
-	cluster.applyChange(cluster.prepareValidator(governance.AddHospital, joiningIndex, address))
-	cluster.startValidator(joiningIndex)
-	cluster.configureWorkstation(joiningIndex, "")
-	cluster.applyLoggedFix(joiningIndex, address)
-	cluster.waitForLog(joiningIndex, "is not enrolled")
-	cluster.enrollWorkstation(joiningIndex)
-	cluster.trainUntilCredited(joiningIndex)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		cluster.firewalls = append(cluster.firewalls, partition.Firewall{DropsPackets: true})
+		address := cluster.allowNewAddress(joiningIndex)
+		cluster.applyChange(cluster.prepareValidator(governance.AddHospital, joiningIndex, address))
+		cluster.startValidator(joiningIndex)
+		cluster.configureWorkstation(joiningIndex, "")
+		cluster.applyLoggedFix(joiningIndex, address)
+		cluster.waitForLog(joiningIndex, "is not enrolled")
+		cluster.enrollWorkstation(joiningIndex)
+		cluster.trainUntilCredited(joiningIndex)
+	})
 }
 
 // applyLoggedFix waits until the agent of workstation index asks for validator_address, and restarts it with address.
@@ -118,12 +123,10 @@ func (cluster *testCluster) configureWorkstation(index int, validatorAddress str
 
 // allowNewAddress reserves an address in the hospital of workstation index.
 func (cluster *testCluster) allowNewAddress(index int) string {
-	ports, err := localcluster.ReservePorts(1)
-	requireNoError(cluster.t, err)
-	cluster.t.Cleanup(ports.Release)
+	address := cluster.reserveAddress()
 	firewall := &cluster.firewalls[index]
-	firewall.AllowedAddresses = append(firewall.AllowedAddresses, ports.Addresses[0])
-	return ports.Addresses[0]
+	firewall.AllowedAddresses = append(firewall.AllowedAddresses, address)
+	return address
 }
 
 func newAddressChange(address string) governance.Change {

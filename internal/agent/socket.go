@@ -48,8 +48,7 @@ type socketTrainer struct {
 	timer                       runTimer
 }
 
-func newSocketTrainer(directory Directory) (*socketTrainer, error) {
-	path := directory.GetSocketPath()
+func listenOnSocket(path string) (net.Listener, error) {
 	if len(path) > maxSocketPathBytes {
 		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d: use a shorter or relative "+
 			"--directory", path, len(path), maxSocketPathBytes)
@@ -61,6 +60,17 @@ func newSocketTrainer(directory Directory) (*socketTrainer, error) {
 	// The directory's mode excludes other users until this call.
 	if err := os.Chmod(path, 0o600); err != nil {
 		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+func newSocketTrainer(directory Directory, listener net.Listener) (*socketTrainer, error) {
+	if listener == nil {
+		var err error
+		listener, err = listenOnSocket(directory.GetSocketPath())
+		if err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	trainer := &socketTrainer{directory: directory, cancel: cancel, changed: make(chan struct{})}

@@ -20,8 +20,7 @@ func startSocketTest(cluster *testCluster) (client *socketClient, stopAgent func
 }
 
 func TestRetriesGetTheSameTaskAndReceipt(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+	cluster := newRealTimeCluster(t, longTimeout)
 	client, _ := startSocketTest(cluster)
 	seed := client.requireTask(t, 1).Get("Fedledger-Seed")
 	if actual := client.requireTask(t, 1).Get("Fedledger-Seed"); actual != seed {
@@ -56,50 +55,53 @@ func TestRetriesGetTheSameTaskAndReceipt(t *testing.T) {
 }
 
 func TestOverrunningTrainerCostsOneRound(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, shortTimeout)
-	client, _ := startSocketTest(cluster)
-	client.requireTask(t, 1)
-	waitUntil(t, "the agent checks in for round 2 while its trainer is busy", func() bool {
-		_, err := cluster.getDirectory(0).LoadRecord(2)
-		return err == nil
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, shortTimeout)
+		client, _ := startSocketTest(cluster)
+		client.requireTask(t, 1)
+		waitUntil(t, "the agent checks in for round 2 while its trainer is busy", func() bool {
+			_, err := cluster.getDirectory(0).LoadRecord(2)
+			return err == nil
+		})
+		client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeLate)
+		client.requireTask(t, 2)
+		client.requireOutcome(t, 2, encodeModel("", 1, 2), workstation.OutcomeFinalized)
 	})
-	client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeLate)
-	client.requireTask(t, 2)
-	client.requireOutcome(t, 2, encodeModel("", 1, 2), workstation.OutcomeFinalized)
 }
 
 func TestAgentWithoutTrainerDoesNotCheckIn(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, shortTimeout, longTimeout)
-	startSocketTest(cluster)
-	if result := cluster.waitForRecord(0, 1, OutcomeAbsent, "no trainer").Result; result.DropoutCount != 0 {
-		t.Errorf("result is %+v, expected no dropout", result)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, shortTimeout, longTimeout)
+		startSocketTest(cluster)
+		if result := cluster.waitForRecord(0, 1, OutcomeAbsent, "no trainer").Result; result.DropoutCount != 0 {
+			t.Errorf("result is %+v, expected no dropout", result)
+		}
+	})
 }
 
 func TestReportedSampleCountAppliesFromTheNextRound(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 1, longTimeout, longTimeout)
-	client, _ := startSocketTest(cluster)
-	for index, step := range []struct {
-		reportedCount string
-		expectedCount uint32
-		expectsReason bool
-	}{
-		{"30", testSampleCount, true},
-		{"101", 30, true},
-		// 101 exceeds the enrolled maximum, so the agent trains before it checks in.
-		{"40", 40, false},
-		{"", 40, false},
-	} {
-		round := uint64(index + 1)
-		client.requireTask(t, round)
-		record := client.requireOutcome(t, round, encodeModel(step.reportedCount, float64(round), 2),
-			workstation.OutcomeFinalized)
-		if record.Receipt.SampleCount != step.expectedCount || (record.Reason != "") != step.expectsReason {
-			t.Errorf("round %d: sample count %d and reason %q, expected %+v",
-				round, record.Receipt.SampleCount, record.Reason, step)
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		client, _ := startSocketTest(cluster)
+		for index, step := range []struct {
+			reportedCount string
+			expectedCount uint32
+			expectsReason bool
+		}{
+			{"30", testSampleCount, true},
+			{"101", 30, true},
+			// 101 exceeds the enrolled maximum, so the agent trains before it checks in.
+			{"40", 40, false},
+			{"", 40, false},
+		} {
+			round := uint64(index + 1)
+			client.requireTask(t, round)
+			record := client.requireOutcome(t, round, encodeModel(step.reportedCount, float64(round), 2),
+				workstation.OutcomeFinalized)
+			if record.Receipt.SampleCount != step.expectedCount || (record.Reason != "") != step.expectsReason {
+				t.Errorf("round %d: sample count %d and reason %q, expected %+v",
+					round, record.Receipt.SampleCount, record.Reason, step)
+			}
 		}
-	}
+	})
 }

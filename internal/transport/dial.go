@@ -44,6 +44,9 @@ type upgrader struct {
 // getProxy is a variable because net/http reads the environment only once, and never proxies loopback addresses.
 var getProxy = http.ProxyFromEnvironment
 
+// DialContext opens every outgoing connection. Only TestMain replaces it, for tests that run in virtual time.
+var DialContext = (&net.Dialer{}).DialContext
+
 // upgrade connects to path at address. The result outlives ctx.
 func (upgrader *upgrader) upgrade(ctx context.Context, address, path string) (io.ReadWriteCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
@@ -121,10 +124,11 @@ func (upgrader *upgrader) verifyServerKey(key identity.PublicKey) error {
 }
 
 func (upgrader *upgrader) connect(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: upgrader.silenceTimeout}
 	for connectCount := 1; ; connectCount++ {
-		deadline := time.Now().Add(dialer.Timeout)
-		connection, err := dialer.DialContext(ctx, "tcp", address)
+		deadline := time.Now().Add(upgrader.silenceTimeout)
+		attempt, cancel := context.WithDeadline(ctx, deadline)
+		connection, err := DialContext(attempt, "tcp", address)
+		cancel()
 		if err == nil {
 			socket := newBufferedSocket(connection)
 			socket.egressBytes = upgrader.egressBytes

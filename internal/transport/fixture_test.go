@@ -12,6 +12,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/memorynet"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -23,6 +24,11 @@ const (
 func newTestKey(number byte) *identity.PrivateKey { return identity.NewKeyFromSeed([32]byte{number}) }
 
 var clientKey = newTestKey(100)
+
+func TestMain(m *testing.M) {
+	DialContext = memorynet.DialContext
+	m.Run()
+}
 
 func requireSuccess(t testing.TB, err error) {
 	t.Helper()
@@ -51,10 +57,8 @@ func waitUntil(t testing.TB, description string, isDone func() bool) {
 	}
 }
 
-func listenOnLoopback(t testing.TB) net.Listener {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+func listenInMemory(t testing.TB) net.Listener {
+	listener := memorynet.Listen(memorynet.NewAddress(), 0)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -65,7 +69,7 @@ type delivery struct {
 	release func()
 }
 
-// testValidator is a Mesh and its Acceptor on a loopback port.
+// testValidator is a Mesh and its Acceptor on an in-memory listener. Tests start it inside synctest.Test.
 type testValidator struct {
 	*Mesh
 	acceptor   *Acceptor
@@ -80,7 +84,7 @@ func startTestValidator(
 	t testing.TB, number byte, serveClient func(context.Context, *Connection) error,
 ) *testValidator {
 	t.Helper()
-	listener, logger := listenOnLoopback(t), slog.New(slog.DiscardHandler)
+	listener, logger := listenInMemory(t), slog.New(slog.DiscardHandler)
 	validator := &testValidator{
 		key: newTestKey(number).GetPublicKey(), address: listener.Addr().String(),
 		deliveries: make(chan delivery, 10_000), connected: make(chan identity.PublicKey, 1000),
@@ -151,7 +155,7 @@ func sendResponse(connection *Connection, body []byte) error {
 	return connection.Writer.Flush()
 }
 
-// relay forwards TCP connections. A partition silences its connections for good, as a long retransmission backoff
+// relay forwards connections. A partition silences its connections for good, as a long retransmission backoff
 // does, and those that are opened before heal.
 type relay struct {
 	address     string
@@ -163,9 +167,11 @@ type relay struct {
 }
 
 func startRelay(t testing.TB, target string, chunkDelay time.Duration) *relay {
-	listener := listenOnLoopback(t)
+	listener := listenInMemory(t)
 	started := &relay{address: listener.Addr().String(), chunkDelay: chunkDelay}
 	started.target.Store(&target)
+	// The virtual clock stops with the test, so each forward must first wake up and find its connection closed.
+	t.Cleanup(func() { time.Sleep(2 * chunkDelay) })
 	go func() {
 		for {
 			source, err := listener.Accept()
@@ -175,7 +181,7 @@ func startRelay(t testing.TB, target string, chunkDelay time.Duration) *relay {
 			generation := started.generation.Load() &^ 1
 			started.acceptCount.Add(1)
 			context.AfterFunc(t.Context(), func() { _ = source.Close() })
-			destination, err := net.Dial("tcp", *started.target.Load())
+			destination, err := memorynet.DialContext(t.Context(), "tcp", *started.target.Load())
 			if err != nil {
 				_ = source.Close()
 				continue

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -26,7 +27,6 @@ var (
 
 // startVictim returns a validator with testMessageTypes, and a peer that may send anything.
 func startVictim(t *testing.T) (victim, flooder *testValidator) {
-	t.Parallel()
 	victim = startTestValidator(t, 1, nil)
 	flooder = startTestValidator(t, 2, nil)
 	victim.config.MessageTypes = testMessageTypes
@@ -56,63 +56,69 @@ func (validator *testValidator) requireNoMessage(t *testing.T) {
 }
 
 func TestMessagesBeyondTheirTypeNeverReachTheHandler(t *testing.T) {
-	victim, flooder := startVictim(t)
-	for _, message := range []wire.Message{
-		wire.NewMessage(wire.KindShardProbe, make([]any, testLimits.MaxItemCount)),
-		wire.NewMessage(wire.KindShardProbe, make([]byte, testLimits.MaxBytes)),
-		wire.NewMessage(wire.KindShardProbe, "unexpected body").WithBody(make([]byte, 4)),
-		wire.NewMessage(wire.KindShardSum, "large body").WithBody(make([]byte, 104)),
-		wire.NewMessage(wire.KindArtifact, "unsolicited"),
-		wire.NewMessage(wire.KindStripe, "unknown kind"),
-		wire.NewMessage(wire.KindShardSum, "valid").WithBody(make([]byte, 100)),
-	} {
-		flooder.Send(victim.key, message)
-	}
-	victim.requireHeader(t, "valid")
+	synctest.Test(t, func(t *testing.T) {
+		victim, flooder := startVictim(t)
+		for _, message := range []wire.Message{
+			wire.NewMessage(wire.KindShardProbe, make([]any, testLimits.MaxItemCount)),
+			wire.NewMessage(wire.KindShardProbe, make([]byte, testLimits.MaxBytes)),
+			wire.NewMessage(wire.KindShardProbe, "unexpected body").WithBody(make([]byte, 4)),
+			wire.NewMessage(wire.KindShardSum, "large body").WithBody(make([]byte, 104)),
+			wire.NewMessage(wire.KindArtifact, "unsolicited"),
+			wire.NewMessage(wire.KindStripe, "unknown kind"),
+			wire.NewMessage(wire.KindShardSum, "valid").WithBody(make([]byte, 100)),
+		} {
+			flooder.Send(victim.key, message)
+		}
+		victim.requireHeader(t, "valid")
 
-	victim.Send(flooder.key, wire.NewMessage(wire.KindArtifactRequest, "request"))
-	flooder.Send(victim.key, wire.NewMessage(wire.KindArtifact, "solicited"))
-	flooder.Send(victim.key, wire.NewMessage(wire.KindArtifact, "second answer"))
-	flooder.Send(victim.key, wire.NewMessage(wire.KindShardProbe, "last"))
-	victim.requireHeader(t, "solicited")
-	victim.requireHeader(t, "last")
+		victim.Send(flooder.key, wire.NewMessage(wire.KindArtifactRequest, "request"))
+		flooder.Send(victim.key, wire.NewMessage(wire.KindArtifact, "solicited"))
+		flooder.Send(victim.key, wire.NewMessage(wire.KindArtifact, "second answer"))
+		flooder.Send(victim.key, wire.NewMessage(wire.KindShardProbe, "last"))
+		victim.requireHeader(t, "solicited")
+		victim.requireHeader(t, "last")
+	})
 }
 
 func TestLaneIsNotReadWhileItsPeerIsInDebt(t *testing.T) {
-	victim, flooder := startVictim(t)
-	// Each message costs a whole burst, which takes 17 s to earn.
-	for _, header := range []string{"spends the burst", "overdraws"} {
-		flooder.Send(victim.key, wire.NewMessage(wire.KindCheckInDelivery, header))
-		victim.requireHeader(t, header)
-	}
-	flooder.Send(victim.key, wire.NewMessage(wire.KindCheckInProbe, "waits"))
-	victim.requireNoMessage(t)
-	// Each round refunds the price of an honest one.
-	for round := range uint64(100) {
-		victim.acceptor.SetPolicy(budget.Policy{Round: round})
-	}
-	if delay := victim.getPeer(flooder.key).budgets[wire.LanePayload].work.GetDelay(); delay > 0 {
-		t.Errorf("the debt takes %v to pay after 100 rounds, expected 0", delay)
-	}
-	victim.requireHeader(t, "waits")
+	synctest.Test(t, func(t *testing.T) {
+		victim, flooder := startVictim(t)
+		// Each message costs a whole burst, which takes 17 s to earn.
+		for _, header := range []string{"spends the burst", "overdraws"} {
+			flooder.Send(victim.key, wire.NewMessage(wire.KindCheckInDelivery, header))
+			victim.requireHeader(t, header)
+		}
+		flooder.Send(victim.key, wire.NewMessage(wire.KindCheckInProbe, "waits"))
+		victim.requireNoMessage(t)
+		// Each round refunds the price of an honest one.
+		for round := range uint64(100) {
+			victim.acceptor.SetPolicy(budget.Policy{Round: round})
+		}
+		if delay := victim.getPeer(flooder.key).budgets[wire.LanePayload].work.GetDelay(); delay > 0 {
+			t.Errorf("the debt takes %v to pay after 100 rounds, expected 0", delay)
+		}
+		victim.requireHeader(t, "waits")
+	})
 }
 
 func TestFetchRequestWaitsWhileEarlierAnswersAreUnread(t *testing.T) {
-	victim, flooder := startVictim(t)
-	queue := victim.getPeer(flooder.key).links[wire.LaneBulk].queue
-	addUnreadBytes := func(sizeBytes int) {
-		queue.mutex.Lock()
-		defer queue.mutex.Unlock()
-		queue.sizeBytes += sizeBytes
-	}
-	addUnreadBytes(maxUnreadBytes)
-	flooder.Send(victim.key, wire.NewMessage(wire.KindArtifactRequest, "request"))
-	flooder.Send(victim.key, wire.NewMessage(wire.KindPeerStatus, "later vote"))
-	victim.requireHeader(t, "later vote")
-	victim.requireNoMessage(t)
-	addUnreadBytes(-maxUnreadBytes)
-	victim.Send(flooder.key, wire.NewMessage(wire.KindArtifact, "acknowledged answer"))
-	victim.requireHeader(t, "request")
+	synctest.Test(t, func(t *testing.T) {
+		victim, flooder := startVictim(t)
+		queue := victim.getPeer(flooder.key).links[wire.LaneBulk].queue
+		addUnreadBytes := func(sizeBytes int) {
+			queue.mutex.Lock()
+			defer queue.mutex.Unlock()
+			queue.sizeBytes += sizeBytes
+		}
+		addUnreadBytes(maxUnreadBytes)
+		flooder.Send(victim.key, wire.NewMessage(wire.KindArtifactRequest, "request"))
+		flooder.Send(victim.key, wire.NewMessage(wire.KindPeerStatus, "later vote"))
+		victim.requireHeader(t, "later vote")
+		victim.requireNoMessage(t)
+		addUnreadBytes(-maxUnreadBytes)
+		victim.Send(flooder.key, wire.NewMessage(wire.KindArtifact, "acknowledged answer"))
+		victim.requireHeader(t, "request")
+	})
 }
 
 func TestOldestLargeAnswerOfAKindIsClosed(t *testing.T) {
@@ -127,22 +133,23 @@ func TestOldestLargeAnswerOfAKindIsClosed(t *testing.T) {
 }
 
 func TestKeysOfOneHospitalShareTheirExtraConnections(t *testing.T) {
-	t.Parallel()
-	validator := startTestValidator(t, 1, serveEcho)
-	validator.acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
-	// Each key owns 4 connections, and all share 64 more.
-	for number, expected := range []int{32, 32, 12, 4} {
-		key := newTestKey(byte(10 + number))
-		for range maxClientConnectionCount {
-			client, err := Dialer{Key: key}.Dial(t.Context(), validator.address, validator.key)
-			requireSuccess(t, err)
-			t.Cleanup(client.Close)
+	synctest.Test(t, func(t *testing.T) {
+		validator := startTestValidator(t, 1, serveEcho)
+		validator.acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
+		// Each key owns 4 connections, and all share 64 more.
+		for number, expected := range []int{32, 32, 12, 4} {
+			key := newTestKey(byte(10 + number))
+			for range maxClientConnectionCount {
+				client, err := Dialer{Key: key}.Dial(t.Context(), validator.address, validator.key)
+				requireSuccess(t, err)
+				t.Cleanup(client.Close)
+			}
+			validator.acceptor.mutex.Lock()
+			actual := len(validator.acceptor.keys[key.GetPublicKey()].connections[wire.LaneCount])
+			validator.acceptor.mutex.Unlock()
+			if actual != expected {
+				t.Errorf("key %d has %d connections, expected %d", number, actual, expected)
+			}
 		}
-		validator.acceptor.mutex.Lock()
-		actual := len(validator.acceptor.keys[key.GetPublicKey()].connections[wire.LaneCount])
-		validator.acceptor.mutex.Unlock()
-		if actual != expected {
-			t.Errorf("key %d has %d connections, expected %d", number, actual, expected)
-		}
-	}
+	})
 }

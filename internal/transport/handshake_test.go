@@ -10,19 +10,24 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tavora.example/fedledger/internal/testing/memorynet"
 )
 
 func TestOversizedHandshakeIsClosedBeforeItIsComplete(t *testing.T) {
-	socket, err := net.Dial("tcp", startTestValidator(t, 1, serveEcho).address)
-	requireSuccess(t, err)
-	defer func() { _ = socket.Close() }()
-	// Two TLS records of 16 KiB begin a ClientHello of 65,535 bytes.
-	record := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}, make([]byte, tlsRecordSize-4)...)
-	_, _ = socket.Write(append(record, record...))
-	requireSuccess(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
-	if _, err := socket.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("the validator buffers %d unauthenticated bytes, expected it to close the connection", 2*len(record))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		socket, err := memorynet.DialContext(t.Context(), "tcp", startTestValidator(t, 1, serveEcho).address)
+		requireSuccess(t, err)
+		defer func() { _ = socket.Close() }()
+		requireSuccess(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
+		// Two TLS records of 16 KiB begin a ClientHello of 65,535 bytes.
+		record := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}, make([]byte, tlsRecordSize-4)...)
+		_, _ = socket.Write(append(record, record...))
+		if _, err := socket.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the validator buffers %d unauthenticated bytes, expected it to close the connection",
+				2*len(record))
+		}
+	})
 }
 
 // remoteConnection is a connection from address.

@@ -10,56 +10,61 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/testing/memorynet"
 	"tavora.example/fedledger/internal/transport/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
+// remoteHost makes a peer paced. An in-memory dial ignores the host.
+const remoteHost = "remote.invalid"
+
 func TestProbesSetTheRateOfAPacedPeer(t *testing.T) {
-	t.Parallel()
-	first, second := startTestValidator(t, 1, serveEcho), startTestValidator(t, 2, serveEcho)
-	second.setPeerAddresses(map[identity.PublicKey]string{first.key: first.address})
-	// A connection to the unspecified address goes to 127.0.0.1, but is paced.
-	pacedAddress := strings.Replace(second.address, "127.0.0.1", "0.0.0.0", 1)
-	first.setPeerAddresses(map[identity.PublicKey]string{second.key: pacedAddress})
-	body := makeRandomBytes(64 << 10)
-	number := 0
-	transferBody := func() {
-		number++
-		first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number).WithBody(body))
-		if message := second.receiveMessage(t); !bytes.Equal(message.Body, body) {
-			t.Fatalf("message %d has %d other bytes", number, len(message.Body))
+	synctest.Test(t, func(t *testing.T) {
+		first, second := startTestValidator(t, 1, serveEcho), startTestValidator(t, 2, serveEcho)
+		second.setPeerAddresses(map[identity.PublicKey]string{first.key: first.address})
+		pacedAddress := strings.Replace(second.address, memorynet.Host, remoteHost, 1)
+		first.setPeerAddresses(map[identity.PublicKey]string{second.key: pacedAddress})
+		body := makeRandomBytes(64 << 10)
+		number := 0
+		transferBody := func() {
+			number++
+			first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number).WithBody(body))
+			if message := second.receiveMessage(t); !bytes.Equal(message.Body, body) {
+				t.Fatalf("message %d has %d other bytes", number, len(message.Body))
+			}
 		}
-	}
-	// Probes change only a rate that the sender reaches. The first transfer lowers it to one that any machine does.
-	first.scheduler.SetMaxRate(100e3)
-	transferBody()
-	first.scheduler.SetMaxRate(0)
-	initialRate := first.scheduler.GetRate()
-	waitUntil(t, "a probe has changed the rate", func() bool {
+		// Probes change only a rate that the sender reaches. The first transfer lowers it to one that any machine does.
+		first.scheduler.SetMaxRate(100e3)
 		transferBody()
-		return first.scheduler.GetRate() != initialRate
+		first.scheduler.SetMaxRate(0)
+		initialRate := first.scheduler.GetRate()
+		waitUntil(t, "a probe has changed the rate", func() bool {
+			transferBody()
+			return first.scheduler.GetRate() != initialRate
+		})
 	})
 }
 
 // A hospital could otherwise enroll its standby at a loopback address, move it, and request data that is never paced.
 func TestPeerThatLeavesALoopbackAddressIsPaced(t *testing.T) {
-	t.Parallel()
-	first, second := startTestValidator(t, 1, serveEcho), startTestValidator(t, 2, serveEcho)
-	second.setPeerAddresses(map[identity.PublicKey]string{first.key: first.address})
-	for number, host := range []string{"127.0.0.1", "0.0.0.0", "127.0.0.1"} {
-		address := strings.Replace(second.address, "127.0.0.1", host, 1)
-		first.setPeerAddresses(map[identity.PublicKey]string{second.key: address})
-		if isPaced := first.getPeer(second.key).path != nil; isPaced == isLoopback(address) {
-			t.Fatalf("isPaced is %t for address %s, expected the opposite", isPaced, address)
+	synctest.Test(t, func(t *testing.T) {
+		first, second := startTestValidator(t, 1, serveEcho), startTestValidator(t, 2, serveEcho)
+		second.setPeerAddresses(map[identity.PublicKey]string{first.key: first.address})
+		for number, host := range []string{memorynet.Host, remoteHost, memorynet.Host} {
+			address := strings.Replace(second.address, memorynet.Host, host, 1)
+			first.setPeerAddresses(map[identity.PublicKey]string{second.key: address})
+			if isPaced := first.getPeer(second.key).path != nil; isPaced == isLoopback(address) {
+				t.Fatalf("isPaced is %t for address %s, expected the opposite", isPaced, address)
+			}
+			first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number))
+			second.receiveMessage(t)
+			second.Send(first.key, wire.NewMessage(wire.KindShardDelivery, number))
+			// A reconnect may repeat an earlier message.
+			for isCurrent := false; !isCurrent; {
+				isCurrent = bytes.Equal(first.receiveMessage(t).Header, wire.Encode(number))
+			}
 		}
-		first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number))
-		second.receiveMessage(t)
-		second.Send(first.key, wire.NewMessage(wire.KindShardDelivery, number))
-		// A reconnect may repeat an earlier message.
-		for isCurrent := false; !isCurrent; {
-			isCurrent = bytes.Equal(first.receiveMessage(t).Header, wire.Encode(number))
-		}
-	}
+	})
 }
 
 func TestSilenceCountsFromTheWrite(t *testing.T) {

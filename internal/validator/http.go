@@ -11,18 +11,14 @@ import (
 	"tavora.example/fedledger/internal/validator/dashboard"
 )
 
-// startHTTPServer serves handler at address until stop is called.
-func startHTTPServer(address string, handler http.Handler) (boundAddress net.Addr, stop func(), err error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, nil, err
-	}
+// startHTTPServer serves handler on listener until stop is called.
+func startHTTPServer(listener net.Listener, handler http.Handler) (stop func()) {
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() { _ = server.Serve(listener) }()
-	return listener.Addr(), func() {
+	return func() {
 		_ = server.Close()
 		_ = listener.Close() // The server owns it only once Serve runs.
-	}, nil
+	}
 }
 
 // startProfiler serves Go's profiles under /debug/pprof/ at address until stop is called.
@@ -31,22 +27,26 @@ func startProfiler(address string) (stop func(), err error) {
 	routes.HandleFunc("/debug/pprof/", pprof.Index)
 	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	if _, stop, err = startHTTPServer(address, routes); err != nil {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
 		return nil, fmt.Errorf("pprof_address: %w", err)
 	}
-	return stop, nil
+	return startHTTPServer(listener, routes), nil
 }
 
 // startDashboard serves package dashboard until stop is called. A port that is in use is only a warning, because it
 // must not cost the consortium a vote. 'fedledger doctor' reports it.
-func startDashboard(dashboardConfig dashboard.Config, nodeConfig node.Config) (stop func()) {
+func startDashboard(dashboardConfig dashboard.Config, nodeConfig node.Config, listener net.Listener) (stop func()) {
 	dashboardConfig.Key, dashboardConfig.ConsortiumName = nodeConfig.Key.GetPublicKey(), nodeConfig.Genesis.Name
-	address, stop, err := startHTTPServer(dashboardConfig.Address, dashboard.NewHandler(dashboardConfig))
+	var err error
+	if listener == nil {
+		listener, err = net.Listen("tcp", dashboardConfig.Address)
+	}
 	if err != nil {
 		nodeConfig.Logger.Warn("the dashboard, health checks and metrics are off; change dashboard_address",
 			"error", err)
 		return func() {}
 	}
-	nodeConfig.Logger.Info("dashboard started", "url", "http://"+address.String())
-	return stop
+	nodeConfig.Logger.Info("dashboard started", "url", "http://"+listener.Addr().String())
+	return startHTTPServer(listener, dashboard.NewHandler(dashboardConfig))
 }

@@ -41,6 +41,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Listener replaces the socket at listen_address. Run closes it.
 	Listener net.Listener
+	// DashboardListener replaces the socket at dashboard_address.
+	DashboardListener net.Listener
 	// WrapHost decorates the host that the validator's logic uses. A result that is a MessageObserver also sees
 	// each incoming message.
 	WrapHost func(host.Host) host.Host
@@ -212,7 +214,7 @@ func runNode(
 					loop.runGuarded(func() { visit(inspection) })
 				})
 			},
-		}, nodeConfig)
+		}, nodeConfig, options.DashboardListener)
 		defer stopDashboard()
 	}
 

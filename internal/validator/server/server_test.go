@@ -6,16 +6,17 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/memorynet"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
@@ -74,6 +75,11 @@ func (fixture *fixture) RoundTrip(request *http.Request) (*http.Response, error)
 	return response, err
 }
 
+func TestMain(m *testing.M) {
+	transport.DialContext = memorynet.DialContext
+	m.Run()
+}
+
 func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -91,9 +97,8 @@ func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 	return value
 }
 
-// startFixture connects one client to a new server. adjust may change the default timeouts.
+// startFixture connects one client to a new server, inside synctest.Test. adjust may change the default timeouts.
 func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
-	t.Parallel()
 	started := &fixture{
 		testSession: &testSession{pending: make(chan func(*protocol.Response), 1), closed: make(chan struct{})},
 	}
@@ -116,6 +121,7 @@ func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
 	key, logger := identity.NewKeyFromSeed([32]byte{1}), slog.New(slog.DiscardHandler)
 	mesh, err := transport.NewMesh(transport.MeshConfig{Key: key, Logger: logger})
 	requireSuccess(t, err)
+	t.Cleanup(mesh.Close)
 	serveClient := func(ctx context.Context, connection *transport.Connection) error {
 		connection.IsOperator = false
 		started.budgets <- connection.Budget
@@ -123,8 +129,7 @@ func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
 	}
 	acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: serveClient, Logger: logger})
 	acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	listener := memorynet.Listen(memorynet.NewAddress(), 0)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = acceptor.Serve(t.Context(), listener) })
 	t.Cleanup(serving.Wait)
@@ -158,37 +163,41 @@ type writerToFunc func(io.Writer) (int64, error)
 func (function writerToFunc) WriteTo(writer io.Writer) (int64, error) { return function(writer) }
 
 func TestUploadSlowerThanSilenceTimeoutSucceeds(t *testing.T) {
-	fixture, body := startFixture(t, nil), bytes.Repeat([]byte("abc"), uploadSizeBytes/3)
-	fixture.call(t, protocol.BeginUpload)
-	response, err := fixture.client.CallWithBody(t.Context(),
-		&protocol.Request{Operation: protocol.FinishUpload}, len(body),
-		writerToFunc(func(writer io.Writer) (int64, error) {
-			time.Sleep(2 * time.Second)
-			return bytes.NewReader(body).WriteTo(writer)
-		}))
-	requireSuccess(t, err)
-	if !bytes.Equal(response.Body, body) {
-		t.Errorf("the session got %d other bytes", len(response.Body))
-	}
-	if status := fixture.call(t, protocol.GetStatus).Status; status.Round != 7 ||
-		status.EgressBytes != testEgressBytes {
-		t.Errorf("status = %+v", status)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		fixture, body := startFixture(t, nil), bytes.Repeat([]byte("abc"), uploadSizeBytes/3)
+		fixture.call(t, protocol.BeginUpload)
+		response, err := fixture.client.CallWithBody(t.Context(),
+			&protocol.Request{Operation: protocol.FinishUpload}, len(body),
+			writerToFunc(func(writer io.Writer) (int64, error) {
+				time.Sleep(2 * time.Second)
+				return bytes.NewReader(body).WriteTo(writer)
+			}))
+		requireSuccess(t, err)
+		if !bytes.Equal(response.Body, body) {
+			t.Errorf("the session got %d other bytes", len(response.Body))
+		}
+		if status := fixture.call(t, protocol.GetStatus).Status; status.Round != 7 ||
+			status.EgressBytes != testEgressBytes {
+			t.Errorf("status = %+v", status)
+		}
+	})
 }
 
 func TestPendingRequestOutlastsSilenceAndIdleTimeouts(t *testing.T) {
-	fixture := startFixture(t, func(timeouts *Timeouts) {
-		timeouts.Idle, timeouts.SlowHeartbeatAfter = 2*time.Second, 0
+	synctest.Test(t, func(t *testing.T) {
+		fixture := startFixture(t, func(timeouts *Timeouts) {
+			timeouts.Idle, timeouts.SlowHeartbeatAfter = 2*time.Second, 0
+		})
+		go func() {
+			reply := <-fixture.pending
+			time.Sleep(4500 * time.Millisecond)
+			reply(&protocol.Response{Checkpoint: "late"})
+		}()
+		if response := fixture.call(t, protocol.GetResult); response.Checkpoint != "late" {
+			t.Errorf("response = %+v", response)
+		}
+		receiveValue(t, fixture.closed) // The idle timeout runs again after the response.
 	})
-	go func() {
-		reply := <-fixture.pending
-		time.Sleep(4500 * time.Millisecond)
-		reply(&protocol.Response{Checkpoint: "late"})
-	}()
-	if response := fixture.call(t, protocol.GetResult); response.Checkpoint != "late" {
-		t.Errorf("response = %+v", response)
-	}
-	receiveValue(t, fixture.closed) // The idle timeout runs again after the response.
 }
 
 func TestOnlyLongWaitsGetSlowHeartbeats(t *testing.T) {
@@ -196,27 +205,31 @@ func TestOnlyLongWaitsGetSlowHeartbeats(t *testing.T) {
 		protocol.GetRoster: transport.MaxHeartbeatDelay, protocol.Countersign: protocol.HeartbeatInterval,
 	} {
 		t.Run(expected.String(), func(t *testing.T) {
-			fixture := startFixture(t, func(timeouts *Timeouts) { timeouts.SlowHeartbeatAfter = 0 })
-			fixture.sendFrame(t, protocol.Request{Operation: operation}, 0)
-			frame, err := transport.NewFrameReader(fixture.stream).ReadFrame(transport.FrameLimits{})
-			requireSuccess(t, err)
-			if heartbeat, err := wire.Decode[transport.Heartbeat](frame.Header); err != nil ||
-				heartbeat.NextDelay != expected {
-				t.Errorf("heartbeat = %+v, %v, expected a delay of %v", heartbeat, err, expected)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				fixture := startFixture(t, func(timeouts *Timeouts) { timeouts.SlowHeartbeatAfter = 0 })
+				fixture.sendFrame(t, protocol.Request{Operation: operation}, 0)
+				frame, err := transport.NewFrameReader(fixture.stream).ReadFrame(transport.FrameLimits{})
+				requireSuccess(t, err)
+				if heartbeat, err := wire.Decode[transport.Heartbeat](frame.Header); err != nil ||
+					heartbeat.NextDelay != expected {
+					t.Errorf("heartbeat = %+v, %v, expected a delay of %v", heartbeat, err, expected)
+				}
+			})
 		})
 	}
 }
 
 func TestDisconnectClosesSessionWithPendingRequest(t *testing.T) {
-	fixture := startFixture(t, nil)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() { _, _ = fixture.client.Call(ctx, &protocol.Request{Operation: protocol.GetRoster}) }()
-	reply := receiveValue(t, fixture.pending)
-	cancel()
-	receiveValue(t, fixture.closed)
-	reply(&protocol.Response{}) // A reply that races with the close must not block the loop.
+	synctest.Test(t, func(t *testing.T) {
+		fixture := startFixture(t, nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { _, _ = fixture.client.Call(ctx, &protocol.Request{Operation: protocol.GetRoster}) }()
+		reply := receiveValue(t, fixture.pending)
+		cancel()
+		receiveValue(t, fixture.closed)
+		reply(&protocol.Response{}) // A reply that races with the close must not block the loop.
+	})
 }
 
 func TestLateUploadClosesSession(t *testing.T) {
@@ -225,19 +238,24 @@ func TestLateUploadClosesSession(t *testing.T) {
 		minBytesPerSecond      int
 	}{"never started": {false, false, 1}, "stalled": {true, false, 1}, "trickling": {true, true, 1 << 20}} {
 		t.Run(name, func(t *testing.T) {
-			fixture := startFixture(t, func(timeouts *Timeouts) {
-				timeouts.UploadStall, timeouts.MinUploadBytesPerSecond = time.Second, test.minBytesPerSecond
-			})
-			fixture.call(t, protocol.BeginUpload)
-			if test.isStarted {
-				fixture.sendFrame(t, protocol.Request{Operation: protocol.FinishUpload}, uploadSizeBytes)
-			}
-			go func() {
-				for err := error(nil); test.isTrickling && err == nil; time.Sleep(50 * time.Millisecond) {
-					_, err = fixture.stream.Write([]byte{0})
+			synctest.Test(t, func(t *testing.T) {
+				fixture := startFixture(t, func(timeouts *Timeouts) {
+					timeouts.UploadStall, timeouts.MinUploadBytesPerSecond = time.Second, test.minBytesPerSecond
+				})
+				fixture.call(t, protocol.BeginUpload)
+				if test.isStarted {
+					fixture.sendFrame(t, protocol.Request{Operation: protocol.FinishUpload}, uploadSizeBytes)
 				}
-			}()
-			receiveValue(t, fixture.closed)
+				var writing sync.WaitGroup
+				defer writing.Wait()
+				defer fixture.client.Close()
+				writing.Go(func() {
+					for err := error(nil); test.isTrickling && err == nil; time.Sleep(50 * time.Millisecond) {
+						_, err = fixture.stream.Write([]byte{0})
+					}
+				})
+				receiveValue(t, fixture.closed)
+			})
 		})
 	}
 }
@@ -255,59 +273,65 @@ func TestProtocolErrorIsExplainedAndCloses(t *testing.T) {
 		"operation 12 follows an accepted": {true, protocol.Request{Operation: protocol.GetStatus}, 0},
 	} {
 		t.Run(expected, func(t *testing.T) {
-			fixture := startFixture(t, nil)
-			if test.isUploadAccepted {
-				fixture.call(t, protocol.BeginUpload)
-			}
-			fixture.sendFrame(t, test.header, test.bodyLength)
-			frame, err := transport.NewFrameReader(fixture.stream).
-				ReadFrame(transport.FrameLimits{MaxHeaderBytes: 1000})
-			requireSuccess(t, err)
-			response, err := wire.Decode[protocol.Response](frame.Header)
-			requireSuccess(t, err)
-			if response.Refusal == nil || response.Refusal.Code != protocol.RefusalInvalid ||
-				!strings.Contains(response.Refusal.Reason, expected) {
-				t.Errorf("refusal = %v, expected %q", response.Refusal, expected)
-			}
-			receiveValue(t, fixture.closed)
+			synctest.Test(t, func(t *testing.T) {
+				fixture := startFixture(t, nil)
+				if test.isUploadAccepted {
+					fixture.call(t, protocol.BeginUpload)
+				}
+				fixture.sendFrame(t, test.header, test.bodyLength)
+				frame, err := transport.NewFrameReader(fixture.stream).
+					ReadFrame(transport.FrameLimits{MaxHeaderBytes: 1000})
+				requireSuccess(t, err)
+				response, err := wire.Decode[protocol.Response](frame.Header)
+				requireSuccess(t, err)
+				if response.Refusal == nil || response.Refusal.Code != protocol.RefusalInvalid ||
+					!strings.Contains(response.Refusal.Reason, expected) {
+					t.Errorf("refusal = %v, expected %q", response.Refusal, expected)
+				}
+				receiveValue(t, fixture.closed)
+			})
 		})
 	}
 }
 
 func TestResponseHoldsItsHospitalsMemoryUntilItIsRead(t *testing.T) {
-	const bodyBytes = 64 << 20 // More than the sockets buffer.
-	fixture := startFixture(t, nil)
-	clientBudget := receiveValue(t, fixture.budgets)
-	canReserve := func(timeout time.Duration) bool {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		_, err := clientBudget.ReserveMemory(ctx, 1, true)
-		return err == nil
-	}
-	fixture.sendFrame(t, protocol.Request{Operation: protocol.GetEntries}, 0)
-	receiveValue(t, fixture.pending)(&protocol.Response{Body: make([]byte, bodyBytes)})
-	if canReserve(200 * time.Millisecond) {
-		t.Fatal("the memory of an unread response is free")
-	}
-	reader := transport.NewFrameReader(fixture.stream)
-	for bodyLength := 0; bodyLength == 0; {
-		frame, err := reader.ReadFrame(transport.FrameLimits{MaxHeaderBytes: 100, MaxBodyBytes: bodyBytes})
+	synctest.Test(t, func(t *testing.T) {
+		const bodyBytes = 64 << 20 // More than the sockets buffer.
+		fixture := startFixture(t, nil)
+		clientBudget := receiveValue(t, fixture.budgets)
+		canReserve := func(timeout time.Duration) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			_, err := clientBudget.ReserveMemory(ctx, 1, true)
+			return err == nil
+		}
+		fixture.sendFrame(t, protocol.Request{Operation: protocol.GetEntries}, 0)
+		receiveValue(t, fixture.pending)(&protocol.Response{Body: make([]byte, bodyBytes)})
+		if canReserve(200 * time.Millisecond) {
+			t.Fatal("the memory of an unread response is free")
+		}
+		reader := transport.NewFrameReader(fixture.stream)
+		for bodyLength := 0; bodyLength == 0; {
+			frame, err := reader.ReadFrame(transport.FrameLimits{MaxHeaderBytes: 100, MaxBodyBytes: bodyBytes})
+			requireSuccess(t, err)
+			bodyLength = frame.BodyLength
+		}
+		_, err := io.Copy(io.Discard, reader)
 		requireSuccess(t, err)
-		bodyLength = frame.BodyLength
-	}
-	_, err := io.Copy(io.Discard, reader)
-	requireSuccess(t, err)
-	if !canReserve(time.Minute) {
-		t.Error("the memory of a response is not freed after it is read")
-	}
+		if !canReserve(time.Minute) {
+			t.Error("the memory of a response is not freed after it is read")
+		}
+	})
 }
 
 func TestSlowlyReadResponseClosesSession(t *testing.T) {
-	fixture := startFixture(t, func(timeouts *Timeouts) {
-		timeouts.UploadStall = time.Second
-		timeouts.MinUploadBytesPerSecond = 1 << 30
+	synctest.Test(t, func(t *testing.T) {
+		fixture := startFixture(t, func(timeouts *Timeouts) {
+			timeouts.UploadStall = time.Second
+			timeouts.MinUploadBytesPerSecond = 1 << 30
+		})
+		fixture.sendFrame(t, protocol.Request{Operation: protocol.GetArtifact}, 0)
+		receiveValue(t, fixture.pending)(&protocol.Response{Body: make([]byte, 64<<20)})
+		receiveValue(t, fixture.closed)
 	})
-	fixture.sendFrame(t, protocol.Request{Operation: protocol.GetArtifact}, 0)
-	receiveValue(t, fixture.pending)(&protocol.Response{Body: make([]byte, 64<<20)})
-	receiveValue(t, fixture.closed)
 }
