@@ -8,15 +8,11 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/workstation"
 )
 
 // ProvenEntry is an entry of the log with the evidence that it is there.
-type ProvenEntry struct {
-	// Entry is one line of JSON.
-	Entry string `json:"entry"`
-	// Proof is a C2SP tlog-proof, which ends with a checkpoint that a quorum of validators has signed.
-	Proof string `json:"proof"`
-}
+type ProvenEntry = workstation.ProvenEntry
 
 // CreditProof shows that a workstation was credited in a round, or that it was not.
 //

@@ -7,17 +7,11 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/workstation"
 )
 
-// Receipt has the JSON form of workstation.Receipt, and of a CreditProof that shows a credit.
-type Receipt struct {
-	Round       uint64 `json:"round"`
-	Workstation string `json:"workstation"`
-	Hospital    string `json:"hospital"`
-	SampleCount uint32 `json:"sample_count"`
-	ProvenEntry
-	Epochs []ProvenEntry `json:"epochs,omitempty"`
-}
+// Receipt is that of a workstation. It also has the JSON form of a CreditProof that shows a credit.
+type Receipt = workstation.Receipt
 
 // ReceiptReport describes a valid receipt.
 type ReceiptReport struct {
@@ -44,14 +38,14 @@ func VerifyReceipt(genesis *Genesis, receipt *Receipt) (*ReceiptReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	report, err := receipt.verifyInclusion(genesis)
+	report, err := verifyInclusion(receipt, genesis)
 	if err != nil {
 		return nil, err
 	}
-	if err := receipt.verifyQuorum(trusted, report.Epoch); err != nil {
+	if err := verifyQuorum(receipt, trusted, report.Epoch); err != nil {
 		return nil, err
 	}
-	if _, err := trusted.VerifyCheckpoint(receipt.getProof().GetCheckpoint()); errors.Is(err, auditlog.ErrEndedEpoch) {
+	if _, err := trusted.VerifyCheckpoint(getReceiptCheckpoint(receipt)); errors.Is(err, auditlog.ErrEndedEpoch) {
 		return nil, fmt.Errorf("%w: the receipt is of epoch %d, whose keys could sign anything since it has ended; "+
 			"verify it against a copy of the log", ErrIncomplete, report.Epoch)
 	}
@@ -63,7 +57,7 @@ func VerifyReceipt(genesis *Genesis, receipt *Receipt) (*ReceiptReport, error) {
 func VerifyReceiptInLog(
 	ctx context.Context, genesis *Genesis, directory string, receipt *Receipt,
 ) (*ReceiptReport, error) {
-	report, err := receipt.verifyInclusion(genesis)
+	report, err := verifyInclusion(receipt, genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +71,7 @@ func VerifyReceiptInLog(
 		}
 	}
 	err = replayDirectory(ctx, genesis, directory, compareEntry, func(replay *replay) error {
-		switch err := receipt.verifyQuorum(replay.trusted, report.Epoch); {
+		switch err := verifyQuorum(receipt, replay.trusted, report.Epoch); {
 		case err != nil:
 			return err
 		case isContradicted:
@@ -97,16 +91,20 @@ func VerifyReceiptInLog(
 	return report, nil
 }
 
-func (proven ProvenEntry) getProof() auditlog.Proof {
+func convertProof(proven ProvenEntry) auditlog.Proof {
 	return auditlog.Proof{Entry: proven.Entry, Text: proven.Proof}
 }
 
+func getReceiptCheckpoint(receipt *Receipt) string {
+	return convertProof(receipt.ProvenEntry).GetCheckpoint()
+}
+
 // verifyInclusion checks everything but the signatures of the receipt's checkpoint.
-func (receipt *Receipt) verifyInclusion(genesis *Genesis) (*ReceiptReport, error) {
-	if err := genesis.requireOwnLedger(receipt.getProof().GetCheckpoint()); err != nil {
+func verifyInclusion(receipt *Receipt, genesis *Genesis) (*ReceiptReport, error) {
+	if err := genesis.requireOwnLedger(getReceiptCheckpoint(receipt)); err != nil {
 		return nil, fmt.Errorf("the receipt: %w", err)
 	}
-	index, checkpoint, inclusionError := receipt.getProof().VerifyInclusion()
+	index, checkpoint, inclusionError := convertProof(receipt.ProvenEntry).VerifyInclusion()
 	entry, entryError := auditlog.ParseEntry[auditlog.Contribution]([]byte(receipt.Entry), auditlog.TypeContribution)
 	if err := cmp.Or(inclusionError, entryError); err != nil {
 		return nil, fmt.Errorf("%w: the receipt: %w", ErrTampered, err)
@@ -125,10 +123,10 @@ func (receipt *Receipt) verifyInclusion(genesis *Genesis) (*ReceiptReport, error
 }
 
 // verifyQuorum checks the receipt's checkpoint against the validators of its epoch, whether or not that has ended.
-func (receipt *Receipt) verifyQuorum(trusted *auditlog.Verifier, epoch uint64) error {
+func verifyQuorum(receipt *Receipt, trusted *auditlog.Verifier, epoch uint64) error {
 	var proofs []auditlog.Proof
 	for _, proven := range receipt.Epochs {
-		proofs = append(proofs, proven.getProof())
+		proofs = append(proofs, convertProof(proven))
 	}
 	verifier, err := trusted.Extend(proofs)
 	if _, isBranch := errors.AsType[*auditlog.BranchError](err); isBranch {
@@ -142,7 +140,7 @@ func (receipt *Receipt) verifyQuorum(trusted *auditlog.Verifier, epoch uint64) e
 			"the record's .epochs file, a later genesis file or a current copy of the log",
 			ErrIncomplete, epoch, verifier.GetEpoch())
 	}
-	if _, err := verifier.Rewind(epoch).VerifyCheckpoint(receipt.getProof().GetCheckpoint()); err != nil {
+	if _, err := verifier.Rewind(epoch).VerifyCheckpoint(getReceiptCheckpoint(receipt)); err != nil {
 		return fmt.Errorf("%w: the receipt: %w", ErrTampered, err)
 	}
 	return nil

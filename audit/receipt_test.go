@@ -11,7 +11,10 @@ import (
 func (log *testLog) proveReceipt(t *testing.T, round uint64) *Receipt {
 	proof, err := ProveCredit(t.Context(), log.genesis, log.writeDirectory(t), "workstation-0", round)
 	requireSuccess(t, err)
-	return &Receipt{proof.Round, proof.Workstation, proof.Hospital, proof.SampleCount, proof.ProvenEntry, proof.Epochs}
+	return &Receipt{
+		Round: proof.Round, Workstation: proof.Workstation, Hospital: proof.Hospital, SampleCount: proof.SampleCount,
+		ProvenEntry: proof.ProvenEntry, Epochs: proof.Epochs,
+	}
 }
 
 func TestReceiptAloneAndInTheLog(t *testing.T) {
