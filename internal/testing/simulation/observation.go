@@ -72,11 +72,12 @@ func (process *process) checkLog() {
 	}
 }
 
+// A validator keeps the blocks of two ended rounds and of the current one, and one more until it prunes.
+const retainedRoundCount = 4
+
 // checkStoreSize bounds the disk by the rounds that are retained, apart from the audit log.
 func (validator *validator) checkStoreSize() {
 	const (
-		// A validator keeps the blocks of two ended rounds and of the current one, and one more until it prunes.
-		retainedRoundCount = 4
 		// blocksPerValidator allows for the blocks of one round, and each holds at most two certificates.
 		blocksPerValidator = 40
 		bytesPerEntry      = 1024
@@ -92,11 +93,14 @@ func (validator *validator) checkStoreSize() {
 }
 
 // sumQuotaPayloadBytes returns the size of up to two stored copies of each payload of StallSpentQuota, because the
-// ledger orders one before its round and again in it. Further copies and all references count toward the limit.
+// ledger orders one before its round and again in it. Further copies, all references and the payloads of rounds that
+// are no longer retained count toward the limit.
 func (validator *validator) sumQuotaPayloadBytes() (sizeBytes int) {
 	remainingCounts := map[wire.Digest]int{}
-	for _, digest := range validator.world.quotaPayloads {
-		remainingCounts[digest] = 2
+	for _, payload := range validator.world.quotaPayloads {
+		if int(payload.round)+retainedRoundCount > len(validator.world.history.rounds) {
+			remainingCounts[payload.digest] = 2
+		}
 	}
 	const table = "ledger.payload"
 	validator.disk.Scan(store.NewKey(table), store.NewKey(table, math.MaxUint64), func(key, value []byte) bool {

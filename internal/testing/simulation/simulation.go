@@ -18,7 +18,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/virtualtime"
-	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -76,8 +75,8 @@ type world struct {
 	signatures signatureRecord
 	// lastCertificate is the latest certificate that an honest gateway has sent.
 	lastCertificate protocol.Payload
-	// quotaPayloads lists the digests of the payloads that StallSpentQuota has made.
-	quotaPayloads []wire.Digest
+	// quotaPayloads lists the payloads that StallSpentQuota has made.
+	quotaPayloads []quotaPayload
 	// activeFaults holds the faults in effect, and pendingFaultCount counts those that have not ended.
 	activeFaults      []*Fault
 	pendingFaultCount int

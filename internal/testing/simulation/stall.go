@@ -30,6 +30,11 @@ const (
 
 const stallInterval = 200 * time.Millisecond
 
+type quotaPayload struct {
+	round  uint64
+	digest wire.Digest
+}
+
 // stallingHost is the host of a validator with a Stall.
 type stallingHost struct {
 	host.Host
@@ -80,7 +85,8 @@ func (stalling *stallingHost) addFuturePayloads(proposal *consensus.Proposal) (i
 			payload := protocol.Payload{Round: nextRound, Kind: protocol.PayloadDropoutNotice, Body: body}
 			payload = author.signPayload(payload)
 			stalling.payloads = append(stalling.payloads, payload)
-			author.world.quotaPayloads = append(author.world.quotaPayloads, payload.ComputeDigest(committee.Ledger))
+			digest := payload.ComputeDigest(committee.Ledger)
+			author.world.quotaPayloads = append(author.world.quotaPayloads, quotaPayload{nextRound, digest})
 		}
 	}
 	if proposal.Block.Header.View != stalling.view {
