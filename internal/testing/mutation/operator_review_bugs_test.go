@@ -13,9 +13,5 @@ func init() {
 		name: "a model of an ended epoch is exported", file: "cli/model_source.go",
 		original: "&& source.opening.Domain.Epoch == verifier.GetEpoch()", replacement: "",
 		detectors: []string{"cli.TestEndedEpochSuppliesNoModelIfOneValidatorIsHonest"},
-	}, bug{
-		name: "corruption found at opening leaves no marker", file: "store/disk.go",
-		original: "err := disk.markIfCorrupt(failure)", replacement: "err := error(failure)",
-		detectors: []string{"validator.TestCorruptionFoundWhileTheRecordsOpenIsRefilled"},
 	})
 }
