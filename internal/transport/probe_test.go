@@ -24,22 +24,15 @@ func TestProbesSetTheRateOfAPacedPeer(t *testing.T) {
 		second.setPeerAddresses(map[identity.PublicKey]string{first.key: first.address})
 		pacedAddress := strings.Replace(second.address, memorynet.Host, remoteHost, 1)
 		first.setPeerAddresses(map[identity.PublicKey]string{second.key: pacedAddress})
-		body := makeRandomBytes(64 << 10)
+		body := makeRandomBytes(16 << 20)
+		initialRate := first.scheduler.GetRate()
 		number := 0
-		transferBody := func() {
+		waitUntil(t, "a probe has changed the rate", func() bool {
 			number++
 			first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, number).WithBody(body))
 			if message := second.receiveMessage(t); !bytes.Equal(message.Body, body) {
 				t.Fatalf("message %d has %d other bytes", number, len(message.Body))
 			}
-		}
-		// Probes change only a rate that the sender reaches. The first transfer lowers it to one that any machine does.
-		first.scheduler.SetMaxRate(100e3)
-		transferBody()
-		first.scheduler.SetMaxRate(0)
-		initialRate := first.scheduler.GetRate()
-		waitUntil(t, "a probe has changed the rate", func() bool {
-			transferBody()
 			return first.scheduler.GetRate() != initialRate
 		})
 	})
