@@ -47,4 +47,5 @@ cache both took 28-39 ms. Blobs of 2 MiB or more are now written directly where 
 A validator that started on a damaged table once exited with "lock held by current process" instead of refilling. The probable
 cause: a compaction reported the corruption while Pebble was opening, so the records were still locked when they were to be moved
 aside. Such a failure now writes the corruption marker and restarts the process, as one at run time does. Marking after any failed
-move was rejected, because another running validator may hold that lock. No test reproduces the race.
+move was rejected, because another running validator may hold that lock. `TestCorruptionFoundWhileTheRecordsOpenIsRefilled`
+confirms the cause: 20 overlapping tables make the first flush wait for a compaction, which reads the damaged one.
