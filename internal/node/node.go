@@ -172,7 +172,7 @@ func (node *Node) Start() error {
 		Peers: node.peers, Log: node.log, Certifier: node.certifier, IsStateStale: node.isStateStale,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
-		GetLocalSource:  node.getOwnValidator,
+		GetOwnValidator: node.getOwnValidator,
 		GetStored:       func() *round.Context { return node.stored },
 		InstallSnapshot: node.installSnapshot, Halt: node.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})

@@ -18,6 +18,7 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	})
 	if len(missing) == 0 {
 		clear(service.artifactAttemptCounts)
+		service.local = localFetch{}
 		return
 	}
 	// An artifact that no peer has can stay missing for good. Each pass over all peers therefore moves it behind the
@@ -32,26 +33,24 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	if countPasses(digest) > 0 && now.Sub(service.artifactRequestedAt) < minRepeatInterval {
 		return
 	}
-	if service.artifacts.expiresAt.IsZero() {
-		service.selectLocalSource()
+	// A source is kept until it fails. Without the wait for a quorum, standbys that start together would all keep the
+	// validator that connected first.
+	if service.isStandby() {
+		isPending := service.requestLocally(digest, sizeBytes)
+		if isPending || !service.Peers.HasQuorum(state.Committee) {
+			return
+		}
 	}
-	if service.request(&service.artifacts, wire.NewMessage(wire.KindArtifactRequest, digest), sizeBytes,
-		func(status peers.Status) bool { return status.Round+1 >= state.Domain.Round }) {
+	request := wire.NewMessage(wire.KindArtifactRequest, digest)
+	isSent := service.request(&service.artifacts, request, sizeBytes, service.mayHoldArtifacts)
+	if isSent {
 		service.artifactRequestedAt = now
 		service.artifactAttemptCounts[digest]++
 	}
 }
 
-// selectLocalSource makes a standby ask its own validator first, so that a model enters the hospital only once.
-func (service *Service) selectLocalSource() {
-	if service.GetLocalSource == nil {
-		return
-	}
-	local := service.GetLocalSource()
-	isCurrent := service.Peers.GetStatus(local).Round >= service.GetState().Domain.Round
-	if index := slices.Index(service.ListSources(), local); index >= 0 && isCurrent {
-		service.artifacts.cursor = index
-	}
+func (service *Service) mayHoldArtifacts(status peers.Status) bool {
+	return status.Round+1 >= service.GetState().Domain.Round
 }
 
 // HandleArtifactRequest serves a model or an aggregate.
@@ -67,6 +66,9 @@ func (service *Service) HandleArtifactRequest(from identity.PublicKey, message w
 func (service *Service) HandleArtifact(from identity.PublicKey, digest wire.Digest, body []byte) {
 	if digests, _ := service.ListArtifacts(); service.Artifacts.Has(digest) || !slices.Contains(digests, digest) {
 		return
+	}
+	if len(body) == 0 {
+		service.scheduleLocalRetry(from, digest)
 	}
 	service.checkAnswer(&service.artifacts, from, func() func() {
 		if wire.HashBytes(body) != digest {

@@ -46,8 +46,8 @@ type Config struct {
 	GetStored func() *round.Context
 	// ListSources returns the validators that may be asked.
 	ListSources func() []identity.PublicKey
-	// GetLocalSource returns the element of ListSources that is on the local network, or another key. It may be nil.
-	GetLocalSource func() identity.PublicKey
+	// GetOwnValidator returns the validator of this node's hospital, which is Self unless this is a standby.
+	GetOwnValidator func() identity.PublicKey
 	// ListArtifacts returns the digests of the artifacts to hold, most urgent first, and a bound on their sizes.
 	ListArtifacts func() (digests []wire.Digest, maxSizeBytes int)
 	// InstallSnapshot replaces the state with a verified later one. verifier has reached its epoch.
@@ -72,6 +72,7 @@ type Service struct {
 	// artifactAttemptCounts counts the requests for each missing artifact.
 	artifactAttemptCounts map[wire.Digest]int
 	artifactRequestedAt   time.Time
+	local                 localFetch
 	isWriting             map[wire.Digest]bool
 	served                map[servedKey]*servedRequest
 
