@@ -155,8 +155,13 @@ func (mesh *Mesh) getFrameLimits(lane wire.Lane) FrameLimits {
 func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes int) {
 	mesh.maxBodyBytes.Store(int64(maxBodyBytes))
 	previousPeers, peers := *mesh.peers.Load(), make(map[identity.PublicKey]*peer, len(addresses))
-	share := budget.ComputeShare(len(addresses)+1, maxBodyBytes)
+	hospitalCount := mesh.pacingPolicy.countHospitals(addresses)
 	for key, address := range addresses {
+		share := budget.ComputeShare(hospitalCount, maxBodyBytes)
+		if mesh.pacingPolicy.IsLocal[key] {
+			// A standby fetches every block from its own validator, which costs several times a peer's rate.
+			share = share.WithOwnHospitalRate()
+		}
 		if peers[key] = previousPeers[key]; peers[key] == nil {
 			peers[key] = mesh.startPeer(key, address, share)
 		} else {

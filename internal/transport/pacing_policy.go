@@ -15,6 +15,17 @@ type PacingPolicy struct {
 	IsLocal map[identity.PublicKey]bool
 }
 
+// countHospitals counts the own hospital, and each other one whose validator is in addresses.
+func (policy PacingPolicy) countHospitals(addresses map[identity.PublicKey]string) int {
+	count := 1
+	for key := range addresses {
+		if !policy.IsStandby[key] && !policy.IsLocal[key] {
+			count++
+		}
+	}
+	return count
+}
+
 // SetPacingPolicy applies from the next Acceptor.SetAccess, and must not run with that.
 func (mesh *Mesh) SetPacingPolicy(policy PacingPolicy) { mesh.pacingPolicy = policy }
 

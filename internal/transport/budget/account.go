@@ -73,8 +73,7 @@ func (accounts *Accounts) computeShare(hospital string) (share Share, memoryByte
 	policy := &accounts.policy
 	share = ComputeShare(policy.HospitalCount, policy.ArtifactBytes)
 	if hospital == policy.OwnHospital || hospital == "" {
-		share.coreCount = faultyCoreCount
-		return share, ownMemoryBytes
+		return share.WithOwnHospitalRate(), ownMemoryBytes
 	}
 	return share, guestMemoryBytes
 }

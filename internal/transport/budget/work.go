@@ -58,6 +58,12 @@ func ComputeShare(hospitalCount, maxBodyBytes int) Share {
 	}
 }
 
+// WithOwnHospitalRate returns share with the rate of the validator's own hospital.
+func (share Share) WithOwnHospitalRate() Share {
+	share.coreCount = faultyCoreCount
+	return share
+}
+
 // Work is a token bucket of processor time that can be overdrawn, because most prices are known only afterwards.
 // It is safe for concurrent use.
 type Work struct {
