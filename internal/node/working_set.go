@@ -25,8 +25,8 @@ func computeUpdateMemoryBytes(context *round.Context, workingSetBytes int64) int
 func (access *Access) EstimateWorkingSetBytes(targetBytes int64) int64 {
 	context := access.context
 	var updateBytes int64
-	if self := context.Committee.FindIndex(access.self); self >= 0 {
-		updateBytes = int64(context.Directory.GetEligibleCounts()[self]) * getVectorBytes(context)
+	if self, isGateway := context.FindGateway(access.self); isGateway {
+		updateBytes = int64(context.Directory.GetEligibleCounts()[self.GetHospital()]) * getVectorBytes(context)
 	}
 	return estimateRoundBytes(context) + min(updateBytes, computeUpdateMemoryBytes(context, targetBytes))
 }
