@@ -17,8 +17,9 @@ type probe struct {
 	pool   *pool
 	target validator
 	// connection is an idle one at first, or nil.
-	connection      connection
-	medianBatchTime time.Duration
+	connection connection
+	// status is zero unless the validator is ready.
+	status protocol.Status
 }
 
 func (probe *probe) checkReadiness() {
@@ -33,7 +34,7 @@ func (probe *probe) checkReadiness() {
 	}
 	pool.reportEvent(func(now time.Time) {
 		pool.releaseConnection(probe.target, probe.connection, err)
-		pool.machine.FinishProbe(now, probe.target, verdict, probe.medianBatchTime)
+		pool.machine.FinishProbe(now, probe.target, verdict, probe.status)
 	})
 }
 
@@ -64,6 +65,6 @@ func (probe *probe) requestStatus(ctx context.Context) error {
 	if response.Status == nil || !response.Status.IsReady {
 		return errNotReady
 	}
-	probe.medianBatchTime = response.Status.MedianBatchTime
+	probe.status = *response.Status
 	return nil
 }

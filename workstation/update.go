@@ -132,6 +132,7 @@ func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Rec
 	round := update.round.GetNumber()
 	maxWait := submission.GetMaxReceiptWithin(&update.round.opening.Settings, attempt.isAtOwnGateway())
 	attempt.setStallTimeout(maxWait) // Another hospital's gateway may queue the upload.
+	attempt.client.pool.reportEvent(attempt.state.RecordUploadStart)
 	response, err := update.beginUpload(ctx, attempt)
 	if err == nil && response.Proof == nil {
 		attempt.setStallTimeout(maxWait)

@@ -258,8 +258,11 @@ func (node *Node) getPeerStatus() peers.Status {
 	status.Remaining = roles.timer.GetRemaining()
 	if roles.gateway != nil {
 		status.IsBusy = roles.gateway.IsBusy()
-		_, pendingTime := roles.gateway.GetBatchTimes()
-		status.BatchTime = max(status.BatchTime, pendingTime)
+		// The age of a pending batch is up to a heartbeat old when it is used. By itself it would make every batch of
+		// the same age appear overdue, so it only raises a measured time.
+		if _, pendingTime := roles.gateway.GetBatchTimes(); status.BatchTime > 0 {
+			status.BatchTime = max(status.BatchTime, pendingTime)
+		}
 	}
 	return status
 }

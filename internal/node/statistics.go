@@ -127,6 +127,7 @@ func (node *Node) GetStatus() *protocol.Status {
 		status.IsStandby = true
 		status.Hospital = node.access.standbyOf.Name
 	}
+	status.HasOpenBatch = node.roles != nil && node.roles.gateway != nil && node.roles.gateway.HasOpenBatch()
 	status.HasLostLedger = node.hasLostLedger
 	status.Rounds = slices.Grow(status.Rounds, len(node.statistics))
 	for _, record := range node.statistics {

@@ -46,6 +46,8 @@ type Status struct {
 	// MedianBatchTime is the median over all gateways of the time from a batch's commitment to its finalization, or 0
 	// if that is unknown. By it a workstation tells a stalled gateway from a slow ledger.
 	MedianBatchTime time.Duration `json:"median_batch_time_ns"`
+	// HasOpenBatch reports that most uncredited workstations of Hospital wait for this gateway's next batch.
+	HasOpenBatch bool `json:"open_batch,omitempty"`
 	// HasLostLedger reports a validator without data that waits for a peer with the ledger.
 	HasLostLedger bool `json:"lost_ledger,omitempty"`
 	// Rounds holds the latest rounds that this process has executed, oldest first. The last is in progress.

@@ -60,7 +60,11 @@ func (attempt *Attempt) Finish(now time.Time, verdict Verdict) {
 	// The attempt stays among the open ones, so that no other one countersigns before the operation is closed.
 	credited := attempt.findCredited()
 	machine.lastServing = credited.Gateway
-	if credited.batch != nil && credited.IsAtOwnGateway() {
+	if credited.batch == nil {
+		return
+	}
+	machine.creditedRound = attempt.operation.round
+	if credited.IsAtOwnGateway() {
 		machine.ownBatchTime = now.Sub(credited.batch.committedAt)
 	}
 }

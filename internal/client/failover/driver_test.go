@@ -138,7 +138,9 @@ func (driver *scriptedDriver) startWork(output Output, start time.Time, result *
 		index := slices.Index(driver.order, gateway)
 		result.probes = append(result.probes, index)
 		end := driver.behaviors[index].probe
-		driver.runAfter(end.delay, func() { driver.machine.FinishProbe(driver.now, gateway, end.verdict, 0) })
+		driver.runAfter(end.delay, func() {
+			driver.machine.FinishProbe(driver.now, gateway, end.verdict, protocol.Status{})
+		})
 	}
 	for _, attempt := range output.Attempts {
 		index := slices.Index(driver.order, attempt.Gateway)

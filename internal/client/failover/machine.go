@@ -16,6 +16,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // Config describes one workstation.
@@ -55,6 +57,8 @@ type Machine struct {
 	preferencePeriod uint64
 	// ownBatchTime is the latest time from commitment to receipt at a gateway of the own hospital.
 	ownBatchTime time.Duration
+	// creditedRound is the latest round in which a countersigned batch has led to a receipt.
+	creditedRound uint64
 }
 
 // NewMachine returns a machine whose circuit breakers are all closed.
@@ -71,17 +75,17 @@ func (machine *Machine) startProbe(now time.Time, gateway Gateway, output *Outpu
 	output.Probes = append(output.Probes, gateway)
 }
 
-// FinishProbe reports the end of an element of Output.Probes. medianBatchTime is from the gateway's status, or 0.
-func (machine *Machine) FinishProbe(now time.Time, gateway Gateway, verdict Verdict, medianBatchTime time.Duration) {
+// FinishProbe reports the end of an element of Output.Probes. status is zero unless the gateway is ready.
+func (machine *Machine) FinishProbe(now time.Time, gateway Gateway, verdict Verdict, status protocol.Status) {
 	duration := now.Sub(machine.probeStarts[gateway])
 	delete(machine.probeStarts, gateway)
 	machine.recordVerdict(gateway, verdict)
 	for _, operation := range machine.operations {
 		operation.recordProbe(gateway, verdict, duration)
 		for _, attempt := range operation.attempts {
-			attempt.recordMedian(now, gateway, medianBatchTime)
+			attempt.recordMedian(now, gateway, status.MedianBatchTime)
 			if verdict == VerdictSucceeded {
-				attempt.recordReadyGateway(now, gateway, medianBatchTime)
+				attempt.recordReadyGateway(now, gateway, &status)
 			}
 		}
 	}

@@ -63,8 +63,8 @@ func (attempt *Attempt) RecordCommitment(now time.Time, batch Batch) {
 		// A hospital whose previous batch was slow does not start uploads in vain again.
 		usualTime := min(addMargin(attempt.operation.machine.ownBatchTime), exclusiveTime)
 		firstDelay = max(firstDelay, usualTime)
-		if attempt.hedge.probeAt.IsZero() {
-			attempt.hedge.probeAt = now.Add(max(usualTime, minLocalBatchTimeout))
+		if !attempt.hedge.isHeartbeatLate {
+			attempt.hedge = localHedge{probeAt: now.Add(max(usualTime, minLocalBatchTimeout))}
 		}
 	}
 	attempt.batch = &committedBatch{

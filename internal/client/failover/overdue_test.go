@@ -61,7 +61,7 @@ func TestUnrequestedMedianDoesNotMakeABatchOverdue(t *testing.T) {
 	driver := newScriptedDriver(4)
 	operation := driver.commitOwnBatch(updateSizeBytes, 0).operation
 	now := startTime.Add(time.Second)
-	driver.machine.FinishProbe(now, driver.order[1], VerdictSucceeded, time.Nanosecond)
+	driver.machine.FinishProbe(now, driver.order[1], VerdictSucceeded, protocol.Status{MedianBatchTime: 1})
 	if output := operation.Advance(now); len(output.Probes)+len(output.Attempts) > 0 {
 		t.Errorf("output is %+v, expected no failover before minBatchTimeout", output)
 	}

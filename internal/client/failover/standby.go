@@ -1,12 +1,20 @@
 package failover
 
-import "time"
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+)
 
 // A second attempt inside the hospital costs no wide-area upload, so it starts on weaker evidence than one at another
 // hospital. The first attempt stays open and keeps its own timeouts (journal/standby-gateway.md).
 const (
-	// A batch is repeated inside the hospital after minLocalBatchTimeout, and the median with addMargin.
+	// A batch is repeated inside the hospital after minLocalBatchTimeout, and the median of all gateways. The upload
+	// to the spare is the margin: a receipt during it ends the attempt before the spare has dispersed anything.
 	minLocalBatchTimeout = time.Second
+	// A ready spare is asked for the median again after at most 1/localPollDivisor of the time since the commitment,
+	// so that the members of a batch start their uploads within the spare's pause and share one batch.
+	localPollDivisor = 8
 	// In each round that is a multiple of preferenceRoundCount, all workstations try their validator first again. That
 	// reunites a hospital at one gateway, and renews the validator's norm level before it expires.
 	preferenceRoundCount = 8
@@ -18,7 +26,7 @@ type localHedge struct {
 	probeAt         time.Time
 	backoff         backoff
 	isHeartbeatLate bool
-	// isDue is set once the spare is ready, and the heartbeat is late or the batch overdue.
+	// isDue is set once the spare is ready, and the heartbeat is late, the batch overdue or the colleagues there.
 	isDue bool
 }
 
@@ -35,14 +43,23 @@ func (attempt *Attempt) RecordLateHeartbeat(now time.Time) {
 	attempt.hedge.probeAt = now
 }
 
+// RecordUploadStart reports that the attempt is about to send an update. A workstation that had no batch in the
+// previous round cannot know whether its colleagues have left this gateway, so it asks the spare until its commitment.
+func (attempt *Attempt) RecordUploadStart(now time.Time) {
+	if attempt.operation.round > attempt.operation.machine.creditedRound+1 {
+		attempt.hedge.probeAt = now
+	}
+}
+
 // RecordOtherBatchCredited reports that the attempt's receipt is for a batch that it did not countersign.
 func (attempt *Attempt) RecordOtherBatchCredited() { attempt.isOtherBatchCredited = true }
 
 // findCredited returns the attempt whose gateway has done the work that this one reports. A gateway that withholds its
 // batch follows the ledger too, and would otherwise stay preferred by being the first to send the receipt.
 func (attempt *Attempt) findCredited() *Attempt {
+	isOtherCredited := attempt.isOtherBatchCredited || attempt.batch == nil
 	for _, other := range attempt.operation.attempts {
-		if attempt.isOtherBatchCredited && other != attempt && other.batch != nil && other.IsAtOwnGateway() {
+		if isOtherCredited && other != attempt && other.batch != nil && other.IsAtOwnGateway() {
 			return other
 		}
 	}
@@ -87,8 +104,8 @@ func (attempt *Attempt) advanceHedge(now time.Time, output *Output) {
 	output.wakeBy(hedge.probeAt)
 }
 
-// recordReadyGateway takes a successful probe. A median that the spare states counts only once advanceHedge has asked.
-func (attempt *Attempt) recordReadyGateway(now time.Time, gateway Gateway, median time.Duration) {
+// recordReadyGateway takes a successful probe. The status of the spare counts only once advanceHedge has asked.
+func (attempt *Attempt) recordReadyGateway(now time.Time, gateway Gateway, status *protocol.Status) {
 	hedge := &attempt.hedge
 	if hedge.backoff.retryCount == 0 || gateway == attempt.Gateway || !attempt.operation.machine.isOwn(gateway) {
 		return
@@ -96,12 +113,16 @@ func (attempt *Attempt) recordReadyGateway(now time.Time, gateway Gateway, media
 	switch batch := attempt.batch; {
 	case hedge.isHeartbeatLate:
 		hedge.isDue = true
-	case median <= 0 || median > max(now.Sub(batch.committedAt), hedge.probeAt.Sub(batch.committedAt)):
-		// The median is compared before it is multiplied, so that a false one cannot overflow.
-	case addMargin(median) <= now.Sub(batch.committedAt):
-		hedge.isDue = true
-	case addMargin(median) < hedge.probeAt.Sub(batch.committedAt):
-		hedge.probeAt = batch.committedAt.Add(addMargin(median))
+	case batch == nil:
+		hedge.isDue = status.HasOpenBatch
+	default:
+		age := now.Sub(batch.committedAt)
+		delay := age / localPollDivisor
+		if median := status.MedianBatchTime; median > 0 {
+			hedge.isDue = median <= age
+			delay = min(delay, median-age)
+		}
+		hedge.probeAt = now.Add(min(delay, maxBackoff))
 	}
 }
 

@@ -5,17 +5,19 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // runUntilSecondAttempt answers each probe of the standby at once, and no other probe. It returns nil after a minute.
-func (driver *scriptedDriver) runUntilSecondAttempt(first *Attempt, verdict Verdict, median time.Duration) *Attempt {
+func (driver *scriptedDriver) runUntilSecondAttempt(first *Attempt, verdict Verdict, status protocol.Status) *Attempt {
 	for driver.now.Sub(startTime) < time.Minute {
 		output := first.operation.Advance(driver.now)
 		switch {
 		case len(output.Attempts) > 0:
 			return output.Attempts[0]
 		case slices.Contains(output.Probes, standby):
-			driver.machine.FinishProbe(driver.now, standby, verdict, median)
+			driver.machine.FinishProbe(driver.now, standby, verdict, status)
 		default:
 			driver.now = output.WakeAt
 		}
@@ -32,7 +34,7 @@ func TestBatchIsRepeatedAtTheStandby(t *testing.T) {
 	}{
 		"late heartbeat":    {isHeartbeatLate: true},
 		"after the minimum": {median: time.Millisecond, expected: time.Second},
-		"1.5 medians":       {median: 700 * time.Millisecond, expected: 1050 * time.Millisecond},
+		"after the median":  {median: 1050 * time.Millisecond, expected: 1050 * time.Millisecond},
 		"slow link":         {median: time.Millisecond, ownBatchTime: 4 * time.Second, expected: 6 * time.Second},
 		"no median":         {expected: never},
 		"not if unready":    {isHeartbeatLate: true, verdict: VerdictFailed, expected: never},
@@ -44,11 +46,62 @@ func TestBatchIsRepeatedAtTheStandby(t *testing.T) {
 			first.RecordLateHeartbeat(startTime)
 		}
 		actual := time.Duration(never)
-		if second := driver.runUntilSecondAttempt(first, test.verdict, test.median); second != nil {
+		status := protocol.Status{MedianBatchTime: test.median}
+		if second := driver.runUntilSecondAttempt(first, test.verdict, status); second != nil {
 			actual = driver.now.Sub(startTime)
 		}
 		if actual != test.expected {
 			t.Errorf("%s: the second attempt starts after %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestMembersLearnOfAMedianAtAboutTheSameTime(t *testing.T) {
+	for knownAfter := time.Second; knownAfter < 3*time.Second; knownAfter += 50 * time.Millisecond {
+		driver := newScriptedDriver(4, standby)
+		first := driver.commitOwnBatch(updateSizeBytes, 37)
+		for driver.now.Sub(startTime) < knownAfter {
+			output := first.operation.Advance(driver.now)
+			if slices.Contains(output.Probes, standby) {
+				driver.machine.FinishProbe(driver.now, standby, VerdictSucceeded, protocol.Status{})
+			} else {
+				driver.now = output.WakeAt
+			}
+		}
+		driver.runUntilSecondAttempt(first, VerdictSucceeded, protocol.Status{MedianBatchTime: time.Second})
+		if delay := driver.now.Sub(startTime) - knownAfter; delay > knownAfter/8 {
+			t.Errorf("a median that is known after %v is used %v later, expected an eighth at most", knownAfter, delay)
+		}
+	}
+}
+
+func TestOnlyAWorkstationThatMissedARoundJoinsTheOpenBatchOfTheSpare(t *testing.T) {
+	for name, test := range map[string]struct {
+		round                    uint64
+		hasOpenBatch, isExpected bool
+	}{
+		"credited in the previous round": {round: 2, hasOpenBatch: true},
+		"idle spare":                     {round: 3},
+		"colleagues at the spare":        {round: 3, hasOpenBatch: true, isExpected: true},
+	} {
+		driver := newScriptedDriver(4, standby)
+		credited := driver.commitOwnBatch(updateSizeBytes, 0)
+		credited.Finish(startTime, VerdictSucceeded)
+		credited.operation.Close()
+		first := driver.machine.StartOperation(test.round, time.Hour).StartAttempt(startTime, driver.order[0])
+		first.RecordUploadStart(startTime)
+		status := protocol.Status{HasOpenBatch: test.hasOpenBatch, MedianBatchTime: 1}
+		second := driver.runUntilSecondAttempt(first, VerdictSucceeded, status)
+		if isStarted := second != nil; isStarted != test.isExpected {
+			t.Fatalf("%s: isStarted is %t for the second attempt, expected %t", name, isStarted, test.isExpected)
+		}
+		if second == nil {
+			continue
+		}
+		second.RecordCommitment(startTime, Batch{})
+		first.Finish(startTime, VerdictSucceeded)
+		if driver.machine.lastServing != standby {
+			t.Errorf("%s: the preferred gateway is %v, expected the standby", name, driver.machine.lastServing)
 		}
 	}
 }

@@ -95,16 +95,44 @@ func TestMedianBatchTimeIsUnknownDuringAndJustAfterAPartition(t *testing.T) {
 	}
 }
 
-func TestPendingBatchesRaiseTheMedianBatchTime(t *testing.T) {
-	const stallTime = 8 * time.Second
-	cluster := startSubmitPhase(t, 1, useLongPhase)
+// stallBatches uploads all updates, and drops all acknowledgements for duration.
+func stallBatches(cluster *nodetest.Cluster, duration time.Duration) {
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		envelope.IsDropped = envelope.Message.Kind == wire.KindAcknowledgement
 	}
 	for _, member := range cluster.Workstations {
 		member.StartUpload(member.Home)
 	}
-	cluster.RunFor(stallTime)
+	cluster.RunFor(duration)
+}
+
+func TestMedianBatchTimeIsUnknownWhileTheFirstBatchesArePending(t *testing.T) {
+	cluster := startSubmitPhase(t, 1, useLongPhase)
+	stallBatches(cluster, 2*time.Second)
+	if actual := cluster.Validators[0].Node.GetStatus().MedianBatchTime; actual != 0 {
+		t.Errorf("the median is %v, expected 0", actual)
+	}
+}
+
+func TestBatchIsOpenFromMostUploadsUntilItIsSealed(t *testing.T) {
+	cluster := startSubmitPhase(t, 3, useLongPhase)
+	for index, expected := range []bool{false, true, false} {
+		member := cluster.Workstations[index]
+		member.StartUpload(member.Home)
+		cluster.RunFor(100 * time.Millisecond)
+		if actual := cluster.Validators[0].Node.GetStatus().HasOpenBatch; actual != expected {
+			t.Errorf("HasOpenBatch is %t after %d of 3 uploads, expected %t", actual, index+1, expected)
+		}
+	}
+}
+
+func TestPendingBatchesRaiseTheMedianBatchTime(t *testing.T) {
+	const stallTime = 8 * time.Second
+	cluster := nodetest.NewCluster(t, 4, 1, useLongPhase)
+	cluster.RunRound(cluster.Workstations...)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	stallBatches(cluster, stallTime)
 	if actual := cluster.Validators[0].Node.GetStatus().MedianBatchTime; actual < stallTime-2*time.Second ||
 		actual > stallTime {
 		t.Errorf("the median is %v, expected up to 2 s less than %v", actual, stallTime)

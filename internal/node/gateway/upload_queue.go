@@ -59,6 +59,13 @@ func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Respon
 	gateway.RequestUpdate(0)
 }
 
+// HasOpenBatch reports whether most uncredited workstations of the own hospital have an upload here that is not sealed.
+func (gateway *Gateway) HasOpenBatch() bool {
+	_, waiting := gateway.describeBacklog(gateway.Hospital)
+	unsealedCount := waiting.readyCount + waiting.arrivingCount
+	return gateway.Phase == protocol.PhaseSubmit && 2*unsealedCount > gateway.Progress.CountMissing(gateway.Hospital)
+}
+
 func (member *Member) isTransferring(now time.Time) bool {
 	return member.state == memberUploading && !member.upload.isStalled(now)
 }

@@ -100,8 +100,9 @@ func (current *participation) expectReceipt(opened *connection, statedTime time.
 	if opened.schedule.UsesClientTimeouts {
 		maxTime := submission.GetMaxReceiptWithin(&opened.schedule.Settings, opened.attempt.IsAtOwnGateway())
 		opened.attempt.SetStallTimeout(opened.getTrueTime(), min(statedTime, maxTime))
-		current.wakeOperations()
 	}
+	opened.attempt.RecordUploadStart(opened.getTrueTime())
+	current.wakeOperations()
 }
 
 // waitToCountersign waits while a batch at the own gateway is exclusive, and then starts the timeout of commitment.

@@ -133,7 +133,7 @@ func (workstation *workstation) dialGateway(dialer *actor, gateway failover.Gate
 }
 
 func (workstation *workstation) probeGateway(prober *actor, gateway failover.Gateway) {
-	var medianBatchTime time.Duration
+	var status protocol.Status
 	opened, verdict := workstation.dialGateway(prober, gateway)
 	if opened != nil {
 		opened.timeout = failover.MinStallTimeout
@@ -141,11 +141,11 @@ func (workstation *workstation) probeGateway(prober *actor, gateway failover.Gat
 		opened.close()
 		// A final refusal stands for a key that the handshake rejects. The attempt will count it.
 		if response.Status != nil && response.Status.IsReady {
-			medianBatchTime = response.Status.MedianBatchTime
+			status = *response.Status
 		} else if !isFinalRefusal(response) {
 			verdict = opened.classifyFailure()
 		}
 	}
-	workstation.failover.FinishProbe(prober.getTrueTime(), gateway, verdict, medianBatchTime)
+	workstation.failover.FinishProbe(prober.getTrueTime(), gateway, verdict, status)
 	workstation.wakeOperations()
 }
