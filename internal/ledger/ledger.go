@@ -116,7 +116,7 @@ func (ledger *Ledger) Start(committee *identity.Committee, height uint64, anchor
 // and then ignores the sender's messages for banDuration.
 func (ledger *Ledger) HandleMessage(from identity.PublicKey, message wire.Message) error {
 	instance, now := ledger.instance, ledger.config.Host.Now()
-	sender := ledger.peers.notePeer(from, now)
+	sender := ledger.peers.notePeer(ledger.self, from, now)
 	if now.Before(sender.bannedUntil) {
 		return nil
 	}
@@ -131,7 +131,7 @@ func (ledger *Ledger) HandleMessage(from identity.PublicKey, message wire.Messag
 
 // NotePeer records that from is alive and claims to have executed height in epoch. The claim is not trusted.
 func (ledger *Ledger) NotePeer(from identity.PublicKey, epoch, height uint64) {
-	peer := ledger.peers.notePeer(from, ledger.config.Host.Now())
+	peer := ledger.peers.notePeer(ledger.self, from, ledger.config.Host.Now())
 	peer.recordClaim(epoch, height)
 	instance := ledger.instance
 	isStartingStandby := !ledger.isReady && instance.isStandby()

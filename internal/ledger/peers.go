@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -43,17 +46,21 @@ func (peer *peer) isAlive(now time.Time) bool {
 // peerTable holds the validators, of any epoch, that the transport has admitted.
 type peerTable struct {
 	byKey map[identity.PublicKey]*peer
+	// order is a different permutation on each node. In the order of first contact, which is nearly the same
+	// everywhere, all standbys would ask one validator for a block's payloads at the same time.
 	order []*peer
 }
 
-func (table *peerTable) notePeer(key identity.PublicKey, now time.Time) *peer {
+func (table *peerTable) notePeer(self, key identity.PublicKey, now time.Time) *peer {
 	if table.byKey == nil {
 		table.byKey = make(map[identity.PublicKey]*peer)
 	}
 	known := table.byKey[key]
 	if known == nil {
 		known = &peer{key: key}
-		table.byKey[key], table.order = known, append(table.order, known)
+		table.byKey[key] = known
+		random := rand.New(rand.NewChaCha8(wire.HashBytes(slices.Concat(self[:], key[:]))))
+		table.order = slices.Insert(table.order, random.IntN(len(table.order)+1), known)
 	}
 	known.heardAt = now
 	return known

@@ -37,7 +37,7 @@ type Status struct {
 	// IsBusy announces that the sender's gateway holds check-ins or updates that are not yet finalized.
 	IsBusy bool
 	// BatchTime is the time from commitment to finalization of the sender's latest batch, in any round, or the age of
-	// a pending one if that is more. It is 0 before the first.
+	// a pending one if that is more. It is 0 until the first is finalized.
 	BatchTime time.Duration
 	// Remaining is the time until the sender's deadline for Phase, which is 0 or less if IsDue. Otherwise 0 means that
 	// its timer is not running.

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/round"
+)
+
+func TestStandbyReservesAsMuchMemoryAsItsValidator(t *testing.T) {
+	hospital := membership.Hospital{Name: "north", Key: identity.PublicKey{1}}
+	hospital.Standby.Key = identity.PublicKey{2}
+	members := &membership.Membership{
+		Hospitals:    []membership.Hospital{hospital},
+		Workstations: []membership.Workstation{{Hospital: "north", Key: identity.PublicKey{3}}},
+	}
+	context := &round.Context{
+		Membership: members, Directory: membership.NewDirectory(members),
+		Committee: &identity.Committee{Keys: []identity.PublicKey{hospital.Key}},
+	}
+	context.Layout.ParameterCount = 1000
+	expected := estimateRoundBytes(context) + 4000
+	for _, key := range []identity.PublicKey{hospital.Key, hospital.Standby.Key} {
+		access := &Access{context: context, self: key}
+		if actual := access.EstimateWorkingSetBytes(1e9); actual != expected {
+			t.Errorf("the working set of key %v is %d bytes, expected %d", key, actual, expected)
+		}
+	}
+}
