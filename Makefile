@@ -27,11 +27,14 @@ SLOW_PACKAGES := /cmd/|/cli|/bench/|/(agent|ledger|validator|dashboard|catchup|d
 SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|ViewOfARunningStore|CommandsOnRealLedger|NoFusedMultiplyAdd
 # These tests run each scenario on one goroutine. The parallel code that they call has tests in its own packages.
 SEQUENTIAL_PACKAGES := /(ledger|catchup|deadline|migration|architecture|privacy|simulation)$$
+# The timers of a synctest bubble share one context of the race detector, which can crash if two threads run them
+# (https://go.dev/issue/78156). The detector finds races between goroutines on one thread too.
+VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '"testing/synctest"' ./[a-z]*/)))
 RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: help build simulator demo test test-go witness-tools test-quick test-mutations test-toolchains
-.PHONY: golden record-ledger lint lint-go cross race fuzz install dist clean
+.PHONY: golden record-ledger lint lint-go cross race race-virtual-time race-real-time fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -71,8 +74,13 @@ test-toolchains: ## Test the kernels and formats, and replay the stored ledger, 
 record-ledger: ## Record the stored ledger again, after an intended change of the execution rules
 	go test ./internal/testing/replay -count 1 -run TestRecordLedger -record
 
-race: witness-tools ## Run the tests of concurrent code under the race detector (needs a C compiler)
-	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)')
+race: race-virtual-time race-real-time ## Run the tests of concurrent code under the race detector (needs a C compiler)
+
+race-virtual-time:
+	$(RACE_TEST) -cpu 1 -parallel 2 $(VIRTUAL_TIME_DIRECTORIES)
+
+race-real-time: witness-tools
+	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)' | grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) ./internal/testing/simulation -run 'RoundsWithoutFaults|SeedReplaysExactly'
 
 fuzz: ## Run each fuzz target for FUZZ_TIME
