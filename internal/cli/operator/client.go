@@ -46,7 +46,9 @@ func NewClient(directory, address string) (*Client, error) {
 		host = "127.0.0.1"
 	}
 	address = cmp.Or(address, net.JoinHostPort(host, port))
-	endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, address, key.GetPublicKey())
+	// The default timeout is short so that a workstation fails over early. An operator has no other validator to ask.
+	dialer := transport.Dialer{Key: key, SilenceTimeout: transport.StallTimeout}
+	endpoint := apiclient.NewEndpoint(dialer, address, key.GetPublicKey())
 	return &Client{key: key, address: address, endpoint: endpoint}, nil
 }
 
