@@ -27,6 +27,8 @@ type options struct {
 	isTraced, hasStalls  bool
 	hasStandbys          bool
 	hasGrowth            bool
+	hasInvestigations    bool
+	hasSlowLinks         bool
 	profilePath          string
 }
 
@@ -62,7 +64,9 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasStalls, "stalls", false, "draw schedules whose faulty hospitals hold phases open")
 	flags.BoolVar(&selected.hasStandbys, "standbys", false, "draw schedules with standby gateways")
 	flags.BoolVar(&selected.hasGrowth, "growth", false, "draw schedules that add hospitals and forge with old keys")
-	command.MarkFlagsMutuallyExclusive("stalls", "growth")
+	command.MarkFlagsMutuallyExclusive("stalls", "standbys", "growth")
+	flags.BoolVar(&selected.hasInvestigations, "investigations", false, "investigate every round, not one in 16")
+	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	return command
 }
@@ -86,16 +90,23 @@ func (selected *options) validate() error {
 }
 
 func (selected *options) generateSchedule(seed uint64, validatorCount int) *simulation.Schedule {
-	if selected.hasGrowth {
-		return simulation.GenerateGrowthSchedule(seed, validatorCount)
+	generate := simulation.GenerateSchedule
+	switch {
+	case selected.hasGrowth:
+		generate = simulation.GenerateGrowthSchedule
+	case selected.hasStalls:
+		generate = simulation.GenerateStallSchedule
+	case selected.hasStandbys:
+		generate = simulation.GenerateStandbySchedule
 	}
-	if selected.hasStalls {
-		return simulation.GenerateStallSchedule(seed, validatorCount)
+	schedule := generate(seed, validatorCount)
+	if selected.hasInvestigations {
+		schedule.InvestigateEveryRound()
 	}
-	if selected.hasStandbys {
-		return simulation.GenerateStandbySchedule(seed, validatorCount)
+	if selected.hasSlowLinks {
+		schedule.DrawLinkRates()
 	}
-	return simulation.GenerateSchedule(seed, validatorCount)
+	return schedule
 }
 
 func (selected *options) traceSchedule(output io.Writer) error {

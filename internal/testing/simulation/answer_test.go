@@ -8,8 +8,7 @@ import (
 
 func generateSampledSchedule(seed uint64, validatorCount int) *simulation.Schedule {
 	schedule := simulation.GenerateSchedule(seed, validatorCount)
-	schedule.Settings.InvestigationInterval = 1
-	schedule.RoundCount = max(schedule.RoundCount, 3)
+	schedule.InvestigateEveryRound()
 	return schedule
 }
 
