@@ -92,8 +92,11 @@ func TestMain(m *testing.M) {
 }
 
 // estimateLiveHeapBytes sums the heap profile without Pebble's memtables and block cache. Those fill up to their
-// configured sizes over hundreds of rounds, and are on the Go heap only without cgo.
+// configured sizes over hundreds of rounds, and are on the Go heap only without cgo. It also leaves out its own
+// copy of the profile, which is a tenth of the heap if a collection happens to find it live.
 func estimateLiveHeapBytes() int {
+	// Each sync.Pool keeps its buffers through one collection.
+	runtime.GC()
 	runtime.GC()
 	count, _ := runtime.MemProfile(nil, false)
 	records := make([]runtime.MemProfileRecord, 2*count)
@@ -104,7 +107,8 @@ func estimateLiveHeapBytes() int {
 		for frames, hasMore := runtime.CallersFrames(record.Stack()), true; hasMore && !isExcluded; {
 			var frame runtime.Frame
 			frame, hasMore = frames.Next()
-			isExcluded = strings.HasSuffix(frame.Function, "pebble/v2/internal/manual.New")
+			isExcluded = strings.HasSuffix(frame.Function, "pebble/v2/internal/manual.New") ||
+				strings.HasSuffix(frame.Function, ".estimateLiveHeapBytes")
 		}
 		if !isExcluded {
 			objectBytes := float64(record.InUseBytes()) / float64(record.InUseObjects())
@@ -124,6 +128,15 @@ func TestSoakKeepsResourcesFlat(t *testing.T) {
 	var minima [4]usage
 	for round := uint64(1); round <= *soakRoundCount; round++ {
 		client.requireTask(t, round)
+		waitUntil(t, "the round waits only for workstation 0", func() bool {
+			for index := 1; index < hospitalCount; index++ {
+				record, _ := cluster.getDirectory(index).LoadRecord(round)
+				if record == nil || record.Receipt == nil {
+					return false
+				}
+			}
+			return true
+		})
 		heapBytes := estimateLiveHeapBytes()
 		handle, err := os.Open("/dev/fd")
 		requireNoError(t, err)

@@ -105,6 +105,13 @@ func TestInterruptStopsAllValidators(t *testing.T) {
 		t.Fatalf("the demo ended with %v and %q, expected exit code 1 and the interrupt in round 1", err, lastLine)
 	}
 	for _, address := range addresses {
+		// Another test may have reserved the port by now (localcluster.Ports), which it can do only if the port is
+		// free.
+		lock, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { _ = lock.Close() })
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			t.Fatalf("a validator still holds %s: %v", address, err)

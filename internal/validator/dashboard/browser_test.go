@@ -34,7 +34,7 @@ func startBrowser(t *testing.T) context.Context {
 		t.Skip("the dashboard's browser test needs chromium, chromium-browser or google-chrome on the PATH")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 1000),
-		chromedp.DisableGPU)
+		chromedp.DisableGPU, chromedp.WSURLReadTimeout(browserTimeout))
 	for _, name := range []string{
 		"disable-quic", "disable-background-networking", "disable-component-update", "disable-sync",
 	} {
