@@ -26,10 +26,8 @@ const (
 	// uploadChunkLength is in elements. A chunk is checked and hashed while it is still in the cache.
 	// It is also all the memory that a spooled upload holds.
 	uploadChunkLength = 16 << 10
-	// The spool leaves the store minFreeDiskBytes for records, and room for minFreeDiskVectorCount vectors: the round's
-	// shards, its aggregate and its model.
-	minFreeDiskBytes       = 256 << 20
-	minFreeDiskVectorCount = 12
+	// minFreeDiskBytes is what the spool leaves the store for records.
+	minFreeDiskBytes = 256 << 20
 
 	// maxOwnUploadCount uploads of the own hospital compete for the processor, so that heartbeats are not late. Each
 	// counts for stallTimeout at most, since a slower one may be limited by its own link (journal/update-spool.md).

@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
 
@@ -56,10 +57,18 @@ func (gateway *Gateway) assignStorage(member *Member) {
 		}
 	}
 	if freeCount <= 0 {
-		vectorCount := minFreeDiskVectorCount + max(0, reservedCount-capacity)
-		member.upload.file = gateway.Spool.NewFile(minFreeDiskBytes + vectorCount*updateBytes)
+		reservedBytes := max(0, reservedCount-capacity) * updateBytes
+		member.upload.file = gateway.Spool.NewFile(minFreeDiskBytes + gateway.computeBlobBytes() + reservedBytes)
 	}
 	gateway.storage.uploads = append(gateway.storage.uploads, member.upload)
+}
+
+// computeBlobBytes returns the size of one shard for each chain that the validators' gateways may have, and of the
+// round's aggregate, model and optimizer state.
+func (gateway *Gateway) computeBlobBytes() int64 {
+	layout := gateway.Round.Layout
+	chainCount := layout.ShardCount * (1 + round.MaxGuestChainCount)
+	return field.ElementSize * int64(chainCount*layout.GetShardLength()+3*layout.ParameterCount)
 }
 
 // addToRunningSum starts to add the update of member, if it is spooled, while its file is still in the page cache.
