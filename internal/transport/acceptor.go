@@ -17,6 +17,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -48,7 +49,8 @@ type Connection struct {
 	// IsOperator reports that Key is the validator's own.
 	IsOperator bool
 
-	socket *bufferedSocket
+	socket    *bufferedSocket
+	scheduler *pacing.Scheduler
 	// lane is wire.LaneCount for a client.
 	lane wire.Lane
 	// owner outlives its entry in Acceptor.keys, so that a removed key still returns its shared connections.
@@ -215,7 +217,7 @@ func (acceptor *Acceptor) serveSocket(ctx context.Context, pending *handshake, l
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 
 	timer := time.AfterFunc(handshakeTimeout, cancel)
-	connection := &Connection{socket: socket, cancel: cancel}
+	connection := &Connection{socket: socket, scheduler: acceptor.config.Mesh.scheduler, cancel: cancel}
 	defer acceptor.removeConnection(connection)
 	err := pending.waitForTurn(ctx, limiter)
 	if err == nil {

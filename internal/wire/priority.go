@@ -16,6 +16,8 @@ const (
 	PrioritySurplus
 	// PrioritySpeculative is for data that the recipient will probably compute itself.
 	PrioritySpeculative
+	// PriorityGuest is for the downloads of other hospitals' clients.
+	PriorityGuest
 	PriorityCount
 )
 

@@ -58,6 +58,9 @@ type Account struct {
 	sharedConnectionCount atomic.Int64
 }
 
+// IsGuest reports whether the account is that of another hospital.
+func (account *Account) IsGuest() bool { return account.memoryBytes == guestMemoryBytes }
+
 // SetPolicy applies policy, and reports whether it starts a round. The caller then calls RenewAllowance for each key.
 func (accounts *Accounts) SetPolicy(policy Policy) (isNewRound bool) {
 	isNewRound = policy.Round != accounts.policy.Round

@@ -13,6 +13,7 @@ var byteCosts = [wire.PriorityCount]int64{
 	wire.PriorityQuorum:      4,
 	wire.PriorityDefault:     64,
 	wire.PrioritySurplus:     128,
+	wire.PriorityGuest:       512,
 	wire.PrioritySpeculative: 1024,
 }
 
@@ -23,8 +24,8 @@ type request struct {
 	granted   chan struct{}
 }
 
-// classQueue orders requests by start-time fair queueing between priorities, and by arrival within one. A connection
-// has one request at a time, so the connections of one priority take turns.
+// classQueue orders requests by start-time fair queueing between priorities, and by arrival within one. A path has
+// one request of a priority at a time, so the paths take turns.
 type classQueue struct {
 	requests [wire.PriorityCount][]*request
 	// startTags holds the virtual time at which each priority's next request is due.

@@ -17,6 +17,8 @@ const (
 // Path is the scheduler's state for one peer. The scheduler's mutex guards its fields.
 type Path struct {
 	scheduler *Scheduler
+	// turns holds a semaphore for each priority, so that a peer gains nothing by requesting data on several lanes.
+	turns [wire.PriorityCount]chan struct{}
 	// sequence is that of the last reply.
 	sequence uint64
 	// downlinkDelays holds the delays that other paths did not share, which are those of the peer's downlink.
@@ -32,10 +34,20 @@ func (scheduler *Scheduler) AddPath(isProbed bool) *Path {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	path := &Path{scheduler: scheduler}
+	for priority := range path.turns {
+		path.turns[priority] = make(chan struct{}, 1)
+	}
 	if isProbed {
 		scheduler.paths[path] = struct{}{}
 	}
 	return path
+}
+
+// IsMeasuring reports whether any peer gets probes. Otherwise the rate says nothing about the link.
+func (scheduler *Scheduler) IsMeasuring() bool {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	return len(scheduler.paths) > 0
 }
 
 // Close stops the scheduler from expecting the peer's replies.
@@ -130,6 +142,13 @@ func (writer *Writer) reserveChunk(remainingBytes int) (int, error) {
 		}
 	}
 	writer.requestedAt = time.Now()
+	turn := writer.Path.turns[writer.Priority]
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-writer.Context.Done():
+		return 0, writer.Context.Err()
+	}
 	waiting := &request{priority: writer.Priority, sizeBytes: sizeBytes, granted: make(chan struct{})}
 	return sizeBytes, scheduler.waitForGrant(writer.Context, waiting)
 }

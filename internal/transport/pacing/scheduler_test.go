@@ -48,6 +48,8 @@ type network struct {
 	replyAsFaulty func(path *Path, sequence uint64)
 	// isFaultyBlocked makes the faulty peers read nothing.
 	isFaultyBlocked bool
+	// hasSecondLane gives each faulty peer two connections.
+	hasSecondLane bool
 	// isLastPeerSilent makes one more peer answer no probe.
 	isLastPeerSilent bool
 	// addDisturbance, if set, runs before each probe and returns its further jitter.
@@ -70,6 +72,10 @@ func (network *network) measure(t *testing.T) {
 		for index, path := range paths {
 			go network.writeWithoutEnd(ctx, index, path)
 			synctest.Wait()
+			if network.hasSecondLane && index < testFaultyCount {
+				go network.writeWithoutEnd(ctx, index, path)
+				synctest.Wait()
+			}
 		}
 		go scheduler.Run(ctx)
 		time.Sleep(warmUpTime)
@@ -271,6 +277,15 @@ func TestEndlessRequestsStarveNoPriority(t *testing.T) {
 			t.Errorf("priority %d has %.3f of the link and requested data %.3f, expected at least %v and 0.01",
 				priority, share, requestedShare, minShare)
 		}
+	}
+}
+
+func TestPeerGetsOneTurnForAllItsConnections(t *testing.T) {
+	sender := &network{uplink: fifoLink{rate: testLinkRate}, hasSecondLane: true}
+	sender.measure(t)
+	share := sender.getRate(0, testFaultyCount) / sender.getRate(0, testPeerCount)
+	if expected := float64(testFaultyCount) / testPeerCount; share > 1.01*expected {
+		t.Errorf("the faulty peers have %.3f of the link, expected %.3f", share, expected)
 	}
 }
 

@@ -24,8 +24,8 @@ type exchange struct {
 	done      chan struct{}
 	// ctx ends with the exchange, which frees the memory of its response.
 	ctx context.Context
-	// hasMemory belongs to the event loop.
-	hasMemory bool
+	// hasMemory and isBulk belong to the event loop.
+	hasMemory, isBulk bool
 	// charge takes the price of the response from the client's budget.
 	charge func(time.Duration)
 	// upload and isAnswered are set before done is closed.
@@ -38,6 +38,7 @@ type reply struct {
 	// header is set if response was already encoded.
 	header []byte
 	upload Upload
+	isBulk bool
 }
 
 func (client *client) startExchange(ctx context.Context, operation protocol.Operation) *exchange {
@@ -70,6 +71,7 @@ func (client *client) reserveMemory(size protocol.ResponseSize, build func()) {
 		return
 	}
 	exchange.hasMemory = true
+	exchange.isBulk = size.IsBulk
 	go func() {
 		release, err := client.connection.Budget.ReserveMemory(exchange.ctx, size.Bytes, size.IsBulk)
 		if err == nil {
@@ -81,7 +83,7 @@ func (client *client) reserveMemory(size protocol.ResponseSize, build func()) {
 
 // handleReply runs on the event loop.
 func (client *client) handleReply(exchange *exchange, response *protocol.Response) {
-	result := reply{response: response}
+	result := reply{response: response, isBulk: exchange.isBulk}
 	if (exchange.operation == protocol.BeginUpload || exchange.operation == protocol.BeginModelUpload) &&
 		response.Refusal == nil {
 		result.upload = client.session.GetUpload()
@@ -119,7 +121,11 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			exchange.isAnswered = true
 			// A client that reads a byte now and then could otherwise keep the model of each round in memory.
 			client.closeTimer.Reset(timeouts.computeTransferTimeout(len(result.header) + len(response.Body)))
-			err := client.writeResponse(result.header, response.Body)
+			writer := client.connection.Writer
+			if result.isBulk {
+				writer = client.connection.GetBulkWriter(ctx)
+			}
+			err := writeResponse(writer, result.header, response.Body)
 			if exchange.upload = result.upload; result.upload != nil {
 				client.closeTimer.Reset(timeouts.UploadStall)
 			} else {
@@ -141,8 +147,7 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 	}
 }
 
-func (client *client) writeResponse(header, body []byte) error {
-	writer := client.connection.Writer
+func writeResponse(writer *transport.FrameWriter, header, body []byte) error {
 	return errors.Join(writer.WriteMessage(wire.Message{Header: header, Body: body}), writer.Flush())
 }
 

@@ -105,7 +105,7 @@ func (server *Server) ServeClient(ctx context.Context, connection *transport.Con
 	client.post(func() { client.session.Close() })
 	if errors.Is(err, errProtocol) {
 		// The refusal only explains the close.
-		_ = client.writeResponse(wire.Encode(protocol.Refuse(protocol.RefusalInvalid, "%v", err)), nil)
+		_ = writeResponse(connection.Writer, wire.Encode(protocol.Refuse(protocol.RefusalInvalid, "%v", err)), nil)
 	}
 	connection.Close()
 	client.exchange.waitForResponse()
