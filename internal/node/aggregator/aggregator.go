@@ -140,6 +140,10 @@ func (aggregator *Aggregator) Update() {
 
 // IsMakingProgress reports whether work is running or ended within timeout.
 func (aggregator *Aggregator) IsMakingProgress(timeout time.Duration) bool {
+	if aggregator.maskedSum == nil {
+		// The k sums in transit complete at about the same time, and are half as large as the artifacts.
+		timeout += host.ComputeSlowLinkTime(field.ElementSize * aggregator.State.Layout.ParameterCount)
+	}
 	return aggregator.jobCount > 0 || aggregator.Host.Now().Sub(aggregator.progressAt) < timeout
 }
 

@@ -74,3 +74,22 @@ func TestStripeOfASilentValidatorHasAnotherSender(t *testing.T) {
 		t.Errorf("the slow validator expanded %d of 7 stripes, expected 0", expandedCount)
 	}
 }
+
+func TestValidatorWhoseSumsArriveAfterTheResultDownloadsNoModel(t *testing.T) {
+	// k sums of this model take 640 ms at 100 Mbit/s.
+	const slow, parameterCount, sumDelay = 3, 2_000_000, 1500 * time.Millisecond
+	cluster := nodetest.NewClusterOfSize(t, 4, 1, parameterCount)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.To == slow && envelope.Message.Kind == wire.KindShardSum {
+			envelope.Delay = sumDelay
+		}
+		if envelope.Message.Kind == wire.KindArtifactRequest {
+			t.Errorf("validator %d requests an artifact", envelope.From)
+		}
+	}
+	cluster.Upload(cluster.Workstations...)
+	cluster.RequirePublished(cluster.Workstations...)
+	cluster.RunFor(2 * sumDelay)
+}
