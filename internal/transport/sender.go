@@ -108,6 +108,10 @@ func (sender *sender) writeMessages(connection io.Writer) error {
 			err = writer.Flush()
 			paced.Priority = message.GetPriority()
 		}
+		if link.peer.path != nil && !link.isPaced() {
+			// A leader's proposals take up to a third of a slow link, and would overflow its queue.
+			link.mesh.scheduler.ChargeUnpaced(getMessageSize(message))
+		}
 		if err == nil {
 			sender.recordSend()
 			err = writer.WriteMessage(message)

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"tavora.example/fedledger/internal/wire"
@@ -12,6 +13,8 @@ const (
 	downlinkQueueBytes = 1 << 20
 	// maxDownlinkDelay bounds the effect of one sample, which only a further chunk renews.
 	maxDownlinkDelay = 200 * time.Millisecond
+	// downlinkHalfLife is the time without a delay in which a path's pauses halve. It lets a probe answer each step.
+	downlinkHalfLife = 2 * probeInterval
 )
 
 // Path is the scheduler's state for one peer. The scheduler's mutex guards its fields.
@@ -19,8 +22,9 @@ type Path struct {
 	scheduler *Scheduler
 	// turns holds a semaphore for each priority, so that a peer gains nothing by requesting data on several lanes.
 	turns [wire.PriorityCount]chan struct{}
-	// sequence is that of the last reply.
-	sequence uint64
+	// sequence and repliedAt are those of the last reply.
+	sequence  uint64
+	repliedAt time.Time
 	// downlinkDelays holds the delays that other paths did not share, which are those of the peer's downlink.
 	downlinkDelays recentDelays
 	// downlinkPeak decays slowly, so that the full rate does not return as soon as a slow downlink has drained.
@@ -66,12 +70,22 @@ func (path *Path) RecordDelay(sequence uint64, delay time.Duration) {
 		return
 	}
 	path.sequence = sequence
-	path.downlinkDelays.addSample(min(max(delay-scheduler.probes.uplinkDelay-maxDelay, 0), maxDownlinkDelay))
-	path.downlinkPeak = max(path.downlinkDelays.getStandingDelay(), path.downlinkPeak/64*63)
+	path.addDownlinkDelay(min(max(delay-scheduler.probes.uplinkDelay-maxDelay, 0), maxDownlinkDelay))
 	sample, isComplete := scheduler.probes.addReply(sequence, delay, len(scheduler.paths))
 	if isComplete {
 		scheduler.controller.addSample(sample)
 	}
+}
+
+func (path *Path) addDownlinkDelay(delay time.Duration) {
+	path.downlinkDelays.addSample(delay)
+	decay := 63.0 / 64
+	if delay == 0 {
+		// The decay follows the time and not the probes, so that one transfer's congestion does not slow the next.
+		decay = math.Exp2(-time.Since(path.repliedAt).Seconds() / downlinkHalfLife.Seconds())
+	}
+	path.downlinkPeak = max(path.downlinkDelays.getStandingDelay(), time.Duration(decay*float64(path.downlinkPeak)))
+	path.repliedAt = time.Now()
 }
 
 // limitChunk returns how many of maxBytes suit the peer's downlink, and the pause before them. By Little's law, the

@@ -79,7 +79,7 @@ func (controller *rateController) addSample(sample rateSample) {
 		if sample.startDelay >= maxDelay {
 			controller.growth = minGrowth
 		}
-	case isRateLimited && sample.rate <= controller.rate:
+	case !sample.isNetworkLimited && sample.rate <= controller.rate:
 		controller.raiseRate()
 	}
 	controller.restoreRate(sample)

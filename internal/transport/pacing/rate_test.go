@@ -20,3 +20,13 @@ func TestJitterOfOneProbeDoesNotEndTheInitialGrowth(t *testing.T) {
 		t.Errorf("the rate is %.0f, expected at least %.0f", controller.rate, gigabitRate)
 	}
 }
+
+func TestRateDoesNotGrowWhileTCPBlocksTheWrites(t *testing.T) {
+	controller := newRateController()
+	controller.addSample(rateSample{
+		duration: time.Second, sentBytes: initialRate, rate: initialRate, isNetworkLimited: true,
+	})
+	if controller.rate != initialRate {
+		t.Errorf("the rate is %.0f, expected still %.0f", controller.rate, initialRate)
+	}
+}

@@ -36,9 +36,10 @@ type Scheduler struct {
 	paths   map[*Path]struct{}
 	// nextGrantAt is when the granted bytes will have left at the current rate.
 	nextGrantAt time.Time
-	// interval describes the time since probedAt.
-	interval rateSample
-	probedAt time.Time
+	// interval and unpacedBytes describe the time since probedAt.
+	interval     rateSample
+	unpacedBytes int
+	probedAt     time.Time
 }
 
 // NewScheduler returns a scheduler that grants nothing before Run. sendProbes must send each peer a probe without
@@ -75,9 +76,7 @@ func (scheduler *Scheduler) Run(ctx context.Context) {
 func (scheduler *Scheduler) grantRequests(now time.Time) (delay time.Duration, isIdle bool) {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
-	if now.Sub(scheduler.nextGrantAt) > maxBurstTime {
-		scheduler.nextGrantAt = now.Add(-maxBurstTime)
-	}
+	scheduler.limitBurst(now)
 	for !scheduler.nextGrantAt.After(now) {
 		next := scheduler.queue.popRequest()
 		if next == nil {
@@ -86,15 +85,22 @@ func (scheduler *Scheduler) grantRequests(now time.Time) (delay time.Duration, i
 		if now.Sub(scheduler.probedAt) >= probeInterval {
 			scheduler.startProbe(now)
 		}
-		scheduler.interval.sentBytes += next.sizeBytes
-		scheduler.nextGrantAt = scheduler.nextGrantAt.Add(scheduler.computeSendTime(next.sizeBytes))
+		scheduler.chargeBytes(next.sizeBytes)
 		close(next.granted)
 	}
 	return scheduler.nextGrantAt.Sub(now), false
 }
 
-func (scheduler *Scheduler) computeSendTime(sizeBytes int) time.Duration {
-	return time.Duration(float64(sizeBytes) / scheduler.getCappedRate() * float64(time.Second))
+func (scheduler *Scheduler) limitBurst(now time.Time) {
+	if now.Sub(scheduler.nextGrantAt) > maxBurstTime {
+		scheduler.nextGrantAt = now.Add(-maxBurstTime)
+	}
+}
+
+func (scheduler *Scheduler) chargeBytes(sizeBytes int) {
+	scheduler.interval.sentBytes += sizeBytes
+	sendTime := time.Duration(float64(sizeBytes) / scheduler.getCappedRate() * float64(time.Second))
+	scheduler.nextGrantAt = scheduler.nextGrantAt.Add(sendTime)
 }
 
 func (scheduler *Scheduler) startProbe(now time.Time) {
@@ -109,9 +115,22 @@ func (scheduler *Scheduler) startProbe(now time.Time) {
 	// At a rate far above that of the link, TCP blocks the writes. Faulty peers can block only their own.
 	sample.isNetworkLimited = blockedCount > countFaulty(len(scheduler.paths))
 	scheduler.probedAt = now
+	scheduler.unpacedBytes = 0
 	scheduler.controller.rate = scheduler.getCappedRate()
 	scheduler.interval = rateSample{rate: scheduler.controller.rate}
 	scheduler.sendProbes(scheduler.probes.openProbe(sample))
+}
+
+// ChargeUnpaced delays the next grants by the time of sizeBytes that were sent without one. Peers can cause such
+// messages at will, so they count for half of the rate at most.
+func (scheduler *Scheduler) ChargeUnpaced(sizeBytes int) {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	maxBytes := int(scheduler.getCappedRate() * probeInterval.Seconds() / 2)
+	sizeBytes = max(min(sizeBytes, maxBytes-scheduler.unpacedBytes), 0)
+	scheduler.unpacedBytes += sizeBytes
+	scheduler.limitBurst(time.Now())
+	scheduler.chargeBytes(sizeBytes)
 }
 
 // GetRate returns the current rate in bytes per second.

@@ -39,6 +39,7 @@ func (link *fifoLink) enqueueBytes(sizeBytes int) {
 
 // network is a sender that has data without end for each peer. The first testFaultyCount peers may be faulty.
 type network struct {
+	scheduler  *Scheduler
 	mutex      sync.Mutex
 	uplink     fifoLink
 	downlinks  [testPeerCount]fifoLink
@@ -48,6 +49,8 @@ type network struct {
 	replyAsFaulty func(path *Path, sequence uint64)
 	// isFaultyBlocked makes the faulty peers read nothing.
 	isFaultyBlocked bool
+	// getStall, if set, returns the further delay of a probe to the first peer.
+	getStall func() time.Duration
 	// hasSecondLane gives each faulty peer two connections.
 	hasSecondLane bool
 	// isLastPeerSilent makes one more peer answer no probe.
@@ -66,6 +69,7 @@ func (network *network) measure(t *testing.T) {
 		for range testPeerCount {
 			paths = append(paths, scheduler.AddPath(true))
 		}
+		network.scheduler = scheduler
 		scheduler.SetMaxRate(network.maxRate)
 		ctx, cancel := context.WithCancel(t.Context())
 		// Each writer queues before the first grant. Otherwise Go's scheduler decides who gets the initial burst.
@@ -109,6 +113,9 @@ func (network *network) answerProbes(paths []*Path, sequence uint64) {
 			continue
 		}
 		delay := network.uplink.getDelay() + network.downlinks[index].getDelay() + commonJitter
+		if index == 0 && network.getStall != nil {
+			delay += network.getStall()
+		}
 		time.AfterFunc(testRoundTrip+delay, func() { path.RecordDelay(sequence, delay) })
 	}
 }
@@ -130,6 +137,16 @@ func (network *network) writeWithoutEnd(ctx context.Context, index int, path *Pa
 	for data := make([]byte, maxChunkBytes); ctx.Err() == nil; {
 		_, _ = writer.Write(data)
 	}
+}
+
+// sendUnpaced sends sizeBytes between this probe and the next.
+func (network *network) sendUnpaced(sizeBytes int) {
+	time.AfterFunc(probeInterval/2, func() {
+		network.scheduler.ChargeUnpaced(sizeBytes)
+		network.mutex.Lock()
+		defer network.mutex.Unlock()
+		network.uplink.enqueueBytes(sizeBytes)
+	})
 }
 
 // getRate returns the rate to the peers with indexes from start to below end.
@@ -217,7 +234,7 @@ func TestRateReturnsAfterABurstOfUnpacedData(t *testing.T) {
 	sender := &network{uplink: fifoLink{rate: testLinkRate}}
 	sender.addDisturbance = func(sequence uint64) time.Duration {
 		if sequence%probesPerBurst == 0 {
-			sender.uplink.enqueueBytes(burstBytes)
+			sender.sendUnpaced(burstBytes)
 		}
 		return 0
 	}
@@ -227,6 +244,36 @@ func TestRateReturnsAfterABurstOfUnpacedData(t *testing.T) {
 	t.Logf("utilization: %.3f", utilization)
 	if utilization < 0.95 {
 		t.Errorf("the utilization is %.2f, expected at least 0.95", utilization)
+	}
+}
+
+func TestPacedDataMakesRoomForUnpacedData(t *testing.T) {
+	// A leader that has been idle begins to send one proposal to all peers for each probe.
+	const proposalBytes = 300_000
+	sender := &network{uplink: fifoLink{rate: testLinkRate}}
+	sender.afterWarmUp = func() {
+		sender.addDisturbance = func(uint64) time.Duration {
+			sender.sendUnpaced(proposalBytes)
+			return 0
+		}
+	}
+	sender.measure(t)
+	t.Logf("longest queue: %v", sender.uplink.maxDelay)
+	// No scheduler can keep the proposal itself out of the queue.
+	sender.uplink.maxDelay -= proposalBytes * time.Second / testLinkRate
+	sender.uplink.rate -= proposalBytes / probeInterval.Seconds()
+	sender.requireFullUplinkWithShortQueue(t)
+}
+
+func TestUnpacedDataLeavesHalfOfTheRate(t *testing.T) {
+	sender := &network{maxRate: testLinkRate}
+	sender.addDisturbance = func(uint64) time.Duration {
+		sender.sendUnpaced(testLinkRate)
+		return 0
+	}
+	sender.measure(t)
+	if ratio := sender.getRate(0, testPeerCount) / sender.maxRate; ratio < 0.49 {
+		t.Errorf("the paced data has %.2f of the rate, expected 0.5", ratio)
 	}
 }
 
@@ -299,6 +346,21 @@ func TestSlowDownlinkSlowsOnlyItsOwnPath(t *testing.T) {
 	if utilization := sender.getRate(0, 1) / slow.rate; utilization < 0.8 || slow.maxDelay > 400*time.Millisecond {
 		t.Errorf("the downlink's utilization is %.2f and its longest queue %v, expected at least 0.8 and at most 400ms",
 			utilization, slow.maxDelay)
+	}
+}
+
+func TestPathRegainsItsShareAfterItsDownlinkHasDrained(t *testing.T) {
+	const congestionTime = time.Second
+	sender := &network{uplink: fifoLink{rate: 10 * testLinkRate}}
+	sender.afterWarmUp = func() {
+		drainedAt := time.Now().Add(congestionTime)
+		sender.getStall = func() time.Duration { return min(max(time.Until(drainedAt), 0), maxDownlinkDelay) }
+	}
+	sender.measure(t)
+	ratio := sender.getRate(0, 1) / sender.getRate(1, 2)
+	t.Logf("ratio: %.2f", ratio)
+	if ratio < 0.75 {
+		t.Errorf("the path got %.2f of another path's bytes in %v, expected at least 0.75", ratio, measuredTime)
 	}
 }
 

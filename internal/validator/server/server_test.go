@@ -99,6 +99,13 @@ func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 
 // startFixture connects one client to a new server, inside synctest.Test. adjust may change the default timeouts.
 func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
+	return startConfiguredFixture(t, adjust, func(*transport.Mesh, *transport.Acceptor) {})
+}
+
+// startConfiguredFixture is startFixture, and calls configure before the client connects.
+func startConfiguredFixture(
+	t *testing.T, adjust func(*Timeouts), configure func(*transport.Mesh, *transport.Acceptor),
+) *fixture {
 	started := &fixture{
 		testSession: &testSession{pending: make(chan func(*protocol.Response), 1), closed: make(chan struct{})},
 	}
@@ -129,6 +136,7 @@ func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
 	}
 	acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: serveClient, Logger: logger})
 	acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
+	configure(mesh, acceptor)
 	listener := memorynet.Listen(memorynet.NewAddress(), 0)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = acceptor.Serve(t.Context(), listener) })
