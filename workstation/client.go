@@ -29,6 +29,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
@@ -92,6 +94,7 @@ type Client struct {
 	diagnosis     diagnosisLog
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
 	epochConfirmedUnixNanos atomic.Int64
+	epochPoll               singleflight.Group
 
 	mutex sync.Mutex
 	// round is the latest round; its secrets must outlive a second WaitForRound.

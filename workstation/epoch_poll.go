@@ -19,6 +19,18 @@ func (client *Client) confirmEpoch(ctx context.Context) error {
 	if age.Abs() < auditlog.TrustPeriod {
 		return nil
 	}
+	// A poll costs a TLS handshake with each validator. It outlives the attempt that starts it, so that attempts which
+	// are concurrent, or canceled during an overload, do not multiply that cost.
+	poll := client.epochPoll.DoChan("", func() (any, error) { return nil, client.followLatestEpoch(client.pool.ctx) })
+	select {
+	case result := <-poll:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (client *Client) followLatestEpoch(ctx context.Context) error {
 	for polledEpoch := uint64(0); polledEpoch < client.trust.GetEpoch(); {
 		polledEpoch = client.trust.GetEpoch()
 		verifier, err := client.pollEpochs(ctx)
@@ -36,6 +48,14 @@ func (client *Client) confirmEpoch(ctx context.Context) error {
 
 func (client *Client) recordEpochConfirmation() {
 	client.epochConfirmedUnixNanos.Store(time.Now().UnixNano())
+}
+
+// recordStatus lets a gateway of the own hospital confirm the epoch before it is ready. It has asked the same
+// validators, and after a restart of many hospitals the polls of all their workstations would delay the recovery.
+func (client *Client) recordStatus(gateway validator, status *protocol.Status) {
+	if gateway.Hospital == client.hospital && status.ConfirmedEpoch == client.trust.GetEpoch() {
+		client.recordEpochConfirmation()
+	}
 }
 
 // pollEpochs returns the longest chain of epochs that any validator proves within the silence timeout. Two chains that

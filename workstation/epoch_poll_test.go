@@ -2,6 +2,8 @@ package workstation
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,4 +69,49 @@ func TestGuestFollowsNeitherOfTwoEpochChainsUntilItsOwnValidatorAnswers(t *testi
 		}
 		time.Sleep(time.Minute) // The slow validator's probes end.
 	})
+}
+
+func TestConcurrentAndCanceledCallsShareOneEpochPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hospitalCount = 7
+		cluster := newCluster(t, hospitalCount, 1)
+		order := cluster.listOrder()
+		cluster.setBehavior(beDead, order[0])
+		cluster.setBehavior(beSilent, order[hospitalCount-1])
+		client := cluster.newClient(0, Config{})
+		ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout/2)
+		defer cancel()
+		if _, err := client.WaitForRound(ctx, 1); err == nil {
+			t.Fatal("the opening is accepted before the silent validator's timeout")
+		}
+		var group sync.WaitGroup
+		for range 2 {
+			group.Go(func() { requireValue(client.WaitForRound(t.Context(), 1)) })
+		}
+		group.Wait()
+		if count := len(cluster.listReceivers(protocol.GetCheckpoint)); count > hospitalCount {
+			t.Errorf("the client sent %d requests for epochs, expected at most %d", count, hospitalCount)
+		}
+	})
+}
+
+func TestOwnValidatorThatCatchesUpReplacesThePollOnlyForItsConfirmedEpoch(t *testing.T) {
+	for confirmedEpoch, expectsPoll := range map[uint64]bool{0: true, 1: false, 2: true} {
+		runSimulated(t, fmt.Sprint("confirmedEpoch=", confirmedEpoch), func(t *testing.T) {
+			cluster := newCluster(t, 4, 1)
+			order := cluster.listOrder()
+			stateStatus := func(status protocol.Status) behavior {
+				return editResponse(func(response *protocol.Response) {
+					*response = protocol.Response{Status: &status}
+				})
+			}
+			cluster.setBehavior(stateStatus(protocol.Status{ConfirmedEpoch: confirmedEpoch}), order[0])
+			remoteStatus := protocol.Status{IsReady: true, ConfirmedEpoch: 1}
+			cluster.setBehavior(restrictTo(stateStatus(remoteStatus), protocol.GetStatus), order[1:]...)
+			requireValue(cluster.newClient(0, Config{}).WaitForRound(t.Context(), 1))
+			if hasPolled := len(cluster.listReceivers(protocol.GetCheckpoint)) > 0; hasPolled != expectsPoll {
+				t.Errorf("hasPolled=%t, expected %t", hasPolled, expectsPoll)
+			}
+		})
+	}
 }

@@ -127,7 +127,7 @@ func (driver *operationDriver) advanceState() pendingWork {
 		work.attempts = append(work.attempts, driver.newAttempt(started))
 	}
 	for _, target := range output.Probes {
-		started := &probe{pool: pool, target: target, connection: pool.takeIdleConnection(target)}
+		started := &probe{client: driver.client, target: target, connection: pool.takeIdleConnection(target)}
 		go started.checkReadiness()
 	}
 	pool.closeUnusedConnections()

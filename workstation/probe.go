@@ -14,7 +14,7 @@ var errNotReady = errors.New("the validator is not ready")
 
 // probe asks whether a validator is ready. It outlives the call that starts it, so that later calls know the answer.
 type probe struct {
-	pool   *pool
+	client *Client
 	target validator
 	// connection is an idle one at first, or nil.
 	connection connection
@@ -23,7 +23,7 @@ type probe struct {
 }
 
 func (probe *probe) checkReadiness() {
-	pool := probe.pool
+	pool := probe.client.pool
 	ctx, cancel := context.WithTimeout(pool.ctx, max(failover.MinStallTimeout, pool.silenceTimeout))
 	defer cancel()
 	err := probe.fetchStatus(ctx)
@@ -48,7 +48,7 @@ func (probe *probe) fetchStatus(ctx context.Context) error {
 		probe.connection.Close()
 		probe.connection = nil
 	}
-	opened, err := probe.pool.dial(ctx, probe.target)
+	opened, err := probe.client.pool.dial(ctx, probe.target)
 	if err != nil {
 		return err
 	}
@@ -61,6 +61,9 @@ func (probe *probe) requestStatus(ctx context.Context) error {
 	response, err := probe.connection.CallWithBody(ctx, &protocol.Request{Operation: protocol.GetStatus}, 0, nil)
 	if err != nil {
 		return err
+	}
+	if response.Status != nil {
+		probe.client.recordStatus(probe.target, response.Status)
 	}
 	if response.Status == nil || !response.Status.IsReady {
 		return errNotReady

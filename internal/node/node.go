@@ -107,6 +107,8 @@ type Node struct {
 	hasLostLedger bool
 
 	waiting []*Session
+	// workstationRefusedAt is when a workstation of the own hospital last found this node not ready.
+	workstationRefusedAt time.Time
 	// deferred holds messages for a later phase, in order of arrival.
 	deferred []deferredMessage
 	// sentStatus is the last heartbeat.
@@ -250,6 +252,8 @@ func (node *Node) getPeerStatus() peers.Status {
 		Phase:     node.state.Phase,
 		BatchTime: node.lastBatchTime,
 	}
+	// The contact timeout covers a workstation's longest backoff, and its requests up to the check-in.
+	status.HasWaitingWorkstations = node.Host.Now().Sub(node.workstationRefusedAt) < node.peers.GetContactTimeout()
 	roles := node.roles
 	if roles == nil || roles.phase != status.Phase {
 		return status
@@ -277,7 +281,8 @@ func (node *Node) sendHeartbeat() {
 	}
 	hasBecomeDue := status.IsDue && !node.sentStatus.IsDue
 	hasBecomeIdle := node.sentStatus.IsBusy && !status.IsBusy
-	isUrgent := hasBecomeDue || hasBecomeIdle
+	isUrgent := hasBecomeDue || hasBecomeIdle ||
+		status.HasWaitingWorkstations != node.sentStatus.HasWaitingWorkstations
 	if status.IsBusy && !node.sentStatus.IsBusy {
 		// Peers delay their notices for a busy gateway, so they must learn of new work before the deadline.
 		_, deadline := node.roles.timer.GetWindow()

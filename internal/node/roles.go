@@ -155,7 +155,7 @@ func (node *Node) updateRoles() {
 	if roles.gateway != nil {
 		node.updateGateway(node.updateIdleRound())
 		if !state.Investigations.IsRosterBlocked(state.Domain.Round) {
-			roles.timer.UpdateNotice(roles.gateway.IsBusy())
+			roles.timer.UpdateNotice(node.getPeerStatus().AnnouncesWork(state.Domain.Round, state.Phase))
 		}
 	} else {
 		roles.timer.UpdateDeadline(true)

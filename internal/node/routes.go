@@ -1,6 +1,10 @@
 package node
 
-import "tavora.example/fedledger/internal/protocol"
+import (
+	"fmt"
+
+	"tavora.example/fedledger/internal/protocol"
+)
 
 // callerRole says which keys may request an operation.
 type callerRole uint8
@@ -81,15 +85,33 @@ func (session *Session) checkReadiness(required readiness) *protocol.Response {
 		return protocol.Refuse(protocol.RefusalUnavailable, "the validator has halted: %s", node.conflict.Reason)
 	case node.isReady(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
 		return nil
-	case node.isIsolatedStandby():
-		return protocol.Refuse(protocol.RefusalUnavailable, "the standby gateway cannot follow the ledger")
-	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
-		epoch := node.state.Domain.Epoch
-		answer := protocol.Refuse(protocol.RefusalUnavailable,
-			"the validator is not in the committee of epoch %d", epoch)
-		// The epochs name the successor of a replaced validator to workstations that reach no other hospital.
-		answer.Epochs = node.certifier.ListEpochs(session.pending.KnownEpoch)
-		return answer
 	}
-	return protocol.Refuse(protocol.RefusalUnavailable, "the validator is catching up")
+	answer := protocol.Refuse(protocol.RefusalUnavailable, "%s", node.describeUnreadiness())
+	// The epochs name the successor of a replaced validator to workstations that reach no other hospital. They may also
+	// be the only honest answer that a workstation gets when it asks all validators whether its epoch has ended.
+	answer.Epochs = node.certifier.ListEpochs(session.pending.KnownEpoch)
+	return answer
+}
+
+func (node *Node) describeUnreadiness() string {
+	switch {
+	case node.isIsolatedStandby():
+		return "the standby gateway cannot follow the ledger"
+	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
+		return fmt.Sprintf("the validator is not in the committee of epoch %d", node.state.Domain.Epoch)
+	}
+	return "the validator is catching up"
+}
+
+// recordUnreadiness notes a request of an own workstation that finds the node not ready. That workstation may reach no
+// other gateway, so the node's heartbeats then ask the validators to keep check-in open for the grace period.
+func (session *Session) recordUnreadiness() {
+	node := session.node
+	if node.isReady() {
+		return
+	}
+	enrollment := session.findEnrollment()
+	if enrollment != nil && enrollment.Hospital == node.access.GetHospital(node.self) {
+		node.workstationRefusedAt = node.Host.Now()
+	}
 }

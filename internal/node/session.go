@@ -59,6 +59,7 @@ func (session *Session) HandleRequest(request *protocol.Request, reply func(*pro
 	session.pending = &pendingRequest{Request: request, reply: reply, logSize: session.node.state.Frontier.Size}
 	session.upload = nil
 	session.takeModelUpload()
+	session.recordUnreadiness()
 	session.pending.route = routes[session.pending.Operation]
 	session.advance()
 	if session.pending != nil && !slices.Contains(session.node.waiting, session) {

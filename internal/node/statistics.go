@@ -107,6 +107,8 @@ func (node *Node) GetStatus() *protocol.Status {
 	}
 	if node.conflict != nil {
 		status.Conflict = node.conflict.Reason
+	} else if !node.catchup.IsReturning() {
+		status.ConfirmedEpoch = node.catchup.GetReportedEpoch()
 	}
 	for _, hospital := range state.Membership.Hospitals {
 		peer := node.peers.GetStatus(hospital.Key)

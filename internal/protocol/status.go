@@ -48,6 +48,9 @@ type Status struct {
 	MedianBatchTime time.Duration `json:"median_batch_time_ns"`
 	// HasOpenBatch reports that most uncredited workstations of Hospital wait for this gateway's next batch.
 	HasOpenBatch bool `json:"open_batch,omitempty"`
+	// ConfirmedEpoch is the latest epoch that the validator knows, also while it catches up. It is 0 if the validator
+	// has halted, or if it has been out of contact and still waits for its peers to prove later ones.
+	ConfirmedEpoch uint64 `json:"confirmed_epoch,omitempty"`
 	// HasLostLedger reports a validator without data that waits for a peer with the ledger.
 	HasLostLedger bool `json:"lost_ledger,omitempty"`
 	// Rounds holds the latest rounds that this process has executed, oldest first. The last is in progress.

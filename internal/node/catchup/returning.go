@@ -23,6 +23,7 @@ func (service *Service) updateReturning() {
 		service.hasAskedPeers = false
 		service.startedAt = service.Host.Now()
 	} else if !service.hasAskedPeers {
-		service.hasAskedPeers = !service.isHistoryAwaited()
+		// A validator that made contact in time does not begin to wait, and miss a phase, when its state turns stale.
+		service.hasAskedPeers = !service.IsStateStale() || !service.isHistoryAwaited()
 	}
 }

@@ -36,12 +36,21 @@ type Status struct {
 	IsDue bool
 	// IsBusy announces that the sender's gateway holds check-ins or updates that are not yet finalized.
 	IsBusy bool
+	// HasWaitingWorkstations announces that a workstation of the sender's hospital has recently found the sender not
+	// ready. It applies to the receiver's check-in phase, which the sender may not have reached yet.
+	HasWaitingWorkstations bool
 	// BatchTime is the time from commitment to finalization of the sender's latest batch, in any round, or the age of
 	// a pending one if that is more. It is 0 until the first is finalized.
 	BatchTime time.Duration
 	// Remaining is the time until the sender's deadline for Phase, which is 0 or less if IsDue. Otherwise 0 means that
 	// its timer is not running.
 	Remaining time.Duration
+}
+
+// AnnouncesWork reports whether the notices that end phase of round should wait for the sender.
+func (status Status) AnnouncesWork(round uint64, phase protocol.Phase) bool {
+	return status.Round == round && status.Phase == phase && status.IsBusy ||
+		phase == protocol.PhaseCheckIn && status.HasWaitingWorkstations
 }
 
 type record struct {
@@ -159,7 +168,7 @@ func (table *Table) IsAnyBusy(gateways []identity.PublicKey, round uint64, phase
 	now := table.host.Now()
 	return slices.ContainsFunc(gateways, func(key identity.PublicKey) bool {
 		peer := table.records[key]
-		return peer.status.Round == round && peer.status.Phase == phase && peer.status.IsBusy &&
+		return peer.status.AnnouncesWork(round, phase) &&
 			now.Sub(peer.receivedAt) < table.timeoutFactor.Scale(busyTimeout)
 	})
 }

@@ -114,11 +114,10 @@ func (world *world) newTrust() *submission.Trust {
 	return submission.NewTrust(world.history.committees[0], world.genesis.Membership.Hospitals)
 }
 
-// getGenesisAge makes either all honest validators or none start by asking their peers for later epochs. At an age of
-// exactly auditlog.TrustPeriod their clocks would disagree, and some would still be starting after a whole check-in.
+// getGenesisAge decides which validators start by waiting for their peers' later epochs. At exactly
+// auditlog.TrustPeriod their clocks disagree, so some wait while the others run the first check-in.
 func (schedule *Schedule) getGenesisAge() time.Duration {
-	if schedule.Seed%4 == 3 {
-		return auditlog.TrustPeriod / 2
-	}
-	return 2 * auditlog.TrustPeriod
+	const period = auditlog.TrustPeriod
+	ages := []time.Duration{period, period, period, period / 2, 2 * period}
+	return ages[schedule.Seed%uint64(len(ages))]
 }
