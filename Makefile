@@ -25,6 +25,8 @@ TOOLCHAIN_PACKAGES = $(shell go list -deps ./internal/round | grep "^$$(go list 
 # test-quick leaves out the packages that start processes or sweep over seeds, and these single tests.
 SLOW_PACKAGES := /cmd/|/cli|/bench/|/(agent|ledger|validator|dashboard|catchup|deadline|investigator|migration|privacy|simulation)$$
 SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|ViewOfARunningStore|CommandsOnRealLedger|NoFusedMultiplyAdd
+# These tests run clusters of processes with real round deadlines, so they do not share the cores with the others.
+PROCESS_PACKAGES := /cmd/|/cli/demo$$
 # These tests run each scenario on one goroutine. The parallel code that they call has tests in its own packages.
 SEQUENTIAL_PACKAGES := /(ledger|catchup|deadline|migration|architecture|privacy|simulation)$$
 # The timers of a synctest bubble share one context of the race detector, which can crash if two threads run them
@@ -52,7 +54,8 @@ demo: build ## Train a model on a local consortium, e.g. DEMO_FLAGS='--validator
 test:: test-go ## Run the tests
 
 test-go: witness-tools ## Run the Go tests, and those of the kernels again without GOEXPERIMENT=simd
-	go test -timeout $(TEST_TIMEOUT) ./...
+	go test -timeout $(TEST_TIMEOUT) $$(go list ./... | grep -Ev '$(PROCESS_PACKAGES)')
+	go test -timeout $(TEST_TIMEOUT) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)')
 	$(WITHOUT_SIMD) go test $(KERNEL_PACKAGES)
 	$(WITHOUT_SIMD) go test ./internal/cli/doctor -run SIMD
 
@@ -79,8 +82,10 @@ race: race-virtual-time race-real-time ## Run the tests of concurrent code under
 race-virtual-time:
 	$(RACE_TEST) -cpu 1 -parallel 2 $(VIRTUAL_TIME_DIRECTORIES)
 
+# The tests of fedledger-bench only run binaries that they build without the detector.
 race-real-time: witness-tools
-	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)' | grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
+	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|/fedledger-bench$$' | \
+		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) ./internal/testing/simulation -run 'RoundsWithoutFaults|SeedReplaysExactly'
 
 fuzz: ## Run each fuzz target for FUZZ_TIME

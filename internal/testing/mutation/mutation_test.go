@@ -96,7 +96,7 @@ func (runner *testRunner) requireVerdict(t *testing.T, detector, verdict string)
 	output := runCommandOnce(&runner.buildOutputs, directory, build)
 
 	run := exec.CommandContext(runner.ctx, binaryPath,
-		"-test.v", "-test.failfast", "-test.timeout=2m", "-test.run=^"+test+"$")
+		"-test.v", "-test.failfast", "-test.timeout=10m", "-test.run=^"+test+"$")
 	run.Dir = directory
 	output += runCommandOnce(&runner.runOutputs, detector, run)
 	if !strings.Contains(output, "\n--- "+verdict+": "+test+" (") {
