@@ -80,13 +80,13 @@ record-ledger: ## Record the stored ledger again, after an intended change of th
 race: race-virtual-time race-real-time ## Run the tests of concurrent code under the race detector (needs a C compiler)
 
 race-virtual-time:
-	$(RACE_TEST) -cpu 1 -parallel 2 $(VIRTUAL_TIME_DIRECTORIES)
+	$(RACE_TEST) -cpu 1 -parallel 2 -skip Soak $(VIRTUAL_TIME_DIRECTORIES)
 
 # The tests of fedledger-bench only run binaries that they build without the detector.
 race-real-time: witness-tools
 	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|/fedledger-bench$$' | \
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
-	$(RACE_TEST) ./internal/testing/simulation -run 'RoundsWithoutFaults|SeedReplaysExactly'
+	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'
 
 fuzz: ## Run each fuzz target for FUZZ_TIME
 	@set -e; for target in $$(git grep -o '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | sed 's|/[^/]*:func |:|'); do \

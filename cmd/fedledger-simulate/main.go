@@ -26,6 +26,7 @@ type options struct {
 	workerCount          int
 	isTraced, hasStalls  bool
 	hasStandbys          bool
+	isShort              bool
 	hasGrowth            bool
 	hasInvestigations    bool
 	hasSlowLinks         bool
@@ -64,7 +65,8 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasStalls, "stalls", false, "draw schedules whose faulty hospitals hold phases open")
 	flags.BoolVar(&selected.hasStandbys, "standbys", false, "draw schedules with standby gateways")
 	flags.BoolVar(&selected.hasGrowth, "growth", false, "draw schedules that add hospitals and forge with old keys")
-	command.MarkFlagsMutuallyExclusive("stalls", "standbys", "growth")
+	flags.BoolVar(&selected.isShort, "short", false, "draw schedules of one round without a change of validators")
+	command.MarkFlagsMutuallyExclusive("stalls", "standbys", "growth", "short")
 	flags.BoolVar(&selected.hasInvestigations, "investigations", false, "investigate every round, not one in 16")
 	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
@@ -92,6 +94,8 @@ func (selected *options) validate() error {
 func (selected *options) generateSchedule(seed uint64, validatorCount int) *simulation.Schedule {
 	generate := simulation.GenerateSchedule
 	switch {
+	case selected.isShort:
+		generate = simulation.GenerateShortSchedule
 	case selected.hasGrowth:
 		generate = simulation.GenerateGrowthSchedule
 	case selected.hasStalls:

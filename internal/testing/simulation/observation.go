@@ -96,6 +96,9 @@ func (validator *validator) checkStoreSize() {
 // ledger orders one before its round and again in it. Further copies, all references and the payloads of rounds that
 // are no longer retained count toward the limit.
 func (validator *validator) sumQuotaPayloadBytes() (sizeBytes int) {
+	if len(validator.world.quotaPayloads) == 0 {
+		return 0
+	}
 	remainingCounts := map[wire.Digest]int{}
 	for _, payload := range validator.world.quotaPayloads {
 		if int(payload.round)+retainedRoundCount > len(validator.world.history.rounds) {

@@ -105,6 +105,15 @@ func NewSchedule(seed uint64, validatorCount int) *Schedule {
 // GenerateSchedule draws a schedule from seed. At most f of its validators are Byzantine, lose their disk or have a
 // false clock.
 func GenerateSchedule(seed uint64, validatorCount int) *Schedule {
+	return generateSchedule(seed, validatorCount, false)
+}
+
+// GenerateShortSchedule is GenerateSchedule with all faults in one round and no change of validators.
+func GenerateShortSchedule(seed uint64, validatorCount int) *Schedule {
+	return generateSchedule(seed, validatorCount, true)
+}
+
+func generateSchedule(seed uint64, validatorCount int, isShort bool) *Schedule {
 	schedule, random := NewSchedule(seed, validatorCount), rand.New(rand.NewPCG(seed, 1))
 	// Pruning needs more than three rounds.
 	schedule.RoundCount = drawElement[uint64](random, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 5)
@@ -121,8 +130,12 @@ func GenerateSchedule(seed uint64, validatorCount int) *Schedule {
 		}
 	}
 	schedule.ShareKeyLifetime = drawElement(random, 0, 0, 0, 0, time.Second)
-	faultLimit := identity.GetFaultLimit(schedule.drawChanges(random,
-		drawElement(random, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2)))
+	changeCount := drawElement(random, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2)
+	if isShort {
+		schedule.RoundCount = 1
+		changeCount = 0
+	}
+	faultLimit := identity.GetFaultLimit(schedule.drawChanges(random, changeCount))
 	for _, index := range random.Perm(validatorCount)[:drawElement(random, 0, random.IntN(faultLimit+1), faultLimit,
 		faultLimit)] {
 		schedule.Hospitals[index].drawMisbehavior(random)

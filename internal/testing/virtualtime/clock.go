@@ -3,7 +3,6 @@
 package virtualtime
 
 import (
-	"cmp"
 	"container/heap"
 	"time"
 )
@@ -63,8 +62,8 @@ type eventHeap []*event
 func (events eventHeap) Len() int { return len(events) }
 
 func (events eventHeap) Less(left, right int) bool {
-	timeOrder := cmp.Compare(events[left].at, events[right].at)
-	return cmp.Or(timeOrder, events[left].sequence-events[right].sequence) < 0
+	first, second := events[left], events[right]
+	return first.at < second.at || first.at == second.at && first.sequence < second.sequence
 }
 
 func (events eventHeap) Swap(left, right int) {
