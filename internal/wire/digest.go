@@ -43,20 +43,3 @@ func DecodeHex(destination, text []byte) error {
 	_, err := hex.Decode(destination, text)
 	return err
 }
-
-// Domain separates the hashes, signatures and derived keys of one ledger, epoch and round from all others.
-// Consensus statements use Round 0 and carry their view in the hashed value.
-type Domain struct {
-	_      struct{} `cbor:",toarray"`
-	Ledger Digest
-	Epoch  uint64
-	Round  uint64
-}
-
-// hashDomain starts each hashed array. It never changes: the ledger ID and the signatures in the log depend on it.
-const hashDomain = 1
-
-// Hash returns SHA-256 over the CBOR array [hashDomain, purpose, domain, values...]. Each use has its own purpose.
-func (domain Domain) Hash(purpose string, values ...any) Digest {
-	return HashBytes(Encode(append([]any{hashDomain, "fedledger/" + purpose, domain}, values...)))
-}

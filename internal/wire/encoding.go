@@ -19,8 +19,19 @@ const (
 	maxArrayElements = 1 << 18
 )
 
+// Major types of CBOR items.
+const (
+	unsignedType   = 0
+	byteStringType = 2
+	textStringType = 3
+	arrayType      = 4
+)
+
+// firstLongArgument is the smallest argument that does not fit in the first byte of an item's head.
+const firstLongArgument = 24
+
 var (
-	encodingMode = requireValue(newEncodingOptions().EncMode())
+	encodingMode = requireValue(newEncodingOptions().UserBufferEncMode())
 	decodingMode = requireValue(cbor.DecOptions{
 		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
 		IndefLength:       cbor.IndefLengthForbidden,

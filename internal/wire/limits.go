@@ -35,7 +35,6 @@ func (limits Limits) Check(data []byte) (itemCount int, err error) {
 // skipItemHead returns data after the head of its first item, and after the content if that item is a string. The
 // elements of an array or a map follow its head as items of their own (RFC 8949, section 3).
 func skipItemHead(data []byte) []byte {
-	const byteStringType, textStringType, firstLongArgument = 2, 3, 24
 	majorType := data[0] >> 5
 	argument := uint64(data[0] & 31)
 	data = data[1:]
