@@ -23,6 +23,7 @@ func listMessageTypes() wire.MessageTypes {
 	batch := wire.Limits{MaxBytes: 2 << 20, MaxItemCount: 8 << 10}
 	segment := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}
 	answers := wire.Limits{MaxBytes: 5 << 20, MaxItemCount: 8 * protocol.MaxAnswersPerDelivery}
+	pairSeeds := wire.Limits{MaxBytes: protocol.MaxPairSeedBytes + 2<<10, MaxItemCount: 64}
 	// epochs holds the proofs of all epochs.
 	epochs := wire.Limits{MaxBytes: 32 << 20, MaxItemCount: 64 << 10}
 
@@ -36,6 +37,7 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindCheckInProbe:        {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardProbe:          {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardSumDigest:      {Decode: wire.DecodeAs[protocol.ShardSumDigest], Limits: scalar},
+		wire.KindPairSeeds:           {Decode: wire.DecodeAs[protocol.PairSeeds], Limits: pairSeeds},
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
 
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},

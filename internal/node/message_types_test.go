@@ -74,6 +74,10 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 			Proofs: repeatValue(proof, memberCount), Hints: repeatValue(escrow.Hints(commitments), memberCount),
 		}),
 		wire.NewMessage(wire.KindShardDelivery, protocol.ShardDelivery{Manifest: manifest, Proof: proof}),
+		wire.NewMessage(wire.KindPairSeeds, protocol.PairSeeds{
+			Seeds:       make([]byte, protocol.MaxPairSeedBytes),
+			NextDigests: make([]wire.Digest, identity.GetFaultLimit(validatorCount)),
+		}),
 		consensus.NewMessage(consensus.KindProposal, 1, proposal),
 		consensus.NewMessage(consensus.KindTimeout, 1, consensus.Timeout{
 			Certificates: proposal.Justification, Votes: make([]safety.Vote, 2),

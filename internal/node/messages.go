@@ -251,6 +251,14 @@ func (node *Node) routeValidatorMessage(
 		return decodeAndApply(message, func(attestation *protocol.AnswerAttestation) {
 			node.getRelay().HandleAttestation(key, attestation)
 		})
+	case wire.KindPairSeeds:
+		return decodeAndHandle(message, func(announcement *protocol.PairSeeds) error {
+			return node.routeToAggregator(key, announcement.Round, func(
+				target *aggregator.Aggregator, from identity.ValidatorIndex,
+			) error {
+				return target.HandlePairSeeds(from, announcement)
+			})
+		})
 	case wire.KindStripeDigest, wire.KindStripe:
 		return decodeAndHandle(message, func(reference *protocol.StripeReference) error {
 			return node.routeToAggregator(key, reference.Round, func(

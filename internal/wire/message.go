@@ -57,6 +57,7 @@ const (
 	KindHistory
 	KindSketchShard
 	KindAnswerDelivery
+	KindPairSeeds
 )
 
 // GetLane returns the lane that carries messages of kind.

@@ -99,7 +99,9 @@ func TestMaskedUpdatesSumToThePlainSum(t *testing.T) {
 		}
 		field.AddVector(sum, ledger.GetMaskedUpdate(1, uint32(id)))
 	}
-	prg.NewMaskSet(slices.Concat(requireValue(graph.ListUnmaskTermsByMember(isCredited, secrets))...)).AddTo(sum, 0)
+	unmasking := requireValue(graph.NewUnmasking(isCredited, secrets, 1))
+	terms := unmasking.ListTermsByMember([][]byte{requireValue(unmasking.ComputePairSeeds(0))})
+	prg.NewMaskSet(slices.Concat(terms...)).AddTo(sum, 0)
 	actual := make([]int32, parameterCount)
 	if field.LiftSigned(actual, sum); !slices.Equal(actual, expected) {
 		t.Error("the unmasked sum differs from the sum of the credited updates")

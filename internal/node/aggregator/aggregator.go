@@ -1,8 +1,8 @@
 // Package aggregator derives a round's aggregate and next model from its finalized batches and recovery messages.
 //
 // Three lines of work overlap and then meet: the sum of this validator's shards (shards.go), the masked
-// sum decoded from the shard sums (decode.go, sum_digests.go), and the sum of the masks (unmask.go, stripes.go).
-// An investigated round then needs the sketch of each hospital's sum too (sketches.go).
+// sum decoded from the shard sums (decode.go, sum_digests.go), and the sum of the masks (unmask.go, pair_seeds.go,
+// stripes.go). An investigated round then needs the sketch of each hospital's sum too (sketches.go).
 package aggregator
 
 import (
@@ -55,9 +55,10 @@ type Aggregator struct {
 	jobCount   int
 	progressAt time.Time
 
-	ownSum   shardSummer
-	decoding sumCollector
-	sketches sketchCollector
+	ownSum    shardSummer
+	decoding  sumCollector
+	sketches  sketchCollector
+	pairSeeds seedCollector
 	// pendingShares holds, by validator index, the first recovery message that arrived before it was ordered.
 	pendingShares [][]byte
 	// attemptedMessageCount recovery messages were ordered at the last attempt to recover the secrets, and
@@ -65,7 +66,7 @@ type Aggregator struct {
 	attemptedMessageCount int
 	hasNewShares          bool
 	isRecovering          bool
-	// seed is that of the norm test. It is set with masks.
+	// seed is that of the norm test. It is set before masks.
 	seed wire.Digest
 	// masks is nil until the secrets are recovered. isExpanding is set while a stripe of their sum is being expanded.
 	masks       *prg.MaskSet
@@ -95,6 +96,7 @@ func New(config Config) *Aggregator {
 		hasExpanded:   map[identity.ValidatorIndex]bool{},
 		stripes:       newStripes(config.State.Layout.ParameterCount, validatorCount),
 		sketches:      newSketchCollector(newSketchCode(config.State.Layout)),
+		pairSeeds:     newSeedCollector(validatorCount),
 		decoding: sumCollector{
 			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
 				return config.State.Layout.NewSumDecoder(secret)
@@ -127,6 +129,7 @@ func (aggregator *Aggregator) Update() {
 	}
 	aggregator.updateDecoding()
 	aggregator.updateUnmasking()
+	aggregator.updatePairSeeds()
 	hasInputs := aggregator.loadInputs()
 	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
 	hasSeed := aggregator.masks != nil

@@ -78,6 +78,30 @@ func TestStripeThatOnlyFaultyValidatorsAnnounceIsNotUsed(t *testing.T) {
 	}
 }
 
+func TestPairSeedsThatOnlyFaultyValidatorsAnnounceAreNotUsed(t *testing.T) {
+	const slow, firstFaultyIndex = 3, 5
+	// Part 6 has one seed, because its other member is the dropout. Validators 4 to 6 compute it.
+	wrongSeeds := make([]byte, 32)
+	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
+		delayLedgerOf(slow, envelope)
+		switch {
+		case envelope.Message.Kind != wire.KindPairSeeds:
+			isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+			envelope.IsDropped = isVote && envelope.From >= firstFaultyIndex
+		case envelope.From == firstFaultyIndex-1:
+			envelope.IsDropped = true
+		case envelope.From >= firstFaultyIndex:
+			digest := wire.HashBytes(wrongSeeds)
+			envelope.Message = wire.NewMessage(wire.KindPairSeeds,
+				protocol.PairSeeds{Round: 1, Seeds: wrongSeeds, NextDigests: []wire.Digest{digest, digest}})
+		}
+	})
+	cluster.RequirePublished(credited...)
+	if countMessages(cluster, wire.KindPairSeeds, firstFaultyIndex+1, slow) == 0 {
+		t.Fatal("the wrong seeds were never delivered")
+	}
+}
+
 func isStripeMessage(envelope *nodetest.Envelope) bool {
 	return envelope.Message.Kind == wire.KindStripe || envelope.Message.Kind == wire.KindStripeDigest
 }

@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -75,32 +76,34 @@ func (aggregator *Aggregator) updateUnmasking() {
 		}
 		return func() {
 			aggregator.Statistics.RecoveredAt = aggregator.Host.Now()
-			aggregator.deriveMasks(secrets)
+			aggregator.announcePairSeeds(secrets)
 		}
 	})
 }
 
-func (aggregator *Aggregator) deriveMasks(secrets []escrow.Scalar) {
+// logUnmaskingError reports an invalid mask key. A quorum verified every mask public key, so more than f validators are
+// Byzantine. No result is better than a wrong one.
+func (aggregator *Aggregator) logUnmaskingError(err error) {
+	aggregator.Logger.Error("cannot unmask the round", "round", aggregator.State.Domain.Round, "error", err)
+}
+
+func (aggregator *Aggregator) deriveMasks(unmasking *mask.Unmasking) {
 	closure := aggregator.closure
+	parts := aggregator.pairSeeds.parts
 	aggregator.runWork(func() func() {
-		terms, err := closure.Roster.Graph.ListUnmaskTermsByMember(closure.IsCredited, secrets)
+		pairSeeds, err := completeParts(parts, unmasking, 0, len(parts))
 		if err != nil {
-			// A quorum verified every mask public key, so more than f validators are Byzantine. No result is better
-			// than a wrong one.
-			return func() {
-				aggregator.Logger.Error("cannot unmask the round", "round", aggregator.State.Domain.Round, "error", err)
-			}
+			return func() { aggregator.logUnmaskingError(err) }
 		}
+		terms := unmasking.ListTermsByMember(pairSeeds)
 		hospitalTerms := make([][]prg.Term, len(aggregator.State.Committee.Keys))
 		for position, member := range closure.Roster.Members {
 			hospitalTerms[member.Hospital] = append(hospitalTerms[member.Hospital], terms[position]...)
 		}
 		masks := prg.NewMaskSet(slices.Concat(terms...))
-		seed := closure.ComputeSeed(secrets)
 		return func() {
 			aggregator.masks = masks
-			aggregator.seed = seed
-			aggregator.sketches.sketcher = newMaskSketcher(seed, hospitalTerms, len(closure.Roster.Members))
+			aggregator.sketches.sketcher = newMaskSketcher(aggregator.seed, hospitalTerms, len(closure.Roster.Members))
 			aggregator.derivedAt = aggregator.Host.Now()
 		}
 	})

@@ -153,15 +153,15 @@ func TestInvalidKeysAndArgumentsReturnErrors(t *testing.T) {
 	requireError("position outside the roster", err)
 	_, err = graph.ListMaskTerms(0, secrets[1])
 	requireError("secrets of another member", err)
-	_, err = graph.ListUnmaskTermsByMember(isCredited, published[:1])
+	_, err = graph.NewUnmasking(isCredited, published[:1], 1)
 	requireError("too few secrets", err)
-	_, err = graph.ListUnmaskTermsByMember(isCredited, []escrow.Scalar{secrets[0].SelfMaskSeed, published[1]})
+	_, err = graph.NewUnmasking(isCredited, []escrow.Scalar{secrets[0].SelfMaskSeed, published[1]}, 1)
 	requireError("self-mask seed of a dropout", err)
 	for _, key := range []escrow.Point{{}, {1}, {2}} {
 		graph = newTestGraph([]Member{members[0], {members[1].Workstation, members[1].Hospital, key}})
 		_, err = graph.ListMaskTerms(0, secrets[0])
 		requireError("masking with an invalid neighbor key", err)
-		_, err = graph.ListUnmaskTermsByMember(isCredited, published)
+		_, err = requireValue(graph.NewUnmasking(isCredited, published, 1)).ComputePairSeeds(0)
 		requireError("unmasking with an invalid neighbor key", err)
 	}
 }
@@ -200,5 +200,10 @@ func BenchmarkListUnmaskTerms(b *testing.B) {
 }
 
 func listUnmaskTerms(graph *Graph, isCredited []bool, secrets []escrow.Scalar) []prg.Term {
-	return slices.Concat(requireValue(graph.ListUnmaskTermsByMember(isCredited, secrets))...)
+	pairSeeds := make([][]byte, 7)
+	unmasking := requireValue(graph.NewUnmasking(isCredited, secrets, len(pairSeeds)))
+	for partIndex := range pairSeeds {
+		pairSeeds[partIndex] = requireValue(unmasking.ComputePairSeeds(partIndex))
+	}
+	return slices.Concat(unmasking.ListTermsByMember(pairSeeds)...)
 }

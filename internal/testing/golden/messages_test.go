@@ -87,6 +87,7 @@ var messageKinds = map[string]wire.Kind{
 	"EntriesRequest":      wire.KindEntriesRequest,
 	"ArtifactRequest":     wire.KindArtifactRequest,
 	"ShardSumDigest":      wire.KindShardSumDigest,
+	"PairSeeds":           wire.KindPairSeeds,
 	"StripeDigest":        wire.KindStripeDigest,
 	"HistoryRequest":      wire.KindHistoryRequest,
 	"CheckInDelivery":     wire.KindCheckInDelivery,

@@ -50,7 +50,7 @@ func (attacker *closeAttacker) Send(to identity.PublicKey, message wire.Message)
 	case wire.KindShardResponse:
 		attacker.After(slowAnswerDelay, func() { attacker.Host.Send(to, message) })
 		return
-	case wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest:
+	case wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindPairSeeds:
 		return
 	case wire.KindSketchShard:
 		attacker.isCensoring = true
