@@ -87,7 +87,8 @@ func TestPairSeedsThatOnlyFaultyValidatorsAnnounceAreNotUsed(t *testing.T) {
 		switch {
 		case envelope.Message.Kind != wire.KindPairSeeds:
 			isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
-			envelope.IsDropped = isVote && envelope.From >= firstFaultyIndex
+			// The result needs the vote of the slow validator, which must expand every stripe from its own seeds.
+			envelope.IsDropped = isVote && envelope.From >= firstFaultyIndex || isStripeMessage(envelope)
 		case envelope.From == firstFaultyIndex-1:
 			envelope.IsDropped = true
 		case envelope.From >= firstFaultyIndex:
