@@ -157,7 +157,7 @@ var failoverBugs = map[string][]failoverBug{
 			"../workstation.TestSlowHeartbeatsCauseFewDialsAndProbes",
 		},
 		{
-			"slow own batch is forgotten", "credited.batch != nil && credited.IsAtOwnGateway()", "false",
+			"slow own batch is forgotten", "credited.IsAtOwnGateway()", "false",
 			"../workstation.TestSlowOwnGatewayKeepsItsBatchExclusive",
 		},
 	},
