@@ -12,7 +12,6 @@ type kernel struct {
 	computeDotProduct func(left, right []uint32) uint32
 	isCanonical       func(vector []uint32) bool
 	reduceSigned      func(dst []uint32, src []int32)
-	addToBuckets      func(buckets *BucketTable, indexes []uint8, addends []Bucket)
 }
 
 var (

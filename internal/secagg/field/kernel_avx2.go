@@ -127,14 +127,3 @@ func computeDotProductAVX2(left, right []uint32) uint32 {
 	archsimd.ClearAVXUpperBits()
 	return AddElements(sumWide(values[:]), computeDotProductPortable(left, right))
 }
-
-func addToBucketsAVX2(buckets *BucketTable, indexes []uint8, addends []Bucket) {
-	modulus := archsimd.BroadcastUint32x8(Modulus)
-	for position, index := range indexes {
-		low := lanes.ViewUint32x8(buckets[index][:8])
-		high := lanes.ViewUint32x8(buckets[index][8:])
-		*low = reduceOnceAVX2(low.Add(*lanes.ViewUint32x8(addends[position][:8])), modulus)
-		*high = reduceOnceAVX2(high.Add(*lanes.ViewUint32x8(addends[position][8:])), modulus)
-	}
-	archsimd.ClearAVXUpperBits()
-}

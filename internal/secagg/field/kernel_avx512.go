@@ -89,12 +89,3 @@ func computeDotProductAVX512(left, right []uint32) uint32 {
 	archsimd.ClearAVXUpperBits()
 	return AddElements(sumWide(values[:]), computeDotProductPortable(left, right))
 }
-
-func addToBucketsAVX512(buckets *BucketTable, indexes []uint8, addends []Bucket) {
-	modulus := archsimd.BroadcastUint32x16(Modulus)
-	for position, index := range indexes {
-		bucket := lanes.ViewUint32x16(buckets[index][:])
-		*bucket = reduceOnceAVX512(bucket.Add(*lanes.ViewUint32x16(addends[position][:])), modulus)
-	}
-	archsimd.ClearAVXUpperBits()
-}

@@ -2,7 +2,7 @@ package field
 
 var portableKernel = kernel{
 	"portable", addPortable, subtractPortable, multiplyAddPortable, computeDotProductPortable,
-	isCanonicalPortable, reduceSignedPortable, addToBucketsPortable,
+	isCanonicalPortable, reduceSignedPortable,
 }
 
 // A pair is two elements in one uint64. The compiler merges its loads and stores.
@@ -88,16 +88,5 @@ func reduceSignedPortable(dst []uint32, src []int32) {
 	for index, value := range src {
 		// Modulo 2³², subtracting 2 from a negative value adds 2·Modulus.
 		dst[index] = reduceOnce(uint32(value + value>>31<<1))
-	}
-}
-
-func addToBucketsPortable(buckets *BucketTable, indexes []uint8, addends []Bucket) {
-	for position, index := range indexes {
-		bucket := &buckets[index]
-		addend := &addends[position]
-		for offset := 0; offset <= BucketLength-4; offset += 4 {
-			addPair(bucket[offset:offset+2], loadPair(addend[offset:offset+2]))
-			addPair(bucket[offset+2:offset+4], loadPair(addend[offset+2:offset+4]))
-		}
 	}
 }

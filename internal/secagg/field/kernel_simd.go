@@ -16,7 +16,7 @@ func listSIMDKernels() []kernel {
 	}
 	avx2 := kernel{
 		"avx2", addAVX2, subtractAVX2, multiplyAddAVX2, computeDotProductAVX2,
-		isCanonicalAVX2, reduceSignedAVX2, addToBucketsAVX2,
+		isCanonicalAVX2, reduceSignedAVX2,
 	}
 	if !archsimd.X86.AVX512() {
 		return []kernel{avx2}
@@ -24,7 +24,7 @@ func listSIMDKernels() []kernel {
 	// multiplyAdd runs once per round and the checks are bound by memory, so they have no 512-bit version.
 	avx512 := kernel{
 		"avx512", addAVX512, subtractAVX512, multiplyAddAVX2, computeDotProductAVX512,
-		isCanonicalAVX2, reduceSignedAVX512, addToBucketsAVX512,
+		isCanonicalAVX2, reduceSignedAVX512,
 	}
 	return []kernel{avx512, avx2}
 }

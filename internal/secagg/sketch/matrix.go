@@ -5,15 +5,14 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"tavora.example/fedledger/internal/parallel"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// taskLength is the number of columns in one parallel task. Reading out a task's buckets costs about as much as
-// 2,000 columns.
+// taskLength is the number of columns in one parallel task, after which its buckets are read.
 const taskLength = 32 * prg.TileLength
 
 // Source produces a vector in pieces. It writes the elements from offset on to tile, which is zero.
@@ -28,7 +27,10 @@ func NewVectorSource(vector []uint32) Source {
 // Matrix is the matrix of one seed. Column j is the AES-256 encryption, under the seed, of the big-endian 128-bit
 // integer j. Read as a little-endian integer, its bit 2r minus its bit 2r+1 is the entry in row r.
 // A Matrix is safe for concurrent use.
-type Matrix struct{ block cipher.Block }
+type Matrix struct {
+	block  cipher.Block
+	kernel kernel
+}
 
 // NewMatrix returns the matrix of seed.
 func NewMatrix(seed wire.Digest) Matrix {
@@ -36,11 +38,11 @@ func NewMatrix(seed wire.Digest) Matrix {
 	if err != nil {
 		panic(err) // A digest has the length of an AES-256 key.
 	}
-	return Matrix{block}
+	return Matrix{block, kernels[0]}
 }
 
 // ComputeSketches multiplies the first length elements of each source by the columns from firstColumn on, on all
-// cores. Sixteen sources cost no more than one. Its memory accesses do not depend on the elements.
+// cores. The sources share the expansion of the matrix. Its memory accesses do not depend on the elements.
 func (matrix Matrix) ComputeSketches(sources []Source, firstColumn, length int) []Sketch {
 	parts := make([][]Sketch, (length+taskLength-1)/taskLength)
 	parallel.ForEachRange(length, taskLength, func(start, end int) {
@@ -55,37 +57,49 @@ func (matrix Matrix) ComputeSketches(sources []Source, firstColumn, length int) 
 	return sketches
 }
 
-// computePart returns the contribution of elements [start, end) to the sketch of each source.
-func (matrix Matrix) computePart(sources []Source, firstColumn, start, end int) []Sketch {
+// workspace holds the buffers of one task. It is large enough that the allocator aligns it to a page.
+type workspace struct {
+	tiles  tileGroup
+	blocks [aes.BlockSize * prg.TileLength]byte
+	// columns grows to the longest task so far.
+	columns []column
+}
+
+var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
+
+// expandColumns returns columnCount columns from firstColumn on, in the storage of workspace.
+func (matrix Matrix) expandColumns(workspace *workspace, firstColumn, columnCount int) []column {
 	var counter [aes.BlockSize]byte
-	binary.BigEndian.PutUint64(counter[8:], uint64(firstColumn+start))
+	binary.BigEndian.PutUint64(counter[8:], uint64(firstColumn))
 	stream := cipher.NewCTR(matrix.block, counter[:])
-	groups := slices.Collect(slices.Chunk(sources, laneCount))
-	accumulators := make([]accumulator, len(groups))
-	maxTileLength := min(prg.TileLength, end-start)
-	columnBytes := make([]byte, aes.BlockSize*maxTileLength)
-	bucketIndexes := make([]uint8, tableCount*maxTileLength)
-	tile := make([]uint32, maxTileLength)
-	interleaved := make([]field.Bucket, maxTileLength)
-	for offset := start; offset < end; offset += prg.TileLength {
-		length := min(prg.TileLength, end-offset)
-		clear(columnBytes)
-		stream.XORKeyStream(columnBytes, columnBytes)
-		computeBucketIndexes(bucketIndexes, columnBytes[:aes.BlockSize*length])
-		for groupIndex, group := range groups {
-			for lane, source := range group {
-				clear(tile)
-				source(tile[:length], offset)
-				for index, element := range tile {
-					interleaved[index][lane] = element
-				}
-			}
-			accumulators[groupIndex].addColumns(bucketIndexes, interleaved[:length])
-		}
+	workspace.columns = slices.Grow(workspace.columns[:0], columnCount)[:columnCount]
+	for columns := range slices.Chunk(workspace.columns, prg.TileLength) {
+		blocks := workspace.blocks[:aes.BlockSize*len(columns)]
+		clear(blocks)
+		stream.XORKeyStream(blocks, blocks)
+		decodeColumns(columns, blocks)
 	}
-	var sketches []Sketch
-	for groupIndex, group := range groups {
-		sketches = append(sketches, accumulators[groupIndex].readSketches()[:len(group)]...)
+	return workspace.columns
+}
+
+// computePart returns the contribution of elements [start, end) to the sketch of each source. It finishes one group
+// of sources before the next, so that the buckets and the tiles stay in the L2 cache.
+func (matrix Matrix) computePart(sources []Source, firstColumn, start, end int) (sketches []Sketch) {
+	workspace := workspacePool.Get().(*workspace)
+	defer workspacePool.Put(workspace)
+	columns := matrix.expandColumns(workspace, firstColumn+start, end-start)
+	for group := range slices.Chunk(sources, matrix.kernel.laneCount) {
+		sums := matrix.kernel.newAccumulator()
+		for offset := start; offset < end; offset += prg.TileLength {
+			length := min(prg.TileLength, end-offset)
+			for lane, source := range group {
+				tile := workspace.tiles[lane][:length]
+				clear(tile)
+				source(tile, offset)
+			}
+			sums.addColumns(columns[offset-start:][:length], &workspace.tiles)
+		}
+		sketches = append(sketches, readSketches(sums, matrix.kernel.laneCount)[:len(group)]...)
 	}
 	return sketches
 }

@@ -39,7 +39,7 @@ func computeReference(t *testing.T, seed wire.Digest, vector []uint32, firstColu
 func TestSketchesEqualTheReference(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, test := range []struct{ sourceCount, firstColumn, length int }{
-		{1, 0, 0}, {1, 0, 1}, {laneCount, 7, prg.TileLength}, {2*laneCount + 1, 250_001, prg.TileLength + 5},
+		{1, 0, 0}, {1, 0, 1}, {maxLaneCount, 7, prg.TileLength}, {2*maxLaneCount + 1, 250_001, prg.TileLength + 5},
 		{2, 1<<32 - 3, taskLength + prg.TileLength + 1},
 	} {
 		seed := wire.HashBytes(fmt.Append(nil, test))
@@ -53,10 +53,15 @@ func TestSketchesEqualTheReference(t *testing.T) {
 			sources = append(sources, NewVectorSource(vector))
 			expected = append(expected, computeReference(t, seed, vector[:test.length], test.firstColumn))
 		}
-		actual := NewMatrix(seed).ComputeSketches(sources, test.firstColumn, test.length)
-		for index := range expected {
-			if actual[index] != expected[index] {
-				t.Fatalf("%+v: sketch %d is %v, expected %v", test, index, actual[index], expected[index])
+		for _, kernel := range kernels {
+			matrix := NewMatrix(seed)
+			matrix.kernel = kernel
+			actual := matrix.ComputeSketches(sources, test.firstColumn, test.length)
+			for index := range expected {
+				if actual[index] != expected[index] {
+					t.Fatalf("%s, %+v: sketch %d is %v, expected %v",
+						kernel.name, test, index, actual[index], expected[index])
+				}
 			}
 		}
 	}
