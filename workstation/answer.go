@@ -40,7 +40,7 @@ func (client *Client) answerInvestigation(ctx context.Context, owed *obligation)
 	}
 	update := owed.update
 	if update == nil {
-		update, err = client.answers.store.readFile(owed.round)
+		update, err = readUpdateFile(owed.path, owed.round)
 		if err != nil {
 			return describeLostUpdate(err)
 		}

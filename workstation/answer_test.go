@@ -4,12 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/answer"
+	"tavora.example/fedledger/internal/testing/ledgertest"
 )
 
 func TestUpdateIsStoredBeforeItCanBeUploaded(t *testing.T) {
@@ -25,7 +27,7 @@ func TestUpdateIsStoredBeforeItCanBeUploaded(t *testing.T) {
 		}
 		requireValue(0, os.Remove(directory))
 		requireValue(round.MaskEncoded(fillOnes))
-		path := client.answers.store.getPath(1)
+		path := client.answers.listObligations()[0].path
 		_, encoded, err := submission.ParseState(requireValue(os.ReadFile(path)))
 		if mode := requireValue(os.Stat(path)).Mode(); err != nil || encoded[0] != 1 || mode != 0o600 {
 			t.Errorf("the file has mode %v and values %v (error %v), expected 0600 and ones", mode, encoded, err)
@@ -33,15 +35,47 @@ func TestUpdateIsStoredBeforeItCanBeUploaded(t *testing.T) {
 	})
 }
 
-func TestUnwritableDefaultDirectoryKeepsTheUpdateInMemory(t *testing.T) {
+func setStateDirectory(t *testing.T, directory string) {
+	t.Setenv("XDG_STATE_HOME", directory)
+	t.Setenv("LocalAppData", directory)
+}
+
+// createUnwritableDirectory returns the path of a regular file, because permissions do not restrict root.
+func createUnwritableDirectory(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "file")
+	requireValue(0, os.WriteFile(path, nil, 0o600))
+	return path
+}
+
+func TestDefaultConfigKeepsAnOwedAnswerAcrossARestart(t *testing.T) {
+	for name, keyDirectory := range map[string]string{"seed": "", "read-only key": createUnwritableDirectory(t)} {
+		setStateDirectory(t, t.TempDir())
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newCluster(t, 4, 4)
+			key := NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(0)))
+			key.directory = keyDirectory
+			requireValue(cluster.joinRound(1, cluster.connectClient(Config{Key: key}))[0].MaskEncoded(fillOnes))
+			owed := cluster.connectClient(Config{Key: key}).answers.listObligations()
+			if len(owed) != 1 {
+				t.Fatalf("%s: the restarted client has %d obligations, expected 1", name, len(owed))
+			}
+			requireValue(readUpdateFile(owed[0].path, 1))
+			other := cluster.connectClient(Config{Key: NewKeyFromSeed([32]byte{1}), Hospital: "other"})
+			if actual := len(other.answers.listObligations()); actual != 0 {
+				t.Errorf("%s: another key has %d obligations, expected 0", name, actual)
+			}
+		})
+	}
+}
+
+func TestUpdateIsNotMaskedWithoutAWritableDirectory(t *testing.T) {
+	setStateDirectory(t, createUnwritableDirectory(t))
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCluster(t, 4, 4)
-		client := cluster.newClient(0, Config{})
-		client.answers.store.directory = filepath.Join(t.TempDir(), "updates")
-		requireValue(0, os.WriteFile(client.answers.store.directory, nil, 0o600))
-		requireValue(cluster.joinRound(1, client)[0].MaskEncoded(fillOnes))
-		if client.answers.listObligations()[0].update == nil {
-			t.Error("the obligation has no update, expected one in memory")
+		key := NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(0)))
+		_, err := cluster.joinRound(1, cluster.connectClient(Config{Key: key}))[0].MaskEncoded(fillOnes)
+		if !errors.Is(err, errNotStored) || !strings.Contains(err.Error(), "Config.UpdateDirectory") {
+			t.Errorf("the error is %v, expected one that names Config.UpdateDirectory", err)
 		}
 	})
 }
@@ -69,10 +103,10 @@ func TestRepeatedDemandIsAFailureOfTheValidator(t *testing.T) {
 }
 
 func BenchmarkStoreUpdate(b *testing.B) {
-	store := updateStore{directory: b.TempDir()}
+	path := filepath.Join(b.TempDir(), "update")
 	encoded := make([]int32, 5_000_000)
 	fillOnes(encoded)
 	for b.Loop() {
-		requireValue(0, store.writeFile(&submission.Obligation{ParameterCount: len(encoded)}, encoded))
+		requireValue(0, updateStore{}.writeFile(path, &submission.Obligation{ParameterCount: len(encoded)}, encoded))
 	}
 }

@@ -110,8 +110,14 @@ func newCluster(t *testing.T, hospitalCount, workstationCount int) *cluster {
 }
 
 func (cluster *cluster) newClient(id int, config Config) *Client {
-	config.Genesis, config.Key = cluster.genesis,
-		NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(id)))
+	config.Key = NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(id)))
+	// All tests have the same keys, and would otherwise share a directory of the user.
+	config.KeepsUpdatesInMemory = config.UpdateDirectory == ""
+	return cluster.connectClient(config)
+}
+
+func (cluster *cluster) connectClient(config Config) *Client {
+	config.Genesis = cluster.genesis
 	client := requireValue(NewClient(config))
 	client.pool.dial = func(ctx context.Context, target validator) (connection, error) {
 		cluster.mutex.Lock()

@@ -26,8 +26,9 @@ type answerSet struct {
 // obligation lasts from the masking of an update until a certified entry shows that no answer is owed for it.
 type obligation struct {
 	round uint64
-	// update is nil if it is in a file.
+	// update is nil if it is in the file at path.
 	update *storedUpdate
+	path   string
 	// task is the latest try to answer, or nil.
 	task *answerTask
 
@@ -69,12 +70,8 @@ func loadAnswerSet(config Config) (*answerSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	rounds, err := store.listRounds()
-	answers := &answerSet{store: store, onChange: config.OnAnswerChange, obligations: map[uint64]*obligation{}}
-	for _, round := range rounds {
-		answers.obligations[round] = &obligation{round: round}
-	}
-	return answers, err
+	obligations, err := store.listObligations()
+	return &answerSet{store: store, onChange: config.OnAnswerChange, obligations: obligations}, err
 }
 
 func (answers *answerSet) listObligations() []*obligation {
@@ -97,13 +94,13 @@ func (answers *answerSet) getRunningTasks() map[*obligation]*answerTask {
 
 // addObligation must succeed before any byte of encoded is uploaded.
 func (client *Client) addObligation(secrets *submission.Obligation, encoded []int32) error {
-	update, err := client.saveUpdate(secrets, encoded)
+	owed, err := client.answers.store.saveUpdate(secrets, encoded)
 	if err != nil {
 		return err
 	}
 	client.answers.mutex.Lock()
 	defer client.answers.mutex.Unlock()
-	client.answers.obligations[secrets.GetRound()] = &obligation{round: secrets.GetRound(), update: update}
+	client.answers.obligations[owed.round] = owed
 	return nil
 }
 
@@ -172,7 +169,7 @@ func (client *Client) releaseObligation(owed *obligation) {
 	answers := client.answers
 	client.reportAnswer(owed, AnswerReleased, "")
 	if owed.update == nil {
-		err := durable.RemoveFile(answers.store.getPath(owed.round))
+		err := durable.RemoveFile(owed.path)
 		if err != nil {
 			client.logger.Warn("cannot delete a stored update", "round", owed.round, "error", err)
 		}

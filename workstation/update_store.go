@@ -25,10 +25,12 @@ var errNotStored = errors.New("store the update for an investigation")
 
 // updateStore keeps each update until no investigation can ask about it.
 type updateStore struct {
-	// directory is empty if nothing goes to the disk.
-	directory string
-	// isRequired is false for the default directory, which may be read-only.
-	isRequired bool
+	// usesDisk is false if a restart may lose the owed answers.
+	usesDisk bool
+	// directories is in order of preference. An update goes to the first that can be written.
+	directories []string
+	// isDefault reports that the caller has not chosen them.
+	isDefault bool
 	// fileSuffix names the ledger, because one key may be enrolled in several.
 	fileSuffix string
 	regenerate UpdateLoader
@@ -42,60 +44,64 @@ type storedUpdate struct {
 
 func newUpdateStore(config Config) (updateStore, error) {
 	store := updateStore{
-		directory: config.UpdateDirectory, isRequired: config.UpdateDirectory != "",
+		usesDisk:   !config.KeepsUpdatesInMemory && config.RegenerateUpdate == nil,
 		fileSuffix: fmt.Sprintf("-%.16s.update", config.Genesis.GetLedgerID()), regenerate: config.RegenerateUpdate,
 	}
-	usesDisk := !config.KeepsUpdatesInMemory && config.RegenerateUpdate == nil
-	if store.isRequired && !usesDisk {
+	switch {
+	case config.UpdateDirectory != "" && !store.usesDisk:
 		return store, errors.New("UpdateDirectory cannot be combined with KeepsUpdatesInMemory or RegenerateUpdate")
-	}
-	if usesDisk && !store.isRequired && config.Key.directory != "" {
-		store.directory = filepath.Join(config.Key.directory, "updates")
+	case config.UpdateDirectory != "":
+		store.directories = []string{config.UpdateDirectory}
+	case config.Key.isEphemeral:
+		store.usesDisk = false
+	case store.usesDisk:
+		store.directories = listDefaultDirectories(config.Key)
+		store.isDefault = true
 	}
 	return store, nil
 }
 
-func (store updateStore) getPath(round uint64) string {
-	return filepath.Join(store.directory, fmt.Sprintf("%09d%s", round, store.fileSuffix))
-}
-
-// listRounds returns the rounds that have a file.
-func (store updateStore) listRounds() (rounds []uint64, err error) {
-	if store.directory == "" {
-		return nil, nil
-	}
-	entries, err := os.ReadDir(store.directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && store.isRequired {
-		return nil, fmt.Errorf("list the stored updates: %w", err)
-	}
-	for _, entry := range entries {
-		number, hasSuffix := strings.CutSuffix(entry.Name(), store.fileSuffix)
-		round, err := strconv.ParseUint(number, 10, 64)
-		if hasSuffix && err == nil {
-			rounds = append(rounds, round)
+// listObligations returns one obligation for each file.
+func (store updateStore) listObligations() (map[uint64]*obligation, error) {
+	obligations := map[uint64]*obligation{}
+	for _, directory := range store.directories {
+		entries, err := os.ReadDir(directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !store.isDefault {
+			return nil, fmt.Errorf("list the stored updates: %w", err)
+		}
+		for _, entry := range entries {
+			number, hasSuffix := strings.CutSuffix(entry.Name(), store.fileSuffix)
+			round, err := strconv.ParseUint(number, 10, 64)
+			if hasSuffix && err == nil {
+				obligations[round] = &obligation{round: round, path: filepath.Join(directory, entry.Name())}
+			}
 		}
 	}
-	return rounds, nil
+	return obligations, nil
 }
 
-// saveUpdate returns nil for an update that is synced to its file.
-func (client *Client) saveUpdate(obligation *submission.Obligation, encoded []int32) (*storedUpdate, error) {
-	store := client.answers.store
+// saveUpdate returns once the update is synced, if the store uses the disk.
+func (store updateStore) saveUpdate(secrets *submission.Obligation, encoded []int32) (*obligation, error) {
+	round := secrets.GetRound()
 	if store.regenerate != nil {
-		return &storedUpdate{obligation, store.regenerate}, nil
+		return &obligation{round: round, update: &storedUpdate{secrets, store.regenerate}}, nil
 	}
-	if store.directory != "" {
-		err := store.writeFile(obligation, encoded)
+	if !store.usesDisk {
+		return &obligation{round: round, update: newMemoryUpdate(secrets, slices.Clone(encoded))}, nil
+	}
+	failure := errNotStored
+	if store.isDefault {
+		failure = fmt.Errorf("%w: set Config.UpdateDirectory, because no default directory is writable", failure)
+	}
+	for _, directory := range store.directories {
+		path := filepath.Join(directory, fmt.Sprintf("%09d%s", round, store.fileSuffix))
+		err := store.writeFile(path, secrets, encoded)
 		if err == nil {
-			return nil, nil
+			return &obligation{round: round, path: path}, nil
 		}
-		if store.isRequired {
-			return nil, fmt.Errorf("%w: %w", errNotStored, err)
-		}
-		client.logger.Warn("the update stays in memory, so a restart loses it: set Config.UpdateDirectory",
-			"round", obligation.GetRound(), "error", err)
+		failure = fmt.Errorf("%w: %w", failure, err)
 	}
-	return newMemoryUpdate(obligation, slices.Clone(encoded)), nil
+	return nil, failure
 }
 
 func newMemoryUpdate(obligation *submission.Obligation, encoded []int32) *storedUpdate {
@@ -106,12 +112,13 @@ func newMemoryUpdate(obligation *submission.Obligation, encoded []int32) *stored
 }
 
 // writeFile is atomic, so that a crash leaves nothing that looks like a corrupt update.
-func (store updateStore) writeFile(obligation *submission.Obligation, encoded []int32) error {
-	err := durable.CreateDirectory(store.directory, 0o700)
+func (store updateStore) writeFile(path string, obligation *submission.Obligation, encoded []int32) error {
+	directory := filepath.Dir(path)
+	err := durable.CreateDirectory(directory, 0o700)
 	if err != nil {
 		return err
 	}
-	partialPath := filepath.Join(store.directory, "partial"+store.fileSuffix)
+	partialPath := filepath.Join(directory, "partial"+store.fileSuffix)
 	_ = os.Remove(partialPath) // CreateFile reports a file that remains.
 	err = durable.CreateFile(partialPath, 0o600, func(file io.Writer) error {
 		return obligation.WriteState(file, encoded)
@@ -119,11 +126,10 @@ func (store updateStore) writeFile(obligation *submission.Obligation, encoded []
 	if err != nil {
 		return err
 	}
-	return durable.RenameFile(partialPath, store.getPath(obligation.GetRound()))
+	return durable.RenameFile(partialPath, path)
 }
 
-func (store updateStore) readFile(round uint64) (*storedUpdate, error) {
-	path := store.getPath(round)
+func readUpdateFile(path string, round uint64) (*storedUpdate, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

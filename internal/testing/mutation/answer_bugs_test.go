@@ -4,8 +4,8 @@ func init() { bugs = append(bugs, answerBugs...) }
 
 var answerBugs = []bug{{
 	name: "answer: update is uploaded although it is not stored", file: "../workstation/update_store.go",
-	original:    "if store.isRequired {",
-	replacement: "if false {",
+	original:    "return nil, failure",
+	replacement: "return &obligation{round: round}, nil",
 	detectors:   []string{"../workstation.TestUpdateIsStoredBeforeItCanBeUploaded"},
 }, {
 	name: "answer: validator may repeat its question", file: "../workstation/answer.go",
