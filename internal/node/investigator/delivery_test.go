@@ -79,3 +79,24 @@ func TestStaggeredAnswersShareCertificates(t *testing.T) {
 		t.Fatalf("the answers take %d certificates, expected at most %d", len(certificates), maxCertificateCount)
 	}
 }
+
+func TestRelayAsksFurtherValidatorsOnlyAfterASilence(t *testing.T) {
+	cluster := newFixtureOfSize(t, 3)
+	owing := cluster.runInvestigatedRound(cluster.Workstations...)
+	for index, step := range []struct {
+		silentIndex        int
+		expectedRecipients []int
+	}{{-1, []int{1}}, {1, []int{1, 1, 2, 3}}, {1, []int{2}}} {
+		var recipients []int
+		cluster.Intercept = func(envelope *nodetest.Envelope) {
+			if envelope.Message.Kind == wire.KindAnswerDelivery && envelope.To != 0 {
+				recipients = append(recipients, envelope.To)
+				envelope.IsDropped = envelope.To == step.silentIndex
+			}
+		}
+		owing[index].AnswerUntilReleased()
+		if !slices.Equal(recipients, step.expectedRecipients) {
+			t.Errorf("answer %d is sent to validators %v, expected %v", index, recipients, step.expectedRecipients)
+		}
+	}
+}

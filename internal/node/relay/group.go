@@ -7,14 +7,19 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/answer"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// minRetryDelay, plus the time of all copies on a slow link, passes before a delivery is sent again.
-const minRetryDelay = time.Second
+const (
+	// minRetryDelay, plus the time of all copies on a slow link, passes before a delivery is sent again.
+	minRetryDelay = time.Second
+	// The time of the copies doubles with each retry, until they take 1/16 of such a link.
+	maxBackoffExponent = 4
+)
 
 // group is the answers, or the one refutation, of one certificate.
 type group struct {
@@ -24,10 +29,11 @@ type group struct {
 	refutation *protocol.EdgeRefutation
 
 	// summary, its digest and the delivery's message are set once the submissions are verified.
-	summary *protocol.AnswerSummary
-	digest  wire.Digest
-	message wire.Message
-	sentAt  time.Time
+	summary   *protocol.AnswerSummary
+	digest    wire.Digest
+	message   wire.Message
+	sendCount int
+	retryAt   time.Time
 	// hasReplied and signatures are by validator index. signatures holds the valid ones.
 	hasReplied map[int]bool
 	signatures map[int]identity.Signature
@@ -112,20 +118,40 @@ func (queue *queue) updateGroup(group *group) {
 	}
 }
 
-// deliverGroup sends the delivery to the validators that have not replied, unless it may still be on its way.
+// deliverGroup sends the delivery to f+1 validators. If that gives no certificate in time, it sends it to all
+// validators that have not replied.
 func (queue *queue) deliverGroup(group *group) {
-	keys := group.committee.Keys
-	transferTime := host.ComputeSlowLinkTime(len(group.message.Header) * len(keys))
 	now := queue.Host.Now()
-	if now.Sub(group.sentAt) < queue.TimeoutFactor.Scale(minRetryDelay)+transferTime {
+	if now.Before(group.retryAt) {
 		return
 	}
-	group.sentAt = now
+	keys := group.committee.Keys
+	transferTime := host.ComputeSlowLinkTime(len(group.message.Header) * len(keys))
+	transferTime <<= min(group.sendCount, maxBackoffExponent)
+	group.retryAt = now.Add(queue.TimeoutFactor.Scale(minRetryDelay) + transferTime)
+	recipients := keys
+	if group.sendCount == 0 {
+		recipients = queue.selectFirstRecipients(group)
+	}
+	group.sendCount++
 	for index, key := range keys {
-		if !group.hasReplied[index] {
+		if !group.hasReplied[index] && slices.Contains(recipients, key) {
 			queue.Host.Send(key, group.message)
 		}
 	}
+}
+
+// selectFirstRecipients prefers the last signers, so that silent validators delay only one certificate. Without any, it
+// starts at the sender's hospital, so that the relays spread the verification evenly.
+func (queue *queue) selectFirstRecipients(group *group) []identity.PublicKey {
+	if queue.lastSigners != nil {
+		return queue.lastSigners
+	}
+	members := queue.state.Membership
+	hospital := members.Workstations[group.submissions[0].Workstation].Hospital
+	keys := group.committee.Keys
+	start := max(0, membership.FindHospital(members.Hospitals, hospital))
+	return slices.Concat(keys[start:], keys[:start])[:group.committee.GetThreshold()]
 }
 
 // handleAttestation verifies each validator's first signature of the group.
@@ -152,9 +178,11 @@ func (queue *queue) handleAttestation(key identity.PublicKey, attestation *proto
 
 func (queue *queue) submitCertificate(group *group) {
 	certificate := protocol.AnswerCertificate{Summary: *group.summary}
+	queue.lastSigners = nil
 	for _, index := range slices.Sorted(maps.Keys(group.signatures))[:group.committee.GetThreshold()] {
 		attestation := identity.Attestation{Signer: identity.ValidatorIndex(index), Signature: group.signatures[index]}
 		certificate.Attestations = append(certificate.Attestations, attestation)
+		queue.lastSigners = append(queue.lastSigners, group.committee.Keys[index])
 	}
 	body := wire.Encode(certificate)
 	group.isSubmitted = true

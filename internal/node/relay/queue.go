@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )
@@ -30,6 +31,8 @@ type queue struct {
 	// The remaining fields belong to state, the round of the last update.
 	state *round.State
 	used  usage
+	// lastSigners holds the signers of the latest certificate, or nil.
+	lastSigners []identity.PublicKey
 	// pausedAt is when waiting last stopped being empty, or when a group was last taken from it.
 	pausedAt time.Time
 }
@@ -79,6 +82,7 @@ func (queue *queue) update() {
 func (queue *queue) enterRound(state *round.State) {
 	queue.state = state
 	queue.used = usage{}
+	queue.lastSigners = nil
 	if queue.group != nil {
 		queue.group.isSubmitted = false
 	}
