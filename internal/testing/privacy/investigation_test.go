@@ -139,3 +139,44 @@ func TestInventedDisputesExposeNoSketch(t *testing.T) {
 		return attacker.canUnmaskSketch(sent, []transcript{sent})
 	})
 }
+
+// The victim never answers, so its masked sketch is public as the remainder of its hospital's sketch.
+func TestSilenceExposesNoSketch(t *testing.T) {
+	runWithControl(t, "neighbors that open their edges to it", func(t *testing.T, isControl bool) bool {
+		attacker, victim := newCoalition(t, faultLimit)
+		attacker.provokeInvestigation(attacker.Workstations)
+		standing := victim.Respondent.FetchStanding()
+		withheld := victim.Respondent.BuildRequest(standing).Answer
+		silent := transcript{question: standing.Question, maskedSketch: withheld.MaskedSketch}
+		victim.Respondent = nil
+		others := attacker.listHonest()[:len(attacker.listHonest())-1]
+		transcripts := attacker.relayAnswers(others)
+		var respondents []*nodetest.Respondent
+		for _, workstation := range others {
+			respondents = append(respondents, workstation.Respondent)
+		}
+		attacker.collect()
+		attacker.RunRound(others...)
+		attacker.waitForOverdueVerdict(t, respondents[len(others)-1].Hospital)
+		for index, respondent := range respondents {
+			sent := &transcripts[index]
+			demand := respondent.FetchStanding()
+			if isControl {
+				demand.Disputes = []*answer.Dispute{
+					{Subject: sent.question.Subject, Member: sent.question.Member, Neighbor: silent.question.Member},
+				}
+			}
+			sent.refutations = append(sent.refutations, respondent.BuildRequest(demand).Refutations...)
+		}
+		return attacker.canUnmaskSketch(silent, transcripts)
+	})
+}
+
+func (coalition *coalition) waitForOverdueVerdict(t *testing.T, hospital string) {
+	coalition.RunFor(4 * nodetest.PhaseTimeout)
+	verdicts := nodetest.ListEntries[auditlog.Verdict](coalition.Validators[0], auditlog.TypeVerdict)
+	isOfHospital := func(entry auditlog.Verdict) bool { return entry.Round == 1 && entry.Hospital == hospital }
+	if !slices.ContainsFunc(verdicts, isOfHospital) {
+		t.Fatalf("the verdicts are %+v, expected one on %s for round 1", verdicts, hospital)
+	}
+}
