@@ -8,11 +8,11 @@ import (
 
 // journal/answer-deadline.md has the measurements behind these constants.
 const (
-	// maskElementTime is twice the time that one core without SIMD needs to expand and sketch one element of a mask.
+	// maskElementTime exceeds the time that one core without SIMD needs to expand and sketch one element of a mask.
 	maskElementTime = 10 * time.Nanosecond
-	// progressFactor leaves the next answer twice the time that all earlier ones took. A relay's pause uses a quarter
+	// ProgressFactor leaves the next answer twice the time that all earlier ones took. A relay's pause uses a quarter
 	// of that at most.
-	progressFactor = 3
+	ProgressFactor = 3
 	// maxExtendedTimeout is the default round period, so no extension delays a roster with the default settings.
 	maxExtendedTimeout = 10 * time.Minute
 	// maxExtendedRoundCount is the default investigation interval. A workstation above its budget stays on rosters
@@ -33,8 +33,9 @@ func (investigation *Investigation) ComputeTimeout(
 	timeout := submitTimeout + time.Duration(elementCount)*maskElementTime
 	// Hospitals can cause a round over its budget without any penalty, and it blocks a roster. With an extension,
 	// they could answer one by one and delay every second round by maxExtendedTimeout.
-	if investigation.Trigger != auditlog.TriggerOverBudget && currentRound <= investigation.Round+maxExtendedRoundCount {
-		timeout = max(timeout, progressFactor*lastAnswerTime)
+	isExtensible := investigation.Trigger != auditlog.TriggerOverBudget
+	if isExtensible && currentRound <= investigation.Round+maxExtendedRoundCount {
+		timeout = max(timeout, ProgressFactor*lastAnswerTime)
 	}
 	return max(submitTimeout, min(timeout, maxExtendedTimeout))
 }

@@ -179,7 +179,8 @@ func (subject Subject) sketchEdges(terms []prg.Term, others ...sketch.Source) ([
 		sources = append(sources, prg.NewMaskSet([]prg.Term{{Seed: term.Seed}}).AddTo)
 	}
 	sources = append(sources, others...)
-	sketches := sketch.NewMatrix(subject.Seed).ComputeSketches(sources, 0, subject.ParameterCount)
+	// Answers and refutations are computed beside the next round.
+	sketches := sketch.NewBackgroundMatrix(subject.Seed).ComputeSketches(sources, 0, subject.ParameterCount)
 	openings := make([]normproof.Opening, len(terms))
 	for index, term := range terms {
 		blindingSeed := subject.Masks.Domain.Hash("edge-blinding", subject.Seed, term.Seed[:])

@@ -3,8 +3,11 @@ package answer
 import (
 	"crypto/rand"
 	"errors"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"filippo.io/edwards25519"
 
@@ -165,4 +168,27 @@ func TestRefutationOpensOnlyTheTrueEdge(t *testing.T) {
 	if actual, err := dispute.VerifyRefutation(addToSharedPoint(orderFour)); err != nil || actual != seed {
 		t.Errorf("a component of small order changes the seed or gives error %v", err)
 	}
+}
+
+func TestWitnessLeavesHalfOfTheCoresToTheNextRound(t *testing.T) {
+	const coreCount = 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coreCount))
+	round := newFixtureWithMembers(4)
+	round.subject.ParameterCount = 600_000
+	question := round.buildQuestion(0)
+	synctest.Test(t, func(t *testing.T) {
+		var workerCount atomic.Int32
+		released := make(chan struct{})
+		go func() {
+			requireValue(question.ComputeWitness(round.maskKeys[0], func([]uint32, int) {
+				workerCount.Add(1)
+				<-released
+			}))
+		}()
+		synctest.Wait()
+		if actual := workerCount.Load(); actual != coreCount/2 {
+			t.Errorf("%d goroutines read the update at once, expected %d", actual, coreCount/2)
+		}
+		close(released)
+	})
 }

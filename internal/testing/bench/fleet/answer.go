@@ -24,7 +24,6 @@ func (simulated *member) regenerateUpdate(ctx context.Context, round uint64, use
 	if isGarbage && simulated.Hospital%2 == 1 {
 		return errAnswerWithheld
 	}
-	fleet.waitForCheckIns(ctx, int(round)+1)
 	return fleet.answers.borrowBuffer(ctx, answerKey{int(round), simulated.Index}, func(encoded []int32) {
 		// After garbage, these values give a valid proof for a false sketch.
 		fleet.Scenario.FillUpdate(encoded, int(round), simulated.Index, 0)
@@ -32,19 +31,18 @@ func (simulated *member) regenerateUpdate(ctx context.Context, round uint64, use
 	})
 }
 
-// waitForCheckIns gives the check-ins of round priority on a machine that runs the whole consortium. There, the
-// validators' verification of the answers can take longer than the check-in timeout.
-func (fleet *Fleet) waitForCheckIns(ctx context.Context, round int) {
-	for fleet.isWholeConsortium && fleet.hasPendingCheckIns(round) && ctx.Err() == nil {
-		_ = monitor.Sleep(ctx, answerPollInterval) // The loop condition checks ctx.
-	}
-}
-
-func (fleet *Fleet) hasPendingCheckIns(round int) bool {
+// findBusyRound returns the current round, or 0 while it only waits for a deadline, and after the last one.
+func (fleet *Fleet) findBusyRound() int {
 	position, _ := fleet.progress.GetProgress()
-	isSealed := position.Round > round || position.Round == round && position.Phase > protocol.PhaseCheckIn
-	return !isSealed && round <= fleet.Scenario.RoundCount &&
-		int(fleet.checkInCounts[round].Load()) < len(fleet.members)
+	if position.Round > fleet.Scenario.RoundCount {
+		return 0
+	}
+	isCheckedIn := int(fleet.checkInCounts[position.Round].Load()) == len(fleet.members)
+	if position.Phase == protocol.PhaseCheckIn && isCheckedIn ||
+		position.Phase == protocol.PhaseSubmit && fleet.submitterCount.Load() == 0 {
+		return 0
+	}
+	return position.Round
 }
 
 // maskGarbage returns an update far above its norm budget. The library refuses such values, so they replace
@@ -69,7 +67,8 @@ func (simulated *member) observeAnswer(status workstation.AnswerStatus) {
 		fleet.openAnswers[key] = true
 	case workstation.AnswerReleased:
 		if fleet.openAnswers[key] {
-			fleet.lastAnswerAt[key.round] = record.GetUnixSeconds(time.Now())
+			fleet.answeredAt = time.Now()
+			fleet.lastAnswerAt[key.round] = record.GetUnixSeconds(fleet.answeredAt)
 		}
 		delete(fleet.openAnswers, key)
 	case workstation.AnswerFailed:
@@ -77,19 +76,30 @@ func (simulated *member) observeAnswer(status workstation.AnswerStatus) {
 	}
 }
 
-func (fleet *Fleet) hasOpenAnswers() bool {
+// GetLastAnswerTime returns when an answer last ended, or zero.
+func (fleet *Fleet) GetLastAnswerTime() time.Time {
 	fleet.mutex.Lock()
 	defer fleet.mutex.Unlock()
-	return len(fleet.openAnswers) > 0
+	return fleet.answeredAt
 }
 
-// WaitForAnswers follows Run. It waits for the answers in progress, for at most finalOutcomeTimeout, and returns
-// record.Part.LastAnswerAt. No workstation gets a further opening, so the last round has no answers.
+func (fleet *Fleet) countOpenAnswers() int {
+	fleet.mutex.Lock()
+	defer fleet.mutex.Unlock()
+	return len(fleet.openAnswers)
+}
+
+// WaitForAnswers follows Run. It waits for the answers in progress, until none has ended for finalOutcomeTimeout, and
+// returns record.Part.LastAnswerAt. No workstation gets a further opening, so the last round has no answers.
 func (fleet *Fleet) WaitForAnswers(ctx context.Context) map[int]float64 {
-	ctx, cancel := context.WithTimeout(ctx, finalOutcomeTimeout)
-	defer cancel()
-	for fleet.hasOpenAnswers() && ctx.Err() == nil {
+	openCount := fleet.countOpenAnswers()
+	changedAt := time.Now()
+	for openCount > 0 && time.Since(changedAt) < finalOutcomeTimeout && ctx.Err() == nil {
 		_ = monitor.Sleep(ctx, answerPollInterval) // The loop condition checks ctx.
+		if count := fleet.countOpenAnswers(); count != openCount {
+			openCount = count
+			changedAt = time.Now()
+		}
 	}
 	fleet.mutex.Lock()
 	defer fleet.mutex.Unlock()

@@ -55,8 +55,9 @@ type Fleet struct {
 	progress  *monitor.Monitor
 	answers   *answerQueue
 	// checkInCounts holds, by round, the members whose check-in has ended or was left out.
-	checkInCounts     []atomic.Int32
-	isWholeConsortium bool
+	checkInCounts []atomic.Int32
+	// submitterCount is the number of members that have checked in, must be credited and have no outcome yet.
+	submitterCount atomic.Int32
 	// group holds the workstations' loops, and the faulty exchanges that must not delay their next round.
 	group *errgroup.Group
 	// roundContexts holds, by round, a context that ends when the next round opens.
@@ -68,6 +69,7 @@ type Fleet struct {
 	events       []record.Event
 	openAnswers  map[answerKey]bool
 	lastAnswerAt map[int]float64
+	answeredAt   time.Time
 }
 
 // New loads the workstations' keys. It makes no connection.
@@ -87,9 +89,8 @@ func New(options Options) (*Fleet, error) {
 	fleet := &Fleet{Options: options, guests: newGuestLimiter(guestLimit, options.Logger)}
 	fleet.openAnswers = map[answerKey]bool{}
 	fleet.lastAnswerAt = map[int]float64{}
-	fleet.answers = newAnswerQueue(options.Scenario.ParameterCount)
+	fleet.answers = newAnswerQueue(options.Scenario.ParameterCount, fleet.findBusyRound)
 	fleet.checkInCounts = make([]atomic.Int32, options.Scenario.RoundCount+1)
-	fleet.isWholeConsortium = len(options.Workstations) == len(options.Scenario.ListWorkstations())
 	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, options.Scenario.ParameterCount),
 		fleet.countUploaders)
 	// A real workstation has its own machine, on which the update's memory is resident from training.

@@ -151,6 +151,8 @@ func (current *turn) prepareUpdate(ctx context.Context) (*workstation.Update, er
 
 // submit is the behavior of a workstation that must be credited.
 func (current *turn) submit(ctx context.Context) (*workstation.Receipt, error) {
+	current.fleet.submitterCount.Add(1)
+	defer current.fleet.submitterCount.Add(-1)
 	update, err := current.prepareUpdate(ctx)
 	if err != nil {
 		return nil, err
