@@ -69,7 +69,9 @@ type Config struct {
 	// LastReceipt, if not nil, is the latest receipt of an earlier process that had no SaveTrust.
 	LastReceipt *Receipt
 	// UpdateDirectory holds each update, unmasked and with its mask key, until no investigation can ask about it. The
-	// default is "updates" in the directory of Key, or memory if Key has no directory or that cannot be written.
+	// default is "updates" in the directory of Key. If Key has no writable one, it is fedledger/updates/PUBLIC_KEY in
+	// $XDG_STATE_HOME, ~/.local/state or %LocalAppData%. If that cannot be written either, masking fails. A key from
+	// GenerateKey ends with the process, so its updates stay in memory by default.
 	UpdateDirectory string
 	// KeepsUpdatesInMemory writes no update to a disk. A restart then loses the answers that the workstation owes.
 	KeepsUpdatesInMemory bool
