@@ -32,9 +32,11 @@ type Validator struct {
 	Node *node.Node
 	// ExtraWorkTimes lengthens the jobs that the node starts while it handles a message of a kind.
 	ExtraWorkTimes map[wire.Kind]time.Duration
+	// ExtraTimerWorkTime lengthens the jobs that its timers start, as its periodic update does.
+	ExtraTimerWorkTime time.Duration
 
 	cluster *Cluster
-	// extraWorkTime is that of the message being handled.
+	// extraWorkTime is that of the message or timer being handled.
 	extraWorkTime time.Duration
 }
 
@@ -136,6 +138,14 @@ func (process *process) runEvent(handle func()) {
 	if process.Node == process.node {
 		handle()
 	}
+}
+
+func (process *process) After(delay time.Duration, callback func()) (cancel func()) {
+	return process.Host.After(delay, func() {
+		process.extraWorkTime = process.ExtraTimerWorkTime
+		callback()
+		process.extraWorkTime = 0
+	})
 }
 
 func (process *process) Send(to identity.PublicKey, message wire.Message) {
