@@ -97,9 +97,9 @@ func (opened *investigation) recomputeEdge(entry *auditlog.Refutation) (wire.Dig
 		subject.Seed != opened.Seed || dispute.Member.Workstation != entry.WorkstationID ||
 		dispute.Neighbor.Workstation != entry.NeighborID:
 		return wire.Digest{}, fmt.Errorf("it is not of this edge in round %d", entry.Round)
-	case subject.ParameterCount < 1 || subject.ParameterCount > model.MaxParameterCount:
+	case subject.ParameterCount < 1 || subject.ParameterCount > model.MaxUpdateLength:
 		return wire.Digest{}, fmt.Errorf("it has %d parameters, expected 1 to %d",
-			subject.ParameterCount, model.MaxParameterCount)
+			subject.ParameterCount, model.MaxUpdateLength)
 	}
 	commitment, err := evidence.ComputeCommitment()
 	return wire.Digest(commitment), err

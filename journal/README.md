@@ -45,10 +45,12 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | Entry | Superseded |
 |---|---|
 | [Encoding float models as integers](model-encoding.md) | The bounds on coordinates and their scale, by [clipping-and-noise.md](clipping-and-noise.md); rounding to nearest, by the same; truncated variances, by [variances-and-update-digests.md](variances-and-update-digests.md) |
-| [Clipping, noise and the adaptive limit](clipping-and-noise.md) | |
+| [Clipping, noise and the adaptive limit](clipping-and-noise.md) | Equal noise in all coordinates and the common clipping factor, by [noise-allocation.md](noise-allocation.md) |
+| [Noise for each tensor, and the lag of BatchNorm's statistics](noise-allocation.md) | |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |
 | [Model retention](model-retention.md) | |
-| [Federated evaluation, server optimizers and rollback](federated-evaluation.md) | |
+| [Federated evaluation, server optimizers and rollback](federated-evaluation.md) | The encoding of metrics and their noise, by [metric-tallies.md](metric-tallies.md) |
+| [Metrics as votes in random slots](metric-tallies.md) | |
 | [Model review of the norm test and investigations, before they were built](norm-design-review.md) | |
 | [How answers reach the ledger](investigation-ledger.md) | The second expansion of many masks, by [close-bound.md](close-bound.md) |
 | [Who answers an investigation, and from what](answering-investigations.md) | |

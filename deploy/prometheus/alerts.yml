@@ -167,7 +167,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The model's first metric has had no value for {{ $value }} published rounds.
-          fix: Check that trainers report the name in the setting 'metrics'.
+          fix: Check that trainers report the name in the setting 'metrics'. If they do, a workstation sends forged votes.
 
       - alert: FedledgerHospitalGuilty
         expr: fedledger_investigation_cases{status="guilty"} > 0

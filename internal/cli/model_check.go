@@ -102,8 +102,7 @@ func (report *updateReport) writeTable(output io.Writer) error {
 	}
 	for _, tensor := range report.Tensors {
 		if tensor.IsUnchanged {
-			fmt.Fprintf(table, "%q is unchanged. If it is frozen, give it the rule kept, or noise will change it.\n",
-				tensor.Name)
+			fmt.Fprintf(table, "%q is unchanged. If it is frozen, the rule kept saves its upload.\n", tensor.Name)
 		}
 	}
 	return table.Flush()

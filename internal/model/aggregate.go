@@ -2,6 +2,10 @@ package model
 
 import "tavora.example/fedledger/internal/model/safetensors"
 
+// maxVarianceRatio is the largest factor by which a variance falls in one round. The variances of a new network start
+// far too high, and at a ratio of 2 their lag cost 12 points of accuracy (journal/noise-allocation.md).
+const maxVarianceRatio = 4
+
 // TrainingState is a canonical file with the state of its server optimizer, which may be nil.
 type TrainingState struct {
 	Model, OptimizerState []byte
@@ -20,7 +24,7 @@ func (manifest *Manifest) ApplyAggregate(
 // updates. aggregate is the sum of those, credited their weight, and test the result of RunNormTest. An aggregate above
 // its budget is scaled down to it. Normalization statistics have no gradient, so they always move by the plain mean.
 //
-// A result beyond the range of its dtype saturates, and a variance stays positive and at least half its global value.
+// A result beyond the range of its dtype saturates, and a variance stays positive and within maxVarianceRatio.
 // Refusing such a result instead would let one workstation block the model with an update within its budget.
 //
 // It returns current itself and false if the test failed, or if an argument does not match the manifest. It never
@@ -102,7 +106,7 @@ func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
 				resolution = step.statisticUnits[start+index] / step.scale
 			}
 			if step.isVariance {
-				lowest = max(values[index]/2, smallest)
+				lowest = max(values[index]/maxVarianceRatio, smallest)
 			}
 			// The outer conversion forbids a fused multiply-add.
 			values[index] = clampValue(values[index]+float64(float64(sum)*resolution), lowest, largest)

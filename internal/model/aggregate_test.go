@@ -10,14 +10,14 @@ import (
 	"tavora.example/fedledger/internal/model/safetensors"
 )
 
-func TestVarianceAtMostHalvesAndStaysPositive(t *testing.T) {
+func TestVarianceFallsAtMostToAQuarterAndStaysPositive(t *testing.T) {
 	for dtype, smallest := range map[safetensors.DType]float64{
 		safetensors.F16: 0x1p-24, safetensors.BF16: 0x1p-133, safetensors.F32: 0x1p-149, safetensors.F64: 0x1p-1074,
 	} {
 		manifest, global := inferModel(buildFile(nil, newTensor("bn.running_var", dtype, 0, -2, smallest, 1, 1, 1)))
 		trained := buildFile(nil, newTensor("bn.running_var", dtype, -1, -2, -1, -1, 0.75, 3))
 		actual := readValues(applyTrained(manifest, global, trained), "bn.running_var")
-		expected := []float64{smallest, smallest, smallest, 0.5, 0.75, 3}
+		expected := []float64{smallest, smallest, smallest, 0.25, 0.75, 3}
 		if !slices.Equal(actual[:4], expected[:4]) || computeDistance(actual, expected) > 1e-4 {
 			t.Errorf("%s: variances=%g, expected %g", dtype, actual, expected)
 		}
@@ -28,8 +28,8 @@ func TestVarianceThatIsTiedToAnotherTensorStaysPositive(t *testing.T) {
 	ties := map[string]string{TiedKey: `{"bn.running_var": "shared"}`}
 	manifest, global := inferModel(buildFile(ties, newF32("shared", 1)))
 	next := applyTrained(manifest, global, buildFile(nil, newF32("shared", -1)))
-	if actual := readValues(next, "bn.running_var")[0]; actual != 0.5 {
-		t.Errorf("variance=%g, expected 0.5", actual)
+	if actual := readValues(next, "bn.running_var")[0]; actual != 0.25 {
+		t.Errorf("variance=%g, expected 0.25", actual)
 	}
 }
 

@@ -6,8 +6,7 @@ import (
 )
 
 const (
-	// statisticsShare is the largest norm of the normalization statistics in an update of norm 1. A smaller share
-	// gives them more noise, which at 1/4 cost a ResNet 2 points of accuracy (journal/clipping-and-noise.md).
+	// statisticsShare is the largest norm of the normalization statistics in an update of norm 1.
 	statisticsShare = 0.5
 	// noiseMargin enlarges the room for the noise's squared norm, to a total norm of 1.12 at the default ratio. An
 	// update of millions of coordinates then practically never needs a second draw.
@@ -38,10 +37,10 @@ func (encoding Encoding) getScale(weight Weight, parameterCount int) float64 {
 	return float64(weight.SampleCount) / float64(weight.TotalSampleCount) * float64(scale) / encoding.getNoisyNorm()
 }
 
-// getNoisyNorm returns the norm that is reserved for an update of norm 1 with its noise and its metrics.
+// getNoisyNorm returns the norm that is reserved for an update of norm 1 with its noise.
 func (encoding Encoding) getNoisyNorm() float64 {
 	squaredNoiseNorm := float64(noiseMargin * encoding.NoiseRatio * encoding.NoiseRatio)
-	return math.Sqrt(1 + squaredNoiseNorm + encoding.getSquaredMetricsNorm())
+	return math.Sqrt(1 + squaredNoiseNorm)
 }
 
 // getMaxRelativeNorm returns the largest norm, relative to the limit, whose encoding is expected to fit the budget.

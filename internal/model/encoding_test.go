@@ -46,12 +46,27 @@ func TestStatisticsAreClippedApartFromTheWeights(t *testing.T) {
 	}
 }
 
+// A new network's variances start at 1 and fall to a quarter in each of the first rounds, while the weights are
+// clipped.
+func TestStatisticsDoNotLagBehindClippedWeights(t *testing.T) {
+	newFile := func(weight, variance float64) []byte {
+		return buildFile(nil, newF32("a", weight), newF32("bn.running_mean", 0), newF32("bn.running_var", variance))
+	}
+	manifest, global := inferModel(newFile(0, 1))
+	next, _ := runRound(manifest, global, newFile(3, 0.3),
+		Encoding{NormLimit: 1, StatisticsLimit: 0.25, MemberCount: 1})
+	if actual := readValues(next, "bn.running_var")[0]; math.Abs(actual-0.3) > 1e-6 {
+		t.Errorf("variance=%g, expected 0.3", actual)
+	}
+}
+
 func TestNoiseIsGaussianFreshAndAbsentFromKeptTensors(t *testing.T) {
 	zeros := make([]float64, 2*chunkLength)
 	manifest, global := inferModel(buildFile(nil, newF32("a", zeros...), newF32("frozen", 7)),
 		Override{Pattern: "frozen", Rule: Kept})
 	encoding := Encoding{NormLimit: 8, StatisticsLimit: 1, NoiseRatio: 0.5, MemberCount: 1}
-	next, _ := runRound(manifest, global, global, encoding)
+	trained := buildFile(nil, newF32("a", slices.Repeat([]float64{1e-20}, len(zeros))...), newF32("frozen", 8))
+	next, _ := runRound(manifest, global, trained, encoding)
 	noise := readValues(next, "a")
 	norm := computeDistance(noise, zeros)
 	kurtosis := 0.0
@@ -66,7 +81,7 @@ func TestNoiseIsGaussianFreshAndAbsentFromKeptTensors(t *testing.T) {
 	}
 	// The mean of four independent draws has half the norm.
 	encoding.MemberCount = 4
-	next, _ = runRound(manifest, global, global, encoding)
+	next, _ = runRound(manifest, global, trained, encoding)
 	if norm := computeDistance(readValues(next, "a"), zeros); math.Abs(norm-2) > 0.02 {
 		t.Errorf("norm=%g with 4 members, expected 2", norm)
 	}

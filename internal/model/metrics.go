@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"strconv"
 
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -15,16 +16,17 @@ const (
 	MaxMetricCount = 16
 	// MetricKeyPrefix and a metric's name form the metadata key under which a trained file reports its value.
 	MetricKeyPrefix = "fedledger.metric."
-	// CoordinatesPerMetric is 2: a report is its score and the score's complement, and no report is two zeros. In an
-	// aggregate, the total of the two is thus the weight of those who reported.
-	CoordinatesPerMetric = 2
+	// MaxUpdateLength is the largest result of GetUpdateLength.
+	MaxUpdateLength = MaxParameterCount + MaxMetricCount*coordinatesPerMetric
 
-	// metricsShare is the largest norm of the metrics beside an update of norm 1. A larger share leaves a dishonest
-	// update less influence on the metrics and more on the model (journal/federated-evaluation.md).
-	metricsShare = 0.5
-	// metricNoiseDeviation is the standard deviation of the noise on a score, at a noise ratio of 1. The deviation of
-	// the other coordinates falls with the model's size, and would hide nothing of a score.
-	metricNoiseDeviation = 0.04
+	coordinatesPerMetric = 2 * tallyLength
+
+	// differencingDrawCount is the least number of honest updates in two aggregates with and without a workstation, in
+	// a consortium of four.
+	differencingDrawCount = 5
+	// metricNoiseDeviation is the least standard deviation of the noise on a score, at a noise ratio of 1. At the
+	// default ratio, differencingDrawCount draws leave an error of 0.53 times that of a guess without any aggregate.
+	metricNoiseDeviation = 0.16
 )
 
 // Metric is a named measure of the global model's quality. Worst exceeds Best for a loss.
@@ -43,8 +45,16 @@ func (metric Metric) ComputeValue(score float64) float64 {
 	return metric.Worst + float64(score*(metric.Best-metric.Worst))
 }
 
-// MetricSums holds the coordinates of an aggregate that follow those of the model, and then zeros.
-type MetricSums [CoordinatesPerMetric * MaxMetricCount]int32
+// MetricTallies is the aggregate of one metric.
+type MetricTallies struct {
+	// Score has the noisy score of each workstation, with 1/2 in place of a missing report.
+	Score Tally `cbor:",omitzero"`
+	// Coverage has 1 for each report and 0 for each missing one.
+	Coverage Tally `cbor:",omitzero"`
+}
+
+// MetricSums holds the tallies of each metric of an aggregate, and then zeros.
+type MetricSums [MaxMetricCount]MetricTallies
 
 // MetricMean is the weighted mean of the reports of one metric.
 type MetricMean struct {
@@ -56,44 +66,86 @@ type MetricMean struct {
 
 // GetUpdateLength returns the number of integers in an update or an aggregate with metrics.
 func (manifest *Manifest) GetUpdateLength(metrics []Metric) int {
-	return manifest.CountParameters() + CoordinatesPerMetric*len(metrics)
+	return manifest.CountParameters() + coordinatesPerMetric*len(metrics)
 }
 
-// GetMetricDeviation returns the standard deviation of the noise that each workstation adds to a score.
-func (encoding Encoding) GetMetricDeviation() float64 {
-	return float64(encoding.NoiseRatio * metricNoiseDeviation)
-}
-
-// getSquaredMetricsNorm returns the squared norm that is reserved for the metrics with their noise.
-func (encoding Encoding) getSquaredMetricsNorm() float64 {
-	if len(encoding.Metrics) == 0 {
-		return 0
+// getScoreDeviation returns the standard deviation of the uniform noise that a workstation of weight adds to a score.
+func (encoding Encoding) getScoreDeviation(weight Weight, isReported bool) float64 {
+	// Two thirds of the other workstations are honest, and each adds noise to both aggregates of a difference. That
+	// noise shrinks with their weights, so a heavier workstation adds the missing variance itself.
+	otherWeight := float64(weight.TotalSampleCount-weight.SampleCount) / float64(weight.SampleCount)
+	otherDrawCount := 4 * otherWeight * otherWeight / float64(3*max(1, encoding.MemberCount-1))
+	drawCount := max(1, differencingDrawCount-otherDrawCount)
+	if !isReported {
+		// A lone report is read from one aggregate instead of two, which halves the number of the other draws.
+		drawCount = max(2, drawCount)
 	}
-	deviation := encoding.GetMetricDeviation()
-	return float64(metricsShare * metricsShare * (1 + float64(CoordinatesPerMetric*deviation*deviation)))
+	return encoding.NoiseRatio * metricNoiseDeviation * math.Sqrt(drawCount)
 }
 
-// getMetricUnit returns the coordinate that stands for a score of 1, beside an update of norm 1.
-func (encoding Encoding) getMetricUnit() float64 {
-	return metricsShare / math.Sqrt(float64(len(encoding.Metrics)))
+// getScoreSpan returns the width of the interval around 1/2 that holds every score with its noise.
+func (encoding Encoding) getScoreSpan() float64 {
+	return 1 + float64(2*encoding.NoiseRatio*metricNoiseDeviation*math.Sqrt(3*differencingDrawCount))
 }
 
-// DecodeMetrics returns the mean of each of encoding.Metrics, from the sums of the updates of weight credited.
-func (encoding Encoding) DecodeMetrics(sums MetricSums, credited Weight, updateLength int) []MetricMean {
+// GetMeanDeviation returns the standard deviation of a MetricMean.Score if the workstations of weights all report.
+func (encoding Encoding) GetMeanDeviation(weights []Weight) float64 {
+	// The roundings of a workstation's two counts add at most 1/4 + 1/16 to the variance, in votes.
+	roundingDeviation := encoding.getScoreSpan() * getVoteDeviation(len(weights))
+	variance := float64(1.25 * roundingDeviation * roundingDeviation)
+	voteCount := 0.0
+	for _, weight := range weights {
+		deviation := weight.getVoteCount() * encoding.getScoreDeviation(weight, true)
+		variance += float64(deviation * deviation)
+		voteCount += weight.getVoteCount()
+	}
+	return math.Sqrt(variance) / voteCount
+}
+
+// SumMetrics returns the tallies in the coordinates of an aggregate that follow those of the model. Both tallies of a
+// metric with an impossible slot are zero.
+func SumMetrics(coordinates []int32) (sums MetricSums) {
+	for index := range len(coordinates) / coordinatesPerMetric {
+		slots := coordinates[index*coordinatesPerMetric:][:coordinatesPerMetric]
+		score, isScoreValid := sumVotes(slots[:tallyLength])
+		coverage, isCoverageValid := sumVotes(slots[tallyLength:])
+		if isScoreValid && isCoverageValid {
+			sums[index] = MetricTallies{Score: score, Coverage: coverage}
+		}
+	}
+	return sums
+}
+
+// DecodeMetrics returns the mean of each of encoding.Metrics, from the sums of the updates of weight credited. A metric
+// with more votes than that weight has the zero mean.
+func (encoding Encoding) DecodeMetrics(sums MetricSums, credited Weight) []MetricMean {
 	means := make([]MetricMean, len(encoding.Metrics))
 	for index := range means {
-		pair := sums[CoordinatesPerMetric*index:]
-		total := float64(pair[0]) + float64(pair[1])
+		score, coverage := sums[index].Score, sums[index].Coverage
+		if !score.isWithin(credited, encoding.MemberCount) || !coverage.isWithin(credited, encoding.MemberCount) {
+			continue
+		}
 		means[index] = MetricMean{
-			Score:    clampValue(float64(pair[0])/total, 0, 1),
-			Coverage: clampValue(total/encoding.getScale(credited, updateLength)/encoding.getMetricUnit(), 0, 1),
+			Score:    clampValue(0.5+encoding.sumScoreOffsets(score)/float64(coverage.For), 0, 1),
+			Coverage: clampValue(float64(coverage.For)/credited.getVoteCount(), 0, 1),
 		}
 	}
 	return means
 }
 
-// readMetricCoordinates returns the coordinates of the values of metrics in the metadata of trained.
-func readMetricCoordinates(trained []byte, metrics []Metric) (coordinates []float64, err error) {
+// sumScoreOffsets returns the sum of the noisy scores less 1/2, each weighted by its number of votes.
+func (encoding Encoding) sumScoreOffsets(score Tally) float64 {
+	return encoding.getScoreSpan() * (float64(score.For) - float64(score.Against)) / 2
+}
+
+// metricReport is one workstation's score, which is 1/2 unless isReported.
+type metricReport struct {
+	score      float64
+	isReported bool
+}
+
+// readMetricReports returns a report for each of metrics, from the metadata of trained.
+func readMetricReports(trained []byte, metrics []Metric) (reports []metricReport, err error) {
 	if len(metrics) == 0 {
 		return nil, nil
 	}
@@ -104,34 +156,42 @@ func readMetricCoordinates(trained []byte, metrics []Metric) (coordinates []floa
 	for _, metric := range metrics {
 		text, isReported := file.Metadata[MetricKeyPrefix+metric.Name]
 		if !isReported {
-			coordinates = append(coordinates, 0, 0)
+			reports = append(reports, metricReport{score: 0.5})
 			continue
 		}
 		value, err := strconv.ParseFloat(text, 64)
 		if errors.Is(err, strconv.ErrSyntax) {
 			return nil, fmt.Errorf("metadata %q is %.32q, expected a number", MetricKeyPrefix+metric.Name, text)
 		}
-		score := metric.computeScore(value)
-		coordinates = append(coordinates, score, 1-score)
+		reports = append(reports, metricReport{score: metric.computeScore(value), isReported: true})
 	}
-	return coordinates, nil
+	return reports, nil
 }
 
 // drawMetricIntegers fills the end of destination. A workstation without a report adds noise too, which covers the
 // reports of the others.
 func (update *update) drawMetricIntegers(destination []int32, random io.Reader) error {
-	if len(update.metricCoordinates) == 0 {
+	if len(update.metricReports) == 0 {
 		return nil
 	}
 	var seed [32]byte
 	if _, err := io.ReadFull(random, seed[:]); err != nil {
 		return fmt.Errorf("read a seed for the noise of the metrics: %w", err)
 	}
-	encoding := update.encoding
-	factor := encoding.getScale(update.weight, len(destination)) * encoding.getMetricUnit() *
-		encoding.getMaxRelativeNorm(update.weight, len(destination))
-	integers := destination[len(destination)-len(update.metricCoordinates):]
-	deviation := factor * encoding.GetMetricDeviation()
-	newNoiseSource(seed).roundWithNoise(integers, update.metricCoordinates, factor, deviation)
+	generator := rand.New(rand.NewChaCha8(seed))
+	coordinates := destination[update.manifest.CountParameters():]
+	// All tallies have the same number of votes, so that its rounding cancels in the quotient of two of them.
+	voteCount := roundRandomly(update.weight.getVoteCount(), generator)
+	for index, report := range update.metricReports {
+		width := math.Sqrt(12) * update.encoding.getScoreDeviation(update.weight, report.isReported)
+		offset := report.score - 0.5 + float64(width*(float64(generator.Float64())-0.5))
+		coverage := 0.0
+		if report.isReported {
+			coverage = 1
+		}
+		slots := coordinates[index*coordinatesPerMetric:][:coordinatesPerMetric]
+		castVotes(slots[:tallyLength], voteCount, 0.5+offset/update.encoding.getScoreSpan(), generator)
+		castVotes(slots[tallyLength:], voteCount, coverage, generator)
+	}
 	return nil
 }

@@ -17,13 +17,12 @@ func TestMetricsAreClampedToTheirRange(t *testing.T) {
 		trained := buildFile(map[string]string{MetricKeyPrefix + "loss": text}, newF32("weight", 5))
 		update := make([]int32, manifest.GetUpdateLength(encoding.Metrics))
 		_, err = manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, 1}, rand.NewChaCha8([32]byte{}))
-		copy(sums[:], update[1:])
-		return sums, err
+		return SumMetrics(update[1:]), err
 	}
 	for text, expected := range map[string]float64{"1.25": 1.25, "-3": 0, "9": 4, "1e999": 4, "inf": 4, "nan": 4} {
-		mean := encoding.DecodeMetrics(requireValue(encodeLoss(text)), Weight{1, 1}, 3)[0]
+		mean := encoding.DecodeMetrics(requireValue(encodeLoss(text)), Weight{1, 1})[0]
 		actual := encoding.Metrics[0].ComputeValue(mean.Score)
-		if math.Abs(actual-expected) > 1e-6 || mean.Coverage < 1-1e-6 {
+		if math.Abs(actual-expected) > 4.0/rosterVoteCount || mean.Coverage < 1-1e-6 {
 			t.Errorf("loss %s gives %g with coverage %g, expected %g and 1", text, actual, mean.Coverage, expected)
 		}
 	}
@@ -31,33 +30,75 @@ func TestMetricsAreClampedToTheirRange(t *testing.T) {
 	checkError(t, err, `"fedledger.metric.loss" is "low", expected a number`)
 }
 
-// The update is at its limit and both scores are 1, which is the largest norm that a workstation can need.
-func TestMetricsHaveNoiseAndFitTheBudgetBesideAClippedUpdate(t *testing.T) {
-	const parameterCount, drawCount = 4000, 400
-	manifest, global := inferModel(buildFile(nil, newF32("weight", make([]float64, parameterCount)...)))
-	metadata := map[string]string{MetricKeyPrefix + "accuracy": "1", MetricKeyPrefix + "loss": "0"}
-	trained := buildFile(metadata, newF32("weight", slices.Repeat([]float64{1}, parameterCount)...))
-	encoding := Encoding{NormLimit: 1, StatisticsLimit: 1, NoiseRatio: 0.5, MemberCount: 1, Metrics: testMetrics}
-	update := requireValue(manifest.parseUpdate(global, trained, encoding, Weight{1, 1}))
-	clipping := requireValue(update.computeClipping())
-	integers := make([]int32, manifest.GetUpdateLength(testMetrics))
-	unit := encoding.getScale(Weight{1, 1}, len(integers)) * encoding.getMetricUnit()
-	random := rand.NewChaCha8([32]byte{})
-	fitCount := 0
-	squaredNoise := 0.0
-	for range drawCount {
-		if err := update.drawIntegers(integers, clipping, random); err != nil {
-			t.Fatal(err)
+// sumReports returns the aggregate of equal members, of which the first reportCount report an accuracy of 0.95.
+func sumReports(encoding Encoding, reportCount int, random *rand.ChaCha8) []int32 {
+	manifest, global := inferModel(buildFile(nil, newF32("weight", 0)))
+	update := make([]int32, manifest.GetUpdateLength(encoding.Metrics))
+	aggregate := make([]int32, len(update))
+	for member := range encoding.MemberCount {
+		metadata := map[string]string{}
+		if member < reportCount {
+			metadata[MetricKeyPrefix+"accuracy"] = "0.95"
 		}
-		if ComputeNorm(integers) <= ComputeBudget(Weight{1, 1}, 1, len(integers)) {
-			fitCount++
+		trained := buildFile(metadata, newF32("weight", 5))
+		weight := Weight{1, uint64(encoding.MemberCount)}
+		requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
+		for index, value := range update {
+			aggregate[index] += value
 		}
-		noise := float64(integers[parameterCount])/unit - 1
-		squaredNoise += noise * noise
 	}
-	deviation := math.Sqrt(squaredNoise / drawCount)
-	if fitCount < drawCount/3 || math.Abs(deviation-0.02) > 0.003 {
-		t.Errorf("%d of %d draws fit, with deviation %g; expected at least a third, and 0.02",
-			fitCount, drawCount, deviation)
+	return aggregate[1:]
+}
+
+// The score is near the end of its range, where clamping the noise would bias the mean.
+func TestMeanOfAMetricIsUnbiasedAndHasTheStatedDeviation(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for _, test := range []struct {
+		memberCount, drawCount int
+		deviation              float64
+	}{{4, 300, 0.04}, {2400, 3, 0.0032}} {
+		encoding := newDefaultEncoding()
+		encoding.MemberCount = test.memberCount
+		encoding.Metrics = testMetrics[:1]
+		deviation := encoding.GetMeanDeviation(slices.Repeat([]Weight{{1, uint64(test.memberCount)}}, test.memberCount))
+		var errorSum, squaredErrorSum float64
+		for range test.drawCount {
+			sums := SumMetrics(sumReports(encoding, test.memberCount, random))
+			if coverage := encoding.DecodeMetrics(sums, Weight{1, 1})[0].Coverage; coverage < 0.99 {
+				t.Fatalf("%+v: coverage=%g, expected 1", test, coverage)
+			}
+			offset := encoding.sumScoreOffsets(sums[0].Score)/float64(sums[0].Coverage.For) - 0.45
+			errorSum += offset / deviation
+			squaredErrorSum += offset * offset / deviation / deviation
+		}
+		drawCount := float64(test.drawCount)
+		if math.Abs(deviation/test.deviation-1) > 0.02 || math.Abs(errorSum) > 4*math.Sqrt(drawCount) ||
+			math.Abs(squaredErrorSum-drawCount) > 4*math.Sqrt(2*drawCount) {
+			t.Errorf("%+v: deviation=%g, and in that unit errorSum=%g and squaredErrorSum=%g",
+				test, deviation, errorSum, squaredErrorSum)
+		}
+	}
+}
+
+// Each forgery adds 1% of the roster's votes to an honest aggregate, or moves as many between two counters.
+func TestForgedVotesDiscardAMetric(t *testing.T) {
+	const forgedCount = rosterVoteCount / 100
+	encoding := newDefaultEncoding()
+	encoding.Metrics = testMetrics[:1]
+	honest := sumReports(encoding, 3, rand.NewChaCha8([32]byte{}))
+	for _, counterChanges := range [][4]int32{{}, {1}, {1: 1}, {2: 1}, {-1, 1}, {1, -1}, {2: 1, 3: -1}, {1 << 30}} {
+		aggregate := slices.Clone(honest)
+		for counter, change := range counterChanges {
+			for slot := range forgedCount + 1 {
+				aggregate[counter*slotCount+slot] += change
+			}
+		}
+		expected := 0.0
+		if counterChanges == [4]int32{} {
+			expected = 0.75
+		}
+		if actual := encoding.DecodeMetrics(SumMetrics(aggregate), Weight{4, 4})[0].Coverage; actual != expected {
+			t.Errorf("counterChanges=%d: coverage=%g, expected %g", counterChanges, actual, expected)
+		}
 	}
 }

@@ -13,7 +13,7 @@ type TensorReport struct {
 	Resolution float64 `json:"resolution"`
 	// NoiseDeviation is the largest standard deviation of the noise that this workstation adds to a difference.
 	NoiseDeviation float64 `json:"noise_deviation"`
-	// IsUnchanged marks a tensor that only noise would change. It should have the rule Kept.
+	// IsUnchanged marks a tensor without a difference, which gets no noise. The rule Kept saves its upload.
 	IsUnchanged bool `json:"unchanged"`
 	// EncodeUpdate refuses the update unless NonFiniteCount is 0.
 	NonFiniteCount int `json:"non_finite_count"`
@@ -29,7 +29,12 @@ func (manifest *Manifest) ReportUpdate(
 		return nil, Clipping{}, err
 	}
 	var reports []TensorReport
-	count := manifest.CountParameters()
+	deviations := make([]float64, len(manifest.Tensors))
+	clipping, err := update.computeClipping()
+	if err == nil {
+		deviations = update.listNoiseDeviations()
+	}
+	channelFactors := update.listChannelFactors()
 	for index, spec := range manifest.Tensors {
 		if !spec.isEncoded() {
 			continue
@@ -37,10 +42,15 @@ func (manifest *Manifest) ReportUpdate(
 		report := spec.reportDifferences(update.global[index], update.trained[index])
 		unit := encoding.getMaxUnit(update.statisticUnits[index])
 		report.Resolution = unit / encoding.getScale(weight, manifest.GetUpdateLength(encoding.Metrics))
-		report.NoiseDeviation = unit * encoding.NoiseRatio / math.Sqrt(float64(count))
+		if channelFactors[index] != nil && err == nil {
+			unit = 0
+			for channel, factor := range channelFactors[index] {
+				unit = max(unit, factor*update.statisticUnits[index][channel])
+			}
+		}
+		report.NoiseDeviation = unit * deviations[index]
 		reports = append(reports, report)
 	}
-	clipping, err := update.computeClipping()
 	return reports, clipping, err
 }
 

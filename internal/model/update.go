@@ -25,8 +25,10 @@ type update struct {
 	weight          Weight
 	// statisticUnits is the result of listStatisticUnits.
 	statisticUnits [][]float64
-	// metricCoordinates is the result of readMetricCoordinates.
-	metricCoordinates []float64
+	// metricReports is the result of readMetricReports.
+	metricReports []metricReport
+	// squaredNorms has that of each tensor's clipped differences, relative to the limit. computeClipping sets it.
+	squaredNorms []float64
 }
 
 // EncodeUpdate clips the update from the canonical file global to the safetensors file trained, adds noise, and
@@ -72,12 +74,14 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 	if err != nil {
 		return nil, fmt.Errorf("trained model: %w", err)
 	}
-	metricCoordinates, err := readMetricCoordinates(trained, encoding.Metrics)
+	metricReports, err := readMetricReports(trained, encoding.Metrics)
 	if err != nil {
 		return nil, fmt.Errorf("trained model: %w", err)
 	}
-	units := manifest.listStatisticUnits(globalTensors, encoding)
-	return &update{manifest, globalTensors, trainedTensors, encoding, weight, units, metricCoordinates}, nil
+	return &update{
+		manifest: manifest, global: globalTensors, trained: trainedTensors, encoding: encoding, weight: weight,
+		statisticUnits: manifest.listStatisticUnits(globalTensors, encoding), metricReports: metricReports,
+	}, nil
 }
 
 // forEachTile visits trained - global for the coordinates of chunk. Statistics are divided by their units.
@@ -120,12 +124,31 @@ func (update *update) computeClipping() (Clipping, error) {
 			return Clipping{}, update.newNonFiniteError(chunk)
 		}
 	}
-	statisticsFactor := min(1, statisticsShare/math.Sqrt(statisticSum))
-	limit := update.encoding.NormLimit
-	relativeNorm := math.Sqrt(weightSum/limit/limit + min(statisticSum, statisticsShare*statisticsShare))
 	updateLength := update.manifest.GetUpdateLength(update.encoding.Metrics)
-	factor := min(1, update.encoding.getMaxRelativeNorm(update.weight, updateLength)/relativeNorm)
-	return Clipping{Norm: math.Sqrt(weightSum), Factor: factor, StatisticsFactor: factor * statisticsFactor}, nil
+	maxNorm := update.encoding.getMaxRelativeNorm(update.weight, updateLength)
+	// The weights get the norm that the statistics leave. Statistics that were scaled down with the weights would lag
+	// behind the activations that they normalize.
+	statisticsNorm := min(math.Sqrt(statisticSum), statisticsShare*maxNorm)
+	maxWeightNorm := math.Sqrt(float64(maxNorm*maxNorm) - float64(statisticsNorm*statisticsNorm))
+	clipping := Clipping{
+		Norm:             math.Sqrt(weightSum),
+		Factor:           min(1, maxWeightNorm*update.encoding.NormLimit/math.Sqrt(weightSum)),
+		StatisticsFactor: min(1, statisticsShare*maxNorm/math.Sqrt(statisticSum)),
+	}
+	update.squaredNorms = make([]float64, len(update.manifest.Tensors))
+	for index, chunk := range chunks {
+		tensorFactor := update.getFactor(chunk.tensorIndex, clipping)
+		update.squaredNorms[chunk.tensorIndex] += float64(squaredNorms[index] * tensorFactor * tensorFactor)
+	}
+	return clipping, nil
+}
+
+// getFactor returns the factor that clips the differences of forEachTile and makes them relative to the limit.
+func (update *update) getFactor(tensorIndex int, clipping Clipping) float64 {
+	if update.statisticUnits[tensorIndex] != nil {
+		return clipping.StatisticsFactor
+	}
+	return clipping.Factor / update.encoding.NormLimit
 }
 
 func (update *update) newNonFiniteError(chunk chunk) error {
@@ -150,16 +173,21 @@ func (update *update) drawIntegers(destination []int32, clipping Clipping, rando
 		}
 	}
 	scale := update.encoding.getScale(update.weight, len(destination))
-	noiseNorm := update.encoding.NoiseRatio * update.encoding.getMaxRelativeNorm(update.weight, len(destination))
-	deviation := scale * noiseNorm / math.Sqrt(float64(len(destination)-len(update.metricCoordinates)))
+	deviations := update.listNoiseDeviations()
+	channelFactors := update.listChannelFactors()
 	forEachChunk(chunks, func(index int, chunk chunk) {
-		factor := scale * clipping.Factor / update.encoding.NormLimit
-		if update.statisticUnits[chunk.tensorIndex] != nil {
-			factor = scale * clipping.StatisticsFactor
-		}
+		factor := scale * update.getFactor(chunk.tensorIndex, clipping)
+		deviation := scale * deviations[chunk.tensorIndex]
 		source := newNoiseSource(seeds[index])
 		update.forEachTile(chunk, func(start int, differences []float64) {
-			source.roundWithNoise(destination[chunk.updateOffset+start:], differences, factor, deviation)
+			integers := destination[chunk.updateOffset+start:]
+			if channelFactors[chunk.tensorIndex] == nil || deviation == 0 {
+				source.roundWithNoise(integers, differences, factor, deviation)
+				return
+			}
+			for offset, channelFactor := range channelFactors[chunk.tensorIndex][start:][:len(differences)] {
+				source.roundWithNoise(integers[offset:], differences[offset:][:1], factor, deviation*channelFactor)
+			}
 		})
 	})
 	return update.drawMetricIntegers(destination, random)

@@ -49,19 +49,33 @@ func (cluster studyCluster) buildTrainedFile(loss string) []byte {
 	return file
 }
 
+// lossEncoder returns a workstation's honest update that reports loss, unless that is empty.
+type lossEncoder func(loss string) []int32
+
 // runRound has each workstation report its element of losses. The model's coordinates are the same in each round.
 func (cluster studyCluster) runRound(losses ...string) *auditlog.RoundResult {
+	return cluster.runRoundWithUpdates(func(index int, encodeLoss lossEncoder) []int32 {
+		return encodeLoss(losses[index%len(losses)])
+	})
+}
+
+func (cluster studyCluster) runRoundWithUpdates(
+	buildUpdate func(index int, encodeLoss lossEncoder) []int32,
+) *auditlog.RoundResult {
 	cluster.CheckIn(cluster.Workstations...)
 	manifest, zeros := model.NewFlatModel(nodetest.ParameterCount)
 	for index, workstation := range cluster.Workstations {
 		participation := workstation.Participation
 		_, weight, err := participation.VerifyRoster(workstation.FetchRoster(workstation.Home))
 		cluster.RequireNoError(err)
-		update := make([]int32, workstation.Opening.GetUpdateLength())
-		trained := cluster.buildTrainedFile(losses[index%len(losses)])
-		random := rand.NewChaCha8([32]byte{})
-		_, err = manifest.EncodeUpdate(update, zeros, trained, participation.GetEncoding(), weight, random)
-		cluster.RequireNoError(err)
+		random := rand.NewChaCha8([32]byte{byte(index)})
+		update := buildUpdate(index, func(loss string) []int32 {
+			update := make([]int32, workstation.Opening.GetUpdateLength())
+			trained := cluster.buildTrainedFile(loss)
+			_, err := manifest.EncodeUpdate(update, zeros, trained, participation.GetEncoding(), weight, random)
+			cluster.RequireNoError(err)
+			return update
+		})
 		workstation.Update, err = participation.Mask(update, nil)
 		cluster.RequireNoError(err)
 	}
@@ -96,12 +110,36 @@ func TestMetricIsPublishedOnlyIfMostWorkstationsReportIt(t *testing.T) {
 	cluster := newStudyCluster(t, model.FedAvg)
 	evaluation := cluster.runRound("0.2", "0.4", "1.2", "").Evaluation
 	if evaluation == nil || evaluation.ModelDigest != cluster.Genesis.Model ||
-		math.Abs(evaluation.Metrics[0].Value.GetValue()-0.6) > 1e-6 ||
+		math.Abs(evaluation.Metrics[0].Value.GetValue()-0.6) > 1e-3 ||
 		math.Abs(evaluation.Metrics[0].Coverage.GetValue()-0.75) > 1e-6 {
 		t.Errorf("evaluation is %+v, expected a loss of 0.6 with coverage 0.75 for the first model", evaluation)
 	}
 	if evaluation := cluster.runRound("0.2", "", "", "").Evaluation; evaluation != nil {
 		t.Errorf("evaluation is %+v, expected none for a single report", evaluation)
+	}
+}
+
+// The honest loss is 1.6 of 2, so a quarter of the weight can lower the mean to 1.2. The faulty workstation spends its
+// whole norm budget on a combination of the reports of the best and the worst loss.
+func TestFaultyWorkstationMovesAMetricByAtMostItsWeight(t *testing.T) {
+	cluster := newStudyCluster(t, model.FedAvg)
+	for _, test := range []struct{ bestFactor, worstFactor int32 }{{1, 0}, {2, 0}, {1, -1}, {0, -2}, {2, -1}} {
+		evaluation := cluster.runRoundWithUpdates(func(index int, encodeLoss lossEncoder) []int32 {
+			if index > 0 {
+				return encodeLoss("1.6")
+			}
+			update := encodeLoss("0")
+			for position, value := range encodeLoss("2") {
+				update[position] = test.bestFactor*update[position] + test.worstFactor*value
+			}
+			clear(update[:nodetest.ParameterCount])
+			return update
+		}).Evaluation
+		isValidReport := test.bestFactor == 1 && test.worstFactor == 0
+		if evaluation == nil && isValidReport || evaluation != nil && evaluation.Metrics[0].Value.GetValue() < 1.199 {
+			t.Errorf("%+v gives the evaluation %+v, expected a loss of 1.2, or none for an invalid report",
+				test, evaluation)
+		}
 	}
 }
 

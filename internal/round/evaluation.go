@@ -1,8 +1,6 @@
 package round
 
 import (
-	"math"
-
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
@@ -23,14 +21,10 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 		return nil
 	}
 	closure := state.GetClosure()
-	// An aggregate above its budget holds a dishonest update, which may have set the metrics to any value.
-	if result.AggregateNorm > closure.Budget {
-		return nil
-	}
 	current := state.getCurrentModel()
 	evaluation := &auditlog.Evaluation{ModelDigest: current.Digest, ModelRound: current.Round}
-	largestShare := closure.computeLargestShare()
-	for index, mean := range encoding.DecodeMetrics(result.MetricSums, closure.Weight, state.Layout.ParameterCount) {
+	weights, largestShare := closure.listWeights()
+	for index, mean := range encoding.DecodeMetrics(result.MetricSums, closure.Weight) {
 		// Half of the weight outside the largest workstation must report, so that no mean is one workstation's value.
 		if mean.Coverage < (1+largestShare)/2 {
 			continue
@@ -42,8 +36,7 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 			Coverage: auditlog.FormatDecimal(mean.Coverage),
 		})
 		if index == 0 {
-			// The squares of the members' shares add up to at most the largest share.
-			evaluation.IsBest = state.recordScore(mean.Score, encoding.GetMetricDeviation()*math.Sqrt(largestShare))
+			evaluation.IsBest = state.recordScore(mean.Score, encoding.GetMeanDeviation(weights))
 		}
 	}
 	if len(evaluation.Metrics) == 0 {
@@ -53,15 +46,16 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 	return evaluation
 }
 
-// computeLargestShare returns the largest share that one member has in the credited weight.
-func (closure *Closure) computeLargestShare() float64 {
-	var largest uint64
+// listWeights returns the weight of each credited member, and the largest share that one has in their sum.
+func (closure *Closure) listWeights() (weights []model.Weight, largestShare float64) {
 	for position, isCredited := range closure.IsCredited {
 		if isCredited {
-			largest = max(largest, closure.Roster.GetMemberWeight(position).SampleCount)
+			weight := closure.Roster.GetMemberWeight(position)
+			weights = append(weights, weight)
+			largestShare = max(largestShare, float64(weight.SampleCount)/float64(closure.Weight.SampleCount))
 		}
 	}
-	return float64(largest) / float64(closure.Weight.SampleCount)
+	return weights, largestShare
 }
 
 // recordScore compares the score of the round's model, whose noise has at most deviation, with the best one.

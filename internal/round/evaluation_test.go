@@ -9,12 +9,14 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-func TestEvaluationAllowsForNoiseAndIgnoresAnAggregateAboveItsBudget(t *testing.T) {
+func TestEvaluationAllowsForNoiseAndIgnoresATallyWithExcessVotes(t *testing.T) {
 	for _, test := range []struct {
-		percent           int32
-		excessNorm        uint64
+		score             float64
+		excessVoteCount   int32
 		expectedDropCount uint64
-	}{{percent: 83}, {percent: 80, expectedDropCount: 1}, {percent: 99, excessNorm: 1}} {
+	}{{score: 0.7}, {score: 0.68, expectedDropCount: 1}, {score: 0.99, excessVoteCount: 7}} {
+		const voteCount, scoreSpan = 1 << 14, 1.62
+		forCount := int32(voteCount * (0.5 + (test.score-0.5)/scoreSpan))
 		fixture := newSizedFixture(repeatValue(1, 4))
 		fixture.Snapshot.Membership.Settings.Metrics = "accuracy:0:1"
 		fixture.Snapshot.Evaluation = protocol.EvaluationSummary{BestModel: wire.Digest{1}, BestScore: 0.9}
@@ -22,11 +24,14 @@ func TestEvaluationAllowsForNoiseAndIgnoresAnAggregateAboveItsBudget(t *testing.
 		fixture.sealRoster(listEqualCheckIns(4, 1, 10))
 		fixture.closeUploads(selectAll)
 		fixture.executeQuorum(protocol.PayloadResult, protocol.Result{
-			IsModelApplied: true, AggregateNorm: fixture.GetClosure().Budget + test.excessNorm,
-			MetricSums: model.MetricSums{test.percent << 18, (100 - test.percent) << 18},
+			IsModelApplied: true,
+			MetricSums: model.MetricSums{{
+				Score:    model.Tally{For: forCount + test.excessVoteCount, Against: voteCount - forCount},
+				Coverage: model.Tally{For: voteCount},
+			}},
 		})
 		evaluation := fixture.Result.Evaluation
-		if (evaluation == nil) != (test.excessNorm > 0) ||
+		if (evaluation == nil) != (test.excessVoteCount > 0) ||
 			evaluation != nil && evaluation.DropRoundCount != test.expectedDropCount {
 			t.Errorf("%+v gives the evaluation %+v", test, evaluation)
 		}

@@ -34,7 +34,7 @@ def test_command_reports_metrics(tmp_path: Path) -> None:
     fedledger.save_model([np.zeros(3, np.float32)], tmp_path / "model")
     command = ["fedledger", "demo", "--model=model", "--directory=consortium", *FLAGS]
     subprocess.run([*command, "--", sys.executable, "-c", COMMAND_SCRIPT], cwd=tmp_path, check=True)
-    assert read_metrics(tmp_path / "consortium/workstations/0", 2) == pytest.approx({"accuracy": 0.5}, abs=1e-6)
+    assert read_metrics(tmp_path / "consortium/workstations/0", 2) == pytest.approx({"accuracy": 0.5}, abs=2e-3)
 
 
 def change_configuration(validators: Path, *assignments: str) -> None:
@@ -71,4 +71,4 @@ def test_socket_trainer_gets_a_voted_configuration_and_reports_metrics(tmp_path:
             assert (second.configuration, second.applied_round_count) == (expected, 1)
         model_file = (directories[0].parents[1] / "model.safetensors").read_bytes()
         assert first.model_digest == hashlib.sha256(model_file).hexdigest()
-        assert read_metrics(directories[0], 1) == pytest.approx({"accuracy": 0.5, "loss": 4}, abs=1e-6)
+        assert read_metrics(directories[0], 1) == pytest.approx({"accuracy": 0.5, "loss": 4}, abs=2e-3)

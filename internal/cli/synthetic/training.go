@@ -118,9 +118,28 @@ func CompareWithAverage(global, next []byte, trainedFiles [][]byte, encoding mod
 	magnitude := max(slices.Max(nextValues), -slices.Min(nextValues))
 	rootLength := math.Sqrt(float64(len(expected)))
 	roundingBound := rootLength * newManifest().GetRoundingBound(0, encoding, credited, count, magnitude)
-	// The norm of d standard normal values exceeds √d + t with a probability of at most exp(-t²/2).
-	noiseBound := encoding.NoiseRatio * encoding.NormLimit / math.Sqrt(float64(count)) * (1 + 6.5/rootLength)
-	return Deviation{computeDistance(nextValues, expected), noiseBound + roundingBound}, nil
+	// The norm of independent normal values exceeds its root mean square by t times their largest deviation with a
+	// probability of at most exp(-t²/2).
+	maxDeviation, err := computeMaxNoiseDeviation(global, trainedFiles, encoding)
+	noiseBound := encoding.NoiseRatio*encoding.NormLimit/math.Sqrt(float64(count)) + 6.5*maxDeviation
+	return Deviation{computeDistance(nextValues, expected), noiseBound + roundingBound}, err
+}
+
+// computeMaxNoiseDeviation returns the largest standard deviation of a coordinate in the mean of the noisy updates.
+func computeMaxNoiseDeviation(global []byte, trainedFiles [][]byte, encoding model.Encoding) (float64, error) {
+	manifest := newManifest()
+	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(encoding.MemberCount)}
+	variances := make([]float64, len(manifest.Tensors))
+	for _, trained := range trainedFiles {
+		reports, _, err := manifest.ReportUpdate(global, trained, encoding, weight)
+		if err != nil {
+			return 0, err
+		}
+		for index, report := range reports {
+			variances[index] += report.NoiseDeviation * report.NoiseDeviation
+		}
+	}
+	return math.Sqrt(slices.Max(variances)) / float64(len(trainedFiles)), nil
 }
 
 func computeDistance(left, right []float64) float64 {

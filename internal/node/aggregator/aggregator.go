@@ -181,7 +181,7 @@ func (aggregator *Aggregator) publish() {
 		}
 		aggregate := field.AsVector[int32](field.AsBytes(sum))
 		field.LiftSigned(aggregate, sum)
-		copy(result.MetricSums[:], aggregate[manifest.CountParameters():])
+		result.MetricSums = model.SumMetrics(aggregate[manifest.CountParameters():])
 		var next model.TrainingState
 		parallel.ForEach(2, func(index int) {
 			if index == 0 {

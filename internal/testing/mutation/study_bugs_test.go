@@ -5,14 +5,26 @@ func init() {
 		{
 			name: "study: one workstation's metric is published", file: "round/evaluation.go",
 			original:    "mean.Coverage < (1+largestShare)/2",
-			replacement: "mean.Coverage == 0",
+			replacement: "mean.Coverage < largestShare/2",
 			detectors:   []string{"node.TestMetricIsPublishedOnlyIfMostWorkstationsReportIt"},
 		},
 		{
 			name: "study: metrics have no noise", file: "model/metrics.go",
-			original:    "factor * encoding.GetMetricDeviation()",
-			replacement: "0.0",
-			detectors:   []string{"model.TestMetricsHaveNoiseAndFitTheBudgetBesideAClippedUpdate"},
+			original:    "metricNoiseDeviation * math.Sqrt(drawCount)",
+			replacement: "0 * math.Sqrt(drawCount)",
+			detectors:   []string{"model.TestAggregatesExposeNoSingleMetric"},
+		},
+		{
+			name: "study: negative votes count", file: "model/tally.go",
+			original:    "count < 0 || ",
+			replacement: "",
+			detectors:   []string{"model.TestForgedVotesDiscardAMetric"},
+		},
+		{
+			name: "study: all tensors have equal noise", file: "model/noise_allocation.go",
+			original:    "noiseGain = 1.25 * 1.25",
+			replacement: "noiseGain = 0",
+			detectors:   []string{"model.TestDifferencingExposesNoTensor"},
 		},
 		{
 			name: "study: the best model is deleted", file: "round/retention.go",

@@ -8,6 +8,6 @@ func init() {
 	}, bug{
 		name: "variances have no floor", file: "model/aggregate.go",
 		original: "if step.isVariance {", replacement: "if false {",
-		detectors: []string{"model.TestVarianceAtMostHalvesAndStaysPositive"},
+		detectors: []string{"model.TestVarianceFallsAtMostToAQuarterAndStaysPositive"},
 	})
 }

@@ -33,7 +33,7 @@ def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module")
     if unused:
         warnings.warn(
             f"the network lacks {len(unused)} tensors of the model, such as {next(iter(unused))!r}, which are sent "
-            "unchanged; `--tensor PATTERN=kept` saves their upload and keeps noise out of them",
+            "unchanged; `--tensor PATTERN=kept` saves their upload",
             stacklevel=3,
         )
     return NetworkMatch(copy_to_state_dict(loaded) | views, frozenset(views), unused)

@@ -55,6 +55,32 @@ def compute_statistic_units(model: Any) -> dict[str, Any]:
     return {name: factor * unit for name, unit in units.items()}
 
 
+def compute_noise_variances(previous: Any, trained: Any, units: dict[str, Any], factors: dict[str, float]) -> Any:
+    """Return the variance of one workstation's noise in each tensor, given the tensors' units and clipping factors."""
+    squares = {
+        name: np.square((trained[name].astype(np.float64) - previous[name]) * factors[name] / unit).sum()
+        for name, unit in units.items()
+    }
+    weight_names = [name for name in units if "running_" not in name and squares[name] > 0]
+    weight_square = sum(squares[name] for name in weight_names)
+    noise_ratio, gain = 0.5, 1.25**2
+    remainder = 1 - gain * (sum(squares.values()) - weight_square)
+    weight_gain = min(gain, remainder / weight_square)
+    even_share = (remainder - weight_gain * weight_square) / sum(previous[name].size for name in weight_names)
+    variances = {}
+    for name, unit in units.items():
+        if "running_" in name:
+            variance_name = name.replace("running_mean", "running_var")
+            scales = np.maximum(previous[variance_name], trained[variance_name]).astype(np.float64) + 1e-5
+            shares = (np.square(scales) if name == variance_name else scales) / np.square(unit)
+            shares *= gain * squares[name] / shares.sum()
+        else:
+            share = weight_gain * squares[name] / previous[name].size + even_share * (name in weight_names)
+            shares = np.full(previous[name].shape, share)
+        variances[name] = shares * np.square(noise_ratio * unit)
+    return variances
+
+
 def check_round(round_number: int, specs: list[Any]) -> None:
     """Require that the next model is the mean of the clipped updates, with noise of the documented norm."""
     paths = [f"trained-{round_number}-{index}" for index in range(WORKSTATION_COUNT)]
@@ -81,19 +107,29 @@ def check_round(round_number: int, specs: list[Any]) -> None:
     units = compute_statistic_units(previous)
     differences = {name: np.array([update[name] for update in updates], np.float64) - previous[name] for name in units}
     squares = sum((np.square(differences[name] / units[name]).sum(axis=1) for name in units), np.zeros(len(updates)))
-    expected_factors = 1 / np.sqrt(np.maximum(1, np.square(norms / limit) + np.minimum(squares, 0.25)))
+    expected_factors = np.minimum(1, np.sqrt(1 - np.minimum(squares, 0.25)) * limit / norms)
     np.testing.assert_allclose(factors, expected_factors, rtol=1e-6)
     expected = np.average(steps * factors[:, None], axis=0, weights=counts)
-    deviation = 0.5 * limit / np.sqrt(expected.size) * np.linalg.norm(counts) / sum(counts)
-    noise = (compute_step(following) - expected) / deviation
+    statistics_factors = np.sqrt(0.25 / np.maximum(squares, 0.25))
+    variances: dict[str, Any] = dict.fromkeys([*names, *units], 0.0)
+    for update, count, factor, statistics_factor in zip(updates, counts, factors, statistics_factors, strict=True):
+        tensor_factors = dict.fromkeys(names, factor) | dict.fromkeys(units, statistics_factor)
+        tensor_units = dict.fromkeys(names, limit) | units
+        for name, variance in compute_noise_variances(previous, update, tensor_units, tensor_factors).items():
+            variances[name] += variance * (count / sum(counts)) ** 2
+    # Rounding to integers and to the dtype exceeds the noise in a tensor that has hardly changed.
+    for name in variances:
+        variances[name] += WORKSTATION_COUNT * np.square(1.12 * units.get(name, limit) / 2**26) / 6
+        variances[name] += np.square(np.spacing(following[name]).astype(np.float64)) / 12
+    deviations = np.sqrt(np.concatenate([variances[name].ravel() for name in names]))
+    noise = (compute_step(following) - expected) / deviations
     assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
     assert abs(noise @ expected) / np.linalg.norm(expected) < 7, "the step has the wrong length"
-    statistics_factors = factors * np.sqrt(0.25 / np.maximum(squares, 0.25))
-    for name, unit in units.items():
+    for name in units:
         mean = previous[name] + np.average(differences[name] * statistics_factors[:, None], axis=0, weights=counts)
         if name.endswith("running_var"):
-            mean = np.maximum(mean, previous[name] / 2)
-        np.testing.assert_array_less(np.abs(following[name] - mean), 7 * deviation / limit * unit, err_msg=name)
+            mean = np.maximum(mean, previous[name] / 4)
+        np.testing.assert_array_less(np.abs(following[name] - mean), 7 * np.sqrt(variances[name]), err_msg=name)
     print(f"round {round_number}, samples {counts}: limit {limit}, norms {norms.round(2)}")
 
 

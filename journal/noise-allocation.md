@@ -1,0 +1,60 @@
+# Noise for each tensor, and the lag of BatchNorm's statistics
+
+## Problem
+
+Noise was equal in all coordinates. The privacy tests used a model of one tensor and the simulator sends random integers, so
+neither could show what that does to a network:
+
+| Fault, at 4 workstations | Before | Now |
+|---|---|---|
+| Differencing error of statistics that change by 0.05 | 0.44 | 0.81 |
+| The same at `statistics_limit` | 0.10 | 0.80 |
+| The same for a victim whose statistics change 30 times as much as the others' | 0.12 | 0.52 |
+| Differencing error of a classifier on a frozen backbone, which took 99.9% of the noise | 0.056 | 0.86 |
+| Drift of that backbone in one round | 0.25·L | 0 |
+
+## Allocation
+
+The total norm is unchanged, so budgets are too. Each tensor first gets noise in proportion to its own difference. The noise's
+size now depends on the update's norm in each tensor, so an aggregate shows the root mean square of those norms.
+
+For frozen tensors:
+
+| Option | Result |
+|---|---|
+| Refuse an update with an unchanged tensor | Also refuses unused heads, and BF16 tensors whose step rounds to zero |
+| Keep the noise, and mark it by a linear constraint that validators detect in the sum | Keeps the others' cover on a tensor that one workstation trains. But it needs up to twice the noise budget, and a false match drops a real step. Not built |
+| **No noise without a difference** | A tensor that one workstation trains has only that workstation's noise. That is more than before for a small tensor at 4 workstations, and less at 2,400 |
+
+## ResNet-18's lost points were a bias
+
+Statistics do not affect training, and a trainer's statistics are an affine function of the global ones. So one PyTorch run of
+the encoding gives paired accuracies for any treatment of the statistics. After 8 rounds, on four seeds:
+
+| Noise on the statistics | Accuracy, % | Mean |
+|---|---|---|
+| None | 96.2, 92.5, 92.0, 95.1 | 94.0 |
+| The former, equal in all coordinates | 93.4, 92.0, 85.6, 93.7 | 91.2 |
+| 0.625 of the tensor's difference, equal in all channels | 94.9, 88.0, 80.3, 93.5 | 89.2 |
+| 0.625 of each coordinate's difference, which shows nearly every sign | 95.4, 91.6, 91.2, 94.2 | 93.1 |
+| **0.625 of the tensor's difference, in proportion to each channel's variance** | 95.8, 92.5, 90.9, 94.6 | 93.4 |
+
+The third and the last row are means of two draws. A statistic's unit includes its layer's mean variance, so equal noise was large
+for the channels with small variances. Shaped by channel, four times the noise costs a fifth of the accuracy.
+
+## The scans example lagged
+
+With the new noise `examples/scans` ended at 75% after 4 rounds, and its test had probably failed with the former noise too. The first
+guess, noise on the weights in round 2 (L = 2 for updates of 0.2), was wrong: without it, the same seeds ended at 88 to 92%.
+A new network's variances must fall from 1 to about 0.1. They could only halve in a round, and they were scaled down with the
+weights whenever L was too low. 36 seeds, paired as above:
+
+| Variance floor | Statistics' clipping | Worst, % | Runs below 90% |
+|---|---|---|---|
+| 1/2 | With the weights | 62.7 | 19 |
+| 1/4 | With the weights | 92.3 | 0 |
+| 1/4 | With the weights, at twice the limit | 94.5 | 0 |
+| 1/8 | Separate | 96.7 | 0 |
+| **1/4** | **Separate** | 98.8 | 0 |
+
+The floor of 1/2 with no noise on the statistics still ended at 86 to 99% on nine seeds.
