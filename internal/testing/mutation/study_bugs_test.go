@@ -36,7 +36,10 @@ func init() {
 			name: "study: a rollback loses the optimizer state", file: "round/lineage.go",
 			original:    "added.OptimizerState = target.OptimizerState",
 			replacement: "",
-			detectors:   []string{"node.TestRollbackRestoresTheModelItsRulesAndItsOptimizer"},
+			detectors: []string{
+				"node.TestRollbackRestoresTheModelItsRulesAndItsOptimizer",
+				"testing/simulation.TestMetricsAndRollbacksUnderGeneratedFaults",
+			},
 		},
 	}...)
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -53,6 +54,8 @@ type roundHistory struct {
 	// hasReleasedShares is set when the first recovery message of an honest validator is sent.
 	hasReleasedShares bool
 	result            *auditlog.RoundResult
+	// restoredModel is the target of a rollback that follows the result, or zero.
+	restoredModel wire.Digest
 	// poisoning is nil without a malicious member. hasNamedSource is set by a verdict on a malicious hospital.
 	poisoning      *poisoning
 	hasNamedSource bool
@@ -63,7 +66,7 @@ func newHistory(world *world) history {
 		world:       world,
 		committees:  []*identity.Committee{world.genesis.GetCommittee()},
 		updates:     map[wire.Digest]plainUpdate{},
-		batchSums:   map[wire.Digest][]uint32{{}: make([]uint32, world.schedule.ParameterCount)},
+		batchSums:   map[wire.Digest][]uint32{{}: make([]uint32, world.getUpdateLength())},
 		batchShards: map[wire.Digest][][]uint32{},
 		artifacts:   map[wire.Digest][]byte{world.genesis.Model: world.initialModel},
 	}
@@ -105,6 +108,8 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 	case auditlog.TypeRoundResult:
 		history.checkResult(parseEntry[auditlog.RoundResult](entry))
 		history.checkSkippedRounds()
+	case auditlog.TypeDecision:
+		history.recordDecision(parseEntry[auditlog.Decision](entry))
 	case auditlog.TypeClearance:
 		world.count("clearances")
 	case auditlog.TypeVerdict:
@@ -126,14 +131,14 @@ func (history *history) openRound(opening *auditlog.RoundOpen) {
 		if history.getCurrentRound().result == nil {
 			world.fail("round %d opens before the previous one has a result", opening.Round)
 		}
-		expectedModel = history.getCurrentRound().result.ModelDigest
+		expectedModel = cmp.Or(history.getCurrentRound().restoredModel, history.getCurrentRound().result.ModelDigest)
 	}
 	if opening.ModelDigest != expectedModel {
 		world.fail("round %d opens with model %v, expected %v", opening.Round, opening.ModelDigest, expectedModel)
 	}
 	history.rounds = append(history.rounds, &roundHistory{
 		opening: opening, openedAt: world.Elapsed, hospitalCount: len(history.getCurrentCommittee().Keys),
-		credits: map[*workstation]bool{}, sum: make([]int32, world.schedule.ParameterCount),
+		credits: map[*workstation]bool{}, sum: make([]int32, world.getUpdateLength()),
 	})
 }
 
@@ -183,6 +188,7 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 		}
 		return
 	}
+	history.checkEvaluation(round)
 	aggregate := round.encodeSum()
 	nextModel, isApplied := history.computeNextModel(round)
 	if result.AggregateDigest != wire.HashBytes(aggregate) || result.ModelDigest != wire.HashBytes(nextModel) ||

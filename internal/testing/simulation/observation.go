@@ -85,8 +85,10 @@ func (validator *validator) checkStoreSize() {
 	world := validator.world
 	validatorCount := len(world.schedule.Hospitals)
 	bytesPerBlock := 512 + 2*validatorCount*len(identity.Signature{})
-	limit := min(len(world.history.rounds),
-		retainedRoundCount)*blocksPerValidator*validatorCount*bytesPerBlock + len(world.history.entries)*bytesPerEntry
+	// Metrics enlarge the aggregate, and the shards of each workstation's batches.
+	metricBytes := 4 * (world.getUpdateLength() - world.schedule.ParameterCount) * (1 + len(world.workstations))
+	bytesPerRound := blocksPerValidator*validatorCount*bytesPerBlock + metricBytes
+	limit := min(len(world.history.rounds), retainedRoundCount)*bytesPerRound + len(world.history.entries)*bytesPerEntry
 	if sizeBytes := validator.disk.GetSizeBytes() - validator.sumQuotaPayloadBytes(); sizeBytes > limit {
 		world.fail("validator %d stores %d bytes, expected at most %d", validator.index, sizeBytes, limit)
 	}

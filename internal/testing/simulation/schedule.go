@@ -35,6 +35,8 @@ type Schedule struct {
 	Tactics []Tactic
 	// RestartsAgents crashes each honest workstation after each kind of request of an investigation.
 	RestartsAgents bool
+	// RollsBackModel restores the first trained model once there is a second. It requires that Changes is empty.
+	RollsBackModel bool
 	// ShareKeyLifetime is that of node.Config.
 	ShareKeyLifetime time.Duration
 	Changes          []Change

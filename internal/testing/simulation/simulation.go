@@ -127,6 +127,9 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 	}
 	for _, validator := range world.validators {
 		world.startActor(validator.runOperator)
+		if schedule.RollsBackModel {
+			world.startActor(validator.runRollbackOperator)
+		}
 	}
 	for _, workstation := range world.workstations {
 		world.startActor(workstation.runRounds)

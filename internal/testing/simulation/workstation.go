@@ -60,7 +60,7 @@ type participation struct {
 // isPinned reports whether the workstation is promised a credit: no timed fault or change, and a correct gateway.
 func (workstation *workstation) isPinned() bool {
 	schedule := workstation.home.world.schedule
-	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 &&
+	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 && !schedule.RollsBackModel &&
 		workstation.home.hospital.hasCorrectGateways() &&
 		workstation.home.hospital.RestartInterval == 0 && !workstation.isMalicious()
 }
@@ -157,16 +157,17 @@ func (workstation *workstation) makeCheckIn(
 
 // maskUpdate verifies the roster in response and masks a random update. It reports whether the check-in is listed.
 func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
-	_, _, err := current.participation.VerifyRoster(response)
+	_, weight, err := current.participation.VerifyRoster(response)
 	if errors.Is(err, submission.ErrNotOnRoster) &&
 		(current.fault == workstationChecksInTwice || current.isMalicious() || current.mayBeExcluded()) {
 		return false
 	}
 	requireNoError(err, "verify a roster")
-	values, limit := make([]int32, actor.schedule.ParameterCount), current.participation.GetCoordinateLimit()
+	values, limit := make([]int32, actor.getUpdateLength()), current.participation.GetCoordinateLimit()
 	for index := range values {
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
 	}
+	current.encodeMetrics(actor.world, values, weight)
 	current.plaintext = values
 	current.obligation, err = current.participation.NewObligation()
 	requireNoError(err, "keep an obligation")

@@ -1,0 +1,24 @@
+package simulation_test
+
+import (
+	"flag"
+	"testing"
+
+	"tavora.example/fedledger/internal/testing/simulation"
+)
+
+var studySeedCount = flag.Uint64("study-seeds", 8, "seeds of TestMetricsAndRollbacksUnderGeneratedFaults")
+
+func TestMetricsAndRollbacksUnderGeneratedFaults(t *testing.T) {
+	t.Parallel()
+	reportFailure := func(result simulation.Result) {
+		if result.Err != nil {
+			t.Error(result.Err)
+		}
+	}
+	counts := simulation.Sweep(simulation.GenerateStudySchedule, 1, *studySeedCount, []int{4}, 2, reportFailure)
+	t.Logf("%d evaluations and %d rollbacks", counts["evaluations"], counts["model rollbacks"])
+	if counts["evaluations"] < counts["schedules"] || counts["model rollbacks"] < counts["schedules"]/4 {
+		t.Errorf("expected an evaluation for each of the %d schedules, and a rollback for 1 in 4", counts["schedules"])
+	}
+}
