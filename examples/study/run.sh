@@ -70,11 +70,11 @@ for _ in {1..10}; do
 	[[ $history != *ALERT* ]] || break
 done
 echo "$history"
-rm west.fault
 
 echo "5. Pause, and roll back to the best model"
 fedledger governance propose pause --directory north >/dev/null
 approve_proposal 2
+rm west.fault
 fedledger governance propose rollback best --directory north >/dev/null
 approve_proposal 3
 
