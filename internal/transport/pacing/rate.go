@@ -7,7 +7,7 @@ import (
 
 // Rates are in bytes per second. journal/pacing.md gives the measurements behind these values.
 const (
-	// initialRate is four probes below 1 Gbit/s, and two reductions above 100 Mbit/s.
+	// initialRate is five steps below 1 Gbit/s, and two reductions above 100 Mbit/s.
 	initialRate = 32e6
 	// minRate keeps data moving when other traffic holds the queue above maxDelay.
 	minRate = 1e6
@@ -19,8 +19,9 @@ const (
 	// lossFactor bounds one reduction. A lost probe reports TCP's retransmission timeout, which is no queueing delay.
 	lossFactor = 0.75
 	// The growth starts at minGrowth after congestion, and accelerates with each probe that finds no queue.
+	// A rate that is maxGrowth above the link's queues about 50 ms before a probe reports it.
 	minGrowth          = 0.002
-	maxGrowth          = 0.5
+	maxGrowth          = 1.0 / 3
 	growthAcceleration = 1.1
 	// throughputDecay weights earlier intervals, so that the jitter of one probe hardly changes the throughput.
 	throughputDecay = 0.85
@@ -71,16 +72,22 @@ func (controller *rateController) addSample(sample rateSample) {
 	controller.drainedBytes = throughputDecay*controller.drainedBytes + float64(sample.sentBytes)
 	controller.drainSeconds = throughputDecay*controller.drainSeconds + drainTime.Seconds()
 	throughput := controller.drainedBytes / controller.drainSeconds
+	intervalThroughput := float64(sample.sentBytes) / drainTime.Seconds()
 	controller.updateCapacity(throughput)
 	switch {
 	case sample.endDelay >= maxDelay:
+		if sample.endDelay > sample.startDelay {
+			// The average lags behind a rate that has just grown.
+			throughput = max(throughput, intervalThroughput)
+		}
 		controller.reduceRate(throughput)
+		controller.growth = max(controller.growth/2, minGrowth)
 		// A queue outlasts one probe, because the next is sent before the reduction. Jitter usually does not.
 		if sample.startDelay >= maxDelay {
 			controller.growth = minGrowth
 		}
 	case !sample.isNetworkLimited && sample.rate <= controller.rate:
-		controller.raiseRate()
+		controller.raiseRate(intervalThroughput)
 	}
 	controller.restoreRate(sample)
 }
@@ -110,7 +117,9 @@ func (controller *rateController) reduceRate(throughput float64) {
 	controller.rate = min(controller.rate, reducedRate)
 }
 
-func (controller *rateController) raiseRate() {
-	controller.rate *= 1 + controller.growth
+// raiseRate grows from the throughput of one interval. The rate itself is a step ahead of the probes, and two untested
+// steps overflow the queue.
+func (controller *rateController) raiseRate(throughput float64) {
+	controller.rate = max(controller.rate, min(throughput, controller.rate)*(1+controller.growth))
 	controller.growth = min(controller.growth*growthAcceleration, maxGrowth)
 }
