@@ -76,11 +76,7 @@ func (controller *rateController) addSample(sample rateSample) {
 	controller.updateCapacity(throughput)
 	switch {
 	case sample.endDelay >= maxDelay:
-		if sample.endDelay > sample.startDelay {
-			// The average lags behind a rate that has just grown.
-			throughput = max(throughput, intervalThroughput)
-		}
-		controller.reduceRate(throughput)
+		controller.reduceRate(estimateLinkRate(sample, intervalThroughput, throughput))
 		controller.growth = max(controller.growth/2, minGrowth)
 		// A queue outlasts one probe, because the next is sent before the reduction. Jitter usually does not.
 		if sample.startDelay >= maxDelay {
@@ -90,6 +86,20 @@ func (controller *rateController) addSample(sample rateSample) {
 		controller.raiseRate(intervalThroughput)
 	}
 	controller.restoreRate(sample)
+}
+
+// estimateLinkRate selects between the throughput of a congested sample and the average throughput.
+func estimateLinkRate(sample rateSample, latest, average float64) float64 {
+	switch {
+	case sample.endDelay < sample.startDelay:
+		return average
+	case sample.startDelay >= maxDelay:
+		// The queue does not drain, so it may be full, and the average may include many dropped bytes.
+		return latest
+	default:
+		// Jitter lowers latest, and the average lags behind a rate that has just grown.
+		return max(latest, average)
+	}
 }
 
 func (controller *rateController) updateCapacity(throughput float64) {

@@ -30,3 +30,26 @@ func TestRateDoesNotGrowWhileTCPBlocksTheWrites(t *testing.T) {
 		t.Errorf("the rate is %.0f, expected still %.0f", controller.rate, initialRate)
 	}
 }
+
+func TestRateFallsBelowALinkWhoseFullQueueDropsData(t *testing.T) {
+	const linkRate, queueLimit, maxProbeCount = 11.4e6, 60 * time.Millisecond, 4
+	controller := newRateController()
+	controller.rate = 16e6
+	// An earlier interval at a higher rate has filled the sockets' buffers.
+	controller.drainedBytes = 2e6
+	controller.drainSeconds = probeInterval.Seconds()
+	sample := rateSample{duration: probeInterval, rate: controller.rate}
+	for range maxProbeCount {
+		sample.sentBytes = int(sample.rate * probeInterval.Seconds())
+		sample.startDelay = sample.endDelay
+		addedDelay := time.Duration((sample.rate/linkRate - 1) * float64(probeInterval))
+		sample.endDelay = min(sample.startDelay+addedDelay, queueLimit)
+		// The next interval starts before this one's replies arrive.
+		nextRate := controller.rate
+		controller.addSample(sample)
+		sample.rate = nextRate
+	}
+	if controller.rate > linkRate {
+		t.Errorf("the rate is %.0f, expected at most %.0f", controller.rate, linkRate)
+	}
+}
