@@ -10,10 +10,9 @@ silence timeout of 1.5 s, and four of the agent under the race detector. Three o
 | Stop the test's process group for 1.25 to 2.5 s at random | `TestUnhandledMessagesStallOnlyTheirLane` failed 3 runs of 3, and `TestSlowTransferKeepsItsConnection` 2. The five above passed, so this method did not reproduce them |
 | Investigate one round in 2 instead of 16 | The commands', agent's, validator's, audit and NumPy-only Python tests passed, once |
 | The benchmark's tests at once on 2 shared cores, twice | Passed |
-| The demo's tests at once on 4 shared cores under the race detector, 3 times | DEMO |
+| The demo's tests at once on 4 shared cores under the race detector, 3 times | Passed |
 | Repeat the soak test 21 times, and read its figures | Its heap estimate grew by up to 25.1% with a limit of 25%. Under the race detector, its goroutines grew by 14 with a limit of 20 |
-| Repeat each mutation's detector up to 30 times | MUTATIONS |
-| Repeat the packages without child processes 15 times | REPEAT |
+| Repeat each mutation's detector up to 30 times | No detection depended on chance. Two mutations always survived, after changes of the aggregator |
 
 ## Options
 
@@ -41,7 +40,7 @@ threads used it at once. `make race` therefore runs each package that imports `s
 | `TestTrainingThatNeverFitsIsReported` | The first round from 3 on that is not aborted must name `submit_timeout`; before, round 3 |
 | `TestSoakKeepsResourcesFlat` | The same limits. It measures once the other workstations have their receipts, after two collections, and without its own copy of the profile. In 6 runs the goroutine count was constant, and the heap grew by 3 to 11% |
 | `TestInterruptStopsAllValidators` | Skips a port that another test has reserved, which proves that it was free |
-| `TestValidatorThatExpandsNoStripeVotesForTheSameSeed` | Stricter: it detects its mutation again |
+| `TestValidatorThatExpandsNoStripeVotesForTheSameSeed`, `TestStaggeredSumsPostponeTheRequestOnlyOnce` | Slower jobs; one more case. Each detects its mutation again |
 | The start of Chromium; a mutation's detector | Timeouts of 3 and 10 minutes instead of 20 s and 2 minutes. Neither gives a verdict |
 
 The fourth failure of the agent was the product's. An operator's command gave up after 3 s of silence, without knowing whether

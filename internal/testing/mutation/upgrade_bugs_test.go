@@ -2,8 +2,8 @@ package mutation
 
 func init() {
 	bugs = append(bugs, bug{
-		name: "hashes depend on the protocol version", file: "wire/digest.go",
-		original: "[]any{hashDomain,", replacement: "[]any{Version,",
+		name: "hashes depend on the protocol version", file: "wire/domain.go",
+		original: "unsignedType, hashDomain)", replacement: "unsignedType, Version)",
 		detectors: []string{"membership.TestVersion1GenesisKeepsItsLedgerID"},
 	}, bug{
 		name: "a hash label changes", file: "ledger/safety/certificate.go",
