@@ -55,8 +55,28 @@ Each product mutation ran against the old and the new test.
 | Test | Verdict |
 |---|---|
 | `TestProbesSetTheRateOfAPacedPeer` | Weaker: it detected 6 of 7 mutations, and the old one all 7. At 100 kB/s an interval has one chunk, so counting only the last chunk passed. It now runs in virtual time, and has its old workload again |
-| `TestSlowDownlinkSlowsOnlyItsOwnPath` | The change hid a fault. With the slow peer's writer first, the queue is 2.7 s against a limit of 0.4 s, and the utilization 0.57 against 0.8. That peer's replies to probes wait behind its own queue, so nothing slows its path in time. Taking a path that is 6 probes behind the others as congested passes in that order |
+| `TestSlowDownlinkSlowsOnlyItsOwnPath` | The change hid a fault. With the slow peer's writer first, the queue is 2.7 s against a limit of 0.4 s, and the utilization 0.57 against 0.8. That peer's replies to probes wait behind its own queue, so nothing slows its path in time. [Fixed](#slow-downlinks) |
 | `checkStoreSize` | Equal on three mutations that stop the pruning, which neither version detects in the stall schedules, because those end first. It exempted junk payloads for ever, and now does so only for retained rounds. The bound is loose: 50 rounds detect that nothing is pruned, but not that payloads are kept. The ledger's own test detects each of the three tables |
+
+### Slow downlinks
+
+A path that is more than 12 probes behind a quorum's replies now counts as congested: `TestSlowDownlinkDrainsAfterTheInitialBurst`
+failed 60 of 60 runs before. A limit of 6 would throttle a peer that is always half a second further away.
+
+The check also showed that a half-life of 160 ms for the remembered delay, which had just replaced one of 3.5 s, failed the older test
+in a third of its runs. The delay jumped to its cap with each queue, so the rate fell far below the downlink's and then overshot it.
+The limits are a queue of 400 ms and a utilization of 0.8, and a share of 0.75 after one second of congestion.
+
+| Rule | Result |
+|---|---|
+| Half-life of 160 ms | 20 of 60 runs fail; share 0.84 |
+| 400 ms; 480 ms | 2 of 100 fail; the share falls to 0.74 |
+| A half-life that grows with the congestion, in 4 variants | 0.7% to 3% fail, on the queue or on the utilization |
+| **800 ms, and each reply raises the delay by a quarter at most** | None of 420: queue at most 382 ms, utilization at least 0.87; share 0.89 |
+| The same with a target queue of 0.5 or 1.5 MiB | Queues of up to 580 and 1,743 ms |
+
+A brief congestion now leaves little to forget. After one of several seconds, the full rate returns five times later than with 160 ms.
+These figures are from virtual time; the rule has not run on separate machines.
 
 ## Fixes that had no failing test
 

@@ -13,8 +13,14 @@ const (
 	downlinkQueueBytes = 1 << 20
 	// maxDownlinkDelay bounds the effect of one sample, which only a further chunk renews.
 	maxDownlinkDelay = 200 * time.Millisecond
-	// downlinkHalfLife is the time without a delay in which a path's pauses halve. It lets a probe answer each step.
-	downlinkHalfLife = 2 * probeInterval
+	// maxReplyLag is the number of probes by which a distant or busy peer may reply later than a quorum.
+	maxReplyLag = 12
+	// downlinkHalfLife is the time without a delay in which a path's pauses halve.
+	downlinkHalfLife = 10 * probeInterval
+	// Each reply raises downlinkPeak by at most the factor peakGrowth, plus peakStep. A jump to the delay of a long
+	// queue would leave the downlink idle after that queue, and the return from there would overshoot.
+	peakGrowth = 1.25
+	peakStep   = 100 * time.Microsecond
 )
 
 // Path is the scheduler's state for one peer. The scheduler's mutex guards its fields.
@@ -84,7 +90,9 @@ func (path *Path) addDownlinkDelay(delay time.Duration) {
 		// The decay follows the time and not the probes, so that one transfer's congestion does not slow the next.
 		decay = math.Exp2(-time.Since(path.repliedAt).Seconds() / downlinkHalfLife.Seconds())
 	}
-	path.downlinkPeak = max(path.downlinkDelays.getStandingDelay(), time.Duration(decay*float64(path.downlinkPeak)))
+	maxPeak := time.Duration(peakGrowth*float64(path.downlinkPeak)) + peakStep
+	raisedPeak := min(path.downlinkDelays.getStandingDelay(), maxPeak)
+	path.downlinkPeak = max(raisedPeak, time.Duration(decay*float64(path.downlinkPeak)))
 	path.repliedAt = time.Now()
 }
 
@@ -95,6 +103,10 @@ func (path *Path) limitChunk(maxBytes int) (sizeBytes int, pause time.Duration) 
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	delay := max(path.downlinkDelays[0], path.downlinkPeak)
+	// A long queue also holds back the replies that would report it, so their absence counts as congestion.
+	if _, isProbed := scheduler.paths[path]; isProbed && path.sequence+maxReplyLag < scheduler.probes.completeSequence {
+		delay = maxDownlinkDelay
+	}
 	sizeBytes = maxBytes
 	pause = delay * time.Duration(sizeBytes*len(scheduler.paths)) / downlinkQueueBytes
 	for pause > probeInterval/2 && sizeBytes >= 2*minChunkBytes {

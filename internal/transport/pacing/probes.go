@@ -26,6 +26,8 @@ type probe struct {
 type probeLog struct {
 	probes       [maxOpenProbeCount]probe
 	lastSequence uint64
+	// completeSequence is that of the latest complete probe.
+	completeSequence uint64
 	// uplinkDelay is the result of the latest complete probe.
 	uplinkDelay time.Duration
 }
@@ -55,6 +57,7 @@ func (log *probeLog) addReply(sequence uint64, delay time.Duration, peerCount in
 	sample.startDelay = log.uplinkDelay
 	sample.endDelay = open.delays[(len(open.delays)-1)/2]
 	log.uplinkDelay = sample.endDelay
+	log.completeSequence = sequence
 	*open = probe{}
 	return sample, true
 }

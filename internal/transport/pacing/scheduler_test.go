@@ -55,6 +55,8 @@ type network struct {
 	hasSecondLane bool
 	// isLastPeerSilent makes one more peer answer no probe.
 	isLastPeerSilent bool
+	// isFirstPeerEarly gives the first peer the whole initial burst.
+	isFirstPeerEarly bool
 	// addDisturbance, if set, runs before each probe and returns its further jitter.
 	addDisturbance func(sequence uint64) time.Duration
 	afterWarmUp    func()
@@ -72,6 +74,7 @@ func (network *network) measure(t *testing.T) {
 		network.scheduler = scheduler
 		scheduler.SetMaxRate(network.maxRate)
 		ctx, cancel := context.WithCancel(t.Context())
+		startScheduler := sync.OnceFunc(func() { go scheduler.Run(ctx) })
 		// Each writer queues before the first grant. Otherwise Go's scheduler decides who gets the initial burst.
 		for index, path := range paths {
 			go network.writeWithoutEnd(ctx, index, path)
@@ -80,8 +83,12 @@ func (network *network) measure(t *testing.T) {
 				go network.writeWithoutEnd(ctx, index, path)
 				synctest.Wait()
 			}
+			if network.isFirstPeerEarly {
+				startScheduler()
+				synctest.Wait()
+			}
 		}
-		go scheduler.Run(ctx)
+		startScheduler()
 		time.Sleep(warmUpTime)
 		network.mutex.Lock()
 		clear(network.sentBytes[:])
@@ -336,9 +343,14 @@ func TestPeerGetsOneTurnForAllItsConnections(t *testing.T) {
 	}
 }
 
-func TestSlowDownlinkSlowsOnlyItsOwnPath(t *testing.T) {
+func TestSlowDownlinkSlowsOnlyItsOwnPath(t *testing.T) { checkSlowDownlink(t, false) }
+
+// The peer's replies to probes wait behind that burst, so they report its queue late.
+func TestSlowDownlinkDrainsAfterTheInitialBurst(t *testing.T) { checkSlowDownlink(t, true) }
+
+func checkSlowDownlink(t *testing.T, isEarly bool) {
 	// The downlink's rate is one sender's share of 100 Mbit/s.
-	sender := &network{uplink: fifoLink{rate: 10 * testLinkRate}}
+	sender := &network{uplink: fifoLink{rate: 10 * testLinkRate}, isFirstPeerEarly: isEarly}
 	slow := &sender.downlinks[0]
 	slow.rate = testLinkRate / testPeerCount
 	sender.measure(t)
