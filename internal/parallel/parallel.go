@@ -12,7 +12,9 @@ import (
 func ForEach(count int, visit func(index int)) { runWorkers(runtime.GOMAXPROCS(0), count, visit) }
 
 // ForEachInBackground is ForEach on half of the cores, which leaves the others to more urgent work.
-func ForEachInBackground(count int, visit func(index int)) { runWorkers(runtime.GOMAXPROCS(0)/2, count, visit) }
+func ForEachInBackground(count int, visit func(index int)) {
+	runWorkers(runtime.GOMAXPROCS(0)/2, count, visit)
+}
 
 // runWorkers uses the caller's goroutine as the first worker, even if workerCount is 0.
 func runWorkers(workerCount, count int, visit func(index int)) {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// ExpiryCount later investigations end one whose aggregate was applied. Lost disks would otherwise give every honest
-	// hospital three strikes in time. It exceeds MaxStrikeCount, so that constant silence reaches that.
+	// ExpiryCount later investigations end one whose aggregate was applied. Lost disks would otherwise give every
+	// honest hospital three strikes in time. It exceeds MaxStrikeCount, so that constant silence reaches that.
 	ExpiryCount = 8
 	// MaxOverdueBytes bounds the part of a snapshot that lets workstations answer after their deadline.
 	MaxOverdueBytes = 16 << 20

@@ -13,7 +13,7 @@ func TestTimeoutFollowsWorkAndProgressWithinItsBounds(t *testing.T) {
 		trigger                                           string
 		parameterCount                                    int
 		currentRound                                      uint64
-		submitSeconds, lastAnswerSeconds, expectedSeconds time.Duration
+		submitSeconds, lastAnswerSeconds, expectedSeconds int
 	}{
 		"prompt answers":        {sampled, 0, 3, 14, 4, 14},
 		"large model":           {sampled, 5_000_000, 3, 14, 0, 17},
@@ -30,9 +30,9 @@ func TestTimeoutFollowsWorkAndProgressWithinItsBounds(t *testing.T) {
 			Cases: []Case{{MaxNeighborCount: 48}, {MaxNeighborCount: 60}, {}},
 		}
 		pending.Scope.Subject.ParameterCount = test.parameterCount
-		actual := pending.ComputeTimeout(
-			test.currentRound, test.submitSeconds*time.Second, test.lastAnswerSeconds*time.Second)
-		if expected := test.expectedSeconds * time.Second; actual != expected {
+		actual := pending.ComputeTimeout(test.currentRound,
+			time.Duration(test.submitSeconds)*time.Second, time.Duration(test.lastAnswerSeconds)*time.Second)
+		if expected := time.Duration(test.expectedSeconds) * time.Second; actual != expected {
 			t.Errorf("%s: the timeout is %v, expected %v", name, actual, expected)
 		}
 	}
