@@ -11,7 +11,7 @@ import (
 // epochs of the dead validator lasts longer than a phase.
 func TestValidatorAtTheEndOfTheTrustPeriodKeepsItsCredit(t *testing.T) {
 	for name, clockOffset := range map[string]time.Duration{
-		"stale at the start": 2 * time.Second, "stale after the first contact": -100 * time.Millisecond,
+		"stale at the start": 2 * time.Second, "stale after the first contact": -250 * time.Millisecond,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
