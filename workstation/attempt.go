@@ -51,7 +51,7 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 			return value, err
 		}
 	}
-	ctx = transport.WithLateHeartbeatHandler(ctx, func() { client.pool.reportEvent(attempt.state.RecordLateHeartbeat) })
+	ctx = transport.WithLateHeartbeatHandler(ctx, attempt.reportHeartbeat)
 	if attempt.connection == nil {
 		opened, err := client.pool.dial(ctx, attempt.target)
 		if errors.Is(err, transport.ErrKeyRejected) {
@@ -70,6 +70,16 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 	return value, err
 }
 
+func (attempt *attempt) reportHeartbeat(isLate bool) {
+	attempt.client.pool.reportEvent(func(now time.Time) {
+		if isLate {
+			attempt.state.RecordLateHeartbeat(now)
+		} else {
+			attempt.state.RecordResumedHeartbeat()
+		}
+	})
+}
+
 // reportEnd passes err, the end of the attempt, to the state machine. If that settles the operation, it returns the
 // operation's error. Only one attempt of an operation is final.
 func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool, finalErr error) {
@@ -77,8 +87,8 @@ func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool,
 	pool := attempt.client.pool
 	_, isConflict := errors.AsType[*ConflictError](err)
 	isVerified := isConflict || GetOutcome(err) != OutcomeUnknown
-	if !isVerified && ctx.Err() != nil {
-		// A cancellation says nothing about the validator.
+	if !isVerified && ctx.Err() != nil || errors.Is(err, errWithdrawn) {
+		// A cancellation or a withdrawal says nothing about the validator.
 		if attempt.connection != nil {
 			attempt.connection.Close()
 		}

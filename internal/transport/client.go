@@ -62,8 +62,9 @@ func (dialer Dialer) Dial(ctx context.Context, address string, serverKey identit
 		certificate: certificate, serverKey: serverKey, wrapRoundTripper: dialer.WrapRoundTripper,
 		silenceTimeout: silenceTimeout,
 	}
-	defer startLateTimer(ctx, silenceTimeout/LateHeartbeatDivisor)()
+	stopLateTimer := startLateTimer(ctx, silenceTimeout/LateHeartbeatDivisor)
 	body, err := upgrader.upgrade(ctx, address, ClientPath)
+	stopLateTimer(err == nil)
 	if err != nil {
 		return nil, fmt.Errorf("connect to validator %s: %w", address, err)
 	}
@@ -158,7 +159,7 @@ func (client *Client) readResponse(ctx context.Context) (*protocol.Response, err
 	for {
 		stopLateTimer := startLateTimer(ctx, client.silenceTimeout/LateHeartbeatDivisor+extraDelay)
 		frame, err := client.reader.ReadFrame(FrameLimits{MaxResponseHeaderBytes, int(client.maxBodyBytes.Load())})
-		stopLateTimer()
+		stopLateTimer(err == nil)
 		if err != nil {
 			return nil, err
 		}

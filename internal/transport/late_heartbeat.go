@@ -11,17 +11,28 @@ const LateHeartbeatDivisor = 3
 type lateHeartbeatKey struct{}
 
 // WithLateHeartbeatHandler returns a context with which Dialer.Dial and the calls of a Client run handle, on a new
-// goroutine, whenever the server's handshake or heartbeat is late. The dial or call continues.
-func WithLateHeartbeatHandler(ctx context.Context, handle func()) context.Context {
+// goroutine, whenever the server's handshake or heartbeat is late. The dial or call continues, and runs handle with
+// isLate false if the server answers after all.
+func WithLateHeartbeatHandler(ctx context.Context, handle func(isLate bool)) context.Context {
 	return context.WithValue(ctx, lateHeartbeatKey{}, handle)
 }
 
 // startLateTimer runs the handler of ctx, if there is one, after delay unless stop is called first.
-func startLateTimer(ctx context.Context, delay time.Duration) (stop func()) {
-	handle, isSet := ctx.Value(lateHeartbeatKey{}).(func())
+func startLateTimer(ctx context.Context, delay time.Duration) (stop func(isAnswered bool)) {
+	handle, isSet := ctx.Value(lateHeartbeatKey{}).(func(bool))
 	if !isSet {
-		return func() {}
+		return func(bool) {}
 	}
-	timer := time.AfterFunc(delay, handle)
-	return func() { timer.Stop() }
+	handled := make(chan struct{})
+	timer := time.AfterFunc(delay, func() {
+		handle(true)
+		close(handled)
+	})
+	return func(isAnswered bool) {
+		isPunctual := timer.Stop()
+		if !isPunctual && isAnswered {
+			<-handled
+			handle(false)
+		}
+	}
 }

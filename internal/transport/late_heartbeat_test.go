@@ -2,7 +2,7 @@ package transport
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"testing"
 	"testing/synctest"
 )
@@ -18,8 +18,17 @@ func TestLateHeartbeatIsReportedBeforeTheCallFails(t *testing.T) {
 			return serveEcho(ctx, connection)
 		})
 		client := validator.dial(t, Dialer{SilenceTimeout: DefaultSilenceTimeout})
-		ctx := WithLateHeartbeatHandler(t.Context(), sync.OnceFunc(func() { close(reported) }))
+		var reports []bool
+		ctx := WithLateHeartbeatHandler(t.Context(), func(isLate bool) {
+			reports = append(reports, isLate)
+			if isLate {
+				close(reported)
+			}
+		})
 		_, err := client.Call(ctx, testRequest)
 		requireSuccess(t, err)
+		if !slices.Equal(reports, []bool{true, false}) {
+			t.Errorf("the values of isLate are %v, expected true and then false", reports)
+		}
 	})
 }

@@ -20,6 +20,8 @@ type Attempt struct {
 	batch                *committedBatch
 	hedge                localHedge
 	isOtherBatchCredited bool
+	// lateAttempt is the attempt whose late heartbeat has caused this one, or nil.
+	lateAttempt *Attempt
 }
 
 // StartAttempt opens an attempt at gateway. Advance calls it, and so does a driver whose user has chosen the gateway.
@@ -69,9 +71,13 @@ func (attempt *Attempt) Finish(now time.Time, verdict Verdict) {
 	}
 }
 
+func (operation *Operation) removeAttempt(attempt *Attempt) {
+	operation.attempts = slices.DeleteFunc(operation.attempts, func(open *Attempt) bool { return open == attempt })
+}
+
 func (attempt *Attempt) recordFailure(now time.Time) {
 	operation := attempt.operation
-	operation.attempts = slices.DeleteFunc(operation.attempts, func(open *Attempt) bool { return open == attempt })
+	operation.removeAttempt(attempt)
 	failed := operation.getCandidate(attempt.Gateway)
 	failed.state = candidateAttemptFailed
 	// The first failure may only be the end of an idle connection, so a probe of a local gateway decides at once. After

@@ -24,6 +24,7 @@ type Operation struct {
 	// refusals holds the first final refusal of each validator.
 	refusals         []protocol.Refusal
 	isProofRequested bool
+	hasWithdrawn     bool
 	// isInOutage is set from the time that a selection finds no gateway until a remote one is ready again.
 	isInOutage    bool
 	outageBackoff backoff

@@ -41,6 +41,8 @@ type committedBatch struct {
 	// be finalized first, and so make the ledger reject that of an honest one on a slow link.
 	exclusiveUntil time.Time
 	nextPollAt     time.Time
+	// localProbeAt is when the spare is first asked for the median. It is zero at another hospital.
+	localProbeAt time.Time
 	// statusSources holds the gateways that have been asked for the median, in order.
 	statusSources []Gateway
 }
@@ -59,18 +61,21 @@ func (attempt *Attempt) RecordCommitment(now time.Time, batch Batch) {
 		return member.Workstation == batch.Workstation
 	})
 	firstDelay := exclusiveTime - uploadLeadTime - time.Duration(len(batch.Members)-position)*uploadTime
+	var localProbeAt time.Time
 	if attempt.IsAtOwnGateway() {
 		// A hospital whose previous batch was slow does not start uploads in vain again.
 		usualTime := min(addMargin(attempt.operation.machine.ownBatchTime), exclusiveTime)
 		firstDelay = max(firstDelay, usualTime)
+		localProbeAt = now.Add(max(usualTime, minLocalBatchTimeout))
 		if !attempt.hedge.isHeartbeatLate {
-			attempt.hedge = localHedge{probeAt: now.Add(max(usualTime, minLocalBatchTimeout))}
+			attempt.hedge = localHedge{probeAt: localProbeAt}
 		}
 	}
 	attempt.batch = &committedBatch{
 		committedAt:    now,
 		exclusiveUntil: now.Add(exclusiveTime),
 		nextPollAt:     now.Add(max(firstDelay, minBatchTimeout)),
+		localProbeAt:   localProbeAt,
 	}
 }
 

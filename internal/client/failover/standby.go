@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
@@ -41,6 +42,31 @@ func (topology *Topology) AddStandby(standbys []Gateway, hospital string) {
 func (attempt *Attempt) RecordLateHeartbeat(now time.Time) {
 	attempt.hedge.isHeartbeatLate = true
 	attempt.hedge.probeAt = now
+}
+
+// RecordResumedHeartbeat reports that the late heartbeat has arrived.
+func (attempt *Attempt) RecordResumedHeartbeat() {
+	attempt.hedge = localHedge{}
+	if attempt.batch != nil {
+		attempt.hedge.probeAt = attempt.batch.localProbeAt
+	}
+}
+
+// WithdrawIfRedundant is for a driver that is about to countersign for the first time. It ends an attempt that only a
+// late heartbeat has caused, if the heartbeats have resumed. A busy gateway is late for a few of its workstations, and
+// their batch at the spare would make the ledger reject that of all the others.
+func (attempt *Attempt) WithdrawIfRedundant() (isWithdrawn bool) {
+	operation := attempt.operation
+	late := attempt.lateAttempt
+	// The spare charges each withdrawal as a failure, so a faulty gateway must not be able to cause a second one.
+	if operation.hasWithdrawn || !slices.Contains(operation.attempts, late) || late.isStalled ||
+		late.hedge.isHeartbeatLate {
+		return false
+	}
+	operation.hasWithdrawn = true
+	operation.removeAttempt(attempt)
+	operation.getCandidate(attempt.Gateway).state = candidateUnknown
+	return true
 }
 
 // RecordUploadStart reports that the attempt is about to send an update. A workstation that had no batch in the
@@ -91,6 +117,9 @@ func (attempt *Attempt) advanceHedge(now time.Time, output *Output) {
 	}
 	if hedge.isDue {
 		started := attempt.operation.StartAttempt(now, spare)
+		if hedge.isHeartbeatLate {
+			started.lateAttempt = attempt
+		}
 		output.Attempts = append(output.Attempts, started)
 		output.wakeBy(started.stallAt)
 		return

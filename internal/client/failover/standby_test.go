@@ -106,6 +106,38 @@ func TestOnlyAWorkstationThatMissedARoundJoinsTheOpenBatchOfTheSpare(t *testing.
 	}
 }
 
+func TestAttemptAtTheSpareIsWithdrawnOnceIfTheHeartbeatsResume(t *testing.T) {
+	driver := newScriptedDriver(4, standby)
+	first := driver.commitOwnBatch(updateSizeBytes, 37)
+	for _, expected := range []bool{true, false} {
+		first.RecordLateHeartbeat(startTime)
+		second := driver.runUntilSecondAttempt(first, VerdictSucceeded, protocol.Status{})
+		isWithdrawn := second.WithdrawIfRedundant()
+		if isWithdrawn {
+			t.Fatal("the second attempt is withdrawn while the heartbeat is late")
+		}
+		first.RecordResumedHeartbeat()
+		isWithdrawn = second.WithdrawIfRedundant()
+		if isWithdrawn != expected {
+			t.Fatalf("isWithdrawn is %t after a heartbeat, expected %t", isWithdrawn, expected)
+		}
+	}
+}
+
+func TestOverdueBatchIsRepeatedAtTheSpareAfterAWithdrawal(t *testing.T) {
+	driver := newScriptedDriver(4, standby)
+	first := driver.commitOwnBatch(updateSizeBytes, 37)
+	status := protocol.Status{MedianBatchTime: time.Millisecond}
+	first.RecordLateHeartbeat(startTime)
+	second := driver.runUntilSecondAttempt(first, VerdictSucceeded, status)
+	first.RecordResumedHeartbeat()
+	second.WithdrawIfRedundant()
+	driver.runUntilSecondAttempt(first, VerdictSucceeded, status)
+	if elapsed := driver.now.Sub(startTime); elapsed != time.Second {
+		t.Errorf("the next attempt starts after %v, expected 1s", elapsed)
+	}
+}
+
 func TestGatewayWhoseBatchIsCreditedBecomesPreferred(t *testing.T) {
 	for expectedIndex, isOtherBatchCredited := range []bool{false, true} {
 		driver := newScriptedDriver(4, standby)
