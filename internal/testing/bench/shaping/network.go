@@ -57,9 +57,11 @@ func Open(topology Topology) (_ *Network, err error) {
 		if link == nil {
 			continue
 		}
+		uplink := &queue{link, &times[2*index]}
+		downlink := &queue{link, &times[2*index+1]}
 		for _, address := range topology.Addresses[index] {
-			network.uplinks[address] = &queue{link, &times[2*index]}
-			network.downlinks[address] = &queue{link, &times[2*index+1]}
+			network.uplinks[address] = uplink
+			network.downlinks[address] = downlink
 		}
 	}
 	return network, nil
@@ -67,7 +69,7 @@ func Open(topology Topology) (_ *Network, err error) {
 
 // GetRoute returns the route between the hospitals with two addresses. Within one hospital it is empty.
 func (network *Network) GetRoute(from, to string) (route Route) {
-	if network == nil || from == to {
+	if network == nil || network.uplinks[from] == network.uplinks[to] {
 		return nil
 	}
 	for _, hop := range []*queue{network.uplinks[from], network.downlinks[to]} {

@@ -18,7 +18,7 @@ func openNetworks(t *testing.T) (networks [2]*Network) {
 	link := &scenario.Link{MbitPerSecond: 8, Delay: 0.01, Queue: 0.3}
 	topology := Topology{
 		StatePath: filepath.Join(t.TempDir(), "links"),
-		Addresses: [][]string{{"a"}, {"b"}, {"c"}},
+		Addresses: [][]string{{"a", "standby"}, {"b"}, {"c"}},
 		Links:     []*scenario.Link{link, link, link},
 	}
 	for index := range networks {
@@ -29,6 +29,12 @@ func openNetworks(t *testing.T) (networks [2]*Network) {
 		networks[index] = network
 	}
 	return networks
+}
+
+func TestRouteToTheOwnStandbyIsEmpty(t *testing.T) {
+	if route := openNetworks(t)[0].GetRoute("a", "standby"); len(route) > 0 {
+		t.Errorf("the route has %d hops, expected 0", len(route))
+	}
 }
 
 func requireTransferTime(t *testing.T, route Route, sizeBytes int, expected time.Duration) {
