@@ -29,8 +29,8 @@ const (
 	// minFreeDiskBytes is what the spool leaves the store for records.
 	minFreeDiskBytes = 256 << 20
 
-	// maxOwnUploadCount uploads of the own hospital compete for the processor, so that heartbeats are not late. Each
-	// counts for stallTimeout at most, since a slower one may be limited by its own link (journal/update-spool.md).
+	// maxOwnUploadCount uploads of the own hospital compete for the processor, so that heartbeats are not late. After
+	// stallTimeout one counts only while it waits for the spool, and not for its own link (journal/update-spool.md).
 	maxOwnUploadCount = 64
 	// maxOtherGuestBytes bounds the updates that a gateway holds besides those of its own hospital and of one guest.
 	maxOtherGuestBytes = 128 << 20

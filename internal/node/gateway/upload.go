@@ -21,6 +21,8 @@ type Upload struct {
 	receivedBytes  atomic.Int64
 	// isReleased is set once the gateway has dropped the member, and isReading during ReadFrom.
 	isReleased, isReading atomic.Bool
+	// isSpooling is set during each write to file.
+	isSpooling atomic.Bool
 	// file is nil if the update is kept in memory.
 	file SpoolFile
 
@@ -86,7 +88,9 @@ func (upload *Upload) readUpdate(source io.Reader) error {
 		if _, err := hasher.Write(content); err != nil {
 			return err
 		}
+		upload.isSpooling.Store(update.file != nil)
 		upload.refusal = update.spoolChunk(content)
+		upload.isSpooling.Store(false)
 		if upload.refusal != nil {
 			return nil
 		}
@@ -127,8 +131,9 @@ func (reader progressReader) Read(buffer []byte) (int, error) {
 
 func (upload *Upload) release() { upload.isReleased.Store(true) }
 
-func (upload *Upload) isRecent(now time.Time) bool {
-	return now.Sub(upload.startedAt) < upload.stallTimeout
+// isLimitedByGateway is false for an upload that may be waiting for its workstation's link.
+func (upload *Upload) isLimitedByGateway(now time.Time) bool {
+	return now.Sub(upload.startedAt) < upload.stallTimeout || upload.isSpooling.Load()
 }
 
 func (upload *Upload) isStalled(now time.Time) bool {

@@ -117,7 +117,7 @@ func (gateway *Gateway) startQueuedUploads() {
 		if isGuest && member.isTransferring(now) {
 			guestCount++
 		}
-		if !isGuest && member.state == memberUploading && member.upload.isRecent(now) {
+		if !isGuest && member.state == memberUploading && member.upload.isLimitedByGateway(now) {
 			ownCount++
 		}
 	}

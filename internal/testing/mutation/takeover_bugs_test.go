@@ -50,5 +50,17 @@ func init() {
 			replacement: "",
 			detectors:   []string{"client/failover.TestOnlyAWorkstationThatMissedARoundJoinsTheOpenBatchOfTheSpare"},
 		},
+		{
+			name: "takeover: a faulty gateway causes withdrawals without end", file: "client/failover/standby.go",
+			original:    "operation.hasWithdrawn = true",
+			replacement: "",
+			detectors:   []string{"client/failover.TestAttemptAtTheSpareIsWithdrawnOnceIfTheHeartbeatsResume"},
+		},
+		{
+			name: "takeover: uploads that wait for the spool do not count", file: "node/gateway/upload.go",
+			original:    " || upload.isSpooling.Load()",
+			replacement: "",
+			detectors:   []string{"node/gateway.TestOldUploadCountsTowardTheLimitOnlyWhileItWaitsForTheSpool"},
+		},
 	}...)
 }

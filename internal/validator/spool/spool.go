@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -22,11 +23,17 @@ type Spool struct {
 	directory string
 	logger    *slog.Logger
 	warnings  rate.Sometimes
+	// writeSlots bounds the writes in progress. Each runs on a thread of its own, and hundreds of those would leave the
+	// event loop, its workers and the heartbeats almost no processor time (journal/update-spool.md).
+	writeSlots chan struct{}
 }
 
 // New returns a Spool on the file system of directory, which must exist.
 func New(directory string, logger *slog.Logger) *Spool {
-	return &Spool{directory: directory, logger: logger, warnings: rate.Sometimes{Interval: time.Minute}}
+	return &Spool{
+		directory: directory, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
+		writeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+	}
 }
 
 // File is a temporary file that is safe for concurrent use. Close deletes it.
@@ -57,7 +64,9 @@ func (file *lazyFile) createOnce() error {
 }
 
 func (file *lazyFile) Write(content []byte) (count int, err error) {
+	file.spool.writeSlots <- struct{}{}
 	defer func() {
+		<-file.spool.writeSlots
 		if err != nil && !errors.Is(err, os.ErrClosed) {
 			file.spool.warnings.Do(func() { file.spool.logger.Warn("cannot spool an update", "cause", err) })
 		}

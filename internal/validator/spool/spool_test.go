@@ -6,8 +6,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"tavora.example/fedledger/internal/store"
 )
@@ -20,6 +22,33 @@ func newSpool(t *testing.T) *Spool {
 	}
 	t.Cleanup(func() { _ = disk.Close() })
 	return New(directory, slog.New(slog.DiscardHandler))
+}
+
+func TestWriteWaitsWhileEachProcessorRunsOne(t *testing.T) {
+	directory := newSpool(t).directory
+	synctest.Test(t, func(t *testing.T) {
+		spool := New(directory, slog.New(slog.DiscardHandler))
+		for range runtime.GOMAXPROCS(0) {
+			spool.writeSlots <- struct{}{}
+		}
+		file := spool.NewFile(0)
+		results := make(chan error, 2)
+		for range cap(results) {
+			go func() {
+				_, err := file.Write([]byte{1})
+				results <- err
+			}()
+		}
+		synctest.Wait()
+		if len(results) > 0 {
+			t.Errorf("%d writes have ended without a free slot, expected 0", len(results))
+		}
+		<-spool.writeSlots
+		err := errors.Join(<-results, <-results, file.Close())
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestFileHasNoNameAndIsReadableUntilClosed(t *testing.T) {

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"bytes"
+	"testing"
+)
+
+// observedFile calls onWrite during each write.
+type observedFile struct {
+	SpoolFile
+	onWrite func()
+}
+
+func (file observedFile) Write(content []byte) (int, error) {
+	file.onWrite()
+	return len(content), nil
+}
+
+func TestOldUploadCountsTowardTheLimitOnlyWhileItWaitsForTheSpool(t *testing.T) {
+	upload := &Upload{parameterCount: 1, stallTimeout: stallTimeout}
+	now := upload.startedAt.Add(stallTimeout)
+	var isCountedInWrite bool
+	upload.file = observedFile{onWrite: func() { isCountedInWrite = upload.isLimitedByGateway(now) }}
+	_, err := upload.ReadFrom(bytes.NewReader(make([]byte, upload.GetSizeBytes())))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if isCounted := upload.isLimitedByGateway(now); !isCountedInWrite || isCounted {
+		t.Errorf("isLimitedByGateway is %t in a write and %t after it, expected true and false",
+			isCountedInWrite, isCounted)
+	}
+}
