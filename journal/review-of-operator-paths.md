@@ -72,7 +72,7 @@ The limits are a queue of 400 ms and a utilization of 0.8, and a share of 0.75 a
 | Half-life of 160 ms | 20 of 60 runs fail; share 0.84 |
 | 400 ms; 480 ms | 2 of 100 fail; the share falls to 0.74 |
 | A half-life that grows with the congestion, in 4 variants | 0.7% to 3% fail, on the queue or on the utilization |
-| **800 ms, and each reply raises the delay by a quarter at most** | None of 420: queue at most 382 ms, utilization at least 0.87; share 0.89 |
+| **800 ms, and each reply raises the delay by a quarter at most** | None of 1,260. In 420 of them: queue at most 382 ms, utilization at least 0.87; share 0.89 |
 | The same with a target queue of 0.5 or 1.5 MiB | Queues of up to 580 and 1,743 ms |
 
 A brief congestion now leaves little to forget. After one of several seconds, the full rate returns five times later than with 160 ms.

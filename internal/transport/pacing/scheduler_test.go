@@ -218,12 +218,12 @@ func TestRateFollowsALinkThatBecomesSlower(t *testing.T) {
 
 func TestRecurringJitterDoesNotAccumulateReductions(t *testing.T) {
 	// A busy virtual machine measured these delays on a link without a queue.
-	jitterMillis := []time.Duration{4, 11, 5, 19, 16, 14, 1, 11, 21, 31, 11, 26, 14, 17, 14, 8, 15, 26, 4, 7, 9, 13, 11}
+	jitterMillis := []int{4, 11, 5, 19, 16, 14, 1, 11, 21, 31, 11, 26, 14, 17, 14, 8, 15, 26, 4, 7, 9, 13, 11}
 	for _, rate := range []float64{testLinkRate, 10 * testLinkRate} {
 		sender := &network{uplink: fifoLink{rate: rate}}
 		sender.afterWarmUp = func() {
 			sender.addDisturbance = func(sequence uint64) time.Duration {
-				return jitterMillis[sequence%uint64(len(jitterMillis))] * time.Millisecond
+				return time.Duration(jitterMillis[sequence%uint64(len(jitterMillis))]) * time.Millisecond
 			}
 		}
 		sender.measure(t)
