@@ -13,6 +13,7 @@ silence timeout of 1.5 s, and four of the agent under the race detector. Three o
 | The demo's tests at once on 4 shared cores under the race detector, 3 times | Passed |
 | Repeat the soak test 21 times, and read its figures | Its heap estimate grew by up to 25.1% with a limit of 25%. Under the race detector, its goroutines grew by 14 with a limit of 20 |
 | Repeat each mutation's detector up to 30 times | No detection depended on chance. Two mutations always survived, after changes of the aggregator |
+| Repeat 66 packages 15 times, and draw 3,000 cases in the property tests of 16 | Passed |
 
 ## Options
 

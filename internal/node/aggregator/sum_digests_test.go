@@ -70,13 +70,13 @@ func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
 
 // The regular senders of the victim are all faulty, and each sum arrives just before the transfers would count as idle.
 func TestStaggeredSumsPostponeTheRequestOnlyOnce(t *testing.T) {
-	checkStaggeredSums(t, []time.Duration{1, 2, 3, 4})
+	checkStaggeredSums(t, []int{1, 2, 3, 4})
 	// Two sums at once raise the median time of a transfer, which also postpones the substitutes.
-	checkStaggeredSums(t, []time.Duration{1, 2, 2, 3})
+	checkStaggeredSums(t, []int{1, 2, 2, 3})
 }
 
 // checkStaggeredSums delays the sum of each faulty validator by its element of intervalCounts.
-func checkStaggeredSums(t *testing.T, intervalCounts []time.Duration) {
+func checkStaggeredSums(t *testing.T, intervalCounts []int) {
 	const faultyCount, victim = 4, 4
 	const sumInterval, maxDecodingTime = 950 * time.Millisecond, 2500 * time.Millisecond
 	cluster := startSubmitPhase(t, 3*faultyCount+1, 1)
@@ -86,7 +86,7 @@ func checkStaggeredSums(t *testing.T, intervalCounts []time.Duration) {
 		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 		switch {
 		case envelope.From < faultyCount && kind == wire.KindShardSum && envelope.To == victim:
-			envelope.Delay = intervalCounts[envelope.From] * sumInterval
+			envelope.Delay = time.Duration(intervalCounts[envelope.From]) * sumInterval
 		case envelope.From < faultyCount:
 			envelope.IsDropped = isVote
 		case envelope.From == victim && kind == wire.KindShardSumDigest:
