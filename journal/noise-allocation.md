@@ -37,10 +37,23 @@ the encoding gives paired accuracies for any treatment of the statistics. After 
 | The former, equal in all coordinates | 93.4, 92.0, 85.6, 93.7 | 91.2 |
 | 0.625 of the tensor's difference, equal in all channels | 94.9, 88.0, 80.3, 93.5 | 89.2 |
 | 0.625 of each coordinate's difference, which shows nearly every sign | 95.4, 91.6, 91.2, 94.2 | 93.1 |
-| **0.625 of the tensor's difference, in proportion to each channel's variance** | 95.8, 92.5, 90.9, 94.6 | 93.4 |
+| 0.625 of the tensor's difference, in proportion to each channel's variance | 95.8, 92.5, 90.9, 94.6 | 93.4 |
 
 The third and the last row are means of two draws. A statistic's unit includes its layer's mean variance, so equal noise was large
 for the channels with small variances. Shaped by channel, four times the noise costs a fifth of the accuracy.
+
+That shape alone left a channel with a tiny variance and a large shift of its mean under noise of 1% of the shift. So the final
+noise has half its variance from each of the last two rows. On the recorded statistics of one such run, differencing leaves:
+
+| Relative error in rounds 1 to 8 | Former noise | Final noise |
+|---|---|---|
+| All statistics | 0.08 to 0.34 | 0.79 to 0.84 |
+| The worst of the 40 tensors | 0.04 | 0.61 |
+| The same, in units of each channel's own variance | 0.04 | 0.59 |
+
+With all changes of this entry, on eight paired seeds, plain averaging reaches 93.5% after 6 rounds (91.2 to 95.1, deviation 1.2),
+and the encoding 95.1% after 8 (92.9 to 96.5). The worst pair is 0.75 points behind. Unpaired runs differ by more than a point
+from the seed alone.
 
 ## The scans example lagged
 
@@ -58,3 +71,12 @@ weights whenever L was too low. 36 seeds, paired as above:
 | **1/4** | **Separate** | 98.8 | 0 |
 
 The floor of 1/2 with no noise on the statistics still ended at 86 to 99% on nine seeds.
+
+The same kind of model gives the margins of the examples' tests with the final encoding:
+
+| Example | Runs | Result | The test requires |
+|---|---|---|---|
+| `scans` | 36 | 98.8 to 100% | 90% |
+| `breast_cancer` | 1,000 | 163 to 165 of 171 | 161 |
+| `private_patients` | 200 | 96.0%, deviation 0.8 | 85% |
+| `study` | 6 | 95 to 98% at best, then at most 69% in 30 damaged rounds | 80%, then three rounds 11 points below the best |

@@ -124,6 +124,25 @@ func TestNoiseOnAStatisticIsProportionalToItsChannel(t *testing.T) {
 	}
 }
 
+// Only the channels with a tiny variance change their means, so noise in proportion to the variance would miss them.
+func TestMeanOfAChannelWithATinyVarianceGetsNoise(t *testing.T) {
+	buildLayer := func(mean float64) []byte {
+		return buildFile(nil, newF32("bn.running_mean", slices.Repeat([]float64{mean, 0}, 500)...),
+			newF32("bn.running_var", slices.Repeat([]float64{1e-4, 1}, 500)...))
+	}
+	manifest, global := inferModel(buildLayer(0))
+	encoding := newDefaultEncoding()
+	encoding.MemberCount = 1
+	next, _ := runRound(manifest, global, buildLayer(0.1), encoding)
+	squaredNoise := 0.0
+	for pair := range slices.Chunk(readValues(next, "bn.running_mean"), 2) {
+		squaredNoise += (pair[0] - 0.1) * (pair[0] - 0.1)
+	}
+	if deviation := math.Sqrt(squaredNoise / 500); math.Abs(deviation-0.044) > 0.005 {
+		t.Errorf("a difference of 0.1 has noise with deviation %g, expected 0.044", deviation)
+	}
+}
+
 // readScoreSum returns the sum of the scores in aggregate, less 1/2 for each report, in units of weight.
 func readScoreSum(aggregate []int32, encoding Encoding, weight Weight) float64 {
 	return encoding.sumScoreOffsets(SumMetrics(aggregate[1:])[0].Score) / weight.getVoteCount()

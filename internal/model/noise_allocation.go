@@ -53,8 +53,9 @@ func (update *update) listNoiseDeviations() []float64 {
 // listChannelFactors returns, for each coordinate of each mean and variance, the ratio of its noise's deviation to the
 // root mean square of its tensor. Other tensors have nil.
 //
-// The noise is proportional to the channel's own variance, or its root for a mean. The units include the layer's mean
-// variance, so equal noise in those units would destroy the channels with small variances.
+// Half of the noise is proportional to the channel's own variance, or its root for a mean. The units include the
+// layer's mean variance, so equal noise in those units would destroy the channels with small variances. The other half
+// is proportional to the channel's difference, which may be large although its variance is small.
 func (update *update) listChannelFactors() [][]float64 {
 	factors := make([][]float64, len(update.manifest.Tensors))
 	for _, layer := range update.manifest.ListStatistics() {
@@ -66,28 +67,46 @@ func (update *update) listChannelFactors() [][]float64 {
 		for index, variance := range scales {
 			scales[index] = clampValue(max(variance, trained[index]), 0, maxReferenceVariance) + minReferenceVariance
 		}
-		factors[layer.VarianceIndex] = normalizeRatios(scales, update.statisticUnits[layer.VarianceIndex])
+		factors[layer.VarianceIndex] = update.computeChannelFactors(layer.VarianceIndex, scales)
 		if layer.MeanIndex < 0 {
 			continue
 		}
 		for index, variance := range scales {
 			scales[index] = math.Sqrt(variance)
 		}
-		factors[layer.MeanIndex] = normalizeRatios(scales, update.statisticUnits[layer.MeanIndex])
+		factors[layer.MeanIndex] = update.computeChannelFactors(layer.MeanIndex, scales)
 	}
 	return factors
 }
 
-// normalizeRatios returns the multiple of scales/units that has a root mean square of 1.
-func normalizeRatios(scales, units []float64) []float64 {
-	ratios := make([]float64, len(scales))
-	sum := 0.0
+// computeChannelFactors returns one element of listChannelFactors, given the channels' variances or their roots.
+func (update *update) computeChannelFactors(tensorIndex int, scales []float64) []float64 {
+	factors := make([]float64, len(scales))
 	for index, scale := range scales {
-		ratios[index] = scale / units[index]
-		sum += float64(ratios[index] * ratios[index])
+		factors[index] = scale / update.statisticUnits[tensorIndex][index]
 	}
-	for index := range ratios {
-		ratios[index] /= math.Sqrt(sum / float64(len(ratios)))
+	var differences []float64
+	update.forEachTile(chunk{tensorIndex: tensorIndex, end: len(scales)}, func(_ int, values []float64) {
+		differences = append(differences, values...)
+	})
+	normalizeValues(factors)
+	normalizeValues(differences)
+	for index, difference := range differences {
+		factors[index] = math.Sqrt((float64(factors[index]*factors[index]) + float64(difference*difference)) / 2)
 	}
-	return ratios
+	return factors
+}
+
+// normalizeValues scales values to a root mean square of 1, unless that is 0.
+func normalizeValues(values []float64) {
+	meanSquare := 0.0
+	for _, value := range values {
+		meanSquare += value * value / float64(len(values))
+	}
+	if meanSquare == 0 {
+		return
+	}
+	for index := range values {
+		values[index] /= math.Sqrt(meanSquare)
+	}
 }

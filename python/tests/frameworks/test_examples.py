@@ -57,10 +57,8 @@ def compute_statistic_units(model: Any) -> dict[str, Any]:
 
 def compute_noise_variances(previous: Any, trained: Any, units: dict[str, Any], factors: dict[str, float]) -> Any:
     """Return the variance of one workstation's noise in each tensor, given the tensors' units and clipping factors."""
-    squares = {
-        name: np.square((trained[name].astype(np.float64) - previous[name]) * factors[name] / unit).sum()
-        for name, unit in units.items()
-    }
+    steps = {name: (trained[name].astype(np.float64) - previous[name]) * factors[name] / units[name] for name in units}
+    squares = {name: np.square(step).sum() for name, step in steps.items()}
     weight_names = [name for name in units if "running_" not in name and squares[name] > 0]
     weight_square = sum(squares[name] for name in weight_names)
     noise_ratio, gain = 0.5, 1.25**2
@@ -73,7 +71,7 @@ def compute_noise_variances(previous: Any, trained: Any, units: dict[str, Any], 
             variance_name = name.replace("running_mean", "running_var")
             scales = np.maximum(previous[variance_name], trained[variance_name]).astype(np.float64) + 1e-5
             shares = (np.square(scales) if name == variance_name else scales) / np.square(unit)
-            shares *= gain * squares[name] / shares.sum()
+            shares = gain * (shares * squares[name] / shares.sum() + np.square(steps[name])) / 2
         else:
             share = weight_gain * squares[name] / previous[name].size + even_share * (name in weight_names)
             shares = np.full(previous[name].shape, share)
