@@ -128,15 +128,7 @@ func TestSoakKeepsResourcesFlat(t *testing.T) {
 	var minima [4]usage
 	for round := uint64(1); round <= *soakRoundCount; round++ {
 		client.requireTask(t, round)
-		waitUntil(t, "the round waits only for workstation 0", func() bool {
-			for index := 1; index < hospitalCount; index++ {
-				record, _ := cluster.getDirectory(index).LoadRecord(round)
-				if record == nil || record.Receipt == nil {
-					return false
-				}
-			}
-			return true
-		})
+		waitUntil(t, "the round waits only for workstation 0", func() bool { return cluster.hasOtherReceipts(round) })
 		heapBytes := estimateLiveHeapBytes()
 		handle, err := os.Open("/dev/fd")
 		requireNoError(t, err)

@@ -5,9 +5,9 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -69,27 +69,32 @@ func TestFaultyCommandCostsOneRound(t *testing.T) {
 	})
 }
 
-// A virtual clock would stand still while the command hangs. The command hangs in every odd round, so that a loaded
-// machine, on which the healthy workstations miss some deadlines too, only delays the test.
+// A virtual clock would stand still while the command hangs. So that no assertion depends on the machine's speed, the
+// command hangs until submit_timeout has been raised. Without load, that is only in round 1.
 func TestHangingCommandCostsOneRound(t *testing.T) {
 	cluster := newRealTimeCluster(t, shortTimeout)
-	cluster.startAgent(0, "sh", "-c",
-		`if [ $((FEDLEDGER_ROUND % 2)) = 1 ]; then sleep 600 & wait; fi; `+copyInputScript)
+	lastRoundPath := filepath.Join(t.TempDir(), "last-hanging-round")
+	cluster.startAgent(0, "sh", "-c", `until [ -s "$0" ]; do sleep 1; done; `+
+		`if [ "$FEDLEDGER_ROUND" -le "$(cat "$0")" ]; then sleep 600 & wait; fi; `+copyInputScript, lastRoundPath)
 	cluster.startOtherAgents(0)
-	waitUntil(t, "a round that lacks only the hanging workstation is followed by its credit", func() bool {
-		wasOnlyDropout := false
-		for record, err := range cluster.getDirectory(0).IterateRecords(0) {
-			if err != nil || record.Result == nil {
-				wasOnlyDropout = false
-				continue
-			}
-			if wasOnlyDropout && record.Outcome == workstation.OutcomeFinalized && record.Receipt != nil {
-				return true
-			}
-			wasOnlyDropout = record.Result.IsPublished && record.Result.DropoutCount == 1 &&
-				record.Outcome == workstation.OutcomeLate && record.Receipt == nil &&
-				strings.Contains(record.Reason, "the round ended before the trainer returned a model")
+	round := uint64(1)
+	waitUntil(t, "a round credits all other workstations", func() bool {
+		if cluster.hasOtherReceipts(round) {
+			return true
+		}
+		if record, _ := cluster.getDirectory(0).LoadRecord(round); record != nil && record.Result != nil {
+			round++
 		}
 		return false
 	})
+	settings := map[string]string{"submit_timeout": longTimeout.String()}
+	lastRound := cluster.applyChange(governance.Change{Kind: governance.SetSettings, Settings: settings})
+	requireNoError(t, os.WriteFile(lastRoundPath, fmt.Append(nil, lastRound), 0o600))
+
+	const reason = "the round ended before the trainer returned a model"
+	result := cluster.waitForRecord(0, round, workstation.OutcomeLate, reason).Result
+	if !result.IsPublished || result.DropoutCount != 1 {
+		t.Errorf("result is %+v, expected a published round with 1 dropout", result)
+	}
+	cluster.waitForRecord(0, lastRound+1, workstation.OutcomeFinalized, "")
 }

@@ -222,18 +222,35 @@ func (cluster *testCluster) startTrainer(index int) {
 // waitForRecord returns the complete record of round, which must have the expected outcome and reason.
 func (cluster *testCluster) waitForRecord(
 	index int, round uint64, expected workstation.Outcome, expectedReason string,
-) (record *Record) {
+) *Record {
 	cluster.t.Helper()
-	waitUntil(cluster.t, fmt.Sprintf("workstation %d has the result of round %d", index, round), func() bool {
-		record, _ = cluster.getDirectory(index).LoadRecord(round)
-		return record != nil && record.Result != nil
-	})
+	record := cluster.waitForResult(index, round)
 	if record.Outcome != expected || !strings.Contains(record.Reason, expectedReason) ||
 		(record.Receipt != nil) != (expected == workstation.OutcomeFinalized) {
 		cluster.t.Fatalf("workstation %d: record is %+v, expected outcome %q and reason %q",
 			index, record, expected, expectedReason)
 	}
 	return record
+}
+
+func (cluster *testCluster) waitForResult(index int, round uint64) (record *Record) {
+	cluster.t.Helper()
+	waitUntil(cluster.t, fmt.Sprintf("workstation %d has the result of round %d", index, round), func() bool {
+		record, _ = cluster.getDirectory(index).LoadRecord(round)
+		return record != nil && record.Result != nil
+	})
+	return record
+}
+
+// hasOtherReceipts reports whether workstations 1 to hospitalCount-1 have their receipts of round.
+func (cluster *testCluster) hasOtherReceipts(round uint64) bool {
+	for index := 1; index < hospitalCount; index++ {
+		record, _ := cluster.getDirectory(index).LoadRecord(round)
+		if record == nil || record.Receipt == nil {
+			return false
+		}
+	}
+	return true
 }
 
 func waitUntil(t *testing.T, description string, isTrue func() bool) {

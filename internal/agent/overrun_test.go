@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,20 +65,13 @@ func TestTrainerThatReturnsAfterTheRosterGetsTheNextRound(t *testing.T) {
 func TestTrainingThatNeverFitsIsReported(t *testing.T) {
 	cluster := newRealTimeCluster(t, shortTimeout)
 	cluster.startAgent(0, "sleep", "600")
-	for index := 1; index < hospitalCount; index++ {
-		cluster.startTrainingAgent(index)
+	cluster.startOtherAgents(0)
+	// A round that a loaded machine aborts has another outcome.
+	round := uint64(3)
+	for round < uint64(longTimeout/shortTimeout) && !cluster.waitForResult(0, round).Result.IsPublished {
+		round++
 	}
-	// A round that a loaded machine aborts has another outcome, so any round from the third on counts.
-	waitUntil(t, "a late record names submit_timeout", func() bool {
-		for record, err := range cluster.getDirectory(0).IterateRecords(0) {
-			if err == nil && record.Round >= 3 && record.Outcome != workstation.OutcomeRoundAborted &&
-				record.Result != nil && strings.Contains(record.Reason, "before the trainer returned") {
-				cluster.waitForRecord(0, record.Round, workstation.OutcomeLate, "submit_timeout")
-				return true
-			}
-		}
-		return false
-	})
+	cluster.waitForRecord(0, round, workstation.OutcomeLate, "submit_timeout")
 	cluster.waitForLog(0, `level=ERROR msg="training does not fit the round"`)
 }
 

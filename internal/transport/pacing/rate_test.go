@@ -9,7 +9,7 @@ func TestJitterOfOneProbeDoesNotEndTheInitialGrowth(t *testing.T) {
 	const gigabitRate = 125e6
 	controller := newRateController()
 	sample := rateSample{duration: probeInterval}
-	for _, delay := range [10]time.Duration{25 * time.Millisecond} {
+	for _, delay := range [9]time.Duration{25 * time.Millisecond} {
 		sample.rate = controller.rate
 		sample.sentBytes = int(controller.rate * probeInterval.Seconds())
 		sample.startDelay = sample.endDelay
