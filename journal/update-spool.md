@@ -38,3 +38,23 @@ ended. Its 380 simulated workstations share 8 cores, so by calculation their ans
 On one loaded machine, the validator of a hospital of 400 peaked at 1.30 GB and held 0.19 GB once idle. For a hospital of 40, three
 alternating pairs of five rounds gave a median `ingest_s` of 1.05, 1.64 and 1.57 before, and 1.13, 1.24 and 1.66 after. The load
 average rose from 56 to over 165, and the worst rounds were 2.24 s and 4.35 s, so this excludes only a large difference.
+
+## Hundreds of writers
+
+In `ten-times` on 60 machines, summing a batch of 18 updates took 10 to 13 s, and 72 uploads missed the countersignature timeout.
+Each upload counted toward the limit for only 1 s, so all 380 ran at once, each in a write on a thread of its own. Allocating fresh
+pages took 37% of a machine's time in the validator. Three runs on 7 machines with 380 workstations each, rotating the options:
+
+| Option | Last receipt, s | Longest time from sealing to commitment, s |
+|---|---|---|
+| None | 11.6, 15.6, 13.1 | 3.9, 7.2, 5.1 |
+| No check of the free space | 13.5, 12.9, 10.8 | 5.6, 5.2, 3.3 |
+| 2 writes at once | 19.6, 17.9, 21.5 | 0.2, 0.3, 0.4 |
+| 4 writes | 15.1, 12.1, 16.2 | 0.4, 0.3, 0.4 |
+| **8 writes, one for each core** | 13.7, 10.6, 10.1 | 0.6, 0.2, 0.2 |
+| 64 uploads, whatever their age | 14.1, 12.5, 10.0 | 2.6, 2.4, 1.7 |
+| That, with 4 writes and no check | 11.2, 11.9, 11.6 | 0.05, 0.04, 0.08 |
+
+We kept one write for each core, and an upload now also counts while it waits for the spool, so slow links still block nobody.
+With both, 13 hospitals of 400 had their last receipts after 10.6 to 13.4 s, and commitments within 0.3 s.
+Direct writes ran at 1.0 to 1.8 GB/s and the running sum would have to read them back, so they were not built.
