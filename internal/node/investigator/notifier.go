@@ -48,7 +48,7 @@ type Notifier struct {
 // answerTimer measures how long the workstations of one investigation have been able to answer.
 type answerTimer struct {
 	Elapsed time.Duration
-	// LastAnswerTime is the value of Elapsed at which the investigation reached AnswerCount answers.
+	// LastAnswerTime is the value of Elapsed at the latest answer to this or an earlier pending investigation.
 	LastAnswerTime time.Duration
 	AnswerCount    int
 }
@@ -71,11 +71,14 @@ func (notifier *Notifier) Update(state *round.State) {
 	notifier.updatedAt = now
 	isAnyRunning := false
 	isAnyPending := false
+	hasNewAnswer := false
 	for _, open := range state.Investigations.ListOpen() {
 		if !open.IsPending() {
 			continue
 		}
-		isRunning := notifier.advanceTimer(open, step)
+		// Answers queue behind those for earlier rounds, so the progress of those counts too.
+		hasNewAnswer = hasNewAnswer || open.AnswerCount > notifier.timers[open.Round].AnswerCount
+		isRunning := notifier.advanceTimer(open, step, hasNewAnswer)
 		isAnyRunning = isAnyRunning || isRunning
 		isAnyPending = true
 		notifier.updateNotice(open, hasVoidedAnswers)
@@ -112,7 +115,9 @@ func (notifier *Notifier) enterRound(state *round.State) {
 }
 
 // advanceTimer adds step to the timer of pending, while a quorum is connected.
-func (notifier *Notifier) advanceTimer(pending *investigation.Investigation, step time.Duration) (isRunning bool) {
+func (notifier *Notifier) advanceTimer(
+	pending *investigation.Investigation, step time.Duration, hasNewAnswer bool,
+) (isRunning bool) {
 	timer := notifier.timers[pending.Round]
 	// An expired timer runs on for as long as an answer could extend it, so that its bound includes this time.
 	isRunning = notifier.Peers.HasQuorum(notifier.state.Committee) &&
@@ -120,8 +125,8 @@ func (notifier *Notifier) advanceTimer(pending *investigation.Investigation, ste
 	if isRunning {
 		timer.Elapsed += step
 	}
-	if pending.AnswerCount > timer.AnswerCount {
-		timer.AnswerCount = pending.AnswerCount
+	if hasNewAnswer {
+		timer.AnswerCount = max(timer.AnswerCount, pending.AnswerCount)
 		timer.LastAnswerTime = timer.Elapsed
 	}
 	notifier.timers[pending.Round] = timer

@@ -67,3 +67,15 @@ func TestHospitalCannotPostponeItsVerdictBeyondTenMinutes(t *testing.T) {
 	cluster.RunFor(deadline.Sub(cluster.GetTime()) + time.Second)
 	cluster.requireVerdicts("1 hospital-0 missing_answers")
 }
+
+func TestAnswersThatQueueBehindAnEarlierInvestigationAreNotOverdue(t *testing.T) {
+	cluster := newFixture(t)
+	earlier := cluster.runInvestigatedRound(cluster.Workstations...)
+	later := cluster.runOnlyInvestigatedRound()
+	cluster.RunRound(cluster.Workstations...)
+	answerAll(earlier[3:]...)
+	cluster.answerWithDoublingGaps(earlier[:3], func() {})
+	answerAll(later...)
+	cluster.requireVerdicts()
+	cluster.requireEntryCount(auditlog.TypeClearance, 8)
+}
