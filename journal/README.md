@@ -53,9 +53,11 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Metrics as votes in random slots](metric-tallies.md) | |
 | [Model review of the norm test and investigations, before they were built](norm-design-review.md) | |
 | [How answers reach the ledger](investigation-ledger.md) | The second expansion of many masks, by [close-bound.md](close-bound.md) |
-| [Who answers an investigation, and from what](answering-investigations.md) | |
-| [Model review of the investigation code](investigation-review.md) | |
+| [Who answers an investigation, and from what](answering-investigations.md) | The fallback to memory and the runner's wait for check-ins, by [answer-deadline.md](answer-deadline.md) |
+| [Model review of the investigation code](investigation-review.md) | "Not fixed", by [silent-neighbors.md](silent-neighbors.md) |
 | [The sketch kernel](sketch-kernel.md) | |
+| [The deadline for answers](answer-deadline.md) | |
+| [What silence can hide](silent-neighbors.md) | |
 
 ## Workstations
 

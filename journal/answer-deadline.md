@@ -1,0 +1,52 @@
+# The deadline for answers
+
+## Problem
+
+The deadline was `submit_timeout` and the end of the next round. An investigation costs more than a round, so honest hospitals
+became overdue where many workstations share cores: in `two-giants`, in `skewed`, and with 400 workstations on 8 cores. The
+simulator missed it because an answer takes no simulated time, and the promise check because it accepts `overdue` in a run with faults.
+
+## Options
+
+The deadline has one purpose: to take a workstation that cannot answer off the rosters. Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| 10 minutes for each sampled round | A silent workstation just below the trigger keeps the model for 120 more rounds of 5 s. Skipped rounds keep the fault |
+| A timeout from the work of all answers | The ledger does not know how many workstations share a core. Assuming all gives 2 hours |
+| `submit_timeout` from the latest answer | A relay's pause grows to half of the elapsed time, and so exceeds any fixed gap |
+| Extend only for answers of f+1 hospitals | Faulty hospitals cannot do that alone, but neither can the last giant |
+| **One answer's work, or three times the time to the latest answer** | Silence extends nothing. Answering one by one gains at most 10 minutes or 16 rounds |
+
+An extension can hold a roster: for each of the at most 4f skipped rounds, and when 4 investigations fall within 16 rounds. An
+`over_budget` round gets none, because hospitals can cause those without a penalty ([silent-neighbors.md](silent-neighbors.md)).
+
+The first version counted only an investigation's own answers. With every round investigated, those for round 2 waited behind
+those for round 1, and 54 hospitals became overdue.
+
+## Less work, and later
+
+- [The kernel](sketch-kernel.md#second-attempt) needs about 0.6 of its former time with SIMD, and half without.
+- A relay delivers to f+1 validators instead of all. On an overloaded machine its retry after 1 s probably reaches the others anyway.
+- An answer uses half of the cores. Pausing it for the next round would stop the progress that moves its deadline, and an
+  overdue workstation's check-in waits for it.
+- The runner held answers until the check-ins were done, and then gave them all cores. Now they get an eighth while a round has
+  work. One answer at a time gave fewer than one a second at load average 300.
+
+Only the kernel's gain was measured alone.
+
+## Runs
+
+One machine with 32 virtual CPUs, shared with other work. Every round is investigated.
+
+| Scenario | Version | Load average | `overdue` | Result |
+|---|---|---|---|---|
+| `two-giants` | Before | 250 to 300 | 120 | Round 3 had no credit |
+| | First version | 140 to 260 | 0 | Answers took 109 s. Rounds 2 and 3 aborted; the check-in of round 1 already took 13 s |
+| | First version | 90 to 145 | 54 | See above |
+| `skewed` | First version | 145 to 155 | 0 | Passed. Answers took 55 and 49 s |
+
+## The library's stored updates
+
+With a key from a seed, or a read-only key directory, updates stayed in memory. Refusing such a configuration would break all
+those programs. They now use the user's state directory, and masking fails only if that cannot be written either.
