@@ -44,6 +44,8 @@ threads used it at once. `make race` therefore runs each package that imports `s
 | `TestValidatorThatExpandsNoStripeVotesForTheSameSeed`, `TestStaggeredSumsPostponeTheRequestOnlyOnce` | Slower jobs; one more case. Each detects its mutation again |
 | The start of Chromium; a mutation's detector | Timeouts of 3 and 10 minutes instead of 20 s and 2 minutes. Neither gives a verdict |
 
+[A model review](review-of-noise-and-replaced-tests.md) later tightened the two tests that accept a later round.
+
 The fourth failure of the agent was the product's. An operator's command gave up after 3 s of silence, without knowing whether
 its action was executed. That timeout serves failover, which an operator lacks, so it is now 30 s.
 

@@ -32,9 +32,8 @@ func (manifest *Manifest) ReportUpdate(
 	deviations := make([]float64, len(manifest.Tensors))
 	clipping, err := update.computeClipping()
 	if err == nil {
-		deviations = update.listNoiseDeviations()
+		deviations = update.listMaxDeviations()
 	}
-	channelFactors := update.listChannelFactors()
 	for index, spec := range manifest.Tensors {
 		if !spec.isEncoded() {
 			continue
@@ -42,16 +41,22 @@ func (manifest *Manifest) ReportUpdate(
 		report := spec.reportDifferences(update.global[index], update.trained[index])
 		unit := encoding.getMaxUnit(update.statisticUnits[index])
 		report.Resolution = unit / encoding.getScale(weight, manifest.GetUpdateLength(encoding.Metrics))
-		if channelFactors[index] != nil && err == nil {
-			unit = 0
-			for channel, factor := range channelFactors[index] {
-				unit = max(unit, factor*update.statisticUnits[index][channel])
-			}
-		}
-		report.NoiseDeviation = unit * deviations[index]
+		report.NoiseDeviation = deviations[index]
 		reports = append(reports, report)
 	}
 	return reports, clipping, err
+}
+
+// listMaxDeviations returns TensorReport.NoiseDeviation for each tensor. computeClipping must have succeeded.
+func (update *update) listMaxDeviations() []float64 {
+	deviations := update.listNoiseDeviations()
+	for index, factors := range update.listChannelFactors() {
+		for channel := range factors {
+			factors[channel] *= update.statisticUnits[index][channel]
+		}
+		deviations[index] *= update.encoding.getMaxUnit(factors)
+	}
+	return deviations
 }
 
 func (spec TensorSpec) reportDifferences(global, trained []byte) TensorReport {
