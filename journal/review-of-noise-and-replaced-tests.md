@@ -18,6 +18,14 @@ The second row is the change that [noise-allocation.md](noise-allocation.md) mad
 variances. The review added the attack as `TestInflatedVarianceDoesNotTakeTheNoiseOfOtherChannels`. The earlier privacy tests
 missed it because their global model was honest, and the simulator sends random integers for the model.
 
+## Finding: the credit guarantee omitted the standby
+
+A faulty standby can attract uploads beside an honest validator: by a false median once a batch has taken over 1 s, and now
+by a false `HasOpenBatch` from workstations without credit in the previous round. The first attempt stays open, and a standby's batch
+makes the ledger reject the validator's only by crediting a member. Withdrawal ends only the second attempt, once, before its
+first countersignature. So the review found no direct loss of credit, but each rejection costs a rebuild, which may miss the close.
+That was not tested. The simulator promises no credit beside a faulty standby, and `docs/guarantees.md` now has that condition too.
+
 ## Read without a finding
 
 These are arguments from reading, not proofs.
@@ -49,6 +57,9 @@ These are arguments from reading, not proofs.
 | `TestSlowDownlinkSlowsOnlyItsOwnPath` | Stricter | The same limits, and one more case. Both detect the loss of the remembered delay |
 | `TestProbesSetTheRateOfAPacedPeer` | As strict | Detects ignored probe replies |
 | `TestAgentsAddFreshNoiseByDefault` | As strict | Detects no noise, and a constant seed |
+| `TestBatchIsRepeatedAtTheStandby` | As strict, for a margin that was removed | Detects an ignored median |
+| `TestPendingBatchesRaiseTheMedianBatchTime` | As strict, from the second batch on | Detects an ignored pending batch. Another test has the first batch |
+| `TestLateHeartbeatIsReportedBeforeTheCallFails` | Stricter | Also requires the resumption. Detects a timer beyond the silence timeout |
 | `TestInterruptStopsAllValidators` | As strict | Read only. A validator holds no UDP port, so it cannot cause the skip |
 | `checkStoreSize` | Stricter | Read only. Old quota payloads now count, and the allowance for metrics is 0 without any |
 | Transport, server and agent tests in virtual time | The same assertions | Read only. Most no longer cover TCP or Unix sockets, and their race runs use one thread |
