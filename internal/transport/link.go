@@ -14,7 +14,8 @@ import (
 // Timing of links; journal/peer-links.md gives the reasons.
 const (
 	// acknowledgementTimeout is the time without a heartbeat after which a link dials a replacement connection.
-	acknowledgementTimeout = 1200 * time.Millisecond
+	// It includes the time for which the peer may delay one.
+	acknowledgementTimeout = 1200*time.Millisecond + 2*acknowledgementInterval
 	// peerSilenceTimeout abandons a connect or handshake before the kernel's retransmissions become rare.
 	peerSilenceTimeout = 2 * time.Second
 	minRedialDelay     = 50 * time.Millisecond

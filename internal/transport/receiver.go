@@ -13,13 +13,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// acknowledgementInterval is the shortest time between two heartbeats to a peer.
-	acknowledgementInterval = 250 * time.Millisecond
-	// minProgressBytes is the size from which a read is acknowledged before its message is complete.
-	minProgressBytes = 1024
-)
-
 // receive reads a peer's messages from connection until it fails.
 func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 	peer, lane := mesh.getPeer(connection.Key), connection.lane
@@ -31,11 +24,7 @@ func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 		connection: connection, interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval),
 	}
 	connection.socket.egressBytes = &mesh.egressBytes
-	connection.socket.onRead = func(length int) {
-		if length >= minProgressBytes {
-			acknowledger.recordProgress(0)
-		}
-	}
+	connection.socket.onRead = acknowledger.recordRead
 	receiver := &receiver{mesh: mesh, peer: peer, connection: connection, acknowledger: acknowledger}
 	receiver.startedAt = time.Now()
 	for {
@@ -77,6 +66,7 @@ func (receiver *receiver) receiveFrame(ctx context.Context) error {
 		return fmt.Errorf("%w: type %d with kind %d on lane %d",
 			ErrInvalidFrame, frame.Type, frame.Kind, connection.lane)
 	}
+	receiver.acknowledger.isFrameLarge = headerLength+frame.BodyLength >= minLargeFrameBytes
 	inbound := peer.budgets[connection.lane]
 	for delay := inbound.work.GetDelay(); delay > 0; delay = inbound.work.GetDelay() {
 		peer.warnings.Do(func() {
@@ -188,45 +178,6 @@ func (mesh *Mesh) deliverMessage(peer *peer, message wire.Message, work *budget.
 		}
 	}
 	mesh.config.HandleMessage(peer.key, message, release)
-}
-
-// acknowledger answers progress on an incoming connection with a heartbeat: at once, or at the end of
-// interval. An idle connection has no timer.
-type acknowledger struct {
-	connection *Connection
-	interval   time.Duration
-
-	mutex         sync.Mutex
-	receivedCount uint64
-	lastSentAt    time.Time
-	isScheduled   bool
-}
-
-func (acknowledger *acknowledger) recordProgress(messageCount uint64) {
-	acknowledger.mutex.Lock()
-	defer acknowledger.mutex.Unlock()
-	acknowledger.receivedCount += messageCount
-	if acknowledger.isScheduled {
-		return
-	}
-	delay := acknowledger.interval - time.Since(acknowledger.lastSentAt)
-	if delay <= 0 {
-		acknowledger.sendHeartbeat()
-		return
-	}
-	acknowledger.isScheduled = true
-	time.AfterFunc(delay, func() {
-		acknowledger.mutex.Lock()
-		defer acknowledger.mutex.Unlock()
-		acknowledger.sendHeartbeat()
-	})
-}
-
-func (acknowledger *acknowledger) sendHeartbeat() {
-	acknowledger.lastSentAt, acknowledger.isScheduled = time.Now(), false
-	if acknowledger.connection.Writer.SendHeartbeat(Heartbeat{ReceivedCount: acknowledger.receivedCount}) != nil {
-		acknowledger.connection.Close()
-	}
 }
 
 // inboundBudget counts the work and the unhandled messages of one lane of one peer, across its connections.
