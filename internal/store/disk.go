@@ -24,8 +24,12 @@ const (
 )
 
 const (
-	cacheSizeBytes    = 8 << 20
-	memTableSizeBytes = 8 << 20
+	cacheSizeBytes = 8 << 20
+	// memTableSizeBytes holds the records of a round with 2,400 workstations.
+	memTableSizeBytes = 16 << 20
+	// A Pebble batch needs this much beyond its keys and values, including the markers of applyNumbered.
+	batchOverheadBytes     = 128
+	operationOverheadBytes = 16
 	// Each blob write in progress holds a thread and delays the sync of a vote; see journal/storage.md.
 	maxBlobWriterCount = 4
 )
@@ -42,6 +46,7 @@ type Disk struct {
 	batchMutex  sync.Mutex
 	batchCount  atomic.Uint64
 	delayedSync delayedSync
+	idleFlush   idleFlush
 	rollback    error
 
 	blobDirectory string
@@ -85,6 +90,9 @@ func (disk *Disk) newPebbleOptions() *pebble.Options {
 		FS:           disk.files,
 		CacheSize:    cacheSizeBytes,
 		MemTableSize: memTableSizeBytes,
+		// Most records are deleted after two rounds. With the default of 4, a compaction copies them before that.
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 24,
 		// From this version on, Pebble can often tell a corrupt write-ahead log from one with a torn tail. Where it
 		// cannot, the records return to an earlier state, as on a rolled-back disk; see journal/storage.md.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
@@ -216,7 +224,12 @@ func (disk *Disk) write(batch *Batch, options *pebble.WriteOptions) {
 }
 
 func (disk *Disk) commit(batch *Batch, options *pebble.WriteOptions) error {
-	changes := disk.database.NewBatch()
+	sizeBytes := batchOverheadBytes
+	for _, change := range batch.operations {
+		sizeBytes += operationOverheadBytes + len(change.Key) + len(change.Value) + len(change.End)
+	}
+	disk.scheduleFlush(sizeBytes, options.Sync)
+	changes := disk.database.NewBatchWithSize(sizeBytes)
 	var err error
 	for _, change := range batch.operations {
 		if change.End == nil {
