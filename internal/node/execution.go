@@ -29,6 +29,7 @@ func (node application) GetRound() uint64 { return node.state.Domain.Round }
 func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.Committee {
 	state := node.state
 	frontier := node.state.Frontier.Clone()
+	batchCount := len(state.Batches)
 	entries, next := state.ExecuteBlock(block)
 	if len(entries) > 0 {
 		node.log.Append(frontier, entries)
@@ -40,7 +41,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	node.requestUpdate(0)
 	if next == nil {
 		if len(entries) > 0 {
-			node.certifier.SignHead(state.Committee, &state.Frontier, 0)
+			node.signEntries(len(entries), state.Batches[batchCount:])
 		}
 		return nil
 	}
@@ -66,6 +67,27 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 func (node *Node) handleValidPayload(payload *protocol.Payload) {
 	if payload.Kind == protocol.PayloadRecovery && node.roles != nil && node.roles.aggregator != nil {
 		node.roles.aggregator.HandlePendingRecovery(payload)
+	}
+}
+
+// signEntries signs the log after a block that has appended entryCount entries and credited batches.
+func (node *Node) signEntries(entryCount int, batches []*round.Batch) {
+	state := node.state
+	var gateways []identity.PublicKey
+	contributionCount := 0
+	for _, batch := range batches {
+		commitment := batch.GetCommitment()
+		contributionCount += len(commitment.Members)
+		// Standbys get every signature anyway.
+		key := state.GetGatewayKey(commitment.Gateway)
+		if !commitment.Gateway.IsStandby() && !slices.Contains(gateways, key) {
+			gateways = append(gateways, key)
+		}
+	}
+	if contributionCount == entryCount {
+		node.certifier.SignHeadForGateways(state.Committee, &state.Frontier, gateways)
+	} else {
+		node.certifier.SignHead(state.Committee, &state.Frontier, 0)
 	}
 }
 

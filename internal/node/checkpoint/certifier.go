@@ -20,6 +20,8 @@ import (
 const (
 	// retryInterval separates the repeats of a signature on a head that is not certified.
 	retryInterval = time.Second
+	// broadcastPeriod is the longest time for which only gateways get a signature. It is below retryInterval.
+	broadcastPeriod = 500 * time.Millisecond
 	// maxHeadCount bounds the uncertified heads, and the signatures kept for each peer.
 	maxHeadCount = 32
 )
@@ -64,6 +66,9 @@ type Certifier struct {
 	// signatures holds each peer's latest signatures, which may be ahead of the local log. None is verified yet.
 	signatures map[identity.PublicKey][]Signature
 	retriedAt  time.Time
+	// deferred is the latest head if its signature is not broadcast yet, and broadcastAt is when that is due.
+	deferred    *pendingHead
+	broadcastAt time.Time
 }
 
 type pendingHead struct {
@@ -102,8 +107,36 @@ func (certifier *Certifier) GetLatest() (text string, size int64) {
 // SignHead signs the log at frontier, which committee finalized. epochIndex is the index of the epoch entry if the
 // head is the last of committee, and 0 otherwise.
 func (certifier *Certifier) SignHead(committee *identity.Committee, frontier *auditlog.Frontier, epochIndex int64) {
-	if frontier.Size <= certifier.latestSize {
+	entry := certifier.addHead(committee, frontier, epochIndex)
+	if entry != nil {
+		certifier.deferred = nil
+		certifier.sendSignature(committee.Keys, entry.signature)
+	}
+}
+
+// SignHeadForGateways is SignHead after a block for which only the workstations of gateways wait. The other validators
+// get the latest such signature at the next multiple of broadcastPeriod, so that a burst of blocks costs them one
+// checkpoint.
+func (certifier *Certifier) SignHeadForGateways(
+	committee *identity.Committee, frontier *auditlog.Frontier, gateways []identity.PublicKey,
+) {
+	entry := certifier.addHead(committee, frontier, 0)
+	if entry == nil {
 		return
+	}
+	if certifier.deferred == nil {
+		certifier.broadcastAt = certifier.Host.Now().Truncate(broadcastPeriod).Add(broadcastPeriod)
+	}
+	certifier.deferred = entry
+	certifier.sendSignature(gateways, entry.signature)
+}
+
+// addHead signs a head and adds it to the pending ones. It returns nil if no validator needs the signature.
+func (certifier *Certifier) addHead(
+	committee *identity.Committee, frontier *auditlog.Frontier, epochIndex int64,
+) *pendingHead {
+	if frontier.Size <= certifier.latestSize {
+		return nil
 	}
 	if committee.Epoch < certifier.GetProvenEpoch() {
 		epochIndex = 0
@@ -128,29 +161,34 @@ func (certifier *Certifier) SignHead(committee *identity.Committee, frontier *au
 	if committee.FindIndex(certifier.Key.GetPublicKey()) < 0 {
 		// This signature counts nowhere, and serves only to ask for the checkpoint in a retry.
 		certifier.verifyIfCertifiable(frontier.Size)
-		return
+		return nil
 	}
-	certifier.broadcast(entry.committee, entry.signature)
 	if certifier.SendToStandbys != nil {
 		certifier.SendToStandbys(wire.NewMessage(wire.KindCheckpointSignature, entry.signature))
 	}
+	return entry
 }
 
-func (certifier *Certifier) broadcast(committee *identity.Committee, signature Signature) {
+func (certifier *Certifier) sendSignature(recipients []identity.PublicKey, signature Signature) {
 	message := wire.NewMessage(wire.KindCheckpointSignature, signature)
-	for _, key := range committee.Keys {
+	for _, key := range recipients {
 		certifier.Host.Send(key, message)
 	}
 }
 
-// RetrySignatures repeats the signature on the head that is needed next, if it stays uncertified.
+// RetrySignatures broadcasts a deferred signature that is due, and repeats the signature on the head that is needed
+// next, if it stays uncertified.
 func (certifier *Certifier) RetrySignatures() {
+	if entry := certifier.deferred; entry != nil && !certifier.Host.Now().Before(certifier.broadcastAt) {
+		certifier.deferred = nil
+		certifier.sendSignature(entry.committee.Keys, entry.signature)
+	}
 	heads := certifier.listCertifiable()
 	if now := certifier.Host.Now(); len(heads) > 0 && now.Sub(certifier.retriedAt) >= retryInterval {
 		certifier.retriedAt = now
 		signature := heads[len(heads)-1].signature
 		signature.IsRetry = true
-		certifier.broadcast(heads[len(heads)-1].committee, signature)
+		certifier.sendSignature(heads[len(heads)-1].committee.Keys, signature)
 	}
 }
 
