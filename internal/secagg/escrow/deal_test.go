@@ -152,6 +152,18 @@ func TestOpenSharesKeepsIndexesAcrossBatches(t *testing.T) {
 	}
 }
 
+func TestNoShareEqualsTheSecretOrAnotherShare(t *testing.T) {
+	line := polynomial{*newSmallScalar(1000), *newSmallScalar(1)}
+	isUsed := map[Scalar]bool{line.getSecret(): true}
+	for validatorIndex := range 256 {
+		share := line.computeShare(validatorIndex)
+		if isUsed[share] {
+			t.Fatalf("validatorIndex=%d has evaluation point 0 or that of another validator", validatorIndex)
+		}
+		isUsed[share] = true
+	}
+}
+
 func TestMalformedRecipientDoesNotStopDeal(t *testing.T) {
 	committee := newTestCommittee(7, 2)
 	committee.publicKeys[0][40] ^= 1

@@ -1,9 +1,10 @@
 // Package escrow shares a workstation's two round secrets among the validators and recovers them.
 //
 // Each secret is the constant term of a polynomial with threshold coefficients over the scalar field of edwards25519.
-// The validator with index i holds the evaluation at i+1, encrypted to its share key, and verifies it against Feldman
-// commitments to the coefficients. Any threshold shares that OpenShares accepted are enough for RecoverSecrets,
-// whatever the dealer did. The package has no I/O or clock, and all functions are safe for concurrent use.
+// The validators hold the evaluations at 1, -1, 2, -2 and so on. Each gets its own encrypted to its share key, and
+// verifies it against Feldman commitments to the coefficients. Any threshold shares that OpenShares accepted are enough
+// for RecoverSecrets, whatever the dealer did. The package has no I/O or clock, and all functions are safe for
+// concurrent use.
 package escrow
 
 import (

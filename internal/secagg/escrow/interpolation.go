@@ -7,24 +7,19 @@ import "filippo.io/edwards25519"
 type lagrangeTable [][]edwards25519.Scalar
 
 func newLagrangeTable(validatorCount int) lagrangeTable {
-	integers := make([]edwards25519.Scalar, validatorCount+1)
-	inverses := make([]edwards25519.Scalar, validatorCount+1)
-	for value := 1; value <= validatorCount; value++ {
-		integers[value] = *newSmallScalar(uint64(value))
-		inverses[value].Invert(&integers[value])
+	inverses := map[int]*edwards25519.Scalar{}
+	for difference := 1; difference <= validatorCount; difference++ {
+		inverses[difference] = edwards25519.NewScalar().Invert(newSmallScalar(difference))
+		inverses[-difference] = edwards25519.NewScalar().Negate(inverses[difference])
 	}
 	table := make(lagrangeTable, validatorCount)
 	for holder := range table {
 		table[holder] = make([]edwards25519.Scalar, validatorCount)
+		table[holder][holder] = *newSmallScalar(1)
 		for other := range table {
-			factor := &table[holder][other]
-			switch {
-			case other > holder:
-				factor.Multiply(&integers[other+1], &inverses[other-holder])
-			case other < holder:
-				factor.Negate(factor.Multiply(&integers[other+1], &inverses[holder-other]))
-			default:
-				factor.Set(&integers[1])
+			if other != holder {
+				argument := getEvaluationPoint(other)
+				table[holder][other].Multiply(newSmallScalar(argument), inverses[argument-getEvaluationPoint(holder)])
 			}
 		}
 	}

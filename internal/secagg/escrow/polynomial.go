@@ -28,8 +28,17 @@ func newRandomPolynomial(random io.Reader, coefficientCount int) (polynomial, er
 
 func (coefficients polynomial) getSecret() Scalar { return Scalar(coefficients[0].Bytes()) }
 
+// getEvaluationPoint returns 1, -1, 2, -2 and so on, and never 0. The time to verify a share grows with its magnitude.
+func getEvaluationPoint(validatorIndex int) int {
+	magnitude := validatorIndex/2 + 1
+	if validatorIndex%2 == 1 {
+		return -magnitude
+	}
+	return magnitude
+}
+
 func (coefficients polynomial) computeShare(validatorIndex int) Scalar {
-	argument := newSmallScalar(uint64(validatorIndex + 1))
+	argument := newSmallScalar(getEvaluationPoint(validatorIndex))
 	var share edwards25519.Scalar
 	for degree := len(coefficients) - 1; degree >= 0; degree-- {
 		share.Add(share.Multiply(&share, argument), &coefficients[degree])
@@ -64,16 +73,21 @@ func decodeCommittedPolynomial(encoding []byte, hints Hints) (committedPolynomia
 
 // computeShareCommitment returns the share of validatorIndex times the generator.
 func (points committedPolynomial) computeShareCommitment(validatorIndex int) *edwards25519.Point {
+	argument := getEvaluationPoint(validatorIndex)
 	expected := points[len(points)-1]
 	for degree := len(points) - 2; degree >= 0; degree-- {
-		multiplyBySmallInteger(&expected, uint(validatorIndex+1))
-		expected.Add(&expected, &points[degree])
+		multiplyBySmallInteger(&expected, uint(max(argument, -argument)))
+		if argument > 0 {
+			expected.Add(&points[degree], &expected)
+		} else {
+			expected.Subtract(&points[degree], &expected)
+		}
 	}
 	return expected.MultByCofactor(&expected)
 }
 
-// multiplyBySmallInteger multiplies point in place by a public factor of at least 1, in about 7 additions for a
-// factor up to 60. The general multiplication takes over 250 doublings whatever the factor.
+// multiplyBySmallInteger multiplies point in place by a public factor of at least 1, in about 5 additions for a
+// factor up to 30. The general multiplication takes over 250 doublings whatever the factor.
 func multiplyBySmallInteger(point *edwards25519.Point, factor uint) {
 	base := *point
 	for bit := bits.Len(factor) - 2; bit >= 0; bit-- {
@@ -84,9 +98,12 @@ func multiplyBySmallInteger(point *edwards25519.Point, factor uint) {
 	}
 }
 
-func newSmallScalar(value uint64) *edwards25519.Scalar {
+func newSmallScalar(value int) *edwards25519.Scalar {
+	if value < 0 {
+		return edwards25519.NewScalar().Negate(newSmallScalar(-value))
+	}
 	var encoding Scalar
-	binary.LittleEndian.PutUint64(encoding[:], value)
+	binary.LittleEndian.PutUint64(encoding[:], uint64(value))
 	return requireScalar(encoding)
 }
 

@@ -84,7 +84,7 @@ func TestRecoveryCompletesExactlyWithThresholdValidShares(t *testing.T) {
 				validCount = threshold + random.IntN(3)
 			}
 			for _, sender := range random.Perm(validatorCount)[validCount:] {
-				variants := []Scalar{{}, {31: 0xff}, Scalar(newSmallScalar(random.Uint64()).Bytes())}
+				variants := []Scalar{{}, {31: 0xff}, Scalar(newSmallScalar(random.Int()).Bytes())}
 				copy(messages[sender][target*ScalarLength:], variants[random.IntN(len(variants))][:])
 			}
 		}

@@ -147,8 +147,11 @@ func (coalition *coalition) findSecret(
 	}
 	messages := make([][]byte, hospitalCount)
 	for index := range messages {
-		argument, err := escrow.Scalar{byte(index + 1)}.Decode()
+		argument, err := escrow.Scalar{byte(index/2 + 1)}.Decode()
 		coalition.RequireNoError(err)
+		if index%2 == 1 {
+			argument.Negate(argument)
+		}
 		expected := edwards25519.NewIdentityPoint()
 		for offset := len(polynomial) - escrow.PointLength; offset >= 0; offset -= escrow.PointLength {
 			coefficient, err := escrow.Point(polynomial[offset:]).Decode()
