@@ -40,7 +40,7 @@ func (service *Service) requestHistories() {
 	}
 	for index, key := range sources {
 		exchange := service.exchanges[key]
-		isConnected := service.Peers.IsConnected(key)
+		isConnected := service.Peers.IsConnectedAt(key, now)
 		isDue := index == periodicIndex || isConnected && !exchange.wasConnected
 		// A peer is awaited once for each epoch, so its false claims cannot hold up a snapshot again and again.
 		if isConnected && service.Peers.GetStatus(key).Epoch >= nextEpoch && exchange.awaitedEpoch < nextEpoch {

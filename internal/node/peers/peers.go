@@ -96,14 +96,20 @@ func (table *Table) GetContactTimeout() time.Duration {
 
 // IsConnected reports whether peer is this validator or was heard from within ContactTimeout.
 func (table *Table) IsConnected(peer identity.PublicKey) bool {
-	return peer == table.self || table.host.Now().Sub(table.records[peer].receivedAt) < table.GetContactTimeout()
+	return table.IsConnectedAt(peer, table.host.Now())
+}
+
+// IsConnectedAt is IsConnected for a loop over all peers, which reads the clock once. now is the current time.
+func (table *Table) IsConnectedAt(peer identity.PublicKey, now time.Time) bool {
+	return peer == table.self || now.Sub(table.records[peer].receivedAt) < table.GetContactTimeout()
 }
 
 // HasQuorum reports whether a quorum of committee is connected.
 func (table *Table) HasQuorum(committee *identity.Committee) bool {
+	now := table.host.Now()
 	count := 0
 	for _, key := range committee.Keys {
-		if table.IsConnected(key) {
+		if table.IsConnectedAt(key, now) {
 			count++
 		}
 	}

@@ -9,6 +9,9 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+// openRangeLength is the number of entries in one parallel task, about a millisecond of work.
+const openRangeLength = 10
+
 // SealedShares is the part of a Deal that one validator receives.
 type SealedShares struct {
 	Workstation uint32
@@ -24,8 +27,10 @@ func OpenShares(
 	key *PrivateShareKey, domain wire.Domain, threshold, validatorIndex int, sealed []SealedShares,
 ) []*Shares {
 	candidates := make([]*candidateShares, len(sealed))
-	parallel.ForEach(len(sealed), func(index int) {
-		candidates[index] = sealed[index].decryptCandidate(key, domain, threshold, validatorIndex)
+	parallel.ForEachRange(len(sealed), openRangeLength, func(start, end int) {
+		for index := start; index < end; index++ {
+			candidates[index] = sealed[index].decryptCandidate(key, domain, threshold, validatorIndex)
+		}
 	})
 	opened := make([]*Shares, len(sealed))
 	parallel.ForEachRange(len(sealed), batchLength, func(start, end int) {
