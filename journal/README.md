@@ -126,7 +126,8 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Background reading: BFT ledgers, secure aggregation and their interaction](background-reading.md) | |
 | [Deterministic simulation](simulation.md) | |
 | [Testing the ledger](ledger-testing.md) | The lack of a CPU quota, by [flood-budgets.md](flood-budgets.md) |
-| [The independent promise check](promise-check.md) | |
+| [The independent promise check](promise-check.md) | The unexplained losses of credit, by [overload-after-outages.md](overload-after-outages.md) |
+| [Credit that was lost after outages](overload-after-outages.md) | |
 | [Model review of the round's code](review-findings.md) | Repair and the close bound, by [close-bound.md](close-bound.md); unlimited requests, by [flood-budgets.md](flood-budgets.md); delayed batches, by [stalled-phases.md](stalled-phases.md) |
 | [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
 | [A model review of chains, standbys, share encryption, pacing and studies](review-of-the-final-protocol.md) | |

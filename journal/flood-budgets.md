@@ -84,3 +84,31 @@ We had blamed shared CPU for the slowdown when the flooders' workstations take p
 (1.89 s to 12.99 s) shows 10.2 s from the check-in deadline to the roster, which is the grace period: a throttled gateway
 cannot finish its group, and says that it is busy. Ignoring the busy flag of a peer in debt would beat this flooder, but not a
 liar that stays within its budget, and could cost an honest validator that catches up its batch. It remains a miss.
+
+## A second measurement, and why a liar can still hold the grace period
+
+The same 13 machines on 4bb4da6, with investigations sampled 1 in 1,000. Our script failed to impose the control group, so these
+runs had no cap; the largest resident size was 1.56 GB. Healthy hospitals lost no credit. One run each:
+
+| `flood` | `round_s` without | With | Ratio of the means |
+|---|---|---|---|
+| The flooders' workstations take no part | 3.67, 2.99, 2.76 | 4.59, 5.43, 4.70, 4.52, 4.36 | 1.50 |
+| They take part | 3.04, 2.95, 2.93 | 15.00, 4.07, 7.55 | 2.98, a miss |
+
+The first flooded round of the second run held the grace period of check-in. A gateway on a slow link is promised its credit, and until
+its delivery arrives, a validator sees only its heartbeats. A liar can send the same heartbeats. So any rule that keeps the promise
+lets one liar hold the grace period. The options were judged by argument, and none was built:
+
+| Rule | Why not |
+|---|---|
+| Wait only if f+1 gateways are busy | A single slow hospital loses its credit |
+| Stop waiting for a gateway that has overrun before | A liar finishes after 9.9 s. An honest hospital pays for an outage in the next round too |
+| A budget of waiting time for each hospital | A hospital that is slow in every round needs all of it in every round |
+| Do not wait for a gateway that exceeds its work budget | It beats only this flooder. In the logs of the fault run on 60 machines, at 100 Mbit/s, no flooder exceeded it |
+| A shorter grace period for check-in | In that run, the last check-ins of two rounds were finalized 11 and 12 s after the deadline |
+
+The rule stays. It costs at most 20 s of a round of 600 s, and the hospitals can lower `grace_period`. It does not decide
+`standby-liars`, whose closes took 2.6 to 4.5 s on 60 machines.
+
+With 60 validators on one machine and a limit of 20,000 descriptors, the handshake flooder's process reached that limit in three of
+three runs on 1070b6f. On 4bb4da6 its peaks were 16,559, 15,726 and 16,385.
