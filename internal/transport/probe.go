@@ -47,7 +47,10 @@ func (receiver *receiver) answerProbe(headerLength int) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidFrame, err)
 	}
-	reply := delayProbe{Sequence: probe.Sequence, SentAt: probe.SentAt, ReceivedAt: time.Since(receiver.startedAt)}
+	// With all cores busy, Go polls its sockets every 10 to 20 ms, which the sender would take for a queue on the link.
+	readDelay := getReadDelay(receiver.connection.socket.Conn)
+	receivedAt := time.Since(receiver.startedAt) - readDelay
+	reply := delayProbe{Sequence: probe.Sequence, SentAt: probe.SentAt, ReceivedAt: receivedAt}
 	receiver.acknowledger.mutex.Lock()
 	defer receiver.acknowledger.mutex.Unlock()
 	return receiver.connection.Writer.sendProbe(reply)
