@@ -14,6 +14,8 @@ const (
 	// maxDelay is the queueing delay from which a link counts as congested. It exceeds the scheduling jitter of a busy
 	// receiver, and is well below the 50 ms at which a shallow queue drops packets.
 	maxDelay = 20 * time.Millisecond
+	// overloadDelay is the standing delay that proves a lower capacity. Saturated cores cause a smaller one.
+	overloadDelay = 2 * maxDelay
 	// drainFactor is the fraction of the throughput that is sent after congestion, so that the queue empties.
 	drainFactor = 0.95
 	// lossFactor bounds one reduction. A lost probe reports TCP's retransmission timeout, which is no queueing delay.
@@ -44,7 +46,7 @@ type rateSample struct {
 // rateController keeps the rate just below that of the uplink.
 type rateController struct {
 	rate float64
-	// capacity is the highest throughput since the link last had a standing queue.
+	// capacity is the highest throughput since the link was last overloaded.
 	capacity float64
 	// growth is the fraction by which the next probe without congestion raises the rate.
 	growth float64
@@ -104,7 +106,7 @@ func estimateLinkRate(sample rateSample, latest, average float64) float64 {
 
 func (controller *rateController) updateCapacity(throughput float64) {
 	switch {
-	case controller.delays.getStandingDelay() >= maxDelay && !controller.delays.isFalling():
+	case controller.delays.getStandingDelay() >= overloadDelay && !controller.delays.isFalling():
 		controller.capacity = throughput
 	case slices.Max(controller.delays[:]) < maxDelay && controller.drainSeconds >= minCapacityTime.Seconds():
 		// The throughput includes the bytes that a full queue drops, so only a time without a queue proves a rate.

@@ -53,3 +53,20 @@ func TestRateFallsBelowALinkWhoseFullQueueDropsData(t *testing.T) {
 		t.Errorf("the rate is %.0f, expected at most %.0f", controller.rate, linkRate)
 	}
 }
+
+func TestRateReturnsAfterSustainedJitter(t *testing.T) {
+	// A machine whose 2 cores were saturated measured these delays while it sent at half of its link's rate.
+	delayMillis := []int{29, 20, 23, 24, 31, 41, 23, 22, 18}
+	controller := rateController{rate: testLinkRate, capacity: testLinkRate, growth: minGrowth}
+	sample := rateSample{duration: probeInterval}
+	for _, millis := range delayMillis {
+		sample.rate = controller.rate
+		sample.sentBytes = int(controller.rate * probeInterval.Seconds())
+		sample.startDelay = sample.endDelay
+		sample.endDelay = time.Duration(millis) * time.Millisecond
+		controller.addSample(sample)
+	}
+	if expected := drainFactor * testLinkRate; controller.rate < expected {
+		t.Errorf("the rate is %.0f, expected at least %.0f", controller.rate, expected)
+	}
+}

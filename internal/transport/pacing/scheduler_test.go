@@ -205,15 +205,17 @@ func TestRateFollowsALinkThatBecomesFaster(t *testing.T) {
 }
 
 func TestRateFollowsALinkThatBecomesSlower(t *testing.T) {
-	sender := &network{uplink: fifoLink{rate: 4 * testLinkRate}}
-	sender.addDisturbance = func(sequence uint64) time.Duration {
-		if sequence == uint64(warmUpTime/2/probeInterval) {
-			sender.uplink.rate = testLinkRate
+	for _, factor := range []float64{1.2, 1.5, 2, 4} {
+		sender := &network{uplink: fifoLink{rate: factor * testLinkRate}}
+		sender.addDisturbance = func(sequence uint64) time.Duration {
+			if sequence == uint64(warmUpTime/2/probeInterval) {
+				sender.uplink.rate = testLinkRate
+			}
+			return 0
 		}
-		return 0
+		sender.measure(t)
+		sender.requireFullUplinkWithShortQueue(t)
 	}
-	sender.measure(t)
-	sender.requireFullUplinkWithShortQueue(t)
 }
 
 func TestRecurringJitterDoesNotAccumulateReductions(t *testing.T) {
