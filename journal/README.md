@@ -92,7 +92,9 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [CBOR frames on upgraded HTTP, not Protocol Buffers over gRPC](transport-encoding.md) | |
 | [Links between validators: acknowledge, and dial before closing](peer-links.md) | |
-| [Pacing bulk data](pacing.md) | |
+| [Pacing bulk data](pacing.md) | The growth, the recovery of the rate and the view timeout, by [rate-control-traces.md](rate-control-traces.md) |
+| [What traces showed about the rate control](rate-control-traces.md) | |
+| [The critical path of the close, and floods](close-critical-path.md) | |
 | [Budgets against floods by members](flood-budgets.md) | |
 | [Storage: Pebble for records, files for blobs](storage.md) | Tolerating a silent rollback, by [storage-damage.md](storage-damage.md) |
 | [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |

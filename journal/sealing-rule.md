@@ -46,4 +46,4 @@ Only sealing lost mechanisms. The rest of the reduction merges constants that ha
 `grace_period`.
 
 The [update spool](update-spool.md) then added minFreeDiskBytes, minFreeDiskVectorCount and maxOwnUploadCount. That makes 14,
-one more than the target.
+one more than the target. minFreeDiskVectorCount is now derived from the round's layout, which leaves 13.

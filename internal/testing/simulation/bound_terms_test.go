@@ -59,6 +59,15 @@ func (terms boundTerms) getCloseBound() time.Duration {
 		max(terms.repair+terms.exchange, terms.ordering+terms.unmasking)
 }
 
+// addFloods gives each faulty validator a turn beside those that repair, and its clients the weight of their class.
+func (terms boundTerms) addFloods() boundTerms {
+	const repairingCount, requestWeight, guestWeight = validatorCount - quorum, 16, 2
+	for _, term := range []*time.Duration{&terms.repair, &terms.exchange, &terms.investigation} {
+		*term = *term * (repairingCount + faultLimit) * (requestWeight + guestWeight) / (repairingCount * requestWeight)
+	}
+	return terms
+}
+
 func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
 	fast := computeBoundTerms(fastLink, maxHeadCount)
 	slow := computeBoundTerms(slowLink, maxHeadCount)
@@ -67,9 +76,12 @@ func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	totals := fmt.Sprintf("| **%.0f s** | **%.0f s** |", fast.getCloseBound().Seconds(), slow.getCloseBound().Seconds())
-	if !strings.Contains(string(page), totals) {
-		t.Errorf("docs/guarantees.md lacks the totals %s", totals)
+	for _, row := range [][2]boundTerms{{fast, slow}, {fast.addFloods(), slow.addFloods()}} {
+		totals := fmt.Sprintf("| **%.0f s** | **%.0f s** |",
+			row[0].getCloseBound().Seconds(), row[1].getCloseBound().Seconds())
+		if !strings.Contains(string(page), totals) {
+			t.Errorf("docs/guarantees.md lacks the totals %s", totals)
+		}
 	}
 	// Check-in starts with one ordered step and ends with two. A quota is spent once in a round, so Q counts once.
 	const sealInterval = 5250 * time.Millisecond
