@@ -18,6 +18,11 @@ neither could show what that does to a network:
 The total norm is unchanged, so budgets are too. Each tensor first gets noise in proportion to its own difference. The noise's
 size now depends on the update's norm in each tensor, so an aggregate shows the root mean square of those norms.
 
+Drawing again until the integers fit the budget then became a bias, because it selected noise that points against a small tensor
+with a large difference. Only the demo's check at 2,400 workstations showed it, with a distance of 0.040·L for a bound of 0.025.
+An oversized draw is now scaled down whole, which keeps the ratio of noise to update. That shortens an update at the limit
+slightly, and the demo's bound has a term for it.
+
 For frozen tensors:
 
 | Option | Result |
@@ -72,7 +77,8 @@ weights whenever L was too low. 36 seeds, paired as above:
 
 The floor of 1/2 with no noise on the statistics still ended at 86 to 99% on nine seeds.
 
-The same kind of model gives the margins of the examples' tests with the final encoding:
+The same kind of model gives the margins of the examples' tests. Only the runs of `breast_cancer` scale oversized draws down,
+and those of `study` shape the noise by the variance alone.
 
 | Example | Runs | Result | The test requires |
 |---|---|---|---|

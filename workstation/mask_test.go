@@ -16,8 +16,9 @@ func TestOnlyTheOwnHospitalLearnsTheNorm(t *testing.T) {
 		round := cluster.joinRound(1, cluster.newClient(0, Config{}))[0]
 		requireValue(round.GetModel(t.Context()))
 		update := requireValue(round.Mask(trainModel(cluster.Model, 8)))
-		if clipping := update.GetClipping(); clipping.Norm != 8 || clipping.Factor != 0.125 {
-			t.Errorf("clipping is %+v, expected the norm 8 and the factor 0.125", clipping)
+		// Both factors include the random scaling that fits the noise into the budget.
+		if clipping := update.GetClipping(); clipping.Norm != 8 || clipping.Factor/clipping.StatisticsFactor != 0.125 {
+			t.Errorf("clipping is %+v, expected the norm 8 and factors in the ratio 0.125", clipping)
 		}
 		var actual []model.NormLevel
 		hospitals := cluster.listOrder()[:2]

@@ -9,7 +9,7 @@ const (
 	// statisticsShare is the largest norm of the normalization statistics in an update of norm 1.
 	statisticsShare = 0.5
 	// noiseMargin enlarges the room for the noise's squared norm, to a total norm of 1.12 at the default ratio. An
-	// update of millions of coordinates then practically never needs a second draw.
+	// update whose noise is spread over millions of coordinates then practically never needs to be scaled down.
 	noiseMargin = 1.0176
 	// minReferenceVariance is BatchNorm's usual epsilon. It lets a tensor of zeros grow.
 	minReferenceVariance = 1e-5

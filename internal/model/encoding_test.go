@@ -124,6 +124,18 @@ func TestEncodedUpdateFitsItsBudget(t *testing.T) {
 	}
 }
 
+// The update is at the limit, so it exceeds its budget whenever the noise enlarges the scalar.
+func TestFittingTheBudgetDoesNotSelectTheNoise(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("a", make([]float64, 1000)...), newF32("scalar", 0)))
+	trained := buildFile(nil, newF32("a", slices.Repeat([]float64{0.03}, 1000)...), newF32("scalar", 0.316))
+	encoding := newDefaultEncoding()
+	encoding.MemberCount = 2400
+	next, _ := runRound(manifest, global, trained, encoding)
+	if actual := readValues(next, "scalar")[0]; math.Abs(actual-0.316) > 0.02 {
+		t.Errorf("scalar=%g, expected 0.316 within 0.02", actual)
+	}
+}
+
 func TestInterpolatedQuantilesAreAccurate(t *testing.T) {
 	table := getQuantileTable()
 	for cell := uint32(tailCellCount); cell < cellCount-tailCellCount; cell++ {

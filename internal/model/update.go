@@ -50,16 +50,16 @@ func (manifest *Manifest) EncodeUpdate(
 	if err != nil {
 		return Clipping{}, err
 	}
-	// The expected squared norm is within the budget, so about every second draw fits at worst. Scaling a draw down
-	// instead would shrink the update with it.
-	for {
-		if err := update.drawIntegers(destination, clipping, random); err != nil {
-			return Clipping{}, err
-		}
-		if ComputeNorm(destination) <= ComputeBudget(weight, encoding.MemberCount, count) {
-			return clipping, nil
-		}
+	if err := update.drawMetricIntegers(destination, random); err != nil {
+		return Clipping{}, err
 	}
+	factor, err := update.drawIntegers(destination, clipping, random)
+	if err != nil {
+		return Clipping{}, err
+	}
+	clipping.Factor *= factor
+	clipping.StatisticsFactor *= factor
+	return clipping, nil
 }
 
 func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding, weight Weight) (*update, error) {
@@ -163,19 +163,35 @@ func (update *update) newNonFiniteError(chunk chunk) error {
 		spec.Name, chunk.start+index, values[index])
 }
 
-// drawIntegers scales the clipped update, adds fresh noise and rounds.
-func (update *update) drawIntegers(destination []int32, clipping Clipping, random io.Reader) error {
-	chunks := update.manifest.listChunks()
-	seeds := make([][32]byte, len(chunks))
+// drawIntegers adds fresh noise to the clipped update and rounds it. It returns the factor by which it has scaled both,
+// so that all of destination fits the budget.
+func (update *update) drawIntegers(destination []int32, clipping Clipping, random io.Reader) (float64, error) {
+	seeds := make([][32]byte, len(update.manifest.listChunks()))
 	for index := range seeds {
 		if _, err := io.ReadFull(random, seeds[index][:]); err != nil {
-			return fmt.Errorf("read a seed for the noise: %w", err)
+			return 0, fmt.Errorf("read a seed for the noise: %w", err)
 		}
 	}
 	scale := update.encoding.getScale(update.weight, len(destination))
+	budget := ComputeBudget(update.weight, update.encoding.MemberCount, len(destination))
+	factor := 1.0
+	for {
+		update.writeIntegers(destination, clipping, seeds, scale*factor)
+		norm := ComputeNorm(destination)
+		if norm <= budget {
+			return factor, nil
+		}
+		// The same noise is scaled down with the update. A new draw would select small noise that points against the
+		// update. The two extra units allow for the new rounding errors.
+		factor *= float64(budget) / float64(norm+2)
+	}
+}
+
+// writeIntegers writes scale times the clipped update with the noise of seeds, of which each chunk has one.
+func (update *update) writeIntegers(destination []int32, clipping Clipping, seeds [][32]byte, scale float64) {
 	deviations := update.listNoiseDeviations()
 	channelFactors := update.listChannelFactors()
-	forEachChunk(chunks, func(index int, chunk chunk) {
+	forEachChunk(update.manifest.listChunks(), func(index int, chunk chunk) {
 		factor := scale * update.getFactor(chunk.tensorIndex, clipping)
 		deviation := scale * deviations[chunk.tensorIndex]
 		source := newNoiseSource(seeds[index])
@@ -190,5 +206,4 @@ func (update *update) drawIntegers(destination []int32, clipping Clipping, rando
 			}
 		})
 	})
-	return update.drawMetricIntegers(destination, random)
 }

@@ -121,25 +121,29 @@ func CompareWithAverage(global, next []byte, trainedFiles [][]byte, encoding mod
 	// The norm of independent normal values exceeds its root mean square by t times their largest deviation with a
 	// probability of at most exp(-t²/2).
 	maxDeviation, err := computeMaxNoiseDeviation(global, trainedFiles, encoding)
-	noiseBound := encoding.NoiseRatio*encoding.NormLimit/math.Sqrt(float64(count)) + 6.5*maxDeviation
-	return Deviation{computeDistance(nextValues, expected), noiseBound + roundingBound}, err
+	noiseBound := (encoding.NoiseRatio*encoding.NormLimit + 6.5*maxDeviation) / math.Sqrt(float64(count))
+	// An update that its noise takes beyond the budget is scaled down, on average by at most this distance.
+	scalingBound := maxDeviation / 2
+	return Deviation{computeDistance(nextValues, expected), noiseBound + scalingBound + roundingBound}, err
 }
 
-// computeMaxNoiseDeviation returns the largest standard deviation of a coordinate in the mean of the noisy updates.
+// computeMaxNoiseDeviation returns the root mean square of each update's largest deviation of the noise.
 func computeMaxNoiseDeviation(global []byte, trainedFiles [][]byte, encoding model.Encoding) (float64, error) {
 	manifest := newManifest()
 	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(encoding.MemberCount)}
-	variances := make([]float64, len(manifest.Tensors))
+	varianceSum := 0.0
 	for _, trained := range trainedFiles {
 		reports, _, err := manifest.ReportUpdate(global, trained, encoding, weight)
 		if err != nil {
 			return 0, err
 		}
-		for index, report := range reports {
-			variances[index] += report.NoiseDeviation * report.NoiseDeviation
+		deviation := 0.0
+		for _, report := range reports {
+			deviation = max(deviation, report.NoiseDeviation)
 		}
+		varianceSum += deviation * deviation
 	}
-	return math.Sqrt(slices.Max(variances)) / float64(len(trainedFiles)), nil
+	return math.Sqrt(varianceSum / float64(len(trainedFiles))), nil
 }
 
 func computeDistance(left, right []float64) float64 {
