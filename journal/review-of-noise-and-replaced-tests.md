@@ -42,6 +42,9 @@ These are arguments from reading, not proofs.
 | Norm proof | Both challenges cover the statement and all earlier messages, and the batch factors cover the responses. Scalars must be canonical |
 | Raw socket calls, `Domain.Hash` | TLS serializes the writes. A property test compares the hash with the library's encoding |
 | Payload fetches | A longer timeout needs f+1 late claimants. A faulty source stays preferred only while it answers in half the timeout |
+| `HasWaitingWorkstations` | Like `IsBusy`, one false claim holds a check-in that has reached its deadline for the grace period. Both share that period |
+| `ConfirmedEpoch` | A workstation takes it only from its own hospital. A faulty own gateway can hide an epoch, as `docs/trust.md` states |
+| Scaling an oversized draw | The factor falls in each pass, and the votes alone are far below the budget. This review saw the bias of the earlier redrawing, and wrongly judged it negligible |
 | Evaluation points ±1, ±2, … | They are distinct and not 0, and their differences are at most n |
 | Deferred checkpoint signatures, delayed acknowledgements | They change when a message is sent, not what is signed or counted |
 
@@ -61,10 +64,11 @@ These are arguments from reading, not proofs.
 | `TestPendingBatchesRaiseTheMedianBatchTime` | As strict, from the second batch on | Detects an ignored pending batch. Another test has the first batch |
 | `TestLateHeartbeatIsReportedBeforeTheCallFails` | Stricter | Also requires the resumption. Detects a timer beyond the silence timeout |
 | `TestInterruptStopsAllValidators` | As strict | Read only. A validator holds no UDP port, so it cannot cause the skip |
+| The demo's `CompareWithAverage` | Looser, with the new encoding | Read only. It allows half of the largest noise deviation for scaled draws, which does not fall with the roster's size |
 | `checkStoreSize` | Stricter | Read only. Old quota payloads now count, and the allowance for metrics is 0 without any |
 | Transport, server and agent tests in virtual time | The same assertions | Read only. Most no longer cover TCP or Unix sockets, and their race runs use one thread |
 | `TestFaultyCommandCostsOneRound` | As strict, with the hanging case above | Read only |
-| The simulator's `mayBeExcluded` and `getGenesisAge` | Stricter | Read only. Fewer workstations are excused, and the disagreeing clocks are back |
+| The simulator's `mayBeExcluded` and `getGenesisAge` | Stricter | Read only. Fewer workstations are excused, and the disagreeing clocks are back in 3 seeds of 5. Both earlier ages remain |
 | Tolerances of metrics; the variance floor; expiring strikes; unverified credit; the first median batch time; the unwritable update directory | Follow changed behavior | Read only. Metrics went from 10⁻⁶ to between 2.4·10⁻⁴ and 2·10⁻³, because a vote is 1/16,384 of the range. The study example went from 0.06 to 0.08 with its noise |
 
 ## Simplification
