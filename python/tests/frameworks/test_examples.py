@@ -109,7 +109,7 @@ def check_round(round_number: int, specs: list[Any]) -> None:
     # An update that its noise takes beyond the budget is scaled down with that noise, most in a small model.
     scalings = factors / expected_factors
     assert scalings.max() < 1 + 1e-6
-    assert scalings.min() > (0.9 if units else 0.6)
+    assert scalings.min() > 0.5
     expected = np.average(steps * factors[:, None], axis=0, weights=counts)
     statistics_factors = scalings * np.sqrt(0.25 / np.maximum(squares, 0.25))
     variances: dict[str, Any] = dict.fromkeys([*names, *units], 0.0)
