@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -19,6 +20,8 @@ const (
 	// minLargeAnswerBytes is the size from which answers count toward a limit for all peers together.
 	minLargeAnswerBytes = 4 << 20
 )
+
+var errUnexpectedLargeAnswer = errors.New("a large answer matches no outstanding request")
 
 // serveFetchRequests hands on the peer's requests whose answers link carries. Each waits until the earlier answers are
 // paid for and read, so a peer can neither take more than its share of work nor pile up answers by not reading them.
@@ -87,13 +90,21 @@ type largeAnswer struct {
 	sizeBytes  int
 }
 
-// addRead closes the oldest reads of the same kind that no longer fit into maxBytes. A validator asks the next peer
-// only after a timeout, so those are overdue, and f peers that each stall in an answer cannot hold f buffers.
+func isLargeAnswer(messageType wire.MessageType, sizeBytes int) bool {
+	return messageType.IsSolicited && sizeBytes >= minLargeAnswerBytes
+}
+
+// addRead closes the earlier reads of the same kind that no longer fit into maxBytes, which holds two of the largest.
+// A validator asks the next peer only after a timeout, so those are overdue, and f peers that each stall in an answer
+// cannot hold f buffers. The oldest read stays open, because on a slow downlink no other would ever complete.
 func (answers *largeAnswers) addRead(added largeAnswer, maxBytes int) {
 	answers.mutex.Lock()
 	defer answers.mutex.Unlock()
 	answers.reads = append(answers.reads, added)
-	for _, read := range slices.Backward(answers.reads) {
+	oldestIndex := slices.IndexFunc(answers.reads, func(read largeAnswer) bool { return read.kind == added.kind })
+	// The oldest read may be from a round with a larger limit.
+	maxBytes -= min(answers.reads[oldestIndex].sizeBytes, maxBytes/2)
+	for _, read := range slices.Backward(answers.reads[oldestIndex+1:]) {
 		if read.kind != added.kind {
 			continue
 		}

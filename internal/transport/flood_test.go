@@ -121,13 +121,13 @@ func TestFetchRequestWaitsWhileEarlierAnswersAreUnread(t *testing.T) {
 	})
 }
 
-func TestOldestLargeAnswerOfAKindIsClosed(t *testing.T) {
+func TestSecondOldestLargeAnswerOfAKindIsClosed(t *testing.T) {
 	var answers largeAnswers
 	isClosed := [4]bool{}
 	for index, kind := range []wire.Kind{wire.KindArtifact, wire.KindSnapshot, wire.KindSnapshot, wire.KindSnapshot} {
 		answers.addRead(largeAnswer{&Connection{cancel: func() { isClosed[index] = true }}, kind, 10}, 20)
 	}
-	if expected := [4]bool{1: true}; isClosed != expected {
+	if expected := [4]bool{2: true}; isClosed != expected {
 		t.Errorf("isClosed = %v, expected %v", isClosed, expected)
 	}
 }

@@ -92,6 +92,10 @@ func (receiver *receiver) receiveContent(ctx context.Context, frame Frame, heade
 	mesh, peer, connection := receiver.mesh, receiver.peer, receiver.connection
 	inbound := peer.budgets[connection.lane]
 	if !receiver.admitFrame(frame, headerLength) {
+		// The sender repeats an answer that largeAnswers has closed. Discarding it would take a whole transfer.
+		if isLargeAnswer(mesh.config.MessageTypes[frame.Kind], headerLength+frame.BodyLength) {
+			return errUnexpectedLargeAnswer
+		}
 		_, err := io.Copy(io.Discard, connection.Reader)
 		return err
 	}
@@ -129,7 +133,7 @@ func (receiver *receiver) pauseReading(ctx context.Context, delay time.Duration,
 	return ctx.Err()
 }
 
-// admitFrame reports whether frame is worth memory. Dropping one does not end the connection, because an honest peer
+// admitFrame reports whether frame is worth memory. A peer that sends any other need not be faulty, because it
 // may be in a round with larger shards, or answer a request from before a restart.
 func (receiver *receiver) admitFrame(frame Frame, headerLength int) bool {
 	types := receiver.mesh.config.MessageTypes
@@ -150,7 +154,7 @@ func (receiver *receiver) admitFrame(frame Frame, headerLength int) bool {
 func (receiver *receiver) readContent(frame Frame, headerLength int) (message wire.Message, err error) {
 	mesh, connection := receiver.mesh, receiver.connection
 	messageType := mesh.config.MessageTypes[frame.Kind]
-	if sizeBytes := headerLength + frame.BodyLength; messageType.IsSolicited && sizeBytes >= minLargeAnswerBytes {
+	if sizeBytes := headerLength + frame.BodyLength; isLargeAnswer(messageType, sizeBytes) {
 		maxFrameBytes := messageType.Limits.MaxBytes
 		if messageType.Body == wire.BodyArtifact {
 			maxFrameBytes += int(mesh.maxBodyBytes.Load())
