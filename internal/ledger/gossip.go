@@ -30,6 +30,8 @@ type gossip struct {
 	// offers holds, for each peer, the digests of its last inventory that are still to be requested.
 	offers      [][]wire.Digest
 	offerCursor int
+	// backoffs covers only the digests that the last pass over offers has seen, which bounds its size.
+	backoffs    map[wire.Digest]offerBackoff
 	requestedAt time.Time
 	announcedAt time.Time
 }
@@ -186,6 +188,8 @@ func (instance *instance) requestOffers(now time.Time) {
 		return
 	}
 	isRequested, start := make(map[wire.Digest]bool), gossip.offerCursor
+	earlierBackoffs := gossip.backoffs
+	gossip.backoffs = map[wire.Digest]offerBackoff{}
 	for offset := range gossip.offers {
 		peer := (start + offset) % len(gossip.offers)
 		var locators []Locator
@@ -198,14 +202,22 @@ func (instance *instance) requestOffers(now time.Time) {
 				gossip.requestedAt = now // The offer is examined again after one interval.
 				return false
 			}
-			if !instance.isPayloadKnown(digest) {
-				isRequested[digest], locators = true, append(locators, Locator{Digest: digest})
+			if instance.isPayloadKnown(digest) {
+				return true
 			}
-			return true
+			backoff := earlierBackoffs[digest]
+			if !now.Before(backoff.retryAt) {
+				backoff.recordRequest(peer, instance.committee.GetThreshold(), now)
+				isRequested[digest] = true
+				locators = append(locators, Locator{Digest: digest})
+			}
+			gossip.backoffs[digest] = backoff
+			gossip.requestedAt = now
+			return isRequested[digest]
 		})
 		if len(locators) > 0 {
 			instance.send(instance.getAuthorKey(peer), KindPayloadRequest, locators)
-			if gossip.requestedAt = now; isFirst {
+			if isFirst {
 				gossip.offerCursor = peer + 1
 			}
 		}
