@@ -94,7 +94,8 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Links between validators: acknowledge, and dial before closing](peer-links.md) | |
 | [Pacing bulk data](pacing.md) | The growth, the recovery of the rate and the view timeout, by [rate-control-traces.md](rate-control-traces.md) |
 | [What traces showed about the rate control](rate-control-traces.md) | |
-| [The critical path of the close, and floods](close-critical-path.md) | |
+| [The critical path of the close, and floods](close-critical-path.md) | No substitutes before the close, by [close-with-liars.md](close-with-liars.md) |
+| [The close with liars, and with 24,000 workstations](close-with-liars.md) | |
 | [Budgets against floods by members](flood-budgets.md) | |
 | [Storage: Pebble for records, files for blobs](storage.md) | Tolerating a silent rollback, by [storage-damage.md](storage-damage.md) |
 | [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |

@@ -75,8 +75,8 @@ type Aggregator struct {
 	// derivedAt is when masks was set. resumeAt is the end of the pause after the quota of stripes, once that has
 	// begun.
 	derivedAt, resumeAt time.Time
-	// hasExpanded marks, by index, the other validators that have announced a stripe.
-	hasExpanded map[identity.ValidatorIndex]bool
+	// expandedCounts holds, by index, the number of stripes that each other validator has announced.
+	expandedCounts []int
 	// maskedSum and the stripes add up to the aggregate. model is the round's model.
 	maskedSum      []uint32
 	model          inputArtifact
@@ -91,12 +91,12 @@ func New(config Config) *Aggregator {
 	var secret wire.Digest
 	config.Host.ReadRandom(secret[:])
 	aggregator := &Aggregator{
-		Config:        config,
-		pendingShares: make([][]byte, validatorCount),
-		hasExpanded:   map[identity.ValidatorIndex]bool{},
-		stripes:       newStripes(config.State.Layout.ParameterCount, validatorCount),
-		sketches:      newSketchCollector(newSketchCode(config.State.Layout)),
-		pairSeeds:     newSeedCollector(validatorCount),
+		Config:         config,
+		pendingShares:  make([][]byte, validatorCount),
+		expandedCounts: make([]int, validatorCount),
+		stripes:        newStripes(config.State.Layout.ParameterCount, validatorCount),
+		sketches:       newSketchCollector(newSketchCode(config.State.Layout)),
+		pairSeeds:      newSeedCollector(validatorCount),
 		decoding: sumCollector{
 			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
 				return config.State.Layout.NewSumDecoder(secret)
@@ -124,6 +124,7 @@ func (aggregator *Aggregator) Update() {
 	}
 	aggregator.updateSketches()
 	aggregator.updateCandidate()
+	aggregator.replaceEarlySums()
 	if aggregator.closure == nil || aggregator.isPublishing {
 		return
 	}

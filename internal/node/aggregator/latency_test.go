@@ -93,3 +93,27 @@ func TestValidatorWhoseSumsArriveAfterTheResultDownloadsNoModel(t *testing.T) {
 	cluster.RequirePublished(cluster.Workstations...)
 	cluster.RunFor(2 * sumDelay)
 }
+
+func TestNoValidatorPausesForOneThatIsFarFromItsQuota(t *testing.T) {
+	const slow, stripeTime, tolerance = 5, 400 * time.Millisecond, 20 * time.Millisecond
+	var announcedAt []time.Time
+	cluster, credited := closeStripedRound(t, func(cluster *nodetest.Cluster, envelope *nodetest.Envelope) {
+		if envelope.From == slow && isStripeMessage(envelope) {
+			envelope.IsDropped = nodetest.Decode[protocol.StripeReference](envelope.Message.Header).Index != slow
+		}
+		if envelope.Message.Kind == wire.KindStripeDigest && envelope.From == 4 && envelope.To == 0 {
+			announcedAt = append(announcedAt, cluster.GetTime())
+		}
+	})
+	for _, validator := range cluster.Validators {
+		validator.ExtraTimerWorkTime = stripeTime
+	}
+	cluster.RequirePublished(credited...)
+	const quota = 3
+	if len(announcedAt) <= quota {
+		t.Fatalf("validator 4 expanded %d stripes, expected more than %d", len(announcedAt), quota)
+	}
+	if interval := announcedAt[quota].Sub(announcedAt[quota-1]); interval > stripeTime+tolerance {
+		t.Errorf("the first stripe beyond the quota took %v, expected %v", interval, stripeTime)
+	}
+}

@@ -19,6 +19,10 @@ type shardSummer struct {
 	seenCount int
 	// lastBatchAt is when the last of those batches was finalized.
 	lastBatchAt time.Time
+	// lastShardAt is when the shard of a head was last found stored.
+	lastShardAt time.Time
+	// isEarlySumDue is set from the first attempt to send an early sum until the next batch.
+	isEarlySumDue bool
 	// sentBatchCount batches were finalized at the last broadcast of a sum.
 	sentBatchCount int
 	isAdding       bool
@@ -53,6 +57,9 @@ func (aggregator *Aggregator) updateShardSum() {
 	for _, head := range summer.heads {
 		if head.shard == nil {
 			head.shard = aggregator.Custodian.FindShard(head.batch.Digest)
+			if head.shard != nil {
+				summer.lastShardAt = aggregator.Host.Now()
+			}
 		}
 		if head.shard == nil && (head.isRepairing || aggregator.needsRepair(head)) {
 			head.isRepairing = true
@@ -74,6 +81,7 @@ func (aggregator *Aggregator) updateHeads() {
 	for _, batch := range aggregator.State.Batches[summer.seenCount:] {
 		parent := batch.GetCommitment().Parent
 		summer.seenCount++
+		summer.isEarlySumDue = false
 		summer.lastBatchAt = aggregator.Host.Now()
 		summer.heads = slices.DeleteFunc(summer.heads, func(head *headShard) bool {
 			return head.batch.Digest == parent
@@ -91,6 +99,7 @@ func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
 	isDeadlineNear := deadline.Sub(now) <= aggregator.computeRetryDelay(len(state.Committee.Keys))
 	if aggregator.ownSum.sentBatchCount == 0 && isIdle && isDeadlineNear &&
 		!aggregator.Peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase) {
+		aggregator.ownSum.isEarlySumDue = true
 		aggregator.addAndBroadcastShards()
 	}
 }
@@ -143,16 +152,18 @@ func (aggregator *Aggregator) needsRepair(head *headShard) bool {
 	committee := aggregator.State.Committee
 	shardCount := len(committee.Keys)
 	waitStart := head.finalizedAt
+	summer := &aggregator.ownSum
+	isReceiving := aggregator.Host.Now().Sub(summer.lastShardAt) < aggregator.TimeoutFactor.Scale(minRetryDelay)
 	switch {
 	case !aggregator.Peers.IsConnected(aggregator.State.GetGatewayKey(head.batch.GetCommitment().Gateway)):
 		shardCount = 0
-	case aggregator.closure != nil:
-		// The round now waits for this shard, so the gateway gets only the time for the recipients beyond its quorum.
+	case aggregator.closure != nil, summer.isEarlySumDue && !isReceiving:
+		// The sum now waits for this shard, so the gateway gets only the time for the recipients beyond its quorum.
 		shardCount -= committee.GetQuorum()
 	default:
 		// While batches are being finalized, the shard waits behind their deliveries, and a child may make it obsolete.
 		// A repair would delay those deliveries, and so cause further repairs (journal/pacing.md).
-		waitStart = aggregator.ownSum.lastBatchAt
+		waitStart = summer.lastBatchAt
 	}
 	return aggregator.Host.Now().Sub(waitStart) >= aggregator.computeRetryDelay(shardCount)
 }

@@ -101,15 +101,19 @@ func (aggregator *Aggregator) getStripeQuota() int {
 }
 
 // updatePause starts the pause at its first call, and reports whether it is in progress. There is none while a
-// validator is silent, because the others must then exceed their quotas anyway.
+// validator has announced less than half its quota, because the others must then exceed their quotas anyway.
 func (aggregator *Aggregator) updatePause() (isPaused bool) {
 	now := aggregator.Host.Now()
 	if aggregator.resumeAt.IsZero() {
 		aggregator.resumeAt = now.Add(min(now.Sub(aggregator.derivedAt)/pauseDivisor, maxPause))
 	}
-	isAnySilent := len(aggregator.hasExpanded) < len(aggregator.State.Committee.Keys)-1
-	if isAnySilent || !now.Before(aggregator.resumeAt) {
+	if !now.Before(aggregator.resumeAt) {
 		return false
+	}
+	for index, expandedCount := range aggregator.expandedCounts {
+		if index != int(aggregator.Self) && 2*expandedCount < aggregator.getStripeQuota() {
+			return false
+		}
 	}
 	aggregator.RequestUpdate(aggregator.resumeAt.Sub(now))
 	return true
@@ -181,7 +185,9 @@ func (aggregator *Aggregator) HandleStripe(
 	if reference.Index < 0 || reference.Index >= len(aggregator.stripes) {
 		return fmt.Errorf("stripe index is %d, expected below %d", reference.Index, len(aggregator.stripes))
 	}
-	aggregator.hasExpanded[from] = true
+	if message.Kind == wire.KindStripeDigest {
+		aggregator.expandedCounts[from]++
+	}
 	part := aggregator.stripes[reference.Index]
 	if part.values != nil {
 		return nil

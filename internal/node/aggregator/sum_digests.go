@@ -29,6 +29,7 @@ func hashShardSum(domain wire.Domain, sum []uint32) wire.Digest {
 func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 	context, batchCount := aggregator.State.Context, len(aggregator.State.Batches)
 	aggregator.ownSum.sentBatchCount = batchCount
+	clear(aggregator.decoding.sentAt)
 	for offset := range context.Layout.RowCount {
 		aggregator.sendShardSum((int(aggregator.Self)+offset)%len(context.Committee.Keys), sum)
 	}
@@ -48,6 +49,7 @@ func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 func (aggregator *Aggregator) HandleShardSumDigest(from identity.ValidatorIndex, announced *protocol.ShardSumDigest) {
 	if announced.BatchCount > aggregator.decoding.announcements[from].BatchCount {
 		aggregator.decoding.announcements[from] = *announced
+		aggregator.decoding.expectedSince[from] = time.Time{}
 		if aggregator.isRegularSender(int(from)) {
 			aggregator.decoding.expectedSince[from] = aggregator.Host.Now()
 		}
@@ -124,6 +126,37 @@ func (aggregator *Aggregator) isRegularSender(index int) bool {
 	return aggregator.getPredecessor(index) < aggregator.State.Layout.RowCount
 }
 
+// replaceEarlySums requests before the close what the decoding needs in place of withheld or wrong early sums.
+func (aggregator *Aggregator) replaceEarlySums() {
+	collector := &aggregator.decoding
+	batchCount := len(aggregator.State.Batches)
+	if aggregator.closure != nil || batchCount == 0 || aggregator.ownSum.sentBatchCount != batchCount {
+		return
+	}
+	// Validators send their early sums up to a tick apart, so one counts as missing only when the others have stopped.
+	isIdle := aggregator.Host.Now().Sub(collector.receivedAt) >= aggregator.TimeoutFactor.Scale(minRetryDelay)/2
+	if collector.candidate == nil && isIdle {
+		aggregator.requestSubstitutes()
+	}
+	_, mismatchCount := aggregator.countAnnouncements()
+	if mismatchCount < aggregator.State.Layout.RowCount {
+		return
+	}
+	for index := range collector.announcements {
+		if aggregator.hasAnnounced(index) {
+			aggregator.expectShardSum(index)
+		}
+	}
+}
+
+// expectShardSum requests the announced sum of the validator with index, unless it is already on its way.
+func (aggregator *Aggregator) expectShardSum(index int) {
+	if aggregator.decoding.expectedSince[index].IsZero() {
+		aggregator.decoding.expectedSince[index] = aggregator.Host.Now()
+		aggregator.requestShardSum(index)
+	}
+}
+
 // requestSubstitutes keeps k sums received or on their way, from the nearest announcers, once k+f validators have
 // announced theirs. So a validator that is silent, slow or withholds its sum delays nobody for long.
 func (aggregator *Aggregator) requestSubstitutes() {
@@ -139,16 +172,13 @@ func (aggregator *Aggregator) requestSubstitutes() {
 	if len(announcers) < 2*layout.RowCount-1 {
 		return
 	}
-	if collector.announcedAt.IsZero() {
+	if collector.announcedAt.IsZero() && aggregator.closure != nil {
 		collector.announcedAt = now
 	}
 	timeout, hasTimeout := aggregator.computeTransferTimeout(announcers)
 	neededCount := layout.RowCount
 	for _, index := range announcers {
-		if collector.expectedSince[index].IsZero() {
-			collector.expectedSince[index] = now
-			aggregator.requestShardSum(index)
-		}
+		aggregator.expectShardSum(index)
 		remaining := timeout - now.Sub(collector.expectedSince[index])
 		switch {
 		case aggregator.hasReceived(index) || !hasTimeout:
