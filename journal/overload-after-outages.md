@@ -68,8 +68,25 @@ faulty quorum answers too. Requiring more than a quorum stops the node whenever 
 that catches up now adds its epoch proofs to its refusal, so it counts as an honest answer. The rest is stated in
 [the manual](../docs/trust.md#what-remains-assumed).
 
+## Three more ways to stay behind
+
+We found these by reading the code. None was timed on real processes.
+
+| Fault | Change | In its test |
+|---|---|---|
+| After each timeout of a download the next peer was asked, and the third copy closed the first. Below about 38 Mbit/s no copy of 20 MB could complete | The oldest copy stays open, and a new one closes the second oldest | At a fifth of a copy in each timeout: from no complete copy to one within the time of two |
+| The sender repeated a closed copy on its next connection, and the receiver read and discarded all of it | A large answer without a request closes its connection | The copy is not read |
+| An announced payload was requested from the next announcer at a fixed interval | Once f+1 validators were asked, the interval doubles up to 4 s | From 270 requests in a minute to at most 30. f announcers cause no backoff |
+| A validator stayed ready however far it lagged | It is not ready once f+1 validators have been beyond its phase for 5 s | A refusal instead of an old opening |
+
+These lost on paper:
+
+- **Cancel the first copy at its timeout.** On a slow downlink each copy would be canceled.
+- **Double the download's timeout.** f peers that withhold would lengthen it. Waiting for f+1 timeouts takes 84 s with 60 validators.
+- **Not ready after any lag of 5 s.** A gateway that lags within the phase still earns credit, and behind a firewall it is the only one.
+
 ## What remains
 
 - The two runs on 60 machines were not repeated for this entry.
-- Pending payloads that peers announce are still requested at a fixed interval, once for each announcement.
-- A validator that has been ready stays so while it lags. Its workstations leave it only after their stall timeout.
+- With 60 validators, the first 21 requests for an announced payload have no backoff.
+- A faulty peer that sends the oldest copy slowly leaves each honest one a single timeout. That suffices only above about 38 Mbit/s.

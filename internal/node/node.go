@@ -117,6 +117,7 @@ type Node struct {
 	// announcedHeight is the last height that announceHeight has sent.
 	announcedHeight uint64
 	lag             lag
+	phaseLagSince   time.Time
 	// lastBatchTime outlives the gateway that measured it.
 	lastBatchTime time.Duration
 	normReports   normReports
@@ -215,6 +216,7 @@ func (node *Node) update() {
 	node.updateAt = time.Time{}
 	node.storeSnapshot()
 	node.updateRoles()
+	node.updateLag()
 	node.updateLostLedger()
 	node.updateShareKeys()
 	node.updateAccess()
@@ -242,7 +244,9 @@ func (node *Node) update() {
 }
 
 // isReady reports whether the validator has caught up far enough to serve clients.
-func (node *Node) isReady() bool { return node.roles != nil && !node.isIsolatedStandby() }
+func (node *Node) isReady() bool {
+	return node.roles != nil && !node.isIsolatedStandby() && !node.isInEndedPhase()
+}
 
 func (node *Node) getPeerStatus() peers.Status {
 	status := peers.Status{

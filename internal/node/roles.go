@@ -148,7 +148,6 @@ func (node *Node) updateRoles() {
 			node.updateGateway(len(state.CheckIns) > 0)
 		}
 		node.standbyRelay.Update()
-		node.updateLag()
 		return
 	}
 	roles.custodian.Update()

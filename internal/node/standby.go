@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"time"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -121,29 +120,6 @@ func (node *Node) isIsolatedStandby() bool {
 	}
 	isStalled := !node.lag.since.IsZero() && node.Host.Now().Sub(node.lag.since) > node.peers.GetContactTimeout()
 	return isStalled || !node.peers.HasQuorum(node.state.Committee)
-}
-
-// lag tells since when an honest validator has been ahead of a standby that stays at height. since is zero otherwise.
-type lag struct {
-	height uint64
-	since  time.Time
-}
-
-// updateLag detects a standby that hears the validators but gets no block, as when its own messages are lost.
-func (node *Node) updateLag() {
-	state := node.state
-	aheadCount := 0
-	for _, key := range state.Committee.Keys {
-		if node.peers.GetStatus(key).Height > state.Height {
-			aheadCount++
-		}
-	}
-	switch {
-	case aheadCount < state.Committee.GetThreshold():
-		node.lag = lag{}
-	case node.lag.since.IsZero() || node.lag.height != state.Height:
-		node.lag = lag{height: state.Height, since: node.Host.Now()}
-	}
 }
 
 // listStandbyArtifacts returns the round's model, and each other retained artifact that a client waits for.

@@ -51,10 +51,16 @@ func init() {
 			detectors:   []string{"node.TestStandbyHeartbeatCountsAsWorkInProgress"},
 		},
 		{
-			name: "standby: a stalled standby keeps its workstations", file: "node/roles.go",
+			name: "standby: a stalled standby keeps its workstations", file: "node/node.go",
 			original:    "node.updateLag()",
 			replacement: "",
 			detectors:   []string{"testing/simulation.TestLyingStandbysOfAllHospitalsCostNoCredit"},
+		},
+		{
+			name: "standby: a stalled standby is ready until the phase ends", file: "node/lag.go",
+			original:    "node.updateHeightLag()",
+			replacement: "",
+			detectors:   []string{"node.TestStandbyThatStallsWithinAPhaseIsIsolated"},
 		},
 		{
 			name: "standby: the first gateway with the receipt is preferred", file: "client/failover/standby.go",

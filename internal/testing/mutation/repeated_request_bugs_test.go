@@ -1,0 +1,24 @@
+package mutation
+
+func init() {
+	bugs = append(bugs, []bug{
+		{
+			name: "overload: the oldest download is closed", file: "transport/fetch.go",
+			original:    "answers.reads[oldestIndex+1:]",
+			replacement: "answers.reads",
+			detectors:   []string{"transport.TestLargeAnswerCompletesOnADownlinkThatItsCopiesShare"},
+		},
+		{
+			name: "overload: faulty announcers start the backoff", file: "ledger/offer_backoff.go",
+			original:    "!isStandbyIndex(peer) &&",
+			replacement: "!isStandbyIndex(peer) ||",
+			detectors:   []string{"ledger.TestOfferRequestsBackOffOnlyAfterAnHonestValidatorWasAsked"},
+		},
+		{
+			name: "overload: one claim of a later phase ends readiness", file: "node/lag.go",
+			original:    "aheadCount < state.Committee.GetThreshold():\n\t\tnode.phaseLagSince",
+			replacement: "aheadCount == 0:\n\t\tnode.phaseLagSince",
+			detectors:   []string{"node.TestFaultyValidatorCannotMakeAnotherUnready"},
+		},
+	}...)
+}
