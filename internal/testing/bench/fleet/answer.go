@@ -25,10 +25,24 @@ func (simulated *member) regenerateUpdate(ctx context.Context, round uint64, use
 		return errAnswerWithheld
 	}
 	return fleet.answers.borrowBuffer(ctx, answerKey{int(round), simulated.Index}, func(encoded []int32) {
+		fleet.waitForCheckIns(ctx)
 		// After garbage, these values give a valid proof for a false sketch.
 		fleet.Scenario.FillUpdate(encoded, int(round), simulated.Index, 0)
 		use(encoded)
 	})
+}
+
+// waitForCheckIns starts no answer during check-ins, which have the shortest timeout. A pause of half of the submit
+// timeout cannot let the answers' deadline pass.
+func (fleet *Fleet) waitForCheckIns(ctx context.Context) {
+	maxPause := time.Duration(fleet.Genesis.Membership.Settings.SubmitTimeout) / 2
+	for ctx.Err() == nil {
+		position, advancedAt := fleet.progress.GetProgress()
+		if position.Phase != protocol.PhaseCheckIn || fleet.findBusyRound() == 0 || time.Since(advancedAt) > maxPause {
+			return
+		}
+		_ = monitor.Sleep(ctx, answerPollInterval) // The loop condition checks ctx.
+	}
 }
 
 // findBusyRound returns the current round, or 0 while it only waits for a deadline, and after the last one.
