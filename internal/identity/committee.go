@@ -60,13 +60,6 @@ func (committee *Committee) VerifyQuorum(attestations []Attestation, getDigest f
 func (committee *Committee) VerifyAttestations(
 	attestations []Attestation, minCount int, getDigest func(position int) wire.Digest,
 ) error {
-	return committee.verifyAttestations(attestations, minCount, getDigest, FindInvalidClaims)
-}
-
-func (committee *Committee) verifyAttestations(
-	attestations []Attestation, minCount int, getDigest func(position int) wire.Digest,
-	findInvalidClaims func([]Claim) []int,
-) error {
 	if len(attestations) < minCount {
 		return fmt.Errorf("%w: %d signatures, expected at least %d", ErrInvalidCertificate, len(attestations), minCount)
 	}
@@ -79,7 +72,7 @@ func (committee *Committee) verifyAttestations(
 		}
 		claims = append(claims, Claim{committee.Keys[attestation.Signer], getDigest(position), attestation.Signature})
 	}
-	if invalid := findInvalidClaims(claims); len(invalid) > 0 {
+	if invalid := FindInvalidClaims(claims); len(invalid) > 0 {
 		return fmt.Errorf("%w: the signature of validator %d does not verify",
 			ErrInvalidCertificate, attestations[invalid[0]].Signer)
 	}

@@ -25,24 +25,13 @@ type Acknowledgement struct {
 	Attestation identity.Attestation
 	// Accepted holds the positions of the valid check-ins of a group. It is empty for a batch.
 	Accepted Bitmap
-	// Path leads from the acknowledgement's digest to the one that Attestation signs.
-	Path AcknowledgementPath
 }
 
-// ComputeSignedDigest returns what the validator has signed if it acknowledges subject.
-func (acknowledgement *Acknowledgement) ComputeSignedDigest(domain wire.Domain, subject wire.Digest) wire.Digest {
-	leaf := ComputeAcknowledgementDigest(domain, subject, acknowledgement.Accepted)
-	return acknowledgement.Path.computeRoot(domain, leaf)
-}
-
-// ComputeAcknowledgementDigest returns what a validator states. subject is the digest of the whole group or manifest.
+// ComputeAcknowledgementDigest returns what a validator signs. subject is the digest of the whole group or manifest.
 // It covers the protocol version, because a round may open again after an upgrade has deleted its shares.
 func ComputeAcknowledgementDigest(domain wire.Domain, subject wire.Digest, accepted Bitmap) wire.Digest {
 	return domain.Hash("acknowledgement", wire.Version, subject, accepted)
 }
-
-// verifiedAcknowledgements saves the repeated verification of a signature that is in several certificates.
-var verifiedAcknowledgements identity.ClaimCache
 
 // VerifyAcknowledgements requires a quorum of acknowledgements of subject in round.
 func VerifyAcknowledgements(
@@ -50,13 +39,10 @@ func VerifyAcknowledgements(
 ) error {
 	attestations := make([]identity.Attestation, len(acknowledgements))
 	for position, acknowledgement := range acknowledgements {
-		if err := acknowledgement.Path.Validate(); err != nil {
-			return err
-		}
 		attestations[position] = acknowledgement.Attestation
 	}
-	return verifiedAcknowledgements.VerifyQuorum(committee, attestations, func(position int) wire.Digest {
-		return acknowledgements[position].ComputeSignedDigest(committee.GetDomain(round), subject)
+	return committee.VerifyQuorum(attestations, func(position int) wire.Digest {
+		return ComputeAcknowledgementDigest(committee.GetDomain(round), subject, acknowledgements[position].Accepted)
 	})
 }
 

@@ -5,7 +5,6 @@ package custody
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -148,10 +147,9 @@ func (custodian *Custodian) syncRecords() {
 			custodian.isSyncing = false
 			custodian.syncRecords()
 			for _, stored := range records {
-				custodian.holdings[stored.Subject].stored = stored
-			}
-			for chunk := range slices.Chunk(records, protocol.MaxAcknowledgementsPerSignature) {
-				custodian.acknowledgeRecords(chunk)
+				held := custodian.holdings[stored.Subject]
+				held.stored = stored
+				custodian.acknowledge(held)
 			}
 			custodian.updateBatches()
 			custodian.OnStored()
@@ -173,28 +171,17 @@ func (custodian *Custodian) HandleProbe(from identity.GatewayIndex, probe *proto
 
 // acknowledge signs for a delivery that is synced. One that is not yet gets its reply later.
 func (custodian *Custodian) acknowledge(held *holding) {
-	if held.stored != nil {
-		custodian.acknowledgeRecords([]*record{held.stored})
+	stored := held.stored
+	if stored == nil {
+		return
 	}
-}
-
-// acknowledgeRecords answers the deliveries of records, which are synced, with one signature.
-func (custodian *Custodian) acknowledgeRecords(records []*record) {
-	domain := custodian.State.Domain
-	leaves := make([]wire.Digest, len(records))
-	for index, stored := range records {
-		leaves[index] = protocol.ComputeAcknowledgementDigest(domain, stored.Subject, stored.Accepted)
-	}
-	root, paths := protocol.BuildAcknowledgementTree(domain, leaves)
-	attestation := identity.Attestation{Signer: custodian.Self, Signature: custodian.Key.Sign(root)}
-	for index, stored := range records {
-		custodian.sendReply(stored.Account.Gateway, protocol.DeliveryReply{
-			Subject: stored.Subject,
-			Acknowledgement: &protocol.Acknowledgement{
-				Attestation: attestation, Accepted: stored.Accepted, Path: paths[index],
-			},
-		})
-	}
+	signature := custodian.Key.Sign(protocol.ComputeAcknowledgementDigest(custodian.State.Domain, stored.Subject,
+		stored.Accepted))
+	custodian.sendReply(held.account.Gateway,
+		protocol.DeliveryReply{Subject: stored.Subject, Acknowledgement: &protocol.Acknowledgement{
+			Attestation: identity.Attestation{Signer: custodian.Self, Signature: signature},
+			Accepted:    stored.Accepted,
+		}})
 }
 
 func (custodian *Custodian) sendReply(gateway identity.GatewayIndex, reply protocol.DeliveryReply) {

@@ -81,7 +81,7 @@ func (gateway *Gateway) startVerification(outgoing *delivery, indexes []int) {
 		acknowledgement := outgoing.recipients[index].acknowledgement
 		claims = append(claims, identity.Claim{
 			Key:       gateway.Round.Committee.Keys[index],
-			Digest:    acknowledgement.ComputeSignedDigest(domain, outgoing.subject),
+			Digest:    protocol.ComputeAcknowledgementDigest(domain, outgoing.subject, acknowledgement.Accepted),
 			Signature: acknowledgement.Attestation.Signature,
 		})
 	}

@@ -98,7 +98,7 @@ func checkAcknowledgementShape(from identity.ValidatorIndex, acknowledgement *pr
 		return fmt.Errorf("acknowledgement has signer %d and a bitmap of %d bytes, expected signer %d and at most %d",
 			acknowledgement.Attestation.Signer, len(acknowledgement.Accepted), from, maxBitmapBytes)
 	}
-	return acknowledgement.Path.Validate()
+	return nil
 }
 
 // findUnacknowledged returns a bundle of subject that validator has not acknowledged, or nil. There may be several,

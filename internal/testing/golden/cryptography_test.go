@@ -30,7 +30,6 @@ var (
 
 func addDigests(vectors golden.Vectors) {
 	references := *golden.NewSample[[]safety.Reference]()
-	vectors["hash/acknowledgement-node"], _ = protocol.BuildAcknowledgementTree(domain, []wire.Digest{{3}, {1}, {2}})
 	vectors["hash/acknowledgement"] = protocol.ComputeAcknowledgementDigest(domain, firstDigest, protocol.Bitmap{7})
 	vectors["hash/answer-summary"] = golden.NewSample[protocol.AnswerSummary]().ComputeDigest(committee)
 	vectors["hash/batch-binding"] = protocol.ComputeBatchBinding(domain, firstDigest, []byte{7})
