@@ -91,7 +91,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | Entry | Superseded |
 |---|---|
 | [CBOR frames on upgraded HTTP, not Protocol Buffers over gRPC](transport-encoding.md) | |
-| [Links between validators: acknowledge, and dial before closing](peer-links.md) | |
+| [Links between validators: acknowledge, and dial before closing](peer-links.md) | The delay of heartbeats, by [round-cpu.md](round-cpu.md) |
 | [Pacing bulk data](pacing.md) | The growth, the recovery of the rate and the view timeout, by [rate-control-traces.md](rate-control-traces.md) |
 | [What traces showed about the rate control](rate-control-traces.md) | |
 | [The critical path of the close, and floods](close-critical-path.md) | No substitutes before the close, by [close-with-liars.md](close-with-liars.md) |
@@ -114,7 +114,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Where a round with a small model spends its CPU](small-model-round.md) | The library for Diffie-Hellman, by [check-in-cost.md](check-in-cost.md); the pause before sealing, by [sealing-rule.md](sealing-rule.md) |
 | [The CPU of check-in, and vector curve arithmetic that lost](check-in-cost.md) | Delayed acknowledgements and the evaluation points, by [round-cpu.md](round-cpu.md) |
 | [The processor time of a small round, by purpose](round-cpu.md) | |
-| [Protocol 2 against the release on one machine](one-machine-runs.md) | |
+| [Protocol 2 against the release on one machine](one-machine-runs.md) | `full-count` and `skewed`, by [round-cpu.md](round-cpu.md) |
 | [Protocol 2 on 60 machines](sixty-machine-runs.md) | |
 | [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |
 | [Comparing with Flower's SecAgg+](flower-comparison.md) | |
