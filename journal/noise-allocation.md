@@ -60,6 +60,8 @@ With all changes of this entry, on eight paired seeds, plain averaging reaches 9
 and the encoding 95.1% after 8 (92.9 to 96.5). The worst pair is 0.75 points behind. Unpaired runs differ by more than a point
 from the seed alone.
 
+Two runs of `resnet` on a consortium ended at 88.7% and 96.2%. 88.7% is below all eight modelled runs, and its cause is not known.
+
 ## The scans example lagged
 
 With the new noise `examples/scans` ended at 75% after 4 rounds, and its test had probably failed with the former noise too. The first
