@@ -30,8 +30,8 @@ those for round 1, and 54 hospitals became overdue.
 - A relay delivers to f+1 validators instead of all. On an overloaded machine its retry after 1 s probably reaches the others anyway.
 - An answer uses half of the cores. Pausing it for the next round would stop the progress that moves its deadline, and an
   overdue workstation's check-in waits for it.
-- The runner held answers until the check-ins were done, and then gave them all cores. Now they get an eighth while a round has
-  work. One answer at a time gave fewer than one a second at load average 300.
+- The runner held answers until the check-ins were done, and then gave them all cores. Now they also get only an eighth during
+  uploads and recovery. One answer at a time gave fewer than one a second at load average 300.
 
 Only the kernel's gain was measured alone.
 
@@ -44,7 +44,12 @@ One machine with 32 virtual CPUs, shared with other work. Every round is investi
 | `two-giants` | Before | 250 to 300 | 120 | Round 3 had no credit |
 | | First version | 140 to 260 | 0 | Answers took 109 s. Rounds 2 and 3 aborted; the check-in of round 1 already took 13 s |
 | | First version | 90 to 145 | 54 | See above |
+| | Earlier investigations count, two runs | 77 to 270 | 0 | Failed: round 3 credited 1,849 and 2,129 of 2,272, after a check-in of 18 s |
+| | And the runner pauses for check-ins | 30 to 110 | 0 | Passed. Answers took 46 and 40 s. The load was lower too, so the pause's own gain is unknown |
 | `skewed` | First version | 145 to 155 | 0 | Passed. Answers took 55 and 49 s |
+| `garbage` | Earlier investigations count | 80 to 200 | 3 sources | Passed |
+| 13 hospitals of 40, 5,000,000 parameters, 25 s | The same | 55 to 155 | 0 | Passed. Answers took 40 and 38 s |
+| `full-size` | Final | 110 to 150 | Not read | Stopped after 7 minutes, with 2,017 of 2,276 answers after 220 s |
 
 ## The library's stored updates
 
