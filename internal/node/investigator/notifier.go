@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/deadline"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
@@ -47,10 +48,9 @@ type Notifier struct {
 
 // answerTimer measures how long the workstations of one investigation have been able to answer.
 type answerTimer struct {
-	Elapsed time.Duration
-	// LastAnswerTime is the value of Elapsed at the latest answer to this or an earlier pending investigation.
-	LastAnswerTime time.Duration
-	AnswerCount    int
+	Elapsed     time.Duration
+	Progress    investigation.Progress
+	AnswerCount int
 }
 
 type notice struct {
@@ -120,24 +120,29 @@ func (notifier *Notifier) advanceTimer(
 ) (isRunning bool) {
 	timer := notifier.timers[pending.Round]
 	// An expired timer runs on for as long as an answer could extend it, so that its bound includes this time.
+	extended := timer.Progress
+	extended.LastAnswerTime = timer.Elapsed
 	isRunning = notifier.Peers.HasQuorum(notifier.state.Committee) &&
-		timer.Elapsed < notifier.computeTimeout(pending, timer.Elapsed)
+		timer.Elapsed < notifier.computeTimeout(pending, extended)
 	if isRunning {
 		timer.Elapsed += step
 	}
 	if hasNewAnswer {
 		timer.AnswerCount = max(timer.AnswerCount, pending.AnswerCount)
-		timer.LastAnswerTime = timer.Elapsed
+		timer.Progress.LastAnswerTime = timer.Elapsed
+	}
+	if pending.CountPendingHospitals() >= identity.GetThreshold(len(pending.Cases)) {
+		timer.Progress.HonestPendingTime = timer.Elapsed
 	}
 	notifier.timers[pending.Round] = timer
 	return isRunning
 }
 
 func (notifier *Notifier) computeTimeout(
-	pending *investigation.Investigation, lastAnswerTime time.Duration,
+	pending *investigation.Investigation, progress investigation.Progress,
 ) time.Duration {
 	submitTimeout := time.Duration(notifier.state.Membership.Settings.SubmitTimeout)
-	return pending.ComputeTimeout(notifier.state.Domain.Round, submitTimeout, lastAnswerTime)
+	return pending.ComputeTimeout(notifier.state.Domain.Round, submitTimeout, progress)
 }
 
 func (notifier *Notifier) updateNotice(pending *investigation.Investigation, hasVoidedAnswers bool) {
@@ -146,7 +151,7 @@ func (notifier *Notifier) updateNotice(pending *investigation.Investigation, has
 	timer := notifier.timers[investigated]
 	// A workstation may answer only when it next takes part, so the round after the investigated one must end too.
 	isDue := state.Domain.Round >= investigated+2 &&
-		timer.Elapsed >= notifier.computeTimeout(pending, timer.LastAnswerTime)
+		timer.Elapsed >= notifier.computeTimeout(pending, timer.Progress)
 	// One of f+1 notices is honest, which a validator that was away for a while relies on.
 	if !isDue && state.Investigations.GetNoticeCount(investigated) < state.Committee.GetThreshold() {
 		return

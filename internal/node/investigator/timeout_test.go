@@ -79,3 +79,33 @@ func TestAnswersThatQueueBehindAnEarlierInvestigationAreNotOverdue(t *testing.T)
 	cluster.requireVerdicts()
 	cluster.requireEntryCount(auditlog.TypeClearance, 8)
 }
+
+// The source never answers. Without a limit, its hospital's other answers would block the roster for 6 timeouts.
+func TestOneHospitalCannotBlockARosterByAnsweringSlowly(t *testing.T) {
+	cluster := newFixtureOfSize(t, 4)
+	source := cluster.Workstations[15]
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations[:15]...)
+	source.MaskGarbage()
+	cluster.Upload(cluster.Workstations...)
+	cluster.WaitForResult(source)
+	deadline := cluster.GetTime().Add(3 * nodetest.PhaseTimeout)
+	cluster.RunFor(10 * nodetest.Latency)
+	owing := takeRespondents(cluster.Workstations)
+	answerAll(cluster.runInvestigatedRound(cluster.Workstations...)...)
+	startAnswers(owing[:12])
+	cluster.answerWithDoublingGaps(owing[12:15], func() { cluster.requireVerdicts() })
+	cluster.CheckIn(cluster.Workstations[:12]...)
+	cluster.RunFor(deadline.Sub(cluster.GetTime()) + nodetest.PhaseTimeout)
+	cluster.requireVerdicts("1 hospital-3 missing_answers")
+	cluster.requireEntryCount(auditlog.TypeRoster, 3)
+}
+
+func TestSlowAnswersOfMoreThanFHospitalsToASkippedRoundAreNotOverdue(t *testing.T) {
+	cluster := newFixture(t)
+	cluster.runSkippedRound()
+	owing := takeRespondents(cluster.Workstations)
+	answerAll(cluster.runInvestigatedRound(cluster.Workstations...)...)
+	answerAll(owing[5:7]...)
+	cluster.answerWithDoublingGaps(owing[:5], func() { cluster.requireVerdicts() })
+}

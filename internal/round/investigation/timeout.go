@@ -20,22 +20,49 @@ const (
 	maxExtendedRoundCount = 16
 )
 
-// ComputeTimeout returns how long after its result investigation waits for answers. lastAnswerTime is the time from
-// that result to the latest recorded answer. Only a pending investigation has a timeout.
-func (investigation *Investigation) ComputeTimeout(
-	currentRound uint64, submitTimeout, lastAnswerTime time.Duration,
-) time.Duration {
-	neighborCount := 0
+// Progress holds times since the result of the investigated round.
+type Progress struct {
+	// LastAnswerTime is that of the latest answer to this or an earlier pending investigation.
+	LastAnswerTime time.Duration
+	// HonestPendingTime is the latest at which more than f hospitals were pending, and therefore an honest one.
+	HonestPendingTime time.Duration
+}
+
+// CountPendingHospitals returns the number of hospitals that have neither a clearance nor a verdict.
+func (investigation *Investigation) CountPendingHospitals() (count int) {
 	for index := range investigation.Cases {
-		neighborCount = max(neighborCount, investigation.Cases[index].MaxNeighborCount)
+		if investigation.Cases[index].Status == StatusPending {
+			count++
+		}
 	}
-	elementCount := neighborCount * investigation.Scope.Subject.ParameterCount
-	timeout := submitTimeout + time.Duration(elementCount)*maskElementTime
+	return count
+}
+
+// ComputeTimeout returns how long after its result investigation waits for answers. Only a pending investigation has
+// a timeout.
+func (investigation *Investigation) ComputeTimeout(
+	currentRound uint64, submitTimeout time.Duration, progress Progress,
+) time.Duration {
+	var answerMaskCount, hospitalMaskCount int
+	for index := range investigation.Cases {
+		hospital := &investigation.Cases[index]
+		answerMaskCount = max(answerMaskCount, hospital.MaxNeighborCount)
+		hospitalMaskCount = max(hospitalMaskCount, hospital.MaxNeighborCount*len(hospital.Items))
+	}
+	maskTime := time.Duration(investigation.Scope.Subject.ParameterCount) * maskElementTime
+	timeout := submitTimeout + time.Duration(answerMaskCount)*maskTime
+	answerTime := progress.LastAnswerTime
+	if investigation.Trigger == auditlog.TriggerSkipped {
+		// A skipped round blocks a roster, and the last f hospitals may all be faulty. Their answers therefore count
+		// only for as long as the largest of them needs to compute all of its answers on one core.
+		hospitalTime := submitTimeout + time.Duration(hospitalMaskCount)*maskTime
+		answerTime = min(answerTime, max(hospitalTime, progress.HonestPendingTime))
+	}
 	// Hospitals can cause a round over its budget without any penalty, and it blocks a roster. With an extension,
 	// they could answer one by one and delay every second round by maxExtendedTimeout.
 	isExtensible := investigation.Trigger != auditlog.TriggerOverBudget
 	if isExtensible && currentRound <= investigation.Round+maxExtendedRoundCount {
-		timeout = max(timeout, ProgressFactor*lastAnswerTime)
+		timeout = max(timeout, ProgressFactor*answerTime)
 	}
 	return max(submitTimeout, min(timeout, maxExtendedTimeout))
 }

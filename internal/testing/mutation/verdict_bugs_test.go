@@ -12,7 +12,7 @@ var verdictBugs = []bug{{
 	},
 }, {
 	name: "answers do not extend their timeout", file: "node/investigator/notifier.go",
-	original:    "timer.LastAnswerTime = timer.Elapsed",
+	original:    "timer.Progress.LastAnswerTime = timer.Elapsed",
 	replacement: "",
 	detectors:   []string{"node/investigator.TestSlowAnswersToASampleAreNotOverdue"},
 }, {
@@ -20,6 +20,16 @@ var verdictBugs = []bug{{
 	original:    "min(timeout, maxExtendedTimeout)",
 	replacement: "timeout",
 	detectors:   []string{"node/investigator.TestHospitalCannotPostponeItsVerdictBeyondTenMinutes"},
+}, {
+	name: "f hospitals block a roster by answering slowly", file: "node/investigator/notifier.go",
+	original:    "pending.CountPendingHospitals() >=",
+	replacement: "pending.CountPendingHospitals()+1 >=",
+	detectors:   []string{"node/investigator.TestOneHospitalCannotBlockARosterByAnsweringSlowly"},
+}, {
+	name: "slow honest hospitals do not extend the timeout of a skipped round", file: "node/investigator/notifier.go",
+	original:    "timer.Progress.HonestPendingTime = timer.Elapsed",
+	replacement: "",
+	detectors:   []string{"node/investigator.TestSlowAnswersOfMoreThanFHospitalsToASkippedRoundAreNotOverdue"},
 }, {
 	name: "new keys continue one outage", file: "round/investigation/exclusions.go",
 	original:    " || lastRound > investigation.DeadlineRound",
