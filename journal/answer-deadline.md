@@ -24,6 +24,22 @@ An extension can hold a roster: for each of the at most 4f skipped rounds, and w
 The first version counted only an investigation's own answers. With every round investigated, those for round 2 waited behind
 those for round 1, and 54 hospitals became overdue.
 
+## The last f hospitals
+
+[On 60 machines](promise-check.md#second-pass-on-457287c), the honest hospitals had answered for a skipped round after about
+30 s. A flooder, which had overloaded its own machine, answered until 84 s, and 14 sources of garbage never did. The roster of
+round 3 came 261 s after the result. The tests allowed that: they required only the bound of 10 minutes.
+
+| Option | Deadline in that run, computed | Cost |
+|---|---|---|
+| Let the test wait for 10 minutes | 252 s | One hospital holds a consortium with short rounds for that long |
+| No extension after a skipped round | 14 s | Most honest hospitals would have been overdue |
+| No extension once at most f hospitals are pending | At most 90 s | The last giant is overdue |
+| **That, but their answers count for `submit_timeout` plus their computation on one core** | The same | A few hospitals that are three times slower than both limits are overdue until they answer |
+
+With the default `submit_timeout` nothing changes, since three times it exceeds 10 minutes. Sampled rounds keep the full
+extension. f hospitals can still reach 10 minutes while an honest hospital has a workstation that never answers.
+
 ## Less work, and later
 
 - [The kernel](sketch-kernel.md#second-attempt) needs about 0.6 of its former time with SIMD, and half without.

@@ -282,3 +282,33 @@ and participation counts for monitoring.
 The 20 failing seeds and 6,000 new schedules passed with the fixes. On 359b8ac, on one overloaded machine, so did 2739 more
 schedules, far from the million that was planned. Of 30 random scenarios (seeds from 300000, up to 31 hospitals), 18 finished in
 the time available, and passed the runner, the scenario checker and `promisecheck`. The others were stopped or not started.
+
+### Second pass, on 457287c
+
+A sixth model, which had written none of the product, repeated both runs once, with the same layout, scenarios and seed.
+**The upgrade run kept every promise. The fault run failed in round 3, and left no record to check.**
+
+| New or changed promise | From a record |
+|---|---|
+| A healthy hospital also needs an honest standby | `promisecheck` is unchanged, and so stricter |
+| Check-in waits for a validator that catches up | Yes, by the credit of healthy hospitals |
+| No credit is verified while an answer is owed; one silent workstation adds at most 2 skipped rounds | **No.** Package `audit` and the simulator |
+| Silence exposes no sketch; noise covers each tensor and metric; a proposer cannot choose a share key | **No.** Packages `privacy`, `model` and `governance` |
+
+**The failure.** Rounds 1 and 2 published 2,188 and 2,098 credits. Round 3 had 2,356 check-ins and a connected quorum, but no
+roster for 210 s, against the 12 s + G + 2·L + Q = 86 s of the guarantees. The runner stopped after 161 s. One faulty hospital's
+slow answers had extended the investigation of the skipped round 1, which blocks that roster. This is inferred from the logs: the
+last answer came after 84 s, and blocks resumed after three times that. [The extension is now limited](answer-deadline.md#the-last-f-hospitals),
+and the guarantees state the wait. `investigator.TestOneHospitalCannotBlockARosterByAnsweringSlowly` failed before.
+`promisecheck` has no bound on the time to a roster; the runner's stall timeout found this.
+
+| Finding of the first pass | Now |
+|---|---|
+| 48 credits lost after the upgrade | **Gone:** 8,634 of 8,634, among 8,817 credits with 8,754 receipts. The excused losses are of the interrupted round, of programs that were stopped for their upgrade in round 2, and of the 9 hospitals that still ran protocol 1 at the check-in of round 4 |
+| Seven hospitals on one client machine lost credit from round 2 on | **Not seen in rounds 1 and 2,** which include the first power cut. The logs have no final refusal of a correct workstation of those 42 hospitals, and all 42 standbys were in round 3 within 3.3 s. Later rounds are untested |
+| The handshake flooder ran out of descriptors | **Not seen** in 260 s. Its validator stayed up, but executed no block |
+
+**After the fix,** applied to 7946828, the fault run was repeated only with 16 hospitals and 704 workstations on 17 machines: an
+equivocator, a flooder, a source of garbage, a killed and removed hospital, the three power cuts and the partition. All 6 rounds
+were published, with 3,882 credits, and round 3 had its roster after 19 s. No round had more dropouts than workstations with a
+scripted fault. The record was lost by a mistake in copying it, so `promisecheck` did not check that run.
