@@ -308,7 +308,7 @@ and the guarantees state the wait. `investigator.TestOneHospitalCannotBlockARost
 | Seven hospitals on one client machine lost credit from round 2 on | **Not seen in rounds 1 and 2,** which include the first power cut. The logs have no final refusal of a correct workstation of those 42 hospitals, and all 42 standbys were in round 3 within 3.3 s. Later rounds are untested |
 | The handshake flooder ran out of descriptors | **Not seen** in 260 s. Its validator stayed up, but executed no block |
 
-**After the fix,** applied to 7946828, the fault run was repeated only with 16 hospitals and 704 workstations on 17 machines: an
+**After the fix,** with the code of e5e3ecb, the fault run was repeated only with 16 hospitals and 704 workstations on 17 machines: an
 equivocator, a flooder, a source of garbage, a killed and removed hospital, the three power cuts and the partition. All 6 rounds
 were published, with 3,882 credits, and round 3 had its roster after 19 s. No round had more dropouts than workstations with a
 scripted fault. The record was lost by a mistake in copying it, so `promisecheck` did not check that run.
