@@ -19,7 +19,7 @@ had a deadline of 8 s: with 25 s, its own timeout of 5.8 s comes first.
 
 ## Changes
 
-None has been timed on real processes. The tests have a latency of 5 ms and no link rate, so they show only which steps remain.
+None has been timed against the old code on real processes. The tests have a latency of 5 ms and no link rate, so they show only which steps remain.
 
 | Change | Before, in its test | After |
 |---|---|---|
@@ -30,6 +30,9 @@ None has been timed on real processes. The tests have a latency of 5 ms and no l
 The first two should leave the unmasking as the critical path. That took 0.66 s without faults, so we expect up to 0.8 s for
 the median validator and up to 1.8 s for the last. The wait of 0.5 s answers [the earlier objection](close-critical-path.md) to early
 substitutes. One trace of `ten-times` has about 0.4 s of idle cores where the pause would be, which the third change should remove.
+
+In one run of 7 validators on one loaded machine, with emulated links of 1 Gbit/s, one withholder and one sender of wrong data,
+the median validator had the sum at the close and the last 0.12 s later.
 
 A late batch makes the requested sums obsolete. They take at most 3.6 s at 100 Mbit/s, beside the ordering of the notices, so the
 close bound is unchanged.
