@@ -28,7 +28,7 @@ The first six rows and a third of the seventh are what this protocol needs with 
 ## Result
 
 Three alternating runs of three rounds on 32 otherwise idle Zen 3 cores, with a 6 s upload deadline and one sampled investigation
-in 1,000 rounds. An independent program checked each run. Semicolons separate runs.
+in 1,000 rounds. An independent program checked each run. The new code also has all other changes since the release. Semicolons separate runs.
 
 | | ca54d32 | With the changes below |
 |---|---|---|
@@ -38,6 +38,14 @@ in 1,000 rounds. An independent program checked each run. Semicolons separate ru
 | `skewed`, `check_in_s` (deadlines of 8 and 16 s) | Not run | 2.99, 3.03; 2.85, 3.07; 2.93, 2.89 |
 
 The ratio is 0.69 for the medians and 0.70 for the worst rounds, so **0.65 is still missed**, as is 3 s for the worst round of `skewed`.
+
+A repetition with 7946828 met a busy host. Only its third pair is comparable, and gives 0.70 again.
+
+| Pair | Wait for the host's cores | ca54d32 | 7946828 | Its `check_in_s` of `two-giants`, which passed |
+|---|---|---|---|---|
+| 1 | 683; 188 s | 16.65, 14.33, 20.02, and failed its check | 7.42, 6.84, 6.33 | 3.70, 3.73 |
+| 2 | 217; 78 s | 11.50, 10.36, 9.35 | 6.67, 6.83, 5.89 | 3.22, 3.28 |
+| 3 | 1 s; not known | 7.92, 7.41, 7.32 | 5.57, 5.20, 4.94 | 2.80, 3.10 |
 
 ## Changes
 
@@ -99,8 +107,11 @@ permutation with random access, and a new argument for the graph. Neither was bu
 ## 100 validators and 10,000 workstations on one machine
 
 `hundred-hospitals` with 50,000 parameters admitted all 10,000 workstations in each of three runs with a 30 s deadline. `check_in_s` was
-33.1, 27.6 and 27.8, at about 860 core-seconds in the last two. The first run went on to the uploads with a deadline of 25 s, and **failed**: only
-6,121 of 9,500 or so were credited.
+33.1, 27.6 and 27.8, at about 860 core-seconds in the last two, which had no uploads.
+
+**The rest of the round fails on one machine.** The first run had an upload deadline of 25 s instead of 60, and credited only 6,121 of about
+9,500. A fourth run, of 7946828 with 60 s on a busy host, had its roster after 28 s and was stopped in the recovery phase, 170 s after its start.
+Its workstations reported a slow validator and tried another 5,128 times. That probably multiplies the load; it was not diagnosed further.
 
 On a loaded machine, each of the 9,900 links carried about five messages a second of status, retransmission, ping and inventory during
 check-in, and a gateway formed 6.5 groups. Both grow with the length of the phase, so overload feeds itself. Separate machines
