@@ -75,6 +75,11 @@ func openDisk(files vfs.FS, directory string) (*Disk, error) {
 	}
 	failure := disk.runGuarded("open "+directory, func() error { return disk.open(directory) })
 	if failure == nil {
+		// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as
+		// durable.
+		if err := errors.Join(disk.removeTemporaryFiles(), disk.syncDirectory(disk.blobDirectory)); err != nil {
+			return nil, errors.Join(&Failure{Operation: "open " + directory, Cause: err}, disk.Close())
+		}
 		return disk, nil
 	}
 	// A compaction can find corruption while the records open, and Pebble then keeps its lock.
@@ -131,6 +136,7 @@ func (disk *Disk) checkRecords() error {
 // GetRollback returns an ErrRolledBack if Open found the records in an earlier state than they had reached, or nil.
 func (disk *Disk) GetRollback() error { return disk.rollback }
 
+// open must remove no temporary file: after a failure it runs on, beside markIfCorrupt, which writes one.
 func (disk *Disk) open(directory string) (err error) {
 	disk.database, err = pebble.Open(disk.files.PathJoin(directory, recordDirectoryName), disk.newPebbleOptions())
 	if errors.Is(err, syscall.EAGAIN) {
@@ -143,10 +149,7 @@ func (disk *Disk) open(directory string) (err error) {
 		return errors.Join(err, disk.database.Close())
 	}
 	// Pebble starts the first log of a new database in its oldest format. Flush replaces that log.
-	// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as
-	// durable.
-	err = errors.Join(disk.startNumbering(), disk.database.Flush(), disk.saveBatchCount(),
-		disk.removeTemporaryFiles(), disk.syncDirectory(disk.blobDirectory))
+	err = errors.Join(disk.startNumbering(), disk.database.Flush(), disk.saveBatchCount())
 	if err != nil {
 		return errors.Join(err, disk.database.Close())
 	}
