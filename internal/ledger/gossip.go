@@ -206,7 +206,8 @@ func (instance *instance) requestOffers(now time.Time) {
 				return true
 			}
 			backoff := earlierBackoffs[digest]
-			if !now.Before(backoff.retryAt) {
+			isDue := backoff.admitPeer(peer, now)
+			if isDue {
 				backoff.recordRequest(peer, instance.committee.GetThreshold(), now)
 				isRequested[digest] = true
 				locators = append(locators, Locator{Digest: digest})

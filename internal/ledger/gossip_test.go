@@ -43,3 +43,41 @@ func TestOfferRequestsBackOffOnlyAfterAnHonestValidatorWasAsked(t *testing.T) {
 		t.Errorf("%d requests went to f validators, expected at least %d", count, 4*maxCount)
 	}
 }
+
+// Validators 0 and 1 are faulty and answer no request. The new digests of the first move offerCursor to the second,
+// which repeats the announcement of the honest validator 2. The answers of that one are lost.
+func TestFaultyAnnouncersCannotTakeEveryRetryOfAnOffer(t *testing.T) {
+	const announcementInterval = 100 * time.Millisecond
+	const minRequestCount = 5
+	cluster := startCluster(t, 7, Options{})
+	receiver := cluster.nodes[6]
+	requestCount := 0
+	receiver.alterMessage = func(recipient *node, message *wire.Message) bool {
+		if message.Kind == KindPayloadRequest && recipient == cluster.nodes[2] {
+			requestCount++
+		}
+		return true
+	}
+	epoch := receiver.ledger.instance.committee.Epoch
+	announceDigests := func(digests ...wire.Digest) {
+		for index, digest := range digests {
+			message := consensus.NewMessage(KindInventory, epoch, Inventory{Digests: []wire.Digest{digest}})
+			err := receiver.ledger.HandleMessage(cluster.nodes[index].key.GetPublicKey(), message)
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		cluster.RunFor(announcementInterval)
+	}
+	offered := wire.Digest{1}
+	for range 2 * maxOfferDelay / announcementInterval {
+		announceDigests(offered, offered, offered)
+	}
+	requestCount = 0
+	for step := range time.Minute / announcementInterval {
+		announceDigests(wire.Digest{2, byte(step)}, offered, offered)
+	}
+	if requestCount < minRequestCount {
+		t.Errorf("the honest announcer got %d requests, expected at least %d", requestCount, minRequestCount)
+	}
+}

@@ -16,11 +16,32 @@ type offerBackoff struct {
 	askedValidators []int
 	honestAskedAt   time.Time
 	retryAt         time.Time
+	// retriedPeers lists those that got a later request, since the last pass that found no other announcer. dueAt is
+	// the time of the first pass from retryAt on.
+	retriedPeers []int
+	dueAt        time.Time
+}
+
+// admitPeer reports whether peer may get the next request. A retried peer yields to all others for one pass, because
+// faulty peers can move offerCursor past the honest announcers while the request is delayed.
+func (backoff *offerBackoff) admitPeer(peer int, now time.Time) bool {
+	if now.Before(backoff.retryAt) {
+		return false
+	}
+	if backoff.dueAt.IsZero() {
+		backoff.dueAt = now
+	}
+	return now.After(backoff.dueAt) || !slices.Contains(backoff.retriedPeers, peer)
 }
 
 func (backoff *offerBackoff) recordRequest(peer, threshold int, now time.Time) {
 	if len(backoff.askedValidators) >= threshold {
 		backoff.retryAt = now.Add(min(now.Sub(backoff.honestAskedAt), maxOfferDelay))
+		backoff.dueAt = time.Time{}
+		if slices.Contains(backoff.retriedPeers, peer) {
+			backoff.retriedPeers = nil
+		}
+		backoff.retriedPeers = append(backoff.retriedPeers, peer)
 		return
 	}
 	// The fault limit does not cover standbys.

@@ -15,6 +15,12 @@ func init() {
 			detectors:   []string{"ledger.TestOfferRequestsBackOffOnlyAfterAnHonestValidatorWasAsked"},
 		},
 		{
+			name: "overload: a faulty announcer takes every retry", file: "ledger/offer_backoff.go",
+			original:    "now.After(backoff.dueAt)",
+			replacement: "true",
+			detectors:   []string{"ledger.TestFaultyAnnouncersCannotTakeEveryRetryOfAnOffer"},
+		},
+		{
 			name: "overload: one claim of a later phase ends readiness", file: "node/lag.go",
 			original:    "aheadCount < state.Committee.GetThreshold():\n\t\tnode.phaseLagSince",
 			replacement: "aheadCount == 0:\n\t\tnode.phaseLagSince",
