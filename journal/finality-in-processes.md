@@ -34,3 +34,17 @@ four precede signatures, so safety needs them.
 **Later.** At afc7315 one payload takes 28.8, 28.1 and 27.6 ms, and a burst 0.31, 0.24 and 0.27 s; on Zen 3, be2b495 takes 31.0 to
 31.6 ms and 0.28 to 0.29 s. Signature checks have become faster ([small-model-round.md](small-model-round.md)), but these are other
 machines than the ones above and the old code did not run beside it, so their disks may be part of the gain.
+
+## Figures of protocol 1
+
+Real time for 60 processes with the production transport, store and event loop, on 16 cores of an otherwise idle AMD EPYC virtual
+machine with one ext4 disk: `taskset -c 0-15 bin/fedledger-bench consensus`. A sample runs from the submission until the
+payloads are executed. Each cell is the range of the medians of three runs.
+
+| Load | On all 60 | On a quorum | Slowest sample | On all 60, Zen 3 | Target |
+|---|---|---|---|---|---|
+| One payload | 27.6–28.8 ms | 24.9–25.9 ms | 40 ms | 31.0–31.6 ms | 35 ms |
+| Burst of 2,400 payloads of 300 bytes | 0.24–0.31 s | 0.24–0.31 s | 0.69 s | 0.28–0.29 s | 0.5 s |
+
+The first three columns are of commit afc7315 on Zen 5, and the fourth is of be2b495; both have protocol 1.
+`--work-directory /dev/shm` leaves the disk out. `--rotate-leader` does not change one payload's time, and makes a burst three times slower.

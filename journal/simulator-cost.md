@@ -21,3 +21,17 @@ So no optimization gives the factor of 2 to 3. A schedule of one round without a
 0.14, and has the same number of faults and all checks. It covers no pruning, no epoch and no investigation's verdict.
 `tools/sweep.sh` draws 900,000 of those and 100,000 of the other kinds. One shard of 150 projects 24.6 core-hours, which
 **misses the 20**. Fewer or shorter faults would meet the number, but test less.
+
+The costs in that shard, `tools/sweep.sh 149 150`:
+
+| Flags | Validators | Schedules | Core-seconds each |
+|---|---|---|---|
+| `--short` | 4; 60 | 900,000; 60 | 0.066; 43 |
+| None | 4; 5; 7 | 45,000; 10,000; 5,000 | 0.14; 0.18; 0.37 |
+| None | 10; 22; 60 | 1,800; 120; 20 | 0.84; 6.1; 113 |
+| `--standbys` | 4; 7 | 15,000; 1,000 | 0.23; 0.42 |
+| `--links` | 4 | 10,000 | 0.17 |
+| `--stalls` | 4; 7 | 6,000; 1,000 | 0.17; 0.49 |
+| `--investigations` | 4; 7 | 3,000; 500 | 0.74; 2.1 |
+| `--investigations --standbys --links` | 4 | 500 | 0.97 |
+| `--growth` | 4 | 1,000 | 1.4 |
