@@ -71,3 +71,13 @@ One machine with 32 virtual CPUs, shared with other work. Every round is investi
 
 With a key from a seed, or a read-only key directory, updates stayed in memory. Refusing such a configuration would break all
 those programs. They now use the user's state directory, and masking fails only if that cannot be written either.
+
+## A quorum that could order nothing
+
+Seed 4830 with 4 validators and `--investigations` made an honest hospital overdue. One validator was down, and a new one sent
+heartbeats for 3 s before it had its snapshot. The answer timer counted that time, while the answer waited behind a certificate
+that could not be ordered. The timer now counts only peers that have reached the investigated round.
+`TestAnswerTimerPausesWhileTheQuorumNeedsAJoiningValidator` replays that seed.
+
+The notice could instead wait for the answers in its validator's relay. That would let a faulty hospital add a relay's pauses to the
+deadline, so it was not built.

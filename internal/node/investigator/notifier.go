@@ -122,7 +122,8 @@ func (notifier *Notifier) advanceTimer(
 	// An expired timer runs on for as long as an answer could extend it, so that its bound includes this time.
 	extended := timer.Progress
 	extended.LastAnswerTime = timer.Elapsed
-	isRunning = notifier.Peers.HasQuorum(notifier.state.Committee) &&
+	// A peer that is still catching up sends heartbeats, but cannot help to order an answer.
+	isRunning = notifier.Peers.HasQuorumFromRound(notifier.state.Committee, pending.Round) &&
 		timer.Elapsed < notifier.computeTimeout(pending, extended)
 	if isRunning {
 		timer.Elapsed += step

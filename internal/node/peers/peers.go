@@ -106,10 +106,15 @@ func (table *Table) IsConnectedAt(peer identity.PublicKey, now time.Time) bool {
 
 // HasQuorum reports whether a quorum of committee is connected.
 func (table *Table) HasQuorum(committee *identity.Committee) bool {
+	return table.HasQuorumFromRound(committee, 0)
+}
+
+// HasQuorumFromRound is HasQuorum without the peers that have not reached round.
+func (table *Table) HasQuorumFromRound(committee *identity.Committee, round uint64) bool {
 	now := table.host.Now()
 	count := 0
 	for _, key := range committee.Keys {
-		if table.IsConnectedAt(key, now) {
+		if table.IsConnectedAt(key, now) && (key == table.self || table.records[key].status.Round >= round) {
 			count++
 		}
 	}

@@ -24,3 +24,10 @@ func TestInvestigationsUnderGeneratedFaultsConvictNobody(t *testing.T) {
 			counts["clearances"], counts["verdicts guilty"])
 	}
 }
+
+// One validator is down, and another sends heartbeats for 3 s before it has joined, so nothing can be ordered.
+func TestAnswerTimerPausesWhileTheQuorumNeedsAJoiningValidator(t *testing.T) {
+	t.Parallel()
+	result := runSchedule(t, generateSampledSchedule(4830, 4))
+	requireCount(t, result, "verdicts overdue", 0)
+}
