@@ -61,6 +61,7 @@ and the encoding 95.1% after 8 (92.9 to 96.5). The worst pair is 0.75 points beh
 from the seed alone.
 
 Two runs of `resnet` on a consortium ended at 88.7% and 96.2%. 88.7% is below all eight modelled runs, and its cause is not known.
+Four more on 9ee036a ended at 96.4, 96.0, 95.9 and 93.9%, beside 95.5, 92.0, 93.2 and 90.3% for plain averaging.
 
 ## The scans example lagged
 
