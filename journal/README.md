@@ -114,7 +114,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Where a round with a small model spends its CPU](small-model-round.md) | The library for Diffie-Hellman, by [check-in-cost.md](check-in-cost.md); the pause before sealing, by [sealing-rule.md](sealing-rule.md) |
 | [The CPU of check-in, and vector curve arithmetic that lost](check-in-cost.md) | Delayed acknowledgements and the evaluation points, by [round-cpu.md](round-cpu.md) |
 | [The processor time of a small round, by purpose](round-cpu.md) | |
-| [Protocol 2 against the release on one machine](one-machine-runs.md) | `full-count` and `skewed`, by [round-cpu.md](round-cpu.md) |
+| [Protocol 2 against the release on one machine](one-machine-runs.md) | The figures of fa33e7c, by its own runs of ff063b4 |
 | [Protocol 2 on 60 machines](sixty-machine-runs.md) | |
 | [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |
 | [Comparing with Flower's SecAgg+](flower-comparison.md) | |
