@@ -312,3 +312,26 @@ and the guarantees state the wait. `investigator.TestOneHospitalCannotBlockARost
 equivocator, a flooder, a source of garbage, a killed and removed hospital, the three power cuts and the partition. All 6 rounds
 were published, with 3,882 credits, and round 3 had its roster after 19 s. No round had more dropouts than workstations with a
 scripted fault. The record was lost by a mistake in copying it, so `promisecheck` did not check that run.
+
+### Third pass, on ff063b4
+
+Another model, which had written none of the product, repeated the fault run once on 60 machines, with the same layout, scenario
+and seed. **It kept all 24 promises that `promisecheck` tested.** The upgrade run was not repeated. Two later changes, to payload
+retries (ce8510b) and the answer timer (2021fa1), are in neither run.
+
+| Round | Outside fault | Credits | Receipts | Check-in + ingest + close, in seconds | Without a quorum; first commit after it |
+|---|---|---|---|---|---|
+| 1 | None; skipped for garbage | 2,188 | 2,188 | 15.8 + 16.7 + 12.7 | |
+| 2 | Power cut in check-in | 2,164 | 2,164 | 25.0 + 9.1 + 7.4 | Too short to measure |
+| 3 | Power cut in uploads | 2,095 | 2,095 | 23.4 + 38.8 + 12.1 | 7.4 s; 3.2 s |
+| 4 | Power cut in recovery | 2,061 | 2,061 | 23.7 + 7.0 + 13.0 | 3.3 s; 2.6 s |
+| 5 | Removal by vote; partition | 2,175 | 2,118 | 19.2 + 98.1 + 16.3 | 14.9 s; 2.9 s |
+| 6 | None | 2,071 | 2,071 | 24.3 + 9.5 + 3.4 | |
+
+- **The losses of the first pass are gone.** The correct workstations of the 42 hospitals with only power cuts lack no receipt,
+  and none of those hospitals has a verdict. `promisecheck` excuses them, so a separate script checked that.
+- **The stall of the second pass is gone:** round 3 had its roster after 23 s.
+- All missing receipts are of faulty hospitals: 6 (validator and standby corrupt data), 8 (`guilty`, then suspended), 9 (`overdue`),
+  10 and 11 (flooders) and 17 (removed). The 98 s of round 5 end with a receipt of hospital 11, 56 s after the result.
+- `promisecheck` tested the close bound in only two rounds, with a longest close of 7.4 s. It tested no stalls or commit gaps after
+  round 5, where the quorum changes.

@@ -25,6 +25,56 @@
 - **The investigated run did not merge:** validator 6 held a log that the one exporting machine did not have in full. The last
   round's investigation probably extended it in between. So the time of an investigation on separate machines is unmeasured.
 
+## Runs of f04fe1e and ff063b4
+
+The two commits differ only in how the store opens. A and B are two sets of 60 Zen 5 virtual machines of 8 cores, with 1 Gbit/s,
+40 ms and MTU 60,000. C has 4 cores, 100 Mbit/s, 40 ms and MTU 1,500. No run is left out.
+
+| Machines | Run | Commit | `submit_timeout_s`; `investigation_interval` | Check-in + ingest + close, in seconds | Egress, MB | Check |
+|---|---|---|---|---|---|---|
+| A | `full-size` | ca54d32 | 8 | 0.79 + 2.03 + 1.39 = 4.21; 0.73 + 1.84 + 1.41 = 3.97 | 168; 167 | Passed |
+| A | `full-size` | f04fe1e | 8; 1,000 | 0.80 + 1.95 + 1.31 = 4.06; 0.73 + 2.08 + 1.19 = 3.99 | 129; 128 | Passed |
+| A | `standby-silent` | f04fe1e | 25; 16 | 0.82 + 3.42 + 1.96 = 6.20; 0.82 + 2.45 + 2.12 = 5.40 | 195; 227 | Passed |
+| A | `standby-liars` | f04fe1e | 25; 16 | 0.76 + 4.04 + 1.83 = 6.63; 1.39 + 2.54 + 1.84 = 5.78 | 537; 288 | Passed |
+| A | `full-size-silent`, fault in round 1 | f04fe1e | 35; 1,000 | 0.78 + 24.14 + 1.47 = 26.39 | 289 | Passed |
+| A | `full-size` | f04fe1e | 15; 1 | 0.71 + 1.94 + 2.77 = 5.41; 1.33 + 3.30 + 2.72 = 7.35 | 148; 184 | Passed |
+| A | `ten-times` | f04fe1e | 45; 16 | 32.59 + 18.50 + 5.29 = 56.38; 3.88 + 21.60 + 5.66 = 31.14 | 406; 422 | Failed |
+| A | `standby-skewed-silent` | f04fe1e | 45; 16 | 1.84 + 13.43 + 4.26 = 19.53; 3.41 + 12.54 + 4.18 = 20.13 | 288; 236 | Passed |
+| B | `full-size` | ca54d32 | 8 | 1.67 + 2.89 + 2.28 = 6.83; 1.77 + 2.30 + 1.45 = 5.52 | 168; 167 | Passed |
+| B | `full-size` | ff063b4 | 8; 1,000 | 0.91 + 2.30 + 2.79 = 6.00; 2.05 + 11.82 + 16.76 = 30.64 | 140; 141 | Passed |
+| B | `full-size` | ca54d32 | 8 | 1.16 + 2.11 + 1.41 = 4.68; 0.71 + 2.28 + 1.49 = 4.47 | 169; 167 | Passed |
+| B | `full-size` | ff063b4 | 8; 1,000 | 0.88 + 2.05 + 1.24 = 4.17; 0.67 + 2.70 + 1.16 = 4.53 | 141; 128 | Passed |
+| B | `standby-silent` | ff063b4 | 12; 1,000 | 0.79 + 3.35 + 1.84 = 5.98; 0.90 + 2.80 + 2.12 = 5.82 | 242; 212 | Passed |
+| B | `standby-liars` | ff063b4 | 15; 1,000 | 0.77 + 4.49 + 1.73 = 6.98; 1.61 + 2.87 + 1.75 = 6.23 | 513; 291 | Passed |
+| B | `standby-silent` | ff063b4 | 12; 1,000 | 0.81 + 3.52 + 1.91 = 6.24; 0.77 + 2.39 + 2.14 = 5.30 | 187; 228 | Passed |
+| B | `standby-liars` | ff063b4 | 15; 1,000 | 0.74 + 3.99 + 1.75 = 6.49; 1.33 + 2.21 + 1.75 = 5.29 | 519; 411 | Passed |
+| B | `ten-times`, investigated | ff063b4 | 45; 16 | 2.76 + 16.23 + 15.50 = 34.49; 5.42 + 42.33 + 7.89 = 55.65 | 492; 683 | None |
+| B | `full-size` | ba15ba3 | 12 | 0.83 + 2.25 + 2.89 = 5.97; 0.97 + 1.89 + 2.86 = 5.72 | 194; 153 | Passed |
+| C | `stragglers` | ff063b4 | 36; 1,000 | 1.83 + 6.39 + 3.18 = 11.41; 1.90 + 6.05 + 3.14 = 11.08 | 319; 328 | Passed |
+| C | `stragglers` | ff063b4 | 36; 1,000 | 1.86 + 6.31 + 3.74 = 11.91; 2.45 + 6.49 + 3.45 = 12.39 | 323; 329 | Passed |
+
+- **The round of 30.64 s is not explained.** Its median receipt took 1.72 s, as usual. The last credit came 3.7 s after the shortened
+  deadline, and those seconds count in both ingest and the close. The last validator decoded the sum 12.2 s after the median one.
+  Machine 3 was the last to execute the result, and finished the run 12.3 s after all others. The busiest validator used 38 and 62
+  core-seconds in the two rounds, against 13 on A, while all machines together used only 2% and 14% more. No log has a warning
+  other than of unreachable peers. A contended host would fit: version 1 had its worst round, 6.83 s, just before, and the next
+  run took 4.17 and 4.53 s. But version 1's busiest validator used only 12 core-seconds there, and neither steal time nor a profile
+  was recorded, so a fault of the program is not excluded.
+- **Protocol 2 against version 1:** the medians of six rounds are 4.35 and 4.58 s, a smaller difference than that between runs.
+  Outside the two slow runs, the close is 0.2 s shorter. Egress is 16 to 23% lower.
+- **Standbys now scale:** 5.3 to 7.0 s against 12.4 to 16.7 s on 6e572c8, with nobody uncredited. A model download takes
+  0.7 to 1.3 s with them and 26.9 s without.
+- **Without standbys,** 21 uploads of hospital 39 waited 6 s at gateway 59, and then moved on.
+- **The first `ten-times` run failed by a mistake in its start.** The runners had 5 s for a setup of up to 40 s, so two hospitals
+  started after the check-in of round 1. The second run allowed 50 s.
+- **The second `ten-times` run has no check.** Round 1 was sampled for an investigation, which took 83.8 s. The run then
+  outlasted the timeout of the measuring script, which had not yet copied the checker's input, and the record was lost with the
+  machines. The merge reported 22,803 and 22,828 credits, with 1,197 and 1,172 dropouts. In round 2, with 400 answers being
+  computed on each machine, the workstations of five hospitals logged 402 failovers of uploads from a slow validator. The receipt p99 was
+  20.3 s, but the last receipt took 42.3 s. Validators used up to 1.53 and 1.60 GB in the first run, and 1.59 and 1.68 GB in the second.
+- **The CPU of an answer** in the manual is the runners' additional CPU in round 2, divided by the credits of round 1.
+- **Not run, for lack of machine time:** `close-bound`; `stragglers` with its three rounds and 45 s deadline, at MTU 60,000, or on version 1.
+
 ## Figures of version 1 that the manual no longer has
 
 | Setting | Figure |
