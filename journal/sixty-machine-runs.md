@@ -61,7 +61,7 @@ The two commits differ only in how the store opens. A and B are two sets of 60 Z
   run took 4.17 and 4.53 s. But version 1's busiest validator used only 12 core-seconds there, and neither steal time nor a profile
   was recorded, so a fault of the program is not excluded.
 - **Protocol 2 against version 1:** the medians of six rounds are 4.35 and 4.58 s, a smaller difference than that between runs.
-  Outside the two slow runs, the close is 0.2 s shorter. Egress is 16 to 23% lower.
+  Outside the two slow runs, the close is 0.1 to 0.3 s shorter. Egress is 15 to 23% lower.
 - **Standbys now scale:** 5.3 to 7.0 s against 12.4 to 16.7 s on 6e572c8, with nobody uncredited. A model download takes
   0.7 to 1.3 s with them and 26.9 s without.
 - **Without standbys,** 21 uploads of hospital 39 waited 6 s at gateway 59, and then moved on.
