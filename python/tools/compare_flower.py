@@ -46,7 +46,7 @@ MIN_NEIGHBOR_COUNT = 48
 ROW_FORMAT = "{:<22}  {:>8}  {:>11}  {:>16}  {}"
 
 
-def generate_update(workstation: int, parameter_count: int) -> Array:
+def generate_update(workstation: int, parameter_count: int, value_bits: int) -> Array:
     """Return the update of round 1 in a scenario with SEED, as in internal/testing/bench/scenario/workload.go."""
     key = SEED
     for value in (1, workstation):
@@ -55,7 +55,7 @@ def generate_update(workstation: int, parameter_count: int) -> Array:
         key = (key ^ key >> 27) * 0x94D049BB133111EB % 2**64
         key ^= key >> 31
     words = np.uint32(key % 2**32) + np.uint32(key >> 32 | 1) * np.arange(parameter_count, dtype=np.uint32)
-    update: Array = ((words ^ words >> 15) * np.uint32(0x2C1B3C6D)).view(np.int32) >> 21
+    update: Array = ((words ^ words >> 15) * np.uint32(0x2C1B3C6D)).view(np.int32) >> (32 - value_bits)
     return update
 
 
@@ -64,7 +64,8 @@ class WorkloadClient(NumPyClient):  # type: ignore[misc,unused-ignore]
         self.workstation = workstation
 
     def fit(self, parameters: Any, config: Any) -> Any:
-        return [generate_update(self.workstation, config["parameter_count"]).astype(np.float32)], SAMPLE_COUNT, {}
+        update = generate_update(self.workstation, config["parameter_count"], config["value_bits"])
+        return [update.astype(np.float32)], SAMPLE_COUNT, {}
 
 
 def create_client(context: Context) -> Client:
@@ -106,7 +107,7 @@ def set_task_identity() -> None:
     TaskIdentity.run_id = TaskIdentity.node_id = TaskIdentity.task_id = 1
 
 
-def run_flower(arguments: argparse.Namespace, survivors: set[int]) -> tuple[Array, list[float]]:
+def run_flower(arguments: argparse.Namespace, survivors: set[int], value_bits: int) -> tuple[Array, list[float]]:
     """Return the sum, and the round's time, total CPU time and the server's CPU time."""
     count, peer_count = arguments.hospitals * arguments.workstations, arguments.hospitals - 1
     neighbor_count = peer_count * min(arguments.workstations, math.ceil(MIN_NEIGHBOR_COUNT / peer_count))
@@ -119,7 +120,7 @@ def run_flower(arguments: argparse.Namespace, survivors: set[int]) -> tuple[Arra
         clipping_range=float(CLIPPING_RANGE),
         quantization_range=2 * CLIPPING_RANGE,
     )
-    strategy = FedAvg(on_fit_config_fn=lambda _: {"parameter_count": arguments.parameters})
+    strategy = FedAvg(on_fit_config_fn=lambda _: {"parameter_count": arguments.parameters, "value_bits": value_bits})
     context = LegacyContext(create_context(0), strategy=strategy)
     context.state[MAIN_CONFIGS_RECORD] = ConfigRecord({WorkflowKey.CURRENT_ROUND: 1})
     context.state[MAIN_PARAMS_RECORD] = ArrayRecord([np.zeros(1)])  # Neither side's time has a model download.
@@ -137,8 +138,8 @@ def run_flower(arguments: argparse.Namespace, survivors: set[int]) -> tuple[Arra
     return np.rint(bytes_to_ndarray(mean) * len(survivors)), [seconds, cpu_seconds[:4].sum(), cpu_seconds[:2].sum()]
 
 
-def run_fedledger(arguments: argparse.Namespace, directory: Path) -> tuple[Array, list[float], set[int]]:
-    """Return the sum, the figures of `run_flower` with the busiest validator as the server, and the survivors."""
+def run_fedledger(arguments: argparse.Namespace, directory: Path) -> tuple[Array, list[float], set[int], int]:
+    """Return the sum, the figures of `run_flower` for the busiest validator, the survivors and `value_bits`."""
     scenario = {
         "name": "compare-flower",
         "seed": SEED,
@@ -155,12 +156,14 @@ def run_fedledger(arguments: argparse.Namespace, directory: Path) -> tuple[Array
     scenario_path, output = directory / "scenario.json", directory / "output"
     scenario_path.write_text(json.dumps(scenario))
     subprocess.run(["fedledger-bench", "run", scenario_path, "--output", output], check=True, stdout=subprocess.DEVNULL)
-    (report,) = json.loads((output / "report.json").read_text())["rounds"]
+    report = json.loads((output / "report.json").read_text())
+    (figures,) = report["rounds"]
     history = map(json.loads, (output / "history.jsonl").read_text().splitlines())
     return (
         np.fromfile(output / "validators/0/aggregate-1.bin", "<i4"),
-        [report["round_s"], report["total_cpu_s"], report["max_validator_cpu_s"]],
+        [figures["round_s"], figures["total_cpu_s"], figures["max_validator_cpu_s"]],
         {line["workstation"] for line in history if line["outcome"] == "finalized"},
+        report["value_bits"],
     )
 
 
@@ -178,14 +181,14 @@ def main() -> None:
     arguments = parser.parse_args()
     logging.getLogger("flwr").setLevel(logging.ERROR)
     with tempfile.TemporaryDirectory() as directory:
-        ledger_sum, ledger_seconds, survivors = run_fedledger(arguments, Path(directory))
+        ledger_sum, ledger_seconds, survivors, value_bits = run_fedledger(arguments, Path(directory))
     expected_sum = np.zeros(arguments.parameters, np.int64)
     for workstation in survivors:
-        expected_sum += generate_update(workstation, arguments.parameters)
+        expected_sum += generate_update(workstation, arguments.parameters, value_bits)
     print(f"{vars(arguments)}: {len(survivors)} survivors, {len(os.sched_getaffinity(0))} cores")
     print(ROW_FORMAT.format("system", "round_s", "total_cpu_s", "max_server_cpu_s", "sum"))
     print_result("fedledger", ledger_sum, expected_sum, ledger_seconds)
-    flower_sum, flower_seconds = run_flower(arguments, survivors)
+    flower_sum, flower_seconds = run_flower(arguments, survivors, value_bits)
     print_result(f"Flower {version('flwr')} SecAgg+", flower_sum, expected_sum, flower_seconds)
 
 
