@@ -15,7 +15,8 @@ was at fault. The 850,000 were not repeated after that fix and the [one to paylo
 | Scenarios | Checks | Result |
 |---|---|---|
 | `generate --max-hospitals 22`, seeds 410000 to 410029 | Runner, scenario checker, `promisecheck` | 30 of 30 passed |
-| `smoke`, `garbage`, `too-few-survivors`, `crashes`, `byzantine`, `full-count`, `skewed`, `two-giants`, unchanged | Runner, scenario checker | Each passed once. `byzantine` and `full-count` had a sampled investigation |
+| `smoke`, `garbage`, `too-few-survivors`, `crashes`, `byzantine`, `full-count`, `skewed`, `two-giants`, `full-size`, `full-size-silent`, unchanged | Runner, scenario checker | Each passed once. `byzantine` and `full-count` had a sampled investigation |
+| `stragglers`, unchanged, on 37744c8 | The same | Passed once |
 
 ## A race that the tests found
 

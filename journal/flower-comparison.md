@@ -29,3 +29,6 @@ jobs overloaded (load average 370 to 550), so wall times are inflated and CPU is
 Flower's server runs on one thread, so its 106 s would bound its round on an idle machine too. That figure includes
 pickling the messages, which was not measured separately. With 4 hospitals of 6 workstations and 1,000 parameters, the
 rounds took 0.16 s and 2.7 s, and 1.1 s and 6.7 s of CPU.
+
+On the idle machine, 37744c8 took 0.64 s and 9.4 core-seconds, and Flower 107 s and 251. The first attempt failed the tool's own check:
+it expected 11-bit values, and the norm budget allows fewer at this size. It now reads `value_bits` from the report.
