@@ -14,6 +14,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/testing/bench/injector"
+	"tavora.example/fedledger/internal/testing/bench/namespaces"
 	"tavora.example/fedledger/internal/validator/heap"
 )
 
@@ -35,6 +36,9 @@ func runCommandLine() int {
 	root.AddCommand(
 		newRunCommand(), newGenerateCommand(), newConsensusCommand(),
 		newPrepareCommand(), newInstallCommand(), newHospitalCommand(), newMergeCommand(),
+		newNamespacesCommand(),
+		newTrafficCommand(namespaces.SinkCommand, "Receive cross traffic", namespaces.RunSink),
+		newTrafficCommand(namespaces.UploadCommand, "Send cross traffic to a sink", namespaces.RunUpload),
 		newByzantineCommand(), newProxyCommand(), newReplicaCommand(),
 	)
 	if err := root.ExecuteContext(ctx); err != nil {
