@@ -19,8 +19,6 @@ type fetcher struct {
 	missingBlock     *Locator
 	blocks, payloads fetchTimer
 	window           fetchWindow
-	// cursor runs over the peers that claim the data, and fallbackCursor over all that are alive.
-	cursor, fallbackCursor int
 }
 
 // fetchTimer paces the requests for one missing item.
@@ -29,6 +27,8 @@ type fetchTimer struct {
 	item         Locator
 	requestedAt  time.Time
 	attemptCount int
+	// source got the last request. It is nil before the first, and if no peer was alive.
+	source *peer
 }
 
 // isDue reports whether to request item now. The first request waits for initialDelay, as the item is usually in
@@ -77,42 +77,46 @@ func (instance *instance) fetchBlocks(now time.Time, initialDelay, retryInterval
 		request.Missing = *fetcher.missingBlock
 	}
 	if fetcher.blocks.isDue(Locator{Height: request.Height}, now, initialDelay, retryInterval) {
-		isKnownToExist := fetcher.missingBlock != nil
-		sources, _ := instance.selectSources(request.Height+1, isKnownToExist, fetcher.blocks.attemptCount, now)
-		for _, source := range sources {
-			instance.send(source, KindBlockRequest, request)
+		fetcher.blocks.source = instance.selectSource(&fetcher.blocks, request.Height+1, fetcher.missingBlock != nil)
+		if source := fetcher.blocks.source; source != nil {
+			instance.send(source.key, KindBlockRequest, request)
 		}
 	}
 }
 
-// selectSources returns a peer that claims to have executed height, or else the leader. For an item that is known to
-// exist, retries add any live peer, because after a crash its only holders may claim nothing.
-func (instance *instance) selectSources(
-	height uint64, isKnownToExist bool, attemptCount int, now time.Time,
-) (sources []identity.PublicKey, claimant *peer) {
-	fetcher, peers := &instance.fetcher, &instance.ledger.peers
-	claimant = instance.findLocalSource(height)
-	if claimant == nil || attemptCount > 1 {
-		claimant = peers.findNext(&fetcher.cursor, func(peer *peer) bool {
-			return peer.hasExecuted(instance.committee.Epoch, height)
-		})
+// getProposer returns the peer whose proposal is under review, or nil.
+func (instance *instance) getProposer() *peer {
+	if instance.chain.proposed == nil {
+		return nil
 	}
-	if claimant != nil {
-		claimant.isClaimSpent = true
-		sources = append(sources, claimant.key)
-	} else if !instance.replica.IsLeader() {
-		sources = append(sources, instance.committee.Keys[instance.replica.GetLeader()])
+	return instance.ledger.peers.byKey[instance.committee.Keys[instance.replica.GetLeader()]]
+}
+
+// selectSource returns the peer for the due request of timer, which is for the block at height or its payloads, or nil.
+// If isCertified, the signers of the highest certificate take turns. A claim of height adds only the claimant's own
+// turn, so false claims cannot displace an honest source.
+func (instance *instance) selectSource(timer *fetchTimer, height uint64, isCertified bool) *peer {
+	if local := instance.findLocalSource(height); local != nil && timer.attemptCount == 1 {
+		return local
 	}
-	if isKnownToExist && (attemptCount > 1 || len(sources) == 0) {
-		if other := peers.findNext(&fetcher.fallbackCursor, func(peer *peer) bool {
-			// The fault limit does not cover standbys, so none of them gets a turn.
-			isStandby := isStandbyIndex(instance.findAuthor(peer.key))
-			return peer.isAlive(now) && !isStandby && !slices.Contains(sources, peer.key)
-		}); other != nil {
-			sources = append(sources, other.key)
-		}
+	// The proposer gets every second retry, so that withholding signers do not cost an honest leader its term.
+	proposer := instance.getProposer()
+	if isCertified && timer.attemptCount > 1 && proposer != nil && proposer != timer.source {
+		return proposer
 	}
-	return sources, claimant
+	committee := instance.committee
+	isSigner := map[identity.PublicKey]bool{}
+	for _, attestation := range instance.replica.GetCertificates().Highest.Attestations {
+		isSigner[committee.Keys[attestation.Signer]] = true
+	}
+	// The honest signers may be down, or may have started from a snapshot.
+	asksAll := timer.attemptCount > committee.GetThreshold()
+	now := instance.host.Now()
+	return instance.ledger.peers.takeNext(func(peer *peer) bool {
+		isHolder := peer.hasExecuted(committee.Epoch, height) || isCertified && (asksAll || isSigner[peer.key])
+		// The fault limit does not cover standbys, so none of them gets a turn.
+		return isHolder && peer.isAlive(now) && !isStandbyIndex(instance.findAuthor(peer.key))
+	})
 }
 
 func (instance *instance) handleBlocks(from identity.PublicKey, response *Blocks) error {

@@ -25,12 +25,10 @@ type fetchWindow struct {
 	// requested lists the payloads of the outstanding request, and requestedBytes is their size.
 	requested      []Locator
 	requestedBytes int
-	// claimant is the peer that got the request and claims to hold its payloads, or nil.
-	claimant *peer
 	// halvingCount applies to the size limit of a request, and doublingCount to its timeout.
 	halvingCount, doublingCount int
-	// lateClaimants holds those whose requests have timed out since the last doubling or fast answer.
-	lateClaimants []*peer
+	// lateSources holds those whose requests have timed out since the last doubling or fast answer.
+	lateSources []*peer
 }
 
 func (window *fetchWindow) getTimeout(retryInterval time.Duration) time.Duration {
@@ -38,16 +36,16 @@ func (window *fetchWindow) getTimeout(retryInterval time.Duration) time.Duration
 	return (retryInterval + transferTime) << window.doublingCount
 }
 
-// recordTimeout lowers the size limit. It doubles the timeout only after threshold different claimants have missed
+// recordTimeout lowers the size limit. It doubles the timeout only after threshold different sources have missed
 // it, because one of those is honest. Faulty peers that withhold their answers therefore cannot lengthen it.
-func (window *fetchWindow) recordTimeout(threshold int) {
+func (window *fetchWindow) recordTimeout(source *peer, threshold int) {
 	window.halvingCount = min(window.halvingCount+backoffStep, maxHalvingCount)
-	if window.claimant != nil && !slices.Contains(window.lateClaimants, window.claimant) {
-		window.lateClaimants = append(window.lateClaimants, window.claimant)
+	if source != nil && !slices.Contains(window.lateSources, source) {
+		window.lateSources = append(window.lateSources, source)
 	}
-	if len(window.lateClaimants) >= threshold {
+	if len(window.lateSources) >= threshold {
 		window.doublingCount = min(window.doublingCount+backoffStep, maxDoublingCount)
-		window.lateClaimants = nil
+		window.lateSources = nil
 	}
 }
 
@@ -56,7 +54,7 @@ func (window *fetchWindow) recordAnswer(isFast bool) {
 	window.halvingCount = max(0, window.halvingCount-1)
 	if isFast {
 		window.doublingCount = max(0, window.doublingCount-1)
-		window.lateClaimants = nil
+		window.lateSources = nil
 	}
 	window.requested = nil
 	window.requestedBytes = 0
@@ -108,16 +106,20 @@ func (instance *instance) fetchPayloads(now time.Time, initialDelay, retryInterv
 		return
 	}
 	if isOutstanding {
-		window.recordTimeout(instance.committee.GetThreshold())
+		window.recordTimeout(timer.source, instance.committee.GetThreshold())
 	}
 	window.selectPayloads(instance.iterateMissingPayloads)
 	if len(window.requested) == 0 {
 		return
 	}
-	sources, claimant := instance.selectSources(window.requested[0].Height, true, timer.attemptCount, now)
-	window.claimant = claimant
-	for _, source := range sources {
-		instance.send(source, KindPayloadRequest, window.requested)
+	if first == instance.chain.proposed {
+		// No certificate covers these payloads yet, so only the proposer is known to hold them.
+		timer.source = instance.getProposer()
+	} else {
+		timer.source = instance.selectSource(timer, window.requested[0].Height, true)
+	}
+	if timer.source != nil {
+		instance.send(timer.source.key, KindPayloadRequest, window.requested)
 	}
 }
 
@@ -125,10 +127,9 @@ func (instance *instance) finishPayloadRequest(now time.Time, retryInterval time
 	fetcher := &instance.fetcher
 	timer := &fetcher.payloads
 	isFast := timer.attemptCount == 1 && now.Sub(timer.requestedAt) < fetcher.window.getTimeout(retryInterval)/2
-	if claimant := fetcher.window.claimant; isFast && claimant != nil {
+	if isFast {
 		// The same peer gets the next request, because each turn of a faulty one would cost a timeout.
-		claimant.isClaimSpent = false
-		fetcher.cursor = slices.Index(instance.ledger.peers.order, claimant) + len(instance.ledger.peers.order) - 1
+		instance.ledger.peers.movePeer(timer.source, 0)
 	}
 	fetcher.window.recordAnswer(isFast)
 	// The rest of the same block is requested without another initial delay.

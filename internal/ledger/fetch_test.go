@@ -115,8 +115,7 @@ func TestFaultyClaimantsCannotLengthenTheFetchTimeout(t *testing.T) {
 	const threshold = 3
 	var window fetchWindow
 	for _, claimant := range slices.Repeat([]*peer{{}, {}, nil}, 10) {
-		window.claimant = claimant
-		window.recordTimeout(threshold)
+		window.recordTimeout(claimant, threshold)
 	}
 	if timeout := window.getTimeout(time.Second); timeout != time.Second {
 		t.Errorf("the timeout is %v after timeouts of two claimants, expected 1s", timeout)

@@ -83,7 +83,6 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 		}
 	}
 	instance.pacemaker = newPacemaker(instance.replica, config.Host.Now())
-	instance.fetcher.cursor = instance.self
 	instance.restoreFinalizedPayloads()
 	if previous != nil {
 		for entry := range previous.getPool().IteratePending() {

@@ -22,21 +22,18 @@ type peer struct {
 	heardAt       time.Time
 	bannedUntil   time.Time
 	epoch, height uint64
-	// isClaimSpent suspends those claims from a request until the next heartbeat or a fast answer.
-	isClaimSpent bool
 	// Each peer gets one disk read of each kind at a time.
 	isReadingBlocks, isReadingPayloads bool
 }
 
 // hasExecuted reports whether the peer claims to hold the block at height of epoch, or the end of that epoch.
 func (peer *peer) hasExecuted(epoch, height uint64) bool {
-	return !peer.isClaimSpent && (peer.epoch > epoch || peer.epoch == epoch && peer.height >= height)
+	return peer.epoch > epoch || peer.epoch == epoch && peer.height >= height
 }
 
 func (peer *peer) recordClaim(epoch, height uint64) {
 	peer.epoch = epoch
 	peer.height = height
-	peer.isClaimSpent = false
 }
 
 func (peer *peer) isAlive(now time.Time) bool {
@@ -46,8 +43,8 @@ func (peer *peer) isAlive(now time.Time) bool {
 // peerTable holds the validators, of any epoch, that the transport has admitted.
 type peerTable struct {
 	byKey map[identity.PublicKey]*peer
-	// order is a different permutation on each node. In the order of first contact, which is nearly the same
-	// everywhere, all standbys would ask one validator for a block's payloads at the same time.
+	// order is the queue of the sources of fetches. It starts as a different permutation on each node, or all nodes
+	// would ask one validator for a block's payloads at the same time.
 	order []*peer
 }
 
@@ -66,13 +63,20 @@ func (table *peerTable) notePeer(self, key identity.PublicKey, now time.Time) *p
 	return known
 }
 
-// findNext returns the first peer after *cursor, in cyclic order, that matches, and moves the cursor there.
-func (table *peerTable) findNext(cursor *int, matches func(*peer) bool) *peer {
-	for offset := range table.order {
-		if index := (*cursor + 1 + offset) % len(table.order); matches(table.order[index]) {
-			*cursor = index
-			return table.order[index]
-		}
+// movePeer gives moved the position index in the order, unless it has been forgotten.
+func (table *peerTable) movePeer(moved *peer, index int) {
+	if previous := slices.Index(table.order, moved); previous >= 0 {
+		table.order = slices.Insert(slices.Delete(table.order, previous, previous+1), index, moved)
 	}
-	return nil
+}
+
+// takeNext returns the first peer in the order that matches, or nil, and moves it to the end.
+func (table *peerTable) takeNext(matches func(*peer) bool) *peer {
+	index := slices.IndexFunc(table.order, matches)
+	if index < 0 {
+		return nil
+	}
+	next := table.order[index]
+	table.movePeer(next, len(table.order)-1)
+	return next
 }

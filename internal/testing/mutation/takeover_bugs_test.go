@@ -18,7 +18,7 @@ func init() {
 			name: "takeover: all nodes order their peers alike", file: "ledger/peers.go",
 			original:    "slices.Concat(self[:], key[:])",
 			replacement: "key[:]",
-			detectors:   []string{"ledger.TestStandbysAskDifferentPeersAfterTheLeader"},
+			detectors:   []string{"ledger.TestStandbysAskDifferentPeersFirst"},
 		},
 		{
 			name: "takeover: standbys count as hospitals", file: "transport/pacing_policy.go",
