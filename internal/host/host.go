@@ -25,6 +25,8 @@ type Host interface {
 	// a message may be lost, delayed or reordered, so every sender or receiver retries. A message whose kind and
 	// header equal those of one that is still queued for the same peer is dropped.
 	Send(to identity.PublicKey, message wire.Message)
+	// GetLinkRates returns the current estimate of the wide-area link.
+	GetLinkRates() LinkRates
 	// ReadRandom fills buffer with secret random bytes.
 	ReadRandom(buffer []byte)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -130,6 +131,13 @@ func (node *Node) GetStatus() *protocol.Status {
 		status.Hospital = node.access.standbyOf.Name
 	}
 	status.HasOpenBatch = node.roles != nil && node.roles.gateway != nil && node.roles.gateway.HasOpenBatch()
+	rates := node.Host.GetLinkRates()
+	status.Link = protocol.LinkStatus{
+		SendBytesPerSecond:    uint64(rates.Send / host.UsableShare),
+		ReceiveBytesPerSecond: uint64(rates.Receive / host.UsableShare),
+		IsSendMeasured:        rates.IsSendMeasured,
+		IsReceiveMeasured:     rates.IsReceiveMeasured,
+	}
 	status.HasLostLedger = node.hasLostLedger
 	status.Rounds = slices.Grow(status.Rounds, len(node.statistics))
 	for _, record := range node.statistics {

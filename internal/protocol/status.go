@@ -56,7 +56,17 @@ type Status struct {
 	// Rounds holds the latest rounds that this process has executed, oldest first. The last is in progress.
 	Rounds []RoundStatistics `json:"rounds"`
 	// EgressBytes counts what this process has sent to other validators.
-	EgressBytes uint64 `json:"egress_bytes"`
+	EgressBytes uint64     `json:"egress_bytes"`
+	Link        LinkStatus `json:"link"`
+}
+
+// LinkStatus holds the nominal rates of the process's wide-area link, as far as other traffic leaves it to the process.
+type LinkStatus struct {
+	SendBytesPerSecond    uint64 `json:"send_bytes_s"`
+	ReceiveBytesPerSecond uint64 `json:"receive_bytes_s"`
+	// IsSendMeasured and IsReceiveMeasured are false while a rate is assumed or configured.
+	IsSendMeasured    bool `json:"send_measured"`
+	IsReceiveMeasured bool `json:"receive_measured"`
 }
 
 // PeerHealth describes one validator of the committee, in index order and the local one included.

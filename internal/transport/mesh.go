@@ -123,6 +123,11 @@ func (mesh *Mesh) Close() {
 // GetEgressBytes returns the bytes, TLS included, that were written to other validators.
 func (mesh *Mesh) GetEgressBytes() uint64 { return mesh.egressBytes.Load() }
 
+// GetLinkRates implements host.Host.GetLinkRates.
+func (mesh *Mesh) GetLinkRates() host.LinkRates {
+	return host.LinkRates{Send: host.Rate(mesh.scheduler.GetRate()), Receive: host.InitialRate}
+}
+
 // Send implements host.Host.Send. It drops a message to a key that is not a peer.
 func (mesh *Mesh) Send(to identity.PublicKey, message wire.Message) {
 	peer, lane := mesh.getPeer(to), message.Kind.GetLane()

@@ -85,10 +85,10 @@ func TestSilenceCountsFromTheWrite(t *testing.T) {
 
 func TestQueueSkipsCanceledMessages(t *testing.T) {
 	queue := newSendQueue(10)
-	var cancellation wire.Cancellation
-	queue.push(wire.Message{Header: []byte("a")}.WithCancellation(&cancellation), 100)
-	queue.push(wire.Message{Header: []byte("b")}.WithCancellation(&cancellation), 100)
-	cancellation.Cancel()
+	var transfer wire.Transfer
+	queue.push(wire.Message{Header: []byte("a")}.WithTransfer(&transfer), 100)
+	queue.push(wire.Message{Header: []byte("b")}.WithTransfer(&transfer), 100)
+	transfer.Cancel()
 	pushHeaders(queue, "cb", 100)
 	requireHeaders(t, queue, 1, "cb")
 	if sizeBytes := queue.getSizeBytes(); sizeBytes != 2 {

@@ -52,6 +52,7 @@ func (queue *sendQueue) push(message wire.Message, maxBytes int) {
 		}
 	}
 	queue.entries = append(queue.entries, &queueEntry{message: message, queuedAt: time.Now(), isQueued: true})
+	message.RecordQueued()
 	queue.sizeBytes += getMessageSize(message)
 	for len(queue.entries) > queue.maxCount || (queue.sizeBytes > maxBytes && len(queue.entries) > 1) {
 		queue.dropOldest()
@@ -59,8 +60,14 @@ func (queue *sendQueue) push(message wire.Message, maxBytes int) {
 	queue.nonEmpty.notify()
 }
 
+// releaseEntry accounts for an entry that the caller removes.
+func (queue *sendQueue) releaseEntry(entry *queueEntry) {
+	queue.sizeBytes -= entry.message.GetSize()
+	entry.message.RecordEnded()
+}
+
 func (queue *sendQueue) dropOldest() {
-	queue.sizeBytes -= getMessageSize(queue.entries[0].message)
+	queue.releaseEntry(queue.entries[0])
 	queue.entries[0] = nil
 	queue.entries = queue.entries[1:]
 	queue.takenCount = max(queue.takenCount-1, 0)
@@ -75,7 +82,7 @@ func (queue *sendQueue) take(sequence uint64) (message wire.Message, isFound boo
 		queue.entries[queue.takenCount-1].isQueued = false
 	}
 	for queue.takenCount < len(queue.entries) && queue.entries[queue.takenCount].message.IsCanceled() {
-		queue.sizeBytes -= getMessageSize(queue.entries[queue.takenCount].message)
+		queue.releaseEntry(queue.entries[queue.takenCount])
 		queue.entries = slices.Delete(queue.entries, queue.takenCount, queue.takenCount+1)
 		queue.shrunk.notify()
 	}
@@ -105,7 +112,7 @@ func (queue *sendQueue) rewind() {
 	queue.takenCount = 0
 	queue.entries = slices.DeleteFunc(queue.entries, func(entry *queueEntry) bool {
 		if entry.isQueued = entry.sendCount < maxSendCount; !entry.isQueued {
-			queue.sizeBytes -= getMessageSize(entry.message)
+			queue.releaseEntry(entry)
 		}
 		return !entry.isQueued
 	})

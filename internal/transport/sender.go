@@ -115,6 +115,7 @@ func (sender *sender) writeMessages(connection io.Writer) error {
 		if err == nil {
 			sender.recordSend()
 			err = writer.WriteMessage(message)
+			message.RecordSent(message.GetSize())
 		}
 	}
 	return err

@@ -6,8 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -31,6 +33,7 @@ type eventLoop struct {
 	// stop ends ctx with a cause. No event starts, and no message is sent, afterwards.
 	stop       context.CancelCauseFunc
 	send       func(to identity.PublicKey, message wire.Message)
+	mesh       *transport.Mesh
 	goroutines sync.WaitGroup
 	nonEmpty   chan struct{}
 
@@ -158,6 +161,9 @@ func (loop *eventLoop) Send(to identity.PublicKey, message wire.Message) {
 		loop.send(to, message)
 	}
 }
+
+// GetLinkRates implements host.Host.
+func (loop *eventLoop) GetLinkRates() host.LinkRates { return loop.mesh.GetLinkRates() }
 
 // ReadRandom implements host.Host.
 func (*eventLoop) ReadRandom(buffer []byte) {

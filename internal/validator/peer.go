@@ -36,6 +36,7 @@ func (loop *eventLoop) connectMesh(
 	})
 	if err == nil {
 		loop.send = mesh.Send
+		loop.mesh = mesh
 	}
 	return mesh, err
 }

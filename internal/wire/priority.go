@@ -1,7 +1,5 @@
 package wire
 
-import "sync/atomic"
-
 // Priority selects a message's share of the sender's uplink. It is not transmitted, has no effect on LaneConsensus, and
 // does not reorder the messages of one lane to one peer.
 type Priority uint8
@@ -21,28 +19,11 @@ const (
 	PriorityCount
 )
 
-// Cancellation withdraws queued messages that have become obsolete. A message whose write has begun is completed.
-type Cancellation struct{ isCanceled atomic.Bool }
-
-// Cancel withdraws the messages that refer to cancellation.
-func (cancellation *Cancellation) Cancel() { cancellation.isCanceled.Store(true) }
-
 // WithPriority returns a copy of message that has priority.
 func (message Message) WithPriority(priority Priority) Message {
 	message.priority = priority
 	return message
 }
 
-// WithCancellation returns a copy of message that cancellation withdraws.
-func (message Message) WithCancellation(cancellation *Cancellation) Message {
-	message.cancellation = cancellation
-	return message
-}
-
 // GetPriority returns the priority of an outgoing message.
 func (message Message) GetPriority() Priority { return message.priority }
-
-// IsCanceled reports whether the sender has withdrawn message. It is safe for concurrent use.
-func (message Message) IsCanceled() bool {
-	return message.cancellation != nil && message.cancellation.isCanceled.Load()
-}

@@ -116,6 +116,7 @@ func (gateway *Gateway) restoreHead(head *round.Batch, shards [][]uint32) (compl
 		if gateway.findLastBatch(identity.HospitalIndex(hospital)) != nil {
 			return // A later head was restored first.
 		}
+		gateway.createDisperser(outgoing)
 		outgoing.finalizedAt = gateway.Host.Now()
 		sealed := &bundle{state: bundleFinalized, hospital: identity.HospitalIndex(hospital), delivery: outgoing}
 		sealed.content = &batch{

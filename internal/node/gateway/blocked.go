@@ -40,8 +40,7 @@ func (gateway *Gateway) countPossibleSigners(outgoing *delivery) int {
 	for index, target := range outgoing.recipients {
 		isPossible := !target.isForged
 		if target.acknowledgement == nil {
-			isConnected := gateway.Peers.IsConnected(gateway.Round.Committee.Keys[index])
-			isPossible = isConnected && target.refusal == "" && target.resendCount < maxResendCount
+			isPossible = target.refusal == "" && outgoing.disperser.MayAcknowledge(index)
 		}
 		if isPossible {
 			count++

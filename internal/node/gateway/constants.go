@@ -21,8 +21,6 @@ const (
 
 	// maxFailureCount is how many groups or batches one workstation may invalidate in a phase before it is refused.
 	maxFailureCount = 3
-	// maxResendCount is how often a validator may report its part missing before its acknowledgement is not expected.
-	maxResendCount = 2
 	// uploadChunkLength is in elements. A chunk is checked and hashed while it is still in the cache.
 	// It is also all the memory that a spooled upload holds.
 	uploadChunkLength = 16 << 10

@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -19,37 +20,30 @@ type delivery struct {
 	encodeCertificate func([]protocol.Acknowledgement) []byte
 	// recipients is by validator index.
 	recipients []recipient
-	// cancellation withdraws the parts that are still queued.
-	cancellation wire.Cancellation
+	// parts is by validator index, until disperser takes it over.
+	parts     []wire.Message
+	disperser *transfer.Disperser
 
-	startedAt, probedAt, finalizedAt time.Time
+	startedAt, finalizedAt time.Time
 	// belowQuorumAt is since when too few validators may acknowledge, or zero.
 	belowQuorumAt time.Time
 	// isVerifying is set while a worker checks acknowledgements.
 	isVerifying bool
-	// recoveredCount validators have acknowledged after maxResendCount copies.
-	recoveredCount int
 	// payloads holds the digest of each submitted certificate.
 	payloads []wire.Digest
 }
 
 type recipient struct {
-	// message is dropped once the validator has acknowledged.
-	message         wire.Message
 	acknowledgement *protocol.Acknowledgement
 	// isVerified and isForged are the outcome of checking the acknowledgement's signature.
 	isVerified, isForged bool
 	// refusal is the validator's latest reason.
 	refusal string
-	// isProbed permits one more copy of message.
-	isProbed bool
-	probedAt time.Time
-	// resendCount counts the copies of message after the first.
-	resendCount int
 }
 
 func (outgoing *delivery) addRecipient(message wire.Message) {
-	outgoing.recipients = append(outgoing.recipients, recipient{message: message})
+	outgoing.recipients = append(outgoing.recipients, recipient{})
+	outgoing.parts = append(outgoing.parts, message)
 }
 
 func (outgoing *delivery) isAcknowledgedByAll() bool {
@@ -60,11 +54,25 @@ func (outgoing *delivery) isAcknowledgedByAll() bool {
 
 func (gateway *Gateway) startDelivery(sealed *bundle, outgoing *delivery) {
 	outgoing.startedAt = gateway.Host.Now()
-	outgoing.probedAt = outgoing.startedAt
 	sealed.setState(bundleDelivering)
 	sealed.delivery = outgoing
 	gateway.deliveries[outgoing.subject] = gateway.getAccount(sealed.hospital)
-	gateway.sendParts(outgoing)
+	gateway.createDisperser(outgoing)
+	outgoing.disperser.Start()
+}
+
+func (gateway *Gateway) createDisperser(outgoing *delivery) {
+	probe := protocol.DeliveryProbe{Round: gateway.Round.Domain.Round, Subject: outgoing.subject}
+	outgoing.disperser = transfer.NewDisperser(transfer.Dispersal{
+		Host:          gateway.Host,
+		TimeoutFactor: gateway.TimeoutFactor,
+		Committee:     gateway.Round.Committee,
+		IsConnected:   gateway.Peers.IsConnected,
+		FirstIndex:    int(gateway.Hospital),
+		Parts:         outgoing.parts,
+		Probe:         wire.NewMessage(outgoing.probeKind, probe),
+	})
+	outgoing.parts = nil
 }
 
 // HandleReply records the answer of validator from to a delivery or a probe.
@@ -79,13 +87,11 @@ func (gateway *Gateway) HandleReply(from identity.ValidatorIndex, reply *protoco
 		if err := checkAcknowledgementShape(from, reply.Acknowledgement); err != nil {
 			return err
 		}
-		if sender.resendCount >= maxResendCount {
-			sealed.delivery.recoveredCount++
-		}
+		sealed.delivery.disperser.HandleAcknowledgement(int(from))
 		*sender = recipient{acknowledgement: reply.Acknowledgement}
 		gateway.updateDelivery(sealed)
 	case reply.IsMissing:
-		gateway.resendPart(sealed.delivery, int(from))
+		sealed.delivery.disperser.HandleMissing(int(from))
 	default:
 		sender.refusal = fmt.Sprintf("%.200s", reply.Refusal)
 	}
@@ -117,7 +123,7 @@ func (gateway *Gateway) updateDelivery(sealed *bundle) {
 	outgoing := sealed.delivery
 	switch gateway.Progress.GetVerdict(outgoing.subject) {
 	case round.VerdictRejected:
-		outgoing.cancellation.Cancel()
+		outgoing.disperser.Cancel()
 		gateway.endBundle(sealed)
 	case round.VerdictAccepted:
 		gateway.updateAcceptedDelivery(sealed)
@@ -128,7 +134,7 @@ func (gateway *Gateway) updateDelivery(sealed *bundle) {
 		}
 	}
 	if sealed.state != bundleEnded && gateway.isOffered(sealed) {
-		gateway.probeRecipients(outgoing)
+		outgoing.disperser.Update()
 	}
 }
 
@@ -159,7 +165,10 @@ func (gateway *Gateway) isOffered(sealed *bundle) bool {
 
 func (gateway *Gateway) finalizeBundle(sealed *bundle) {
 	sealed.setState(bundleFinalized)
-	sealed.cancelParentParts()
+	if sealed.parent != nil && sealed.parent.delivery != nil {
+		// Only the head of a chain is summed, and a validator verifies a finalized batch without its parent.
+		sealed.parent.delivery.disperser.Cancel()
+	}
 	sealed.parent = nil
 	sealed.delivery.finalizedAt = gateway.Host.Now()
 	quorum := gateway.Round.Committee.GetQuorum()

@@ -1,6 +1,10 @@
 package virtualtime
 
-import "time"
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+)
 
 // Host implements the clock, the timers and the workers of host.Host for one run of a validator. The type that embeds
 // it adds the network and the source of randomness.
@@ -37,6 +41,11 @@ func (host *Host) Go(work func() (completion func())) {
 			host.PostEvent(host.DrawCompletionDelay(), completion)
 		}
 	})
+}
+
+// GetLinkRates implements host.Host for a link that is never full.
+func (*Host) GetLinkRates() host.LinkRates {
+	return host.LinkRates{Send: host.InitialRate, Receive: host.InitialRate}
 }
 
 // PostEvent passes handle to RunEvent after delay.

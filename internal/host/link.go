@@ -1,0 +1,27 @@
+package host
+
+import "time"
+
+// Rate is in bytes per second.
+type Rate float64
+
+const (
+	// UsableShare is the part of a link's nominal rate that data gets. The rest is for the headers of packets, and for
+	// the slack that keeps the link's queue short.
+	UsableShare = 0.9
+	// InitialRate, that of 1 Gbit/s, holds until a link has been full. A guess that is too high costs a second of plain
+	// TCP, while one that is too low would leave the link idle.
+	InitialRate Rate = UsableShare * 1e9 / 8
+)
+
+// ComputeTime returns the time that sizeBytes take at rate.
+func (rate Rate) ComputeTime(sizeBytes int) time.Duration {
+	return time.Duration(float64(sizeBytes) / float64(rate) * float64(time.Second))
+}
+
+// LinkRates holds the rates at which the process uses its wide-area link. Both are positive.
+type LinkRates struct {
+	Send, Receive Rate
+	// IsSendMeasured and IsReceiveMeasured are false while the rate is InitialRate or configured.
+	IsSendMeasured, IsReceiveMeasured bool
+}

@@ -1,0 +1,170 @@
+// Package transfer holds the two loops that repeat bulk transfers between validators: a Disperser sends each validator
+// its part until it acknowledges, and a Fetcher collects k answers from n sources.
+//
+// Neither guesses from a clock how long a transfer should take. They act only on missing progress, so a slow link is
+// never sent the same bytes twice.
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// StallTimeout is how long a transfer may make no progress.
+	StallTimeout = time.Second
+	// maxResendCount is how often a validator may report its part missing before its acknowledgement is not expected.
+	maxResendCount = 2
+)
+
+// Dispersal describes what a Disperser sends.
+type Dispersal struct {
+	Host          host.Host
+	TimeoutFactor host.TimeoutFactor
+	Committee     *identity.Committee
+	IsConnected   func(validator identity.PublicKey) bool
+	// FirstIndex is the first validator of the quorum that has priority. It should differ between senders, so that
+	// each validator is in equally many quorums.
+	FirstIndex int
+	// Parts is by validator index.
+	Parts []wire.Message
+	// Probe asks a validator to acknowledge its part again, or to report it missing.
+	Probe wire.Message
+}
+
+// Disperser delivers one Dispersal. Its owner verifies and counts the acknowledgements.
+type Disperser struct {
+	dispersal  Dispersal
+	recipients []recipient
+	probedAt   time.Time
+	// recoveredCount validators have acknowledged after maxResendCount copies.
+	recoveredCount int
+}
+
+type recipient struct {
+	// part is dropped once the validator has acknowledged.
+	part           wire.Message
+	transfer       *wire.Transfer
+	isAcknowledged bool
+	// isProbed permits one more copy of part.
+	isProbed bool
+	probedAt time.Time
+	// resendCount counts the copies of part after the first.
+	resendCount int
+}
+
+// NewDisperser returns a disperser that has sent nothing. Without Start, it sends only the parts that validators
+// report missing.
+func NewDisperser(dispersal Dispersal) *Disperser {
+	disperser := &Disperser{dispersal: dispersal}
+	disperser.dispersal.Parts = nil
+	for _, part := range dispersal.Parts {
+		transfer := &wire.Transfer{}
+		part = part.WithTransfer(transfer).WithPriority(wire.PrioritySurplus)
+		disperser.recipients = append(disperser.recipients, recipient{part: part, transfer: transfer})
+	}
+	return disperser
+}
+
+// Start sends each validator its part. The first q connected ones and a few spares have priority, since a certificate
+// needs no more. Whatever rate one of those leaves unused goes to the others, so a slow validator holds up nothing.
+func (disperser *Disperser) Start() {
+	dispersal := &disperser.dispersal
+	committee := dispersal.Committee
+	disperser.probedAt = dispersal.Host.Now()
+	neededCount := committee.GetQuorum() + countSpares(committee.GetThreshold())
+	for offset := range disperser.recipients {
+		index := (dispersal.FirstIndex + offset) % len(disperser.recipients)
+		part := disperser.recipients[index].part
+		if neededCount > 0 && dispersal.IsConnected(committee.Keys[index]) {
+			neededCount--
+			part = part.WithPriority(wire.PriorityQuorum)
+		}
+		dispersal.Host.Send(committee.Keys[index], part)
+	}
+}
+
+// countSpares returns how many transfers beyond the needed ones keep a lossy connection from causing a wait.
+func countSpares(threshold int) int { return threshold / 8 }
+
+// Update probes the connected validators whose part is no longer in transit, and that have not acknowledged it.
+func (disperser *Disperser) Update() {
+	dispersal := &disperser.dispersal
+	now := dispersal.Host.Now()
+	if now.Sub(disperser.probedAt) < dispersal.TimeoutFactor.Scale(StallTimeout) {
+		return
+	}
+	disperser.probedAt = now
+	for _, index := range disperser.selectProbeTargets() {
+		disperser.recipients[index].isProbed = true
+		disperser.recipients[index].probedAt = now
+		dispersal.Host.Send(dispersal.Committee.Keys[index], dispersal.Probe)
+	}
+}
+
+func (disperser *Disperser) selectProbeTargets() []int {
+	var indexes, repeatIndexes []int
+	for index, target := range disperser.recipients {
+		switch {
+		case target.isAcknowledged || target.transfer.IsPending() || !disperser.isConnected(index):
+		case target.resendCount < maxResendCount:
+			indexes = append(indexes, index)
+		default:
+			repeatIndexes = append(repeatIndexes, index)
+		}
+	}
+	slices.SortStableFunc(repeatIndexes, func(left, right int) int {
+		return disperser.recipients[left].probedAt.Compare(disperser.recipients[right].probedAt)
+	})
+	// Validators that keep reporting their parts missing share maxResendCount copies for each probe, or f of them would
+	// fill the link. Each one that then acknowledges shows that the losses were real, and adds as many.
+	repeatCount := min(len(repeatIndexes), maxResendCount*(1+disperser.recoveredCount))
+	return append(indexes, repeatIndexes[:repeatCount]...)
+}
+
+func (disperser *Disperser) isConnected(index int) bool {
+	return disperser.dispersal.IsConnected(disperser.dispersal.Committee.Keys[index])
+}
+
+// HandleAcknowledgement ends the delivery to the validator with index. The owner calls it once for each.
+func (disperser *Disperser) HandleAcknowledgement(index int) {
+	target := &disperser.recipients[index]
+	if target.resendCount >= maxResendCount {
+		disperser.recoveredCount++
+	}
+	*target = recipient{transfer: target.transfer, isAcknowledged: true}
+}
+
+// HandleMissing sends the validator with index its part again, at most once for each probe.
+func (disperser *Disperser) HandleMissing(index int) {
+	target := &disperser.recipients[index]
+	if target.isProbed {
+		target.isProbed = false
+		target.resendCount++
+		disperser.dispersal.Host.Send(disperser.dispersal.Committee.Keys[index], target.part)
+	}
+}
+
+// MayAcknowledge reports whether the validator with index is connected, and has not lost its part too often.
+func (disperser *Disperser) MayAcknowledge(index int) bool {
+	return disperser.isConnected(index) && disperser.recipients[index].resendCount < maxResendCount
+}
+
+// CountSentBytes returns the bytes of all parts that have left the process.
+func (disperser *Disperser) CountSentBytes() (sizeBytes int) {
+	for _, target := range disperser.recipients {
+		sizeBytes += target.transfer.CountSentBytes()
+	}
+	return sizeBytes
+}
+
+// Cancel withdraws all that has not been sent, for good.
+func (disperser *Disperser) Cancel() {
+	for _, target := range disperser.recipients {
+		target.transfer.Cancel()
+	}
+}

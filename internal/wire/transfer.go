@@ -1,0 +1,57 @@
+package wire
+
+import "sync/atomic"
+
+// Transfer lets a sender follow and withdraw the copies of one message. It is safe for concurrent use.
+type Transfer struct {
+	isCanceled   atomic.Bool
+	pendingCount atomic.Int32
+	sentBytes    atomic.Int64
+}
+
+// Cancellation is the name under which a Message holds its Transfer.
+type Cancellation = Transfer
+
+// Cancel withdraws the bytes that have not been sent.
+func (transfer *Transfer) Cancel() { transfer.isCanceled.Store(true) }
+
+// IsPending reports whether a copy is queued or in transit. After that it has arrived or is lost.
+func (transfer *Transfer) IsPending() bool { return transfer.pendingCount.Load() > 0 }
+
+// CountSentBytes returns the bytes of all copies that have been written to the network.
+func (transfer *Transfer) CountSentBytes() int { return int(transfer.sentBytes.Load()) }
+
+// WithTransfer returns a copy of message that reports to transfer.
+func (message Message) WithTransfer(transfer *Transfer) Message {
+	message.cancellation = transfer
+	return message
+}
+
+// IsCanceled reports whether the sender has withdrawn message.
+func (message Message) IsCanceled() bool {
+	return message.cancellation != nil && message.cancellation.isCanceled.Load()
+}
+
+// RecordQueued is for the network, which later calls RecordEnded once.
+func (message Message) RecordQueued() {
+	if message.cancellation != nil {
+		message.cancellation.pendingCount.Add(1)
+	}
+}
+
+// RecordSent notes that the network has written sizeBytes more of message.
+func (message Message) RecordSent(sizeBytes int) {
+	if message.cancellation != nil {
+		message.cancellation.sentBytes.Add(int64(sizeBytes))
+	}
+}
+
+// RecordEnded notes that the network has delivered or dropped message.
+func (message Message) RecordEnded() {
+	if message.cancellation != nil {
+		message.cancellation.pendingCount.Add(-1)
+	}
+}
+
+// GetSize returns the bytes of the header and the body.
+func (message Message) GetSize() int { return len(message.Header) + len(message.Body) }
