@@ -32,13 +32,15 @@ type chain struct {
 	storedCount int
 	// undecided holds the proposed and certified blocks above those.
 	undecided map[wire.Digest]*trackedBlock
+	// certified lists those up to the highest certified block. It is empty while one of them is missing.
+	certified []*trackedBlock
 	// proposed is the leader's block in the current view, or nil.
 	proposed *trackedBlock
 	// required lists the blocks whose payloads the pool admits.
 	required []*trackedBlock
-	// windowDigests is the set of the payloads in the first windowLength of those, the decided ones.
-	windowLength  int
-	windowDigests map[wire.Digest]bool
+	// certifiedDigests is the set of the payloads in the first certifiedCount of those, all but the proposed one.
+	certifiedCount   int
+	certifiedDigests map[wire.Digest]bool
 }
 
 func newChain(executed position) chain {
@@ -95,10 +97,14 @@ func (instance *instance) listCertifiedBlocks() ([]*trackedBlock, *Locator) {
 	if header.Height <= instance.chain.getDecidedHeight() {
 		return nil, nil
 	}
+	if previous := instance.chain.certified; len(previous) > 0 && previous[len(previous)-1].Header == header {
+		// This saves a hash in each event.
+		return instance.listAncestors(header.Height, previous[len(previous)-1].digest)
+	}
 	return instance.listAncestors(header.Height, header.ComputeDigest(instance.committee))
 }
 
-// decideBlocks follows the highest commit proof. It records the block that is missing for that, if any.
+// decideBlocks follows the highest commit proof and certificate. It records the block that is missing for that, if any.
 func (instance *instance) decideBlocks() {
 	instance.fetcher.missingBlock = nil
 	if height := instance.replica.GetCommitHeight(); height > instance.chain.getDecidedHeight() {
@@ -107,6 +113,11 @@ func (instance *instance) decideBlocks() {
 		if instance.fetcher.missingBlock = missing; missing == nil {
 			instance.appendDecided(blocks, proof)
 		}
+	}
+	if instance.fetcher.missingBlock == nil && instance.self >= 0 {
+		instance.chain.certified, instance.fetcher.missingBlock = instance.listCertifiedBlocks()
+	} else {
+		instance.chain.certified = nil
 	}
 }
 
@@ -141,7 +152,7 @@ func panicOnFork(*safety.QuorumCertificate) {
 var errFork = errors.New("a commit proof contradicts the executed chain: the state is of another ledger, or more " +
 	"than f validators are faulty")
 
-// updateRequiredPayloads tells the pool which payloads the next decided blocks and the proposal need.
+// updateRequiredPayloads tells the pool which payloads the next decided and certified blocks and the proposal need.
 func (instance *instance) updateRequiredPayloads() {
 	chain := &instance.chain
 	if block := instance.replica.GetProposedBlock(); block == nil {
@@ -150,16 +161,21 @@ func (instance *instance) updateRequiredPayloads() {
 		chain.proposed = instance.trackBlock(block)
 	}
 	required := slices.Clone(chain.getWindow())
+	if len(chain.decided) <= payloadWindow {
+		required = append(required, chain.certified...)
+	}
+	certifiedCount := len(required)
 	if chain.proposed != nil {
 		required = append(required, chain.proposed)
 	}
-	if slices.Equal(required, chain.required) && len(chain.getWindow()) == chain.windowLength {
+	if slices.Equal(required, chain.required) && certifiedCount == chain.certifiedCount {
 		return
 	}
-	chain.required, chain.windowLength, chain.windowDigests = required, len(chain.getWindow()),
-		collectDigests(chain.getWindow())
+	chain.required = required
+	chain.certifiedCount = certifiedCount
+	chain.certifiedDigests = collectDigests(required[:certifiedCount])
 	bodySizes := make(map[wire.Digest]uint32)
-	for _, block := range slices.Backward(required) { // A decided block overrides a false size in the proposal.
+	for _, block := range slices.Backward(required) { // A certified block overrides a false size in the proposal.
 		for _, reference := range block.References {
 			bodySizes[reference.Digest] = reference.BodyBytes
 		}
@@ -208,8 +224,7 @@ func (instance *instance) storeDecidedBlocks() int {
 
 // collectOrderedDigests returns the set of the payloads in the decided and certified blocks that are held.
 func (instance *instance) collectOrderedDigests() map[wire.Digest]bool {
-	certified, _ := instance.listCertifiedBlocks()
-	return collectDigests(instance.chain.decided, certified)
+	return collectDigests(instance.chain.decided, instance.chain.certified)
 }
 
 // collectDigests returns the set of the payloads in groups of blocks.

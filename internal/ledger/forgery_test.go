@@ -65,6 +65,10 @@ func TestWipedVoterDoesNotVoteTwice(t *testing.T) {
 	if !voter.ledger.instance.replica.IsRecovered() {
 		t.Fatal("the restart rule is not complete")
 	}
+	// Without the chain the voter would abstain whatever its floor.
+	if !cluster.RunUntil(time.Second, voter.ledger.instance.hasCertifiedChain) {
+		t.Fatal("the voter has not fetched the certified chain")
+	}
 	// Only the leader and the voter receive anything from here on. The third view is the first that is safe.
 	crashNodes(order[2:])
 	for offset := range uint64(3) {

@@ -127,6 +127,9 @@ func (instance *instance) advance() {
 	instance.decideBlocks()
 	instance.updateRequiredPayloads()
 	storedCount := instance.storeDecidedBlocks()
+	for _, block := range instance.chain.certified {
+		instance.collectPayloads(block)
+	}
 	instance.voteOnProposal()
 	instance.proposeBlock()
 	instance.startValidation()

@@ -31,6 +31,27 @@ type pacemaker struct {
 	// The starts of the current waits: for a step of the leader, a commit, and the end of a contested view.
 	termSince, stepSince, commitSince, contestedSince time.Time
 	retransmittedAt, recoveringAt, votedAt            time.Time
+	watermark                                         watermark
+}
+
+// watermark tracks the time up to which the pool is current. A validator that lags judges the leader as of that time.
+// The leader cannot hold it back with new blocks, because the target stays fixed until it is executed.
+type watermark struct {
+	// reachedAt is the latest time whose known commits are all executed.
+	reachedAt time.Time
+	// targetHeight was the commit height at targetAt.
+	targetAt     time.Time
+	targetHeight uint64
+}
+
+func (mark *watermark) recordHeights(executedHeight, commitHeight uint64, now time.Time) {
+	if executedHeight < mark.targetHeight {
+		return
+	}
+	*mark = watermark{reachedAt: mark.targetAt, targetAt: now, targetHeight: commitHeight}
+	if executedHeight >= commitHeight {
+		mark.reachedAt = now
+	}
 }
 
 func newPacemaker(replica *consensus.Replica, now time.Time) pacemaker {
@@ -138,6 +159,8 @@ func (instance *instance) checkLeader(now time.Time) {
 	if replica.IsLeader() && replica.IsViewContested() && now.Sub(pacemaker.contestedSince) >= timeout/4 {
 		replica.TimeOutView() // Some validators cannot vote in this view, and the others have not made a quorum.
 	}
+	pacemaker.watermark.recordHeights(instance.chain.executed.Height, replica.GetCommitHeight(), now)
+	reachedAt := pacemaker.watermark.reachedAt
 	switch stepWait := now.Sub(getLater(pacemaker.stepSince, pacemaker.recoveringAt)); {
 	case stepWait >= timeout:
 		instance.suspectLeader("no progress")
@@ -145,9 +168,9 @@ func (instance *instance) checkLeader(now time.Time) {
 		instance.suspectLeader("not heard from")
 	case now.Sub(pacemaker.commitSince) >= commitTimeoutFactor*timeout:
 		instance.suspectLeader("no commit")
-	case now.Sub(pacemaker.termSince) >= takeoverTimeoutFactor*timeout && !instance.isFarBehind():
+	case reachedAt.Sub(pacemaker.termSince) >= takeoverTimeoutFactor*timeout:
 		if oldest := instance.pool.FindOldest(instance.collectOrderedDigests()); oldest != nil &&
-			now.Sub(oldest.ArrivedAt) >= commitTimeoutFactor*timeout {
+			reachedAt.Sub(oldest.ArrivedAt) >= commitTimeoutFactor*timeout {
 			instance.suspectLeader("payload left out")
 		}
 	}

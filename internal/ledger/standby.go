@@ -50,8 +50,8 @@ func (instance *instance) isStandby() bool {
 // isAuthorKeyUnknown reports that entry cannot be validated before its round has opened here. An honest leader proposes
 // it only after that, so a validator that lags merely votes later.
 func (instance *instance) isAuthorKeyUnknown(entry *mempool.Entry) bool {
-	isDecided := instance.chain.windowDigests[entry.Digest]
-	return entry.Payload.IsByStandby() && entry.Payload.Round > instance.round && !isDecided
+	isCertified := instance.chain.certifiedDigests[entry.Digest]
+	return entry.Payload.IsByStandby() && entry.Payload.Round > instance.round && !isCertified
 }
 
 // resumeEarlyEntries queues the entries that have waited for their author's key and no longer need to.

@@ -107,7 +107,7 @@ func (instance *instance) queueDeferredSignatures(arrivalLimit time.Time) {
 	}
 }
 
-// planValidation defers a signature if something else authenticates the payload: a decided block, or the author's own
+// planValidation defers a signature if something else authenticates the payload: a certified block, or the author's own
 // connection. The latter applies only on a follower that is watching the leader for a signed payload already.
 func (instance *instance) planValidation(entry *mempool.Entry, isWatching bool) validationTask {
 	task := validationTask{entry: entry, payload: entry.Payload, checksBody: !entry.IsValid}
@@ -121,10 +121,10 @@ func (instance *instance) planValidation(entry *mempool.Entry, isWatching bool) 
 	}
 	// A standby's key of an ended round is no longer known. A block may still hold its payload, which has no effect.
 	isVoid := entry.Payload.IsByStandby() && entry.Payload.Round < instance.round
-	canDefer := isVoid || instance.chain.windowDigests[entry.Digest] || task.checksBody && isDirect && isWatching
+	canDefer := isVoid || instance.chain.certifiedDigests[entry.Digest] || task.checksBody && isDirect && isWatching
 	task.checksSignature, task.isSigned = !canDefer, !canDefer
-	if instance.chain.windowDigests[entry.Digest] && entry.Payload.Kind.IsVersion1() {
-		// The quorum that finalized the block has validated the body under rules that this version lacks.
+	if instance.chain.certifiedDigests[entry.Digest] && entry.Payload.Kind.IsVersion1() {
+		// The quorum that certified the block has validated the body under rules that this version lacks.
 		task.checksBody = false
 	}
 	return task

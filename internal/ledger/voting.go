@@ -2,10 +2,26 @@ package ledger
 
 import "tavora.example/fedledger/internal/wire"
 
+// hasCertifiedChain reports whether this validator holds each block up to the highest certified one, with its payloads.
+// It votes and proposes only then, so a leader cannot make progress with a quorum that it keeps from executing.
+func (instance *instance) hasCertifiedChain() bool {
+	chain := &instance.chain
+	if instance.fetcher.missingBlock != nil || chain.storedCount < len(chain.decided) {
+		return false
+	}
+	for _, block := range chain.certified {
+		if len(block.payloads) < len(block.References) {
+			return false
+		}
+	}
+	return true
+}
+
 // voteOnProposal votes once all payloads of the proposed block are held and valid.
 func (instance *instance) voteOnProposal() {
 	block := instance.chain.proposed
-	if !instance.replica.ReviewProposal() || !instance.collectPayloads(block) || !instance.takeVotingTurn() {
+	if !instance.replica.ReviewProposal() || !instance.collectPayloads(block) || !instance.hasCertifiedChain() ||
+		!instance.takeVotingTurn() {
 		return
 	}
 	if err := instance.replica.CastVote(); err != nil {
@@ -13,7 +29,7 @@ func (instance *instance) voteOnProposal() {
 		instance.suspectLeader("unsafe proposal")
 		return
 	}
-	instance.storeVotedBlock(block)
+	instance.storeVotedChain()
 }
 
 // takeVotingTurn allows one vote or refusal in each tick once several views in a row have ended without a quorum
@@ -29,13 +45,16 @@ func (instance *instance) takeVotingTurn() bool {
 	return true
 }
 
-// storeVotedBlock puts block and its payloads in the sync that precedes the vote, so a certified block survives
-// a power loss on all validators.
-func (instance *instance) storeVotedBlock(block *trackedBlock) {
-	instance.writer.getBatch().Set(newContentKey(blockTable, block.Header.Height, instance.committee.Epoch,
-		block.digest),
-		wire.Encode(block.Block))
-	instance.storePayloads(block)
+// storeVotedChain puts the proposed block, the certified ones and their payloads in the sync that precedes the vote,
+// so a certified block survives a power loss on all validators.
+func (instance *instance) storeVotedChain() {
+	for _, block := range instance.chain.required[len(instance.chain.decided):] {
+		if !block.isStored {
+			key := newContentKey(blockTable, block.Header.Height, instance.committee.Epoch, block.digest)
+			instance.writer.getBatch().Set(key, wire.Encode(block.Block))
+			instance.storePayloads(block)
+		}
+	}
 }
 
 // hasUncommittedPayloads reports whether the highest certified chain needs more blocks to finalize its payloads.
@@ -47,21 +66,14 @@ func (instance *instance) hasUncommittedPayloads() bool {
 // proposeBlock proposes if this validator leads and a block is needed. It skips a view in which it cannot propose.
 func (instance *instance) proposeBlock() {
 	replica, chain := instance.replica, &instance.chain
-	if !replica.IsLeader() || !replica.IsRecovered() || chain.proposed != nil || len(chain.decided) > payloadWindow {
+	if !replica.IsLeader() || !replica.IsRecovered() || chain.proposed != nil || !instance.hasCertifiedChain() {
 		return
 	}
 	needsChild := instance.hasUncommittedPayloads()
 	if !needsChild && instance.pool.FindOldest(nil) == nil {
 		return
 	}
-	certified, missing := instance.listCertifiedBlocks()
-	if missing != nil {
-		if instance.fetcher.missingBlock == nil {
-			instance.fetcher.missingBlock = missing
-		}
-		return
-	}
-	references := instance.pool.SelectReferences(collectDigests(chain.decided, certified))
+	references := instance.pool.SelectReferences(instance.collectOrderedDigests())
 	if len(references) == 0 && !needsChild ||
 		replica.GetCertificates().Highest.Header.Height < chain.getDecidedHeight() {
 		return
@@ -76,5 +88,5 @@ func (instance *instance) proposeBlock() {
 	}
 	instance.updateRequiredPayloads()
 	instance.collectPayloads(chain.proposed)
-	instance.storeVotedBlock(chain.proposed)
+	instance.storeVotedChain()
 }
