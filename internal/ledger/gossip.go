@@ -109,20 +109,34 @@ func (instance *instance) announceStalePayloads(now time.Time) {
 	minInterval := instance.getBaseTimeout() / 2
 	isDue := false
 	for entry := range instance.pool.IteratePending() {
-		if now.Sub(entry.ArrivedAt) < minInterval || len(inventory.Digests) == maxWatchedInventoryLength {
+		if now.Sub(entry.ArrivedAt) < minInterval {
 			break
 		}
-		if len(inventory.Digests) >= maxInventoryLength && !entry.IsWatched {
+		// Own payloads come first and have their own limit, so those of other authors cannot displace them.
+		index := len(inventory.Digests)
+		freeCount := maxInventoryLength - (index - int(inventory.OwnCount))
+		if entry.IsOwn {
+			index = int(inventory.OwnCount)
+			freeCount = maxInventoryLength - index
+		}
+		if entry.IsWatched {
+			freeCount += maxWatchedInventoryLength - maxInventoryLength
+		}
+		if freeCount <= 0 || !entry.IsSigned {
 			continue
 		}
 		if ordered == nil {
 			ordered = instance.collectOrderedDigests()
 		}
-		if entry.IsSigned && !ordered[entry.Digest] {
-			inventory.Digests = append(inventory.Digests, entry.Digest)
-			isDue = isDue || now.Sub(entry.AnnouncedAt) >= min(max(minInterval, entry.AnnouncedAt.Sub(entry.ArrivedAt)),
-				maxRetryInterval)
+		if ordered[entry.Digest] {
+			continue
 		}
+		inventory.Digests = slices.Insert(inventory.Digests, index, entry.Digest)
+		if entry.IsOwn {
+			inventory.OwnCount++
+		}
+		interval := min(max(minInterval, entry.AnnouncedAt.Sub(entry.ArrivedAt)), maxRetryInterval)
+		isDue = isDue || now.Sub(entry.AnnouncedAt) >= interval
 	}
 	if !isDue || now.Sub(instance.gossip.announcedAt) < minInterval {
 		return
@@ -148,7 +162,12 @@ func (instance *instance) handleInventory(sender int, inventory *Inventory) erro
 	if len(finalized.Digests) > 0 {
 		instance.send(instance.getAuthorKey(sender), KindFinalized, finalized)
 	}
-	instance.gossip.offers[sender] = slices.DeleteFunc(inventory.Digests, instance.isPayloadKnown)
+	offers := inventory.Digests
+	if !instance.pool.CanRelay(sender) {
+		// The pool would drop the relayed payloads, so requests would only fill the sender's link again and again.
+		offers = offers[:min(len(offers), int(inventory.OwnCount))]
+	}
+	instance.gossip.offers[sender] = slices.DeleteFunc(offers, instance.isPayloadKnown)
 	return nil
 }
 

@@ -68,7 +68,7 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 		accuser:     accuser{cases: make([]accusation, len(committee.Keys))},
 	}
 	ledger.instance = instance
-	instance.pool = mempool.NewPool(len(committee.Keys), instance.self, instance.round)
+	instance.pool = mempool.NewPool(instance.self, instance.round)
 	if previous != nil && previous.committee.Epoch == committee.Epoch {
 		instance.replica = previous.replica
 	} else {

@@ -55,6 +55,8 @@ type Inventory struct {
 	_       struct{} `cbor:",toarray"`
 	Height  uint64
 	Digests []wire.Digest
+	// OwnCount is the length of the prefix of Digests whose author is the sender.
+	OwnCount uint16
 }
 
 func checkListLength(length int) error {

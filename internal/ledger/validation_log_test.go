@@ -19,7 +19,7 @@ func (stoppedClockHost) Now() time.Time { return time.Unix(1, 0) }
 func TestForgedPayloadsDoNotFillTheLog(t *testing.T) {
 	var output strings.Builder
 	flooded := &instance{
-		host: stoppedClockHost{}, pool: mempool.NewPool(4, 0, 0), logger: slog.New(slog.NewTextHandler(&output, nil)),
+		host: stoppedClockHost{}, pool: mempool.NewPool(0, 0), logger: slog.New(slog.NewTextHandler(&output, nil)),
 	}
 	for index := range byte(100) {
 		entry := flooded.pool.AddPayload(&protocol.Payload{}, wire.Digest{index}, 0, time.Time{})

@@ -1,8 +1,9 @@
 // Package mempool holds the payloads of one epoch between their arrival and their finalization. It has no I/O or clock.
 //
-// Two quotas bound it. Memory is charged to the peer that delivered a payload, so a faulty author cannot stop an honest
-// validator from forwarding. Ledger space is charged to the author when a payload is finalized, so all validators agree
-// on when an author is exhausted. Every valid payload is therefore finalized, or dropped by all validators alike.
+// Two quotas bound it. Memory is charged to the peer that delivered a payload, in one account for the peer's own
+// payloads and one for those that it relays, so no other author can displace its own. Ledger space is charged to the
+// author when a payload is finalized, so all validators agree on when an author is exhausted. Every valid payload is
+// therefore finalized, or dropped by all validators alike.
 package mempool
 
 import (
@@ -14,7 +15,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// The quota of each sender's pending payloads, and of each author's finalized payloads in one round.
+// The quota of each account's pending payloads, and of each author's finalized payloads in one round.
 // An honest author makes about 60 payloads in a round, of which one may have the maximum size. The count leaves room
 // for its notices, shares and vote after 192 certificates of its gateway, 96 of its relay and 64 governance actions.
 const (
@@ -30,6 +31,12 @@ const (
 
 // NoSender is the sender of a payload that came from outside the committee. It has no quota.
 const NoSender = -1
+
+// account identifies one quota of pending payloads.
+type account struct {
+	sender    int
+	isRelayed bool
+}
 
 type usage struct{ payloadCount, bodyBytes int }
 
@@ -61,8 +68,8 @@ type Entry struct {
 	// IsWatched also belongs to the caller, whose notice waits for the payload.
 	IsWatched bool
 
-	// chargedSender is NoSender while the entry is held only for a block.
-	chargedSender int
+	// account is nil while the entry is held only for a block.
+	account *account
 	// deliveries lists the copies until one is verified. The digest excludes the signature,
 	// so a copy with a forged signature must not displace the others.
 	deliveries []delivery
@@ -86,18 +93,18 @@ type Pool struct {
 	self        int
 	round       uint64
 	entries     map[wire.Digest]*Entry
-	order       []*Entry               // by arrival
-	senderUsage []usage                // by identity.GatewayIndex
+	order       []*Entry // by arrival
+	senderUsage map[account]usage
 	required    map[wire.Digest]uint32 // body sizes of the payloads that blocks need
 	finalized   map[wire.Digest]finalization
 	authorUsage map[authorRound]usage
 }
 
 // NewPool returns the empty pool of validator self, which has no quota as a sender.
-func NewPool(validatorCount, self int, round uint64) *Pool {
+func NewPool(self int, round uint64) *Pool {
 	return &Pool{
 		self: self, round: round, entries: make(map[wire.Digest]*Entry),
-		senderUsage: make([]usage, int(identity.FirstStandby)+validatorCount),
+		senderUsage: make(map[account]usage),
 		finalized:   make(map[wire.Digest]finalization), authorUsage: make(map[authorRound]usage),
 	}
 }
@@ -105,18 +112,19 @@ func NewPool(validatorCount, self int, round uint64) *Pool {
 // AddPayload admits a payload that a block requires, or one of the current or next round that fits the quotas.
 // It returns the entry if it is new. The caller then validates it and calls AcceptEntry or RejectEntry.
 func (pool *Pool) AddPayload(payload *protocol.Payload, digest wire.Digest, sender int, now time.Time) *Entry {
-	canCharge := pool.canChargeSender(payload, sender) && pool.isAdmissible(payload, digest)
+	charged := account{sender: sender, isRelayed: sender != int(payload.Author)}
+	canCharge := pool.canCharge(payload, charged) && pool.isAdmissible(payload, digest)
 	entry, isKnown := pool.entries[digest]
 	if !isKnown {
 		if !canCharge && !pool.isRequired(payload, digest) {
 			return nil
 		}
-		entry = &Entry{Payload: payload, Digest: digest, ArrivedAt: now, AnnouncedAt: now, chargedSender: NoSender}
+		entry = &Entry{Payload: payload, Digest: digest, ArrivedAt: now, AnnouncedAt: now}
 		pool.entries[digest], pool.order = entry, append(pool.order, entry)
 	}
-	if canCharge && entry.chargedSender == NoSender {
-		entry.chargedSender = sender
-		pool.senderUsage[sender].addPayload(payload, 1)
+	if canCharge && entry.account == nil {
+		entry.account = &charged
+		pool.chargeAccount(entry, 1)
 	}
 	isRepeated := func(other delivery) bool { return other.sender == sender || other.signature == payload.Signature }
 	if !entry.IsSigned && !slices.ContainsFunc(entry.deliveries, isRepeated) {
@@ -128,13 +136,25 @@ func (pool *Pool) AddPayload(payload *protocol.Payload, digest wire.Digest, send
 	return entry
 }
 
-func (pool *Pool) canChargeSender(payload *protocol.Payload, sender int) bool {
+func (pool *Pool) canCharge(payload *protocol.Payload, charged account) bool {
 	// A payload of the next round stays until this round ends. If an honest relay were charged for it, a faulty
-	// author could fill that relay's quota and so block its notices.
-	if sender == NoSender || payload.Round > pool.round && sender != int(payload.Author) {
+	// author could keep that relay from passing on the certificates for which its notice waits.
+	if charged.sender == NoSender || payload.Round > pool.round && charged.isRelayed {
 		return false
 	}
-	return sender == pool.self || !pool.senderUsage[sender].isExhausted(identity.GatewayIndex(sender).IsStandby())
+	return charged.sender == pool.self ||
+		!pool.senderUsage[charged].isExhausted(identity.GatewayIndex(charged.sender).IsStandby())
+}
+
+// CanRelay reports whether the pool has room for another author's payload from the validator sender.
+func (pool *Pool) CanRelay(sender int) bool {
+	return !pool.senderUsage[account{sender: sender, isRelayed: true}].isExhausted(false)
+}
+
+func (pool *Pool) chargeAccount(entry *Entry, sign int) {
+	used := pool.senderUsage[*entry.account]
+	used.addPayload(entry.Payload, sign)
+	pool.senderUsage[*entry.account] = used
 }
 
 // AcceptEntry records that entry is valid, and whether its signature is known to be.
@@ -181,7 +201,7 @@ func (pool *Pool) isAdmissible(payload *protocol.Payload, digest wire.Digest) bo
 func (pool *Pool) removeObsoleteEntries() {
 	pool.removeEntries(func(entry *Entry) bool {
 		return !pool.isRequired(entry.Payload, entry.Digest) &&
-			(entry.chargedSender == NoSender || !pool.isAdmissible(entry.Payload, entry.Digest))
+			(entry.account == nil || !pool.isAdmissible(entry.Payload, entry.Digest))
 	})
 }
 
@@ -191,8 +211,8 @@ func (pool *Pool) removeEntries(shouldRemove func(*Entry) bool) {
 			return false
 		}
 		delete(pool.entries, entry.Digest)
-		if entry.chargedSender != NoSender {
-			pool.senderUsage[entry.chargedSender].addPayload(entry.Payload, -1)
+		if entry.account != nil {
+			pool.chargeAccount(entry, -1)
 		}
 		return true
 	})

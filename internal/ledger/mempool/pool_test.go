@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +24,7 @@ func addValid(pool *Pool, identifier int, payload protocol.Payload, sender int) 
 }
 
 func TestRounds(t *testing.T) {
-	pool := NewPool(4, 0, 5)
+	pool := NewPool(0, 5)
 	digests := make(map[uint64]wire.Digest)
 	for round := uint64(4); round <= 7; round++ {
 		digest, isHeld := addValid(pool, int(round), protocol.Payload{Round: round, Author: 1}, 1)
@@ -39,7 +38,7 @@ func TestRounds(t *testing.T) {
 }
 
 func TestRelayedPayloadIsHeldOnlyInItsRound(t *testing.T) {
-	pool := NewPool(4, 0, 5)
+	pool := NewPool(0, 5)
 	for round := uint64(4); round <= 7; round++ {
 		_, isHeld := addValid(pool, int(round), protocol.Payload{Round: round, Author: 2}, 1)
 		if isHeld != (round == 5) {
@@ -49,7 +48,7 @@ func TestRelayedPayloadIsHeldOnlyInItsRound(t *testing.T) {
 }
 
 func TestFinalizedPayloadIsNotReadmitted(t *testing.T) {
-	pool, payload := NewPool(4, 0, 1), protocol.Payload{Round: 1}
+	pool, payload := NewPool(0, 1), protocol.Payload{Round: 1}
 	digest, _ := addValid(pool, 1, payload, 1)
 	if !pool.MarkFinalized(&payload, digest, 3) || pool.MarkFinalized(&payload, digest, 4) {
 		t.Fatal("MarkFinalized must accept a payload once")
@@ -61,7 +60,7 @@ func TestFinalizedPayloadIsNotReadmitted(t *testing.T) {
 }
 
 func TestFinalizedClaimsNeedDistinctPeers(t *testing.T) {
-	pool := NewPool(4, 0, 1)
+	pool := NewPool(0, 1)
 	digest, _ := addValid(pool, 1, protocol.Payload{Round: 1}, 1)
 	for _, peer := range []int{1, 1, 2} {
 		if pool.RecordFinalizedClaim(digest, peer, 2, 9); pool.IsPending(digest) != (peer == 1) {
@@ -71,7 +70,7 @@ func TestFinalizedClaimsNeedDistinctPeers(t *testing.T) {
 }
 
 func TestQuotaIsPerSenderAndYieldsToBlocks(t *testing.T) {
-	pool, payload := NewPool(4, 0, 1), protocol.Payload{Round: 1, Author: 1}
+	pool, payload := NewPool(0, 1), protocol.Payload{Round: 1, Author: 1}
 	for identifier := range QuotaPayloadCount + 1 {
 		if _, isHeld := addValid(pool, identifier, payload, 1); isHeld != (identifier < QuotaPayloadCount) {
 			t.Fatalf("payload %d: isHeld=%t", identifier, isHeld)
@@ -94,7 +93,7 @@ func TestQuotaIsPerSenderAndYieldsToBlocks(t *testing.T) {
 // Whatever arrives, memory stays within the quotas, and blocks that fit the limits drain the pool.
 func TestPoolIsBoundedAndDrains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		pool := NewPool(4, 0, 1)
+		pool := NewPool(0, 1)
 		for identifier := range rapid.IntRange(0, 100).Draw(t, "payloadCount") {
 			bodyBytes := rapid.SampledFrom([]int{0, 300, 1 << 20, len(largestBody)}).Draw(t, "bodyBytes")
 			payload := protocol.Payload{
@@ -108,8 +107,8 @@ func TestPoolIsBoundedAndDrains(t *testing.T) {
 		for entry := range pool.IteratePending() {
 			heldBytes += len(entry.Payload.Body)
 		}
-		if heldBytes > 3*(QuotaBodyBytes+len(largestBody)) {
-			t.Fatalf("3 senders made the pool hold %d bytes", heldBytes)
+		if heldBytes > 3*2*(QuotaBodyBytes+len(largestBody)) {
+			t.Fatalf("3 senders with 2 accounts each made the pool hold %d bytes", heldBytes)
 		}
 		for height := uint64(1); pool.FindOldest(nil) != nil; height++ {
 			references, blockBytes := pool.SelectReferences(nil), 0
@@ -123,8 +122,22 @@ func TestPoolIsBoundedAndDrains(t *testing.T) {
 				t.Fatalf("height %d has %d references of %d bytes", height, len(references), blockBytes)
 			}
 		}
-		if !slices.Equal(pool.senderUsage, make([]usage, len(pool.senderUsage))) {
-			t.Fatalf("an empty pool charges its senders %v", pool.senderUsage)
+		for charged, used := range pool.senderUsage {
+			if used != (usage{}) {
+				t.Fatalf("an empty pool charges %+v to %+v", used, charged)
+			}
 		}
 	})
+}
+
+func TestRelayedPayloadsLeaveTheSendersOwnQuota(t *testing.T) {
+	const sender = 1
+	pool := NewPool(0, 1)
+	for identifier := range QuotaPayloadCount {
+		addValid(pool, identifier, protocol.Payload{Round: 1, Author: 2}, sender)
+	}
+	_, isHeld := addValid(pool, QuotaPayloadCount, protocol.Payload{Round: 1, Author: sender}, sender)
+	if !isHeld || pool.CanRelay(sender) {
+		t.Fatalf("isHeld=%t and CanRelay=%t, expected true and false", isHeld, pool.CanRelay(sender))
+	}
 }

@@ -11,8 +11,12 @@ var stallBugs = []bug{{
 	},
 }, {
 	name: "relay is charged for the next round", file: "ledger/mempool/pool.go",
-	original: " || payload.Round > pool.round && sender != int(payload.Author)", replacement: "",
-	detectors: []string{"ledger.TestRelayedPayloadsOfTheNextRoundDoNotBlockTheirSender"},
+	original: " || payload.Round > pool.round && charged.isRelayed", replacement: "",
+	detectors: []string{"ledger/mempool.TestRelayedPayloadIsHeldOnlyInItsRound"},
+}, {
+	name: "relayed payloads spend the sender's own quota", file: "ledger/mempool/pool.go",
+	original: "isRelayed: sender != int(payload.Author)", replacement: "isRelayed: false",
+	detectors: []string{"ledger/mempool.TestRelayedPayloadsLeaveTheSendersOwnQuota"},
 }, {
 	name: "rejected sender gets another attempt", file: "ledger/mempool/pool.go",
 	original: "entry.rejectedCount++", replacement: "entry.deliveries = entry.deliveries[1:]",
