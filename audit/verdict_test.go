@@ -2,58 +2,20 @@ package audit
 
 import (
 	"bytes"
-	"math"
+	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
-
-	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
-// runInvestigations returns a cluster whose round 1 is skipped. Hospital 0 is cleared, 1 has a false edge, the
+// Validators of format 2 wrote the log. Its round 1 is skipped. Hospital 0 is cleared, 1 has a false edge, the
 // answers of 2 do not add up, and 3 is overdue. Hospital 4 is overdue too, and is then cleared by a late answer.
-func runInvestigations(t *testing.T) *nodetest.Cluster {
-	cluster := nodetest.NewCluster(t, 7, 1)
-	workstations := cluster.Workstations
-	cluster.CheckIn(workstations...)
-	cluster.Mask(slices.Concat(workstations[:3], workstations[4:])...)
-	workstations[3].MaskGarbage()
-	cluster.Upload(workstations...)
-	cluster.WaitForResult(workstations[0])
-	workstations[1].Respondent.AnswerWithFalseEdges(0)
-	clear(workstations[2].Respondent.Plaintext)
-	workstations[2].Respondent.AnswerUntilReleased()
-	late := workstations[4].Respondent
-	workstations[4].Respondent = nil
-	others := slices.Concat(workstations[:1], workstations[3:])
-	cluster.RunRound(others...)
-	for _, workstation := range others {
-		workstation.Respondent.AnswerUntilReleased()
-	}
-	cluster.RunFor(2 * nodetest.PhaseTimeout)
-	late.AnswerUntilReleased()
-	cluster.RunFor(20 * nodetest.Latency)
-	return cluster
-}
-
-func copyClusterLog(t *testing.T, cluster *nodetest.Cluster) (directory string, log []byte) {
-	source := cluster.Validators[0]
-	lines := source.Call(source.Key, protocol.Request{Operation: protocol.GetEntries, End: math.MaxInt64}).Entries
-	checkpoint := source.Call(source.Key, protocol.Request{Operation: protocol.GetCheckpoint}).Checkpoint
-	directory = t.TempDir()
-	writeTestFile(t, directory, entriesFileName, joinLines(lines))
-	writeTestFile(t, directory, checkpointFileName, []byte(checkpoint))
-	return directory, joinLines(lines)
-}
-
-func TestVerdictsOfRealValidators(t *testing.T) {
+func TestVerdictsOfFormat2(t *testing.T) {
 	t.Parallel()
-	cluster := runInvestigations(t)
-	genesis := &Genesis{parsed: cluster.Genesis}
-	directory, log := copyClusterLog(t, cluster)
+	const directory = "testdata/format-2-verdicts"
+	genesis, err := ParseGenesis(readTestFile(t, filepath.Join(directory, "genesis.json")))
+	requireSuccess(t, err)
+	log := readTestFile(t, filepath.Join(directory, entriesFileName))
 	report, err := Verify(t.Context(), genesis, directory)
 	requireSuccess(t, err)
 	if report.SkippedRoundCount != 1 || report.GuiltyVerdictCount != 2 || report.OverdueVerdictCount != 2 {
@@ -61,37 +23,6 @@ func TestVerdictsOfRealValidators(t *testing.T) {
 	}
 	requireFindings(t, genesis, directory)
 	requireForgeriesAreDetected(t, genesis, log)
-}
-
-// Hospital 0 commits to a false edge with workstation 3, which answers late.
-func TestCreditIsUnverifiedWhileAnEdgeIsUnconfirmed(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.NewCluster(t, 4, 1, func(settings *membership.Settings) { settings.InvestigationInterval = 1 })
-	requireUnverifiedCounts := func(expected ...uint64) {
-		t.Helper()
-		cluster.RunFor(20 * nodetest.Latency)
-		directory, _ := copyClusterLog(t, cluster)
-		statement, err := ComputeStatement(t.Context(), &Genesis{parsed: cluster.Genesis}, directory, Period{})
-		requireSuccess(t, err)
-		var actual []uint64
-		for _, credit := range statement.Credits {
-			actual = append(actual, credit.UnverifiedContributions)
-		}
-		if !slices.Equal(actual, expected) {
-			t.Fatalf("unverified contributions are %v, expected %v", actual, expected)
-		}
-	}
-	workstations := cluster.Workstations
-	cluster.RunRound(workstations...)
-	workstations[1].Respondent.AnswerUntilReleased()
-	workstations[2].Respondent.AnswerUntilReleased()
-	workstations[0].Respondent.AnswerWithFalseEdges(3)
-	requireUnverifiedCounts(1, 1, 1, 1)
-	late := workstations[3].Respondent
-	late.SendRequest(late.BuildRequest(late.FetchStanding()))
-	requireUnverifiedCounts(1, 1, 1, 1) // The dispute is open.
-	late.AnswerUntilReleased()
-	requireUnverifiedCounts(1, 0, 0, 0)
 }
 
 func requireFindings(t *testing.T, genesis *Genesis, directory string) {

@@ -20,7 +20,6 @@ func BenchmarkRound(b *testing.B) {
 		Genesis: requireValue(ParseGenesis(requireValue(ledger.Genesis.Format()))),
 		Key:     NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(0))),
 		Address: ledger.StartServer(b, func(*protocol.Response) {}), SilenceTimeout: time.Minute,
-		KeepsUpdatesInMemory: true,
 	}))
 	defer client.Close()
 	addNeighbors := func(roster *protocol.Roster) {

@@ -8,12 +8,8 @@
 // others when that one is unreachable, unavailable, slow or wrong. A call that takes a context keeps trying until
 // it succeeds, its outcome is final (*OutcomeError) or the context ends.
 //
-// The ledger investigates some rounds, and keeps a credited workstation off later rosters until it has proved that its
-// update was within the norm limit. So the client stores each update before the upload (Config.UpdateDirectory), and
-// answers in the background when WaitForRound or WaitForResult shows an investigation, or at its first call after a
-// restart. A program that stops for good calls WaitForAnswers first.
-//
-// The other secrets of a round live in memory only, so a workstation that restarts after its check-in skips that round.
+// A workstation owes nothing once it has its receipt, and may be switched off. Updates and the secrets of a round live
+// in memory only, so a workstation that restarts between its check-in and its upload skips that round.
 // All types are safe for concurrent use.
 package workstation
 
@@ -68,17 +64,6 @@ type Config struct {
 	SaveTrust func(trust []byte) error
 	// LastReceipt, if not nil, is the latest receipt of an earlier process that had no SaveTrust.
 	LastReceipt *Receipt
-	// UpdateDirectory holds each update, unmasked and with its mask key, until no investigation can ask about it. The
-	// default is "updates" in the directory of Key. If Key has no writable one, it is fedledger/updates/PUBLIC_KEY in
-	// $XDG_STATE_HOME, ~/.local/state or %LocalAppData%. If that cannot be written either, masking fails. A key from
-	// GenerateKey ends with the process, so its updates stay in memory by default.
-	UpdateDirectory string
-	// KeepsUpdatesInMemory writes no update to a disk. A restart then loses the answers that the workstation owes.
-	KeepsUpdatesInMemory bool
-	// RegenerateUpdate, if not nil, replaces the stored copy of each update. A restart loses the owed answers.
-	RegenerateUpdate UpdateLoader
-	// OnAnswerChange receives the states of each round's answer, in order. It must not call the client.
-	OnAnswerChange func(AnswerStatus)
 }
 
 // Client is one workstation's access to a ledger.
@@ -90,7 +75,6 @@ type Client struct {
 	trust         *submission.Trust
 	trustSaver    trustSaver
 	pool          *pool
-	answers       *answerSet
 	bootstrapPeer *validator
 	ownAddress    string
 	diagnosis     diagnosisLog
@@ -126,10 +110,6 @@ func NewClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bootstrap peer: %w", err)
 	}
-	answers, err := loadAnswerSet(config)
-	if err != nil {
-		return nil, err
-	}
 	dialer := transport.Dialer{
 		Key: config.Key.private, WrapRoundTripper: config.WrapRoundTripper,
 		SilenceTimeout: cmp.Or(config.SilenceTimeout, transport.DefaultSilenceTimeout),
@@ -147,11 +127,11 @@ func NewClient(config Config) (*Client, error) {
 		bootstrapPeer: bootstrapPeer,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		trust:         trust,
-		answers:       answers,
 		trustSaver:    trustSaver{save: config.SaveTrust},
 
 		ownAddress: config.Address,
 	}
+	client.eraseStoredUpdates(config.Key)
 	client.pool = newPool(client, dial, dialer.SilenceTimeout)
 	return client, nil
 }
@@ -175,11 +155,7 @@ func findHospital(config Config) (string, error) {
 
 // Close ends all calls with ErrClosed and closes all connections.
 func (client *Client) Close() {
-	// With this mutex, no answer starts between the cancellation and the wait.
-	client.answers.mutex.Lock()
 	client.pool.close()
-	client.answers.mutex.Unlock()
-	client.answers.workers.Wait()
 }
 
 // WaitForRound waits until a round of at least minRound is open and returns the latest one. Its check-in phase may
@@ -211,7 +187,6 @@ func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round
 	if err != nil {
 		return nil, err
 	}
-	client.applyOpening(round.opening)
 	return round, nil
 }
 
@@ -294,13 +269,9 @@ func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, e
 // WaitForResult waits until round has ended. An aborted round is a Result, not an error.
 func (client *Client) WaitForResult(ctx context.Context, round uint64) (*Result, error) {
 	options := operation{name: "get the result", round: round, stallTimeout: client.getRoundTimeout()}
-	result, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Result, error) {
+	return runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Result, error) {
 		return client.fetchResult(ctx, attempt, round)
 	})
-	if err == nil {
-		client.applyRoundEnd(round, result.IsInvestigated)
-	}
-	return result, err
 }
 
 func (client *Client) fetchResult(ctx context.Context, attempt *attempt, round uint64) (*Result, error) {

@@ -31,7 +31,6 @@ func TestRoundOverOneTLSConnection(t *testing.T) {
 	client := requireValue(NewClient(Config{
 		Genesis: cluster.genesis, Key: NewKeyFromSeed(ledgertest.DeriveSeed("workstation-0")),
 		Address: cluster.StartServer(t, func(*protocol.Response) {}), SilenceTimeout: time.Minute,
-		KeepsUpdatesInMemory: true,
 		WrapRoundTripper: func(inner http.RoundTripper) http.RoundTripper {
 			connectionCount.Add(1)
 			return inner

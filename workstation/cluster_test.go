@@ -112,7 +112,6 @@ func newCluster(t *testing.T, hospitalCount, workstationCount int) *cluster {
 func (cluster *cluster) newClient(id int, config Config) *Client {
 	config.Key = NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(id)))
 	// All tests have the same keys, and would otherwise share a directory of the user.
-	config.KeepsUpdatesInMemory = config.UpdateDirectory == ""
 	return cluster.connectClient(config)
 }
 

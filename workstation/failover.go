@@ -47,7 +47,6 @@ func (client *Client) getTopology() failover.Topology {
 }
 
 func (client *Client) startOperation(options operation) *operationDriver {
-	client.resumeAnswers()
 	driver := &operationDriver{operation: options, client: client, lastFailure: errors.New("no validator has answered")}
 	client.pool.mutex.Lock()
 	defer client.pool.mutex.Unlock()

@@ -50,8 +50,6 @@ type Key struct {
 	private *identity.PrivateKey
 	// directory is empty unless the key is from LoadKey.
 	directory string
-	// isEphemeral is set by GenerateKey. No later process can have that key.
-	isEphemeral bool
 }
 
 // GenerateKey returns a new random key.
@@ -60,7 +58,7 @@ func GenerateKey() (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Key{private: private, isEphemeral: true}, nil
+	return &Key{private: private}, nil
 }
 
 // NewKeyFromSeed returns the key that RFC 8032 derives from the secret seed.

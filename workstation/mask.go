@@ -43,7 +43,7 @@ func (update *Update) GetClipping() *Clipping { return update.clipping }
 // Mask clips the difference between trained, a safetensors file, and the global model to the round's norm limit, adds
 // the round's noise, and masks the result. GetModel and WaitForRoster must have succeeded. A round masks one update at
 // most. A file that does not match the model or has a value that is not finite gives OutcomeRefused and uses no
-// secret, so a corrected file may follow. The update is stored as Config.UpdateDirectory describes.
+// secret, so a corrected file may follow.
 func (round *Round) Mask(trained []byte) (*Update, error) {
 	global := round.getCachedModel()
 	if global == nil {
@@ -80,21 +80,15 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 	if err != nil {
 		return nil, err
 	}
-	secrets, err := round.participation.NewObligation()
-	if err != nil {
-		return nil, err
-	}
 	buffer := takeBuffer(round.GetParameterCount())
 	var masked *submission.Update
 	err = encode(*buffer, weight)
 	if err == nil {
-		masked, err = round.participation.Mask(*buffer, func() error {
-			return round.client.addObligation(secrets, *buffer)
-		})
+		masked, err = round.participation.Mask(*buffer)
 	}
 	if err != nil {
 		bufferPool.Put(buffer)
-		if errors.Is(err, ErrAlreadyMasked) || errors.Is(err, errNotStored) {
+		if errors.Is(err, ErrAlreadyMasked) {
 			return nil, err
 		}
 		return nil, newOutcomeError(OutcomeRefused, round.GetNumber(), err)

@@ -23,7 +23,7 @@ type Result struct {
 	// ModelDigest is that of the model after the round, which is unchanged unless IsModelApplied.
 	ModelDigest    string `json:"model_digest"`
 	IsModelApplied bool   `json:"model_applied"`
-	// IsInvestigated reports that each credited workstation owes an answer.
+	// IsInvestigated reports that the validators open one mask layer of the round.
 	IsInvestigated bool `json:"investigated,omitempty"`
 	// NormLimit is the limit on the L2 norm of each update of a published round, in the model's units.
 	NormLimit float64 `json:"norm_limit,omitempty"`

@@ -82,7 +82,7 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 	}
 	_, err = runWithFailover(ctx, round.client, options,
 		func(ctx context.Context, attempt *attempt) (*protocol.Response, error) {
-			return round.sendCheckIn(ctx, attempt, request)
+			return attempt.call(ctx, request)
 		})
 	return err
 }

@@ -23,10 +23,8 @@ const (
 	maxOutputBytes  = 6000
 )
 
-// removedKeyError matches the errors of an agent whose key a script has revoked or replaced. It logs the second one if
-// its last round is sampled for an investigation.
-var removedKeyError = regexp.MustCompile(
-	`validators refuse this workstation|an investigation lacks its answer.* key \S+ is not enrolled`)
+// removedKeyError matches the error of an agent whose key a script has revoked or replaced.
+var removedKeyError = regexp.MustCompile(`validators refuse this workstation`)
 
 // TestMain makes the test binary the fedledger command when a script calls it by that name.
 func TestMain(m *testing.M) {

@@ -176,13 +176,6 @@ groups:
           summary: An investigation has found hospital {{ $labels.hospital }} guilty, which suspends it.
           fix: Once it has examined its workstations, run 'fedledger governance propose resume-hospital NAME'.
 
-      - alert: FedledgerAnswersOverdue
-        expr: fedledger_own_strikes > 0
-        labels: {severity: warning}
-        annotations:
-          summary: This hospital has {{ $value }} strikes for missing answers. Three keep it off all rosters.
-          fix: Start the agents that are not running. 'fedledger workstation status' shows what each one owes.
-
       - alert: FedledgerLogIncomplete
         expr: fedledger_missing_log_entries > 0
         for: 30m

@@ -66,14 +66,12 @@ tests:
       - {series: 'fedledger_last_aggregate_budget{instance="skipped"}', values: 1000x40}
       - {series: 'fedledger_last_aggregate_skipped{instance="skipped"}', values: 1x40}
       - {series: 'fedledger_recent_skipped_rounds{instance="skipped"}', values: 1x40}
-      - {series: 'fedledger_investigation_cases{instance="healthy", hospital="north", status="pending"}', values: 1x40}
+      - {series: 'fedledger_investigation_cases{instance="healthy", hospital="north", status="guilty"}', values: 0x40}
       - {series: 'fedledger_investigation_cases{instance="verdict", hospital="north", status="guilty"}', values: 1x40}
       - {series: 'fedledger_model_lasting_drop{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_model_lasting_drop{instance="degraded"}', values: 1x40}
       - {series: 'fedledger_model_unevaluated_rounds{instance="healthy"}', values: 2x40}
       - {series: 'fedledger_model_unevaluated_rounds{instance="unevaluated"}', values: 3x40}
-      - {series: 'fedledger_own_strikes{instance="healthy"}', values: 0x40}
-      - {series: 'fedledger_own_strikes{instance="overdue"}', values: 1x40}
       - {series: 'fedledger_paused{instance="dropouts"}', values: 0x40}
       - {series: 'fedledger_paused{instance="losing"}', values: 0x40}
       - {series: 'fedledger_paused{instance="no-credit"}', values: 0x40}
@@ -109,7 +107,6 @@ tests:
           - {labels: '{alertname="FedledgerModelDegraded", instance="degraded"}', value: 1}
           - {labels: '{alertname="FedledgerModelNotEvaluated", instance="unevaluated"}', value: 1}
           - {labels: '{alertname="FedledgerHospitalGuilty", instance="verdict"}', value: 1}
-          - {labels: '{alertname="FedledgerAnswersOverdue", instance="overdue"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorDown", instance="down"}', value: 1}
           - {labels: '{alertname="FedledgerStandbyDown", instance="no-standby"}', value: 1}
           - {labels: '{alertname="FedledgerHistoryConflict", instance="halted"}', value: 1}

@@ -129,7 +129,7 @@ func newAgent(options Options) (*agent, error) {
 		return nil, err
 	}
 	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
-	client, err := workstation.NewClient(options.configureAnswers(workstation.Config{
+	client, err := workstation.NewClient(workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
 		Genesis:       genesis,
@@ -141,7 +141,7 @@ func newAgent(options Options) (*agent, error) {
 		Trust:         trust,
 		SaveTrust:     options.saveTrust,
 		LastReceipt:   lastReceipt,
-	}))
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory.joinPath(config.FileName), err)
 	}
@@ -173,10 +173,7 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	})
 	err = group.Wait()
 	agent.reporters.Wait()
-	if err != nil {
-		return err
-	}
-	return agent.waitForLastAnswers(ctx)
+	return err
 }
 
 func (agent *agent) runRoundsAfter(ctx context.Context, previousRound uint64) error {

@@ -28,8 +28,6 @@ const configVersion = 1
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	rounds/ROUND.json  a Record, with the receipt
 //	rounds/*.epochs    the epoch proofs that the receipts of one epoch share
-//	rounds/*.answer    the Answer of an investigated round's Record
-//	updates/           mode 0700: each unmasked update, until no investigation can ask about it
 //	trainer/           mode 0700: what the trainer keeps between rounds
 //	exchange/          mode 0700: the trainer's socket or files, deleted when the agent starts and stops
 type Directory string

@@ -40,8 +40,6 @@ type Record struct {
 	Clipping *workstation.Clipping `json:"clipping,omitempty"`
 	// Result is nil until the round has ended and Outcome is final.
 	Result *workstation.Result `json:"result,omitempty"`
-	// Answer is nil unless an investigation of the round has asked for one.
-	Answer *workstation.AnswerStatus `json:"answer,omitempty"`
 	// PendingRounds lists the earlier rounds whose records had no Result when this round started.
 	PendingRounds []uint64 `json:"pending_rounds,omitempty"`
 }
@@ -73,10 +71,6 @@ func (directory Directory) LoadRecord(round uint64) (*Record, error) {
 	if record.Version < 1 || record.Version > recordVersion || record.Round != round {
 		return nil, fmt.Errorf("%s: version=%d, round=%d, expected 1 to %d and %d",
 			path, record.Version, record.Round, recordVersion, round)
-	}
-	record.Answer, err = directory.loadAnswerStatus(round)
-	if err != nil {
-		return nil, err
 	}
 	return record, nil
 }

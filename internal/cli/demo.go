@@ -45,7 +45,7 @@ after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
 	flags.StringToStringVar(&options.Settings, "set", nil,
 		"`NAME=VALUE` changes a setting of the ledger, such as noise_ratio=0; repeatable")
 	flags.BoolVar(&options.HasMaliciousWorkstation, "malicious", false,
-		"one workstation sends garbage in round 2 and lies about it, and an investigation names its hospital")
+		"one workstation sends garbage in round 2 and that round is skipped")
 	flags.BoolVar(&options.HasTakeover, "takeover", false,
 		"one validator is killed in round 2, and its hospital's standby gateway takes over")
 	addOwnModelMode(command, &options)

@@ -54,8 +54,6 @@ func newProposeCommand() *cobra.Command {
 		newRollbackCommand(),
 		newChangeCommand("pin-model DIGEST", "Keep a model whatever its age", governance.PinModel, parsePinChange),
 		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parsePinChange),
-		newChangeCommand("cancel-investigation ROUND", "End the investigation of a round, and remove its strikes",
-			governance.CancelInvestigation, parseRoundChange),
 		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseNamedChange),
 		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseNamedChange),
 		newChangeCommand("add-auditor NAME KEY", "Let an auditor read the log, the models and the aggregates",
@@ -118,14 +116,6 @@ func parseNamedChange(change *governance.Change, arguments []string, _ *model.Ma
 		if err != nil {
 			return nil, fmt.Errorf("the auditor's key: %w", err)
 		}
-	}
-	return nil, nil
-}
-
-func parseRoundChange(change *governance.Change, arguments []string, _ *model.Manifest) (_ []byte, err error) {
-	change.Round, err = strconv.ParseUint(arguments[0], 10, 64)
-	if err != nil {
-		return nil, fmt.Errorf("the round is %q, expected a positive whole number", arguments[0])
 	}
 	return nil, nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -61,7 +60,7 @@ func writeWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 
 func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, error]) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\tclipping factor\tanswer\treason")
+	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\tclipping factor\treason")
 	for record, err := range records {
 		if err != nil {
 			return err
@@ -74,19 +73,10 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 		if record.Clipping != nil {
 			factor = fmt.Sprintf("%.3g", record.Clipping.Factor)
 		}
-		answer, reason := describeAnswer(record)
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\t%s\n",
-			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), factor, answer, reason)
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\n",
+			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), factor, record.Reason)
 	}
 	return table.Flush()
-}
-
-// describeAnswer returns the state of the record's answer, and the reasons for the outcome and that state.
-func describeAnswer(record *agent.Record) (state workstation.AnswerState, reason string) {
-	if record.Answer == nil {
-		return "-", record.Reason
-	}
-	return record.Answer.State, strings.Trim(record.Reason+"; "+record.Answer.Reason, "; ")
 }
 
 func describeRoundResult(result *workstation.Result) string {

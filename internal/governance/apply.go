@@ -61,7 +61,6 @@ func (change *Change) applyTo(members *membership.Membership) error {
 		return change.applyRollback(members)
 	case SetConfiguration:
 		return change.applyConfiguration(members)
-	case CancelInvestigation: // It changes no member.
 	case PinModel, UnpinModel:
 		return change.applyPin(members)
 	case PauseTraining, ResumeTraining:

@@ -15,8 +15,6 @@ type Transition struct {
 	Membership *membership.Membership
 	// Replacement is the change whose model replaces the round's result, or nil.
 	Replacement *Change
-	// CanceledRounds lists the rounds whose investigation is canceled.
-	CanceledRounds []uint64
 	// StartsEpoch reports that the validators' keys have changed.
 	StartsEpoch bool
 	// Entries follow the round's result in the log.
@@ -76,9 +74,6 @@ func (transition *Transition) applyProposal(proposal *Proposal) {
 	}
 	proposal.Outcome, transition.Membership, transition.StartsEpoch = auditlog.OutcomeApplied, members,
 		proposal.Change.changesCommittee()
-	if proposal.Change.Kind == CancelInvestigation {
-		transition.CanceledRounds = append(transition.CanceledRounds, proposal.Change.Round)
-	}
 	if proposal.Change.ReplacesModel() {
 		transition.Replacement = new(proposal.Change)
 	}

@@ -36,9 +36,8 @@ const (
 	PinModel        Kind = "pin_model"      // Model
 	UnpinModel      Kind = "unpin_model"    // Model
 
-	CancelInvestigation Kind = "cancel_investigation" // Round
-	SetConfiguration    Kind = "set_configuration"    // Settings
-	RollBack            Kind = "roll_back"            // Round, Model, ManifestDigest, Settings, and optionally Manifest
+	SetConfiguration Kind = "set_configuration" // Settings
+	RollBack         Kind = "roll_back"         // Round, Model, ManifestDigest, Settings, and optionally Manifest
 )
 
 const (
@@ -62,7 +61,7 @@ type Change struct {
 	SampleQuota uint64 `json:"sample_quota,omitzero"`
 	// RequestProof binds ShareKey to Key.
 	RequestProof RequestProof `json:"request_proof,omitzero"`
-	// Round is an investigated round, or that of a retained model.
+	// Round is that of a retained model.
 	Round uint64 `json:"round,omitzero"`
 	// Settings holds only the settings or configuration keys that change, so that concurrent proposals do not undo
 	// each other.
@@ -134,9 +133,6 @@ func (change *Change) describe() (text string, stated Change) {
 		return fmt.Sprintf("%s %q", strings.ReplaceAll(string(change.Kind), "_", " "), change.Name), stated
 	case PauseTraining, ResumeTraining:
 		return strings.ReplaceAll(string(change.Kind), "_", " "), Change{Kind: change.Kind}
-	case CancelInvestigation:
-		text = fmt.Sprintf("cancel the investigation of round %d", change.Round)
-		return text, Change{Kind: change.Kind, Round: change.Round}
 	case PinModel, UnpinModel:
 		text = fmt.Sprintf("%s %v", strings.ReplaceAll(string(change.Kind), "_", " "), change.Model)
 		return text, Change{Kind: change.Kind, Model: change.Model}

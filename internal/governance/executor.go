@@ -21,8 +21,6 @@ type Executor struct {
 	outcomes      map[outcomeKey]Outcome
 	// retainedModels holds those that a proposal may pin or restore.
 	retainedModels []ModelReference
-	// investigatedRounds holds the rounds whose investigation a proposal may cancel.
-	investigatedRounds []uint64
 }
 
 type outcomeKey struct {
@@ -136,9 +134,6 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 		return 0, nil, err
 	}
 	if err := executor.checkPinProposal(proposer, &motion.Change); err != nil {
-		return 0, nil, err
-	}
-	if err := executor.checkCancellation(&motion.Change); err != nil {
 		return 0, nil, err
 	}
 	if err := executor.checkRollback(&motion.Change); err != nil {

@@ -21,7 +21,7 @@ func (manifest *Manifest) ApplyAggregate(
 }
 
 // ApplyOptimizer takes one step of optimizer from current, with the weighted mean of the credited workstations'
-// updates. aggregate is the sum of those, credited their weight, and test the result of RunNormTest. An aggregate above
+// updates. aggregate is the sum of those, credited their weight, and test the result of NewNormTest. An aggregate above
 // its budget is scaled down to it. Normalization statistics have no gradient, so they always move by the plain mean.
 //
 // A result beyond the range of its dtype saturates, and a variance stays positive and within maxVarianceRatio.

@@ -7,9 +7,7 @@ import (
 	"math/bits"
 
 	"tavora.example/fedledger/internal/parallel"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/sketch"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // maxScale is the norm of the sum of a roster's largest updates, before rounding. At a larger scale, wraparound in
@@ -96,18 +94,20 @@ func CheckEncoded(update []int32, budget uint64) error {
 type NormTest struct {
 	// Norm is the aggregate's L2 norm, rounded up. Honest updates cannot raise it above Budget.
 	Norm, Budget uint64
-	// IsPassed is false if the aggregate must not be applied. Some update in it then fails the test of its own budget.
+	// IsPassed is false if the aggregate must not be applied.
 	IsPassed bool
 }
 
-// RunNormTest tests aggregate against the summed budgets of its updates. seed must have been unknown until those
-// were fixed. Only an aggregate above budget is sketched.
-func RunNormTest(aggregate []int32, budget uint64, seed wire.Digest) NormTest {
-	test := NormTest{Norm: ComputeNorm(aggregate), Budget: budget, IsPassed: true}
-	if test.Norm > budget {
-		source := func(tile []uint32, offset int) { field.ReduceSigned(tile, aggregate[offset:][:len(tile)]) }
-		sketches := sketch.NewMatrix(seed).ComputeSketches([]sketch.Source{source}, 0, len(aggregate))
-		test.IsPassed = sketches[0].IsWithin(budget)
+// maxScaledBudgetCount is the multiple of its budget up to which an aggregate with two mask layers is scaled down and
+// applied. Proofs let each update exceed its budget by less than this factor without a verdict, so a lower value would
+// let a hospital void rounds unpunished.
+const maxScaledBudgetCount = 6
+
+// NewNormTest decides on an aggregate of norm, whose updates have the summed budget and maskLayerCount mask layers.
+func NewNormTest(norm, budget uint64, maskLayerCount int) NormTest {
+	maxNorm := budget
+	if maskLayerCount > 1 {
+		maxNorm *= maxScaledBudgetCount
 	}
-	return test
+	return NormTest{Norm: norm, Budget: budget, IsPassed: norm <= maxNorm}
 }

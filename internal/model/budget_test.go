@@ -9,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"tavora.example/fedledger/internal/secagg/sketch"
-	"tavora.example/fedledger/internal/wire"
 )
 
 func TestBudgetsOfAnyRosterFitTheNormTest(t *testing.T) {
@@ -55,17 +54,27 @@ func TestAggregateIsAppliedScaledOrSkipped(t *testing.T) {
 	}{
 		"half the budget":  {slices.Repeat([]int32{maxScale / 200}, length), 0.5},
 		"above the budget": {slices.Repeat([]int32{maxScale / 80}, length), 1},
-		"four times":       {slices.Repeat([]int32{maxScale / 25}, length), 0},
+		"five times":       {slices.Repeat([]int32{maxScale / 20}, length), 1},
+		"seven times":      {slices.Repeat([]int32{maxScale / 14}, length), 0},
 		"one coordinate":   {append(make([]int32, length-1), 1<<30-1), 0},
 		"two coordinates":  {append(make([]int32, length-2), 1<<30-1, 1<<30-1), 0},
 		"64-bit overflow":  {append(make([]int32, length-16), slices.Repeat([]int32{1 << 30}, 16)...), 0},
 	} {
-		result := RunNormTest(test.aggregate, maxScale, wire.Digest{1})
+		result := NewNormTest(ComputeNorm(test.aggregate), maxScale, 2)
 		next, isApplied := manifest.ApplyAggregate(global, test.aggregate, encoding, Weight{1, 1}, result)
 		actual := readValues(next, "parameters")[length-1]
 		isWrong := isApplied != (test.expected != 0) || isApplied == bytes.Equal(next, global)
 		if isWrong || math.Abs(actual-test.expected) > 1e-5 {
 			t.Errorf("%s: isApplied=%t, value=%g, expected %g", name, isApplied, actual, test.expected)
+		}
+	}
+}
+
+func TestNormTestIsExactAtTheLimitOfEachLayerCount(t *testing.T) {
+	for maskLayerCount, maxNorm := range map[int]uint64{1: 1000, 2: 6000} {
+		if !NewNormTest(maxNorm, 1000, maskLayerCount).IsPassed ||
+			NewNormTest(maxNorm+1, 1000, maskLayerCount).IsPassed {
+			t.Errorf("maskLayerCount=%d: expected %d as the largest norm that passes", maskLayerCount, maxNorm)
 		}
 	}
 }

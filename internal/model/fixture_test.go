@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/model/safetensors"
-	"tavora.example/fedledger/internal/wire"
 )
 
 var floatTypes = []safetensors.DType{safetensors.F16, safetensors.BF16, safetensors.F32, safetensors.F64}
@@ -77,7 +76,7 @@ func runRound(manifest *Manifest, global, trained []byte, encoding Encoding) (ne
 			aggregate[index] += value
 		}
 	}
-	test := RunNormTest(aggregate, count*ComputeBudget(Weight{1, count}, int(count), len(update)), wire.Digest{})
+	test := NewNormTest(ComputeNorm(aggregate), count*ComputeBudget(Weight{1, count}, int(count), len(update)), 1)
 	next, _ = manifest.ApplyAggregate(global, aggregate, encoding, Weight{count, count}, test)
 	return next, clipping
 }

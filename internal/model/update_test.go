@@ -13,7 +13,6 @@ import (
 	"pgregory.net/rapid"
 
 	"tavora.example/fedledger/internal/model/safetensors"
-	"tavora.example/fedledger/internal/wire"
 )
 
 func TestMeanIsWithinRoundingBound(t *testing.T) {
@@ -197,7 +196,7 @@ func BenchmarkRound(b *testing.B) {
 			})
 			b.Run("ApplyAggregate", func(b *testing.B) {
 				for b.Loop() {
-					result := RunNormTest(update, maxScale, wire.Digest{})
+					result := NewNormTest(ComputeNorm(update), maxScale, 1)
 					if _, isApplied := manifest.ApplyAggregate(global, update, encoding, weight, result); !isApplied {
 						b.Fatal("not applied")
 					}

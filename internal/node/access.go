@@ -7,14 +7,11 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/round/investigation"
 )
 
 const (
 	// minBodyBytes holds the snapshot of the largest membership with the most open proposals.
 	minBodyBytes = 64 << 20
-	// pendingBytesPerWorkstation holds the commitments of three investigations before their deadline.
-	pendingBytesPerWorkstation = 4 << 10
 	// bootstrapPeriodSeconds is how long each of two addresses of the bootstrap peer is tried.
 	bootstrapPeriodSeconds = 3
 	// departureTimeout lets a departed validator learn of its departure, and ends its access if the round is idle.
@@ -46,9 +43,7 @@ func (node *Node) updateAccess() {
 	context := node.state.Context
 	previous := node.access
 	_, maxArtifactBytes := node.listArtifacts()
-	maxSnapshotBytes := minBodyBytes + investigation.MaxOverdueBytes +
-		pendingBytesPerWorkstation*len(context.Membership.Workstations)
-	access := &Access{MaxBodyBytes: max(maxSnapshotBytes, maxArtifactBytes), self: node.self, context: context}
+	access := &Access{MaxBodyBytes: max(minBodyBytes, maxArtifactBytes), self: node.self, context: context}
 	if node.BootstrapPeer != nil && !node.ledger.IsReady() {
 		// If both the ledger and the configuration have an address for the bootstrap peer, either may be outdated.
 		access.bootstrapPriority = 1 + int(node.Host.Now().Unix()/bootstrapPeriodSeconds%2)

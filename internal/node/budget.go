@@ -29,12 +29,11 @@ type Sizes struct {
 // GetSizes returns the sizes of the round.
 func (access *Access) GetSizes() Sizes {
 	context := access.context
-	sketchShardBytes := protocol.ComputeSketchShardBytes(context.Layout)
 	return Sizes{
 		Round: context.Domain.Round, HospitalCount: len(context.Committee.Keys),
 		WorkstationCount: len(context.Membership.Workstations),
 		ArtifactBytes:    context.MaxArtifactBytes,
-		ShardBytes:       max(minShardBytes, 4*context.Layout.GetShardLength(), sketchShardBytes),
+		ShardBytes:       max(minShardBytes, 4*context.Layout.GetShardLength()),
 	}
 }
 
@@ -48,20 +47,6 @@ func (access *Access) GetHospital(key identity.PublicKey) string {
 		return members.Hospitals[gateway.GetHospital()].Name
 	}
 	return ""
-}
-
-// GetRequestLimits returns the limits of a request by key, which is not the validator's own. They cover a large answer
-// only for a workstation that owes one, so that no other connection can occupy that much memory.
-func (access *Access) GetRequestLimits(key identity.PublicKey) wire.Limits {
-	id, isWorkstation := access.context.Directory.FindWorkstation(key)
-	neighborCount := 0
-	for _, investigation := range access.context.Snapshot.Investigations.Open {
-		hospital := investigation.FindCase(access.GetHospital(key))
-		if isWorkstation && hospital != nil && hospital.FindItem(id) != nil {
-			neighborCount = max(neighborCount, hospital.MaxNeighborCount)
-		}
-	}
-	return protocol.GetMemberRequestLimits(neighborCount)
 }
 
 // expectBulkResponse makes the response to the pending request count as sizeBytes of its hospital's memory.

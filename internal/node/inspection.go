@@ -10,7 +10,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round/investigation"
 )
 
 // Inspection is what the dashboard and the metrics read. It is safe to use outside the event loop.
@@ -24,9 +23,8 @@ type Inspection struct {
 	// Checkpoint covers the first Status.CheckpointSize entries, and Epochs proves its validators from the genesis on.
 	Checkpoint string
 	Epochs     []auditlog.Proof
-	// NormLimit is that of the round in progress, and Findings covers the open investigations.
+	// NormLimit is that of the round in progress.
 	NormLimit  float64
-	Findings   []investigation.Finding
 	Evaluation protocol.EvaluationSummary
 	// EndedRounds holds the latest rounds whose end this process has executed, oldest first.
 	EndedRounds  []Participation
@@ -46,7 +44,6 @@ func (node *Node) Inspect() *Inspection {
 		Epochs:     node.certifier.ListEpochs(membership.FirstEpoch),
 		NormLimit:  state.GetNormLimit(),
 		Evaluation: state.Snapshot.Evaluation,
-		Findings:   investigation.ListFindings(state.Investigations.ListOpen()),
 
 		EndedRounds:    slices.Clone(node.participations),
 		CurrentRound:   newParticipation(state),

@@ -22,7 +22,6 @@ func listMessageTypes() wire.MessageTypes {
 	group := wire.Limits{MaxBytes: 8 << 20, MaxItemCount: 10 << 10}
 	batch := wire.Limits{MaxBytes: 2 << 20, MaxItemCount: 8 << 10}
 	segment := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}
-	answers := wire.Limits{MaxBytes: 5 << 20, MaxItemCount: 8 * protocol.MaxAnswersPerDelivery}
 	pairSeeds := wire.Limits{MaxBytes: protocol.MaxPairSeedBytes + 2<<10, MaxItemCount: 64}
 	// epochs holds the proofs of all epochs.
 	epochs := wire.Limits{MaxBytes: 32 << 20, MaxItemCount: 64 << 10}
@@ -45,10 +44,6 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},
 		wire.KindStripe:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: shard},
 
-		wire.KindSketchShard:       {Decode: wire.DecodeAs[protocol.SketchShardReference], Limits: scalar, Body: shard},
-		wire.KindAnswerDelivery:    {Decode: wire.DecodeAs[protocol.AnswerDelivery], Limits: answers},
-		wire.KindAnswerAttestation: {Decode: wire.DecodeAs[protocol.AnswerAttestation], Limits: scalar},
-
 		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Segment], Limits: segment, IsSolicited: true},
 		wire.KindHistory: {Decode: wire.DecodeAs[catchup.History], Limits: epochs, IsSolicited: true},
 		wire.KindSnapshot: {
@@ -61,7 +56,6 @@ func listMessageTypes() wire.MessageTypes {
 	}
 	addFetchRequest(wire.KindShardRequest, wire.KindShardResponse, wire.DecodeAs[protocol.ShardReference])
 	addFetchRequest(wire.KindShardSumRequest, wire.KindShardSum, wire.DecodeAs[protocol.ShardSumReference])
-	addFetchRequest(wire.KindSketchShardRequest, wire.KindSketchShard, wire.DecodeAs[protocol.SketchShardReference])
 	addFetchRequest(wire.KindEntriesRequest, wire.KindEntries, wire.DecodeAs[catchup.EntriesRequest])
 	addFetchRequest(wire.KindHistoryRequest, wire.KindHistory, wire.DecodeAs[catchup.HistoryRequest])
 	addFetchRequest(wire.KindSnapshotRequest, wire.KindSnapshot, wire.DecodeAs[catchup.SnapshotRequest])

@@ -176,10 +176,6 @@ func (node *Node) routeRoundMessage(key identity.PublicKey, message wire.Message
 		return decodeAndApply(message, func(request *protocol.ShardReference) {
 			roles.custodian.HandleShardRequest(from, request)
 		})
-	case wire.KindAnswerDelivery:
-		return decodeAndApply(message, func(delivery *protocol.AnswerDelivery) {
-			node.attester.HandleDelivery(key, delivery)
-		})
 	}
 	if from.IsStandby() {
 		return nil
@@ -234,22 +230,6 @@ func (node *Node) routeValidatorMessage(
 			) error {
 				return target.HandleShardSum(from, reference.BatchCount, message.Body)
 			})
-		})
-	case wire.KindSketchShardRequest, wire.KindSketchShard:
-		return decodeAndHandle(message, func(reference *protocol.SketchShardReference) error {
-			return node.routeToAggregator(key, reference.Round, func(
-				target *aggregator.Aggregator, from identity.ValidatorIndex,
-			) error {
-				if message.Kind == wire.KindSketchShard {
-					return target.HandleSketchShard(from, message.Body)
-				}
-				target.HandleSketchShardRequest(from)
-				return nil
-			})
-		})
-	case wire.KindAnswerAttestation:
-		return decodeAndApply(message, func(attestation *protocol.AnswerAttestation) {
-			node.getRelay().HandleAttestation(key, attestation)
 		})
 	case wire.KindPairSeeds:
 		return decodeAndHandle(message, func(announcement *protocol.PairSeeds) error {

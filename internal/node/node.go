@@ -90,7 +90,6 @@ type Node struct {
 	state *round.State
 	// roles is nil while the validator catches up, and outside the committee.
 	roles *roles
-	investigationRoles
 	// finishing is the aggregator of the previous round, while it may still produce that round's artifacts.
 	finishing *aggregator.Aggregator
 	// stored is the round of the stored snapshot, which catchup serves.
@@ -169,7 +168,6 @@ func (node *Node) Start() error {
 		OnFork:       node.haltOnFork,
 		OnValidated:  node.handleValidPayload,
 	})
-	node.investigationRoles = node.newInvestigationRoles()
 	node.catchup = catchup.New(catchup.Config{
 		Host: scaledHost, Self: node.self, Logger: node.Logger,
 		Peers: node.peers, Log: node.log, Certifier: node.certifier, IsStateStale: node.isStateStale,

@@ -14,8 +14,6 @@ const (
 	StateNotEnrolled WorkstationState = iota
 	// StateSuspended means that its hospital is suspended.
 	StateSuspended
-	// StateExcluded means that an investigation keeps it off rosters.
-	StateExcluded
 	// StateAbsent means that it has no finalized check-in.
 	StateAbsent
 	// StateCheckedIn is final only in a round that aborted without a roster.
@@ -63,8 +61,6 @@ func newParticipation(state *round.State) Participation {
 			states[id] = StateSuspended
 		case state.Directory.GetEligibleHospital(id) < 0:
 			states[id] = StateNotEnrolled
-		case state.Investigations.CheckEligibility(id) != nil:
-			states[id] = StateExcluded
 		default:
 			states[id] = StateAbsent
 		}

@@ -147,21 +147,16 @@ func (node *Node) updateRoles() {
 		if roles.gateway != nil {
 			node.updateGateway(len(state.CheckIns) > 0)
 		}
-		node.standbyRelay.Update()
 		return
 	}
 	roles.custodian.Update()
 	if roles.gateway != nil {
 		node.updateGateway(node.updateIdleRound())
-		if !state.Investigations.IsRosterBlocked(state.Domain.Round) {
-			roles.timer.UpdateNotice(node.getPeerStatus().AnnouncesWork(state.Domain.Round, state.Phase))
-		}
+		roles.timer.UpdateNotice(node.getPeerStatus().AnnouncesWork(state.Domain.Round, state.Phase))
 	} else {
 		roles.timer.UpdateDeadline(true)
 		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss)
 	}
-	node.validatorRelay.Update()
-	node.notifier.Update(state)
 	roles.aggregator.Update()
 	if roles.phase == protocol.PhaseSubmit && !roles.gateway.IsBusy() {
 		_, deadline := roles.timer.GetWindow()

@@ -55,10 +55,6 @@ var routes = map[protocol.Operation]route{
 	protocol.SubmitAction:     {roleOperator, needsLedger, (*Session).advanceOperatorTask},
 	protocol.BeginModelUpload: {roleOperator, needsLedger, (*Session).advanceOperatorTask},
 	protocol.GetProposedModel: {roleOperator, needsLedger, (*Session).advanceOperatorTask},
-
-	protocol.GetStanding:       {roleWorkstation, needsRoles, (*Session).answerStanding},
-	protocol.SubmitAnswer:      {roleWorkstation, needsRoles, (*Session).advanceAnswer},
-	protocol.SubmitRefutations: {roleWorkstation, needsRoles, (*Session).advanceAnswer},
 }
 
 // checkCaller returns a refusal unless the session's key has role now. A key may lose it while its request waits.

@@ -7,13 +7,12 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/relay"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // A node whose key a hospital has enrolled as its standby gateway follows the ledger, and has the gateway, the timer
-// and the relay as its only roles. Its peers are the validators.
+// as its only role. Its peers are the validators.
 
 // The kinds of message between a standby and a validator. All others are dropped, so a standby can neither vote nor
 // supply data, and is never asked to hold a share or a shard.
@@ -23,13 +22,13 @@ var (
 		ledger.KindPayloads, ledger.KindInventory, ledger.KindBlockRequest, ledger.KindPayloadRequest,
 		wire.KindSnapshotRequest, wire.KindHistoryRequest, wire.KindEntriesRequest, wire.KindArtifactRequest,
 		wire.KindCheckInDelivery, wire.KindCheckInProbe, wire.KindShardDelivery, wire.KindShardProbe,
-		wire.KindShardRequest, wire.KindAnswerDelivery,
+		wire.KindShardRequest,
 	}
 	kindsToStandby = []wire.Kind{
 		wire.KindPeerStatus, wire.KindCheckpointSignature, wire.KindCheckpoint,
 		ledger.KindPayloads, ledger.KindFinalized, ledger.KindBlocks, ledger.KindPayloadRequest,
 		wire.KindSnapshot, wire.KindHistory, wire.KindEntries, wire.KindArtifact,
-		wire.KindAcknowledgement, wire.KindShardResponse, wire.KindAnswerAttestation,
+		wire.KindAcknowledgement, wire.KindShardResponse,
 	}
 )
 
@@ -79,7 +78,6 @@ func (node *Node) forgetRevokedStandbys(previous *Access) {
 			node.ledger.ForgetPeer(key)
 			node.catchup.ForgetPeer(key)
 			node.certifier.ForgetPeer(key)
-			node.attester.ForgetRelay(key)
 		}
 	}
 }
@@ -90,13 +88,6 @@ func (node *Node) getOwnValidator() identity.PublicKey {
 		return node.access.standbyOf.Key
 	}
 	return node.self
-}
-
-func (node *Node) getRelay() *relay.Relay {
-	if node.isStandby() {
-		return node.standbyRelay
-	}
-	return node.validatorRelay
 }
 
 func (node *Node) sendToStandbys(message wire.Message) {

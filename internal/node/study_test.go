@@ -76,7 +76,7 @@ func (cluster studyCluster) runRoundWithUpdates(
 			cluster.RequireNoError(err)
 			return update
 		})
-		workstation.Update, err = participation.Mask(update, nil)
+		workstation.Update, err = participation.Mask(update)
 		cluster.RequireNoError(err)
 	}
 	cluster.Upload(cluster.Workstations...)

@@ -32,8 +32,6 @@ func (session *Session) advanceSubmission() {
 		session.respond(&protocol.Response{})
 	case isCredited:
 		session.respondWithProof(creditIndex, protocol.Response{})
-	case isCheckIn && state.Investigations.CheckEligibility(workstation) != nil:
-		session.refuse(protocol.RefusalInvalid, "%v", state.Investigations.CheckEligibility(workstation))
 	case isCheckIn && state.Phase != protocol.PhaseCheckIn:
 		session.refuse(protocol.RefusalLate, "the roster of round %d is sealed", request.Round)
 	case !isCheckIn && state.Phase == protocol.PhaseCheckIn:

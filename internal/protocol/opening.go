@@ -12,10 +12,7 @@ import (
 // Opening is all that a workstation must know to take part in a round. The round_open entry holds the
 // wire.HashBytes of its encoding.
 type Opening struct {
-	Domain wire.Domain
-	// InvestigatedRounds lists the earlier rounds for which the ledger still accepts answers.
-	InvestigatedRounds []uint64 `cbor:",omitempty"`
-
+	Domain    wire.Domain
 	Hospitals []membership.Hospital
 	Settings  membership.Settings
 	Manifest  model.Manifest

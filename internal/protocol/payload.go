@@ -29,13 +29,11 @@ const (
 	PayloadGovernance                           // governance.Submission
 	PayloadIdleNotice                           // Notice
 	PayloadFailureNotice                        // Notice
-	PayloadAnswers                              // AnswerCertificate
-	PayloadAnswerNotice                         // AnswerNotice
 )
 
 // IsCertificate reports whether validators' signatures prove the body, so that execution ignores the author.
 func (kind PayloadKind) IsCertificate() bool {
-	return kind == PayloadCheckIns || kind == PayloadBatch || kind == PayloadAnswers
+	return kind == PayloadCheckIns || kind == PayloadBatch
 }
 
 // MaxPayloadBodyBytes holds a Recovery for the largest enrollment.
@@ -106,9 +104,6 @@ type Result struct {
 	// Seed and AggregateNorm are as in auditlog.RoundResult.
 	Seed          wire.Digest
 	AggregateNorm uint64
-	// HospitalSketches is empty unless the round is investigated. By hospital index, it holds the sketch of the sum of
-	// the credited updates and of their masks with credited neighbors.
-	HospitalSketches SketchList
 	// OptimizerState is auditlog.RoundResult.OptimizerStateDigest.
 	OptimizerState wire.Digest      `cbor:",omitzero"`
 	MetricSums     model.MetricSums `cbor:",omitzero"`

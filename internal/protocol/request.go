@@ -6,7 +6,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/secagg/answer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -60,14 +59,6 @@ const (
 	GetProposedModel
 	// ListModels returns Models, oldest first.
 	ListModels
-	// GetStanding waits until Round has ended, and returns what the workstation owes for it. If that is an answer,
-	// Proof is of the investigation entry, with Roster; for refutations, AnswerProof is set too. Otherwise Proof is of
-	// the entry that releases the workstation, with Opening if that is a round_open entry.
-	GetStanding
-	// SubmitAnswer carries Answer. It waits until the ledger needs none, and then responds like GetStanding.
-	SubmitAnswer
-	// SubmitRefutations carries Refutations. It waits until no dispute is open, and then responds like GetStanding.
-	SubmitRefutations
 	// ReportFailure carries FailureReport to the workstation's own validator. The response is empty.
 	ReportFailure
 )
@@ -91,9 +82,6 @@ type Request struct {
 	Countersignature *Countersignature  `cbor:",omitempty"`
 	Action           *governance.Action `cbor:",omitempty"`
 	Proposal         uint64             `cbor:",omitempty"`
-	Answer           *answer.Answer     `cbor:",omitempty"`
-	// Refutations has answer.RefutationLength bytes for each dispute of the workstation's answer entry.
-	Refutations []byte `cbor:",omitempty"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
 	// KnownSize asks GetOpening for the Prefix of that size, with which the client checks that its receipts still hold.
@@ -112,8 +100,6 @@ type Response struct {
 	// Epochs proves the epoch entries after Request.KnownEpoch, in order.
 	Epochs []auditlog.Proof `cbor:",omitempty"`
 	Proof  *auditlog.Proof  `cbor:",omitempty"`
-	// AnswerProof is that of the workstation's answer entry, while it has open disputes.
-	AnswerProof *auditlog.Proof `cbor:",omitempty"`
 	// Prefix is that of the log of Proof at Request.KnownSize, if the validator holds it.
 	Prefix *auditlog.Prefix `cbor:",omitempty"`
 	// Opening and Roster are the encodings whose digests the entry of Proof holds.

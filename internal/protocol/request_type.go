@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/secagg/answer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -18,14 +17,6 @@ var (
 	// tensors all have the highest rank.
 	OperatorRequestLimits = wire.Limits{MaxBytes: 256 << 10, MaxItemCount: 112 << 10}
 )
-
-// GetMemberRequestLimits extends MemberRequestLimits to the answer of a workstation with neighborCount neighbors.
-func GetMemberRequestLimits(neighborCount int) wire.Limits {
-	const answerBaseBytes = 8 << 10
-	limits := MemberRequestLimits
-	limits.MaxBytes = max(limits.MaxBytes, answerBaseBytes+neighborCount*answer.CommitmentLength)
-	return limits
-}
 
 // requestType is the wire type of one operation's requests: the array of Operation, KnownEpoch and the arguments.
 type requestType struct {
@@ -53,10 +44,6 @@ var requestTypes = map[Operation]requestType{
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	ReportFailure:    {scalarLimits, func(r *Request) []any { return []any{&r.FailureReport} }},
 	ListModels:       {scalarLimits, listNoArguments},
-
-	GetStanding:       {scalarLimits, listRound},
-	SubmitAnswer:      {GetMemberRequestLimits(membership.MaxWorkstations), listAnswer},
-	SubmitRefutations: {MemberRequestLimits, func(r *Request) []any { return []any{&r.Round, &r.Refutations} }},
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }
@@ -64,8 +51,6 @@ func listRound(request *Request) []any { return []any{&request.Round} }
 func listCheckIn(request *Request) []any {
 	return []any{&request.Round, &request.CheckIn, &request.Ciphertexts}
 }
-
-func listAnswer(request *Request) []any { return []any{&request.Round, &request.Answer} }
 
 func listNoArguments(*Request) []any { return nil }
 

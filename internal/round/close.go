@@ -5,7 +5,6 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/internal/wire/canonical"
@@ -19,11 +18,9 @@ type Closure struct {
 	// Weight and Budget are the sums over the credited members.
 	Weight model.Weight
 	Budget uint64
-
-	policy investigation.Policy
 }
 
-// ComputeSeed returns the seed of the norm test from the recovered secrets, which are parallel to Roster.Members.
+// ComputeSeed returns the round's seed from the recovered secrets, which are parallel to Roster.Members.
 // Check-ins fix the self-mask seeds, and honest ones are secret until the close, so nobody can choose or predict it.
 func (closure *Closure) ComputeSeed(secrets []escrow.Scalar) wire.Digest {
 	var selfMaskSeeds []byte
@@ -47,7 +44,6 @@ func (state *State) GetClosure() *Closure {
 		IsCredited: isCredited,
 		Weight:     state.Roster.sumWeights(isCredited),
 		Budget:     state.Roster.sumBudgets(isCredited),
-		policy:     state.policy,
 	}
 }
 
@@ -64,7 +60,6 @@ func (state *State) closeUploads() {
 		state.abortRound(err)
 		return
 	}
-	state.fixInvestigationPolicy()
 	state.enterPhase(protocol.PhaseRecovery)
 }
 
@@ -91,12 +86,9 @@ func (state *State) countResultVote(author identity.ValidatorIndex, result proto
 			Outcome: auditlog.OutcomePublished, AggregateDigest: result.Aggregate, ModelDigest: result.Model,
 			IsModelApplied: result.IsModelApplied, Seed: result.Seed, AggregateNorm: result.AggregateNorm,
 			NormBudget: state.GetClosure().Budget, NormLimit: auditlog.FormatDecimal(state.GetNormLimit()),
-			IsInvestigated: !result.HospitalSketches.IsEmpty(), OptimizerStateDigest: result.OptimizerState,
-			Evaluation: state.evaluateModel(&result),
+			OptimizerStateDigest: result.OptimizerState,
+			Evaluation:           state.evaluateModel(&result),
 		})
-		if state.Result.IsInvestigated {
-			state.startInvestigation(&result)
-		}
 	}
 }
 
@@ -108,7 +100,6 @@ func (state *State) abortRound(reason error) {
 
 // failRound ends a round that cannot finish. Its credits stand and the model is unchanged.
 func (state *State) failRound(reason error) {
-	state.Investigations.RecordFailure()
 	state.endRound(auditlog.RoundResult{
 		Outcome: auditlog.OutcomeFailed, AbortReason: canonical.FormatError(reason), ModelDigest: state.Snapshot.Model,
 	})

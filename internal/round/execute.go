@@ -28,7 +28,6 @@ func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]by
 			state.executePayload(payload)
 		}
 	}
-	state.excludedCounts = state.countExcludedAbsent()
 	if state.Result != nil {
 		next = state.buildNextSnapshot(block)
 	}
@@ -64,11 +63,6 @@ func (state *State) executePayload(payload *protocol.Payload) {
 		if state.countNotice(payload) {
 			state.failRound(errRecoveryOverdue)
 		}
-	case payload.Kind == protocol.PayloadAnswers:
-		state.Investigations.RecordSummary(&decodeValidated[protocol.AnswerCertificate](payload).Summary)
-	case payload.Kind == protocol.PayloadAnswerNotice:
-		notice := decodeValidated[protocol.AnswerNotice](payload)
-		state.Investigations.CountNotice(payload.Author, notice.Round, state.Domain.Round)
 	case payload.Kind == protocol.PayloadGovernance:
 		state.executeGovernance(payload)
 	case payload.Kind == protocol.PayloadEquivocation:

@@ -38,7 +38,6 @@ func (state *State) executeGovernance(payload *protocol.Payload) {
 
 // applyGovernance gives next the membership that follows the ended round, and logs the changes.
 func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Change) {
-	state.Governance.SuspendHospitals(state.Investigations.ListConvicted())
 	transition := state.Governance.Finish(state.UnixMillis, len(state.CheckIns) == 0)
 	next.Membership, next.Governance = *transition.Membership, transition.State
 	if transition.Replacement != nil {
@@ -47,7 +46,6 @@ func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Cha
 	for _, entry := range transition.Entries {
 		state.appendEntry(entry)
 	}
-	next.Investigations = state.Investigations.Finish(transition.CanceledRounds)
 	if transition.StartsEpoch {
 		state.startEpoch(next)
 	}

@@ -52,7 +52,6 @@ func (state *State) sealRoster() {
 		state.abortRound(ErrEndedForChange)
 		return
 	}
-	state.removeExcludedCheckIns()
 	roster := &Roster{positions: map[uint32]int{}, hospitalCounts: state.completedCounts}
 	roster.Domain = state.Domain
 	roster.parameterCount = state.Layout.ParameterCount

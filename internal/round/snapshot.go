@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -45,8 +44,7 @@ type Snapshot struct {
 	// signatures.
 	Departed []auditlog.EpochValidator
 	// Models is read through ListModels.
-	Models         []protocol.RetainedModel `cbor:",omitempty"`
-	Investigations investigation.State      `cbor:",omitempty"`
+	Models []protocol.RetainedModel `cbor:",omitempty"`
 	// NormLevel is the adaptive norm limit. It is 0 until hospitals have reported on Model or its predecessors.
 	NormLevel model.NormLevel `cbor:",omitempty"`
 	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.

@@ -13,7 +13,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/wire"
@@ -58,8 +57,6 @@ type State struct {
 	ResultIndex  int64
 	OrderedBytes int64
 	Governance   *governance.Executor
-	// Investigations holds those of earlier rounds.
-	Investigations *investigation.Tracker
 
 	// creditIndexes holds the log index of each credited workstation's entry.
 	creditIndexes       map[uint32]int64
@@ -74,10 +71,6 @@ type State struct {
 	normLevels      map[identity.ValidatorIndex]model.NormLevel
 	equivocators    map[identity.ValidatorIndex]bool
 	newEntries      [][]byte
-	// excludedCounts is the result of countExcludedAbsent after the last block.
-	excludedCounts []int
-	// policy is fixed at the close.
-	policy investigation.Policy
 	// evaluation is Snapshot.Evaluation with the round's own result.
 	evaluation protocol.EvaluationSummary
 	// migrated is nil unless protocol version 1 opened the round.
@@ -101,10 +94,9 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	opening := protocol.Opening{
 		Domain: snapshot.Domain, Hospitals: members.Hospitals, Settings: members.Settings,
 		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsPaused, NormLevel: snapshot.NormLevel,
-		InvestigatedRounds: snapshot.Investigations.ListAnswerableRounds(),
-		AppliedRoundCount:  models[len(models)-1].AppliedRoundCount,
-		Configuration:      members.Configuration,
-		Evaluation:         snapshot.Evaluation,
+		AppliedRoundCount: models[len(models)-1].AppliedRoundCount,
+		Configuration:     members.Configuration,
+		Evaluation:        snapshot.Evaluation,
 	}
 	state = &State{
 		Context: &Context{
@@ -134,9 +126,6 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.Governance.SetRetainedModels(listModelReferences(state.Models))
-	state.Governance.SetInvestigatedRounds(snapshot.Investigations.ListOpenRounds())
-	state.Investigations = investigation.NewTracker(snapshot.Investigations, members, state.appendEntry)
-	state.excludedCounts = state.countExcludedAbsent()
 	state.enterPhase(protocol.PhaseCheckIn)
 	if snapshot.Version == migration.Version {
 		return state, state.openVersion1Round()
@@ -179,7 +168,7 @@ func (state *State) CountCredits() int { return len(state.creditIndexes) }
 // CountExpected returns how many workstations of hospital may check in or, after the roster, be credited.
 func (state *State) CountExpected(hospital identity.HospitalIndex) int {
 	if state.Roster == nil {
-		return state.Directory.GetEligibleCounts()[hospital] - state.excludedCounts[hospital]
+		return state.Directory.GetEligibleCounts()[hospital]
 	}
 	return state.Roster.hospitalCounts[hospital]
 }

@@ -56,12 +56,6 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 		return validateBody(payload, func(*protocol.Recovery) error { return nil })
 	case protocol.PayloadResult:
 		return validateBody(payload, func(*protocol.Result) error { return nil })
-	case protocol.PayloadAnswers:
-		return validateBody(payload, func(certificate *protocol.AnswerCertificate) error {
-			return verifyAnswerCertificate(committee, certificate)
-		})
-	case protocol.PayloadAnswerNotice:
-		return validateBody(payload, func(*protocol.AnswerNotice) error { return nil })
 	case protocol.PayloadEquivocation:
 		return validateBody(payload, func(equivocation *protocol.Equivocation) error {
 			if int(equivocation.Offender) >= len(committee.Keys) || len(equivocation.Evidence) > maxEvidenceBytes {

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -177,13 +176,7 @@ func runNode(
 	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
 	nodeConfig.Spool = spool.New(dataDirectory, logger)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
-	// The acceptor admits no client before the first access.
-	var latestAccess atomic.Pointer[node.Access]
-	clients.GetRequestLimits = func(key identity.PublicKey) wire.Limits {
-		return latestAccess.Load().GetRequestLimits(key)
-	}
 	nodeConfig.SetAccess = func(access *node.Access) {
-		latestAccess.Store(access)
 		acceptor.SetPolicy(newBudgetPolicy(access, nodeConfig.Key.GetPublicKey()))
 		mesh.SetPacingPolicy(newPacingPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)

@@ -33,8 +33,6 @@ const (
 	KindArtifactRequest
 	KindStripeDigest
 	KindHistoryRequest
-	KindSketchShardRequest
-	KindAnswerAttestation
 	KindShardSumDigest
 )
 
@@ -55,8 +53,6 @@ const (
 	KindArtifact
 	KindStripe
 	KindHistory
-	KindSketchShard
-	KindAnswerDelivery
 	KindPairSeeds
 )
 

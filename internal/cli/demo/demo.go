@@ -77,12 +77,6 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 		fleet.progress.clearLine()
 		fmt.Fprintf(output, tableRowFormat, round+1, record.result.ContributionCount, record.result.DropoutCount,
 			fmt.Sprintf("%.1f s", record.duration.Seconds()), formatPercentage(accuracy), comment)
-		if record.result.IsInvestigated {
-			err = fleet.followInvestigation(ctx, round+1, output)
-		}
-		if err != nil {
-			return fmt.Errorf("investigation of round %d: %w", round+1, err)
-		}
 	}
 	if appliedCount == 0 {
 		return errors.New("every round aborted")

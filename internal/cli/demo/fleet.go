@@ -53,7 +53,7 @@ func newFleet(
 		return nil, err
 	}
 	// Validators share the cores, so on a small machine a heartbeat can be late by as long as a phase takes.
-	config := workstation.Config{SilenceTimeout: max(minSilenceTimeout, submitTimeout), KeepsUpdatesInMemory: true}
+	config := workstation.Config{SilenceTimeout: max(minSilenceTimeout, submitTimeout)}
 	if config.Genesis, err = workstation.ParseGenesis(genesisFile); err != nil {
 		return nil, err
 	}

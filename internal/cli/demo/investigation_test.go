@@ -12,8 +12,7 @@ func TestMaliciousWorkstationIsCaught(t *testing.T) {
 	if err != nil {
 		t.Fatalf("demo: %v\n%s", err, output)
 	}
-	expected := `(?m)^ +2 +11 +1 .* skipped: .*\n(.*\n)*.* 3 hospitals are cleared.\n +hospital-3 is found guilty` +
-		`(.*\n)+ +3 +9 +0 .* within the noise bound`
+	expected := `(?m)^ +2 +11 +1 .* skipped: .*\n(.*\n)* +3 .* within the noise bound`
 	if !regexp.MustCompile(expected).Match(output) {
 		t.Errorf("the output does not match %s:\n%s", expected, output)
 	}

@@ -213,9 +213,8 @@ func (participation *Participation) getWeightLocked() (model.Weight, error) {
 }
 
 // Mask takes ownership of encoded, which becomes the masked update in place, and erases the participation's secrets.
-// After an error encoded is unchanged and the secrets are unused. approve, if not nil, runs after all checks and
-// can still refuse the update.
-func (participation *Participation) Mask(encoded []int32, approve func() error) (*Update, error) {
+// After an error encoded is unchanged and the secrets are unused.
+func (participation *Participation) Mask(encoded []int32) (*Update, error) {
 	participation.mutex.Lock()
 	defer participation.mutex.Unlock()
 	if _, err := participation.getWeightLocked(); err != nil {
@@ -232,11 +231,6 @@ func (participation *Participation) Mask(encoded []int32, approve func() error) 
 	terms, err := graph.ListMaskTerms(participation.roster.position, *participation.secrets)
 	if err != nil {
 		return nil, err
-	}
-	if approve != nil {
-		if err := approve(); err != nil {
-			return nil, err
-		}
 	}
 	*participation.secrets = escrow.Secrets{}
 	participation.secrets, participation.roster.members = nil, nil

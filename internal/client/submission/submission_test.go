@@ -92,7 +92,7 @@ func TestMaskedUpdatesSumToThePlainSum(t *testing.T) {
 			encoded[index] = int32(index*(id+1)%2001 - 1000)
 			expected[index] += encoded[index]
 		}
-		response := member.submit(requireValue(member.verifyRoster().Mask(encoded, nil)))
+		response := member.submit(requireValue(member.verifyRoster().Mask(encoded)))
 		if entry := requireValue(member.trust.VerifyReceipt(response, 1,
 			member.key.GetPublicKey())); entry.Workstation != member.enrollment.Name {
 			t.Errorf("the receipt credits %q, expected %q", entry.Workstation, member.enrollment.Name)
@@ -100,8 +100,8 @@ func TestMaskedUpdatesSumToThePlainSum(t *testing.T) {
 		field.AddVector(sum, ledger.GetMaskedUpdate(1, uint32(id)))
 	}
 	unmasking := requireValue(graph.NewUnmasking(isCredited, secrets, 1))
-	terms := unmasking.ListTermsByMember([][]byte{requireValue(unmasking.ComputePairSeeds(0))})
-	prg.NewMaskSet(slices.Concat(terms...)).AddTo(sum, 0)
+	terms := unmasking.ListTerms([][]byte{requireValue(unmasking.ComputePairSeeds(0))})
+	prg.NewMaskSet(terms).AddTo(sum, 0)
 	actual := make([]int32, parameterCount)
 	if field.LiftSigned(actual, sum); !slices.Equal(actual, expected) {
 		t.Error("the unmasked sum differs from the sum of the credited updates")
@@ -120,19 +120,15 @@ func TestSecretsMaskOneUpdate(t *testing.T) {
 	_, member := newMemberOfRoster(t, 2)
 	limit := member.GetCoordinateLimit()
 	budget := int32(member.GetBudget())
-	veto := errors.New("veto")
 	for _, encoded := range [][]int32{{0}, {0, budget + 1}, {-budget, 1}} {
-		if _, err := member.Mask(encoded, nil); err == nil {
+		if _, err := member.Mask(encoded); err == nil {
 			t.Fatalf("update %v is accepted with budget %d", encoded, budget)
 		}
 	}
-	if _, err := member.Mask([]int32{0, 0}, func() error { return veto }); !errors.Is(err, veto) {
-		t.Fatalf("error is %v, expected that of approve", err)
-	}
-	requireValue(member.Mask([]int32{limit, -limit}, nil))
+	requireValue(member.Mask([]int32{limit, -limit}))
 	// Neither a repeated check-in nor a repeated roster may bring the secrets back.
 	requireValue(member.MakeCheckIn(rand.Reader, 100))
-	if _, err := member.verifyRoster().Mask([]int32{0, 0}, nil); !errors.Is(err, ErrAlreadyMasked) {
+	if _, err := member.verifyRoster().Mask([]int32{0, 0}); !errors.Is(err, ErrAlreadyMasked) {
 		t.Errorf("error is %v, expected ErrAlreadyMasked", err)
 	}
 }
@@ -155,7 +151,7 @@ func TestCheckInIsRepeatable(t *testing.T) {
 
 func TestConcurrentWritersSendTheSameMaskedBytes(t *testing.T) {
 	_, member := newMemberOfRoster(t, 3*chunkLength+1)
-	update := requireValue(member.Mask(make([]int32, 3*chunkLength+1), nil))
+	update := requireValue(member.Mask(make([]int32, 3*chunkLength+1)))
 	var bodies [3]bytes.Buffer
 	var writers sync.WaitGroup
 	for index := range bodies {
@@ -193,7 +189,7 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 			errors.Is(err, ErrNotOnRoster) != test.isAbsent {
 			t.Errorf("%s: error is %v", name, err)
 		}
-		if _, err := member.Mask([]int32{0}, nil); !errors.Is(err, ErrNoRoster) {
+		if _, err := member.Mask([]int32{0}); !errors.Is(err, ErrNoRoster) {
 			t.Errorf("%s: error of Mask is %v, expected ErrNoRoster", name, err)
 		}
 	}
@@ -201,7 +197,7 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 
 func TestCountersignRequiresTheOwnUpdate(t *testing.T) {
 	_, member := newMemberOfRoster(t, 1)
-	update := requireValue(member.Mask([]int32{0}, nil))
+	update := requireValue(member.Mask([]int32{0}))
 	own := protocol.BatchMember{UpdateDigest: update.GetDigest()}
 	for name, commitment := range map[string]protocol.BatchCommitment{
 		"empty":          {},
@@ -219,7 +215,7 @@ func TestCountersignRequiresTheOwnUpdate(t *testing.T) {
 func TestAnswersAreBoundToTheirRoundAndContent(t *testing.T) {
 	ledger, first := newMemberOfRoster(t, 1)
 	oldOpening, oldRoster := first.callInRound(protocol.GetOpening, nil), first.callInRound(protocol.GetRoster, nil)
-	first.submit(requireValue(first.Mask([]int32{1}, nil)))
+	first.submit(requireValue(first.Mask([]int32{1})))
 	ledger.EndEpoch()
 	second := newParticipant(t, ledger, 0)
 	ledger.SealRoster()

@@ -2,7 +2,7 @@
 //
 // Three lines of work overlap and then meet: the sum of this validator's shards (shards.go), the masked
 // sum decoded from the shard sums (decode.go, sum_digests.go), and the sum of the masks (unmask.go, pair_seeds.go,
-// stripes.go). An investigated round then needs the sketch of each hospital's sum too (sketches.go).
+// stripes.go).
 package aggregator
 
 import (
@@ -57,7 +57,6 @@ type Aggregator struct {
 
 	ownSum    shardSummer
 	decoding  sumCollector
-	sketches  sketchCollector
 	pairSeeds seedCollector
 	// pendingShares holds, by validator index, the first recovery message that arrived before it was ordered.
 	pendingShares [][]byte
@@ -66,7 +65,7 @@ type Aggregator struct {
 	attemptedMessageCount int
 	hasNewShares          bool
 	isRecovering          bool
-	// seed is that of the norm test. It is set before masks.
+	// seed is protocol.Result.Seed. It is set before masks.
 	seed wire.Digest
 	// masks is nil until the secrets are recovered. isExpanding is set while a stripe of their sum is being expanded.
 	masks       *prg.MaskSet
@@ -95,7 +94,6 @@ func New(config Config) *Aggregator {
 		pendingShares:  make([][]byte, validatorCount),
 		expandedCounts: make([]int, validatorCount),
 		stripes:        newStripes(config.State.Layout.ParameterCount, validatorCount),
-		sketches:       newSketchCollector(newSketchCode(config.State.Layout)),
 		pairSeeds:      newSeedCollector(validatorCount),
 		decoding: sumCollector{
 			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
@@ -122,7 +120,6 @@ func (aggregator *Aggregator) Update() {
 	if aggregator.State.Result == nil {
 		aggregator.updateShardSum()
 	}
-	aggregator.updateSketches()
 	aggregator.updateCandidate()
 	aggregator.replaceEarlySums()
 	if aggregator.closure == nil || aggregator.isPublishing {
@@ -189,7 +186,7 @@ func (aggregator *Aggregator) publish() {
 				result.Aggregate = wire.HashBytes(field.AsBytes(aggregate))
 				return
 			}
-			test := model.RunNormTest(aggregate, closure.Budget, result.Seed)
+			test := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, 1)
 			result.AggregateNorm = test.Norm
 			next, result.IsModelApplied = manifest.ApplyOptimizer(optimizer, current, aggregate, encoding,
 				closure.Weight, test)
@@ -203,7 +200,7 @@ func (aggregator *Aggregator) publish() {
 			endJob, unsyncedCount := aggregator.beginJob(), 2
 			vote := func() {
 				if unsyncedCount--; unsyncedCount == 0 {
-					aggregator.submitVote(result, aggregate)
+					aggregator.submit(protocol.PayloadResult, result)
 					endJob()
 				}
 			}

@@ -80,9 +80,9 @@ func (aggregator *Aggregator) announcePairSeeds(secrets []escrow.Scalar) {
 		for _, other := range seeds[1:] {
 			announcement.NextDigests = append(announcement.NextDigests, wire.HashBytes(other))
 		}
-		normTestSeed := closure.ComputeSeed(secrets)
+		roundSeed := closure.ComputeSeed(secrets)
 		return func() {
-			aggregator.seed = normTestSeed
+			aggregator.seed = roundSeed
 			aggregator.pairSeeds.unmasking = unmasking
 			if !slices.Contains(closure.IsCredited, false) || len(announcement.Seeds) > protocol.MaxPairSeedBytes {
 				return

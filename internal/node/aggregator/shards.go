@@ -133,17 +133,6 @@ func (aggregator *Aggregator) addAndBroadcastShards() {
 	})
 }
 
-// listShardsByHospital returns the shards of each hospital's heads, once ownSum.isComplete. Earlier batches are left
-// out: the sketch of the difference of two batches could be that of a single update.
-func (aggregator *Aggregator) listShardsByHospital() [][][]uint32 {
-	shards := make([][][]uint32, len(aggregator.State.Committee.Keys))
-	for _, head := range aggregator.ownSum.heads {
-		hospital := head.batch.GetCommitment().Hospital
-		shards[hospital] = append(shards[hospital], head.shard)
-	}
-	return shards
-}
-
 // needsRepair reports whether the gateway has had its time to deliver the shard. A repair costs k times the bytes.
 func (aggregator *Aggregator) needsRepair(head *headShard) bool {
 	if aggregator.Custodian.IsHeld(head.batch.Digest) {

@@ -11,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/prg"
-	"tavora.example/fedledger/internal/secagg/sketch"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -38,8 +37,6 @@ type stripe struct {
 	isAccepted atomic.Bool
 	// values is nil until the stripe is known.
 	values []uint32
-	// hospitalSketches is set if the stripe was sketched while it was expanded.
-	hospitalSketches []sketch.Sketch
 }
 
 // offer is one sender's content of a stripe. values is nil until digest is computed.
@@ -121,22 +118,15 @@ func (aggregator *Aggregator) updatePause() (isPaused bool) {
 
 func (aggregator *Aggregator) expandStripe(index int) {
 	part, masks, context := aggregator.stripes[index], aggregator.masks, aggregator.State.Context
-	sketcher := aggregator.sketches.sketcher
 	aggregator.isExpanding = true
 	aggregator.runWork(func() func() {
 		values := make([]uint32, part.end-part.start)
-		var sketches []sketch.Sketch
-		if sketcher.isEager {
-			sketches = sketcher.expandAndSketch(values, part.start)
-		} else {
-			masks.AddToParallel(values, part.start, &part.isAccepted)
-		}
+		masks.AddToParallel(values, part.start, &part.isAccepted)
 		reference := protocol.StripeReference{
 			Round: context.Domain.Round, Index: index, Digest: hashStripe(context.Domain, field.AsBytes(values)),
 		}
 		return func() {
 			aggregator.isExpanding = false
-			part.hospitalSketches = sketches
 			if part.isAccepted.Load() {
 				return // values may be incomplete.
 			}

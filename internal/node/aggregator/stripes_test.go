@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -144,25 +142,5 @@ func TestEarlyShardSumIsReplacedAfterAStraggler(t *testing.T) {
 	cluster.RequirePublished(append(slices.Clone(onTime), straggler)...)
 	if count := countMessages(cluster, wire.KindShardSum, 1, 2); count != 2 {
 		t.Errorf("validator 1 sent validator 2 %d shard sums, expected the early and the final one", count)
-	}
-}
-
-func TestInvestigationOfARoundWithManyDropoutsClearsEachHospital(t *testing.T) {
-	const hospitalCount = 4
-	cluster := nodetest.NewClusterOfSize(t, hospitalCount, 16, 2*stripeLength+1, func(settings *membership.Settings) {
-		settings.InvestigationInterval = 1
-	})
-	cluster.CheckIn(cluster.Workstations...)
-	// With half of the workstations gone, each stripe is sketched while it is expanded.
-	credited := slices.DeleteFunc(slices.Clone(cluster.Workstations), func(workstation *nodetest.Workstation) bool {
-		return workstation.ID%2 == 1
-	})
-	cluster.Mask(credited...)
-	cluster.Upload(credited...)
-	cluster.RequirePublished(credited...)
-	cluster.CheckIn(credited...)
-	clearances := nodetest.ListEntries[auditlog.Header](cluster.Validators[0], auditlog.TypeClearance)
-	if len(clearances) != hospitalCount {
-		t.Errorf("%d hospitals are cleared, expected %d", len(clearances), hospitalCount)
 	}
 }

@@ -88,22 +88,15 @@ func (aggregator *Aggregator) logUnmaskingError(err error) {
 }
 
 func (aggregator *Aggregator) deriveMasks(unmasking *mask.Unmasking) {
-	closure := aggregator.closure
 	parts := aggregator.pairSeeds.parts
 	aggregator.runWork(func() func() {
 		pairSeeds, err := completeParts(parts, unmasking, 0, len(parts))
 		if err != nil {
 			return func() { aggregator.logUnmaskingError(err) }
 		}
-		terms := unmasking.ListTermsByMember(pairSeeds)
-		hospitalTerms := make([][]prg.Term, len(aggregator.State.Committee.Keys))
-		for position, member := range closure.Roster.Members {
-			hospitalTerms[member.Hospital] = append(hospitalTerms[member.Hospital], terms[position]...)
-		}
-		masks := prg.NewMaskSet(slices.Concat(terms...))
+		masks := prg.NewMaskSet(unmasking.ListTerms(pairSeeds))
 		return func() {
 			aggregator.masks = masks
-			aggregator.sketches.sketcher = newMaskSketcher(aggregator.seed, hospitalTerms, len(closure.Roster.Members))
 			aggregator.derivedAt = aggregator.Host.Now()
 		}
 	})

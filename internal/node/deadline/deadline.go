@@ -52,8 +52,6 @@ type Timer struct {
 	isGroupPending func() bool
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
 	isCertificatePending func() bool
-	// isInvestigationPending covers the answers and answer notices that were known at the deadline.
-	isInvestigationPending func() bool
 	// submittedKind is the kind of the last notice that was submitted, or 0.
 	submittedKind protocol.PayloadKind
 }

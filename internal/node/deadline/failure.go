@@ -12,8 +12,7 @@ import (
 // The timeout of the recovery phase exceeds each term of the close bound in docs/guarantees.md, so that f validators
 // cannot delay a connected quorum until it expires.
 const (
-	// baseRecoveryTimeout covers the terms that do not grow with f. The largest is the expansion of all masks, which
-	// the hospitals' sketches of an investigated round need a second time.
+	// baseRecoveryTimeout covers the terms that do not grow with f. The largest is the expansion of all masks.
 	baseRecoveryTimeout = 10 * time.Minute
 	// Each faulty validator can cost four terms as the leader (26 s), its ledger quota, and one wait for a shard,
 	// which lasts for 8 updates on a slow link. Counting these for all n validators leaves a factor of 3.
@@ -26,9 +25,7 @@ func computeRecoveryTimeout(state *round.State) time.Duration {
 	validatorCount := len(state.Committee.Keys)
 	// The repair of one batch transfers the size of one update.
 	updateCount := len(state.Batches) + updateCountPerValidator*validatorCount
-	sketchShardBytes := protocol.ComputeSketchShardBytes(state.Layout)
-	timeoutPerValidator := recoveryTimeoutPerValidator + host.ComputeSlowLinkTime(sketchShardBytes)
-	return baseRecoveryTimeout + time.Duration(validatorCount)*timeoutPerValidator +
+	return baseRecoveryTimeout + time.Duration(validatorCount)*recoveryTimeoutPerValidator +
 		time.Duration(updateCount)*host.ComputeSlowLinkTime(field.ElementSize*state.Layout.ParameterCount)
 }
 

@@ -17,9 +17,6 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 	if !timer.IsDue() || timer.submittedKind == noticeKind {
 		return
 	}
-	if timer.isInvestigationPending == nil {
-		timer.watchInvestigations()
-	}
 	if state := timer.state; !state.IsNobodyMissing() {
 		if timer.isCertificatePending == nil {
 			isWaiting := timer.updateGracePeriod(isBusy)
@@ -32,17 +29,7 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 			return
 		}
 	}
-	if !timer.isInvestigationPending() {
-		timer.submitNotice(noticeKind)
-	}
-}
-
-// watchInvestigations makes the notice wait for the known payloads of investigations. The end of a round voids them,
-// so a leader could otherwise censor them for as long as rounds are shorter than its timeout.
-func (timer *Timer) watchInvestigations() {
-	isAnswerPending := timer.ledger.WatchPending(protocol.PayloadAnswers)
-	isNoticePending := timer.ledger.WatchPending(protocol.PayloadAnswerNotice)
-	timer.isInvestigationPending = func() bool { return isAnswerPending() || isNoticePending() }
+	timer.submitNotice(noticeKind)
 }
 
 // updateGracePeriod reports whether the notice still waits for work in progress. The grace period pauses without a

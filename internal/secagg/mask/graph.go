@@ -100,19 +100,6 @@ func (graph *Graph) getPairDegree(smallerCount int) int {
 	return min((targetDegree+otherHospitalCount-1)/otherHospitalCount, smallerCount)
 }
 
-// ComputeDegreeBound returns an upper bound on the number of neighbors of each member of the hospital of position.
-func (graph *Graph) ComputeDegreeBound(position int) (bound int) {
-	ownIndex := graph.findHospital(position)
-	ownCount := len(graph.hospitals[ownIndex].positions)
-	for otherIndex, other := range graph.hospitals {
-		if otherIndex != ownIndex {
-			edgeCount := max(ownCount, len(other.positions)) * graph.getPairDegree(min(ownCount, len(other.positions)))
-			bound += (edgeCount + ownCount - 1) / ownCount
-		}
-	}
-	return bound
-}
-
 // findHospital returns the index in graph.hospitals of the hospital of position.
 func (graph *Graph) findHospital(position int) int {
 	index, _ := slices.BinarySearchFunc(graph.hospitals, graph.members[position].Hospital,

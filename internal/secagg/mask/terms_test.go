@@ -205,5 +205,5 @@ func listUnmaskTerms(graph *Graph, isCredited []bool, secrets []escrow.Scalar) [
 	for partIndex := range pairSeeds {
 		pairSeeds[partIndex] = requireValue(unmasking.ComputePairSeeds(partIndex))
 	}
-	return slices.Concat(unmasking.ListTermsByMember(pairSeeds)...)
+	return unmasking.ListTerms(pairSeeds)
 }

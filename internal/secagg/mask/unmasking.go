@@ -94,11 +94,10 @@ func (unmasking *Unmasking) ComputePairSeeds(partIndex int) ([]byte, error) {
 	return seeds, nil
 }
 
-// ListTermsByMember returns, for each credited position, the negated self mask and the pair masks that its neighbors
+// ListTerms returns, for each credited position, the negated self mask and the pair masks that its neighbors
 // among the dropouts would have added. pairSeeds holds the result of ComputePairSeeds for each part.
-func (unmasking *Unmasking) ListTermsByMember(pairSeeds [][]byte) [][]prg.Term {
+func (unmasking *Unmasking) ListTerms(pairSeeds [][]byte) (terms []prg.Term) {
 	graph := unmasking.graph
-	terms := make([][]prg.Term, len(graph.members))
 	for partIndex, seeds := range pairSeeds {
 		for position := partIndex; position < len(graph.members); position += unmasking.partCount {
 			if !unmasking.isCredited[position] {
@@ -106,11 +105,11 @@ func (unmasking *Unmasking) ListTermsByMember(pairSeeds [][]byte) [][]prg.Term {
 			}
 			dropouts := unmasking.dropoutNeighbors[position]
 			selfMask := prg.Term{Seed: graph.deriveSelfSeed(position, unmasking.secrets[position]), IsNegative: true}
-			terms[position] = append(make([]prg.Term, 0, 1+len(dropouts)), selfMask)
+			terms = append(terms, selfMask)
 			workstation := graph.members[position].Workstation
 			for _, dropout := range dropouts {
 				isNegative := IsPairMaskSubtracted(graph.members[dropout].Workstation, workstation)
-				terms[position] = append(terms[position], prg.Term{Seed: prg.Seed(seeds), IsNegative: isNegative})
+				terms = append(terms, prg.Term{Seed: prg.Seed(seeds), IsNegative: isNegative})
 				seeds = seeds[len(prg.Seed{}):]
 			}
 		}

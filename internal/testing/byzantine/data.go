@@ -50,7 +50,7 @@ func (faulty *faultyHost) getBatch(round uint64, manifest *protocol.BatchManifes
 // dataKinds lists the messages that serveData handles.
 var dataKinds = []wire.Kind{
 	wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindArtifact,
-	wire.KindSketchShard, wire.KindPairSeeds,
+	wire.KindPairSeeds,
 }
 
 // serveData handles the shards, shard sums and aggregates that peers need from this validator.

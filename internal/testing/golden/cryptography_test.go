@@ -11,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/mask"
@@ -31,7 +30,6 @@ var (
 func addDigests(vectors golden.Vectors) {
 	references := *golden.NewSample[[]safety.Reference]()
 	vectors["hash/acknowledgement"] = protocol.ComputeAcknowledgementDigest(domain, firstDigest, protocol.Bitmap{7})
-	vectors["hash/answer-summary"] = golden.NewSample[protocol.AnswerSummary]().ComputeDigest(committee)
 	vectors["hash/batch-binding"] = protocol.ComputeBatchBinding(domain, firstDigest, []byte{7})
 	vectors["hash/block"] = golden.NewSample[safety.Header]().ComputeDigest(committee)
 	vectors["hash/block-contents"] = safety.NewBlock(committee, safety.Header{}, 1, references).Header.Contents
@@ -108,12 +106,6 @@ func addSeeds(vectors golden.Vectors) {
 	closure := round.Closure{Roster: &round.Roster{Bytes: []byte{7}}, IsCredited: []bool{true, false}}
 	closure.Roster.Domain = domain
 	vectors["hash/norm-test-seed"] = closure.ComputeSeed([]escrow.Scalar{{8}, {9}})
-	var isSampled []bool
-	for index := range byte(32) {
-		result := &protocol.Result{IsModelApplied: true, Seed: wire.Digest{index}}
-		isSampled = append(isSampled, investigation.Policy{Interval: 2}.FindTrigger(result) != "")
-	}
-	vectors["hash/investigation-sample"] = isSampled
 	topology := failover.Topology{Ledger: domain.Ledger}
 	for _, name := range "abcdefghij" {
 		topology.Validators = append(topology.Validators, failover.Gateway{Hospital: string(name)})

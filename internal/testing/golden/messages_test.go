@@ -101,10 +101,6 @@ var messageKinds = map[string]wire.Kind{
 	"Artifact":            wire.KindArtifact,
 	"Stripe":              wire.KindStripe,
 	"History":             wire.KindHistory,
-	"SketchShardRequest":  wire.KindSketchShardRequest,
-	"SketchShard":         wire.KindSketchShard,
-	"AnswerDelivery":      wire.KindAnswerDelivery,
-	"AnswerAttestation":   wire.KindAnswerAttestation,
 }
 
 func addMessages(t *testing.T, vectors golden.Vectors) {
@@ -144,8 +140,6 @@ func addPayloads(t *testing.T, vectors golden.Vectors) {
 	addPayload("Governance", protocol.PayloadGovernance, new(governance.Submission))
 	addPayload("IdleNotice", protocol.PayloadIdleNotice, new(protocol.Notice))
 	addPayload("FailureNotice", protocol.PayloadFailureNotice, new(protocol.Notice))
-	addPayload("Answers", protocol.PayloadAnswers, new(protocol.AnswerCertificate))
-	addPayload("AnswerNotice", protocol.PayloadAnswerNotice, new(protocol.AnswerNotice))
 	requireComplete(t, kinds, func(kind protocol.PayloadKind) bool {
 		err := round.ValidatePayload(&identity.Committee{}, &protocol.Payload{Kind: kind})
 		return !strings.Contains(fmt.Sprint(err), "is unknown")
@@ -153,27 +147,24 @@ func addPayloads(t *testing.T, vectors golden.Vectors) {
 }
 
 var operations = map[string]protocol.Operation{
-	"GetOpening":        protocol.GetOpening,
-	"SubmitCheckIn":     protocol.SubmitCheckIn,
-	"GetRoster":         protocol.GetRoster,
-	"BeginUpload":       protocol.BeginUpload,
-	"FinishUpload":      protocol.FinishUpload,
-	"Countersign":       protocol.Countersign,
-	"GetReceipt":        protocol.GetReceipt,
-	"GetResult":         protocol.GetResult,
-	"GetArtifact":       protocol.GetArtifact,
-	"GetCheckpoint":     protocol.GetCheckpoint,
-	"GetEntries":        protocol.GetEntries,
-	"GetStatus":         protocol.GetStatus,
-	"GetGovernance":     protocol.GetGovernance,
-	"SubmitAction":      protocol.SubmitAction,
-	"BeginModelUpload":  protocol.BeginModelUpload,
-	"GetProposedModel":  protocol.GetProposedModel,
-	"ListModels":        protocol.ListModels,
-	"GetStanding":       protocol.GetStanding,
-	"SubmitAnswer":      protocol.SubmitAnswer,
-	"SubmitRefutations": protocol.SubmitRefutations,
-	"ReportFailure":     protocol.ReportFailure,
+	"GetOpening":       protocol.GetOpening,
+	"SubmitCheckIn":    protocol.SubmitCheckIn,
+	"GetRoster":        protocol.GetRoster,
+	"BeginUpload":      protocol.BeginUpload,
+	"FinishUpload":     protocol.FinishUpload,
+	"Countersign":      protocol.Countersign,
+	"GetReceipt":       protocol.GetReceipt,
+	"GetResult":        protocol.GetResult,
+	"GetArtifact":      protocol.GetArtifact,
+	"GetCheckpoint":    protocol.GetCheckpoint,
+	"GetEntries":       protocol.GetEntries,
+	"GetStatus":        protocol.GetStatus,
+	"GetGovernance":    protocol.GetGovernance,
+	"SubmitAction":     protocol.SubmitAction,
+	"BeginModelUpload": protocol.BeginModelUpload,
+	"GetProposedModel": protocol.GetProposedModel,
+	"ListModels":       protocol.ListModels,
+	"ReportFailure":    protocol.ReportFailure,
 }
 
 func addRequests(t *testing.T, vectors golden.Vectors) {

@@ -112,4 +112,9 @@ var chainBugs = []bug{{
 	name: "chain repair waits for a slow source", file: "node/repair/repair.go",
 	original: "return selected", replacement: "return nil",
 	detectors: []string{"node/aggregator.TestSlowSourcesDelayNoRepair"},
+}, {
+	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",
+	original:    "gateway.certificateCount >= maxCertificateCount",
+	replacement: "false",
+	detectors:   []string{"node/gateway.TestLargeBatchBudgetCannotSpendTheLedgerQuota"},
 }}

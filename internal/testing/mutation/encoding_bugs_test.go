@@ -7,7 +7,7 @@ func init() {
 		detectors: []string{"testing/privacy.TestDifferencingAfterARollback"},
 	}, bug{
 		name: "any aggregate is applied", file: "model/budget.go",
-		original: "sketches[0].IsWithin(budget)", replacement: "len(sketches) > 0",
+		original: "norm <= maxNorm", replacement: "len(sketches) > 0",
 		detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 	}, bug{
 		name: "an aggregate above its budget is not scaled", file: "model/aggregate.go",

@@ -30,8 +30,6 @@ type Workstation struct {
 	// Plaintext is the update before masking.
 	Plaintext []int32
 	Update    *submission.Update
-	// Respondent belongs to Update. Prepare answers its investigation, unless a test has taken it away.
-	Respondent *Respondent
 	// Response is the final answer to the last StartCheckIn or StartUpload, or nil while there is none.
 	Response *protocol.Response
 
@@ -54,11 +52,6 @@ func (workstation *Workstation) Prepare(validator *Validator) {
 	var err error
 	workstation.Opening, err = workstation.Trust.VerifyOpening(response, 1)
 	cluster.RequireNoError(err)
-	if owing := workstation.Respondent; owing != nil && !owing.IsReleasedBy(&workstation.Opening.Opening) &&
-		owing.GetRound() < workstation.GetRound() {
-		owing.Relay = validator
-		owing.AnswerUntilReleased()
-	}
 	workstation.Enrollment, workstation.Update = *response.Enrollment, nil
 	workstation.Participation, err = submission.NewParticipation(workstation.Trust, workstation.Key,
 		workstation.Opening,
@@ -104,16 +97,9 @@ func (workstation *Workstation) Mask(response *protocol.Response) error {
 	for index := range plaintext {
 		plaintext[index] = random.Int32N(2*limit+1) - limit
 	}
-	obligation, err := workstation.Participation.NewObligation()
-	if err != nil {
-		return err
-	}
-	update, err := workstation.Participation.Mask(slices.Clone(plaintext), nil)
+	update, err := workstation.Participation.Mask(slices.Clone(plaintext))
 	if err == nil {
 		workstation.Plaintext, workstation.Update = plaintext, update
-		workstation.Respondent = &Respondent{
-			Obligation: obligation, Owner: workstation, Plaintext: plaintext, Relay: workstation.Home,
-		}
 	}
 	return err
 }

@@ -89,7 +89,7 @@ func (consortium *regression) maskTrainedStep(workstation *nodetest.Workstation)
 		workstation.Plaintext, global, trained, workstation.Participation.GetEncoding(), weight, consortium.noiseSource)
 	consortium.RequireNoError(err)
 	workstation.NormLevel = model.ComputeNormLevel(clipping.Norm)
-	workstation.Update, err = workstation.Participation.Mask(slices.Clone(workstation.Plaintext), nil)
+	workstation.Update, err = workstation.Participation.Mask(slices.Clone(workstation.Plaintext))
 	consortium.RequireNoError(err)
 	return step
 }
@@ -103,7 +103,7 @@ func (consortium *regression) observeRound(faultyUpdate []int32, isVictimAbsent 
 	consortium.RequireNoError(err)
 	// The session checks the norm at once but masks lazily, so the buffer is filled in between.
 	buffer := make([]int32, featureCount)
-	faulty.Update, err = faulty.Participation.Mask(buffer, nil)
+	faulty.Update, err = faulty.Participation.Mask(buffer)
 	consortium.RequireNoError(err)
 	copy(buffer, faultyUpdate)
 	faulty.Plaintext = slices.Clone(buffer)

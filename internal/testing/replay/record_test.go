@@ -67,9 +67,6 @@ func (recorder *recorder) recordRound(changes ...governance.Change) {
 	request := protocol.Request{Operation: protocol.GetArtifact, Digest: &result.AggregateDigest}
 	response := credited[0].Home.Call(credited[0].Key, request)
 	recorder.ledger.Aggregates[result.Round] = field.AsVector[int32](response.Body)
-	for _, workstation := range credited {
-		workstation.Respondent.AnswerUntilReleased()
-	}
 	recorder.copyBlocks()
 }
 
@@ -113,7 +110,7 @@ func TestRecordLedger(t *testing.T) {
 		t.Fatalf("the recorded log has %d entries, expected the cluster's %d", len(recorder.entries), expected)
 	}
 	for _, expected := range []string{
-		`"model_applied":true`, `"abort_reason"`, `"outcome":"rejected"`, `"type":"epoch"`, `"type":"clearance"`,
+		`"model_applied":true`, `"abort_reason"`, `"outcome":"rejected"`, `"type":"epoch"`,
 		`"workstation":"` + "\U0002ebf0",
 	} {
 		if !strings.Contains(log, expected) {

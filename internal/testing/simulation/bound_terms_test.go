@@ -24,45 +24,42 @@ const (
 	maxHeadCount = (validatorCount - quorum) * (2 + round.MaxGuestChainCount)
 )
 
-// boundTerms holds the terms G, L, Q, R, X, U and I of docs/guarantees.md.
+// boundTerms holds the terms G, L, Q, R, X and U of docs/guarantees.md.
 type boundTerms struct {
-	grace, ordering, quota, repair, exchange, unmasking, investigation time.Duration
+	grace, ordering, quota, repair, exchange, unmasking time.Duration
 }
 
 func computeBoundTerms(bytesPerSecond, headCount int) boundTerms {
 	const (
-		viewTimeout          = 400 * time.Millisecond
-		sketchBytes          = 18_000_000
-		maskCount            = 85_000
-		maskBytesPerSecond   = 8 * 4e9
-		repairDelay          = 2600 * time.Millisecond
-		wastedShardCount     = faultLimit + 2*quorum
-		eagerSketchingFactor = 1.02
+		viewTimeout        = 400 * time.Millisecond
+		maskCount          = 85_000
+		maskBytesPerSecond = 8 * 4e9
+		repairDelay        = 2600 * time.Millisecond
+		wastedShardCount   = faultLimit + 2*quorum
 	)
 	toDuration := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	computeTransferTime := func(sizeBytes int) time.Duration {
 		return toDuration(float64(sizeBytes) / (simulation.BulkLinkShare * float64(bytesPerSecond)))
 	}
 	return boundTerms{
-		grace:         time.Duration(membership.GetDefaultSettings().GracePeriod),
-		ordering:      4*viewTimeout + threshold*(2*viewTimeout+100*time.Millisecond),
-		quota:         computeTransferTime(faultLimit * (mempool.QuotaBodyBytes + mempool.StandbyQuotaBodyBytes)),
-		repair:        repairDelay + computeTransferTime(headCount*modelBytes+wastedShardCount*shardBytes),
-		exchange:      computeTransferTime(validatorCount*shardBytes + modelBytes),
-		unmasking:     2*time.Second + toDuration(eagerSketchingFactor*maskCount*modelBytes/maskBytesPerSecond),
-		investigation: 500*time.Millisecond + computeTransferTime(sketchBytes),
+		grace:     time.Duration(membership.GetDefaultSettings().GracePeriod),
+		ordering:  4*viewTimeout + threshold*(2*viewTimeout+100*time.Millisecond),
+		quota:     computeTransferTime(faultLimit * (mempool.QuotaBodyBytes + mempool.StandbyQuotaBodyBytes)),
+		repair:    repairDelay + computeTransferTime(headCount*modelBytes+wastedShardCount*shardBytes),
+		exchange:  computeTransferTime(validatorCount*shardBytes + modelBytes),
+		unmasking: 2*time.Second + toDuration(maskCount*modelBytes/maskBytesPerSecond),
 	}
 }
 
 func (terms boundTerms) getCloseBound() time.Duration {
-	return terms.grace + 3*terms.ordering + terms.quota + terms.investigation +
+	return terms.grace + 3*terms.ordering + terms.quota +
 		max(terms.repair+terms.exchange, terms.ordering+terms.unmasking)
 }
 
 // addFloods gives each faulty validator a turn beside those that repair, and its clients the weight of their class.
 func (terms boundTerms) addFloods() boundTerms {
 	const repairingCount, requestWeight, guestWeight = validatorCount - quorum, 16, 2
-	for _, term := range []*time.Duration{&terms.repair, &terms.exchange, &terms.investigation} {
+	for _, term := range []*time.Duration{&terms.repair, &terms.exchange} {
 		*term = *term * (repairingCount + faultLimit) * (requestWeight + guestWeight) / (repairingCount * requestWeight)
 	}
 	return terms

@@ -42,6 +42,10 @@ func (attacker *closeAttacker) Send(to identity.PublicKey, message wire.Message)
 		payloads := slices.DeleteFunc(envelope.Value, func(payload protocol.Payload) bool {
 			return payload.Kind == protocol.PayloadResult
 		})
+		if len(payloads) < len(envelope.Value) && !attacker.isCensoring {
+			attacker.isCensoring = true
+			attacker.enableBehaviors()
+		}
 		message = consensus.NewMessage(message.Kind, envelope.Epoch, payloads)
 	case wire.KindShardDelivery:
 		if attacker.isVictim(to) {
@@ -50,11 +54,7 @@ func (attacker *closeAttacker) Send(to identity.PublicKey, message wire.Message)
 	case wire.KindShardResponse:
 		attacker.After(slowAnswerDelay, func() { attacker.Host.Send(to, message) })
 		return
-	case wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindPairSeeds:
-		return
-	case wire.KindSketchShard:
-		attacker.isCensoring = true
-		attacker.enableBehaviors()
+	case wire.KindShardSum, wire.KindShardSumDigest, wire.KindStripe, wire.KindStripeDigest, wire.KindPairSeeds:
 		return
 	}
 	attacker.Host.Send(to, message)

@@ -28,7 +28,6 @@ func TestWorstAdversaryStaysInsideTheCloseBound(t *testing.T) {
 	schedule.MaxLatency = 40 * time.Millisecond
 	schedule.UsesClientTimeouts = true
 	schedule.Settings.SubmitTimeout = membership.Duration(submitTimeout)
-	schedule.Settings.InvestigationInterval = 1
 	for index := range schedule.Hospitals {
 		schedule.Hospitals[index].LinkBytesPerSecond = bytesPerSecond
 	}
@@ -60,7 +59,6 @@ func TestWorstAdversaryStaysInsideTheCloseBound(t *testing.T) {
 	result := runSchedule(t, schedule)
 	requireCount(t, result, "rounds published", 1)
 	requireCount(t, result, "late chains", headCount)
-	requireCount(t, result, "investigations sampled", 1)
 	// An attack that no longer forces the repairs would pass the bound too.
 	const minResponseCount = (validatorCount - quorum) * headCount * threshold
 	if count := result.Counts["repair responses"]; count < minResponseCount {

@@ -56,9 +56,6 @@ type roundHistory struct {
 	result            *auditlog.RoundResult
 	// restoredModel is the target of a rollback that follows the result, or zero.
 	restoredModel wire.Digest
-	// poisoning is nil without a malicious member. hasNamedSource is set by a verdict on a malicious hospital.
-	poisoning      *poisoning
-	hasNamedSource bool
 }
 
 func newHistory(world *world) history {
@@ -107,15 +104,11 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 		history.checkContribution(parseEntry[auditlog.Contribution](entry))
 	case auditlog.TypeRoundResult:
 		history.checkResult(parseEntry[auditlog.RoundResult](entry))
-		history.checkSkippedRounds()
+		if history.getCurrentRound().result.IsSkipped() {
+			world.count("rounds skipped")
+		}
 	case auditlog.TypeDecision:
 		history.recordDecision(parseEntry[auditlog.Decision](entry))
-	case auditlog.TypeClearance:
-		world.count("clearances")
-	case auditlog.TypeVerdict:
-		history.checkVerdict(parseEntry[auditlog.Verdict](entry))
-	case auditlog.TypeInvestigation:
-		world.count("investigations " + parseEntry[auditlog.Investigation](entry).Trigger)
 	case auditlog.TypeEpoch:
 		history.checkEpoch(parseEntry[auditlog.Epoch](entry))
 	case auditlog.TypeEquivocation:

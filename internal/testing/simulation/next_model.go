@@ -19,7 +19,7 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	}
 	// Simulated workstations report no norm, so the faulty hospitals alone must not move the limit.
 	encoding := world.schedule.Settings.GetEncoding(0, round.roster.WorkstationCount)
-	test := model.RunNormTest(round.sum, budget, result.Seed)
+	test := model.NewNormTest(model.ComputeNorm(round.sum), budget, 1)
 	if result.AggregateNorm != test.Norm || result.NormBudget != budget ||
 		result.NormLimit.GetValue() != encoding.NormLimit {
 		world.fail("result is %+v, expected the norm test %+v and the limit %g", result, test, encoding.NormLimit)

@@ -31,10 +31,6 @@ type Schedule struct {
 	// UsesClientTimeouts gives workstations the stall timeouts of the product. It also lets those that are promised a
 	// credit reach other hospitals, which could otherwise hide a fault of their own gateway.
 	UsesClientTimeouts bool
-	// Tactics holds those from which the malicious hospitals draw one in each round.
-	Tactics []Tactic
-	// RestartsAgents crashes each honest workstation after each kind of request of an investigation.
-	RestartsAgents bool
 	// RollsBackModel restores the first trained model once there is a second. It requires that Changes is empty.
 	RollsBackModel bool
 	// ShareKeyLifetime is that of node.Config.

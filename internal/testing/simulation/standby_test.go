@@ -56,15 +56,6 @@ func TestStandbyServesFiftyFirewalledRoundsAcrossAChangeOfValidators(t *testing.
 	requireCount(t, result, "receipts", roundCount*workstationsPerRound)
 }
 
-func TestStandbyRelaysTheAnswersOfAnInvestigation(t *testing.T) {
-	t.Parallel()
-	schedule, hospital := newStandbySchedule(1, 3)
-	hospital.IsDown = true
-	schedule.Settings.InvestigationInterval = 1
-	// The run ends before the answers for round 3.
-	requireCount(t, runSchedule(t, schedule), "clearances", 2*4)
-}
-
 func TestValidatorAndStandbyFailInEachPhase(t *testing.T) {
 	standby := simulation.GetStandbyIndex(standbyHospital)
 	for name, test := range map[string]struct {

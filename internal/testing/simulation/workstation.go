@@ -35,8 +35,6 @@ type workstation struct {
 	previous *participation
 	// isAlwaysLive holds for one workstation, because no timer starts before the first check-in.
 	isAlwaysLive, isDone bool
-	// enrollmentCount counts the attempts to get a new key.
-	enrollmentCount int
 }
 
 // participation is one workstation's state in one round.
@@ -49,7 +47,6 @@ type participation struct {
 	checkIn          protocol.Request
 	update           *submission.Update
 	plaintext        []int32
-	obligation       *submission.Obligation
 	countersignature *protocol.Countersignature
 	// draftCount counts the commitments that a staggering workstation has received.
 	draftCount int
@@ -83,7 +80,6 @@ func (workstation *workstation) runRounds(actor *actor) {
 		}
 		opening, err := workstation.trust.VerifyOpening(response, round)
 		requireNoError(err, "verify an opening")
-		workstation.previous.startAnswering(actor.world, opening)
 		if opening.Domain.Round > round && workstation.isPinned() && workstation.previous.isLive() {
 			actor.fail("%s misses round %d", workstation.name, round)
 		}
@@ -130,12 +126,10 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 		}
 		current.misbehaveAtUpload(actor)
 		response = current.submitUpdate(actor)
-	} else if current.isMalicious() {
-		current.enrollAgain(actor)
 	}
 	// A round that aborts at its roster credits nobody.
 	if round := actor.history.rounds[current.round-1]; current.isPinned() && current.isLive() &&
-		current.receipt == "" && (!current.mayBeExcluded() || current.update != nil) &&
+		current.receipt == "" &&
 		(response.Refusal == nil || response.Refusal.Code != protocol.RefusalAborted || len(round.credits) > 0) {
 		actor.fail("the live %s of the correct %s has no receipt in round %d: %v",
 			current.name, current.home.name, current.round, response.Refusal)
@@ -158,8 +152,7 @@ func (workstation *workstation) makeCheckIn(
 // maskUpdate verifies the roster in response and masks a random update. It reports whether the check-in is listed.
 func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
 	_, weight, err := current.participation.VerifyRoster(response)
-	if errors.Is(err, submission.ErrNotOnRoster) &&
-		(current.fault == workstationChecksInTwice || current.isMalicious() || current.mayBeExcluded()) {
+	if errors.Is(err, submission.ErrNotOnRoster) && current.fault == workstationChecksInTwice {
 		return false
 	}
 	requireNoError(err, "verify a roster")
@@ -169,13 +162,11 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	}
 	current.encodeMetrics(actor.world, values, weight)
 	current.plaintext = values
-	current.obligation, err = current.participation.NewObligation()
-	requireNoError(err, "keep an obligation")
 	encoded := slices.Clone(values)
-	current.update, err = current.participation.Mask(encoded, nil)
+	current.update, err = current.participation.Mask(encoded)
 	requireNoError(err, "mask an update")
 	// An update is masked when it is first read, so this comes after the check of its norm.
-	values[0] += current.getExcess(actor.world, response.Roster)
+	values[0] += current.getExcess(actor.world)
 	encoded[0] = values[0]
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{
 		current.workstation, current.round, values, current.update.GetVector(),

@@ -20,8 +20,6 @@ const (
 	HandshakeCost = time.Millisecond
 	// FetchCost is that of a peer's request that reads the store, where one lookup can load a block of megabytes.
 	FetchCost = 2 * time.Millisecond
-	// InvalidProofCost is that of verifying one answer alone, with thousands of edges.
-	InvalidProofCost = 20 * time.Millisecond
 	// RoundCost is that of the small messages that an honest validator sends a peer on one lane in a round.
 	RoundCost = 5 * time.Millisecond
 	// ItemCost is that of decoding one CBOR item.

@@ -18,7 +18,6 @@ import (
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/testing/memorystore"
 )
 
@@ -43,7 +42,6 @@ type testLedger struct {
 	members  membership.Membership
 	log      *logstore.Log
 	frontier auditlog.Frontier
-	findings []investigation.Finding
 	// aggregateNorm is that of the next published round, whose budget is 1,000.
 	aggregateNorm uint64
 	// evaluation is that of the next published round.
@@ -106,7 +104,7 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 	}.FormatCheckpoint(&identity.Committee{}, nil)
 	visit(&node.Inspection{
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
-		NormLimit: 0.5, Findings: ledger.findings, Evaluation: ledger.evaluationSummary,
+		NormLimit: 0.5, Evaluation: ledger.evaluationSummary,
 		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,
 		CurrentRound: node.Participation{
 			Round:  status.Round,

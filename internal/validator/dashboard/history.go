@@ -45,8 +45,6 @@ type hospitalCredit struct {
 	PublishedCount int    `json:"published_contributions"`
 	AbortedCount   int    `json:"aborted_contributions"`
 	FailedCount    int    `json:"failed_contributions"`
-	// UnverifiedCount is the part of PublishedCount that an investigation has not verified.
-	UnverifiedCount int `json:"unverified_contributions"`
 }
 
 // recentRounds describes the latest consecutive ended rounds.
@@ -55,7 +53,7 @@ type recentRounds struct {
 	Results []roundResult `json:"results"`
 	// Credits has the members in index order, and then former members.
 	Credits []hospitalCredit `json:"credits"`
-	// Findings also covers older rounds whose investigation is open.
+	// Findings is latest first.
 	Findings []finding `json:"findings"`
 }
 
@@ -84,8 +82,10 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 		getCredit(hospital.Name)
 	}
 	summaries := history.loadSummaries(inspection.Log, inspection.Status.Round-1)
-	findings := listFindings(summaries, inspection.Findings)
-	isUnverified := newUnverifiedPredicate(findings)
+	findings := []finding{}
+	for _, summary := range summaries {
+		findings = append(findings, summary.findings...)
+	}
 	for _, summary := range slices.Backward(summaries) {
 		result := summary.result
 		participation := findParticipation(inspection, result.Round)
@@ -94,9 +94,6 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 		results = append(results, result)
 		for _, hospital := range slices.Sorted(maps.Keys(summary.countsByHospital)) {
 			credit := getCredit(hospital)
-			if isUnverified(caseKey{summary.result.Round, hospital}) {
-				credit.UnverifiedCount += summary.countsByHospital[hospital]
-			}
 			switch summary.result.Outcome {
 			case auditlog.OutcomePublished:
 				credit.PublishedCount += summary.countsByHospital[hospital]
@@ -135,8 +132,8 @@ func summarizeRound(entries [][]byte) *roundSummary {
 	summary := &roundSummary{countsByHospital: map[string]int{}}
 	for _, entry := range entries {
 		var fields struct {
-			caseKey
-			Type, Verdict string
+			Round                   uint64
+			Type, Hospital, Verdict string
 		}
 		if json.Unmarshal(entry, &fields) != nil {
 			return nil
@@ -144,8 +141,8 @@ func summarizeRound(entries [][]byte) *roundSummary {
 		if fields.Type == auditlog.TypeContribution {
 			summary.countsByHospital[fields.Hospital]++
 		}
-		if status := findFinalStatus(fields.Type, fields.Verdict); status != "" {
-			summary.findings = append(summary.findings, finding{fields.caseKey, status})
+		if fields.Verdict == auditlog.VerdictGuilty {
+			summary.findings = append(summary.findings, finding{fields.Round, fields.Hospital, fields.Verdict})
 		}
 		if fields.Type == auditlog.TypeRoundResult {
 			var result auditlog.RoundResult

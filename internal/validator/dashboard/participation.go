@@ -10,7 +10,6 @@ import (
 // stateNames names the final states of enrolled workstations, for the page and for metric labels.
 var stateNames = map[node.WorkstationState]string{
 	node.StateSuspended: "suspended",
-	node.StateExcluded:  "excluded",
 	node.StateAbsent:    "absent",
 	node.StateCheckedIn: "no_roster",
 	node.StateOnRoster:  "dropout",

@@ -82,7 +82,6 @@ func describeOutcome(summary *roundSummary) string {
 var stateDescriptions = map[node.WorkstationState]string{
 	node.StateNotEnrolled: "it was not enrolled then",
 	node.StateSuspended:   "its hospital was suspended",
-	node.StateExcluded:    "an investigation kept it off the roster",
 	node.StateAbsent:      "it was absent, with no finalized check-in",
 	node.StateCheckedIn:   "it checked in, but the round ended before the uploads",
 	node.StateOnRoster:    "it checked in and then dropped out",

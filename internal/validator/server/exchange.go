@@ -8,13 +8,12 @@ import (
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
-	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // longWaitOperations may wait for most of a round. Every workstation has one pending, so they set the idle cost.
 var longWaitOperations = []protocol.Operation{
-	protocol.GetOpening, protocol.GetRoster, protocol.GetResult, protocol.GetStatus, protocol.GetStanding,
+	protocol.GetOpening, protocol.GetRoster, protocol.GetResult, protocol.GetStatus,
 }
 
 // exchange is one request. Its goroutine is the connection's only writer until done is closed.
@@ -28,9 +27,7 @@ type exchange struct {
 	hasMemory, isBulk bool
 	// charge takes the price of the response from the client's budget.
 	charge func(time.Duration)
-	// upload and isAnswered are set before done is closed.
-	upload     Upload
-	isAnswered bool
+	upload Upload
 }
 
 type reply struct {
@@ -117,8 +114,6 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			}
 			headerBytes := len(result.header) + response.ScannedBytes
 			exchange.charge(client.connection.Budget.PriceResponse(headerBytes, len(response.Body)))
-			exchange.charge(priceVerification(exchange.operation, response))
-			exchange.isAnswered = true
 			// A client that reads a byte now and then could otherwise keep the model of each round in memory.
 			client.closeTimer.Reset(timeouts.computeTransferTimeout(len(result.header) + len(response.Body)))
 			writer := client.connection.Writer
@@ -149,14 +144,4 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 
 func writeResponse(writer *transport.FrameWriter, header, body []byte) error {
 	return errors.Join(writer.WriteMessage(wire.Message{Header: header, Body: body}), writer.Flush())
-}
-
-// priceVerification charges only for invalid proofs. A valid one is recorded, so its sender cannot repeat the work.
-// response is nil if the client has disconnected first, which must not avoid the charge.
-func priceVerification(operation protocol.Operation, response *protocol.Response) time.Duration {
-	hasProof := operation == protocol.SubmitAnswer || operation == protocol.SubmitRefutations
-	if hasProof && (response == nil || response.Refusal != nil && response.Refusal.Code == protocol.RefusalInvalid) {
-		return budget.InvalidProofCost
-	}
-	return 0
 }

@@ -70,8 +70,6 @@ type Server struct {
 	// OpenSession is called on the loop.
 	OpenSession    func(key identity.PublicKey, reserve protocol.MemoryReserver) Session
 	GetEgressBytes func() uint64
-	// GetRequestLimits, if not nil, replaces protocol.MemberRequestLimits. It is called on the connections' goroutines.
-	GetRequestLimits func(key identity.PublicKey) wire.Limits
 	// TimeoutFactor multiplies the interval between heartbeats, up to transport.MaxHeartbeatDelay.
 	TimeoutFactor host.TimeoutFactor
 	Timeouts      Timeouts
@@ -109,9 +107,6 @@ func (server *Server) ServeClient(ctx context.Context, connection *transport.Con
 	}
 	connection.Close()
 	client.exchange.waitForResponse()
-	if last := client.exchange; last != nil && !last.isAnswered {
-		last.charge(priceVerification(last.operation, nil))
-	}
 	client.closeTimer.Stop()
 	return err
 }
@@ -161,9 +156,6 @@ func (client *client) serveRequest(ctx context.Context) error {
 func (client *client) getRequestLimits() wire.Limits {
 	if client.connection.IsOperator {
 		return protocol.OperatorRequestLimits
-	}
-	if client.server.GetRequestLimits != nil {
-		return client.server.GetRequestLimits(client.connection.Key)
 	}
 	return protocol.MemberRequestLimits
 }

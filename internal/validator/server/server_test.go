@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,8 +62,6 @@ type fixture struct {
 	// stream is the client's upgraded connection.
 	stream io.ReadWriter
 	next   http.RoundTripper
-	// neighborCount sets the request limits.
-	neighborCount atomic.Int32
 }
 
 func (fixture *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -118,9 +115,6 @@ func startConfiguredFixture(
 		},
 		GetEgressBytes: func() uint64 { return testEgressBytes },
 		Timeouts:       GetDefaultTimeouts(),
-		GetRequestLimits: func(identity.PublicKey) wire.Limits {
-			return protocol.GetMemberRequestLimits(int(started.neighborCount.Load()))
-		},
 	}
 	if adjust != nil {
 		adjust(&server.Timeouts)

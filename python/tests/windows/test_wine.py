@@ -57,7 +57,7 @@ def test_agent_and_audit_run_on_windows(tmp_path: Path) -> None:
     subprocess.run(["wine", PROGRAM_DIRECTORY / "durable.test.exe", durable_tests], check=True, timeout=120)
     fedledger.save_model([np.zeros(3)], "model")
     Path("train.bat").write_text(TRAINER_SCRIPT, newline="\r\n")
-    settings = ["submit_timeout=15s", "investigation_interval=1"]
+    settings = ["submit_timeout=15s"]
     with found_consortium(tmp_path / "model", 5, *settings) as directories, ExitStack() as stack:
         run = ["workstation", "run", "--last-round=3", "--directory"]
         copy_model = ["sh", "-c", 'cp "$FEDLEDGER_INPUT" "$FEDLEDGER_OUTPUT"']
@@ -75,7 +75,6 @@ def test_agent_and_audit_run_on_windows(tmp_path: Path) -> None:
         records = json.loads(run_on_windows("workstation status --json --directory w0"))["rounds"]
         assert [record["outcome"] for record in records] == ["trainer_failed", "late", "finalized"]
         assert "exit status 3" in records[0]["reason"]
-        assert records[2]["answer"]["state"] == "released"
         assert run_on_windows("workstation init --directory new --name new --max-sample-count 1").startswith(b"new,")
         for _ in range(2):
             run_on_windows("audit sync log --genesis genesis.json --key-directory auditor")

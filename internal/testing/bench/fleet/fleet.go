@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,11 +52,6 @@ type Fleet struct {
 	admission *admission
 	guests    *guestLimiter
 	progress  *monitor.Monitor
-	answers   *answerQueue
-	// checkInCounts holds, by round, the members whose check-in has ended or was left out.
-	checkInCounts []atomic.Int32
-	// submitterCount is the number of members that have checked in, must be credited and have no outcome yet.
-	submitterCount atomic.Int32
 	// group holds the workstations' loops, and the faulty exchanges that must not delay their next round.
 	group *errgroup.Group
 	// roundContexts holds, by round, a context that ends when the next round opens.
@@ -65,11 +59,8 @@ type Fleet struct {
 	// callContext ends finalOutcomeTimeout after the last round.
 	callContext context.Context
 
-	mutex        sync.Mutex
-	events       []record.Event
-	openAnswers  map[answerKey]bool
-	lastAnswerAt map[int]float64
-	answeredAt   time.Time
+	mutex  sync.Mutex
+	events []record.Event
 }
 
 // New loads the workstations' keys. It makes no connection.
@@ -87,10 +78,6 @@ func New(options Options) (*Fleet, error) {
 		return nil, err
 	}
 	fleet := &Fleet{Options: options, guests: newGuestLimiter(guestLimit, options.Logger)}
-	fleet.openAnswers = map[answerKey]bool{}
-	fleet.lastAnswerAt = map[int]float64{}
-	fleet.answers = newAnswerQueue(options.Scenario.ParameterCount, fleet.findBusyRound)
-	fleet.checkInCounts = make([]atomic.Int32, options.Scenario.RoundCount+1)
 	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, options.Scenario.ParameterCount),
 		fleet.countUploaders)
 	// A real workstation has its own machine, on which the update's memory is resident from training.

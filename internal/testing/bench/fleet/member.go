@@ -35,8 +35,6 @@ func newMember(fleet *Fleet, genesis *workstation.Genesis, identity scenario.Wor
 		Genesis:          genesis,
 		Key:              key,
 		WrapRoundTripper: simulated.wrapLink,
-		RegenerateUpdate: simulated.regenerateUpdate,
-		OnAnswerChange:   simulated.observeAnswer,
 		Logger:           fleet.Logger.With("workstation", identity.Index),
 	}
 	for round := 1; round <= fleet.Scenario.RoundCount; round++ {
@@ -104,8 +102,6 @@ func (current *turn) run(ctx context.Context) {
 
 func (current *turn) checkIn(ctx context.Context) (err error) {
 	roundContext := current.fleet.roundContexts[current.number]
-	defer current.fleet.checkInCounts[current.number].Add(1)
-	// An offline workstation gets the opening too, which makes it answer the investigation of an earlier round.
 	current.round, err = current.client.WaitForRound(roundContext, uint64(current.number))
 	if current.fault == scenario.Offline {
 		return nil
@@ -151,8 +147,6 @@ func (current *turn) prepareUpdate(ctx context.Context) (*workstation.Update, er
 
 // submit is the behavior of a workstation that must be credited.
 func (current *turn) submit(ctx context.Context) (*workstation.Receipt, error) {
-	current.fleet.submitterCount.Add(1)
-	defer current.fleet.submitterCount.Add(-1)
 	update, err := current.prepareUpdate(ctx)
 	if err != nil {
 		return nil, err

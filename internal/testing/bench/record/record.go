@@ -33,9 +33,7 @@ type Part struct {
 	Runner map[int]*Usage `json:"runner"`
 	// PeakMemoryBytes holds the largest resident size of the runner and its validators together, by round.
 	PeakMemoryBytes map[int]int64 `json:"peak_memory_bytes"`
-	// LastAnswerAt holds, by investigated round, the Unix seconds at which the last answer's entry was verified.
-	LastAnswerAt map[int]float64 `json:"last_answer_at,omitempty"`
-	Exports      []Export        `json:"exports"`
+	Exports         []Export      `json:"exports"`
 }
 
 // Event is what one workstation saw in one round.

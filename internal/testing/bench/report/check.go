@@ -32,7 +32,6 @@ func (run *mergedRun) checkRun(report *Report) error {
 	check := &checker{mergedRun: run}
 	check.checkCheckpoints()
 	check.checkFaults()
-	check.checkVerdicts()
 	check.checkMemory()
 	check.checkSlowdown(report.Rounds)
 	for _, round := range report.Rounds {
@@ -75,15 +74,14 @@ func (check *checker) checkCredits(round Round) (credited []int) {
 		if entry != "" {
 			credited = append(credited, workstation.Index)
 		}
-		mayBeExcluded, mustBeExcluded := check.findPenalty(round.Round, workstation)
 		switch {
-		case entry != "" && (!fault.MayBeCredited() || mustBeExcluded):
+		case entry != "" && !fault.MayBeCredited():
 			check.addProblem("%s is credited", describe())
 		case event.Outcome == record.OutcomeFinalized:
 			if err := check.verifyReceipt(event.Event, entry); err != nil {
 				check.addProblem("%s: %w", describe(), err)
 			}
-		case !fault.MustBeCredited() || mayBeExcluded || round.Outcome != auditlog.OutcomePublished:
+		case !fault.MustBeCredited() || round.Outcome != auditlog.OutcomePublished:
 		case slices.Contains(round.FaultyValidators, workstation.Hospital):
 			check.uncredited = append(check.uncredited, describe())
 		default:

@@ -10,7 +10,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/bench/record"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -26,8 +25,7 @@ type mergedLog struct {
 	contributions map[credit]string
 	results       map[int]auditlog.RoundResult
 	// equivocators holds the hospital name of each equivocation entry.
-	equivocators   []string
-	investigations *investigationLog
+	equivocators []string
 	// finalSize is the number of entries up to the result of the last round.
 	finalSize int64
 	// sizes caches verifyCheckpoint.
@@ -53,7 +51,7 @@ func (run *mergedRun) loadLog() (*mergedLog, error) {
 	}
 	log := &mergedLog{
 		committee: run.genesis.GetCommittee(), contributions: map[credit]string{},
-		results: map[int]auditlog.RoundResult{}, sizes: map[string]int64{}, investigations: newInvestigationLog(),
+		results: map[int]auditlog.RoundResult{}, sizes: map[string]int64{},
 	}
 	log.committees = map[uint64]*identity.Committee{log.committee.Epoch: log.committee}
 	if log.text, err = os.ReadFile(path); err != nil {
@@ -96,8 +94,6 @@ func (run *mergedRun) indexEntry(log *mergedLog, line []byte, indexesByName map[
 		(entry.Type == auditlog.TypeContribution || entry.Type == auditlog.TypeRoundResult) {
 		return fmt.Errorf("%s follows the result of round %d", entry.Type, round)
 	}
-	hospital := membership.FindHospital(run.genesis.Membership.Hospitals, entry.Hospital)
-	log.investigations.indexEntry(entry.Type, caseKey{round, hospital}, entry.Verdict)
 	switch entry.Type {
 	case auditlog.TypeEpoch:
 		epoch, err := auditlog.ParseEntry[auditlog.Epoch](line, auditlog.TypeEpoch)

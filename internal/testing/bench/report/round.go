@@ -127,7 +127,6 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 	if number == run.scenario.RoundCount {
 		round.ModelDownloadSeconds = run.computeModelDownloadSeconds()
 	}
-	run.addInvestigation(&round, times)
 	return round, nil
 }
 

@@ -16,7 +16,6 @@ import (
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/testing/bench/fleet"
 	"tavora.example/fedledger/internal/testing/bench/injector"
 	"tavora.example/fedledger/internal/testing/bench/monitor"
@@ -119,16 +118,13 @@ func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) (
 	var monitoring, watching sync.WaitGroup
 	defer func() { fail(nil); stopMonitor(); monitoring.Wait(); watching.Wait() }()
 	monitoring.Go(func() { progress.Run(monitorContext) })
-	watching.Go(func() { fail(site.watchProgress(ctx, progress, workstations)) })
+	watching.Go(func() { fail(site.watchProgress(ctx, progress)) })
 	exporters := startExporters(ctx, site.plan, site.hospitals, site.store)
 	defer exporters.stopFollowing()
 
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		part.Events, err = workstations.Run(groupContext, progress)
-		if err == nil {
-			part.LastAnswerAt = workstations.WaitForAnswers(groupContext)
-		}
 		return err
 	})
 	if !site.isExternal {
@@ -201,7 +197,7 @@ func (site *site) listTargets() (targets []monitor.Target) {
 }
 
 // watchProgress logs each phase, and returns an error with the validators' status if one lasts too long.
-func (site *site) watchProgress(ctx context.Context, progress *monitor.Monitor, workstations *fleet.Fleet) error {
+func (site *site) watchProgress(ctx context.Context, progress *monitor.Monitor) error {
 	timeout := cmp.Or(site.StallTimeout, site.plan.computeStallTimeout())
 	for logged := (monitor.Position{}); monitor.Sleep(ctx, watchdogInterval) == nil; {
 		position, advancedAt := progress.GetProgress()
@@ -209,9 +205,7 @@ func (site *site) watchProgress(ctx context.Context, progress *monitor.Monitor, 
 			site.Logger.Info("progress", "round", position.Round, "phase", position.Phase)
 			logged = position
 		}
-		// A roster or the end of the run may wait for answers, whose deadline follows the last of them.
-		answerTime := max(0, workstations.GetLastAnswerTime().Sub(advancedAt))
-		if time.Since(advancedAt) > timeout+investigation.ProgressFactor*answerTime {
+		if time.Since(advancedAt) > timeout {
 			return fmt.Errorf("stalled for %v after round %d reached phase %s (the scenario has %d rounds):\n%s",
 				timeout, position.Round, position.Phase, site.plan.scenario.RoundCount,
 				progress.DescribeValidators(ctx))

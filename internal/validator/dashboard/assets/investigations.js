@@ -6,9 +6,6 @@ import { drawPlot } from "./plot.js";
 // Garbage is thousands of times the budget, and would flatten all other bars.
 const maxPlottedPercent = 150;
 
-// The most serious status comes first.
-const statusLabels = { guilty: "Guilty", overdue: "Overdue", late: "Late, strike kept", unanswered: "Unanswered", pending: "Answering" };
-
 export function renderNorms({ status, results, norm_limit: normLimit }) {
   const skippedCount = results.filter((result) => result.skipped).length;
   setContent("norm-note", `update limit ${Number(normLimit.toPrecision(3))} · ${skippedCount} of the last ${results.length} rounds skipped`);
@@ -27,12 +24,9 @@ export function renderNorms({ status, results, norm_limit: normLimit }) {
 
 export function renderFindings({ results, findings }) {
   setContent("findings-note", `${results.filter((result) => result.investigated).length} of the last ${results.length} rounds`);
-  const rows = Object.entries(statusLabels).flatMap(([status, label]) => {
-    const findingsByRound = Map.groupBy(findings.filter((finding) => finding.status === status), (finding) => finding.round);
-    return [...findingsByRound].map(([round, group]) => createElement("li", {},
-      createElement("span", { className: `badge ${status}` }, label), createElement("span", {}, `Round ${round}`),
-      createElement("span", {}, ...group.flatMap(({ hospital }, index) => [index > 0 ? ", " : "", createElement("bdi", {}, hospital)]))));
-  });
+  const rows = [...Map.groupBy(findings, (finding) => finding.round)].map(([round, group]) => createElement("li", {},
+    createElement("span", { className: "badge guilty" }, "Guilty"), createElement("span", {}, `Round ${round}`),
+    createElement("span", {}, ...group.flatMap(({ hospital }, index) => [index > 0 ? ", " : "", createElement("bdi", {}, hospital)]))));
   setContent("findings", ...rows);
-  setContent("no-findings", rows.length === 0 ? "No hospital owes an answer or has a verdict." : "");
+  setContent("no-findings", rows.length === 0 ? "No hospital has a verdict." : "");
 }

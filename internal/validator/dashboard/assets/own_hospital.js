@@ -6,7 +6,7 @@ import { lossLabels } from "./rounds.js";
 // The arguments of createTag for each state in the round in progress.
 const progressTags = {
   credited: ["done", "credited"], dropout: ["info", "checked in"], no_roster: ["info", "checked in"],
-  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"], excluded: ["critical", "excluded"],
+  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"],
 };
 
 function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: round, last_lost_state: state, report }, isStandby) {

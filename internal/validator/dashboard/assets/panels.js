@@ -108,16 +108,15 @@ export function renderCredits(pageState) {
   const countUnpublished = (credit) => credit.aborted_contributions + credit.failed_contributions;
   const maximum = Math.max(...credits.map((credit) => credit.published_contributions + countUnpublished(credit)));
   const formatCredit = (credit) => formatCount(credit.published_contributions) + (countUnpublished(credit) ? ` + ${formatCount(countUnpublished(credit))}` : "");
-  const formatUnverified = (count) => count ? ` (${formatCount(count)} unverified)` : "";
   getElement("credits").style.setProperty("--count-width", `${Math.max(...credits.map((credit) => formatCredit(credit).length))}ch`);
   setContent("credits", ...credits.map((credit, index) => {
-    const { hospital, published_contributions: publishedCount, aborted_contributions: abortedCount, failed_contributions: failedCount, unverified_contributions: unverifiedCount } = credit;
+    const { hospital, published_contributions: publishedCount, aborted_contributions: abortedCount, failed_contributions: failedCount } = credit;
     const state = index < status.peers.length ? classifyPeer(status.peers[index], status) : "former";
     const name = createHospitalName(hospital, pageState);
     if (state === "former") name.append(" ", createTag("former", "former member"));
     return createElement("li", { className: hospital === status.hospital ? "own" : "", title: `${hospital} (${state} validator): ${publishedCount} in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
       createElement("span", { className: `marker ${state}` }), name,
-      createBar(["published", (publishedCount - unverifiedCount) / maximum], ["unverified", unverifiedCount / maximum], ["aborted", abortedCount / maximum], ["failed", failedCount / maximum]),
-      createElement("span", { className: "count" }, formatCredit(credit), formatUnverified(unverifiedCount)));
+      createBar(["published", publishedCount / maximum], ["aborted", abortedCount / maximum], ["failed", failedCount / maximum]),
+      createElement("span", { className: "count" }, formatCredit(credit)));
   }));
 }

@@ -7,7 +7,7 @@ import {
 import { formatValue } from "./evaluation.js";
 
 export const lossLabels = {
-  dropout: "dropped out", absent: "absent", suspended: "suspended", excluded: "excluded by an investigation",
+  dropout: "dropped out", absent: "absent", suspended: "suspended",
   no_roster: "round aborted before uploads",
 };
 

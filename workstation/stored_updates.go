@@ -3,10 +3,30 @@ package workstation
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 )
 
-// listDefaultDirectories returns the defaults of Config.UpdateDirectory.
+// storedUpdateName matches the file in which format 2 kept an unmasked update, and that file's temporary name.
+var storedUpdateName = regexp.MustCompile(`\d+-[0-9a-f]{16}\.update`)
+
+// eraseStoredUpdates removes the unmasked updates that format 2 has left in the default directories of key.
+func (client *Client) eraseStoredUpdates(key *Key) {
+	for _, directory := range listDefaultDirectories(key) {
+		entries, _ := os.ReadDir(directory) // Format 2 wrote only to a directory that it could read.
+		for _, entry := range entries {
+			if !storedUpdateName.MatchString(entry.Name()) {
+				continue
+			}
+			err := os.Remove(filepath.Join(directory, entry.Name()))
+			if err != nil {
+				client.logger.Error("cannot erase an unmasked update of an earlier version", "error", err)
+			}
+		}
+	}
+}
+
+// listDefaultDirectories returns the directories in which format 2 stored the updates of key by default.
 func listDefaultDirectories(key *Key) (directories []string) {
 	if key.directory != "" {
 		directories = append(directories, filepath.Join(key.directory, "updates"))
