@@ -124,10 +124,19 @@ func (upgrader *upgrader) verifyServerKey(key identity.PublicKey) error {
 }
 
 func (upgrader *upgrader) connect(ctx context.Context, address string) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	// The lookup precedes the silence timeout, which is shorter than the resolver's wait for one dead name server.
+	ipAddresses, err := resolveHost(ctx, host)
+	if err != nil {
+		return nil, err
+	}
 	for connectCount := 1; ; connectCount++ {
 		deadline := time.Now().Add(upgrader.silenceTimeout)
 		attempt, cancel := context.WithDeadline(ctx, deadline)
-		connection, err := DialContext(attempt, "tcp", address)
+		connection, err := dialAddresses(attempt, ipAddresses, port)
 		cancel()
 		if err == nil {
 			socket := newBufferedSocket(connection)

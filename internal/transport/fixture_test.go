@@ -27,6 +27,7 @@ var clientKey = newTestKey(100)
 
 func TestMain(m *testing.M) {
 	DialContext = memorynet.DialContext
+	LookupHost = memorynet.LookupHost
 	m.Run()
 }
 

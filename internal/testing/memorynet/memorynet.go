@@ -69,6 +69,9 @@ func (listener *listener) Close() error {
 
 func (listener *listener) Addr() net.Addr { return listener.address }
 
+// LookupHost resolves every name to Host.
+func LookupHost(context.Context, string) ([]string, error) { return []string{Host}, nil }
+
 // DialContext connects to the listener with the port of address, whatever its host.
 func DialContext(ctx context.Context, _, address string) (net.Conn, error) {
 	_, port, err := net.SplitHostPort(address)

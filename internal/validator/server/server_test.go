@@ -74,6 +74,7 @@ func (fixture *fixture) RoundTrip(request *http.Request) (*http.Response, error)
 
 func TestMain(m *testing.M) {
 	transport.DialContext = memorynet.DialContext
+	transport.LookupHost = memorynet.LookupHost
 	m.Run()
 }
 
