@@ -34,6 +34,8 @@ var (
 var (
 	// ErrOtherLedger reports a log, receipt or cosignature that belongs to another genesis file.
 	ErrOtherLedger = errors.New("wrong genesis file")
+	// ErrNewerProtocol reports a certified log with rules that this version does not know.
+	ErrNewerProtocol = errors.New("the log needs a newer version of fedledger")
 	// ErrConvertedFile reports a file of the log whose encoding or line ends have changed.
 	ErrConvertedFile = errors.New("an editor or a transfer has converted the file")
 )

@@ -70,8 +70,8 @@ func replayDirectory(
 	if err := replay.checkEntries(reader, visit); err != nil {
 		return err
 	}
-	err = cmp.Or(reader.checkEnd(&replay.tree.Frontier), replay.checkSigningEpoch(), reader.requireCompleteSync(),
-		replay.checkWitnesses())
+	err = cmp.Or(reader.checkEnd(&replay.tree.Frontier), replay.checkProtocol(), replay.checkSigningEpoch(),
+		reader.requireCompleteSync(), replay.checkWitnesses())
 	if err != nil {
 		return err
 	}
@@ -118,6 +118,11 @@ func (replay *replay) applyWindow(lines [][]byte, visit visitor) ([]signedContri
 	})
 	contributions := make([]signedContribution, 0, len(lines))
 	for position, entry := range entries {
+		if replay.state.protocol > wire.Version {
+			// The rules are unknown, but the root still shows whether a quorum has signed the upgrade entry.
+			replay.tree.appendEntry(lines[position])
+			continue
+		}
 		index, err := replay.tree.Size, parseErrors[position]
 		if err == nil {
 			err = replay.applyEntry(entry, lines[position])
@@ -158,6 +163,14 @@ func (replay *replay) applyEntry(entry entry, line []byte) error {
 			return fmt.Errorf("the log up to here is not the one that the validators of epoch %d signed last",
 				remaining[0].Epoch)
 		}
+	}
+	return nil
+}
+
+func (replay *replay) checkProtocol() error {
+	if replay.state.protocol > wire.Version {
+		return fmt.Errorf("%w: round %d upgrades to protocol %d, expected at most %d",
+			ErrNewerProtocol, replay.state.domain.Round, replay.state.protocol, wire.Version)
 	}
 	return nil
 }

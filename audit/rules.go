@@ -223,10 +223,9 @@ func (state *ledgerState) enrollWorkstation(record *auditlog.Workstation) error 
 }
 
 func (state *ledgerState) upgradeProtocol(upgrade *auditlog.Upgrade) error {
-	if upgrade.Protocol <= state.protocol || upgrade.Protocol > wire.Version {
-		return fmt.Errorf("the ledger upgrades from protocol %d to %d, expected a later one up to %d, that of this "+
-			"program",
-			state.protocol, upgrade.Protocol, wire.Version)
+	if upgrade.Protocol <= state.protocol {
+		return fmt.Errorf("the ledger upgrades from protocol %d to %d, expected a later one",
+			state.protocol, upgrade.Protocol)
 	}
 	state.protocol = upgrade.Protocol
 	state.canReopen = state.stage == stageCheckIn

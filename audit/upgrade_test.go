@@ -1,7 +1,10 @@
 package audit
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -26,7 +29,6 @@ func TestRoundOpensAgainOnlyAfterAnUpgradeBeforeItsRoster(t *testing.T) {
 	for expectedText, log := range map[string]*testLog{
 		`unexpected "round_open" entry`: newTestLog(genesis).sealRoster().reopenAfterUpgrade(2),
 		"from protocol 2 to 2":          newTestLog(genesis).reopenAfterUpgrade(2).reopenAfterUpgrade(2),
-		"from protocol 1 to 99":         newTestLog(genesis).reopenAfterUpgrade(99),
 	} {
 		requireError(t, verifyLog(log), ErrTampered, expectedText)
 	}
@@ -48,4 +50,25 @@ func TestRoundThatTheUpgradeFailsNeedsNoInvestigation(t *testing.T) {
 			t.Errorf("error is %v, expected %v", err, expected)
 		}
 	}
+}
+
+func TestNewerProtocolIsNoVerdictUnlessItsEntryIsForged(t *testing.T) {
+	genesis := newTestGenesis(4)
+	// The second roster stands for an entry that only the newer rules allow.
+	directory := newTestLog(genesis).reopenAfterUpgrade(99).sealRoster().sealRoster().writeDirectory(t)
+	_, err := Verify(t.Context(), genesis, directory)
+	if errors.Is(err, ErrTampered) {
+		t.Fatalf("Verify returns %v, expected no verdict", err)
+	}
+	requireError(t, err, ErrNewerProtocol, "protocol 99")
+
+	path := filepath.Join(directory, entriesFileName)
+	entries, err := os.ReadFile(path)
+	forged := bytes.Replace(entries, []byte(`"protocol":99`), []byte(`"protocol":98`), 1)
+	err = errors.Join(err, os.WriteFile(path, forged, 0o600))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = Verify(t.Context(), genesis, directory)
+	requireError(t, err, ErrTampered, "but the checkpoint has")
 }
