@@ -64,7 +64,8 @@ func (directory *logDirectory) sealEntries(ctx context.Context) error {
 		return err
 	}
 	if start < directory.head.Size {
-		if err := durable.CreateDirectory(directory.getPath(segmentDirectoryName), 0o755); err != nil {
+		err := durable.CreateSubdirectory(directory.path, directory.getPath(segmentDirectoryName), 0o755)
+		if err != nil {
 			return err
 		}
 		path := directory.getPath(formatSegmentName(start, directory.head.Size))

@@ -50,7 +50,7 @@ func (directory *logDirectory) saveConflict(kind error, accepted, refused *sourc
 	cause := fmt.Errorf("%w: the checkpoint of %s has %d entries and that of %s has %d; %s",
 		kind, accepted.name, accepted.head.Size, refused.name, refused.head.Size, explanation)
 	if err := errors.Join(
-		durable.CreateDirectory(directory.getPath(name), 0o755),
+		durable.CreateSubdirectory(directory.path, directory.getPath(name), 0o755),
 		directory.writeFile(filepath.Join(name, "accepted"), []byte(accepted.checkpoint)),
 		directory.writeFile(filepath.Join(name, "refused"), []byte(refused.checkpoint)),
 	); err != nil {

@@ -99,6 +99,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Budgets against floods by members](flood-budgets.md) | |
 | [Storage: Pebble for records, files for blobs](storage.md) | Tolerating a silent rollback, by [storage-damage.md](storage-damage.md) |
 | [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |
+| [Faults of the host: name servers, descriptors and file owners](host-faults.md) | |
 | [Garbage collection: a quarter of the live heap plus 64 MiB](garbage-collection.md) | The size of the reserve, and keeping it while idle, by [update-spool.md](update-spool.md) |
 | [A fixed working set, and a spool for the other updates](update-spool.md) | |
 | [Invitations, encrypted keys and supplied files](hospital-setup.md) | |

@@ -30,7 +30,7 @@ difference beyond the noise.
 | `FormatWALSyncChunks` detects corruption in the log | Not in a new database, whose first log is created before the format is raised. A test with one flipped bit lost confirmed records silently | `Open` flushes, which replaces that log |
 | After that, every flipped bit is reported | 99 of 106 positions in a 105 KB log were. Pebble needs a later block that records the position as synced, and its count omits whole blocks, so large records weaken it | The rest return the store to an earlier state. A validator treats every start as a possible rollback, so this is tolerated and documented |
 | `vfs.File.Write` leaves its argument alone | Its contract allows changes, and the in-memory version makes them under the race detector | Blobs use `WriteAt` |
-| An idle database is idle | The default compaction scheduler polls every 100 ms | We use the variant without polling, although its name says "ForTest". Polling only notices a changed concurrency limit, and ours is constant |
+| An idle database is idle | The default compaction scheduler polls every 100 ms | We accept the polling. The variant without it, which we used first, is a constructor for Pebble's tests and may change in any release |
 
 ## Segments and direct writes
 

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"syscall"
 
@@ -37,11 +39,20 @@ func newRunCommand(role string) *cobra.Command {
 				command.PrintErrf("restarting to refill the records from peers, after %v\n", err)
 				return errors.Join(err, restartProcess())
 			}
-			return err
+			return explainPermissionError(err, options.Directory)
 		},
 	}
 	command.Flags().StringVar(&options.Directory, "directory", ".", role+" directory, with config.toml and keys/")
 	return command
+}
+
+// explainPermissionError names the fix for the files that a run under another user leaves in directory.
+func explainPermissionError(err error, directory string) error {
+	pathError, isPathError := errors.AsType[*fs.PathError](err)
+	if !isPathError || !errors.Is(pathError, fs.ErrPermission) {
+		return err
+	}
+	return fmt.Errorf("%w; run this command as the owner of %q, who must own all its files (chown -R)", err, directory)
 }
 
 // restartProcess runs the same command under the same process ID, and returns only on failure. After a storage failure

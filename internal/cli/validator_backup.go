@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -18,7 +19,7 @@ func newValidatorBackupCommand() *cobra.Command {
 		Long: `Write the identity key, the configuration, the genesis file, the ledger, the log and the retained
 models to a new archive. The validator may be running. Data that is damaged or incomplete is refused.
 Whoever can read the archive can act as the hospital. It is encrypted for each --recipient and for the key
-in ` + encryption.KeyFileVariable + ", and is plaintext without either.",
+in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 		Args: cobra.ExactArgs(1),
 	}
 	directory := addValidatorDirectoryFlag(command)
@@ -26,6 +27,9 @@ in ` + encryption.KeyFileVariable + ", and is plaintext without either.",
 		"with =false, omit the ledger, the log and the models, which the peers must then supply")
 	recipients := command.Flags().StringArray("recipient", nil,
 		"also encrypt for this `PUBLIC_KEY` of 'fedledger encryption init' or age-keygen; repeatable")
+	allowsPlaintext := command.Flags().Bool("plaintext", false,
+		"without a key to encrypt for, write the archive and the identity key in it unencrypted")
+	command.MarkFlagsMutuallyExclusive("recipient", "plaintext")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
 		keyring, err := encryption.LoadKeyring()
 		if err != nil {
@@ -35,6 +39,16 @@ in ` + encryption.KeyFileVariable + ", and is plaintext without either.",
 			if err := keyring.AddRecipient(recipient); err != nil {
 				return nil, fmt.Errorf("--recipient: %w", err)
 			}
+		}
+		if !keyring.HasRecipients() && !*allowsPlaintext {
+			return nil, errors.New("a backup holds the identity key, so it needs --recipient with a public key of " +
+				"'fedledger encryption init', or " + encryption.KeyFileVariable + ", or else --plaintext")
+		}
+		if keyring.HasRecipients() && *allowsPlaintext {
+			return nil, fmt.Errorf("--plaintext conflicts with %s, which encrypts backups", encryption.KeyFileVariable)
+		}
+		if keyring.IsMixed() {
+			command.PrintErrln("note: a classic key also opens this backup, so it is not post-quantum secure")
 		}
 		contents, err := operator.WriteBackup(command.Context(), *directory, arguments[0], *includesData, keyring)
 		if err != nil {

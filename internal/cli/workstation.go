@@ -92,7 +92,7 @@ func newWorkstationRunCommand() *cobra.Command {
 				return errors.New("the trainer's command must follow --")
 			}
 			options.Command, options.Stdout, options.Stderr = arguments, command.OutOrStdout(), command.ErrOrStderr()
-			return agent.Run(command.Context(), options)
+			return explainPermissionError(agent.Run(command.Context(), options), string(options.Directory))
 		},
 	}
 	addWorkstationDirectoryFlag(command, &options.Directory)

@@ -12,25 +12,46 @@ func CreateDirectory(directory string, mode fs.FileMode) error {
 	return createDirectory(directory, mode, SyncDirectory)
 }
 
-func createDirectory(directory string, mode fs.FileMode, syncDirectory func(string) error) error {
-	var changedParents []string
+// CreateSubdirectory is CreateDirectory for a directory that belongs to serviceDirectory, which it creates too.
+// When root calls it, each new directory gets the owner of serviceDirectory.
+func CreateSubdirectory(serviceDirectory, directory string, mode fs.FileMode) error {
+	err := CreateDirectory(serviceDirectory, mode)
+	if err != nil {
+		return err
+	}
+	newPaths := listMissingDirectories(directory)
+	err = CreateDirectory(directory, mode)
+	for _, path := range newPaths {
+		// As in inheritOwner, root may lack the right.
+		_ = copyOwner(serviceDirectory, func(userID, groupID int) error { return os.Lchown(path, userID, groupID) })
+	}
+	return err
+}
+
+// listMissingDirectories returns those of directory and its parents that do not exist, deepest first.
+func listMissingDirectories(directory string) (paths []string) {
 	for path := filepath.Clean(directory); path != filepath.Dir(path); path = filepath.Dir(path) {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
-		changedParents = append(changedParents, filepath.Dir(path))
+		paths = append(paths, path)
 	}
+	return paths
+}
+
+func createDirectory(directory string, mode fs.FileMode, syncDirectory func(string) error) error {
+	newPaths := listMissingDirectories(directory)
 	if err := os.MkdirAll(directory, mode); err != nil {
 		return err
 	}
-	if len(changedParents) > 0 {
+	if len(newPaths) > 0 {
 		err := restrictAccess(directory, mode)
 		if err != nil {
 			return errors.Join(err, os.Remove(directory))
 		}
 	}
-	for _, parent := range changedParents {
-		if err := syncDirectory(parent); err != nil {
+	for _, path := range newPaths {
+		if err := syncDirectory(filepath.Dir(path)); err != nil {
 			return err
 		}
 	}

@@ -1,22 +1,41 @@
-// Package durable writes files that survive a power loss. Each function syncs the file and its directory before it
-// returns. CreateDirectory creates that directory.
+// Package durable writes files that survive a power loss. A file appears under its name only when it is complete and
+// synced, and each function syncs the directory before it returns.
+//
+// When root writes, a replaced file keeps its owner and a new one gets that of its directory, so that an
+// administrator's command does not lock out the service user.
 package durable
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // ReplaceFile atomically sets the content of path. mode applies if the file is new.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
-	err := replaceFile(path, content, mode)
+	file, err := createPartialFile(path, mode)
 	if err != nil {
 		return err
 	}
-	return SyncDirectory(filepath.Dir(path))
+	defer file.discard()
+	previous, err := os.Lstat(path)
+	if err == nil && previous.Mode().IsRegular() {
+		err = errors.Join(file.Chmod(previous.Mode().Perm()), copyOwner(path, file.Chown))
+		if err != nil {
+			return err
+		}
+	} else {
+		file.inheritOwner()
+	}
+	_, err = file.Write(content)
+	if err != nil {
+		return err
+	}
+	return file.commit()
 }
 
 // WriteOutputFile is ReplaceFile for a path that a user gave. It writes through a symbolic link, device or pipe, such
@@ -28,19 +47,101 @@ func WriteOutputFile(path string, content []byte) error {
 	return ReplaceFile(path, content, 0o644)
 }
 
-// CreateFile creates path, which must not exist, and removes it if write fails. A crash may leave a prefix of it.
+// CreateFile atomically creates path, and deletes what a killed call for path has left. The error wraps fs.ErrExist if
+// path exists. Of concurrent calls, at most one succeeds.
 func CreateFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	return createFile(path, mode, func(file partialFile) error {
+		file.inheritOwner()
+		return write(file)
+	})
+}
+
+// CreateSecretOutputFile is CreateFile for a path that a user gave. Only that user can read the file, whoever owns the
+// directory.
+func CreateSecretOutputFile(path string, write func(io.Writer) error) error {
+	return createFile(path, 0o600, func(file partialFile) error { return write(file) })
+}
+
+// createFile does without a hard link, which many file systems of backup media lack.
+func createFile(path string, mode fs.FileMode, write func(partialFile) error) error {
+	file, err := createPartialFile(path, mode)
 	if err != nil {
 		return err
 	}
-	err = restrictAccess(path, mode)
+	defer file.discard()
+	// After this step, each earlier call has either renamed its file, which the check below sees, or lost it.
+	file.removeOtherPartialFiles()
+	err = requireAbsence(path)
 	if err == nil {
 		err = write(file)
 	}
-	err = errors.Join(err, file.Sync(), file.Close())
-	if err != nil {
-		return errors.Join(err, os.Remove(path))
+	if err == nil {
+		err = requireAbsence(path)
 	}
-	return SyncDirectory(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return file.commit()
+}
+
+func requireAbsence(path string) error {
+	_, err := os.Lstat(path)
+	switch {
+	case err == nil:
+		return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	}
+	return err
+}
+
+// partialFile is a hidden file in the directory of finalPath.
+type partialFile struct {
+	*os.File
+	finalPath string
+}
+
+func getPartialPrefix(path string) string { return "." + filepath.Base(path) + ".partial-" }
+
+func createPartialFile(path string, mode fs.FileMode) (partialFile, error) {
+	partialPath := filepath.Join(filepath.Dir(path), getPartialPrefix(path)+rand.Text())
+	handle, err := os.OpenFile(partialPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return partialFile{}, &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
+	}
+	file := partialFile{File: handle, finalPath: path}
+	err = restrictAccess(partialPath, mode)
+	if err != nil {
+		file.discard()
+	}
+	return file, err
+}
+
+// inheritOwner ignores a failure, because root may lack the right in a container or on a network file system.
+func (file partialFile) inheritOwner() { _ = copyOwner(filepath.Dir(file.finalPath), file.Chown) }
+
+// removeOtherPartialFiles ignores failures, because a directory for backups may admit new files but no listing.
+func (file partialFile) removeOtherPartialFiles() {
+	directory := filepath.Dir(file.finalPath)
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if strings.HasPrefix(entry.Name(), getPartialPrefix(file.finalPath)) && path != file.Name() {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+func (file partialFile) commit() error {
+	err := errors.Join(file.Sync(), file.Close())
+	if err != nil {
+		return err
+	}
+	return RenameFile(file.Name(), file.finalPath)
+}
+
+// discard has no effect after commit.
+func (file partialFile) discard() {
+	_ = file.Close()
+	_ = os.Remove(file.Name())
 }

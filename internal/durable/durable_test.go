@@ -56,3 +56,26 @@ func TestWriteOutputFileKeepsASymbolicLink(t *testing.T) {
 		t.Errorf("the link's target has content %q after error %v, expected \"next\"", content, err)
 	}
 }
+
+// The first call stands for a killed process while its write function runs, and for a concurrent one afterwards.
+func TestUnfinishedCreationIsInvisibleAndBlocksNoRetry(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "backup")
+	firstErr := CreateFile(path, 0o600, func(first io.Writer) error {
+		_, _ = io.WriteString(first, "truncated")
+		err := CreateFile(path, 0o600, func(retry io.Writer) error {
+			_, err := io.WriteString(retry, "complete")
+			return err
+		})
+		entries, _ := os.ReadDir(directory)
+		if err != nil || len(entries) != 1 {
+			t.Errorf("the retry returns %v and leaves %d files, expected nil and 1", err, len(entries))
+		}
+		return nil
+	})
+	content, _ := os.ReadFile(path)
+	if !errors.Is(firstErr, fs.ErrExist) || string(content) != "complete" {
+		t.Errorf("the first call returns %v and leaves %q, expected %v and \"complete\"",
+			firstErr, content, fs.ErrExist)
+	}
+}

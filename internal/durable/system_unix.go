@@ -6,15 +6,20 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
-
-	"github.com/google/renameio/v2"
 )
 
-func replaceFile(path string, content []byte, mode fs.FileMode) error {
-	// renameio syncs the file but not the rename, and by default puts the temporary file in $TMPDIR.
-	return renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path)))
+// copyOwner calls chown with the owner of sourcePath, if this process is root and that owner is not.
+func copyOwner(sourcePath string, chown func(userID, groupID int) error) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	var source syscall.Stat_t
+	err := syscall.Stat(sourcePath, &source)
+	if err != nil || source.Uid == 0 {
+		return err
+	}
+	return chown(int(source.Uid), int(source.Gid))
 }
 
 func renameFile(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }

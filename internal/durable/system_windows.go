@@ -1,10 +1,8 @@
 package durable
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,22 +20,8 @@ const (
 	renameRetryDelay = 10 * time.Millisecond
 )
 
-// replaceFile does without renameio, which does not support Windows.
-func replaceFile(path string, content []byte, mode fs.FileMode) error {
-	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+rand.Text())
-	err := CreateFile(temporaryPath, mode, func(writer io.Writer) error {
-		_, err := writer.Write(content)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	err = renameFile(temporaryPath, path)
-	if err != nil {
-		return errors.Join(err, os.Remove(temporaryPath))
-	}
-	return nil
-}
+// copyOwner does nothing, because access lists decide who can use a file.
+func copyOwner(string, func(userID, groupID int) error) error { return nil }
 
 func renameFile(oldPath, newPath string) error {
 	oldName, oldErr := windows.UTF16PtrFromString(oldPath)

@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -109,30 +110,13 @@ func generateSeed() (seed [32]byte) {
 	return seed
 }
 
-// createFile links a synced temporary file to path, so that path is complete or absent and is never replaced.
-func createFile(path, keyType string, seed [32]byte, publicKey fmt.Stringer) (err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("create key file %s: %w", path, err)
-		}
-	}()
-	directory := filepath.Dir(path)
-	if err := durable.CreateDirectory(directory, 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(directory, ".key-*.tmp")
+func createFile(path, keyType string, seed [32]byte, publicKey fmt.Stringer) error {
+	err := durable.CreateDirectory(filepath.Dir(path), 0o700)
 	if err != nil {
 		return err
 	}
 	line := fmt.Appendln(nil, keyType, formatVersion, hex.EncodeToString(seed[:]), publicKey)
-	err = encryption.WriteContent(file, line)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Link(file.Name(), path)
-	}
-	if errors.Is(err, fs.ErrExist) {
-		err = fs.ErrExist
-	}
-	return errors.Join(err, os.Remove(file.Name()), durable.SyncDirectory(directory))
+	return durable.CreateFile(path, 0o600, func(file io.Writer) error { return encryption.WriteContent(file, line) })
 }
 
 // hasPublicShareKey also accepts the P-256 key that a file of version 1 states for the seed of a share key.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tavora.example/fedledger/internal/durable/descriptors"
 )
 
 // FormatVersion is the version of the data directory's layout.
@@ -91,10 +93,11 @@ func openDisk(files vfs.FS, directory string) (*Disk, error) {
 }
 
 func (disk *Disk) newPebbleOptions() *pebble.Options {
-	options := &pebble.Options{
+	return &pebble.Options{
 		FS:           disk.files,
 		CacheSize:    cacheSizeBytes,
 		MemTableSize: memTableSizeBytes,
+		MaxOpenFiles: descriptors.GetShares().RecordFiles,
 		// Most records are deleted after two rounds. With the default of 4, a compaction copies them before that.
 		L0CompactionThreshold: 8,
 		L0StopWritesThreshold: 24,
@@ -109,9 +112,6 @@ func (disk *Disk) newPebbleOptions() *pebble.Options {
 			},
 		},
 	}
-	// The default scheduler polls every 100 ms for a change of the concurrency limit, which is constant here.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	return options
 }
 
 // checkRecords precedes the opening for writing, in which Pebble deletes the tables that a damaged MANIFEST omits.

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/transport/pacing"
@@ -72,6 +73,8 @@ type Acceptor struct {
 	tlsConfig *tls.Config
 	// versionWarnings keeps clients of another protocol version from filling the log.
 	versionWarnings rate.Sometimes
+	limitWarnings   rate.Sometimes
+	shares          descriptors.Shares
 
 	mutex    sync.Mutex
 	isClient func(identity.PublicKey) bool
@@ -80,6 +83,9 @@ type Acceptor struct {
 	sources    map[netip.Prefix]*handshakeSource
 	keys       map[identity.PublicKey]*keyState
 	accounts   budget.Accounts
+	// clients holds the clientCount connections of clients, oldest first.
+	clients     map[*budget.Account][]*Connection
+	clientCount int
 }
 
 // AcceptorConfig holds what an Acceptor needs.
@@ -103,8 +109,11 @@ func NewAcceptor(config AcceptorConfig) *Acceptor {
 		config:   config,
 		isClient: func(identity.PublicKey) bool { return false },
 		keys:     map[identity.PublicKey]*keyState{},
+		clients:  map[*budget.Account][]*Connection{},
+		shares:   descriptors.GetShares(),
 	}
 	acceptor.versionWarnings.Interval = time.Minute
+	acceptor.limitWarnings.Interval = time.Hour
 	acceptor.tlsConfig = newTLSConfig(config.Mesh.certificate, acceptor.verifyKey)
 	return acceptor
 }
@@ -117,6 +126,9 @@ func (acceptor *Acceptor) SetAccess(
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
 	acceptor.isClient = isClient
+	if len(peers)*peerDescriptorCount > acceptor.shares.Peers {
+		acceptor.warnOfDescriptorLimit("peers", len(peers))
+	}
 	// A peer's pacing is fixed at its start, so a peer that needs another leaves and joins again.
 	retained := maps.Clone(peers)
 	maps.DeleteFunc(retained, acceptor.config.Mesh.isPacingOutdated)

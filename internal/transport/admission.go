@@ -99,25 +99,44 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 		hasRoom = state.budget.AddConnection(len(connections))
 	}
 	if !hasRoom {
+		// The new connection takes over the oldest one's part of the budget.
 		connections[0].Close()
-		connections = slices.Delete(connections, 0, 1)
+		acceptor.unlistConnectionLocked(connections[0])
 	}
-	state.connections[connection.lane] = append(connections, connection)
+	state.connections[connection.lane] = append(state.connections[connection.lane], connection)
 	connection.owner = state
 	connection.Budget = state.budget
 	connection.IsOperator = connection.Key == acceptor.config.Mesh.config.Key.GetPublicKey()
+	if connection.lane == wire.LaneCount {
+		acceptor.addClientLocked(connection)
+	}
 	return http.StatusSwitchingProtocols, nil
 }
 
 func (acceptor *Acceptor) removeConnection(connection *Connection) {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
+	acceptor.closeConnectionLocked(connection)
+}
+
+// closeConnectionLocked closes connection and returns its part of the budget. It may be called repeatedly.
+func (acceptor *Acceptor) closeConnectionLocked(connection *Connection) {
+	connection.Close()
 	state := connection.owner
 	if state == nil || !slices.Contains(state.connections[connection.lane], connection) {
 		return
 	}
-	state.connections[connection.lane] = removeElement(state.connections[connection.lane], connection)
+	acceptor.unlistConnectionLocked(connection)
 	if connection.lane == wire.LaneCount {
 		state.budget.RemoveConnection(len(state.connections[connection.lane]))
+	}
+}
+
+func (acceptor *Acceptor) unlistConnectionLocked(connection *Connection) {
+	state := connection.owner
+	state.connections[connection.lane] = removeElement(state.connections[connection.lane], connection)
+	if connection.lane == wire.LaneCount {
+		acceptor.clients[state.budget.Account] = removeElement(acceptor.clients[state.budget.Account], connection)
+		acceptor.clientCount--
 	}
 }

@@ -284,7 +284,7 @@ func TestConnectionLimitAndRevocationCloseConnections(t *testing.T) {
 }
 
 func TestHandshakeLimitClosesOldest(t *testing.T) {
-	acceptor := &Acceptor{}
+	acceptor := newHandshakeAcceptor()
 	oldest, remote := net.Pipe()
 	acceptor.addHandshake(newBufferedSocket(oldest))
 	for range maxHandshakeCount {

@@ -42,7 +42,7 @@ func getSourcePrefix(remote net.Addr) netip.Prefix {
 func (acceptor *Acceptor) addHandshake(socket *bufferedSocket) *handshake {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
-	if len(acceptor.handshakes) == maxHandshakeCount {
+	if len(acceptor.handshakes) == min(maxHandshakeCount, acceptor.shares.Handshakes) {
 		oldest := slices.MaxFunc(acceptor.handshakes, func(left, right *handshake) int {
 			return cmp.Compare(left.source.handshakeCount, right.source.handshakeCount)
 		})

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/testing/memorynet"
 )
 
@@ -42,12 +43,17 @@ func (connection remoteConnection) RemoteAddr() net.Addr {
 
 func (remoteConnection) Close() error { return nil }
 
+// newHandshakeAcceptor returns an Acceptor with enough descriptors that maxHandshakeCount is its limit.
+func newHandshakeAcceptor() *Acceptor {
+	return &Acceptor{shares: descriptors.Shares{Handshakes: 2 * maxHandshakeCount}}
+}
+
 func addHandshakeFrom(acceptor *Acceptor, address string) *handshake {
 	return acceptor.addHandshake(newBufferedSocket(remoteConnection{address: address}))
 }
 
 func TestHandshakeFloodEvictsOnlyItsOwnConnections(t *testing.T) {
-	acceptor := &Acceptor{}
+	acceptor := newHandshakeAcceptor()
 	honest := addHandshakeFrom(acceptor, "2001:db8:0:1::1")
 	for index := range maxHandshakeCount + 1 {
 		addHandshakeFrom(acceptor, fmt.Sprintf("2001:db8::%x", index))
@@ -64,7 +70,7 @@ func TestHandshakeFloodEvictsOnlyItsOwnConnections(t *testing.T) {
 
 func TestHandshakeFloodDelaysAnotherSourceByOneHandshake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		acceptor := &Acceptor{}
+		acceptor := newHandshakeAcceptor()
 		limiter := rate.NewLimiter(rate.Every(time.Second), 1)
 		for range 100 {
 			flooding := addHandshakeFrom(acceptor, "192.0.2.2")

@@ -7,12 +7,16 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"golang.org/x/net/netutil"
+
+	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/validator/dashboard"
 )
 
 // startHTTPServer serves handler on listener until stop is called.
 func startHTTPServer(listener net.Listener, handler http.Handler) (stop func()) {
+	listener = netutil.LimitListener(listener, descriptors.GetShares().HTTPConnections)
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() { _ = server.Serve(listener) }()
 	return func() {

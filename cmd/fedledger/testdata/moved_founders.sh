@@ -1,7 +1,7 @@
 # Every founder changes its address or key, so that no line of the genesis file leads to a validator.
 for name in north-mri {north,south,east,west}-ct; do start_workstation $name; done
 wait_until is_credited north-mri
-fedledger validator backup west.zip --directory west
+fedledger validator backup west.zip --plaintext --directory west
 stop_process north-mri
 kill -STOP "$(cat west-ct.pid)"
 

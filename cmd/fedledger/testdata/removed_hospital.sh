@@ -19,7 +19,8 @@ for name in "${voters[@]}"; do stop_process $name; done
 holds_log west west-log
 stop_process west
 holds_log west west-log
-fedledger validator backup west.zip --directory west
+expect_failure 'needs --recipient' fedledger validator backup west.zip --directory west
+fedledger validator backup west.zip --plaintext --directory west
 rm -r west
 export_log backup-log --backup west.zip
 is_prefix west-log backup-log

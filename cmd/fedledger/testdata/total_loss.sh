@@ -1,14 +1,14 @@
 # A default backup is taken during training, and holds a verifiable log.
-expect_output 'ledger in round' fedledger validator backup training.zip --directory north
+expect_output 'ledger in round' fedledger validator backup training.zip --plaintext --directory north
 export_log training-log --backup training.zip
 
 pause_training
 stop_workstations
 round=$(get_field round fedledger validator status --directory north)
 for name in "${hospitals[@]}"; do
-  fedledger validator backup $name.zip --directory $name
+  fedledger validator backup $name.zip --plaintext --directory $name
   # This equals the default backup of format version 1.
-  expect_output 'no ledger' fedledger validator backup $name-keys.zip --directory $name --include-data=false
+  expect_output 'no ledger' fedledger validator backup $name-keys.zip --plaintext --directory $name --include-data=false
 done
 export_log saved-log --directory north
 is_prefix training-log saved-log
@@ -32,7 +32,7 @@ expect_lost_ledger
 stop_validators
 start_validators
 expect_lost_ledger
-expect_output 'no ledger' fedledger validator backup lost.zip --directory north
+expect_output 'no ledger' fedledger validator backup lost.zip --plaintext --directory north
 
 # All restore backups without a ledger.
 stop_validators

@@ -32,7 +32,7 @@ submit_log regulator-log
 
 # Backups hold no share keys. A round in progress in three of them would have to wait for its recovery timeout.
 pause_training
-for name in "${voters[@]}"; do fedledger validator backup $name.zip --directory $name; done
+for name in "${voters[@]}"; do fedledger validator backup $name.zip --plaintext --directory $name; done
 apply_change resume
 
 # Rounds go on while the witness is down, and the regulator archives its copy so far.

@@ -49,9 +49,17 @@ type Application struct {
 	Workstations []membership.Workstation
 }
 
+func createIdentity(directory string) (*identity.PrivateKey, error) {
+	err := durable.CreateSubdirectory(directory, config.GetKeyDirectory(directory), 0o700)
+	if err != nil {
+		return nil, err
+	}
+	return keyfile.CreateIdentity(config.GetKeyDirectory(directory))
+}
+
 // CreateKeys makes a validator's identity key and first share key in directory. It never overwrites a key.
 func CreateKeys(directory string) error {
-	if _, err := keyfile.CreateIdentity(config.GetKeyDirectory(directory)); err != nil {
+	if _, err := createIdentity(directory); err != nil {
 		return err
 	}
 	_, err := keyfile.CreateShareKey(config.GetKeyDirectory(directory))

@@ -41,7 +41,7 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 	if err != nil {
 		return nil, err
 	}
-	key, err := keyfile.CreateIdentity(keyDirectory)
+	key, err := createIdentity(directory)
 	if errors.Is(err, fs.ErrExist) {
 		key, err = keyfile.LoadIdentity(keyDirectory)
 	} else if err == nil {

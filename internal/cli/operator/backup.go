@@ -115,7 +115,13 @@ func WriteBackup(
 		}
 		return errors.Join(archive.SetComment(backupFormat), archive.Close())
 	}
-	err = createFile(backupPath, func(output io.Writer) error { return keyring.Encrypt(output, writeArchive) })
+	err = durable.CreateDirectory(filepath.Dir(backupPath), 0o700)
+	if err != nil {
+		return contents, err
+	}
+	err = durable.CreateSecretOutputFile(backupPath, func(output io.Writer) error {
+		return keyring.Encrypt(output, writeArchive)
+	})
 	return contents, err
 }
 
@@ -192,12 +198,4 @@ func addContent(archive *zip.Writer, name string, content io.Reader) error {
 		_, err = io.Copy(destination, content)
 	}
 	return err
-}
-
-// createFile writes and syncs the new private file path, and removes it if write fails.
-func createFile(path string, write func(io.Writer) error) error {
-	if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return durable.CreateFile(path, 0o600, write)
 }

@@ -58,7 +58,7 @@ func TestBackupRestoresAllButShares(t *testing.T) {
 	backupPath, restored := filepath.Join(t.TempDir(), "backup.zip"), filepath.Join(t.TempDir(), "new")
 	requireNoError(t, writeBackup(t, directory, backupPath, true))
 	requireNoError(t, disk.Close())
-	requireError(t, writeBackup(t, directory, backupPath, false), "file exists")
+	requireError(t, writeBackup(t, directory, backupPath, false), "file already exists")
 	if content := readFile(t, backupPath); bytes.Contains(content, []byte("custody content")) ||
 		bytes.Contains(content, readFile(t, directory, "keys", "share-000001.key")) {
 		t.Error("the backup holds a secret share or a share key")

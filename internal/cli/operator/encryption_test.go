@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"filippo.io/age"
+
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/keyfile/encryption"
@@ -95,4 +97,23 @@ func TestEncryptedBackupNeedsOnlyOneRecipientsKey(t *testing.T) {
 	requireCiphertext(t, backupPath, filepath.Join(config.GetKeyDirectory(restored), keyfile.IdentityFileName))
 	_, err = keyfile.LoadIdentity(config.GetKeyDirectory(restored))
 	requireNoError(t, err)
+}
+
+func TestBackupMixesPostQuantumAndClassicKeys(t *testing.T) {
+	classicPath, _ := useNewEncryptionKey(t)
+	postQuantumKey, err := age.GenerateHybridIdentity()
+	requireNoError(t, err)
+	postQuantumPath := filepath.Join(t.TempDir(), "recovery.key")
+	requireNoError(t, os.WriteFile(postQuantumPath, []byte(postQuantumKey.String()), 0o600))
+	directory, disk := createValidator(t)
+	keyring, err := encryption.LoadKeyring()
+	requireNoError(t, errors.Join(err, disk.Close()))
+	requireNoError(t, keyring.AddRecipient(postQuantumKey.Recipient().String()))
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	_, err = WriteBackup(t.Context(), directory, backupPath, false, keyring)
+	requireNoError(t, err)
+	for _, path := range []string{classicPath, postQuantumPath} {
+		t.Setenv(encryption.KeyFileVariable, path)
+		requireNoError(t, restoreBackup(backupPath, filepath.Join(t.TempDir(), "restored")))
+	}
 }

@@ -62,7 +62,8 @@ func ExportBackupLog(ctx context.Context, backupPath, outputDirectory string) (*
 		if !isData || store.IsBlobFile(name) {
 			continue
 		}
-		if err := extractFile(archive.Reader, file.Name, filepath.Join(dataDirectory, name)); err != nil {
+		err := extractFile(archive.Reader, file.Name, dataDirectory, filepath.Join(dataDirectory, name))
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", backupPath, err)
 		}
 	}

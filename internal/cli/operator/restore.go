@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/store"
@@ -73,7 +74,7 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	hasData := false
 	// Pebble's marker of its MANIFEST sorts last among the data, so the store refuses an interrupted restore.
 	for _, name := range slices.Sorted(maps.Keys(paths)) {
-		if err := extractFile(archive.Reader, name, paths[name]); err != nil {
+		if err := extractFile(archive.Reader, name, directory, paths[name]); err != nil {
 			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 		}
 		hasData = hasData || strings.HasPrefix(name, dataPrefix)
@@ -97,19 +98,25 @@ func readRestoredContents(directory string) (BackupContents, error) {
 	return readBackupContents(view)
 }
 
-// extractFile creates path from the file name in archive.
-func extractFile(archive *zip.Reader, name, path string) error {
+// extractFile creates path, for the owner of directory, from the file name in archive.
+func extractFile(archive *zip.Reader, name, directory, path string) error {
 	if !fs.ValidPath(name) {
 		return fmt.Errorf("file name %q leaves the archive's root", name)
 	}
-	if name == keyfile.IdentityFileName {
+	err := durable.CreateSubdirectory(directory, filepath.Dir(path), 0o700)
+	if err != nil {
+		return err
+	}
+	return durable.CreateFile(path, 0o600, func(output io.Writer) error {
+		if name != keyfile.IdentityFileName {
+			return copyFromArchive(output, archive, name)
+		}
 		content, err := fs.ReadFile(archive, name)
 		if err != nil {
 			return err
 		}
-		return createFile(path, func(output io.Writer) error { return encryption.WriteContent(output, content) })
-	}
-	return createFile(path, func(output io.Writer) error { return copyFromArchive(output, archive, name) })
+		return encryption.WriteContent(output, content)
+	})
 }
 
 // planRestore checks every checksum and destination, and returns the paths to create by their names in archive.

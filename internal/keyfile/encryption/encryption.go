@@ -31,7 +31,7 @@ func CreateKeyFile(path string) (recipient string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return key.Recipient().String(), durable.CreateFile(path, 0o600, func(output io.Writer) error {
+	return key.Recipient().String(), durable.CreateSecretOutputFile(path, func(output io.Writer) error {
 		_, err := fmt.Fprintf(output, "# public key: %v\n%v\n", key.Recipient(), key)
 		return err
 	})
@@ -75,12 +75,29 @@ func (keyring *Keyring) AddRecipient(text string) error {
 // HasRecipients reports whether Encrypt encrypts.
 func (keyring *Keyring) HasRecipients() bool { return len(keyring.recipients) > 0 }
 
+// IsMixed reports whether a classic recipient cancels the protection of a post-quantum one.
+func (keyring *Keyring) IsMixed() bool {
+	postQuantumCount := 0
+	for _, recipient := range keyring.recipients {
+		if _, isPostQuantum := recipient.(*age.HybridRecipient); isPostQuantum {
+			postQuantumCount++
+		}
+	}
+	return postQuantumCount > 0 && postQuantumCount < len(keyring.recipients)
+}
+
 // Encrypt sends what write produces to output, as plaintext if keyring has no recipients.
 func (keyring *Keyring) Encrypt(output io.Writer, write func(io.Writer) error) error {
 	if !keyring.HasRecipients() {
 		return write(output)
 	}
-	plaintext, err := age.Encrypt(output, keyring.recipients...)
+	// age refuses to mix post-quantum and classic recipients unless their labels are hidden. A hospital cannot change
+	// the key on its host and its offline recovery key in one step, so callers report IsMixed instead.
+	var recipients []age.Recipient
+	for _, recipient := range keyring.recipients {
+		recipients = append(recipients, struct{ age.Recipient }{recipient})
+	}
+	plaintext, err := age.Encrypt(output, recipients...)
 	if err != nil {
 		return err
 	}

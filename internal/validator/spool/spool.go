@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/store"
 )
 
@@ -26,6 +27,8 @@ type Spool struct {
 	// writeSlots bounds the writes in progress. Each runs on a thread of its own, and hundreds of those would leave the
 	// event loop, its workers and the heartbeats almost no processor time (journal/update-spool.md).
 	writeSlots chan struct{}
+	// fileSlots bounds the open files.
+	fileSlots chan struct{}
 }
 
 // New returns a Spool on the file system of directory, which must exist.
@@ -33,6 +36,7 @@ func New(directory string, logger *slog.Logger) *Spool {
 	return &Spool{
 		directory: directory, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
 		writeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		fileSlots:  make(chan struct{}, descriptors.GetShares().SpoolFiles),
 	}
 }
 
@@ -59,7 +63,18 @@ type lazyFile struct {
 }
 
 func (file *lazyFile) createOnce() error {
-	file.creation.Do(func() { file.handle, file.err = store.CreateUnlinkedFile(file.spool.directory) })
+	file.creation.Do(func() {
+		select {
+		case file.spool.fileSlots <- struct{}{}:
+			file.handle, file.err = store.CreateUnlinkedFile(file.spool.directory)
+			if file.err != nil {
+				<-file.spool.fileSlots
+			}
+		default:
+			file.err = fmt.Errorf("the limit on open files admits %d spooled updates; raise LimitNOFILE or 'ulimit -n'",
+				cap(file.spool.fileSlots))
+		}
+	})
 	return file.err
 }
 
@@ -97,5 +112,9 @@ func (file *lazyFile) Close() error {
 	if file.handle == nil {
 		return nil
 	}
-	return file.handle.Close()
+	err := file.handle.Close()
+	if !errors.Is(err, os.ErrClosed) {
+		<-file.spool.fileSlots
+	}
+	return err
 }

@@ -86,3 +86,18 @@ func TestWriteLeavesTheMinimumFreeSpace(t *testing.T) {
 		t.Errorf("the write returned %v, expected an error about the available space", err)
 	}
 }
+
+func TestOpenFilesStayWithinTheDescriptorShare(t *testing.T) {
+	spool := newSpool(t)
+	spool.fileSlots = make(chan struct{}, 1)
+	for range 2 {
+		first := spool.NewFile(0)
+		_, firstErr := first.Write([]byte{1})
+		_, secondErr := spool.NewFile(0).Write([]byte{1})
+		if firstErr != nil || secondErr == nil {
+			t.Fatalf("two files return %v and %v, expected only the second to fail", firstErr, secondErr)
+		}
+		_ = first.Close()
+		_ = first.Close()
+	}
+}

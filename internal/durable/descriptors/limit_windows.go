@@ -1,0 +1,3 @@
+package descriptors
+
+func getLimit() int { return maxLimit }
