@@ -28,6 +28,7 @@ type options struct {
 	hasStandbys          bool
 	isShort              bool
 	hasGrowth            bool
+	hasCoalition         bool
 	hasInvestigations    bool
 	hasSlowLinks         bool
 	profilePath          string
@@ -66,7 +67,8 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasStandbys, "standbys", false, "draw schedules with standby gateways")
 	flags.BoolVar(&selected.hasGrowth, "growth", false, "draw schedules that add hospitals and forge with old keys")
 	flags.BoolVar(&selected.isShort, "short", false, "draw schedules of one round without a change of validators")
-	command.MarkFlagsMutuallyExclusive("stalls", "standbys", "growth", "short")
+	flags.BoolVar(&selected.hasCoalition, "coalition", false, "draw schedules whose faulty validators collude")
+	command.MarkFlagsMutuallyExclusive("stalls", "standbys", "growth", "short", "coalition")
 	flags.BoolVar(&selected.hasInvestigations, "investigations", false, "investigate every round, not one in 16")
 	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
@@ -96,6 +98,8 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 	switch {
 	case selected.isShort:
 		generate = simulation.GenerateShortSchedule
+	case selected.hasCoalition:
+		generate = simulation.GenerateCoalitionSchedule
 	case selected.hasGrowth:
 		generate = simulation.GenerateGrowthSchedule
 	case selected.hasStalls:
@@ -132,6 +136,8 @@ func (selected *options) runSweep(command *cobra.Command) error {
 		defer pprof.StopCPUProfile()
 	}
 	debug.SetGCPercent(800)
+	// A coalition that spends a quota of bytes would otherwise grow the heap to several gigabytes.
+	debug.SetMemoryLimit(int64(selected.workerCount) << 31)
 	command.SetOut(command.OutOrStdout())
 	failureCount, startedAt := 0, time.Now()
 	reportResult := func(result simulation.Result) {

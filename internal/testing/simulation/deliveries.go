@@ -14,11 +14,12 @@ import (
 // noteBatch records the true cumulative sum of the batch in message: that of its parent plus the masked updates that
 // its members have made. It returns the batch's digest and validators, or a nil committee if there is no batch.
 func (history *history) noteBatch(message wire.Message) (wire.Digest, *identity.Committee) {
-	delivery := decode[protocol.ShardDelivery](message.Header)
-	commitment := &delivery.Manifest.Commitment
-	if len(commitment.Members) == 0 {
-		return wire.Digest{}, nil // A flooder's delivery may name a round that has not opened.
+	delivery, err := wire.Decode[protocol.ShardDelivery](message.Header)
+	if err != nil || delivery.Round == 0 || delivery.Round > uint64(len(history.rounds)) ||
+		len(delivery.Manifest.Commitment.Members) == 0 {
+		return wire.Digest{}, nil
 	}
+	commitment := &delivery.Manifest.Commitment
 	committee := history.getCommittee(history.rounds[delivery.Round-1].opening.Epoch)
 	subject := delivery.Manifest.ComputeDigest(committee.GetDomain(delivery.Round))
 	if history.batchSums[subject] != nil || history.batchSums[commitment.Parent] == nil {
@@ -54,7 +55,7 @@ func (validator *validator) noteShardDelivery(message wire.Message) {
 	}
 	shards := validator.world.history.batchShards[subject]
 	index := committee.FindIndex(validator.key.GetPublicKey())
-	if shards != nil && bytes.Equal(message.Body, field.AsBytes(shards[index])) {
+	if shards != nil && index >= 0 && bytes.Equal(message.Body, field.AsBytes(shards[index])) {
 		validator.trueShards[subject] = message.Body
 	} else if validator.trueShards[subject] == nil {
 		validator.trueShards[subject] = nil

@@ -26,6 +26,10 @@ const (
 	// FaultPartition separates the targets from the others. FaultOneWayPartition drops only what they send.
 	FaultPartition       FaultKind = "partition"
 	FaultOneWayPartition FaultKind = "one-way partition"
+	// FaultInboundPartition drops only what the others send to the targets.
+	FaultInboundPartition FaultKind = "inbound partition"
+	// FaultOneWayLinks cuts a share Rate of the links from and to a target, each direction independently.
+	FaultOneWayLinks FaultKind = "one-way links"
 	// FaultFlappingPartition is a partition whose sides are drawn again every few views.
 	FaultFlappingPartition FaultKind = "flapping partition"
 	// FaultLoss, FaultDuplication and FaultDelay apply to a share Rate of the messages from or to a target.
@@ -36,6 +40,9 @@ const (
 	FaultSelectiveLoss FaultKind = "selective loss"
 	// FaultSlowJobs delays a share Rate of the workers' jobs, syncs among them.
 	FaultSlowJobs FaultKind = "slow jobs"
+	// FaultSlowDisk adds Slowdown to each sync of a target, and FaultSlowLink to each message from or to one.
+	FaultSlowDisk FaultKind = "slow disk"
+	FaultSlowLink FaultKind = "slow link"
 )
 
 // maxFaultDelay bounds the delay that a fault adds to a message or a job.
@@ -50,7 +57,10 @@ type Fault struct {
 	Delay, Duration time.Duration
 	// Targets holds validator indexes. The second instances of twins follow the last hospital.
 	Targets []int
-	Rate    float64
+	// TargetsLeader replaces Targets with the validator that leads when the fault begins.
+	TargetsLeader bool
+	Rate          float64
+	Slowdown      time.Duration
 }
 
 func (fault *Fault) hasTarget(validator *validator) bool {
@@ -86,7 +96,12 @@ func (world *world) passMilestones(previous, reached milestone) {
 }
 
 func (world *world) beginFault(index int) {
-	fault := &world.schedule.Faults[index]
+	fault := new(world.schedule.Faults[index])
+	if fault.TargetsLeader {
+		fault.Targets = []int{world.leader.index}
+		world.count("faults of the leader: " + string(fault.Kind))
+	}
+	world.recordDisturbance(fault)
 	world.recordEvent("fault %d begins", index)
 	world.count("faults: " + string(fault.Kind))
 	world.activeFaults, world.result.FaultStarts[index] = append(world.activeFaults, fault), world.Elapsed
@@ -103,7 +118,7 @@ func (world *world) beginFault(index int) {
 			validator.crash()
 		}
 	}
-	world.RunAfter(fault.Duration, func() { world.endFault(index) })
+	world.RunAfter(fault.Duration, func() { world.endFault(index, fault) })
 	if fault.Kind == FaultCrashLoop || fault.Kind == FaultFlappingPartition {
 		world.repeatFault(fault)
 	}
@@ -134,8 +149,7 @@ func (validator *validator) rollBackDisk() {
 	validator.disk.Crash()
 }
 
-func (world *world) endFault(index int) {
-	fault := &world.schedule.Faults[index]
+func (world *world) endFault(index int, fault *Fault) {
 	world.recordEvent("fault %d ends", index)
 	world.activeFaults = slices.DeleteFunc(world.activeFaults, func(other *Fault) bool { return other == fault })
 	world.pendingFaultCount--

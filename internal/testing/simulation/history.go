@@ -44,6 +44,7 @@ type plainUpdate struct {
 type roundHistory struct {
 	opening  *auditlog.RoundOpen
 	openedAt time.Duration
+	roundTimes
 	// hospitalCount is the number of validators in the round.
 	hospitalCount int
 	roster        *auditlog.Roster
@@ -172,6 +173,8 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 			result, len(round.credits), round.sampleCount)
 	}
 	round.result = result
+	world.checkCloseBound()
+	world.checkCredits(round)
 	if result.Outcome == auditlog.OutcomeFailed {
 		world.fail("round %d fails within the fault limit", result.Round)
 	}

@@ -200,6 +200,7 @@ func (process *process) requireSyncedBlock(statement string) {
 
 func (process *process) checkPayload(payload *protocol.Payload) {
 	world, key := process.world, statementKey{process.index, payload.Epoch, payload.Round}
+	process.recordSubmission(payload)
 	switch payload.Kind {
 	case protocol.PayloadCheckIns, protocol.PayloadBatch:
 		world.lastCertificate = *payload

@@ -20,8 +20,16 @@ func (world *world) isPartitioned(sender, receiver *validator) bool {
 	return slices.ContainsFunc(world.activeFaults, func(fault *Fault) bool {
 		return fault.Kind == FaultPartition && fault.hasTarget(from) != fault.hasTarget(to) ||
 			fault.Kind == FaultFlappingPartition && from.isCutOff != to.isCutOff ||
-			fault.Kind == FaultOneWayPartition && fault.hasTarget(from) && !fault.hasTarget(to)
+			fault.Kind == FaultOneWayPartition && fault.hasTarget(from) && !fault.hasTarget(to) ||
+			fault.Kind == FaultInboundPartition && !fault.hasTarget(from) && fault.hasTarget(to) ||
+			fault.Kind == FaultOneWayLinks && fault.hasTarget(from) != fault.hasTarget(to) &&
+				fault.isSelected(from.index<<16|to.index)
 	})
+}
+
+// isSelected holds for a share Rate of all values of item, and does not change during the fault.
+func (fault *Fault) isSelected(item int) bool {
+	return rand.New(rand.NewPCG(uint64(fault.Delay), uint64(item))).Float64() < fault.Rate
 }
 
 // transmit sends message to each instance with key to. A twin misses a quarter of its messages, so the two diverge.
@@ -55,9 +63,11 @@ func (world *world) applyMessageFaults(from, to *validator, kind wire.Kind) (cop
 	for _, fault := range world.activeFaults {
 		switch {
 		case fault.Kind == FaultSelectiveLoss:
-			if fault.hasTarget(to) && rand.New(rand.NewPCG(uint64(fault.Delay), uint64(kind))).Float64() < fault.Rate {
+			if fault.hasTarget(to) && fault.isSelected(int(kind)) {
 				return 0, 0
 			}
+		case fault.Kind == FaultSlowLink && (fault.hasTarget(from) || fault.hasTarget(to)):
+			extraDelay += fault.Slowdown
 		case !fault.hasTarget(from) && !fault.hasTarget(to) || world.random.Float64() >= fault.Rate:
 		case fault.Kind == FaultLoss:
 			return 0, 0
@@ -72,6 +82,9 @@ func (world *world) applyMessageFaults(from, to *validator, kind wire.Kind) (cop
 
 // receive hands message to the running process, which need not be the one that ran when it was sent.
 func (validator *validator) receive(from *validator, message wire.Message) {
+	if validator.world.coalition.isCensored(from, validator, message.Kind) {
+		return
+	}
 	isAnswered := validator.answerWithForgery(from, message)
 	if process := validator.running; process != nil && !isAnswered {
 		process.runEvent(func() {

@@ -29,12 +29,14 @@ func (observed observedStore) Write(batch *store.Batch) {
 // WriteSynced implements store.Store.
 func (observed observedStore) WriteSynced(batch *store.Batch) {
 	observed.process.hasWritten = true
+	observed.process.hasSynced = true
 	observed.Store.WriteSynced(batch)
 }
 
 // WriteBlob implements store.Store.
 func (observed observedStore) WriteBlob(name string, parts ...[]byte) {
 	observed.process.syncedBlobs = append(observed.process.syncedBlobs, bytes.Join(parts, nil))
+	observed.process.hasSynced = true
 	observed.Store.WriteBlob(name, parts...)
 }
 
@@ -61,6 +63,10 @@ func (process *process) checkLog() {
 		}
 		process.checkedLogSize = status.LogSize
 	}
+	committee := world.history.getCurrentCommittee()
+	if process.hospital.isCorrect() && status.Epoch == committee.Epoch {
+		world.leader = world.validatorsByKey[committee.Keys[status.Leader]][0]
+	}
 	for uint64(len(world.result.CommitTimes)) < status.Height {
 		world.result.CommitTimes = append(world.result.CommitTimes, world.Elapsed)
 		world.count("blocks")
@@ -69,6 +75,8 @@ func (process *process) checkLog() {
 		world.recordEvent("round %d enters phase %d", int(status.Round), int(status.Phase))
 		world.history.milestone, world.progressAt = reached, world.Elapsed
 		world.passMilestones(previous, reached)
+		world.recordPhaseTime(status.Phase)
+		world.coalition.enterPhase()
 	}
 }
 
@@ -89,6 +97,8 @@ func (validator *validator) checkStoreSize() {
 	metricBytes := 4 * (world.getUpdateLength() - world.schedule.ParameterCount) * (1 + len(world.workstations))
 	bytesPerRound := blocksPerValidator*validatorCount*bytesPerBlock + metricBytes
 	limit := min(len(world.history.rounds), retainedRoundCount)*bytesPerRound + len(world.history.entries)*bytesPerEntry
+	// A payload of the coalition may be stored for two blocks, and cause those and an empty one.
+	limit += 2*world.coalition.getLedgerBytes() + 3*world.coalition.payloadCount*bytesPerBlock
 	if sizeBytes := validator.disk.GetSizeBytes() - validator.sumQuotaPayloadBytes(); sizeBytes > limit {
 		world.fail("validator %d stores %d bytes, expected at most %d", validator.index, sizeBytes, limit)
 	}

@@ -45,6 +45,8 @@ type Hospital struct {
 	ClockOffset      time.Duration
 	// IsDown keeps the validator from ever starting, and IsTwin runs it as two nodes with one key.
 	IsDown, IsTwin bool
+	// IsColluding makes the validator a member of the coalition, which alters its messages by a shared plan.
+	IsColluding bool
 	// ForgesHistories makes the validator serve snapshots and checkpoints that the keys of ended epochs sign.
 	ForgesHistories bool
 	// Behaviors are active for the whole run.
@@ -74,7 +76,8 @@ type Hospital struct {
 
 // isHonest reports whether the validator signs only what one instance of the product signs.
 func (hospital *Hospital) isHonest() bool {
-	return !hospital.IsTwin && !hospital.ProposesStaleParent && len(hospital.Behaviors) == 0 && hospital.Stall == ""
+	return !hospital.IsTwin && !hospital.ProposesStaleParent && len(hospital.Behaviors) == 0 &&
+		hospital.Stall == "" && !hospital.IsColluding
 }
 
 // isCorrect reports whether the validator does not count toward f.

@@ -73,6 +73,9 @@ type world struct {
 
 	history    history
 	signatures signatureRecord
+	coalition  *coalition
+	// leader is the one that a correct validator has last reported.
+	leader *validator
 	// lastCertificate is the latest certificate that an honest gateway has sent.
 	lastCertificate protocol.Payload
 	// quotaPayloads lists the payloads that StallSpentQuota has made.
@@ -80,6 +83,8 @@ type world struct {
 	// activeFaults holds the faults in effect, and pendingFaultCount counts those that have not ended.
 	activeFaults      []*Fault
 	pendingFaultCount int
+	// harmlessSlowdown is the largest Fault.Slowdown so far that has left its targets healthy.
+	harmlessSlowdown time.Duration
 	// progressAt is the time of the last change of phase or end of a fault.
 	progressAt time.Duration
 	isFinished bool
@@ -122,6 +127,8 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 	world.printTrace("%d rounds, changes %+v, latency %v, jobs %v, %+v",
 		schedule.RoundCount, schedule.Changes, schedule.MaxLatency, schedule.MaxJobDuration, schedule.Settings)
 	world.foundConsortium()
+	world.leader = world.validators[0]
+	world.startCoalition()
 	for _, validator := range world.listMachines() {
 		validator.start()
 	}
@@ -148,6 +155,7 @@ func (world *world) checkProgress(previousEventCount int) {
 	if len(world.activeFaults) == 0 && world.Elapsed-world.progressAt > progressTimeout {
 		world.fail("no progress for %v without a fault:%s", progressTimeout, world.describeValidators())
 	}
+	world.checkCloseBound()
 	eventCount := world.EventCount
 	if limit := maxEventsPerLink * len(world.listMachines()) * len(world.listMachines()); eventCount-
 		previousEventCount > limit {

@@ -43,6 +43,10 @@ type validator struct {
 	site *validator
 	// isCutOff is the side of the validator in a flapping partition.
 	isCutOff bool
+	// disturbedUntil is when the validator has settled after the faults that have begun so far.
+	disturbedUntil time.Duration
+	// submissionTimes holds when the validator first sent a payload of its own.
+	submissionTimes map[submissionKey]time.Duration
 	// uplink and downlink also carry the wide-area traffic of the workstations at this site.
 	uplink, downlink link
 	bulk             bulkLinks
@@ -63,6 +67,8 @@ type process struct {
 	// outbox holds the messages of the current event, and hasWritten reports that it changed the records.
 	outbox     []outgoingMessage
 	hasWritten bool
+	// hasSynced reports that the current job has synced the disk.
+	hasSynced bool
 	// checkedLogSize is the number of log entries that were compared with the history.
 	checkedLogSize int64
 }
@@ -82,7 +88,7 @@ func (validator *validator) start() {
 		StartTime:           startTime.Add(validator.hospital.ClockOffset),
 		RunEvent:            started.runEvent,
 		DrawWorkDelay:       started.drawJobDuration,
-		DrawCompletionDelay: started.drawJobDuration,
+		DrawCompletionDelay: started.drawCompletionDelay,
 	}
 	config := node.Config{
 		Host:       validator.addBehaviors(started),
@@ -116,6 +122,9 @@ func (validator *validator) start() {
 }
 
 func (validator *validator) addBehaviors(inner host.Host) host.Host {
+	if validator.hospital.IsColluding {
+		inner = colludingHost{inner, validator}
+	}
 	if validator.hospital.ProposesStaleParent {
 		inner = staleProposer{inner, validator}
 	}
@@ -203,6 +212,7 @@ func (process *process) After(delay time.Duration, callback func()) (cancel func
 func (process *process) Go(work func() (completion func())) {
 	process.Host.Go(func() func() {
 		process.world.recordEvent("validator %d runs a job", process.index)
+		process.hasSynced = false
 		completion := work()
 		if completion == nil {
 			return nil
@@ -222,6 +232,14 @@ func (process *process) drawJobDuration() time.Duration {
 		return drawDuration(world.random, 10*time.Millisecond, maxFaultDelay)
 	}
 	return drawDuration(world.random, 10*time.Microsecond, world.schedule.MaxJobDuration/2)
+}
+
+func (process *process) drawCompletionDelay() time.Duration {
+	delay := process.drawJobDuration()
+	if fault := process.findFault(FaultSlowDisk); fault != nil && process.hasSynced {
+		delay += fault.Slowdown
+	}
+	return delay
 }
 
 // Send implements host.Host.

@@ -33,6 +33,8 @@ type workstation struct {
 	drivers []*operationDriver
 	// previous is the last participation, whose requests a replay repeats.
 	previous *participation
+	// liveSince holds, for each round in which the workstation does not misbehave, when it began to wait for it.
+	liveSince map[uint64]time.Duration
 	// isAlwaysLive holds for one workstation, because no timer starts before the first check-in.
 	isAlwaysLive, isDone bool
 }
@@ -72,7 +74,9 @@ func (workstation *workstation) isRevoked() bool {
 func (workstation *workstation) runRounds(actor *actor) {
 	workstation.trust = actor.newTrust()
 	workstation.failover = workstation.newFailoverMachine()
+	workstation.liveSince = map[uint64]time.Duration{}
 	for round := uint64(1); round <= actor.history.getLastRound(); round++ {
+		workstation.liveSince[round] = actor.Elapsed
 		response := workstation.requestWithFailover(actor,
 			protocol.Request{Operation: protocol.GetOpening, Round: round})
 		if response.Refusal != nil && workstation.isRevoked() {
@@ -105,12 +109,18 @@ func (workstation *workstation) runRounds(actor *actor) {
 
 func (current *participation) takePart(actor *actor, opening *submission.Opening, enrollment *protocol.Enrollment) {
 	actor.count("workstation rounds: " + string(current.fault))
+	if !current.isLive() {
+		delete(current.liveSince, current.round)
+	}
 	if current.fault == workstationAbsent {
 		return
 	}
 	current.participation, current.checkIn = current.makeCheckIn(opening, enrollment)
 	current.misbehaveAtCheckIn(actor, opening, enrollment)
 	response := current.requestWithFailover(actor, current.checkIn)
+	if round := actor.history.rounds[current.round-1]; response.Refusal == nil && round.admittedAt == 0 {
+		round.admittedAt = actor.Elapsed
+	}
 	if current.fault == workstationDropsAfterCheckIn {
 		return
 	}

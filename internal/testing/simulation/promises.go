@@ -1,0 +1,165 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+// This file checks the close bound and the credit that docs/guarantees.md promises, in every schedule.
+
+// roundTimes holds when each step of a round first happened at any validator, or 0.
+type roundTimes struct {
+	// admittedAt is when a workstation learned that its check-in is finalized.
+	admittedAt, sealedAt, closedAt time.Duration
+}
+
+func (world *world) recordPhaseTime(phase protocol.Phase) {
+	switch round := world.history.getCurrentRound(); phase {
+	case protocol.PhaseSubmit:
+		round.sealedAt = world.Elapsed
+	case protocol.PhaseRecovery:
+		round.closedAt = world.Elapsed
+	}
+}
+
+// getSlowestLink returns the lowest Hospital.LinkBytesPerSecond that is not 0, or 0.
+func (schedule *Schedule) getSlowestLink() (bytesPerSecond int) {
+	for _, hospital := range schedule.Hospitals {
+		if rate := hospital.LinkBytesPerSecond; rate > 0 && (bytesPerSecond == 0 || rate < bytesPerSecond) {
+			bytesPerSecond = rate
+		}
+	}
+	return bytesPerSecond
+}
+
+// bounds holds sums of the terms of docs/guarantees.md.
+type bounds struct {
+	// step is L + Q, roster is G + 2L + Q, and recovery is L + Q + max(R + X, L + U).
+	step, roster, recovery, close time.Duration
+}
+
+// computeBounds evaluates the formulas for the sizes and links of this run.
+func (world *world) computeBounds() bounds {
+	schedule := world.schedule
+	validatorCount := world.history.getCurrentRound().hospitalCount
+	threshold := identity.GetFaultLimit(validatorCount) + 1
+	headCount := (validatorCount - identity.GetQuorum(validatorCount)) * (2 + round.MaxGuestChainCount)
+	modelBytes := field.ElementSize * world.getUpdateLength() * max(1, schedule.BodyScale)
+	computeTransferTime := func(sizeBytes int) time.Duration {
+		if rate := schedule.getSlowestLink(); rate > 0 {
+			return time.Duration(float64(sizeBytes) / (BulkLinkShare * float64(rate)) * float64(time.Second))
+		}
+		return 0
+	}
+	maxLatency := schedule.MaxLatency + schedule.MaxJobDuration + world.harmlessSlowdown
+	viewTimeout := max(ledger.DefaultViewTimeout, 5*maxLatency)
+	ordering := 4*viewTimeout + time.Duration(threshold)*(2*viewTimeout+max(100*time.Millisecond, 5*maxLatency))
+	// A validator that alone has the coalition's payloads uploads them to all others.
+	quota := computeTransferTime(validatorCount * world.coalition.getLedgerBytes())
+	quota += time.Duration(len(world.coalition.members)) * 300 * time.Millisecond
+	repair := 2600*time.Millisecond + computeTransferTime((headCount+5)*modelBytes)
+	exchange := computeTransferTime((validatorCount/threshold + 1) * modelBytes)
+	const unmasking = 2 * time.Second
+	roster := time.Duration(schedule.Settings.GracePeriod) + 2*ordering + quota
+	recovery := ordering + max(repair+exchange, ordering+unmasking)
+	return bounds{step: ordering + quota, roster: roster, recovery: recovery + quota, close: roster + recovery}
+}
+
+// getLedgerBytes bounds the size of the coalition's payloads with their signatures and references.
+func (coalition *coalition) getLedgerBytes() int {
+	const overheadBytes = 256
+	return coalition.payloadBytes + overheadBytes*coalition.payloadCount
+}
+
+// checkCloseBound requires that the current phase is not overdue. A deadline counts from the start of its phase or of
+// the connected quorum, whichever is later, so the check relies on no validator's timer.
+func (world *world) checkCloseBound() {
+	if len(world.history.rounds) == 0 {
+		return
+	}
+	round := world.history.getCurrentRound()
+	settings := &world.schedule.Settings
+	connectedAt := world.getQuorumTime()
+	limits := world.computeBounds()
+	requireWithin := func(event string, start, limit time.Duration) {
+		if elapsed := world.Elapsed - max(start, connectedAt); start > 0 && elapsed > limit {
+			world.fail("round %d has waited %v since %s with a connected quorum, expected at most %v:%s",
+				round.opening.Round, elapsed, event, limit, world.describeValidators())
+		}
+	}
+	if round.roster == nil {
+		requireWithin("its first check-in", round.admittedAt, time.Duration(settings.CheckInTimeout)+limits.roster)
+		requireWithin("the roster notices", world.findQuorumSendTime(protocol.PayloadRosterNotice), limits.step)
+		return
+	}
+	submitTime := time.Duration(settings.SubmitTimeout)
+	if settings.RoundPeriod > 0 {
+		submitTime = max(submitTime, time.Duration(settings.RoundPeriod)+2*maxClockSkew)
+	}
+	requireWithin("its roster", round.sealedAt, submitTime+limits.close)
+	requireWithin("its close", round.closedAt, limits.recovery)
+	requireWithin("the result votes", world.findQuorumSendTime(protocol.PayloadResult), limits.step)
+	if round.closedAt == 0 {
+		requireWithin("the dropout notices", world.findQuorumSendTime(protocol.PayloadDropoutNotice), limits.step)
+	}
+}
+
+type submissionKey struct {
+	round uint64
+	kind  protocol.PayloadKind
+}
+
+func (validator *validator) recordSubmission(payload *protocol.Payload) {
+	if validator.submissionTimes == nil {
+		validator.submissionTimes = map[submissionKey]time.Duration{}
+	}
+	key := submissionKey{payload.Round, payload.Kind}
+	validator.submissionTimes[key] = cmp.Or(validator.submissionTimes[key], validator.world.Elapsed)
+}
+
+// findQuorumSendTime returns when a quorum of healthy validators had sent their payloads of kind in this round, or 0.
+func (world *world) findQuorumSendTime(kind protocol.PayloadKind) time.Duration {
+	round := world.history.getCurrentRound()
+	var times []time.Duration
+	for _, sender := range world.validators {
+		if sentAt := sender.submissionTimes[submissionKey{round.opening.Round, kind}]; sentAt > 0 {
+			times = append(times, max(sentAt, sender.getHealthyTime()))
+		}
+	}
+	quorum := identity.GetQuorum(round.hospitalCount)
+	if len(times) < quorum {
+		return 0
+	}
+	slices.Sort(times)
+	return times[quorum-1]
+}
+
+// checkCredits requires, at the result of round, a credit for each live workstation of a healthy hospital that was
+// waiting for the round when it opened. A round that aborts at its roster credits nobody.
+func (world *world) checkCredits(round *roundHistory) {
+	if world.getQuorumTime() <= round.openedAt {
+		world.count("rounds with a connected quorum throughout")
+	}
+	if round.roster == nil {
+		return
+	}
+	for _, workstation := range world.workstations {
+		waitingSince, isLive := workstation.liveSince[round.opening.Round]
+		if !isLive || waitingSince > round.openedAt+maxTrainingTime || workstation.isMalicious() ||
+			!world.isHealthySince(workstation.home, round.openedAt) {
+			continue
+		}
+		world.count("promised credits")
+		if !round.credits[workstation] {
+			world.fail("the live %s of the healthy %s has no credit in round %d",
+				workstation.name, workstation.home.name, round.opening.Round)
+		}
+	}
+}
