@@ -12,6 +12,7 @@ from flwr.client import Client, NumPyClient
 from flwr.client.mod import secagg_mod, secaggplus_mod
 from flwr.clientapp import ClientApp
 
+from fedledger._flower_records import align_reply_arrays
 from fedledger._random import seed_generators
 
 FlowerClient: TypeAlias = ClientApp | NumPyClient | Client | Callable[[Context], Client]
@@ -54,7 +55,7 @@ def _convert_client(client: FlowerClient) -> ClientApp:
 def _rebuild_mods(handler: _Handler) -> _Handler:
     # Flower holds the mods of a handler only in nested closures, one for each mod.
     if not getattr(handler, "__qualname__", "").startswith("make_ffn."):
-        return functools.partial(_call_and_reseed, handler)
+        return functools.partial(_call_inside_mods, handler)
     variables = inspect.getclosurevars(handler).nonlocals
     mod = variables["_mod"]
     call_next = _rebuild_mods(variables["_ffn"])
@@ -64,8 +65,11 @@ def _rebuild_mods(handler: _Handler) -> _Handler:
     return lambda message, context: mod(message, context, call_next)
 
 
-def _call_and_reseed(handler: _Handler, message: Message, context: Context) -> Message:
+def _call_inside_mods(handler: _Handler, message: Message, context: Context) -> Message:
+    names = [name for record in message.content.array_records.values() for name in record]
     reply = handler(message, context)
+    if not reply.has_error():
+        align_reply_arrays(reply.content, names)
     # Mods draw their noise next, from global generators that the app may have given a constant seed.
     seed_generators()
     return reply

@@ -48,6 +48,17 @@ def decode_state(content: bytes) -> RecordDict:
     return state
 
 
+def align_reply_arrays(content: RecordDict, names: list[str]) -> None:
+    """Give the arrays of a Message API reply the request's `names` in their order, which Flower's mods require."""
+    for key, record in list(content.array_records.items()):
+        if key == "fitres.parameters":
+            continue
+        if set(record) == set(names):
+            content[key] = ArrayRecord({name: record[name] for name in names})
+        elif list(record) == [str(index) for index in range(len(names))]:
+            content[key] = ArrayRecord(dict(zip(names, record.values(), strict=True)))
+
+
 def read_evaluate_reply(content: RecordDict) -> dict[str, float]:
     """Return the numeric metrics of either client API. The loss of `evaluate` is named "loss"."""
     metrics: dict[str, Any] = _merge_metric_records(content)

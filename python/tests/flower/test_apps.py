@@ -9,10 +9,11 @@ from typing import Any
 import numpy as np
 import pytest
 import safetensors
-from flwr.app import ArrayRecord, ConfigRecord, Context, Message, MetricRecord, RecordDict
+from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MetricRecord, RecordDict
 from flwr.client import Client, NumPyClient
 from flwr.client.mod import LocalDpMod, fixedclipping_mod, secagg_mod, secaggplus_mod
 from flwr.clientapp import ClientApp
+from flwr.clientapp import mod as message_mods
 
 import fedledger
 from fedledger.flower import Adapter
@@ -108,6 +109,21 @@ def test_only_secure_aggregation_mods_are_skipped(mod: Any, caplog: pytest.LogCa
     assert f"skipping {mod.__name__}" in caplog.text
     np.testing.assert_allclose(run_round(adapter, configuration={"clipping_norm": 1.0}), 0.5)
     np.testing.assert_allclose(run_round(Adapter(create_message_app([mod]))), 1)
+
+
+@pytest.mark.parametrize("mod", [message_mods.fixedclipping_mod, message_mods.LocalDpMod(2.5, 1e-9, 1.0, 0.5)])
+@pytest.mark.parametrize("reply", [{"weight": 3.0, "bias": 4.0}, {"bias": 4.0, "weight": 3.0}, {"0": 3.0, "1": 4.0}])
+def test_mods_clip_a_reply_in_any_order_or_by_position(mod: Any, reply: dict[str, float]) -> None:
+    def train(message: Message, context: Context) -> Message:
+        arrays = ArrayRecord({name: Array(np.array([value])) for name, value in reply.items()})
+        return Message(RecordDict({"arrays": arrays, "metrics": MetricRecord({"num-examples": 5})}), reply_to=message)
+
+    fedledger.save_model({"weight": np.zeros(1), "bias": np.zeros(1)}, "model")
+    app = ClientApp()
+    app.train(mods=[mod])(train)
+    run_round(Adapter(app), configuration={"clipping_norm": 2.5})
+    actual = {name: array.item() for name, array in fedledger.load_arrays("trained").items()}
+    assert actual == pytest.approx({"weight": 1.5, "bias": 2.0})
 
 
 def test_noise_of_a_mod_does_not_follow_the_seed() -> None:
