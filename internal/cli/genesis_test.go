@@ -76,7 +76,7 @@ func TestFoundingCommandsNameTheMistake(t *testing.T) {
 		{assemble + " d/request.json --set grace_period", "expected NAME=VALUE"},
 		{assemble + " d/request.json --set min_survivor_fraction=0", "min_survivor_fraction is 0"},
 		{assemble + " d/request.json --auditor payer=12", `key of auditor "payer"`},
-		{assemble + " d/request.json --tensor *=-1", "--tensor is"},
+		{assemble + " d/request.json --tensor *=0.5", "--tensor is"},
 		{
 			"genesis sign other.json --directory a --model model --fingerprint " + fingerprint,
 			"other.json has fingerprint",

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,15 +23,10 @@ func addManifestFlags(command *cobra.Command) modelLoader {
 		for _, text := range *overrides {
 			separator := strings.LastIndex(text, "=")
 			rule := model.Rule(text[separator+1:])
-			bound, _ := strconv.ParseFloat(string(rule), 64)
-			switch {
-			case separator > 0 && (rule == model.Kept || rule == model.Averaged):
-				options.Overrides = append(options.Overrides, model.Override{Pattern: text[:separator], Rule: rule})
-			case separator > 0 && bound > 0:
-				command.PrintErrf("--tensor %s is ignored: the norm limit has replaced the bounds of tensors.\n", text)
-			default:
+			if separator <= 0 || rule != model.Kept && rule != model.Averaged {
 				return nil, nil, fmt.Errorf("--tensor is %q, expected PATTERN=kept or PATTERN=averaged", text)
 			}
+			options.Overrides = append(options.Overrides, model.Override{Pattern: text[:separator], Rule: rule})
 		}
 		file, err := os.ReadFile(path)
 		if err != nil {

@@ -9,7 +9,7 @@ paused_round=$(get_field round fedledger governance show --directory north)
   printf '\106\0\0\0\0\0\0\0{"w":{"dtype":"F32","shape":[17000000],"data_offsets":[0,68000000]}}  '
   head -c 68000000 /dev/zero
 } > large.safetensors
-id=$(get_field id fedledger governance propose model large.safetensors --tensor 'w=0.5' --directory north)
+id=$(get_field id fedledger governance propose model large.safetensors --directory north)
 expect_output '17000000 +averaged' fedledger governance show "$id" --save-model saved.safetensors --directory south
 digest=$(get_field model_digest fedledger model inspect large.safetensors)
 [ "$(get_field model_digest fedledger model inspect saved.safetensors)" = "$digest" ]
