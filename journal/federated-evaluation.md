@@ -42,6 +42,26 @@ The options were compared by calculation; only the chosen one was built.
 The proposal names a retained model and carries its manifest, because execution cannot read artifacts. It states the optimizer's
 settings, so approvers see them. It does not restore the configuration: a team often lowers the learning rate first.
 
+## One model for each round
+
+A rollback applies at the end of a round that has also trained a model, so two models had that round's number. The history
+meant one and `export --round` the other, which was the damaged one.
+
+| Option | Result |
+|---|---|
+| Label a restored model with the round that trained it | A proposed model has no such round, and old entries keep the other label |
+| **The model with which the next round opened** | Right for every entry ever written. `round_open` certifies it, and the discarded result keeps its digest |
+
+## The best model within noise
+
+Any higher score was a new best, so noise of 8 points once preferred a model of 58% to one of 69%. That has a probability of 17%
+in each evaluation. An improvement must now exceed the two deviations that `model history` shows, which leaves 0.8% (both
+calculated). The cost is that the best model can be that much behind a slowly improving one. The deviation now includes the
+coverage: with 3 reports of 4 it is 6% of the range, not 4%.
+
+NaN counted as the worst value, for the sake of a diverged loss. But one undefined AUROC of four then turned 0.9 into 0.675. A
+model whose loss is NaN everywhere now raises `FedledgerModelNotEvaluated` instead.
+
 ## The example
 
 At a learning rate of 0.0005, 95% took 8 rounds and the whole study 15. At 0.002 it took 4 and 12. One clipped update of one

@@ -81,3 +81,13 @@ parameters, one core of a busy machine, in milliseconds:
 The array view alone shows in the dtypes that still use tiles, in runs that were not alternated and had different load:
 encoding BF16 went from 21 to 13 ms and F64 from 20 to 13 ms. Later F32 runs took 5.2 to 5.4 ms and 7.2 to 10.4 ms.
 Encoding then moves 60 MB at 11 GB/s, and 1.2 ms on 8 cores is under 0.1% of a 4 s round, so vector code was not tried.
+
+## Steps below the spacing of a 16-bit dtype
+
+Rounding to nearest kept 22% of a small mean update of a BF16 model, and nothing of a step of a tenth of the spacing.
+
+| Option | Result |
+|---|---|
+| An F32 copy of the model on each validator | Exact, but another artifact to retain, fetch and roll back. Not built |
+| An independent random threshold in each round | Unbiased, but the error is a random walk. Not built |
+| **A pseudorandom threshold for each coordinate that advances by the golden ratio in each round** | Unbiased, and over 50 such steps no coordinate is more than 3 spacings off |

@@ -12,7 +12,7 @@ type Evaluation struct {
 	ModelRound uint64 `json:"model_round"`
 	// Metrics holds those that enough workstations have reported, in the order of the setting.
 	Metrics []MetricValue `json:"metrics"`
-	// IsBest reports that the setting's first metric has reached a new best value.
+	// IsBest reports that the setting's first metric has exceeded its best value by more than its noise.
 	IsBest bool `json:"best,omitempty"`
 	// DropRoundCount is the number of consecutive evaluations in which that metric was well below its best value.
 	DropRoundCount uint64 `json:"drop_round_count,omitempty"`
@@ -24,4 +24,6 @@ type MetricValue struct {
 	Value Decimal `json:"value"`
 	// Coverage is the share of the credited weight that has reported the metric.
 	Coverage Decimal `json:"coverage"`
+	// Noise is two standard deviations of Value's noise, in the metric's units. Format version 2 does not have it.
+	Noise Decimal `json:"noise,omitempty"`
 }

@@ -37,8 +37,8 @@ func newRollbackCommand() (command *cobra.Command) {
 		*change, err = sources[0].buildRollback(ctx, arguments[0])
 		return nil, err
 	}
-	return newChangeCommand("rollback ROUND|"+bestModelArgument,
-		"Restore the model with which a round ended, with its rules and optimizer state", governance.RollBack, parse)
+	return newChangeCommand("rollback ROUND|DIGEST|"+bestModelArgument,
+		"Restore a model of 'model list', with its rules and optimizer state", governance.RollBack, parse)
 }
 
 func (source *modelSource) buildRollback(ctx context.Context, argument string) (governance.Change, error) {
@@ -75,11 +75,14 @@ func (source *modelSource) resolveRollbackArgument(
 		digest, err = source.findBestDigest()
 		return source.opening.Evaluation.BestRound, digest, err
 	}
+	if err := digest.UnmarshalText([]byte(argument)); err == nil {
+		return source.opening.Domain.Round, digest, nil
+	}
 	round, err = strconv.ParseUint(argument, 10, 64)
 	if err != nil {
-		return 0, digest, fmt.Errorf("the round is %q, expected a whole number or %q", argument, bestModelArgument)
+		return 0, digest, fmt.Errorf("the model is %q, expected a round, a digest or %q", argument, bestModelArgument)
 	}
-	digest, err = source.findResultDigest(ctx, round)
+	digest, err = source.findRoundModelDigest(ctx, round)
 	return round, digest, err
 }
 
@@ -94,12 +97,11 @@ func selectRollbackTarget(
 		}
 	}
 	if target == nil {
-		return nil, fmt.Errorf("model %v of round %d is not retained; 'fedledger model list' shows those that are",
-			digest, round)
+		return nil, fmt.Errorf("model %v is not retained; 'fedledger model list' shows those that are", digest)
 	}
 	if target.Manifest == (wire.Digest{}) {
 		return nil, fmt.Errorf("format version 1 has not kept the rules of the model of round %d; export it, and "+
-			"run 'fedledger governance propose model'", round)
+			"run 'fedledger governance propose model'", target.Round)
 	}
 	return target, nil
 }

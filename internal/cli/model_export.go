@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,6 +17,13 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+// modelRow is one model in the output of "model list".
+type modelRow struct {
+	protocol.ListedModel
+	// IsDiscarded marks a model that a proposal replaced in the round that trained it. Only its digest selects it.
+	IsDiscarded bool `json:"discarded,omitempty"`
+}
+
 func newModelListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the retained global models", Args: cobra.NoArgs}
 	return configureModelCommand(command, func(ctx context.Context, source *modelSource, _ []string) (*report, error) {
@@ -23,12 +31,31 @@ func newModelListCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return &report{map[string]any{"models": models}, func(table io.Writer) {
+		// A round may have ended between the opening and the list.
+		if err := source.fetchOpening(ctx); err != nil {
+			return nil, err
+		}
+		rows := make([]modelRow, len(models))
+		for index, listed := range models {
+			rows[index].ListedModel = listed
+			if listed.IsReplaced {
+				digest, err := source.findRoundModelDigest(ctx, listed.Round)
+				if err != nil {
+					return nil, err
+				}
+				rows[index].IsDiscarded = digest != listed.Digest
+			}
+		}
+		return &report{map[string]any{"models": rows}, func(table io.Writer) {
 			fmt.Fprintln(table, "round\ttime\tdigest\tnotes")
-			for index, listed := range models {
+			for index, listed := range rows {
 				agreedTime := time.UnixMilli(listed.UnixMillis).UTC().Format(time.RFC3339)
-				notes := describeListedModel(listed, index == len(models)-1)
-				fmt.Fprintf(table, "%d\t%s\t%v\t%s\n", listed.Round, agreedTime, listed.Digest, notes)
+				notes := describeListedModel(listed.ListedModel, index == len(models)-1)
+				round := strconv.FormatUint(listed.Round, 10)
+				if listed.IsDiscarded {
+					round = "-"
+				}
+				fmt.Fprintf(table, "%s\t%s\t%v\t%s\n", round, agreedTime, listed.Digest, notes)
 			}
 		}}, nil
 	})
@@ -61,7 +88,7 @@ func newModelExportCommand() *cobra.Command {
 	}
 	var selectedDigest wire.Digest
 	flags := command.Flags()
-	round := flags.Uint64("round", 0, "export the result of this round; 0 for the model of the genesis file")
+	round := flags.Uint64("round", 0, "export the global model after this round; 0 for that of the genesis file")
 	flags.Func("digest", "export the model with this `DIGEST` from 'model list'", func(text string) error {
 		return selectedDigest.UnmarshalText([]byte(text))
 	})
@@ -75,7 +102,7 @@ func newModelExportCommand() *cobra.Command {
 		case flags.Changed("digest"):
 			digest = selectedDigest
 		case flags.Changed("round"):
-			digest, err = source.findResultDigest(ctx, *round)
+			digest, err = source.findRoundModelDigest(ctx, *round)
 		}
 		if err != nil {
 			return nil, err
@@ -94,19 +121,17 @@ func newModelExportCommand() *cobra.Command {
 	return configureModelCommand(command, exportModel)
 }
 
-// findResultDigest returns the certified digest of the model with which round ended.
-func (source *modelSource) findResultDigest(ctx context.Context, round uint64) (wire.Digest, error) {
-	if round == 0 {
-		return source.genesis.Model, nil
+// findRoundModelDigest returns the certified digest of the model of round, which is the one that the next round opened
+// with. After a rollback or a proposed model, that is not the model in the round's result.
+func (source *modelSource) findRoundModelDigest(ctx context.Context, round uint64) (wire.Digest, error) {
+	lastRound := source.opening.Domain.Round - 1
+	switch {
+	case round > lastRound:
+		return wire.Digest{}, fmt.Errorf("the round is %d, expected an ended round from 0 to %d", round, lastRound)
+	case round == lastRound:
+		return source.opening.Model, nil
 	}
-	if current := source.opening.Domain.Round; round >= current {
-		return wire.Digest{}, fmt.Errorf("the round is %d, expected an ended round from 0 to %d", round, current-1)
-	}
-	result, err := source.GetResult(ctx, round)
-	if err != nil {
-		return wire.Digest{}, err
-	}
-	return result.ModelDigest, nil
+	return source.GetOpeningModelDigest(ctx, round+1)
 }
 
 func parsePinChange(change *governance.Change, arguments []string, _ *model.Manifest) ([]byte, error) {

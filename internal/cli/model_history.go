@@ -34,6 +34,7 @@ type evaluationRow struct {
 	ModelDigest     wire.Digest        `json:"model_digest"`
 	EvaluationRound uint64             `json:"evaluation_round"`
 	Values          map[string]float64 `json:"metrics"`
+	Noises          map[string]float64 `json:"noise"`
 	Coverages       map[string]float64 `json:"coverage"`
 	DropRoundCount  uint64             `json:"drop_round_count"`
 }
@@ -41,7 +42,8 @@ type evaluationRow struct {
 func newModelHistoryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "history", Short: "Plot the aggregated metrics of the global models", Args: cobra.NoArgs,
-		Long: "Plot the aggregated metrics of the global models. A quorum of validators has signed each value.",
+		Long: "Plot the aggregated metrics of the global models. A quorum of validators has signed each value.\n" +
+			"The figure after ± is two standard deviations of the value's noise.",
 	}
 	roundCount := command.Flags().Uint64("last", 144, "the number of ended rounds to read; 0 for all")
 	return configureModelCommand(command, func(ctx context.Context, source *modelSource, _ []string) (*report, error) {
@@ -79,11 +81,15 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount uint64) (
 func (history *modelHistory) addEvaluation(round uint64, evaluation *auditlog.Evaluation) {
 	row := evaluationRow{
 		ModelRound: evaluation.ModelRound, ModelDigest: evaluation.ModelDigest, EvaluationRound: round,
-		Values: map[string]float64{}, Coverages: map[string]float64{}, DropRoundCount: evaluation.DropRoundCount,
+		Values: map[string]float64{}, Noises: map[string]float64{}, Coverages: map[string]float64{},
+		DropRoundCount: evaluation.DropRoundCount,
 	}
 	for _, metric := range evaluation.Metrics {
 		row.Values[metric.Name] = metric.Value.GetValue()
 		row.Coverages[metric.Name] = metric.Coverage.GetValue()
+		if metric.Noise != "" {
+			row.Noises[metric.Name] = metric.Noise.GetValue()
+		}
 		if !slices.Contains(history.metricNames, metric.Name) {
 			history.metricNames = append(history.metricNames, metric.Name)
 		}
@@ -108,6 +114,9 @@ func (history *modelHistory) writeTable(table io.Writer) {
 		for _, name := range history.metricNames {
 			if value, isPublished := row.Values[name]; isPublished {
 				fmt.Fprintf(table, "%.4g", value)
+			}
+			if noise, isStated := row.Noises[name]; isStated {
+				fmt.Fprintf(table, " ±%.2g", noise)
 			}
 			fmt.Fprint(table, "\t")
 		}

@@ -51,7 +51,7 @@ func (manifest *Manifest) ApplyOptimizer(
 	for index, units := range manifest.listStatisticUnits(globalTensors, encoding) {
 		steps[index] = tensorStep{
 			dtype: manifest.Tensors[index].DType, global: globalTensors[index], next: nextTensors[index],
-			normLimit: encoding.NormLimit, statisticUnits: units, scale: scale,
+			normLimit: encoding.NormLimit, statisticUnits: units, scale: scale, round: encoding.Round,
 		}
 		if units == nil {
 			steps[index].optimizer = weightStep
@@ -79,6 +79,7 @@ type tensorStep struct {
 	dtype            safetensors.DType
 	global, next     []byte
 	normLimit, scale float64
+	round            uint64
 	// statisticUnits replaces normLimit for a mean or a variance.
 	statisticUnits []float64
 	isVariance     bool
@@ -111,7 +112,7 @@ func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
 			// The outer conversion forbids a fused multiply-add.
 			values[index] = clampValue(values[index]+float64(float64(sum)*resolution), lowest, largest)
 		}
-		step.dtype.EncodeFloats(step.next[start*step.dtype.GetSize():], values)
+		step.storeTile(chunk, start, values)
 	}
 }
 
@@ -129,7 +130,7 @@ func (step *tensorStep) optimizeChunk(chunk chunk, sums []int32, resolution floa
 		for index, difference := range differences {
 			values[index] = clampValue(values[index]+difference, -largest, largest)
 		}
-		step.dtype.EncodeFloats(step.next[start*step.dtype.GetSize():], values)
+		step.storeTile(chunk, start, values)
 	}
 }
 
@@ -155,5 +156,9 @@ func (manifest *Manifest) GetRoundingBound(
 	bound := float64(creditedCount) * encoding.NormLimit / scale
 	// The computation has fewer than 32 roundings to float64.
 	bound += float64((encoding.NormLimit + magnitude + bound) * 0x1p-48)
-	return bound + float64(manifest.Tensors[tensorIndex].DType.GetSpacing(magnitude+bound)/2)
+	dtype := manifest.Tensors[tensorIndex].DType
+	if dtype.GetSize() == 2 {
+		return bound + dtype.GetSpacing(magnitude+bound)
+	}
+	return bound + float64(dtype.GetSpacing(magnitude+bound)/2)
 }

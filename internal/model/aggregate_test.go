@@ -75,3 +75,31 @@ func TestAnyAggregateGivesAFiniteModelWithPositiveVariances(t *testing.T) {
 		}
 	})
 }
+
+// Each mean step is a tenth of the dtype's spacing, so rounding to nearest would lose all of them.
+func TestSmallStepsOfA16BitModelSurviveOnAverage(t *testing.T) {
+	const roundCount = 50
+	for _, dtype := range []safetensors.DType{safetensors.F16, safetensors.BF16} {
+		for _, optimizer := range []Optimizer{{}, {Algorithm: FedAvgM, LearningRate: 1}} {
+			initial := slices.Repeat([]float64{1.5, -1.5}, 2000)
+			manifest, global := inferModel(buildFile(nil, newTensor("a", dtype, initial...)))
+			step := dtype.GetSpacing(1.5) / 10
+			encoding := newPlainEncoding(step*maxScale, 1)
+			aggregate := slices.Repeat([]int32{1}, len(initial))
+			state := TrainingState{Model: global}
+			for encoding.Round = 1; encoding.Round <= roundCount; encoding.Round++ {
+				state, _ = manifest.ApplyOptimizer(optimizer, state, aggregate, encoding, Weight{1, 1}, passedTest)
+				var meanError, maxError float64
+				for index, value := range readValues(state.Model, "a") {
+					errorInSteps := (value-initial[index])/step - float64(encoding.Round)
+					meanError += errorInSteps / float64(len(initial))
+					maxError = max(maxError, math.Abs(errorInSteps))
+				}
+				if math.Abs(meanError) > 0.4 || maxError > 30 {
+					t.Fatalf("%s, %+v, round %d: the error is %.2g steps on average and %.2g at most, expected "+
+						"at most 0.4 and 30", dtype, optimizer, encoding.Round, meanError, maxError)
+				}
+			}
+		}
+	}
+}

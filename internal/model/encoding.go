@@ -29,6 +29,8 @@ type Encoding struct {
 	MemberCount int
 	// Metrics have their coordinates after those of the model.
 	Metrics []Metric
+	// Round selects how the next model is rounded to a dtype of 16 bits.
+	Round uint64
 }
 
 // getScale returns the norm of the integers that encode an update at the limit, without noise and rounding.

@@ -35,7 +35,7 @@ type Metric struct {
 	Worst, Best float64
 }
 
-// computeScore maps value to [0, 1], where 1 is best. NaN, the loss of a diverged model, is worst.
+// computeScore maps value to [0, 1], where 1 is best.
 func (metric Metric) computeScore(value float64) float64 {
 	return clampValue((value-metric.Worst)/(metric.Best-metric.Worst), 0, 1)
 }
@@ -88,18 +88,20 @@ func (encoding Encoding) getScoreSpan() float64 {
 	return 1 + float64(2*encoding.NoiseRatio*metricNoiseDeviation*math.Sqrt(3*differencingDrawCount))
 }
 
-// GetMeanDeviation returns the standard deviation of a MetricMean.Score if the workstations of weights all report.
-func (encoding Encoding) GetMeanDeviation(weights []Weight) float64 {
+// GetMeanDeviation returns the standard deviation of a MetricMean.Score with coverage, among the credited weights.
+// Who has reported is secret, so each workstation counts as reporting with the probability coverage.
+func (encoding Encoding) GetMeanDeviation(weights []Weight, coverage float64) float64 {
 	// The roundings of a workstation's two counts add at most 1/4 + 1/16 to the variance, in votes.
 	roundingDeviation := encoding.getScoreSpan() * getVoteDeviation(len(weights))
 	variance := float64(1.25 * roundingDeviation * roundingDeviation)
 	voteCount := 0.0
 	for _, weight := range weights {
-		deviation := weight.getVoteCount() * encoding.getScoreDeviation(weight, true)
-		variance += float64(deviation * deviation)
+		reported := weight.getVoteCount() * encoding.getScoreDeviation(weight, true)
+		missing := weight.getVoteCount() * encoding.getScoreDeviation(weight, false)
+		variance += float64(coverage*reported*reported) + float64((1-coverage)*missing*missing)
 		voteCount += weight.getVoteCount()
 	}
-	return math.Sqrt(variance) / voteCount
+	return math.Sqrt(variance) / (voteCount * coverage)
 }
 
 // SumMetrics returns the tallies in the coordinates of an aggregate that follow those of the model. Both tallies of a
@@ -154,12 +156,13 @@ func readMetricReports(trained []byte, metrics []Metric) (reports []metricReport
 		return nil, err
 	}
 	for _, metric := range metrics {
-		text, isReported := file.Metadata[MetricKeyPrefix+metric.Name]
-		if !isReported {
+		text, isPresent := file.Metadata[MetricKeyPrefix+metric.Name]
+		value, err := strconv.ParseFloat(text, 64)
+		// NaN is a metric that is undefined at this site, such as the AUROC of a validation set with one class.
+		if !isPresent || math.IsNaN(value) {
 			reports = append(reports, metricReport{score: 0.5})
 			continue
 		}
-		value, err := strconv.ParseFloat(text, 64)
 		if errors.Is(err, strconv.ErrSyntax) {
 			return nil, fmt.Errorf("metadata %q is %.32q, expected a number", MetricKeyPrefix+metric.Name, text)
 		}

@@ -19,12 +19,15 @@ func TestMetricsAreClampedToTheirRange(t *testing.T) {
 		_, err = manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, 1}, rand.NewChaCha8([32]byte{}))
 		return SumMetrics(update[1:]), err
 	}
-	for text, expected := range map[string]float64{"1.25": 1.25, "-3": 0, "9": 4, "1e999": 4, "inf": 4, "nan": 4} {
+	for text, expected := range map[string]float64{"1.25": 1.25, "-3": 0, "9": 4, "1e999": 4, "inf": 4} {
 		mean := encoding.DecodeMetrics(requireValue(encodeLoss(text)), Weight{1, 1})[0]
 		actual := encoding.Metrics[0].ComputeValue(mean.Score)
 		if math.Abs(actual-expected) > 4.0/rosterVoteCount || mean.Coverage < 1-1e-6 {
 			t.Errorf("loss %s gives %g with coverage %g, expected %g and 1", text, actual, mean.Coverage, expected)
 		}
+	}
+	if mean := encoding.DecodeMetrics(requireValue(encodeLoss("nan")), Weight{1, 1})[0]; mean.Coverage != 0 {
+		t.Errorf("loss nan gives %+v, expected no report", mean)
 	}
 	_, err := encodeLoss("low")
 	checkError(t, err, `"fedledger.metric.loss" is "low", expected a number`)
@@ -54,18 +57,20 @@ func sumReports(encoding Encoding, reportCount int, random *rand.ChaCha8) []int3
 func TestMeanOfAMetricIsUnbiasedAndHasTheStatedDeviation(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, test := range []struct {
-		memberCount, drawCount int
-		deviation              float64
-	}{{4, 300, 0.04}, {2400, 3, 0.0032}} {
+		memberCount, reportCount, drawCount int
+		deviation                           float64
+	}{{4, 4, 300, 0.04}, {2400, 2400, 3, 0.0032}, {4, 3, 300, 0.06}} {
 		encoding := newDefaultEncoding()
 		encoding.MemberCount = test.memberCount
 		encoding.Metrics = testMetrics[:1]
-		deviation := encoding.GetMeanDeviation(slices.Repeat([]Weight{{1, uint64(test.memberCount)}}, test.memberCount))
+		weights := slices.Repeat([]Weight{{1, uint64(test.memberCount)}}, test.memberCount)
+		coverage := float64(test.reportCount) / float64(test.memberCount)
+		deviation := encoding.GetMeanDeviation(weights, coverage)
 		var errorSum, squaredErrorSum float64
 		for range test.drawCount {
-			sums := SumMetrics(sumReports(encoding, test.memberCount, random))
-			if coverage := encoding.DecodeMetrics(sums, Weight{1, 1})[0].Coverage; coverage < 0.99 {
-				t.Fatalf("%+v: coverage=%g, expected 1", test, coverage)
+			sums := SumMetrics(sumReports(encoding, test.reportCount, random))
+			if actual := encoding.DecodeMetrics(sums, Weight{1, 1})[0].Coverage; math.Abs(actual-coverage) > 0.01 {
+				t.Fatalf("%+v: coverage=%g, expected %g", test, actual, coverage)
 			}
 			offset := encoding.sumScoreOffsets(sums[0].Score)/float64(sums[0].Coverage.For) - 0.45
 			errorSum += offset / deviation

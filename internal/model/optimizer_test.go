@@ -35,8 +35,8 @@ func TestOptimizersGiveTheSameBitsEverywhere(t *testing.T) {
 	}
 	manifest, global := inferModel(buildFile(nil, tensors...))
 	for optimizer, expected := range map[Optimizer]string{
-		testMomentum: "67d65953630ab6e7b43c189cc80e0f5070b8a06ee93f73211ad9a93bb39ac823",
-		testAdam:     "887f06dadc6977c77fb5189828617f381172108ce9045cd31a912a30e9faa933",
+		testMomentum: "4359abef90e6425931a7862cfcaa8cc783c47e2fe586062680a9ce62108de250",
+		testAdam:     "0852fe2378c66845873d0b371d47fdb4208f638d5b4c6b44460b770746459b06",
 	} {
 		random := rand.NewChaCha8([32]byte{})
 		state := TrainingState{Model: global}

@@ -147,7 +147,7 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	encoding.NoiseRatio = 0.5
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "ec2c7aff25a1078e246cfbd6e4a67df67c41fa81200a5672cdd52b2f6f8d0360"
+	const expected = "7f0c80ecc2028406563f8130065a4d261aec8556db24ba07a854a29df6b5c7c0"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}

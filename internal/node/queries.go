@@ -15,6 +15,14 @@ func (session *Session) answerOpening() {
 	if state.Domain.Round < request.Round || !node.isCertified(index) {
 		return
 	}
+	if request.IsRoundEnded {
+		session.respondFromEndedRound(func(
+			start int64, _ [][]byte, _ *auditlog.RoundResult, checkpoint string,
+		) *protocol.Response {
+			return node.addProof(protocol.Response{}, start, checkpoint)
+		})
+		return
+	}
 	response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase, Enrollment: session.findEnrollment()}
 	session.respondFromWorker(func(checkpoint string) *protocol.Response {
 		// The certifier has parsed the checkpoint, and the client does without a prefix that lies in a gap.

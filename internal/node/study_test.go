@@ -146,7 +146,7 @@ func TestFaultyWorkstationMovesAMetricByAtMostItsWeight(t *testing.T) {
 func TestBestModelIsRetainedAndOnlyALastingDropAlerts(t *testing.T) {
 	cluster := newStudyCluster(t, model.FedAvg)
 	// The best loss is that of round 2's model. The fifth is within the tolerance, and ends the first drop.
-	for index, loss := range []float64{1.5, 1, 0.5, 0.9, 0.55, 0.9, 0.9, math.NaN(), 0.58} {
+	for index, loss := range []float64{1.5, 1, 0.5, 0.9, 0.55, 0.9, 0.9, math.Inf(1), 0.58} {
 		cluster.runRound(fmt.Sprint(loss))
 		if summary := cluster.Validators[3].Node.Inspect().Evaluation; summary.HasLastingDrop() != (index == 7) {
 			t.Errorf("after round %d the summary is %+v, expected an alert after round 8 only", index+1, summary)

@@ -19,7 +19,7 @@ type Operation uint8
 // its answer is still to come, so a client that reconnects repeats it and gets the same answer.
 const (
 	// GetOpening waits until a round of at least Round is open, and returns the latest: Opening, Proof, Phase, and
-	// Enrollment if the client is a workstation.
+	// Enrollment if the client is a workstation. With IsRoundEnded, it returns only the Proof of Round's own opening.
 	GetOpening Operation = 1 + iota
 	// SubmitCheckIn carries CheckIn and Ciphertexts. It waits until the check-in is finalized; the response is empty.
 	SubmitCheckIn
@@ -82,6 +82,8 @@ type Request struct {
 	Countersignature *Countersignature  `cbor:",omitempty"`
 	Action           *governance.Action `cbor:",omitempty"`
 	Proposal         uint64             `cbor:",omitempty"`
+	// IsRoundEnded asks GetOpening for a round before the latest.
+	IsRoundEnded bool `cbor:",omitempty"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
 	// KnownSize asks GetOpening for the Prefix of that size, with which the client checks that its receipts still hold.

@@ -26,7 +26,7 @@ type requestType struct {
 }
 
 var requestTypes = map[Operation]requestType{
-	GetOpening:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.KnownSize} }},
+	GetOpening:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.KnownSize, &r.IsRoundEnded} }},
 	SubmitCheckIn:    {MemberRequestLimits, listCheckIn},
 	GetRoster:        {scalarLimits, listRound},
 	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.QueuedFor, &r.NormLevel} }},

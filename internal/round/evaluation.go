@@ -1,6 +1,8 @@
 package round
 
 import (
+	"math"
+
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
@@ -12,6 +14,8 @@ const (
 	// dropDeviationCount widens that tolerance by standard deviations of the noise, because the best of many noisy
 	// scores is too high.
 	dropDeviationCount = 4
+	// noiseDeviationCount is the number of standard deviations in auditlog.MetricValue.Noise.
+	noiseDeviationCount = 2
 )
 
 // evaluateModel returns what the result states about the round's model, or nil, and updates state.evaluation.
@@ -30,13 +34,15 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 			continue
 		}
 		metric := encoding.Metrics[index]
+		deviation := encoding.GetMeanDeviation(weights, mean.Coverage)
 		evaluation.Metrics = append(evaluation.Metrics, auditlog.MetricValue{
 			Name:     metric.Name,
 			Value:    auditlog.FormatDecimal(metric.ComputeValue(mean.Score)),
 			Coverage: auditlog.FormatDecimal(mean.Coverage),
+			Noise:    auditlog.FormatDecimal(noiseDeviationCount * deviation * math.Abs(metric.Best-metric.Worst)),
 		})
 		if index == 0 {
-			evaluation.IsBest = state.recordScore(mean.Score, encoding.GetMeanDeviation(weights))
+			evaluation.IsBest = state.recordScore(mean.Score, deviation)
 		}
 	}
 	if len(evaluation.Metrics) == 0 {
@@ -58,11 +64,12 @@ func (closure *Closure) listWeights() (weights []model.Weight, largestShare floa
 	return weights, largestShare
 }
 
-// recordScore compares the score of the round's model, whose noise has at most deviation, with the best one.
+// recordScore compares the score of the round's model, whose noise has deviation, with the best one. An improvement
+// within the noise does not count, or the luckiest of many worse models would become the best.
 func (state *State) recordScore(score, deviation float64) (isBest bool) {
 	summary := &state.evaluation
 	switch {
-	case *summary == (protocol.EvaluationSummary{}) || score > summary.BestScore:
+	case *summary == (protocol.EvaluationSummary{}) || score-summary.BestScore > noiseDeviationCount*deviation:
 		current := state.getCurrentModel()
 		*summary = protocol.EvaluationSummary{BestModel: current.Digest, BestRound: current.Round, BestScore: score}
 		return true

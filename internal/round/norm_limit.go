@@ -10,7 +10,9 @@ import (
 
 // GetEncoding returns the encoding of the round's updates. The roster must be sealed.
 func (state *State) GetEncoding() model.Encoding {
-	return state.Membership.Settings.GetEncoding(state.Snapshot.NormLevel, len(state.Roster.Members))
+	encoding := state.Membership.Settings.GetEncoding(state.Snapshot.NormLevel, len(state.Roster.Members))
+	encoding.Round = state.Domain.Round
+	return encoding
 }
 
 // GetNormLimit returns the limit on the L2 norm of the round's updates.

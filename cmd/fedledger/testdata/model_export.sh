@@ -57,3 +57,17 @@ expect_failure 'no such file' fedledger model export missing/other.safetensors -
 [ ! -e other.safetensors ]
 apply_change unpin-model "$pinned"
 expect_failure 'is not pinned' fedledger governance propose unpin-model "$pinned" --directory north
+
+# A rollback discards the model that its round has trained. Each round of the list selects the model beside it.
+restored=$(get_current_digest)
+apply_change pin-model "$restored"
+apply_change resume
+fedledger validator status --directory north --wait-rounds 1
+has_discarded_model() {
+  apply_change rollback "$restored"
+  fedledger model list --directory north | grep '^- .* replaced'
+}
+wait_until has_discarded_model
+apply_change pause
+fedledger model list --directory north | grep '^[0-9]' > models.txt
+while read -r round _ digest _; do expect_export "$digest" --directory north --round "$round"; done < models.txt

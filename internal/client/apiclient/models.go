@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -16,6 +17,27 @@ func (client *Client) ListModels(ctx context.Context) ([]protocol.ListedModel, e
 		return nil, err
 	}
 	return response.Models, nil
+}
+
+// GetOpeningModelDigest returns the certified digest of the global model with which an ended round opened.
+func (client *Client) GetOpeningModelDigest(ctx context.Context, round uint64) (wire.Digest, error) {
+	request := protocol.Request{Operation: protocol.GetOpening, Round: round, IsRoundEnded: true}
+	response, err := client.Call(ctx, request)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	if response.Proof == nil {
+		return wire.Digest{}, fmt.Errorf("the response has no proof, expected that of the opening of round %d", round)
+	}
+	verifier := client.trust.GetVerifier()
+	entry, err := auditlog.VerifyEntry[auditlog.RoundOpen](verifier, *response.Proof, auditlog.TypeRoundOpen)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	if entry.Round != round {
+		return wire.Digest{}, fmt.Errorf("the opening is of round %d, expected %d", entry.Round, round)
+	}
+	return entry.ModelDigest, nil
 }
 
 // GetModel returns the verified file of the retained model that has digest.

@@ -33,6 +33,15 @@ func (dtype DType) GetSpacing(magnitude float64) float64 {
 	return math.Ldexp(1, max(math.Ilogb(magnitude), 1-format.exponentBias)-format.fractionBits)
 }
 
+// ListSpacings is GetSpacing for each of values, which are finite. dtype must not be F64.
+func (dtype DType) ListSpacings(spacings, values []float64) {
+	format := floatFormats[dtype]
+	for index, value := range values {
+		exponent := max(int(math.Float64bits(value)>>52&0x7ff), 1024-format.exponentBias)
+		spacings[index] = math.Float64frombits(uint64(exponent-format.fractionBits) << 52)
+	}
+}
+
 // GetPositiveRange returns the smallest positive and the largest finite value of dtype.
 func (dtype DType) GetPositiveRange() (smallest, largest float64) {
 	format := floatFormats[dtype]

@@ -31,7 +31,7 @@ def test_study_example(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     output = subprocess.check_output([REPOSITORY / "examples/study/run.sh", directory], text=True)
     print(output)
     assert "ALERT" in output
-    best_round, best_digest, best_accuracy = re.findall(r"(?m)^(\d+) +(\w+) +(\S+) +\S+ +best", output)[-1]
+    best_round, best_digest, best_accuracy = re.findall(r"(?m)^(\d+) +(\w+) +(\S+) ±\S+ +\S+ ±\S+ +best", output)[-1]
     assert hashlib.sha256((directory / "final.safetensors").read_bytes()).hexdigest().startswith(best_digest)
     assert f"of round {best_round} (manifest" in output
     exported_accuracy = json.loads(output.splitlines()[-1])["accuracy"]
