@@ -33,3 +33,22 @@ shorter deadlines and simultaneous uploads, took 3.1, 3.2 and 3.1 s against a ta
 
 100 validators with 10,000 workstations were not run again. A workstation that fails over before the deadline still has
 its shares verified twice.
+
+## Two more causes
+
+In one of three runs of b92a03e with 60 validators on a busy machine, a punctual check-in missed the roster of a 6 s deadline,
+after two aborted rounds. No log of that run exists, and one run of a similar scenario did not repeat it, so its cause is not
+proven. We first looked for state that an abort leaves behind, in the timer's budget, the deferred messages and the last
+heartbeat, and found none. Scripted tests lose such a check-in in two other ways:
+
+| Cause | Change |
+|---|---|
+| The gateway is still in the previous round. It holds the request and announces nothing until it turns unready, which takes a heartbeat of 2 s and then 5 s. Only a deadline under 7 s is shorter than that | It announces its waiting workstations once f+1 validators are in a later round |
+| Silence counted as "no work", also while the heartbeat that announced a check-in was in transit | The roster notice waits until each connected validator with a missing workstation has stated that its deadline has passed |
+
+The second change costs a roster with absentees one network delay, or up to 5 s if a validator dies just before the deadline.
+Dropout notices do not wait in this way, because every close would then wait for the slowest link. An upload is announced
+from its first byte.
+
+The simulator shows a third way: a gateway that is unready for a moment sends the check-in to a faulty one, which held it for the
+client's stall timeout of 30 s.

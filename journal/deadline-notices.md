@@ -29,3 +29,11 @@ is now a timestamp.
 
 Sending a 1 MB shard again on a timer would double the load on the slow link that caused the timeout. The gateway sends
 a small probe on the same connection instead. The probe arrives after the shard, so "missing" means that it was lost.
+
+## A pause must survive a restart
+
+The grace period paused without a quorum, but only in memory. Three other records of it kept counting: the time in the
+heartbeats, a peer's last heartbeat before it was cut off, and the stored budget. With n − q = f + 1, a quorum that restarted after
+an outage therefore closed at once over a punctual batch. Correcting the heartbeat alone leaves the budget, which ends the
+period if the validators ran during the outage. One pause flag now serves the deadline, the grace period and the budget, and an
+overdue heartbeat counts for nothing.

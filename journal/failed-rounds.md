@@ -28,3 +28,16 @@ A faulty validator can claim a loss, so the timeout must exceed the close bound:
 exclude that and still end the original case. It costs one round's aggregate and no credit.
 
 The timeout is computed from the replicated state instead of being a setting, so that it cannot be set below the bound.
+
+## The timer pauses while the ledger is stalled
+
+Five liars of 16 once stalled the ledger for the whole timeout, while their heartbeats kept the timer running. That stall is
+fixed, but the next such fault should cost time only.
+
+| The timer runs | Why not |
+|---|---|
+| While the height grows | A round that has lost its shards orders nothing, so it would never fail. A censor makes blocks |
+| While nothing is pending | A stream of invalid payloads would hold it for good |
+
+It pauses while one share message or vote has stayed pending for 5 s. Valid ones are bounded by the quota, and an invalid
+one does not stay. The pause is also added to the peers' deadline, which one honest validator and f liars could otherwise set.

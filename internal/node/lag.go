@@ -1,6 +1,11 @@
 package node
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/node/peers"
+)
 
 func (node *Node) updateLag() {
 	node.updatePhaseLag()
@@ -18,14 +23,9 @@ type lag struct {
 // updateHeightLag detects a standby that hears the validators but gets no block, as when its own messages are lost.
 func (node *Node) updateHeightLag() {
 	state := node.state
-	aheadCount := 0
-	for _, key := range state.Committee.Keys {
-		if node.peers.GetStatus(key).Height > state.Height {
-			aheadCount++
-		}
-	}
+	isAhead := func(status peers.Status) bool { return status.Height > state.Height }
 	switch {
-	case aheadCount < state.Committee.GetThreshold():
+	case !node.peers.IsConfirmed(state.Committee, isAhead):
 		node.lag = lag{}
 	case node.lag.since.IsZero() || node.lag.height != state.Height:
 		node.lag = lag{height: state.Height, since: node.Host.Now()}
@@ -35,15 +35,17 @@ func (node *Node) updateHeightLag() {
 // updatePhaseLag notes since when f+1 validators, and so an honest one, have been beyond this node's phase.
 func (node *Node) updatePhaseLag() {
 	state := node.state
-	aheadCount := 0
-	for _, key := range state.Committee.Keys {
-		status := node.peers.GetStatus(key)
-		if status.Round > state.Domain.Round || status.Round == state.Domain.Round && status.Phase > state.Phase {
-			aheadCount++
-		}
+	isInLaterRound := func(status peers.Status) bool { return status.Round > state.Domain.Round }
+	isAhead := func(status peers.Status) bool {
+		return isInLaterRound(status) || status.Round == state.Domain.Round && status.Phase > state.Phase
+	}
+	// A workstation that waits here for a round that has opened must not miss it while this node still counts as ready.
+	if node.peers.IsConfirmed(state.Committee, isInLaterRound) &&
+		slices.ContainsFunc(node.waiting, (*Session).isOwnWorkstation) {
+		node.workstationRefusedAt = node.Host.Now()
 	}
 	switch {
-	case aheadCount < state.Committee.GetThreshold():
+	case !node.peers.IsConfirmed(state.Committee, isAhead):
 		node.phaseLagSince = time.Time{}
 	case node.phaseLagSince.IsZero():
 		node.phaseLagSince = node.Host.Now()

@@ -102,12 +102,12 @@ func (node *Node) describeUnreadiness() string {
 // recordUnreadiness notes a request of an own workstation that finds the node not ready. That workstation may reach no
 // other gateway, so the node's heartbeats then ask the validators to keep check-in open for the grace period.
 func (session *Session) recordUnreadiness() {
-	node := session.node
-	if node.isReady() {
-		return
-	}
-	enrollment := session.findEnrollment()
-	if enrollment != nil && enrollment.Hospital == node.access.GetHospital(node.self) {
+	if node := session.node; !node.isReady() && session.isOwnWorkstation() {
 		node.workstationRefusedAt = node.Host.Now()
 	}
+}
+
+func (session *Session) isOwnWorkstation() bool {
+	enrollment := session.findEnrollment()
+	return enrollment != nil && enrollment.Hospital == session.node.access.GetHospital(session.node.self)
 }

@@ -41,13 +41,13 @@ type Timer struct {
 	// budget is up to date as of chargedAt.
 	budget    budget
 	chargedAt time.Time
-	// startedAt and deadline are zero until the timer starts. Both move later while there is no quorum.
+	// startedAt and deadline are zero until the timer starts. Both move later while it is paused.
 	startedAt, deadline time.Time
 	updatedAt, dueAt    time.Time
 	isPaused            bool
-	// gracePause is the time from dueAt to graceUpdatedAt in which the grace period did not run.
-	gracePause     time.Duration
-	graceUpdatedAt time.Time
+	// gracePause is the time from dueAt to updatedAt in which the grace period did not run.
+	gracePause time.Duration
+	stall      ledgerStall
 	// isGroupPending covers the groups that had arrived by the middle of the grace period. It is nil until then.
 	isGroupPending func() bool
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
@@ -100,11 +100,14 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 		timer.startWithinBudget(now)
 	}
 	timer.chargeBudget(now)
+	elapsed := now.Sub(timer.updatedAt)
+	timer.updatedAt = now
 	if timer.IsDue() {
+		timer.pauseGracePeriod(elapsed)
 		return
 	}
 	if !timer.startedAt.IsZero() {
-		timer.pauseWithoutQuorum(now)
+		timer.pauseDeadline(now, elapsed)
 	}
 	timer.adoptPeerDeadline(now)
 	if !timer.IsDue() && (timer.hasExpired(now) || timer.canEndEarly()) {
@@ -116,6 +119,8 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 // restarted gateway does not hold its last batch while the others close.
 func (timer *Timer) adoptPeerDeadline(now time.Time) {
 	deadline, isFound := timer.peers.FindDeadline(timer.state.Committee, timer.state.Domain.Round, timer.phase)
+	// One honest peer that has not seen the stall would otherwise suffice, with f faulty ones, to undo its pause.
+	deadline = deadline.Add(timer.stall.total)
 	switch {
 	case !isFound:
 	case deadline.Before(timer.createdAt):
@@ -140,25 +145,29 @@ func (timer *Timer) isRunning() bool { return !timer.startedAt.IsZero() && !time
 func (timer *Timer) GetRemaining() time.Duration {
 	switch {
 	case timer.IsDue():
-		return timer.dueAt.Sub(timer.host.Now())
+		return -timer.getUsedGrace(timer.host.Now())
 	case timer.isRunning():
 		return timer.deadline.Sub(timer.host.Now())
 	}
 	return 0
 }
 
-func (timer *Timer) pauseWithoutQuorum(now time.Time) {
-	hasQuorum := timer.peers.HasQuorum(timer.state.Committee)
+// pauseDeadline moves the window by the time in which there was no quorum or the ledger was stalled. elapsed is the
+// time since the last update.
+func (timer *Timer) pauseDeadline(now time.Time, elapsed time.Duration) {
+	isStalled := timer.phase == protocol.PhaseRecovery && timer.stall.update(timer.ledger, now, elapsed)
+	isPaused := isStalled || !timer.peers.HasQuorum(timer.state.Committee)
 	var pause time.Duration
-	if timer.isPaused || !hasQuorum {
-		pause = now.Sub(timer.updatedAt)
+	if timer.isPaused || isPaused {
+		pause = elapsed
 	}
-	if !timer.isPaused && !hasQuorum {
-		// The loss of the quorum is detected only ContactTimeout after it happened.
+	if !timer.isPaused && isPaused {
+		// Either cause is detected only ContactTimeout after it began.
 		pause = min(pause+timer.peers.GetContactTimeout(), now.Sub(timer.startedAt))
 	}
-	timer.startedAt, timer.deadline = timer.startedAt.Add(pause), timer.deadline.Add(pause)
-	timer.isPaused, timer.updatedAt = !hasQuorum, now
+	timer.startedAt = timer.startedAt.Add(pause)
+	timer.deadline = timer.deadline.Add(pause)
+	timer.isPaused = isPaused
 }
 
 func (timer *Timer) canEndEarly() bool {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -27,6 +28,30 @@ func computeRecoveryTimeout(state *round.State) time.Duration {
 	updateCount := len(state.Batches) + updateCountPerValidator*validatorCount
 	return baseRecoveryTimeout + time.Duration(validatorCount)*recoveryTimeoutPerValidator +
 		time.Duration(updateCount)*host.ComputeSlowLinkTime(field.ElementSize*state.Layout.ParameterCount)
+}
+
+// ledgerStall detects a ledger that does not finalize the shares and votes that it holds. Heartbeats cannot show that.
+// Nor can the height, because a censor finalizes other payloads, and a ledger with nothing to order makes no block.
+type ledgerStall struct {
+	// isSharePending and isVotePending cover the payloads that were pending at watchedAt.
+	isSharePending, isVotePending func() bool
+	watchedAt                     time.Time
+	total                         time.Duration
+}
+
+// update reports whether a payload has been pending for peers.ContactTimeout, and if so adds elapsed to total.
+func (stall *ledgerStall) update(ledger Ledger, now time.Time, elapsed time.Duration) (isStalled bool) {
+	if now.Sub(stall.watchedAt) < peers.ContactTimeout {
+		return false
+	}
+	if !stall.watchedAt.IsZero() && (stall.isSharePending() || stall.isVotePending()) {
+		stall.total += elapsed
+		return true
+	}
+	stall.isSharePending = ledger.WatchPending(protocol.PayloadRecovery)
+	stall.isVotePending = ledger.WatchPending(protocol.PayloadResult)
+	stall.watchedAt = now
+	return false
 }
 
 // UpdateFailureNotice asks to end the round as failed once the recovery phase is overdue, but only for a reason that no

@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
@@ -147,4 +148,26 @@ func TestFaultyValidatorCannotFailARoundBeforeTheTimeout(t *testing.T) {
 	cluster.RunFor(failureTime - 2*time.Minute)
 	cluster.Intercept = nil
 	cluster.RequirePublished(cluster.Workstations...)
+}
+
+// Heartbeats show a connected quorum, but nothing is finalized. A liar's notice gives every validator a reason.
+func TestRecoveryTimerPausesWhileTheLedgerIsStalled(t *testing.T) {
+	t.Parallel()
+	cluster := startSlowRecovery(t)
+	faulty := cluster.Validators[faultyIndex]
+	faulty.BroadcastPayload(1, protocol.PayloadFailureNotice, protocol.Notice{})
+	cluster.RunFor(time.Second)
+	noticeCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == consensus.KindProposal
+		if envelope.From != faultyIndex {
+			noticeCount += len(envelope.ListPayloads(protocol.PayloadFailureNotice))
+		}
+	}
+	cluster.RunFor(failureTime)
+	cluster.Intercept = nil
+	cluster.RequirePublished(cluster.Workstations...)
+	if noticeCount > 0 {
+		t.Errorf("honest validators sent %d failure notices, expected 0", noticeCount)
+	}
 }

@@ -3,6 +3,7 @@ package deadline
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -32,31 +33,52 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 	timer.submitNotice(noticeKind)
 }
 
-// updateGracePeriod reports whether the notice still waits for work in progress. The grace period pauses without a
-// quorum, because no batch can be certified then, and a gateway beyond the partition cannot announce one.
+// updateGracePeriod reports whether the notice still waits for work in progress.
 func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 	state := timer.state
-	now := timer.host.Now()
-	hasQuorum := timer.peers.HasRecentQuorum(state.Committee)
-	hasBacklog := timer.updateBacklog(now)
-	if (!hasQuorum || hasBacklog) && !timer.graceUpdatedAt.IsZero() {
-		timer.gracePause += now.Sub(timer.graceUpdatedAt)
+	gracePeriod := time.Duration(state.Membership.Settings.GracePeriod)
+	usedGrace := timer.getUsedGrace(timer.host.Now())
+	if timer.phase == protocol.PhaseCheckIn {
+		isBusy = isBusy || timer.isCheckInOpenElsewhere()
+		if timer.isGroupPending == nil && usedGrace >= gracePeriod/2 {
+			timer.isGroupPending = timer.WatchGroups()
+		}
 	}
-	timer.graceUpdatedAt = now
-	isBusy = isBusy || !hasQuorum || timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase)
-	return isBusy && now.Sub(timer.dueAt)-timer.gracePause < time.Duration(state.Membership.Settings.GracePeriod)
+	isBusy = isBusy || !timer.peers.HasRecentQuorum(state.Committee) ||
+		timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase)
+	return isBusy && usedGrace < gracePeriod
 }
 
-// updateBacklog reports whether this validator has yet to answer a check-in group that arrived in the first half of the
-// grace period. The second half, in which the certificate forms, runs only afterwards. A faulty gateway gains no more
-// than the time to verify its budget of groups, and nothing by sending them slowly.
-func (timer *Timer) updateBacklog(now time.Time) bool {
-	gracePeriod := time.Duration(timer.state.Membership.Settings.GracePeriod)
-	isHalfOver := now.Sub(timer.dueAt)-timer.gracePause >= gracePeriod/2
-	if timer.isGroupPending == nil && timer.phase == protocol.PhaseCheckIn && isHalfOver {
-		timer.isGroupPending = timer.WatchGroups()
+// isCheckInOpenElsewhere reports whether a validator with a missing workstation has yet to state that its deadline has
+// passed. A check-in takes no time to arrive, so the heartbeat that announces a punctual one may still be in transit.
+func (timer *Timer) isCheckInOpenElsewhere() bool {
+	state := timer.state
+	for index, key := range state.Committee.Keys {
+		status := timer.peers.GetStatus(key)
+		isOpen := status.Round == state.Domain.Round && status.Phase == protocol.PhaseCheckIn && !status.IsDue
+		hospital := identity.ValidatorIndex(index).GetHospital()
+		if isOpen && timer.peers.IsConnected(key) && state.CountMissing(hospital) > 0 {
+			return true
+		}
 	}
-	return timer.isGroupPending != nil && timer.isGroupPending()
+	return false
+}
+
+// pauseGracePeriod stops the grace period without a quorum, because no batch can be certified then, and a gateway
+// beyond the partition cannot announce one. Its second half, in which certificates form, also waits until this
+// validator has answered the check-in groups of the first. A faulty gateway gains no more than the time to verify its
+// budget of groups, and nothing by sending them slowly.
+func (timer *Timer) pauseGracePeriod(elapsed time.Duration) {
+	hasBacklog := timer.isGroupPending != nil && timer.isGroupPending()
+	timer.isPaused = hasBacklog || !timer.peers.HasRecentQuorum(timer.state.Committee)
+	if timer.isPaused {
+		timer.gracePause += elapsed
+	}
+}
+
+// getUsedGrace returns for how long the grace period has run.
+func (timer *Timer) getUsedGrace(now time.Time) time.Duration {
+	return now.Sub(timer.dueAt) - timer.gracePause
 }
 
 // SubmitIdleNotice asks to end a round in which nobody has checked in. It leaves the deadline as it is, because a

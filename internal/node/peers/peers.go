@@ -42,8 +42,8 @@ type Status struct {
 	// BatchTime is the time from commitment to finalization of the sender's latest batch, in any round, or the age of
 	// a pending one if that is more. It is 0 until the first is finalized.
 	BatchTime time.Duration
-	// Remaining is the time until the sender's deadline for Phase, which is 0 or less if IsDue. Otherwise 0 means that
-	// its timer is not running.
+	// Remaining is the time until the sender's deadline for Phase, or 0 if its timer is not running. If IsDue, it
+	// is the negative time for which the grace period has run, without its pauses.
 	Remaining time.Duration
 }
 
@@ -106,15 +106,10 @@ func (table *Table) IsConnectedAt(peer identity.PublicKey, now time.Time) bool {
 
 // HasQuorum reports whether a quorum of committee is connected.
 func (table *Table) HasQuorum(committee *identity.Committee) bool {
-	return table.HasQuorumFromRound(committee, 0)
-}
-
-// HasQuorumFromRound is HasQuorum without the peers that have not reached round.
-func (table *Table) HasQuorumFromRound(committee *identity.Committee, round uint64) bool {
 	now := table.host.Now()
 	count := 0
 	for _, key := range committee.Keys {
-		if table.IsConnectedAt(key, now) && (key == table.self || table.records[key].status.Round >= round) {
+		if table.IsConnectedAt(key, now) {
 			count++
 		}
 	}
@@ -129,6 +124,17 @@ func (table *Table) HasRecentQuorum(committee *identity.Committee) bool {
 func (table *Table) isOverdue(peer identity.PublicKey) bool {
 	silence := table.host.Now().Sub(table.records[peer].receivedAt)
 	return peer != table.self && silence >= table.timeoutFactor.Scale(overdueTimeout)
+}
+
+// IsConfirmed reports whether the last heartbeats of f+1 validators, and so that of an honest one, satisfy isClaimed.
+func (table *Table) IsConfirmed(committee *identity.Committee, isClaimed func(Status) bool) bool {
+	count := 0
+	for _, key := range committee.Keys {
+		if isClaimed(table.records[key].status) {
+			count++
+		}
+	}
+	return count >= committee.GetThreshold()
 }
 
 // GetMedianBatchTime returns the median BatchTime of committee, in which this validator's is ownBatchTime. A validator
@@ -161,9 +167,9 @@ func (table *Table) FindDeadline(
 	var deadlines []time.Time
 	for _, key := range committee.Keys {
 		peer := table.records[key]
-		// The timer of a disconnected peer may have paused since its heartbeat.
-		isRunning := peer.status.Remaining > 0 && !table.isOverdue(key)
-		if peer.status.Round == round && peer.status.Phase == phase && (peer.status.IsDue || isRunning) {
+		// The timer or grace period of a disconnected peer may have paused since its heartbeat.
+		isRunning := (peer.status.IsDue || peer.status.Remaining > 0) && !table.isOverdue(key)
+		if peer.status.Round == round && peer.status.Phase == phase && isRunning {
 			deadlines = append(deadlines, peer.receivedAt.Add(peer.status.Remaining))
 		}
 	}

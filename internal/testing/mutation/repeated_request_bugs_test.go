@@ -21,9 +21,9 @@ func init() {
 			detectors:   []string{"ledger.TestFaultyAnnouncersCannotTakeEveryRetryOfAnOffer"},
 		},
 		{
-			name: "overload: one claim of a later phase ends readiness", file: "node/lag.go",
-			original:    "aheadCount < state.Committee.GetThreshold():\n\t\tnode.phaseLagSince",
-			replacement: "aheadCount == 0:\n\t\tnode.phaseLagSince",
+			name: "overload: one claim of a later phase ends readiness", file: "node/peers/peers.go",
+			original:    "count >= committee.GetThreshold()",
+			replacement: "count > 0",
 			detectors:   []string{"node.TestFaultyValidatorCannotMakeAnotherUnready"},
 		},
 	}...)
