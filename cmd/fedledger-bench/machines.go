@@ -56,9 +56,12 @@ func newHospitalCommand() *cobra.Command {
 		Use: "hospital", Short: "Run some hospitals of a plan on this machine", Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
-	startSeconds := flags.Float64("start-at", 0, "Unix time at which the workstations of all machines start")
+	startSeconds := flags.Float64("start-at", 0,
+		"Unix time at which the workstations of all machines start (default: the merge starts them through --serve)")
 	addSiteFlags(command, &options.Options, func([]string) error {
-		options.StartAt = time.UnixMilli(int64(*startSeconds * 1000))
+		if *startSeconds != 0 {
+			options.StartAt = time.UnixMilli(int64(*startSeconds * 1000))
+		}
 		return runner.RunHospitals(command.Context(), options)
 	})
 	flags.IntSliceVar(&options.Indexes, "index", nil, indexUsage)
@@ -72,7 +75,8 @@ func newHospitalCommand() *cobra.Command {
 	flags.StringVar(&options.ServeAddress, "serve", "", "HOST:PORT on which a merge can download the part file")
 	flags.DurationVar(&options.Linger, "linger", 2*time.Minute,
 		"how long to stay up after the run, unless a merge ends first")
-	return requireFlags(command, "index", "plan", "data", "output", "start-at")
+	command.MarkFlagsOneRequired("start-at", "serve")
+	return requireFlags(command, "index", "plan", "data", "output")
 }
 
 func newMergeCommand() *cobra.Command {

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/testing/bench/record"
@@ -152,14 +151,12 @@ func runMachines(t *testing.T) (plan string, partDirectories []string) {
 		"validator_faults":[{"kind":"kill","validators":[3],"round":4,"phase":"submit","delay_s":0}]`)
 	requireSuccess(t, "prepare", path, "--addresses", strings.Join(ports.Addresses[:4], ","), "--output", plan)
 	var machines sync.WaitGroup
-	startAt := fmt.Sprint(time.Now().Unix() + 2)
 	for index := range 4 {
 		directory := t.TempDir()
 		partDirectories = append(partDirectories, directory)
 		machines.Go(func() {
 			requireSuccess(t, "hospital", "--index", strconv.Itoa(index), "--plan", plan, "--data", t.TempDir(),
-				"--output", directory,
-				"--start-at", startAt, "--serve", ports.Addresses[4+index],
+				"--output", directory, "--serve", ports.Addresses[4+index],
 				fmt.Sprint("--export-contents=", index == 0))
 		})
 	}
@@ -191,6 +188,10 @@ func TestSeveralMachinesAndTheChecksOfTheMerge(t *testing.T) {
 		"is not a prefix":           func(part *record.Part) { part.Exports[0].LogDigest[0]++ },
 		"checkpoint of validator 1": func(part *record.Part) { part.Exports[0].Checkpoint += "x" },
 		"has no export":             func(part *record.Part) { part.Exports = nil },
+		"validators [1] never served round 4": func(part *record.Part) {
+			delete(part.Validators[0].Rounds, 4)
+			delete(part.Validators[0].Rounds, 5)
+		},
 		"never acted on fault censor": func(part *record.Part) {
 			_ = json.Unmarshal([]byte(`{"censor":{"opportunities":1}}`), &part.Validators[0].Actions)
 		},
@@ -205,5 +206,18 @@ func TestSeveralMachinesAndTheChecksOfTheMerge(t *testing.T) {
 			t.Fatal(err)
 		}
 		requireFailure(t, expected, append(arguments, directories...)...)
+	}
+
+	part, _ := record.DecodePart(bytes.NewReader(original))
+	content, _ := (&record.Part{Ledger: part.Ledger, Failure: "the machine is lost"}).Encode()
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	output := t.TempDir()
+	requireFailure(t, "the machine is lost", append([]string{"merge", "--plan", plan, "--output", output},
+		directories...)...)
+	if last := readReport(t, output).Rounds[3]; !slices.Equal(last.UnfinishedValidators, []int{1}) ||
+		last.MedianRoundSeconds <= 0 || len(last.StealSeconds) != len(directories) {
+		t.Errorf("the last round is %+v, expected the others' figures and unfinished validator 1", last)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -46,7 +45,6 @@ func newNamespacesCommand() *cobra.Command {
 	flags.StringVar(&options.CongestionControl, "congestion-control", "cubic", "the algorithm of all TCP flows")
 	flags.IntSliceVar(&options.UploadingHospitals, "cross-traffic", nil,
 		"hospitals that share their link with one endless upload")
-	flags.DurationVar(&options.StartDelay, "start-delay", 8*time.Second, "time for all validators to start")
 	flags.TextVar(&logLevel, "log-level", logLevel, "log level of the validators")
 	return requireFlags(command, "output")
 }

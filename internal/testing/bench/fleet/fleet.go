@@ -105,7 +105,8 @@ func (fleet *Fleet) Close() {
 	}
 }
 
-// Run takes part in all rounds, and returns one event for each workstation and round.
+// Run takes part in all rounds, and returns one event for each workstation and round. With an error, it returns
+// the events so far.
 func (fleet *Fleet) Run(ctx context.Context, progress *monitor.Monitor) ([]record.Event, error) {
 	fleet.progress = progress
 	fleet.group, ctx = errgroup.WithContext(ctx)
@@ -113,13 +114,11 @@ func (fleet *Fleet) Run(ctx context.Context, progress *monitor.Monitor) ([]recor
 	for _, member := range fleet.members {
 		fleet.group.Go(func() error { return member.runRounds(ctx) })
 	}
-	if err := fleet.group.Wait(); err != nil {
-		return nil, err
-	}
+	err := fleet.group.Wait()
 	slices.SortFunc(fleet.events, func(first, second record.Event) int {
 		return cmp.Or(first.Round-second.Round, first.Workstation-second.Workstation)
 	})
-	return fleet.events, nil
+	return fleet.events, err
 }
 
 func (fleet *Fleet) followRounds(ctx context.Context) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/testing/bench/runner"
@@ -31,8 +30,6 @@ type Options struct {
 	CongestionControl string
 	// UploadingHospitals each share their link with one endless upload.
 	UploadingHospitals []int
-	// StartDelay is the time in which all validators must be up.
-	StartDelay time.Duration
 	// Configure is passed to runner.Prepare.
 	Configure func(index int, configuration *config.Config)
 	Summary   io.Writer
@@ -70,12 +67,11 @@ func Run(ctx context.Context, input *scenario.Scenario, options Options) (err er
 	for _, hospital := range options.UploadingHospitals {
 		startTraffic(links.getSiteName(hospital), UploadCommand)
 	}
-	startAt := fmt.Sprint(time.Now().Add(options.StartDelay).Unix())
 	for hospital := range input.Hospitals {
 		directory := filepath.Join(options.WorkDirectory, fmt.Sprint("hospital-", hospital))
 		command := newCommand(ctx, links.getSiteName(hospital), options.BenchPath, "hospital",
 			"--index", fmt.Sprint(hospital), "--plan", plan, "--data", directory, "--output", directory,
-			"--start-at", startAt, "--serve", ":"+partPort, "--fedledger", options.ProductPath)
+			"--serve", ":"+partPort, "--fedledger", options.ProductPath)
 		processes.Go(func() { _ = command.Run() }) // The merge reports the error of each hospital.
 	}
 	merge := newCommand(ctx, links.getCoreName(), options.BenchPath, "merge",

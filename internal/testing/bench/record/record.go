@@ -3,6 +3,7 @@
 package record
 
 import (
+	"errors"
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
@@ -33,7 +34,27 @@ type Part struct {
 	Runner map[int]*Usage `json:"runner"`
 	// PeakMemoryBytes holds the largest resident size of the runner and its validators together, by round.
 	PeakMemoryBytes map[int]int64 `json:"peak_memory_bytes"`
-	Exports         []Export      `json:"exports"`
+	// StealSeconds holds the time in which the machine's cores waited for the hypervisor, by round.
+	StealSeconds map[int]float64 `json:"steal_s"`
+	Exports      []Export        `json:"exports"`
+	// Failure is the reason why the machine did not finish the run, or empty.
+	Failure string `json:"failure,omitempty"`
+}
+
+// GetFailure returns Failure as an error, or nil.
+func (part *Part) GetFailure() error {
+	if part.Failure == "" {
+		return nil
+	}
+	return errors.New(part.Failure)
+}
+
+// JoinFailures returns the failures of parts, or nil.
+func JoinFailures(parts []*Part) (err error) {
+	for _, part := range parts {
+		err = errors.Join(err, part.GetFailure())
+	}
+	return err
 }
 
 // Event is what one workstation saw in one round.
@@ -59,6 +80,8 @@ type Validator struct {
 	Rounds map[int][]protocol.RoundStatistics `json:"rounds"`
 	Usage  map[int]*Usage                     `json:"usage"`
 	Faults []Fault                            `json:"faults"`
+	// IsUnfinished reports that the validator had not served the last round when its machine ended the run.
+	IsUnfinished bool `json:"unfinished,omitempty"`
 	// Actions counts what each Byzantine behavior did.
 	Actions map[scenario.ValidatorFaultKind]ActionCounts `json:"actions,omitempty"`
 }
@@ -91,14 +114,14 @@ func (validator *Validator) HasFaultBetween(start, end time.Time) bool {
 	return false
 }
 
-// MustExport reports whether the validator is up and connected at the end, and was never Byzantine.
+// MustExport reports whether the validator is up, connected and finished at the end, and was never Byzantine.
 func (validator *Validator) MustExport() bool {
 	for _, fault := range validator.Faults {
 		if fault.EndedAt.IsZero() || fault.Kind.IsDishonest() {
 			return false
 		}
 	}
-	return true
+	return !validator.IsUnfinished
 }
 
 // Usage is what one process used in one round.

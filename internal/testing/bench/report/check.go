@@ -35,6 +35,9 @@ func (run *mergedRun) checkRun(report *Report) error {
 	check.checkMemory()
 	check.checkSlowdown(report.Rounds)
 	for _, round := range report.Rounds {
+		if len(round.UnfinishedValidators) > 0 {
+			check.addProblem("healthy validators %v never served round %d", round.UnfinishedValidators, round.Round)
+		}
 		check.checkResult(round, check.checkCredits(round))
 	}
 	if limit := run.scenario.Expect.MaxUncredited; limit != nil && len(check.uncredited) > *limit {

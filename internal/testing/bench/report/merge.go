@@ -40,9 +40,14 @@ type mergedRun struct {
 	log          *mergedLog
 }
 
-// Merge writes the output of a run into directory. If it returns a report and an error, the output is complete
-// and the error lists the checks that failed.
+// Merge writes the output of a run into directory. If it returns a report and an error, the output is written
+// and the error lists the machines and the checks that failed.
 func Merge(input Input, directory string) (*Report, error) {
+	report, err := writeReport(input, directory)
+	return report, errors.Join(record.JoinFailures(input.Parts), err)
+}
+
+func writeReport(input Input, directory string) (*Report, error) {
 	run, err := combineParts(input)
 	if err != nil {
 		return nil, err
@@ -70,6 +75,26 @@ func Merge(input Input, directory string) (*Report, error) {
 	return report, run.checkRun(report)
 }
 
+// addMissingRecords marks the validators and events that no machine has reported as unfinished.
+func (run *mergedRun) addMissingRecords() {
+	for _, index := range run.scenario.ListHospitals() {
+		if !slices.ContainsFunc(run.validators, func(validator *record.Validator) bool {
+			return validator.Index == index
+		}) {
+			run.validators = append(run.validators, &record.Validator{Index: index, IsUnfinished: true})
+		}
+	}
+	for round := 1; round <= run.scenario.RoundCount; round++ {
+		for _, workstation := range run.workstations {
+			if key := (credit{round, workstation.Index}); run.history[key] == nil {
+				run.history[key] = &HistoryLine{Event: record.Event{
+					Round: round, Workstation: workstation.Index, Outcome: "unknown: its machine did not finish",
+				}}
+			}
+		}
+	}
+}
+
 // combineParts requires one record of each validator, and one event for each workstation and round.
 func combineParts(input Input) (*mergedRun, error) {
 	run := &mergedRun{
@@ -81,7 +106,7 @@ func combineParts(input Input) (*mergedRun, error) {
 		if part.Ledger != ledger {
 			return nil, fmt.Errorf("a part is of ledger %s, expected %s", part.Ledger, ledger)
 		}
-		if run.startedAt.IsZero() || part.StartedAt.Before(run.startedAt) {
+		if run.startedAt.IsZero() || !part.StartedAt.IsZero() && part.StartedAt.Before(run.startedAt) {
 			run.startedAt = part.StartedAt
 		}
 		run.validators = append(run.validators, part.Validators...)
@@ -92,6 +117,9 @@ func combineParts(input Input) (*mergedRun, error) {
 		for _, event := range part.Events {
 			run.history[credit{event.Round, event.Workstation}] = &HistoryLine{Event: event}
 		}
+	}
+	if record.JoinFailures(input.Parts) != nil {
+		run.addMissingRecords()
 	}
 	slices.SortFunc(run.validators, func(first, second *record.Validator) int { return first.Index - second.Index })
 	var indexes []int

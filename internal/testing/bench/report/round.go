@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"tavora.example/fedledger/internal/testing/bench/record"
@@ -39,14 +40,20 @@ type Round struct {
 	DropoutCount     int    `json:"dropout_count"`
 	FaultyValidators []int  `json:"faulty_validators"`
 	FaultyStandbys   []int  `json:"faulty_standbys,omitempty"`
+	// UnfinishedValidators have no fault and never served the result. The times leave them out, and the run fails.
+	UnfinishedValidators []int `json:"unfinished_validators,omitempty"`
 
-	CheckInSeconds    float64     `json:"check_in_s"`
-	IngestSeconds     float64     `json:"ingest_s"`
-	CloseSeconds      float64     `json:"close_s"`
-	RoundSeconds      float64     `json:"round_s"`
-	ReceiptP50Seconds float64     `json:"receipt_p50_s"`
-	ReceiptP99Seconds float64     `json:"receipt_p99_s"`
-	Timeline          []Milestone `json:"timeline"`
+	CheckInSeconds     float64         `json:"check_in_s"`
+	IngestSeconds      float64         `json:"ingest_s"`
+	CloseSeconds       float64         `json:"close_s"`
+	RoundSeconds       float64         `json:"round_s"`
+	MedianRoundSeconds float64         `json:"median_round_s"`
+	ReceiptP50Seconds  float64         `json:"receipt_p50_s"`
+	ReceiptP99Seconds  float64         `json:"receipt_p99_s"`
+	Timeline           []Milestone     `json:"timeline"`
+	Hospitals          []HospitalTimes `json:"hospitals"`
+	// StealSeconds has the order of Report.Machines.
+	StealSeconds []float64 `json:"steal_s"`
 
 	ModelDownloadSeconds float64 `json:"model_download_s,omitempty"`
 	StandbyModelSeconds  float64 `json:"standby_model_s,omitempty"`
@@ -86,16 +93,18 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 	}
 	result := run.log.results[number]
 	round := Round{
-		Round:            number,
-		Outcome:          result.Outcome,
-		CreditedCount:    result.ContributionCount,
-		DropoutCount:     result.DropoutCount,
-		FaultyValidators: times.faultyValidators,
-		Timeline:         times.buildTimeline(),
-		CheckInSeconds:   times.computeCheckInSeconds(),
+		Round:                number,
+		Outcome:              result.Outcome,
+		CreditedCount:        result.ContributionCount,
+		DropoutCount:         result.DropoutCount,
+		FaultyValidators:     times.faultyValidators,
+		UnfinishedValidators: times.unfinishedValidators,
+		Timeline:             times.buildTimeline(),
+		CheckInSeconds:       times.computeCheckInSeconds(),
 	}
 	var latencies, receiptOffsets []float64
-	var lastReadyAt, lastVerifiedAt float64
+	var lastReadyAt float64
+	lastReceipts := map[int]float64{}
 	for _, workstation := range run.workstations {
 		line := run.history[credit{number, workstation.Index}]
 		if line.Outcome != record.OutcomeFinalized {
@@ -106,14 +115,14 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 		if run.scenario.GetWorkstationFault(number, workstation) == scenario.NoFault {
 			latencies = append(latencies, line.VerifiedAt-line.ReadyAt)
 			receiptOffsets = append(receiptOffsets, line.VerifiedAt-record.GetUnixSeconds(times.openedAt))
-			lastReadyAt, lastVerifiedAt = max(lastReadyAt, line.ReadyAt), max(lastVerifiedAt, line.VerifiedAt)
+			lastReadyAt = max(lastReadyAt, line.ReadyAt)
+			lastReceipts[workstation.Hospital] = max(lastReceipts[workstation.Hospital], line.VerifiedAt)
 		}
 	}
-	round.Timeline = appendMilestone(round.Timeline, "receipt", receiptOffsets)
+	round.Timeline = appendMilestone(round.Timeline, receiptEvent, receiptOffsets)
+	round.Hospitals = run.buildHospitalTimes(number, times, lastReceipts)
 	round.ReceiptP50Seconds, round.ReceiptP99Seconds = getPercentile(latencies, 50), getPercentile(latencies, 99)
-	round.IngestSeconds = lastVerifiedAt - lastReadyAt
-	round.CloseSeconds = times.computeCloseSeconds(result.DropoutCount, lastVerifiedAt)
-	round.RoundSeconds = round.CheckInSeconds + round.IngestSeconds + round.CloseSeconds
+	round.setDurations(times, lastReadyAt, slices.Collect(maps.Values(lastReceipts)))
 	for _, statistics := range times.all {
 		round.BatchCount = max(round.BatchCount, statistics.BatchCount)
 		round.OrderedBytes = max(round.OrderedBytes, statistics.OrderedBytes)
@@ -130,6 +139,16 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 	return round, nil
 }
 
+// setDurations takes the Unix times of the latest update, and of each hospital's latest receipt.
+func (round *Round) setDurations(times *roundTimes, lastReadyAt float64, lastReceipts []float64) {
+	lastVerifiedAt := getPercentile(lastReceipts, 100)
+	round.IngestSeconds = lastVerifiedAt - lastReadyAt
+	round.CloseSeconds = times.computeCloseSeconds(round.DropoutCount, lastVerifiedAt, 100)
+	round.RoundSeconds = round.CheckInSeconds + round.IngestSeconds + round.CloseSeconds
+	round.MedianRoundSeconds = round.CheckInSeconds + max(0, getPercentile(lastReceipts, 50)-lastReadyAt) +
+		times.computeCloseSeconds(round.DropoutCount, lastVerifiedAt, 50)
+}
+
 func (run *mergedRun) addUsage(round *Round) {
 	for _, validator := range run.validators {
 		if usage := validator.Usage[round.Round]; usage != nil {
@@ -142,6 +161,7 @@ func (run *mergedRun) addUsage(round *Round) {
 		}
 	}
 	for _, part := range run.parts {
+		round.StealSeconds = append(round.StealSeconds, part.StealSeconds[round.Round])
 		round.PeakMemoryBytes = max(round.PeakMemoryBytes, part.PeakMemoryBytes[round.Round])
 		if usage := part.Runner[round.Round]; usage != nil {
 			round.TotalCPUSeconds += usage.CPUSeconds
@@ -165,6 +185,9 @@ func (report *Report) PrintSummary(output io.Writer) {
 			round.CreditedCount,
 			round.DropoutCount, round.BatchCount, round.RecoveryMessageCount, round.ViewChangeCount,
 			round.FaultyValidators)
+		maxStealSeconds := slices.Max(round.StealSeconds)
+		printLine("  median_round_s=%.2f max_steal_s=%.2f (machine %d)",
+			round.MedianRoundSeconds, maxStealSeconds, slices.Index(round.StealSeconds, maxStealSeconds))
 		if round.ModelDownloadSeconds > 0 {
 			printLine("  model_download_s=%.2f", round.ModelDownloadSeconds)
 		}
@@ -182,10 +205,10 @@ func (report *Report) PrintSummary(output io.Writer) {
 			toMegabytes(round.MaxRunnerRSSBytes), toMegabytes(round.MaxValidatorRSSBytes),
 			toMegabytes(round.MaxValidatorDiskBytes),
 			toMegabytes(round.MaxEgressBytes), toMegabytes(round.OrderedBytes))
-		printLine("  %-14s %9s %9s %9s", "event (s)", "earliest", "median", "latest")
+		printLine("  %-14s %9s %9s %9s  %s", "event (s)", "earliest", "median", "latest", "slowest hospitals")
 		for _, milestone := range slices.SortedStableFunc(slices.Values(round.Timeline), compareMilestones) {
-			printLine("  %-14s %9.3f %9.3f %9.3f",
-				milestone.Event, milestone.Earliest, milestone.Median, milestone.Latest)
+			printLine("  %-14s %9.3f %9.3f %9.3f  %v", milestone.Event, milestone.Earliest, milestone.Median,
+				milestone.Latest, round.findSlowestHospitals(milestone.Event, 3))
 		}
 	}
 	for _, faults := range report.Faults {

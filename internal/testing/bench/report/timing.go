@@ -38,6 +38,7 @@ func (rounds observations) getLatest(event record.RoundEvent) time.Time {
 type roundTimes struct {
 	all, healthy                observations
 	faultyValidators            []int
+	unfinishedValidators        []int
 	openedAt, rosterAt, endedAt time.Time
 }
 
@@ -64,10 +65,10 @@ func (run *mergedRun) computeRoundTimes(round int) (*roundTimes, error) {
 				recovered = append(recovered, last)
 			}
 		case last.ServedAt.IsZero() && !validator.HasFaultBetween(times.endedAt, time.Now()):
-			// The validator has caught up from the snapshot of a later round.
-			if last.ServedAt = findNextOpening(validator, round); last.ServedAt.IsZero() {
-				return nil, fmt.Errorf("healthy validator %d never reported that it serves round %d",
-					validator.Index, round)
+			// The validator may have caught up from the snapshot of a later round.
+			last.ServedAt = findNextOpening(validator, round)
+			if last.ServedAt.IsZero() {
+				times.unfinishedValidators = append(times.unfinishedValidators, validator.Index)
 			}
 			times.healthy = append(times.healthy, last)
 		case !validator.HasFaultBetween(times.openedAt, last.ServedAt):
@@ -116,13 +117,19 @@ func (times *roundTimes) computeCheckInSeconds() float64 {
 		times.all.getEarliest(record.CheckInDueAt))
 }
 
-// computeCloseSeconds counts from the earliest upload deadline, or from the last receipt if nobody was missing.
-func (times *roundTimes) computeCloseSeconds(dropoutCount int, lastReceiptSeconds float64) float64 {
-	dueAt, servedAt := times.all.getEarliest(record.SubmitDueAt), times.healthy.getLatest(record.ServedAt)
+// computeCloseSeconds counts from the earliest upload deadline, or from the last receipt if nobody was missing,
+// until percent of the healthy validators serve the result.
+func (times *roundTimes) computeCloseSeconds(dropoutCount int, lastReceiptSeconds float64, percent int) float64 {
+	servedTimes := times.healthy.listTimes(record.ServedAt)
+	if len(servedTimes) == 0 {
+		return 0
+	}
+	dueAt := times.all.getEarliest(record.SubmitDueAt)
+	servedAt := servedTimes[getRank(len(servedTimes), percent)]
 	isCompleteBeforeDeadline := dropoutCount == 0 && !dueAt.Before(times.all.getEarliest(record.LastCreditAt))
-	if seconds := record.GetUnixSeconds(servedAt) - lastReceiptSeconds; isCompleteBeforeDeadline &&
-		lastReceiptSeconds > 0 && seconds > 0 {
-		return seconds
+	lastServedSeconds := record.GetUnixSeconds(servedTimes[len(servedTimes)-1])
+	if isCompleteBeforeDeadline && lastReceiptSeconds > 0 && lastServedSeconds > lastReceiptSeconds {
+		return max(0, record.GetUnixSeconds(servedAt)-lastReceiptSeconds)
 	}
 	return getSecondsBetween(dueAt, servedAt)
 }
@@ -168,5 +175,7 @@ func getPercentile(values []float64, percent int) float64 {
 	if len(values) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(values))[max(0, (len(values)*percent+99)/100-1)]
+	return slices.Sorted(slices.Values(values))[getRank(len(values), percent)]
 }
+
+func getRank(count, percent int) int { return max(0, (count*percent+99)/100-1) }

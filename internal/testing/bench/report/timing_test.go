@@ -53,18 +53,23 @@ func TestRoundTimes(t *testing.T) {
 	}
 	requireSeconds(t, "check_in_s without the idle time from 3 to 11", times.computeCheckInSeconds(), 3)
 	lastReceipt := record.GetUnixSeconds(getInstant(22.5))
-	requireSeconds(t, "close_s with a dropout", times.computeCloseSeconds(1, lastReceipt), 4)
-	requireSeconds(t, "close_s without dropouts", times.computeCloseSeconds(0, lastReceipt), 3.5)
+	requireSeconds(t, "close_s with a dropout", times.computeCloseSeconds(1, lastReceipt, 100), 4)
+	requireSeconds(t, "close_s without dropouts", times.computeCloseSeconds(0, lastReceipt, 100), 3.5)
+	round := Round{CheckInSeconds: 3, DropoutCount: 1}
+	round.setDurations(times, lastReceipt-10, []float64{lastReceipt, lastReceipt - 9, lastReceipt - 8})
+	requireSeconds(t, "round_s with one slow hospital", round.RoundSeconds, 3+10+4)
+	requireSeconds(t, "median_round_s with one slow hospital", round.MedianRoundSeconds, 3+2+3)
 
 	run.validators = []*record.Validator{restarted}
 	if times, err = run.computeRoundTimes(2); err != nil {
 		t.Fatal(err)
 	}
 	requireSeconds(t, "check_in_s from before the restart", times.computeCheckInSeconds(), 2)
-	requireSeconds(t, "close_s after the restart", times.computeCloseSeconds(1, lastReceipt), 5)
+	requireSeconds(t, "close_s after the restart", times.computeCloseSeconds(1, lastReceipt, 100), 5)
 
 	run.validators = append(run.validators, newValidator(0, nil, [8]float64{1, 2, 11, 12, 14, 22, 24}))
-	if _, err := run.computeRoundTimes(2); err == nil {
-		t.Error("a healthy validator that never served the result was accepted")
+	times, err = run.computeRoundTimes(2)
+	if err != nil || !slices.Equal(times.unfinishedValidators, []int{0}) {
+		t.Errorf("times are %+v with error %v, expected that validator 0 is unfinished", times, err)
 	}
 }

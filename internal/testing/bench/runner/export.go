@@ -69,6 +69,7 @@ func (set *exporterSet) finish(ctx context.Context, validators []*record.Validat
 			group.Go(func() error {
 				defer exporter.client.Close()
 				if err := exporter.readAll(ctx); err != nil {
+					validator.IsUnfinished = true
 					return fmt.Errorf("export validator %d: %w", validator.Index, err)
 				}
 				return nil

@@ -5,32 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"tavora.example/fedledger/internal/testing/bench/record"
 )
 
-// The two files of a machine's endpoint.
-const (
-	partPath = "/" + record.PartFileName
-	// endMarkerPath is empty. A merge reads it last, so the machine then knows that its validators may stop.
-	endMarkerPath = "/end"
-)
-
-const endpointTimeout = 10 * time.Second
-
 // HospitalOptions describes one machine's share of a run.
 type HospitalOptions struct {
 	Options
 	PlanDirectory, DataDirectory, OutputDirectory string
 	Indexes                                       []int
-	StartAt                                       time.Time
+	// StartAt is when the workstations start. With the zero time, a merge states that through ServeAddress.
+	StartAt time.Time
 	// IsExternal leaves starting the validators, and all their faults, to someone else.
 	IsExternal bool
 	// ExportsContents also writes the log and the aggregates, and not only their digests.
@@ -43,7 +33,7 @@ type HospitalOptions struct {
 
 // RunHospitals runs the given hospitals of a prepared plan, and writes their part file.
 func RunHospitals(ctx context.Context, options HospitalOptions) (err error) {
-	endpoint := &partEndpoint{available: make(chan struct{}), ended: make(chan struct{})}
+	endpoint := newMachineEndpoint()
 	if options.ServeAddress != "" {
 		listener, err := net.Listen("tcp", options.ServeAddress)
 		if err != nil {
@@ -55,6 +45,10 @@ func RunHospitals(ctx context.Context, options HospitalOptions) (err error) {
 	site, err := newHospitalSite(options)
 	if err != nil {
 		return err
+	}
+	site.getStartTime = endpoint.waitForStartTime
+	if !options.StartAt.IsZero() {
+		site.getStartTime = func(context.Context) (time.Time, error) { return options.StartAt, nil }
 	}
 	return site.execute(ctx, func(part *record.Part) error {
 		content, err := part.Encode()
@@ -70,7 +64,7 @@ func RunHospitals(ctx context.Context, options HospitalOptions) (err error) {
 		case <-time.After(options.Linger):
 		case <-ctx.Done():
 		}
-		return nil
+		return part.GetFailure()
 	})
 }
 
@@ -88,7 +82,6 @@ func newHospitalSite(options HospitalOptions) (*site, error) {
 		Options:    options.Options,
 		plan:       source,
 		hospitals:  hospitals,
-		startAt:    options.StartAt,
 		isExternal: options.IsExternal,
 	}
 	// Logs stay out of the output directory, which must be small enough to copy back.
@@ -120,45 +113,4 @@ func Install(planDirectory, dataDirectory string, hospitals []int) (directories 
 	}
 	syscall.Sync() // The keys must survive a power cut.
 	return directories, nil
-}
-
-// partEndpoint serves the part file over plain HTTP. It takes no input and holds nothing secret.
-type partEndpoint struct {
-	available, ended     chan struct{}
-	publishOnce, endOnce sync.Once
-	content              []byte
-	err                  error
-}
-
-// publish releases the waiting downloads with content, or with the reason why there is none.
-func (endpoint *partEndpoint) publish(content []byte, err error) {
-	endpoint.publishOnce.Do(func() {
-		endpoint.content, endpoint.err = content, err
-		close(endpoint.available)
-	})
-}
-
-func (endpoint *partEndpoint) serve(listener net.Listener) (stop func()) {
-	router := http.NewServeMux()
-	router.HandleFunc("GET "+partPath, func(writer http.ResponseWriter, request *http.Request) {
-		select {
-		case <-request.Context().Done():
-		case <-endpoint.available:
-			if endpoint.err != nil {
-				http.Error(writer, endpoint.err.Error(), http.StatusInternalServerError)
-				return
-			}
-			_, _ = writer.Write(endpoint.content) // The merge reports a broken download.
-		}
-	})
-	router.HandleFunc("GET "+endMarkerPath, func(http.ResponseWriter, *http.Request) {
-		endpoint.endOnce.Do(func() { close(endpoint.ended) })
-	})
-	server := &http.Server{Handler: router, ReadHeaderTimeout: endpointTimeout}
-	go func() { _ = server.Serve(listener) }()
-	return func() {
-		ctx, cancel := context.WithTimeout(context.Background(), endpointTimeout)
-		defer cancel()
-		_ = server.Shutdown(ctx)
-	}
 }

@@ -7,17 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"tavora.example/fedledger/internal/cli/localcluster"
-	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/record"
 )
 
@@ -72,31 +66,25 @@ func Merge(ctx context.Context, options MergeOptions) error {
 	return source.mergeParts(parts, contents, options.OutputDirectory, options.Summary)
 }
 
-// mergeEndpoints waits for every machine's part, reads the contents that they name, and then lets the machines exit.
+// mergeEndpoints starts the machines, waits for their parts, reads the contents that those name, and lets them exit.
 func mergeEndpoints(ctx context.Context, source *plan, options MergeOptions) (err error) {
 	directory, err := os.MkdirTemp("", "fedledger-merge-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	defer readEndMarkers(options.Endpoints)
+	machines := machineList(options.Endpoints)
+	// A machine that misses this request exits after its linger time.
+	defer func() { _ = machines.notifyAll(context.Background(), endPath) }()
+	if err := machines.startRun(ctx); err != nil {
+		return err
+	}
 	store := &record.ContentStore{Directory: directory}
 	exporters := startExporters(ctx, source, source.scenario.ListHospitals(), store)
 	defer exporters.stopFollowing()
 
-	parts := make([]*record.Part, len(options.Endpoints))
-	group, groupContext := errgroup.WithContext(ctx)
-	for position, endpoint := range options.Endpoints {
-		group.Go(func() (err error) {
-			if parts[position], err = downloadPart(groupContext, endpoint); err != nil {
-				return fmt.Errorf("machine %s: %w", endpoint, err)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
+	// A stalled machine reports that itself after one stall timeout.
+	parts := machines.downloadParts(ctx, source, 2*source.computeStallTimeout())
 	ctx, cancel := context.WithTimeout(ctx, source.computeStallTimeout())
 	defer cancel()
 	for _, part := range parts {
@@ -105,7 +93,7 @@ func mergeEndpoints(ctx context.Context, source *plan, options MergeOptions) (er
 		}
 	}
 	if err := readLongestExport(ctx, exporters, parts); err != nil {
-		return err
+		return errors.Join(record.JoinFailures(parts), err)
 	}
 	return source.mergeParts(parts, []*record.ContentStore{store}, options.OutputDirectory, options.Summary)
 }
@@ -127,45 +115,4 @@ func readLongestExport(ctx context.Context, exporters *exporterSet, parts []*rec
 	exports, err := exporters.finish(ctx, []*record.Validator{{Index: longest.Validator}})
 	*longest = exports[0]
 	return err
-}
-
-func requestFile(ctx context.Context, endpoint, path string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+endpoint+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	return (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-}
-
-// downloadPart waits for a machine that has not started yet, and then for the end of its run.
-func downloadPart(ctx context.Context, endpoint string) (*record.Part, error) {
-	response, err := requestFile(ctx, endpoint, partPath)
-	for attempt := 0; err != nil && attempt < int(localcluster.ReadyTimeout/exportRetryInterval) &&
-		monitor.Sleep(ctx, exportRetryInterval) == nil; attempt++ {
-		response, err = requestFile(ctx, endpoint, partPath)
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16))
-		return nil, fmt.Errorf("status %d: %s", response.StatusCode, reason)
-	}
-	return record.DecodePart(response.Body)
-}
-
-// readEndMarkers ignores errors, because a machine also exits after its linger time.
-func readEndMarkers(endpoints []string) {
-	ctx, cancel := context.WithTimeout(context.Background(), endpointTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	for _, endpoint := range endpoints {
-		group.Go(func() {
-			if response, err := requestFile(ctx, endpoint, endMarkerPath); err == nil {
-				_ = response.Body.Close()
-			}
-		})
-	}
-	group.Wait()
 }

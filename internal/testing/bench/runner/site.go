@@ -40,8 +40,8 @@ type site struct {
 	Options
 	plan      *plan
 	hospitals []int
-	// startAt is when the workstations start. With the zero time they start once the validators are ready.
-	startAt time.Time
+	// getStartTime returns when the workstations start. With nil they start once the validators are ready.
+	getStartTime func(context.Context) (time.Time, error)
 	// isExternal leaves the validators and their faults to someone else.
 	isExternal bool
 	// store receives the exported logs and aggregates. With nil only their digests are recorded.
@@ -84,18 +84,25 @@ func (site *site) execute(ctx context.Context, finish func(*record.Part) error) 
 	}
 	defer workstations.Close()
 	site.Logger.Info("validators are ready", "count", len(site.hospitals))
-	if delay := time.Since(site.startAt); !site.startAt.IsZero() && delay > 0 {
-		site.Logger.Warn("this machine has missed the start time, and the delay counts toward check_in_s of round 1",
-			"delay", delay)
-	}
-	if err := monitor.Sleep(ctx, time.Until(site.startAt)); err != nil {
+	if err := site.waitForStart(ctx); err != nil {
 		return err
 	}
-	part, err := site.recordRounds(ctx, workstations)
+	return finish(site.recordRounds(ctx, workstations))
+}
+
+func (site *site) waitForStart(ctx context.Context) error {
+	if site.getStartTime == nil {
+		return nil
+	}
+	startAt, err := site.getStartTime(ctx)
 	if err != nil {
 		return err
 	}
-	return finish(part)
+	if delay := time.Since(startAt); delay > 0 {
+		site.Logger.Warn("this machine has missed the start time, and the delay counts toward check_in_s of round 1",
+			"delay", delay)
+	}
+	return monitor.Sleep(ctx, time.Until(startAt))
 }
 
 func (site *site) waitForExternalValidators(ctx context.Context) error {
@@ -108,20 +115,43 @@ func (site *site) waitForExternalValidators(ctx context.Context) error {
 	return localcluster.WaitUntilReady(ctx, site.plan.auditorKey, hospitals)
 }
 
-func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) (*record.Part, error) {
+// recordRounds returns what the machine observed, also if the run failed or stalled.
+func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) *record.Part {
 	part := &record.Part{
 		Ledger: site.plan.genesis.ComputeLedgerID(), Machine: record.DescribeMachine(), StartedAt: time.Now(),
 	}
 	progress := monitor.New(site.listTargets(), part.StartedAt)
-	ctx, fail := context.WithCancelCause(ctx)
 	monitorContext, stopMonitor := context.WithCancel(ctx)
-	var monitoring, watching sync.WaitGroup
-	defer func() { fail(nil); stopMonitor(); monitoring.Wait(); watching.Wait() }()
+	var monitoring sync.WaitGroup
 	monitoring.Go(func() { progress.Run(monitorContext) })
-	watching.Go(func() { fail(site.watchProgress(ctx, progress)) })
 	exporters := startExporters(ctx, site.plan, site.hospitals, site.store)
-	defer exporters.stopFollowing()
+	runError := site.runRounds(ctx, workstations, progress, part)
+	stopMonitor()
+	monitoring.Wait()
+	progress.FillPart(part, site.plan.scenario.RoundCount)
+	faultError := site.addFaults(part)
+	separateStandbys(part)
+	if runError == nil {
+		part.ModelDownloadSeconds = site.measureModelDownload(ctx, workstations).Seconds()
+	}
+	ctx, cancel := context.WithTimeout(ctx, site.plan.computeStallTimeout())
+	defer cancel()
+	var exportError error
+	part.Exports, exportError = exporters.finish(ctx, part.Validators)
+	if err := cmp.Or(runError, faultError, exportError); err != nil {
+		part.Failure = fmt.Sprintf("the machine of hospital %d: %v", site.hospitals[0], err)
+	}
+	return part
+}
 
+// runRounds sets part.Events, and returns once the validators serve the last result.
+func (site *site) runRounds(
+	ctx context.Context, workstations *fleet.Fleet, progress *monitor.Monitor, part *record.Part,
+) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer func() { fail(nil); watching.Wait() }()
+	watching.Go(func() { fail(site.watchProgress(ctx, progress)) })
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		part.Events, err = workstations.Run(groupContext, progress)
@@ -131,21 +161,9 @@ func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) (
 		group.Go(func() error { return site.injector.Run(groupContext, progress) })
 	}
 	if err := group.Wait(); err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	if err := site.waitForLastResult(ctx, progress); err != nil {
-		return nil, err
-	}
-	stopMonitor()
-	monitoring.Wait()
-	progress.FillPart(part, site.plan.scenario.RoundCount)
-	err := site.addFaults(part)
-	separateStandbys(part)
-	part.ModelDownloadSeconds = site.measureModelDownload(ctx, workstations).Seconds()
-	if err == nil {
-		part.Exports, err = exporters.finish(ctx, part.Validators)
-	}
-	return part, err
+	return site.waitForLastResult(ctx, progress)
 }
 
 func (site *site) waitForLastResult(ctx context.Context, progress *monitor.Monitor) error {
