@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 )
 
 var (
@@ -68,6 +69,26 @@ func TestStoredConsortiumOfVersion1(t *testing.T) {
 		runUpgradeScripts(t, "found", "record")
 	}
 	runUpgradeScripts(t, "stored")
+}
+
+// The archive has its own script, which needs the fixed ports of its ledger. As in package localcluster, a UDP port is
+// the lock against another run on this machine.
+func TestStoredConsortiumOfVersion2(t *testing.T) {
+	t.Parallel()
+	const lockAddress = "127.0.0.1:22401"
+	lock, err := net.ListenPacket("udp", lockAddress)
+	for deadline := time.Now().Add(scriptTimeout); err != nil && time.Now().Before(deadline); {
+		time.Sleep(time.Second)
+		lock, err = net.ListenPacket("udp", lockAddress)
+	}
+	requireNoError(t, err)
+	defer func() { _ = lock.Close() }()
+	archivePath, err := filepath.Abs("testdata/upgrade/version-2.tar.gz")
+	requireNoError(t, err)
+	runScript(t, fmt.Sprintf(`tar -xzf '%s' --no-same-owner
+		printf '#!/bin/sh\nexec fedledger "$@"\n' > command.sh
+		chmod +x command.sh
+		ops-fixture/check.sh command.sh`, archivePath))
 }
 
 func TestRollingUpgradeFromVersion1(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 func TestCommandsReportVersionAndMistakes(t *testing.T) {
 	for _, test := range []struct{ arguments, expectedOutput, expectedError string }{
-		{"version", "protocol fedledger/2, data format 2", ""},
+		{"version", "protocol fedledger/3, data format 3", ""},
 		{"validator", "Available Commands", ""},
 		{
 			"validator start",

@@ -97,7 +97,7 @@ func (instance *instance) restoreFinalizedPayloads() {
 		block, hasCurrentRound := &trackedBlock{Block: &record.Block}, false
 		instance.loadPayloads(block)
 		for index, payload := range block.payloads {
-			if int(payload.Author) == instance.self {
+			if int(payload.Author) == instance.self && !payload.Kind.IsLegacy() {
 				instance.markFinalized(payload, block.References[index].Digest, height)
 			}
 			hasCurrentRound = hasCurrentRound || payload.Round >= instance.round

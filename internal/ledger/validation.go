@@ -123,7 +123,7 @@ func (instance *instance) planValidation(entry *mempool.Entry, isWatching bool) 
 	isVoid := entry.Payload.IsByStandby() && entry.Payload.Round < instance.round
 	canDefer := isVoid || instance.chain.certifiedDigests[entry.Digest] || task.checksBody && isDirect && isWatching
 	task.checksSignature, task.isSigned = !canDefer, !canDefer
-	if instance.chain.certifiedDigests[entry.Digest] && entry.Payload.Kind.IsVersion1() {
+	if instance.chain.certifiedDigests[entry.Digest] && entry.Payload.Kind.IsLegacy() {
 		// The quorum that certified the block has validated the body under rules that this version lacks.
 		task.checksBody = false
 	}

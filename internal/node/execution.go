@@ -24,7 +24,14 @@ func (application) ValidatePayload(committee *identity.Committee, payload *proto
 	return round.ValidatePayload(committee, payload)
 }
 
-func (node application) GetRound() uint64 { return node.state.Domain.Round }
+// GetRound is one less until the upgrade, which may open the round again from a snapshot in the middle of its blocks.
+// The ledger charges no payload of a future round, so its quotas start at that snapshot, as they do after a restart.
+func (node application) GetRound() uint64 {
+	if node.state.IsMigrating() {
+		return node.state.Domain.Round - 1
+	}
+	return node.state.Domain.Round
+}
 
 func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.Committee {
 	state := node.state

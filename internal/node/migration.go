@@ -18,7 +18,7 @@ func (node *Node) submitUpgrade() {
 	}
 }
 
-// endMigratedRound opens the round after one of version 1, and returns the committee if that starts an epoch.
+// endMigratedRound opens the round after one of an earlier version, and returns the committee if that starts an epoch.
 func (node *Node) endMigratedRound(next *round.Snapshot) *identity.Committee {
 	ended := node.getCurrentRecord()
 	node.openRound(next)
@@ -32,9 +32,9 @@ func (node *Node) endMigratedRound(next *round.Snapshot) *identity.Committee {
 	return nil
 }
 
-// deleteVersion1Shares deletes the shares and shards of a round that version 1 left unfinished. The upgrade fails that
+// deleteLegacyShares deletes the shares and shards that an earlier version left. The upgrade fails their
 // round or opens it again, so they are never used.
-func (node *Node) deleteVersion1Shares() {
+func (node *Node) deleteLegacyShares() {
 	if node.state.IsMigrating() {
 		custody.DeleteEndedRounds(node.Store, node.state.Domain.Round+1)
 	}

@@ -187,7 +187,7 @@ func (node *Node) Start() error {
 	}
 	node.openRound(snapshot)
 	node.ledger.Start(node.state.Committee, snapshot.Height, snapshot.Anchor)
-	node.deleteVersion1Shares()
+	node.deleteLegacyShares()
 	if node.InitialModel != nil && node.state.Snapshot.Model == node.Genesis.Model {
 		node.artifacts.Write(node.Genesis.Model, node.InitialModel, func() { node.requestUpdate(0) })
 	}

@@ -9,26 +9,26 @@ import (
 // PayloadKind identifies the type of a payload's body.
 type PayloadKind uint8
 
-// IsVersion1 reports whether kind is one of protocol version 1. No validator votes for those, and only package
+// IsLegacy reports whether kind is one of an earlier protocol version. No validator votes for those, and only package
 // migration executes them.
-func (kind PayloadKind) IsVersion1() bool { return kind < PayloadUpgrade }
+func (kind PayloadKind) IsLegacy() bool { return kind < PayloadUpgrade }
 
 // Upgrade has no effect of its own. It gives the ledger a payload of the current version to order.
 type Upgrade struct{}
 
 // Payload kinds, with the type of their body.
 const (
-	PayloadUpgrade       PayloadKind = 9 + iota // Upgrade
-	PayloadCheckIns                             // CheckInCertificate
-	PayloadRosterNotice                         // Notice
-	PayloadBatch                                // BatchCertificate
-	PayloadDropoutNotice                        // Notice
-	PayloadRecovery                             // Recovery
-	PayloadResult                               // Result
-	PayloadEquivocation                         // Equivocation
-	PayloadGovernance                           // governance.Submission
-	PayloadIdleNotice                           // Notice
-	PayloadFailureNotice                        // Notice
+	PayloadUpgrade       PayloadKind = 32 + iota // Upgrade
+	PayloadCheckIns                              // CheckInCertificate
+	PayloadRosterNotice                          // Notice
+	PayloadBatch                                 // BatchCertificate
+	PayloadDropoutNotice                         // Notice
+	PayloadRecovery                              // Recovery
+	PayloadResult                                // Result
+	PayloadEquivocation                          // Equivocation
+	PayloadGovernance                            // governance.Submission
+	PayloadIdleNotice                            // Notice
+	PayloadFailureNotice                         // Notice
 )
 
 // IsCertificate reports whether validators' signatures prove the body, so that execution ignores the author.

@@ -14,15 +14,15 @@ import (
 )
 
 // SnapshotVersion is the version of the snapshot format on disk and on the wire.
-const SnapshotVersion = 2
+const SnapshotVersion = 3
 
 // Snapshot is the whole state at a round boundary. The round_open entry that follows it holds its digest,
-// so any checkpoint of that entry certifies it. It must decode the snapshots of package migration, so no field may be
-// removed, and the zero value of a new field is its value after the upgrade.
+// so any checkpoint of that entry certifies it. It must decode the results of migration.ConvertSnapshot, so the zero
+// value of a new field is its value after the upgrade.
 type Snapshot struct {
 	Version int
-	// version1Bytes is the encoding of a snapshot of version 1, which this type need not reproduce.
-	version1Bytes []byte
+	// legacyBytes is the encoding of a snapshot of an earlier version, which this type need not reproduce.
+	legacyBytes []byte
 	// Domain is that of the round that opens.
 	Domain wire.Domain
 	// Height and Anchor are those of the block that ended the previous round.
@@ -63,7 +63,7 @@ type PublishedRound struct {
 
 // NewGenesisSnapshot returns the state before round 1, and the one entry of its log.
 func NewGenesisSnapshot(genesis *membership.Genesis) (snapshot *Snapshot, entry []byte) {
-	if genesis.Version == migration.Version {
+	if migration.IsLegacyVersion(genesis.Version) {
 		data, entry := migration.EncodeGenesisSnapshot(&genesis.Charter)
 		return decodeMigratedSnapshot(data), entry
 	}
@@ -85,12 +85,12 @@ func NewGenesisSnapshot(genesis *membership.Genesis) (snapshot *Snapshot, entry 
 
 // DecodeSnapshot parses a snapshot that this validator stored or that a checkpoint certifies.
 func DecodeSnapshot(data []byte) (*Snapshot, error) {
-	snapshot, err := wire.Decode[Snapshot](data)
+	snapshot, err := wire.Decode[Snapshot](migration.ConvertSnapshot(data))
 	if err != nil {
 		return nil, err
 	}
-	if snapshot.Version == migration.Version {
-		snapshot.version1Bytes = data
+	if migration.IsLegacyVersion(snapshot.Version) {
+		snapshot.legacyBytes = data
 	} else if snapshot.Version != SnapshotVersion {
 		return nil, fmt.Errorf("snapshot version is %d, expected 1 to %d", snapshot.Version, SnapshotVersion)
 	}

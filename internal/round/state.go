@@ -73,7 +73,7 @@ type State struct {
 	newEntries      [][]byte
 	// evaluation is Snapshot.Evaluation with the round's own result.
 	evaluation protocol.EvaluationSummary
-	// migrated is nil unless protocol version 1 opened the round.
+	// migrated is nil unless an earlier protocol version opened the round.
 	migrated *migration.Round
 }
 
@@ -127,8 +127,8 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	}
 	state.Governance.SetRetainedModels(listModelReferences(state.Models))
 	state.enterPhase(protocol.PhaseCheckIn)
-	if snapshot.Version == migration.Version {
-		return state, state.openVersion1Round()
+	if migration.IsLegacyVersion(snapshot.Version) {
+		return state, state.openLegacyRound()
 	}
 	entry = auditlog.FormatEntry(auditlog.RoundOpen{
 		Header:         state.newHeader(auditlog.TypeRoundOpen),

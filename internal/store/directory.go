@@ -26,7 +26,7 @@ func (disk *Disk) prepareDirectory(directory string) error {
 	return err
 }
 
-// upgradeFormatVersion makes the directory state FormatVersion. No record or blob of version 1 needs a conversion.
+// upgradeFormatVersion makes the directory state FormatVersion. No record or blob of an earlier one is converted.
 func (disk *Disk) upgradeFormatVersion() error {
 	version, err := readFormatVersion(disk.files, disk.directory)
 	if ignoreAbsence(err) != nil || version == FormatVersion {
@@ -38,7 +38,7 @@ func (disk *Disk) upgradeFormatVersion() error {
 // checkFormatVersion requires that this program can read the store in directory.
 func checkFormatVersion(files vfs.FS, directory string) error {
 	version, err := readFormatVersion(files, directory)
-	if err == nil && version != "1" && version != FormatVersion {
+	if err == nil && version != "1" && version != "2" && version != FormatVersion {
 		return fmt.Errorf("%s has format version %q, expected %q",
 			files.PathJoin(directory, formatFileName), version, FormatVersion)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // FormatVersion is the version of the data directory's layout.
-const FormatVersion = "2"
+const FormatVersion = "3"
 
 // Names in a data directory. lockFileName is inside recordDirectoryName.
 const (

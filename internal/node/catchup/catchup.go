@@ -65,8 +65,6 @@ type Service struct {
 	// height is the last height seen, and heightAt is when it was reached.
 	height   uint64
 	heightAt time.Time
-	// uncertifiedDigests holds the digest of the last uncertified snapshot from each peer.
-	uncertifiedDigests map[identity.PublicKey]wire.Digest
 	// backfillHead is the head that the outstanding request for entries names.
 	backfillHead auditlog.Head
 	// artifactAttemptCounts counts the requests for each missing artifact.
@@ -117,7 +115,6 @@ func New(config Config) *Service {
 	}
 	service.reported = config.Certifier.GetVerifier()
 	service.exchanges = map[identity.PublicKey]historyExchange{}
-	service.uncertifiedDigests = map[identity.PublicKey]wire.Digest{}
 	service.historyCursor = int(config.Self[0])
 	service.startedAt = config.Host.Now()
 	service.artifactAttemptCounts = map[wire.Digest]int{}

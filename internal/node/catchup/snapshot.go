@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -25,7 +24,6 @@ type SnapshotRequest struct {
 // SnapshotHeader is the header of wire.KindSnapshot, whose body is the encoded snapshot.
 type SnapshotHeader struct {
 	// Opening proves the round_open entry that names the snapshot. Its checkpoint, Epochs and Prefix form a History.
-	// It is empty for an uncertified snapshot of version 1.
 	Opening auditlog.Proof
 	Epochs  []auditlog.Proof
 	Prefix  *auditlog.Prefix
@@ -56,15 +54,10 @@ func (service *Service) fetchSnapshot() {
 func (service *Service) HandleSnapshotRequest(from identity.PublicKey, message wire.Message, request *SnapshotRequest) {
 	context := service.GetStored()
 	local := service.getLocalHistory()
-	isCertified := local.certifiedHead.Size > context.GetOpeningIndex()
-	if context.Domain.Round <= request.Round || !isCertified && context.Snapshot.Version != migration.Version {
+	if context.Domain.Round <= request.Round || local.certifiedHead.Size <= context.GetOpeningIndex() {
 		return
 	}
 	service.serveFromWorker(from, message, func() *wire.Message {
-		if !isCertified {
-			header := local.newUncertifiedHeader(context.Snapshot, request.History)
-			return new(wire.NewMessage(wire.KindSnapshot, header).WithBody(context.SnapshotBytes))
-		}
 		opening := service.Log.RequireProof(context.GetOpeningIndex(), local.checkpoint)
 		history := local.answerRequest(request.History)
 		header := SnapshotHeader{Opening: *opening, Epochs: history.Epochs, Prefix: history.Prefix}
@@ -75,10 +68,6 @@ func (service *Service) HandleSnapshotRequest(from identity.PublicKey, message w
 // HandleSnapshot installs a requested snapshot if the latest known epoch certifies it and its log extends the own one.
 func (service *Service) HandleSnapshot(from identity.PublicKey, header *SnapshotHeader, body []byte) {
 	if service.snapshots.expiresAt.IsZero() {
-		return
-	}
-	if header.Opening == (auditlog.Proof{}) {
-		service.handleUncertifiedSnapshot(from, header, body)
 		return
 	}
 	local := service.getLocalHistory()

@@ -3,8 +3,10 @@ package migration_test
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io"
 	"os"
+	"slices"
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -22,12 +24,13 @@ func requireValue[T any](value T, err error) T {
 }
 
 // readFixture decodes a file that testdata/record.sh wrote.
-func readFixture[T any](name string) *T {
-	reader := requireValue(gzip.NewReader(bytes.NewReader(requireValue(os.ReadFile("testdata/" + name)))))
+func readFixture[T any](version int, name string) *T {
+	path := fmt.Sprintf("testdata/version%d/%s", version, name)
+	reader := requireValue(gzip.NewReader(bytes.NewReader(requireValue(os.ReadFile(path)))))
 	return requireValue(wire.Decode[T](requireValue(io.ReadAll(reader))))
 }
 
-// chain holds random blocks, and the root of the log that version 1 had after each round_open entry from round 2 on.
+// chain holds random blocks, and the root of the log that a release had after each later round_open entry.
 type chain struct {
 	Charter membership.Charter
 	Blocks  []protocol.FinalizedBlock
@@ -40,30 +43,117 @@ func (chain *chain) openFirstRound() *round.State {
 	return state
 }
 
-func TestBlocksOfVersion1GiveItsLog(t *testing.T) {
-	for chainIndex, chain := range *readFixture[[]chain]("blocks.cbor.gz") {
+func readAllChains() []chain {
+	return slices.Concat(*readFixture[[]chain](1, "blocks.cbor.gz"), *readFixture[[]chain](2, "blocks.cbor.gz"))
+}
+
+// A failure means that a change to a type or function that package migration shares has broken stored ledgers.
+func TestRecordedBlocksGiveTheirLog(t *testing.T) {
+	for index, chain := range readAllChains() {
+		t.Run(fmt.Sprint("chain=", index), func(t *testing.T) {
+			t.Parallel()
+			chain.checkRoots(t)
+		})
+	}
+}
+
+func (chain *chain) checkRoots(t *testing.T) {
+	state := chain.openFirstRound()
+	roots := chain.Roots
+	for _, block := range chain.Blocks {
+		entries, next := state.ExecuteBlock(&block)
+		if next == nil {
+			continue
+		}
+		state, _ = round.Open(next)
+		if actual := state.Frontier.GetRoot(); actual != roots[0] {
+			t.Fatalf("the chain opens round %d with root %v, expected %v; the last block appended\n%s",
+				state.Domain.Round, actual, roots[0], bytes.Join(entries, []byte("\n")))
+		}
+		roots = roots[1:]
+	}
+	if len(roots) > 0 {
+		t.Fatalf("the chain ends %d rounds early", len(roots))
+	}
+}
+
+func TestUpgradeEndsInvestigationsAndKeepsSuspensions(t *testing.T) {
+	convictionCount := 0
+	for _, chain := range *readFixture[[]chain](2, "blocks.cbor.gz") {
 		state := chain.openFirstRound()
+		var log [][]byte
 		for _, block := range chain.Blocks {
 			entries, next := state.ExecuteBlock(&block)
-			if next == nil {
+			log = append(log, entries...)
+			if next != nil {
+				state, _ = round.Open(next)
+			}
+			isOverdue := func(entry *auditlog.Verdict) bool { return entry.Verdict == auditlog.VerdictOverdue }
+			convictions := slices.DeleteFunc(parseEntries[auditlog.Verdict](entries, auditlog.TypeVerdict), isOverdue)
+			if next != nil || len(convictions) == 0 && block.Height%16 != 0 {
 				continue
 			}
-			expected := chain.Roots[state.Domain.Round-1]
-			state, _ = round.Open(next)
-			if actual := state.Frontier.GetRoot(); actual != expected {
-				t.Fatalf("chain %d opens round %d with root %v, expected %v; the last block appended\n%s",
-					chainIndex, state.Domain.Round, actual, expected, bytes.Join(entries, []byte("\n")))
+			upgradeEntries, upgraded := chain.upgradeCopy(state)
+			checkInvestigationsEnded(t, slices.Concat(log, upgradeEntries), upgraded)
+			// An applied proposal may have resumed or removed the hospital.
+			if bytes.Contains(bytes.Join(upgradeEntries, nil), []byte(`"outcome":"applied"`)) {
+				continue
 			}
+			for _, hospital := range upgraded.Membership.Hospitals {
+				isNamed := func(entry *auditlog.Verdict) bool { return entry.Hospital == hospital.Name }
+				if slices.ContainsFunc(convictions, isNamed) && !hospital.IsSuspended {
+					t.Errorf("the guilty hospital %q is not suspended after the upgrade", hospital.Name)
+				}
+			}
+			convictionCount += len(convictions)
 		}
-		if expected := uint64(len(chain.Roots)) + 1; state.Domain.Round != expected {
-			t.Fatalf("chain %d ends in round %d, expected %d", chainIndex, state.Domain.Round, expected)
+	}
+	if convictionCount == 0 {
+		t.Error("no upgrade has interrupted a round with a conviction")
+	}
+}
+
+// upgradeCopy returns what an upgrade in the next block would make of state.
+func (chain *chain) upgradeCopy(state *round.State) (entries [][]byte, next *round.Snapshot) {
+	copied, _ := round.Open(state.Snapshot)
+	for _, block := range chain.Blocks[copied.Height:state.Height] {
+		copied.ExecuteBlock(&block)
+	}
+	payloads := []*protocol.Payload{{Kind: protocol.PayloadUpgrade}}
+	return copied.ExecuteBlock(&protocol.FinalizedBlock{Height: state.Height + 1, Payloads: payloads})
+}
+
+func checkInvestigationsEnded(t *testing.T, log [][]byte, upgraded *round.Snapshot) {
+	listRounds := func(entryType string) (rounds []uint64) {
+		for _, header := range parseEntries[auditlog.Header](log, entryType) {
+			rounds = append(rounds, header.Round)
+		}
+		return slices.Sorted(slices.Values(rounds))
+	}
+	expected := listRounds(auditlog.TypeInvestigation)
+	if actual := listRounds(auditlog.TypeInvestigationEnd); !slices.Equal(actual, expected) {
+		t.Errorf("the investigations of rounds %v have ended, expected %v", actual, expected)
+	}
+	for _, proposal := range upgraded.Governance.Open {
+		if proposal.Change.Kind == "cancel_investigation" {
+			t.Errorf("proposal %d for an ended investigation is still open", proposal.ID)
 		}
 	}
 }
 
+func parseEntries[T any](entries [][]byte, entryType string) (parsed []*T) {
+	prefix := fmt.Appendf(nil, `{"type":%q`, entryType)
+	for _, entry := range entries {
+		if bytes.HasPrefix(entry, prefix) {
+			parsed = append(parsed, requireValue(auditlog.ParseEntry[T](entry, entryType)))
+		}
+	}
+	return parsed
+}
+
 func TestUpgradeAppliesAChangeThatWaitsInAnIdleRound(t *testing.T) {
 	const version1GovernanceKind = 8
-	chain := (*readFixture[[]chain]("blocks.cbor.gz"))[0]
+	chain := (*readFixture[[]chain](1, "blocks.cbor.gz"))[0]
 	state := chain.openFirstRound()
 	revocation := map[string]any{"Action": map[string]any{"Revoke": []string{state.Membership.Workstations[0].Name}}}
 	state.ExecuteBlock(&protocol.FinalizedBlock{Height: 1, Payloads: []*protocol.Payload{

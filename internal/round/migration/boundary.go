@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -21,13 +22,18 @@ func (round *Round) buildNextSnapshot(block *protocol.FinalizedBlock) snapshot {
 	next.Model = round.result.ModelDigest
 	next.Membership = *round.nextMembers
 	next.Departed = nil
+	for _, name := range round.convicted {
+		if index := membership.FindHospital(round.members.Hospitals, name); index >= 0 {
+			next.Membership.Hospitals = round.copyHospitals(&next.Membership)
+			next.Membership.Hospitals[index].IsSuspended = true
+		}
+	}
 	if round.result.Outcome == auditlog.OutcomePublished {
-		manifest := &round.members.Manifest
 		next.Published = append(next.Published, publishedRound{
 			Round:        round.start.Domain.Round,
 			Aggregate:    round.result.AggregateDigest,
 			Model:        round.result.ModelDigest,
-			MaxSizeBytes: max(manifest.GetFileSize(), 4*manifest.CountParameters()),
+			MaxSizeBytes: max(round.members.Manifest.GetFileSize(), 4*round.getUpdateLength()),
 		})
 	}
 	next.Governance.IdleRoundCount++
@@ -37,10 +43,15 @@ func (round *Round) buildNextSnapshot(block *protocol.FinalizedBlock) snapshot {
 	round.decideProposals(&next)
 	round.recordShareKeyTimes(&next)
 	round.logChangedRecords(&next.Membership)
+	round.finishInvestigations()
+	next.Investigations = round.investigations
 	if next.startsEpoch() {
 		round.logEpoch(&next)
 	}
 	next.Published = next.Published[max(0, len(next.Published)-next.Membership.Settings.RetainedRounds):]
+	if !round.isVersion1() {
+		round.carryModel(&next)
+	}
 	next.Frontier = round.frontier
 	return next
 }
@@ -56,7 +67,7 @@ func (round *Round) decideProposals(next *snapshot) {
 		case round.unixMillis >= open.ExpiresUnixMillis:
 			open.Outcome = auditlog.OutcomeExpired
 		case round.isApproved(open) && !next.startsEpoch():
-			next.applyProposal(&open)
+			round.applyProposal(next, &open)
 		default:
 			undecided = append(undecided, open)
 			continue
@@ -80,10 +91,10 @@ func (round *Round) decideProposals(next *snapshot) {
 	}
 }
 
-func (next *snapshot) applyProposal(approved *proposal) {
-	members, err := editMembership(&next.Membership, approved.Change.applyTo)
+func (round *Round) applyProposal(next *snapshot, approved *proposal) {
+	members, err := round.applyChange(&next.Membership, &approved.Change)
 	if err != nil {
-		reason := err.Error()
+		reason := round.formatReason(err)
 		approved.Outcome = auditlog.OutcomeRejected
 		approved.Reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
 		return
@@ -93,8 +104,11 @@ func (next *snapshot) applyProposal(approved *proposal) {
 	switch approved.Change.Kind {
 	case addHospital, removeHospital, replaceKey:
 		next.Domain.Epoch++
-	case setModel:
+	case setModel, rollBack:
 		next.Model = approved.Change.Model
+		round.replacement = new(approved.Change)
+	case cancelInvestigation:
+		round.canceledRounds = append(round.canceledRounds, approved.Change.Round)
 	}
 }
 
@@ -103,8 +117,9 @@ func (round *Round) closeProposal(next *snapshot, decided proposal) {
 	decided.Change.Manifest = nil
 	closed := next.Governance.Closed
 	next.Governance.Closed = append(closed[max(0, len(closed)-retainedClosedCount+1):], decided)
-	round.appendEntry(decisionEntry{
-		round.newHeader("decision"), decided.ID, decided.Outcome, decided.Approvers, decided.Reason,
+	round.appendEntry(auditlog.Decision{
+		Header:   round.newHeader(auditlog.TypeDecision),
+		Proposal: decided.ID, Outcome: decided.Outcome, Approvers: decided.Approvers, Reason: decided.Reason,
 	})
 }
 
@@ -123,10 +138,11 @@ func (round *Round) recordShareKeyTimes(next *snapshot) {
 
 func (round *Round) logChangedRecords(next *membership.Membership) {
 	current := round.members
-	newHospitalEntry := func(hospital membership.Hospital) hospitalEntry {
-		return hospitalEntry{
-			round.newHeader("hospital"), hospital.Name, hospital.Address, hospital.Key, hospital.Quota,
-			hospital.IsSuspended, membership.FindHospital(next.Hospitals, hospital.Name) < 0,
+	newHospitalEntry := func(hospital membership.Hospital) auditlog.Hospital {
+		return auditlog.Hospital{
+			Header: round.newHeader(auditlog.TypeHospital), Hospital: hospital.Name, Address: hospital.Address,
+			Key: hospital.Key, Quota: hospital.Quota, SampleQuota: hospital.SampleQuota,
+			IsSuspended: hospital.IsSuspended, IsRemoved: membership.FindHospital(next.Hospitals, hospital.Name) < 0,
 		}
 	}
 	for _, hospital := range current.Hospitals {
@@ -141,32 +157,52 @@ func (round *Round) logChangedRecords(next *membership.Membership) {
 			round.appendEntry(entry)
 		}
 	}
+	for _, hospital := range current.Hospitals {
+		var standby membership.Standby
+		if index := membership.FindHospital(next.Hospitals, hospital.Name); index >= 0 {
+			standby = next.Hospitals[index].Standby
+		}
+		if logged := cmp.Or(standby, hospital.Standby); standby != hospital.Standby {
+			round.appendEntry(auditlog.Standby{
+				Header: round.newHeader(auditlog.TypeStandby), Hospital: hospital.Name, Key: logged.Key,
+				Address: logged.Address, LocalAddress: logged.LocalAddress, IsRevoked: !standby.IsEnrolled(),
+			})
+		}
+	}
 	for id, workstation := range next.Workstations {
 		if id >= len(current.Workstations) || current.Workstations[id] != workstation {
-			round.appendEntry(workstationEntry{
-				round.newHeader("workstation"), workstation.Name, workstation.Hospital, workstation.Key,
-				workstation.MaxSampleCount, workstation.IsRevoked,
+			round.appendEntry(auditlog.Workstation{
+				Header:      round.newHeader(auditlog.TypeWorkstation),
+				Workstation: workstation.Name, Hospital: workstation.Hospital, Key: workstation.Key,
+				MaxSampleCount: workstation.MaxSampleCount, IsRevoked: workstation.IsRevoked,
 			})
 		}
 	}
 	for _, auditor := range slices.Concat(current.Auditors, next.Auditors) {
 		isRemoved := !slices.Contains(next.Auditors, auditor)
 		if isRemoved || !slices.Contains(current.Auditors, auditor) {
-			round.appendEntry(auditorEntry{round.newHeader("auditor"), auditor.Name, auditor.Key, isRemoved})
+			round.appendEntry(auditlog.Auditor{
+				Header:  round.newHeader(auditlog.TypeAuditor),
+				Auditor: auditor.Name, Key: auditor.Key, IsRemoved: isRemoved,
+			})
 		}
 	}
 }
 
 func (round *Round) logEpoch(next *snapshot) {
-	entry := epochEntry{header: round.newHeader("epoch"), Epoch: next.Domain.Epoch}
+	entry := auditlog.Epoch{Header: round.newHeader(auditlog.TypeEpoch), Epoch: next.Domain.Epoch}
 	for _, hospital := range next.Membership.Hospitals {
-		entry.Validators = append(entry.Validators, epochValidator{hospital.Name, hospital.Address, hospital.Key})
+		entry.Validators = append(entry.Validators, newEpochValidator(hospital))
 	}
 	round.appendEntry(entry)
 	for _, hospital := range round.members.Hospitals {
-		hasKey := func(other epochValidator) bool { return other.Key == hospital.Key }
+		hasKey := func(other auditlog.EpochValidator) bool { return other.Key == hospital.Key }
 		if !slices.ContainsFunc(entry.Validators, hasKey) {
-			next.Departed = append(next.Departed, epochValidator{hospital.Name, hospital.Address, hospital.Key})
+			next.Departed = append(next.Departed, newEpochValidator(hospital))
 		}
 	}
+}
+
+func newEpochValidator(hospital membership.Hospital) auditlog.EpochValidator {
+	return auditlog.EpochValidator{Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key}
 }

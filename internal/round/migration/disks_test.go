@@ -6,20 +6,22 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// recording holds states in which a scripted consortium of version 1 could have been stopped, and its whole log.
-// testdata/recorder/disks_test.go has the script.
+// recording holds states in which a scripted consortium of a release could have been stopped, and its whole log.
+// testdata/version*/recorder/disks_test.go has the script.
 type recording struct {
 	Charter membership.Charter
 	Values  []struct {
@@ -80,64 +82,77 @@ func findEntry(entries [][]byte, format string, arguments ...any) int {
 	return slices.IndexFunc(entries, func(entry []byte) bool { return bytes.HasPrefix(entry, prefix) })
 }
 
+// runForEachVersion runs a parallel subtest with the recording of each legacy version.
+func runForEachVersion(t *testing.T, check func(t *testing.T, recorded *recording)) {
+	for version := 1; version <= migration.LastVersion; version++ {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			t.Parallel()
+			check(t, readFixture[recording](version, "disks.cbor.gz"))
+		})
+	}
+}
+
+func TestUpgradeFromEachStop(t *testing.T) { runForEachVersion(t, checkEachStop) }
+
 // Validator 4, which the recording removes, is never the late one.
-func TestUpgradeFromEachStop(t *testing.T) {
-	recorded := readFixture[recording]("disks.cbor.gz")
+func checkEachStop(t *testing.T, recorded *recording) {
 	emptyDisks := make([][]int, recordedHospitalCount)
 	stops := append([]stop{{"genesis", emptyDisks, emptyDisks, 2}}, recorded.Stops...)
 	for index, stop := range stops {
 		for offset, disks := range [][][]int{stop.Disks, stop.SyncedDisks} {
 			t.Run(fmt.Sprintf("%d,%s,powerLoss=%t", index, stop.Name, offset == 1), func(t *testing.T) {
 				t.Parallel()
-				recorded.checkUpgrade(t, recorded.newCluster(t, disks), stop.LogSize, (index+2*offset)%4)
+				cluster := recorded.newCluster(t, disks)
+				if recorded.Charter.Version == 1 && index == len(stops)-1 && offset == 1 {
+					checkUncertifiedSnapshotIsNotInstalled(t, cluster)
+				}
+				recorded.checkUpgrade(t, cluster, stop.LogSize, (index+2*offset)%4)
 			})
 		}
 	}
 }
 
-func TestWipedValidatorJoinsAnUpgradedLedger(t *testing.T) {
-	recorded := readFixture[recording]("disks.cbor.gz")
+func TestWipedValidatorJoinsAnUpgradedLedger(t *testing.T) { runForEachVersion(t, checkWipedValidator) }
+
+func checkWipedValidator(t *testing.T, recorded *recording) {
 	for _, stop := range []stop{recorded.Stops[1], recorded.Stops[len(recorded.Stops)-1]} {
 		stop.Disks[0] = nil
 		recorded.checkUpgrade(t, recorded.newCluster(t, stop.Disks), stop.LogSize, 0)
 	}
 }
 
-// After a power loss at the last stop, no validator has a checkpoint of the snapshot that validator 0 needs.
-func TestUncertifiedSnapshotNeedsAnHonestSender(t *testing.T) {
-	const faultyIndex = 1
-	recorded := readFixture[recording]("disks.cbor.gz")
-	cluster := recorded.newCluster(t, recorded.Stops[len(recorded.Stops)-1].SyncedDisks)
-	answerCount := 0
-	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		if envelope.Message.Kind == wire.KindSnapshot {
-			envelope.IsDropped = envelope.From != faultyIndex
-			answerCount++
-		}
-	}
+// After a power loss at the last stop of version 1, no validator has a checkpoint of the snapshot that validator 0
+// needs. Its two holders are no quorum, so it must wait until validator 3 has started and signed.
+func checkUncertifiedSnapshotIsNotInstalled(t *testing.T, cluster *nodetest.Cluster) {
 	for _, validator := range cluster.Validators[:3] {
 		validator.Start()
 	}
 	expected := cluster.Validators[0].Node.GetStatus().Round
-	cluster.WaitUntil("several snapshots from each peer", func() bool { return answerCount >= 8 })
+	cluster.RunFor(time.Minute)
 	if actual := cluster.Validators[0].Node.GetStatus().Round; actual != expected {
-		t.Fatalf("the validator is in round %d after the snapshots of one peer, expected %d", actual, expected)
+		t.Fatalf("the validator is in round %d without a checkpoint of it, expected %d", actual, expected)
 	}
+	cluster.Validators[3].Start()
 }
 
-// A validator that is far behind votes, so the upgrade is finalized while its checkpoint still needs that validator.
+// Validator 3 stops between the upgrade and its checkpoint, which then needs validator 0. That one is far behind.
 func TestSnapshotIsServedAfterAnUncertifiedUpgrade(t *testing.T) {
-	recorded := readFixture[recording]("disks.cbor.gz")
+	runForEachVersion(t, checkSnapshotIsServed)
+}
+
+func checkSnapshotIsServed(t *testing.T, recorded *recording) {
 	cluster := recorded.newCluster(t, recorded.Stops[len(recorded.Stops)-1].Disks)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		envelope.IsDropped = envelope.Message.Kind == wire.KindSnapshot
+		envelope.IsDropped = envelope.Message.Kind == wire.KindCheckpointSignature
 	}
-	for _, validator := range cluster.Validators[:3] {
+	for _, validator := range cluster.Validators[1:4] {
 		validator.Start()
 	}
 	cluster.WaitForAll("the upgrade", func(validator *nodetest.Validator) bool {
-		return validator.Index == 0 || validator.Node.GetStatus().IsReady
+		return findEntry(readLog(validator), `{"type":"upgrade"`) >= 0
 	})
+	cluster.RunFor(time.Second)
+	cluster.Validators[3].Stop()
 	cluster.Intercept = nil
 	for _, validator := range cluster.Validators[1:3] {
 		validator.Start()
@@ -154,7 +169,7 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 	}
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		if len(envelope.ListPayloads(protocol.PayloadRecovery)) > 0 {
-			t.Fatalf("validator %d releases shares of a round of version 1", envelope.From)
+			t.Fatalf("validator %d releases shares of a recorded round", envelope.From)
 		}
 	}
 	first := cluster.Validators[(lateIndex+1)%4]
@@ -163,7 +178,7 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 	upgradeIndex := findEntry(entries, `{"type":"upgrade"`)
 	if upgradeIndex < logSize ||
 		!slices.EqualFunc(entries[:upgradeIndex], recording.Entries[:upgradeIndex], bytes.Equal) {
-		t.Fatalf("expected at least %d entries of version 1 before the upgrade in\n%s", logSize, entries)
+		t.Fatalf("expected at least %d recorded entries before the upgrade in\n%s", logSize, entries)
 	}
 	checkInterruptedRound(t, entries[:upgradeIndex], entries[upgradeIndex:])
 
@@ -185,6 +200,9 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 // checkInterruptedRound requires that a round with a roster fails with its credits, and that one before the recorded
 // check-ins opens again.
 func checkInterruptedRound(t *testing.T, before, after [][]byte) {
+	after = slices.DeleteFunc(slices.Clone(after), func(entry []byte) bool {
+		return bytes.HasPrefix(entry, []byte(`{"type":"investigation_end"`))
+	})
 	number := requireValue(auditlog.ParseEntry[auditlog.Upgrade](after[0], auditlog.TypeUpgrade)).Round
 	roundEntries := before[findEntry(before, `{"type":"round_open","round":%d,`, number):]
 	if findEntry(after, `{"type":"round_open","round":%d,`, number) == 1 &&

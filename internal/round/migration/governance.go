@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -18,7 +17,7 @@ const (
 
 // errRefused stands for each refusal whose text never reached the log: that of an action, or of a change that is
 // invalid in every state and so never became a proposal.
-var errRefused = errors.New("refused by the rules of version 1")
+var errRefused = errors.New("refused by the rules of a legacy version")
 
 type governanceState struct {
 	ProposalCount  uint64
@@ -52,17 +51,14 @@ func (round *Round) executeSubmission(hospital int, submitted *submission) {
 	case requested.Propose != nil:
 		round.openProposal(name, requested.Propose)
 	case requested.Approve != 0:
-		if open := round.findOpenProposal(requested.Approve); open != nil && !slices.Contains(open.Approvers, name) {
-			open.Approvers = append(open.Approvers, name)
-			round.appendEntry(approvalEntry{round.newHeader("approval"), open.ID, name})
-		}
+		round.approveProposal(name, requested)
 	case requested.Withdraw != 0:
 		open := round.findOpenProposal(requested.Withdraw)
 		if open != nil && open.Proposer == name && !round.isApproved(*open) {
 			open.Outcome = auditlog.OutcomeWithdrawn
 		}
 	default:
-		round.applyOwnAction(name, requested)
+		round.applyOwnAction(hospital, requested)
 	}
 }
 
@@ -73,21 +69,55 @@ func (round *Round) openProposal(proposer string, proposed *motion) {
 			continue
 		}
 		isRepeated := other.Outcome == "" && bytes.Equal(wire.Encode(other.motion), wire.Encode(proposed))
-		if isRepeated || other.Change.Kind == setModel && proposed.Change.Kind == setModel {
+		isSecondPin := other.Change.Kind == pinModel && proposed.Change.Kind == pinModel
+		if isRepeated || isSecondPin || other.Change.replacesModel() && proposed.Change.replacesModel() {
 			return
 		}
 		openCount++
 	}
-	_, err := editMembership(round.nextMembers, proposed.Change.applyTo)
-	if err != nil || openCount >= maxOpenProposals {
+	_, err := round.applyChange(round.nextMembers, &proposed.Change)
+	if err != nil || openCount >= maxOpenProposals || !round.hasTarget(&proposed.Change) {
 		return
 	}
 	round.governance.ProposalCount++
 	id := round.governance.ProposalCount
 	opened := proposal{motion: *proposed, ID: id, Proposer: proposer, Approvers: []string{proposer}}
 	round.governance.Open = append(round.governance.Open, opened)
-	expiry := time.UnixMilli(proposed.ExpiresUnixMillis).UTC()
-	round.appendEntry(proposalEntry{round.newHeader("proposal"), id, proposer, proposed.Change, expiry})
+	round.appendEntry(auditlog.Proposal{
+		Header: round.newHeader(auditlog.TypeProposal), Proposal: id, Hospital: proposer,
+		Change: auditlog.FormatEntry(proposed.Change), Expires: time.UnixMilli(proposed.ExpiresUnixMillis).UTC(),
+	})
+}
+
+// hasTarget reports whether the model or the investigation that proposed names, if any, exists.
+func (round *Round) hasTarget(proposed *change) bool {
+	switch proposed.Kind {
+	case pinModel:
+		hasDigest := func(retained retainedModel) bool { return retained.Digest == proposed.Model }
+		return slices.ContainsFunc(round.start.listModels(), hasDigest)
+	case rollBack:
+		return slices.ContainsFunc(round.start.listModels(), proposed.restoresModel)
+	case cancelInvestigation:
+		hasRound := func(open *investigation) bool { return open.Round == proposed.Round }
+		return slices.ContainsFunc(round.investigations.Open, hasRound)
+	}
+	return true
+}
+
+func (round *Round) approveProposal(approver string, requested *action) {
+	open := round.findOpenProposal(requested.Approve)
+	if open == nil || slices.Contains(open.Approvers, approver) {
+		return
+	}
+	approved := open.motion
+	approved.Change.Manifest = nil
+	digest := wire.Domain{}.Hash("governance-proposal", open.ID, open.Proposer, approved)
+	if round.isVersion1() || requested.ProposalDigest == digest {
+		open.Approvers = append(open.Approvers, approver)
+		round.appendEntry(auditlog.Approval{
+			Header: round.newHeader(auditlog.TypeApproval), Proposal: open.ID, Hospital: approver,
+		})
+	}
 }
 
 func (round *Round) findOpenProposal(id uint64) *proposal {
@@ -107,54 +137,4 @@ func (round *Round) isChangeWaiting() bool {
 	isDecided := func(open proposal) bool { return open.Outcome != "" || round.isApproved(open) }
 	return round.nextMembers != round.members || slices.Contains(round.actionCounts, maxActionsPerRound) ||
 		slices.ContainsFunc(round.governance.Open, isDecided)
-}
-
-func (round *Round) applyOwnAction(hospital string, requested *action) {
-	previous := round.nextMembers
-	next, err := editMembership(previous, func(members *membership.Membership) error {
-		return requested.applyTo(members, &members.Hospitals[membership.FindHospital(members.Hospitals, hospital)])
-	})
-	if err != nil {
-		return
-	}
-	if !slices.Equal(next.Workstations, previous.Workstations) || !slices.Equal(next.Hospitals, previous.Hospitals) {
-		round.nextMembers = next
-	}
-}
-
-// applyTo edits members with what hospital, one of its elements, may change alone.
-func (requested *action) applyTo(members *membership.Membership, hospital *membership.Hospital) error {
-	if requested.ShareKey != nil {
-		hospital.ShareKey = *requested.ShareKey
-	}
-	idsByName := map[string]int{}
-	nameCount := 0
-	for id, workstation := range members.Workstations {
-		idsByName[workstation.Name] = id
-		if workstation.Hospital == hospital.Name {
-			nameCount++
-		}
-	}
-	for _, name := range requested.Revoke {
-		id, isFound := idsByName[name]
-		if !isFound || members.Workstations[id].Hospital != hospital.Name {
-			return errRefused
-		}
-		members.Workstations[id].IsRevoked = true
-	}
-	for _, enrolled := range requested.Enroll {
-		workstation := membership.Workstation{
-			Name: enrolled.Name, Hospital: hospital.Name, Key: enrolled.Key, MaxSampleCount: enrolled.MaxSampleCount,
-		}
-		switch id, isFound := idsByName[enrolled.Name]; {
-		case isFound && members.Workstations[id].Hospital == hospital.Name:
-			members.Workstations[id] = workstation
-		case isFound || nameCount >= namesPerQuota*hospital.Quota:
-			return errRefused
-		default:
-			members.Workstations = append(members.Workstations, workstation)
-			nameCount++
-		}
-	}
-	return nil
 }

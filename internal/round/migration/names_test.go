@@ -12,7 +12,7 @@ import (
 func TestBlocksOfVersion1AddOnlyNamesOfUnicode15(t *testing.T) {
 	const version1GovernanceKind = 8
 	for name, expectedCount := range map[string]int{"北": 1, "\U0002ebf0": 0} {
-		chain := (*readFixture[[]chain]("blocks.cbor.gz"))[0]
+		chain := (*readFixture[[]chain](1, "blocks.cbor.gz"))[0]
 		members := &chain.Charter.Membership
 		members.Hospitals[0].Quota++
 		members.Auditors = append(members.Auditors, membership.Auditor{

@@ -1,10 +1,12 @@
-// Package migration derives the log entries and snapshots of the blocks that protocol version 1 ordered, up to the
-// first block with a payload of the current version. That block ends or reopens the round in progress.
+// Package migration derives the log entries and snapshots of the blocks that protocol versions 1 and 2 ordered, up to
+// the first block with a payload of the current version. That block ends or reopens the round in progress.
 //
-// Version 1 synced its blocks but not its log, and its validators may have stopped at different heights, so only the
-// blocks determine which entries a checkpoint may cover. The rules here are therefore frozen, including the error texts
-// that reach the log. They verify no signature and take no part in a round: a quorum has validated each payload.
-// The only shared encodings are those that the ledger ID and the snapshot digests fix.
+// Those versions synced their blocks but not their log, and their validators may have stopped at different heights, so
+// only the blocks determine which entries a checkpoint may cover. The rules here are therefore frozen, including the
+// error texts that reach the log. They take no part in a round and validate no payload, because a quorum has done so.
+//
+// The package imports no current execution rule. It shares only what stored data fixes anyway: the types of the log
+// and of the genesis file, and the functions that parse their values.
 package migration
 
 import (
@@ -17,10 +19,10 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// Version is the version of the genesis files and snapshots that this package reads.
-const Version = 1
+// LastVersion is the latest version of the genesis files, snapshots and payloads that this package reads.
+const LastVersion = 2
 
-// snapshot is the state of version 1 at a round boundary. Its fields have the meanings of those of round.Snapshot.
+// snapshot is the state at a round boundary. Its fields have the meanings of those of round.Snapshot.
 type snapshot struct {
 	Version    int
 	Domain     wire.Domain
@@ -33,14 +35,13 @@ type snapshot struct {
 	UnixMillis int64
 	Published  []publishedRound
 	Governance governanceState
-	Departed   []epochValidator
-}
-
-type publishedRound struct {
-	Round        uint64
-	Aggregate    wire.Digest
-	Model        wire.Digest
-	MaxSizeBytes int
+	Departed   []auditlog.EpochValidator
+	// The remaining fields are zero in version 1.
+	Models         []retainedModel    `cbor:",omitempty"`
+	Investigations investigationState `cbor:",omitempty"`
+	NormLevel      uint8              `cbor:",omitempty"`
+	OptimizerState wire.Digest        `cbor:",omitzero"`
+	Evaluation     evaluationSummary  `cbor:",omitzero"`
 }
 
 type opening struct {
@@ -50,29 +51,71 @@ type opening struct {
 	Manifest  model.Manifest
 	Model     wire.Digest
 	IsPaused  bool
+	// The remaining fields are zero in version 1.
+	InvestigatedRounds []uint64          `cbor:",omitempty"`
+	NormLevel          uint8             `cbor:",omitempty"`
+	AppliedRoundCount  uint64            `cbor:",omitempty"`
+	Configuration      map[string]string `cbor:",omitempty"`
+	Evaluation         evaluationSummary `cbor:",omitzero"`
 }
 
-// EncodeGenesisSnapshot returns the snapshot before round 1 of a charter of version 1, and the one entry of its log.
+func (start *snapshot) encodeOpening() []byte {
+	members := &start.Membership
+	result := opening{
+		Domain: start.Domain, Hospitals: members.Hospitals, Settings: members.Settings, Manifest: members.Manifest,
+		Model: start.Model, IsPaused: members.IsPaused, NormLevel: start.NormLevel, Evaluation: start.Evaluation,
+		AppliedRoundCount: start.getCurrentModel().AppliedRoundCount, Configuration: members.Configuration,
+	}
+	for _, open := range start.Investigations.Open {
+		if open.Scope != nil {
+			result.InvestigatedRounds = append(result.InvestigatedRounds, open.Round)
+		}
+	}
+	return wire.Encode(result)
+}
+
+// EncodeGenesisSnapshot returns the snapshot before round 1 of a charter up to LastVersion, and the entry of its log.
 func EncodeGenesisSnapshot(charter *membership.Charter) (snapshotBytes, entry []byte) {
 	committee := charter.GetCommittee()
 	first := snapshot{
-		Version:    Version,
+		Version:    charter.Version,
 		Domain:     committee.GetDomain(1),
 		Certifier:  *committee,
 		Membership: charter.Membership,
 		Model:      charter.Model,
 		UnixMillis: charter.FoundedUnixMillis,
 	}
-	entry = auditlog.FormatEntry(genesisEntry{header{Type: "genesis"}, Version, committee.Ledger})
+	entry = auditlog.FormatEntry(auditlog.Genesis{
+		Header: auditlog.Header{Type: auditlog.TypeGenesis}, Version: 1, Ledger: committee.Ledger,
+	})
 	first.Frontier.Append(entry)
 	return wire.Encode(first), entry
 }
 
-// decodeCertified decodes a snapshot or a payload body that a quorum of version 1 has accepted.
+// IsLegacyVersion reports whether this package has the rules of version.
+func IsLegacyVersion(version int) bool { return version >= 1 && version <= LastVersion }
+
+// ConvertSnapshot returns data in the encoding of round.Snapshot. Only a snapshot of a legacy version changes.
+func ConvertSnapshot(data []byte) []byte {
+	decoded, err := wire.Decode[snapshot](data)
+	if err != nil || !IsLegacyVersion(decoded.Version) {
+		return data
+	}
+	return decoded.encodeCurrentFields()
+}
+
+// encodeCurrentFields is the only step that knows the current format. It leaves out what round.Snapshot lacks.
+func (converted snapshot) encodeCurrentFields() []byte {
+	converted.Models = converted.listModels()
+	converted.Investigations = investigationState{}
+	return wire.Encode(converted)
+}
+
+// decodeCertified decodes a snapshot or a payload body that a quorum has accepted.
 func decodeCertified[T any](data []byte) *T {
 	value, err := wire.Decode[T](data)
 	if err != nil {
-		panic(fmt.Sprintf("certified value of version %d: %v", Version, err))
+		panic(fmt.Sprintf("certified value of a protocol version up to %d: %v", LastVersion, err))
 	}
 	return value
 }

@@ -8,14 +8,16 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 )
 
 const (
 	maxWorkstationCount = 100_000
 	namesPerQuota       = 3
+	maxSampleCount      = 1 << 24
 )
 
-// validateMembership makes its checks in the order of version 1, because the first failure is the logged reason of a
+// validateMembership makes its checks in their original order, because the first failure is the logged reason of a
 // rejected proposal.
 func validateMembership(members *membership.Membership) error {
 	if err := checkLimits(members); err != nil {
@@ -34,9 +36,14 @@ func validateMembership(members *membership.Membership) error {
 		}
 	}
 	reservedCount := len(members.Workstations)
+	enrolledSamples := members.SumEnrolledSamples()
 	for index, hospital := range members.Hospitals {
 		if err := seen.addHospital(members.Hospitals[:index], hospital, enrolledCounts[hospital.Name]); err != nil {
 			return err
+		}
+		quota := hospital.SampleQuota
+		if quota > maxWorkstationCount*maxSampleCount || quota != 0 && enrolledSamples[hospital.Name] > quota {
+			return errRefused
 		}
 		reservedCount += max(0, namesPerQuota*hospital.Quota-nameCounts[hospital.Name])
 	}
@@ -59,6 +66,13 @@ func checkLimits(members *membership.Membership) error {
 	)
 	settings := &members.Settings
 	hospitalCount := len(members.Hospitals)
+	_, hasMoments := optimizerMomentCounts[model.Algorithm(settings.ServerOptimizer)]
+	isOptimizerKnown := hasMoments || cmp.Or(settings.ServerOptimizer, "fedavg") == "fedavg"
+	if !isOptimizerKnown || settings.Metrics != "" && len(settings.ListMetrics()) == 0 {
+		return errRefused
+	}
+	// An absent setting stands for a valid default.
+	valid := new(0.5)
 	return cmp.Or(
 		checkRange("the number of hospitals", hospitalCount, 4, 148),
 		checkRange("the number of workstations", len(members.Workstations), 0, maxWorkstationCount),
@@ -70,11 +84,20 @@ func checkLimits(members *membership.Membership) error {
 		checkRange("min_neighbor_hospitals", getMinNeighborHospitals(members),
 			identity.GetThreshold(hospitalCount), identity.GetQuorum(hospitalCount)-1),
 		checkRange("min_survivor_fraction", settings.MinSurvivorFraction, 0.01, 1),
-		checkRange("max_sample_count", settings.MaxSampleCount, 1, 1<<24),
+		checkRange("max_sample_count", settings.MaxSampleCount, 1, maxSampleCount),
 		checkRange("max_batch_size", settings.MaxBatchSize, 1, 1024),
 		checkRange("own_batch_budget", settings.OwnBatchBudget, 2, 1024),
 		checkRange("guest_batch_budget", settings.GuestBatchBudget, 0, 1024),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, 4096),
+		checkRange("investigation_interval", settings.InvestigationInterval, 0, 1e9),
+		checkRange("norm_limit", cmp.Or(settings.NormLimit, *valid), 0x1p-40, 0x1p40),
+		checkRange("statistics_limit", cmp.Or(settings.StatisticsLimit, *valid), 1e-3, 1e6),
+		checkRange("noise_ratio", *cmp.Or(settings.NoiseRatio, valid), 0, 16),
+		checkRange("server_learning_rate", cmp.Or(settings.ServerLearningRate, *valid), 1e-12, 1e3),
+		checkRange("server_momentum", *cmp.Or(settings.ServerMomentum, valid), 0, 0.99999),
+		checkRange("server_beta2", *cmp.Or(settings.ServerBeta2, valid), 0, 0.99999),
+		checkRange("server_tau", *cmp.Or(settings.ServerTau, valid), 1e-12, 1e3),
+		members.Configuration.Validate(),
 	)
 }
 
@@ -126,7 +149,7 @@ func (seen uniquenessCheck) addWorkstation(members *membership.Membership, works
 func (seen uniquenessCheck) addHospital(
 	earlier []membership.Hospital, hospital membership.Hospital, enrolledCount int,
 ) error {
-	if membership.ValidateAddress(hospital.Address) != nil || hospital.ShareKey.ValidateP256() != nil {
+	if membership.ValidateAddress(hospital.Address) != nil || hospital.ShareKey.Validate() != nil {
 		return errRefused
 	}
 	if err := seen.addMember("hospital", hospital.Name, &hospital.Key); err != nil {
@@ -142,7 +165,16 @@ func (seen uniquenessCheck) addHospital(
 		return fmt.Errorf("hospital %s: quota is %d, expected %d (its enrolled workstations) to %d",
 			quoteName(hospital.Name), hospital.Quota, enrolledCount, maxWorkstationCount)
 	}
-	return nil
+	standby := hospital.Standby
+	if !standby.IsEnrolled() {
+		return nil
+	}
+	for _, address := range []string{standby.Address, cmp.Or(standby.LocalAddress, standby.Address)} {
+		if membership.ValidateAddress(address) != nil {
+			return errRefused
+		}
+	}
+	return seen.addMember("the standby gateway of hospital", hospital.Name, &standby.Key)
 }
 
 // quoteName equals the verb %q for a valid name or address, and needs no Unicode table.

@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
-# Writes the fixtures in this directory with the code of the last release of protocol version 1.
-# Arguments go to the recorder: with -chains 2000, the test of blocks.cbor.gz is a long differential test.
+# Usage: record.sh VERSION [RECORDER_FLAG...]
+# Writes the fixtures in versionVERSION/ with the code of the last release of that protocol version.
+# With -chains 2000, the test of blocks.cbor.gz is a long differential test.
 set -euo pipefail
-fixture_directory=$(dirname "$(realpath "$0")")
+release_commits=([1]=ca54d32 [2]=b92a03e)
+fixture_directory=$(dirname "$(realpath "$0")")/version$1
 checkout=$(mktemp -d)
 trap 'rm -rf "$checkout"' EXIT
-git -C "$(git -C "$fixture_directory" rev-parse --show-toplevel)" archive ca54d32 | tar -x -C "$checkout"
+git -C "$(git -C "$fixture_directory" rev-parse --show-toplevel)" archive "${release_commits[$1]}" | tar -x -C "$checkout"
 cp -R "$fixture_directory/recorder" "$checkout/internal/"
-go test -C "$checkout" -trimpath ./internal/recorder -output "$fixture_directory" "$@"
+go test -C "$checkout" -trimpath ./internal/recorder -output "$fixture_directory" "${@:2}"

@@ -1,5 +1,5 @@
 // Package recorder writes the fixtures of package migration. It compiles only in a checkout of version 1; see
-// ../record.sh.
+// ../../record.sh.
 package recorder
 
 import (
