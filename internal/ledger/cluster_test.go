@@ -70,6 +70,8 @@ type node struct {
 	isByzantine bool
 	// alterMessage may change an outgoing message, and returns false to drop it.
 	alterMessage func(to *node, message *wire.Message) bool
+	// extraLatency is added to each message to or from the node.
+	extraLatency time.Duration
 	// heightOffset falsifies the height in heartbeats.
 	heightOffset uint64
 	// snapshotHeight is the lowest height from which the application can restart.
@@ -130,6 +132,8 @@ func (cluster *cluster) getHeight() uint64 { return uint64(len(cluster.history) 
 func (cluster *cluster) getLeader(observer *node) *node {
 	return cluster.nodesByKey[observer.state.committee.Keys[observer.ledger.GetStatus().Leader]][0]
 }
+
+func (node *node) getTerm() uint64 { return node.ledger.instance.replica.GetTerms().Current }
 
 // submitBody submits a new body with prefix and returns it.
 func (node *node) submitBody(prefix string) string {

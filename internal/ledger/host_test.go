@@ -74,7 +74,8 @@ func (cluster *cluster) transmit(sender, receiver *node, deliver func()) {
 		return
 	}
 	for isFirst := true; isFirst || cluster.random.Float64() < cluster.duplicateRate; isFirst = false {
-		cluster.RunAfter(cluster.latency+cluster.drawDuration(cluster.maxJitter), func() {
+		latency := cluster.latency + sender.extraLatency + receiver.extraLatency
+		cluster.RunAfter(latency+cluster.drawDuration(cluster.maxJitter), func() {
 			if receiver.process != nil {
 				deliver()
 			}

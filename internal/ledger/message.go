@@ -14,7 +14,7 @@ import (
 const (
 	KindBlockRequest   = consensus.KindLimit            // BlockRequest
 	KindPayloadRequest = consensus.KindLimit + 1        // []Locator
-	KindPong           = consensus.KindLimit + 2        // Ping
+	KindPong           = consensus.KindLimit + 2        // Pong
 	KindPayloads       = wire.KindLedgerPayloadBase     // []protocol.Payload
 	KindInventory      = wire.KindLedgerPayloadBase + 1 // Inventory: stale pending payloads
 	// Inventory: those of an inventory that were finalized by its height

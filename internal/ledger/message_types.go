@@ -30,7 +30,7 @@ func ListMessageTypes() wire.MessageTypes {
 		consensus.KindRecoveryRequest:  {Decode: decodeHeader[consensus.Nonce], Limits: certificates},
 		consensus.KindRecoveryResponse: {Decode: decodeHeader[consensus.RecoveryResponse], Limits: certificates},
 		KindPing:                       {Decode: decodeHeader[Ping], Limits: certificates},
-		KindPong:                       {Decode: decodeHeader[Ping], Limits: certificates},
+		KindPong:                       {Decode: decodeHeader[Pong], Limits: certificates},
 		KindInventory:                  {Decode: decodeHeader[Inventory], Limits: list},
 		KindFinalized:                  {Decode: decodeHeader[Inventory], Limits: list},
 

@@ -22,6 +22,9 @@ type pacemaker struct {
 	isTickScheduled bool
 	hasWork         bool
 	backoff         backoff
+	// localDelay tracks how late the ticks run.
+	localDelay decayingPeak
+	slowness   slownessDetector
 	// The replica's progress when it was last observed.
 	terms                  consensus.Terms
 	lockView, commitHeight uint64
@@ -85,7 +88,12 @@ func (instance *instance) updatePacemaker() {
 		pacemaker.termFirstView = min(pacemaker.termFirstView, replica.GetView())
 	}
 	if height := replica.GetCommitHeight(); height > pacemaker.commitHeight {
-		pacemaker.commitHeight, pacemaker.backoff.hasCommit, pacemaker.commitSince = height, true, now
+		pacemaker.commitHeight = height
+		pacemaker.commitSince = now
+		// The timeouts that ended the previous term carry votes, which can complete a commit that came too late.
+		if replica.GetCertificates().GetCommitProof().Header.View >= pacemaker.termFirstView {
+			pacemaker.backoff.hasCommit = true
+		}
 	}
 	if replica.IsViewContested() && pacemaker.contestedView != replica.GetView() {
 		pacemaker.contestedView, pacemaker.contestedSince = replica.GetView(), now
@@ -114,6 +122,7 @@ func (instance *instance) observeTerms(now time.Time) {
 	instance.writer.getBatch().Set(store.NewKey(termsTable, instance.committee.Epoch), wire.Encode(terms))
 	if terms.Current > pacemaker.terms.Current {
 		pacemaker.backoff.endTerm(instance.committee.GetThreshold(), now)
+		pacemaker.slowness.endTerm(now)
 		pacemaker.termSince, pacemaker.stepSince, pacemaker.commitSince = now, now, now
 		pacemaker.hasProposal, pacemaker.termFirstView = false, ^uint64(0)
 		instance.logger.Info("leader changed", "leader", instance.replica.GetLeader(), "term", terms.Current,
@@ -125,7 +134,7 @@ func (instance *instance) observeTerms(now time.Time) {
 func (instance *instance) handleTick(dueAt time.Time) {
 	pacemaker, now := &instance.pacemaker, instance.host.Now()
 	pacemaker.isTickScheduled = false
-	instance.writer.localDelay.addSample(now.Sub(dueAt), now)
+	pacemaker.localDelay.addSample(now.Sub(dueAt), now)
 	instance.submitAccusations(now)
 	instance.queueDeferredSignatures(now.Add(-instance.getBaseTimeout()))
 	if pacemaker.hasWork || instance.isStandby() {
@@ -142,9 +151,10 @@ func (instance *instance) handleTick(dueAt time.Time) {
 		instance.replica.Retransmit()
 		instance.sendPings(now)
 	}
-	// A censoring leader makes steps, so without these pings it would keep a timeout that earlier congestion raised.
-	if now.Sub(instance.roundTrips.pingedAt) >= maxRetryInterval &&
-		instance.getNetworkTimeout() > instance.ledger.config.Options.ViewTimeout {
+	// A censoring or slow leader makes steps, so without these pings it would be judged by an outdated round trip.
+	oldest := instance.pool.FindOldest(nil)
+	if oldest != nil && now.Sub(oldest.ArrivedAt) >= instance.getBaseTimeout()/2 &&
+		now.Sub(instance.roundTrips.pingedAt) >= maxRetryInterval {
 		instance.sendPings(now)
 	}
 	if instance.replica.IsRecovered() {
@@ -161,7 +171,12 @@ func (instance *instance) checkLeader(now time.Time) {
 	}
 	pacemaker.watermark.recordHeights(instance.chain.executed.Height, replica.GetCommitHeight(), now)
 	reachedAt := pacemaker.watermark.reachedAt
-	switch stepWait := now.Sub(getLater(pacemaker.stepSince, pacemaker.recoveringAt)); {
+	instance.checkLeaderSpeed(now)
+	stepWait := now.Sub(getLater(pacemaker.stepSince, pacemaker.recoveringAt))
+	if stepWait >= timeout/2 {
+		pacemaker.backoff.changedAt = now // Half of this timeout would not have sufficed.
+	}
+	switch {
 	case stepWait >= timeout:
 		instance.suspectLeader("no progress")
 	case stepWait >= instance.getBaseTimeout()/2 && !instance.isCandidate(replica.GetAwaitedLeader()):

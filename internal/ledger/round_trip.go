@@ -9,18 +9,23 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// maxRoundTrip keeps an outage, in which no ping is answered, from disabling the timeouts.
-const maxRoundTrip = 2 * time.Second
-
-// Ping is the value of KindPing, and of the KindPong that answers it.
+// Ping is the value of KindPing.
 type Ping struct {
 	_ struct{} `cbor:",toarray"`
 	// SentAt is the time since the asking validator entered the epoch or started.
 	SentAt time.Duration
 }
 
-// roundTripMeter measures the round trip to each validator. A ping takes the payload lane and a pong the consensus
-// lane, so they wait in the same queues as a payload and the vote that needs it.
+// Pong is the value of KindPong.
+type Pong struct {
+	_    struct{} `cbor:",toarray"`
+	Ping Ping
+	// SyncTime is how long the sender's disk currently takes for a sync.
+	SyncTime time.Duration
+}
+
+// roundTripMeter measures the round trip to each validator, with the two syncs of a proposal and a vote. A ping takes
+// the payload lane and a pong the consensus lane, so they wait in the same queues as a payload and the vote for it.
 type roundTripMeter struct {
 	origin, pingedAt time.Time
 	// roundTrips holds the latest measurement, and unansweredSince the time of the first ping after it, or zero.
@@ -42,6 +47,7 @@ func newRoundTripMeter(validatorCount int, now time.Time) roundTripMeter {
 
 // getQuorumRoundTrip returns the q-th smallest round trip. q validators are honest, so faulty ones cannot raise it
 // above the longest honest one. An unanswered ping counts with its age, so the result grows as soon as a queue does.
+// It needs no upper limit: no leader can be elected while no quorum answers, and the next pongs end an outage's effect.
 func (meter *roundTripMeter) getQuorumRoundTrip(quorum int, now time.Time) time.Duration {
 	roundTrips := slices.Clone(meter.roundTrips)
 	for index, since := range meter.unansweredSince {
@@ -50,7 +56,7 @@ func (meter *roundTripMeter) getQuorumRoundTrip(quorum int, now time.Time) time.
 		}
 	}
 	slices.Sort(roundTrips)
-	return min(roundTrips[quorum-1], maxRoundTrip)
+	return roundTrips[quorum-1]
 }
 
 // getRecentRoundTrip returns the highest quorum round trip of the last holdTime. The next pong after a queue has
@@ -78,14 +84,15 @@ func (instance *instance) sendPings(now time.Time) {
 }
 
 func (instance *instance) handlePing(sender int, ping *Ping) error {
-	instance.send(instance.committee.Keys[sender], KindPong, ping)
+	syncTime := instance.writer.measureSyncTime(instance.ledger.config.Options.ViewTimeout)
+	instance.send(instance.committee.Keys[sender], KindPong, Pong{Ping: *ping, SyncTime: syncTime})
 	return nil
 }
 
-// handlePong trusts the time in pong, because a faulty sender can choose its round trip by waiting anyway.
-func (instance *instance) handlePong(sender int, pong *Ping) error {
+// handlePong trusts the times in pong, because a faulty sender can choose its round trip by waiting anyway.
+func (instance *instance) handlePong(sender int, pong *Pong) error {
 	meter := &instance.roundTrips
-	meter.roundTrips[sender] = max(instance.host.Now().Sub(meter.origin)-pong.SentAt, 0)
+	meter.roundTrips[sender] = max(instance.host.Now().Sub(meter.origin)-pong.Ping.SentAt+2*pong.SyncTime, 0)
 	meter.unansweredSince[sender] = time.Time{}
 	return nil
 }

@@ -5,7 +5,7 @@ import "time"
 const (
 	// maxRetryInterval bounds the time from the end of an outage to the next retransmission.
 	maxRetryInterval = time.Second
-	// localDelayFactor covers the leader's sync, the voters' sync and the scheduling between them.
+	// localDelayFactor covers the scheduling of the leader, of the voters, and of the leader again.
 	localDelayFactor = 3
 	// maxLocalDelay keeps one pause of the process from disabling its timeouts.
 	maxLocalDelay      = 2 * time.Second
@@ -60,10 +60,10 @@ func (backoff *backoff) getExponent(now time.Time) int {
 	return backoff.failureExponent
 }
 
-// getBaseTimeout returns the configured timeout plus an allowance for this machine's recent delays.
+// getBaseTimeout returns the configured timeout plus an allowance for the recent delays of this machine's timers.
 func (instance *instance) getBaseTimeout() time.Duration {
 	return instance.ledger.config.Options.ViewTimeout +
-		localDelayFactor*instance.writer.localDelay.getValue(instance.host.Now())
+		localDelayFactor*instance.pacemaker.localDelay.getValue(instance.host.Now())
 }
 
 // getNetworkTimeout returns the time for the two round trips of a step that needs a fetch, and a quarter more.

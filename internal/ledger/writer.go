@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // writer syncs batches outside the event loop, one at a time and in order. All changes that arrive during one sync
@@ -16,9 +17,11 @@ type writer struct {
 	next          *store.Batch
 	nextCallbacks []func()
 	isSyncing     bool
-	callbacks     []func() // of the sync in progress
-	// localDelay tracks how slow this machine's disk and scheduler are.
-	localDelay decayingPeak
+	callbacks     []func()  // of the sync in progress
+	startedAt     time.Time // of the sync in progress
+	// lastSyncTime is the duration of the last sync that wrote a batch, which ended at measuredAt.
+	lastSyncTime time.Duration
+	measuredAt   time.Time
 }
 
 // getBatch returns the batch of the next sync, which starts with the next runAfterSync.
@@ -43,22 +46,45 @@ func (writer *writer) startSync() {
 	if writer.isSyncing || len(writer.nextCallbacks) == 0 {
 		return
 	}
-	batch, startedAt := writer.next, writer.host.Now()
-	writer.isSyncing, writer.callbacks, writer.next, writer.nextCallbacks = true, writer.nextCallbacks, nil, nil
+	batch := writer.next
+	writer.startedAt = writer.host.Now()
+	writer.isSyncing = true
+	writer.callbacks = writer.nextCallbacks
+	writer.next = nil
+	writer.nextCallbacks = nil
 	writer.host.Go(func() func() {
 		if batch != nil {
 			writer.store.WriteSynced(batch)
 		}
-		return func() { writer.finishSync(startedAt) }
+		return func() { writer.finishSync(batch != nil) }
 	})
 }
 
-func (writer *writer) finishSync(startedAt time.Time) {
-	now, callbacks := writer.host.Now(), writer.callbacks
-	writer.localDelay.addSample(now.Sub(startedAt), now)
-	writer.isSyncing, writer.callbacks = false, nil
+func (writer *writer) finishSync(hasWritten bool) {
+	now := writer.host.Now()
+	callbacks := writer.callbacks
+	if hasWritten {
+		writer.lastSyncTime = now.Sub(writer.startedAt)
+		writer.measuredAt = now
+	}
+	writer.isSyncing = false
+	writer.callbacks = nil
 	writer.startSync()
 	for _, callback := range callbacks {
 		callback()
 	}
+}
+
+// measureSyncTime returns the duration of the last sync, or the age of the one in progress if that is more. If the
+// measurement is older than maxAge, it starts a sync that renews it.
+func (writer *writer) measureSyncTime(maxAge time.Duration) time.Duration {
+	now := writer.host.Now()
+	if writer.isSyncing {
+		return max(writer.lastSyncTime, now.Sub(writer.startedAt))
+	}
+	if now.Sub(writer.measuredAt) >= maxAge {
+		writer.getBatch().Set(store.NewKey(formatTable), wire.Encode(formatVersion))
+		writer.runAfterSync(func() {})
+	}
+	return writer.lastSyncTime
 }
