@@ -154,7 +154,7 @@ func checkSnapshotIsServed(t *testing.T, recorded *recording) {
 	cluster.RunFor(time.Second)
 	cluster.Validators[3].Stop()
 	cluster.Intercept = nil
-	for _, validator := range cluster.Validators[1:3] {
+	for _, validator := range cluster.Validators[:3] {
 		validator.Start()
 	}
 	waitUntilCurrent(cluster, cluster.Validators[:3]...)
