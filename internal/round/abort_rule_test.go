@@ -19,7 +19,7 @@ func newSizedFixture(enrolledCounts []int) *fixture {
 	members := membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
 	for hospital, count := range enrolledCounts {
 		name := fmt.Sprint("hospital-", hospital)
-		members.Hospitals = append(members.Hospitals, membership.Hospital{Name: name})
+		members.Hospitals = append(members.Hospitals, membership.Hospital{Name: name, Quota: count})
 		for range count {
 			members.Workstations = append(members.Workstations, membership.Workstation{Hospital: name})
 		}

@@ -44,7 +44,7 @@ func (scenario *Scenario) predictOutcome(round int) string {
 		}
 	}
 	faultLimit := identity.GetFaultLimit(hospitalCount)
-	minSurvivorCount := settings.ComputeMinSurvivorCount(scenario.Hospitals)
+	minSurvivorCount := settings.ComputeMinSurvivorCount(scenario.Hospitals, scenario.Hospitals)
 	abortProbability := 0.0
 	for hospital, size := range scenario.Hospitals {
 		abortProbability += float64(size) * scenario.computeIsolationProbability(hospital, certainCounts,
