@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/identity"
@@ -78,7 +79,22 @@ func SignDraft(
 	if err := charter.Validate(); err != nil {
 		return "", signature, err
 	}
+	if err := checkFoundingDate(charter); err != nil {
+		return "", signature, err
+	}
 	return request.Hospital.Name, charter.Sign(key), nil
+}
+
+func checkFoundingDate(charter *membership.Charter) error {
+	const maxAgeDays = 90
+	foundedAt := time.UnixMilli(charter.FoundedUnixMillis).UTC()
+	now := time.Now().UTC()
+	if foundedAt.After(now.Add(auditlog.MaxClockSkew)) || foundedAt.Before(now.AddDate(0, 0, -maxAgeDays)) {
+		return fmt.Errorf("the draft is dated %s, expected a time in the %d days before this machine's %s; "+
+			"correct the wrong clock, and run 'fedledger genesis assemble' again if the draft's date is wrong",
+			foundedAt.Format(time.RFC3339), maxAgeDays, now.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func checkOwnRequest(directory string, charter *membership.Charter) (*Request, error) {

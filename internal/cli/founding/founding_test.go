@@ -111,6 +111,24 @@ func TestHospitalRefusesAChangedRequest(t *testing.T) {
 	}
 }
 
+func TestSignRefusesAWrongDate(t *testing.T) {
+	directories, requests, terms := createFounders(t)
+	const day = 24 * time.Hour
+	for offset, isValid := range map[time.Duration]bool{
+		time.Minute: true, -60 * day: true, time.Hour: false, -365 * day: false,
+	} {
+		terms.FoundedAt = time.Now().Add(offset)
+		draft, err := Assemble(terms, requests)
+		requireNoError(t, err)
+		_, _, err = SignDraft(directories[0], &draft.Charter)
+		if isValid {
+			requireNoError(t, err)
+		} else {
+			requireError(t, err, "the draft is dated "+terms.FoundedAt.UTC().Format(time.RFC3339))
+		}
+	}
+}
+
 func TestAssembleRefusesBadInput(t *testing.T) {
 	_, requests, terms := createFounders(t)
 	_, err := Assemble(terms, append(slices.Clone(requests), requests[0]))

@@ -28,6 +28,8 @@ type Validator struct {
 	// Spool and WorkingSetBytes are those of node.Config from the next Start on.
 	Spool           gateway.Spool
 	WorkingSetBytes int64
+	// ClockOffset is the error of the clock from the next Start on.
+	ClockOffset time.Duration
 	// Node is nil while the validator is stopped.
 	Node *node.Node
 	// ExtraWorkTimes lengthens the jobs that the node starts while it handles a message of a kind.
@@ -48,7 +50,7 @@ func (validator *Validator) Start() {
 	}
 	started.Host = virtualtime.Host{
 		Clock:               &cluster.Clock,
-		StartTime:           startTime,
+		StartTime:           startTime.Add(validator.ClockOffset),
 		RunEvent:            started.runEvent,
 		DrawWorkDelay:       func() time.Duration { return jobDuration + validator.extraWorkTime },
 		DrawCompletionDelay: func() time.Duration { return 0 },
