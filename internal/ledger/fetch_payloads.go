@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -13,8 +14,8 @@ const (
 	transferSlackFactor = 2
 	// backoffStep is the number of halvings or doublings of one backoff. An answer undoes one.
 	backoffStep = 2
-	// maxHalvingCount makes the lowest size limit of a request 64 KiB. One payload is requested whatever its size.
-	maxHalvingCount = 7
+	// maxHalvingCount makes the lowest size limit of a request 256 KiB. One payload is requested whatever its size.
+	maxHalvingCount = 5
 	// maxDoublingCount adapts the timeout to a downlink of about 1 Mbit/s.
 	maxDoublingCount = 6
 )
@@ -25,15 +26,17 @@ type fetchWindow struct {
 	// requested lists the payloads of the outstanding request, and requestedBytes is their size.
 	requested      []Locator
 	requestedBytes int
-	// halvingCount applies to the size limit of a request, and doublingCount to its timeout.
+	// halvingCount applies to the size limit of a request, and doublingCount to its transfer time.
 	halvingCount, doublingCount int
 	// lateSources holds those whose requests have timed out since the last doubling or fast answer.
 	lateSources []*peer
 }
 
+// getTimeout doubles only the transfer time. Copies of a small answer cannot fill a link, so the doublings that an
+// outage leaves behind hardly delay it.
 func (window *fetchWindow) getTimeout(retryInterval time.Duration) time.Duration {
 	transferTime := transferSlackFactor * host.ComputeSlowLinkTime(window.requestedBytes)
-	return (retryInterval + transferTime) << window.doublingCount
+	return retryInterval + transferTime<<window.doublingCount
 }
 
 // recordTimeout lowers the size limit. It doubles the timeout only after threshold different sources have missed
@@ -141,9 +144,18 @@ func (instance *instance) iterateMissingPayloads(yield func(Locator, int) bool) 
 	for _, block := range instance.chain.required {
 		for _, reference := range block.References[len(block.payloads):] {
 			locator := Locator{Height: block.Header.Height, Digest: reference.Digest}
-			if instance.pool.GetEntry(reference.Digest) == nil && !yield(locator, int(reference.BodyBytes)) {
+			if !instance.hasUsableCopy(reference.Digest) && !yield(locator, int(reference.BodyBytes)) {
 				return
 			}
 		}
 	}
+}
+
+// hasUsableCopy ignores an unverified copy that is neither from the author nor from the proposer. A stream of forged
+// copies would otherwise suppress the request for the true one.
+func (instance *instance) hasUsableCopy(digest wire.Digest) bool {
+	entry := instance.pool.GetEntry(digest)
+	return entry != nil &&
+		(entry.IsValid || instance.chain.certifiedDigests[digest] || instance.isAuthorCopyUnverified(digest) ||
+			entry.HasUnverifiedCopyFrom(instance.replica.GetLeader()))
 }

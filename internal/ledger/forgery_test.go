@@ -150,3 +150,27 @@ func TestSenderOfAForgedCertificateIsBannedBriefly(t *testing.T) {
 		}
 	}
 }
+
+// The follower's vote is needed. It always holds an unverified copy of the proposed payload, from a validator that
+// forges one faster than they are rejected. No announcement helps it.
+func TestForgedCopiesDoNotSuppressTheFetchOfAProposal(t *testing.T) {
+	cluster := startCluster(t, 7, Options{})
+	order := cluster.listNextLeaders(7)
+	follower := order[1]
+	crashNodes(order[5:])
+	dropMessages(order, func(kind wire.Kind) bool { return kind == KindInventory })
+	slowHost := *follower.process
+	slowHost.DrawWorkDelay = func() time.Duration { return 20 * time.Millisecond }
+	follower.ledger.instance.host = &slowHost
+	genuine := order[5].signPayload(1, "genuine")
+	forged := genuine
+	forged.Signature[0] ^= 1
+	err := order[0].receiveValue(order[5], KindPayloads, []protocol.Payload{genuine})
+	for step := 0; err == nil && step < 3000; step++ {
+		err = follower.receiveValue(order[6], KindPayloads, []protocol.Payload{forged})
+		cluster.RunFor(DefaultViewTimeout / 3000)
+	}
+	if err != nil || !cluster.isExecuted("genuine", follower) {
+		t.Fatalf("no commit within %v, with error %v\n%s", DefaultViewTimeout, err, cluster.describeNodes())
+	}
+}

@@ -193,7 +193,7 @@ func (instance *instance) isPayloadKnown(digest wire.Digest) bool {
 // needed before the verdict, because a wrong signature gets the author banned.
 func (instance *instance) isAuthorCopyUnverified(digest wire.Digest) bool {
 	entry := instance.pool.GetEntry(digest)
-	return entry != nil && !entry.IsSigned && entry.GetSender() == int(entry.Payload.Author)
+	return entry != nil && entry.HasUnverifiedCopyFrom(int(entry.Payload.Author))
 }
 
 func (gossip *gossip) hasOffers() bool {

@@ -33,7 +33,7 @@ type pacemaker struct {
 	termFirstView          uint64
 	// The starts of the current waits: for a step of the leader, a commit, and the end of a contested view.
 	termSince, stepSince, commitSince, contestedSince time.Time
-	retransmittedAt, recoveringAt, votedAt            time.Time
+	retransmittedAt, recoveringAt, votedAt, workedAt  time.Time
 	watermark                                         watermark
 }
 
@@ -76,6 +76,11 @@ func (instance *instance) updatePacemaker() {
 	pacemaker, replica, now := &instance.pacemaker, instance.replica, instance.host.Now()
 	if !pacemaker.hasWork {
 		pacemaker.stepSince, pacemaker.commitSince = now, now
+		if now.Sub(pacemaker.workedAt) >= backoffIdleTimeout {
+			pacemaker.backoff.failureExponent = 0
+		}
+	} else {
+		pacemaker.workedAt = now
 	}
 	pacemaker.hasWork = instance.needsProgress()
 	instance.observeTerms(now)
@@ -92,7 +97,7 @@ func (instance *instance) updatePacemaker() {
 		pacemaker.commitSince = now
 		// The timeouts that ended the previous term carry votes, which can complete a commit that came too late.
 		if replica.GetCertificates().GetCommitProof().Header.View >= pacemaker.termFirstView {
-			pacemaker.backoff.hasCommit = true
+			pacemaker.backoff.recordCommit(instance.ledger.config.Options.ViewTimeout)
 		}
 	}
 	if replica.IsViewContested() && pacemaker.contestedView != replica.GetView() {
@@ -121,8 +126,8 @@ func (instance *instance) observeTerms(now time.Time) {
 	}
 	instance.writer.getBatch().Set(store.NewKey(termsTable, instance.committee.Epoch), wire.Encode(terms))
 	if terms.Current > pacemaker.terms.Current {
-		pacemaker.backoff.endTerm(instance.committee.GetThreshold(), now)
-		pacemaker.slowness.endTerm(now)
+		pacemaker.slowness.endTerm(pacemaker.backoff.hasCommit, now)
+		pacemaker.backoff.endTerm(instance.committee.GetThreshold())
 		pacemaker.termSince, pacemaker.stepSince, pacemaker.commitSince = now, now, now
 		pacemaker.hasProposal, pacemaker.termFirstView = false, ^uint64(0)
 		instance.logger.Info("leader changed", "leader", instance.replica.GetLeader(), "term", terms.Current,
@@ -173,9 +178,7 @@ func (instance *instance) checkLeader(now time.Time) {
 	reachedAt := pacemaker.watermark.reachedAt
 	instance.checkLeaderSpeed(now)
 	stepWait := now.Sub(getLater(pacemaker.stepSince, pacemaker.recoveringAt))
-	if stepWait >= timeout/2 {
-		pacemaker.backoff.changedAt = now // Half of this timeout would not have sufficed.
-	}
+	pacemaker.backoff.longestStep = max(pacemaker.backoff.longestStep, stepWait)
 	switch {
 	case stepWait >= timeout:
 		instance.suspectLeader("no progress")

@@ -30,10 +30,10 @@ type slownessDetector struct {
 	slowTerms   leakyBucket
 }
 
-// endTerm counts a term with overdue payloads as slow whoever ended it, because one honest suspicion suffices beside
+// endTerm counts a term with overdue commits as slow whoever ended it, because one honest suspicion suffices beside
 // f faulty ones.
-func (detector *slownessDetector) endTerm(now time.Time) {
-	if detector.overdueTime.getLevel(now) > 0 {
+func (detector *slownessDetector) endTerm(hasCommit bool, now time.Time) {
+	if hasCommit && detector.overdueTime.getLevel(now) > 0 {
 		detector.slowTerms.addAmount(slowTermDrainTime, now)
 	}
 	*detector = slownessDetector{slowTerms: detector.slowTerms}

@@ -10,9 +10,9 @@ const (
 	// maxLocalDelay keeps one pause of the process from disabling its timeouts.
 	maxLocalDelay      = 2 * time.Second
 	localDelayHalfLife = 2 * time.Second
-	// The limit of the exponent in backoff, and the time in a working term that lowers it by one.
+	// The limit of the exponent in backoff, and the idle time after which it is outdated.
 	maxFailureExponent = 4
-	backoffDecayPeriod = 10 * time.Second
+	backoffIdleTimeout = 5 * time.Second
 )
 
 // decayingPeak is the largest recent sample. It halves in each localDelayHalfLife.
@@ -38,10 +38,11 @@ type backoff struct {
 	failureExponent, failedTermCount int
 	// hasCommit describes the current term.
 	hasCommit bool
-	changedAt time.Time
+	// longestStep is the longest wait for a step since the last commit of the current term.
+	longestStep time.Duration
 }
 
-func (backoff *backoff) endTerm(threshold int, now time.Time) {
+func (backoff *backoff) endTerm(threshold int) {
 	if backoff.failedTermCount++; backoff.hasCommit {
 		backoff.failedTermCount = 0
 	}
@@ -49,15 +50,16 @@ func (backoff *backoff) endTerm(threshold int, now time.Time) {
 		backoff.failureExponent, backoff.failedTermCount = min(backoff.failureExponent+1, maxFailureExponent), 0
 	}
 	backoff.hasCommit = false
-	backoff.changedAt = now
+	backoff.longestStep = 0
 }
 
-func (backoff *backoff) getExponent(now time.Time) int {
-	if periodCount := int(now.Sub(backoff.changedAt) / backoffDecayPeriod); backoff.hasCommit && periodCount > 0 {
-		backoff.failureExponent = max(backoff.failureExponent-periodCount, 0)
-		backoff.changedAt = now
+// recordCommit undoes the doublings of minTimeout that the steps of this commit did not need, with a margin of two.
+func (backoff *backoff) recordCommit(minTimeout time.Duration) {
+	for backoff.failureExponent > 0 && backoff.longestStep < minTimeout<<backoff.failureExponent/4 {
+		backoff.failureExponent--
 	}
-	return backoff.failureExponent
+	backoff.hasCommit = true
+	backoff.longestStep = 0
 }
 
 // getBaseTimeout returns the configured timeout plus an allowance for the recent delays of this machine's timers.
@@ -75,6 +77,6 @@ func (instance *instance) getNetworkTimeout() time.Duration {
 // getViewTimeout returns the time that the leader has for one step.
 func (instance *instance) getViewTimeout() time.Duration {
 	configured := instance.ledger.config.Options.ViewTimeout
-	afterFailures := configured << instance.pacemaker.backoff.getExponent(instance.host.Now())
+	afterFailures := configured << instance.pacemaker.backoff.failureExponent
 	return instance.getBaseTimeout() - configured + max(afterFailures, instance.getNetworkTimeout())
 }

@@ -95,10 +95,16 @@ func (pool *Pool) MarkFinalized(payload *protocol.Payload, digest wire.Digest, h
 	if isRepeated || payload.Round+1 < pool.round || payload.Round > pool.round {
 		return false
 	}
-	used := pool.authorUsage[getAuthorRound(payload)]
-	isExpected := !used.isExhausted(payload.IsByStandby())
+	charged := getAuthorRound(payload)
+	if payload.Round < pool.round {
+		// Payloads of the ended round share one quota, because a leader can invent those of any standby.
+		charged.author = 0
+	}
+	used := pool.authorUsage[charged]
+	isExpected := !used.isExhausted(identity.GatewayIndex(charged.author).IsStandby())
 	used.addPayload(payload, 1)
-	pool.authorUsage[getAuthorRound(payload)], pool.finalized[digest] = used, finalization{payload.Round, height}
+	pool.authorUsage[charged] = used
+	pool.finalized[digest] = finalization{payload.Round, height}
 	return isExpected
 }
 
@@ -125,7 +131,7 @@ func (pool *Pool) SetRound(round uint64) {
 	if round != pool.round {
 		pool.round = round
 		maps.DeleteFunc(pool.finalized, func(_ wire.Digest, record finalization) bool { return record.round+1 < round })
-		maps.DeleteFunc(pool.authorUsage, func(key authorRound, _ usage) bool { return key.round+1 < round })
+		clear(pool.authorUsage)
 	}
 	pool.removeObsoleteEntries()
 }

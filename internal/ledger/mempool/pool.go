@@ -88,6 +88,13 @@ type delivery struct {
 // GetSender returns the validator that delivered the signature in Payload. The entry must not be IsSigned.
 func (entry *Entry) GetSender() int { return entry.deliveries[entry.rejectedCount].sender }
 
+// HasUnverifiedCopyFrom reports whether a signature that sender has delivered awaits its verdict.
+func (entry *Entry) HasUnverifiedCopyFrom(sender int) bool {
+	return !entry.IsSigned && slices.ContainsFunc(entry.deliveries[entry.rejectedCount:], func(other delivery) bool {
+		return other.sender == sender
+	})
+}
+
 // Pool is the set of payloads that one validator holds.
 type Pool struct {
 	self        int

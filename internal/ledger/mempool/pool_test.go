@@ -141,3 +141,16 @@ func TestRelayedPayloadsLeaveTheSendersOwnQuota(t *testing.T) {
 		t.Fatalf("isHeld=%t and CanRelay=%t, expected true and false", isHeld, pool.CanRelay(sender))
 	}
 }
+
+// Nobody can verify a standby's signature of an ended round, so a leader can name any standby as the author.
+func TestPayloadsOfAnEndedRoundShareOneQuota(t *testing.T) {
+	pool := NewPool(0, 2)
+	for index := range QuotaPayloadCount + 1 {
+		author := identity.ValidatorIndex(identity.HospitalIndex(index % 60).GetStandby())
+		digest := wire.Digest{byte(index), byte(index >> 8)}
+		isExpected := pool.MarkFinalized(&protocol.Payload{Round: 1, Author: author}, digest, 1)
+		if isExpected != (index < QuotaPayloadCount) {
+			t.Fatalf("MarkFinalized returns %t for payload %d of a quota of %d", isExpected, index, QuotaPayloadCount)
+		}
+	}
+}

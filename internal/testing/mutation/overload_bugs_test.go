@@ -7,7 +7,7 @@ func init() {
 		detectors: []string{"ledger.TestCatchingUpDoesNotOverloadTheDownlink"},
 	}, bug{
 		name: "a repeated fetch keeps its timeout", file: "ledger/fetch_payloads.go",
-		original: " << window.doublingCount", replacement: "",
+		original: "<<window.doublingCount", replacement: "",
 		detectors: []string{"ledger.TestCatchingUpDoesNotOverloadTheDownlink"},
 	}, bug{
 		name: "check-in ends without a validator that catches up", file: "node/session.go",
