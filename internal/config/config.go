@@ -43,6 +43,7 @@ type Config struct {
 	ShareKeyLifetime     membership.Duration `toml:"share_key_lifetime" comment:"The age at which the key that decrypts secret shares is replaced."`
 	ScrubInterval        membership.Duration `toml:"scrub_interval" comment:"The pause between checks of all data."`
 	TimeoutFactor        host.TimeoutFactor  `toml:"timeout_factor" comment:"Multiplies local timeouts and heartbeat intervals, for validators that share too few cores. Use the same value on all."`
+	LinkMbitPerSecond    int                 `toml:"link_mbit_s" comment:"The rate of the link to other hospitals, in each direction. With 0, it is measured."`
 	MaxSendMbitPerSecond int                 `toml:"max_send_mbit_s" comment:"Caps the data sent to other hospitals' validators. With 0, only the link limits it."`
 	LogLevel             slog.Level          `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	DashboardAddress     string              `toml:"dashboard_address" comment:"Local host:port of the dashboard, /healthz, /readyz and /metrics, which need no login. Empty disables them."`
@@ -101,6 +102,9 @@ func (config Config) Validate() error {
 	}
 	if config.TimeoutFactor < 1 || config.TimeoutFactor > host.MaxTimeoutFactor {
 		return fmt.Errorf("timeout_factor is %d, expected 1 to %d", config.TimeoutFactor, host.MaxTimeoutFactor)
+	}
+	if config.LinkMbitPerSecond < 0 {
+		return fmt.Errorf("link_mbit_s is %d, expected 0 or more", config.LinkMbitPerSecond)
 	}
 	if config.MaxSendMbitPerSecond < 0 {
 		return fmt.Errorf("max_send_mbit_s is %d, expected 0 or more", config.MaxSendMbitPerSecond)

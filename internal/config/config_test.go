@@ -53,6 +53,7 @@ func TestLoadNamesTheMistake(t *testing.T) {
 		"listen_address = 'host'":          `listen_address is "host"`,
 		"listen_address = ':70000'":        `listen_address is ":70000"`,
 		"dashboard_address = '7480'":       `dashboard_address is "7480"`,
+		"link_mbit_s = -1":                 "link_mbit_s is -1",
 		"max_send_mbit_s = -1":             "max_send_mbit_s is -1",
 		"timeout_factor = 0":               "timeout_factor is 0, expected 1 to 100",
 		"timeout_factor = 101":             "timeout_factor is 101",

@@ -27,6 +27,8 @@ type Host interface {
 	Send(to identity.PublicKey, message wire.Message)
 	// GetLinkRates returns the current estimate of the wide-area link.
 	GetLinkRates() LinkRates
+	// GetProgress describes the arrival of the large messages of kind from a peer.
+	GetProgress(from identity.PublicKey, kind wire.Kind) Progress
 	// ReadRandom fills buffer with secret random bytes.
 	ReadRandom(buffer []byte)
 }

@@ -9,7 +9,7 @@ const (
 	// UsableShare is the part of a link's nominal rate that data gets. The rest is for the headers of packets, and for
 	// the slack that keeps the link's queue short.
 	UsableShare = 0.9
-	// InitialRate, that of 1 Gbit/s, holds until a link has been full. A guess that is too high costs a second of plain
+	// InitialRate (1 Gbit/s) holds until a link has been full. A guess that is too high costs a second of plain
 	// TCP, while one that is too low would leave the link idle.
 	InitialRate Rate = UsableShare * 1e9 / 8
 )
@@ -24,4 +24,12 @@ type LinkRates struct {
 	Send, Receive Rate
 	// IsSendMeasured and IsReceiveMeasured are false while the rate is InitialRate or configured.
 	IsSendMeasured, IsReceiveMeasured bool
+}
+
+// Progress is what a receiver knows of a peer's transfers of one kind.
+type Progress struct {
+	// ReceivedBytes grows with each chunk. Only its differences have a meaning.
+	ReceivedBytes int
+	// IsDownlinkFull reports that senders wait for the receiver's grants, so that more requests would gain nothing.
+	IsDownlinkFull bool
 }

@@ -40,7 +40,10 @@ func ListMessageTypes() wire.MessageTypes {
 		KindPayloadRequest: {
 			Decode: decodeHeader[[]Locator], Limits: list, AnswerKind: KindPayloads, ItemCost: time.Microsecond,
 		},
-		KindPayloads: {Decode: decodeHeader[[]protocol.Payload], Limits: payloads, ItemCost: 5 * time.Microsecond},
+		KindPayloads: {
+			Decode: decodeHeader[[]protocol.Payload], Limits: payloads, ItemCost: 5 * time.Microsecond,
+			MaxPriority: wire.PriorityPayload,
+		},
 	}
 }
 

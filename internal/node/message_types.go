@@ -37,6 +37,7 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindShardProbe:          {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardSumDigest:      {Decode: wire.DecodeAs[protocol.ShardSumDigest], Limits: scalar},
 		wire.KindPairSeeds:           {Decode: wire.DecodeAs[protocol.PairSeeds], Limits: pairSeeds},
+		wire.KindDecline:             {Decode: wire.DecodeAs[wire.Kind], Limits: scalar},
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
 
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
@@ -50,6 +51,18 @@ func listMessageTypes() wire.MessageTypes {
 			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: artifact, IsSolicited: true,
 		},
 		wire.KindArtifact: {Decode: wire.DecodeAs[wire.Digest], Limits: scalar, Body: artifact, IsSolicited: true},
+	}
+	// Stripes are left at the default, because a validator with a full downlink expands them sooner than they arrive.
+	for kind, priority := range map[wire.Kind]wire.Priority{
+		wire.KindCheckInDelivery: wire.PriorityQuorum,
+		wire.KindShardDelivery:   wire.PriorityQuorum,
+		wire.KindShardResponse:   wire.PriorityRound,
+		wire.KindShardSum:        wire.PriorityRound,
+		wire.KindPairSeeds:       wire.PriorityRound,
+	} {
+		messageType := types[kind]
+		messageType.MaxPriority = priority
+		types[kind] = messageType
 	}
 	addFetchRequest := func(kind, answerKind wire.Kind, decode func([]byte) (any, error)) {
 		types[kind] = wire.MessageType{Decode: decode, Limits: scalar, AnswerKind: answerKind}

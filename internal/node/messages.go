@@ -99,6 +99,8 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 		return err
 	}
 	switch message.Kind {
+	case wire.KindDecline:
+		return nil // It is for the network.
 	case wire.KindPeerStatus:
 		return decodeAndApply(message, func(status *peers.Status) { node.recordPeerStatus(from, *status) })
 	case wire.KindCheckpointSignature:

@@ -64,7 +64,7 @@ func NewDisperser(dispersal Dispersal) *Disperser {
 	disperser.dispersal.Parts = nil
 	for _, part := range dispersal.Parts {
 		transfer := &wire.Transfer{}
-		part = part.WithTransfer(transfer).WithPriority(wire.PrioritySurplus)
+		part = part.WithTransfer(transfer).WithPriority(wire.PriorityRound)
 		disperser.recipients = append(disperser.recipients, recipient{part: part, transfer: transfer})
 	}
 	return disperser

@@ -17,8 +17,8 @@ import (
 
 	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/budget"
-	"tavora.example/fedledger/internal/transport/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -50,8 +50,8 @@ type Connection struct {
 	// IsOperator reports that Key is the validator's own.
 	IsOperator bool
 
-	socket    *bufferedSocket
-	scheduler *pacing.Scheduler
+	socket *bufferedSocket
+	guests *pacing.Peer
 	// lane is wire.LaneCount for a client.
 	lane wire.Lane
 	// owner outlives its entry in Acceptor.keys, so that a removed key still returns its shared connections.
@@ -229,7 +229,7 @@ func (acceptor *Acceptor) serveSocket(ctx context.Context, pending *handshake, l
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 
 	timer := time.AfterFunc(handshakeTimeout, cancel)
-	connection := &Connection{socket: socket, scheduler: acceptor.config.Mesh.scheduler, cancel: cancel}
+	connection := &Connection{socket: socket, guests: acceptor.config.Mesh.guests, cancel: cancel}
 	defer acceptor.removeConnection(connection)
 	err := pending.waitForTurn(ctx, limiter)
 	if err == nil {

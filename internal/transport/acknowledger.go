@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"tavora.example/fedledger/internal/transfer/pacing"
 )
 
 const (
@@ -15,18 +18,53 @@ const (
 )
 
 // acknowledger answers progress on an incoming connection with a heartbeat. A heartbeat costs both sides as much as a
-// small message, so it waits for the next multiple of twice interval on the clock, when those of all connections share
-// one wake-up of the process. An idle connection has no timer.
+// small message. Unless it has a new grant, it therefore waits for the next multiple of twice interval on the clock,
+// when those of all connections share one wake-up of the process. An idle connection has no timer.
 type acknowledger struct {
-	connection *Connection
-	interval   time.Duration
+	interval time.Duration
+	due      signal
 	// isFrameLarge describes the latest frame. It belongs to the connection's reader.
 	isFrameLarge bool
 
 	mutex         sync.Mutex
 	receivedCount uint64
-	lastSentAt    time.Time
-	isScheduled   bool
+	// grant is nil once it is sent.
+	grant                    *pacing.Grant
+	lastSentAt               time.Time
+	isScheduled, isKeptAlive bool
+}
+
+// writeHeartbeats returns when ctx ends or a write fails.
+func (acknowledger *acknowledger) writeHeartbeats(ctx context.Context, writer *FrameWriter) {
+	for acknowledger.due.wait(ctx) == nil {
+		acknowledger.mutex.Lock()
+		heartbeat := Heartbeat{ReceivedCount: acknowledger.receivedCount, Grant: acknowledger.grant}
+		acknowledger.grant = nil
+		acknowledger.lastSentAt = time.Now()
+		if acknowledger.isKeptAlive {
+			acknowledger.scheduleHeartbeat()
+		}
+		acknowledger.mutex.Unlock()
+		err := writer.SendHeartbeat(heartbeat)
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (acknowledger *acknowledger) sendGrant(grant pacing.Grant) {
+	acknowledger.mutex.Lock()
+	defer acknowledger.mutex.Unlock()
+	acknowledger.grant = &grant
+	acknowledger.due.notify()
+}
+
+// setKeepAlive starts or ends the heartbeats that need no progress.
+func (acknowledger *acknowledger) setKeepAlive(isKeptAlive bool) {
+	acknowledger.mutex.Lock()
+	defer acknowledger.mutex.Unlock()
+	acknowledger.isKeptAlive = isKeptAlive
+	acknowledger.scheduleHeartbeat()
 }
 
 func (acknowledger *acknowledger) recordRead(length int) {
@@ -42,9 +80,13 @@ func (acknowledger *acknowledger) recordProgress(messageCount uint64) {
 	// After a stall the peer is already dialing a replacement, which would restart the frame unless this heartbeat
 	// arrives before the handshake ends.
 	if acknowledger.isFrameLarge && time.Since(acknowledger.lastSentAt) >= acknowledger.interval {
-		acknowledger.sendHeartbeat()
-		return
+		acknowledger.due.notify()
+	} else {
+		acknowledger.scheduleHeartbeat()
 	}
+}
+
+func (acknowledger *acknowledger) scheduleHeartbeat() {
 	if acknowledger.isScheduled {
 		return
 	}
@@ -54,13 +96,6 @@ func (acknowledger *acknowledger) recordProgress(messageCount uint64) {
 		acknowledger.mutex.Lock()
 		defer acknowledger.mutex.Unlock()
 		acknowledger.isScheduled = false
-		acknowledger.sendHeartbeat()
+		acknowledger.due.notify()
 	})
-}
-
-func (acknowledger *acknowledger) sendHeartbeat() {
-	acknowledger.lastSentAt = time.Now()
-	if acknowledger.connection.Writer.SendHeartbeat(Heartbeat{ReceivedCount: acknowledger.receivedCount}) != nil {
-		acknowledger.connection.Close()
-	}
 }

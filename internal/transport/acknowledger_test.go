@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -12,7 +13,7 @@ func TestOnlyALargeFrameIsAcknowledgedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, link := startTestPair(t, 0)
 		acceptCount := link.acceptCount.Load()
-		for _, bodyBytes := range []int{minLargeFrameBytes / 2, minLargeFrameBytes} {
+		for _, bodyBytes := range []int{pacing.MinChunkBytes / 2, minLargeFrameBytes} {
 			time.Sleep(2 * acknowledgementTimeout)
 			egressBefore := second.GetEgressBytes()
 			first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, 0).WithBody(make([]byte, bodyBytes)))

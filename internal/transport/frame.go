@@ -6,7 +6,8 @@
 //	| type: uint8 | kind: uint8 | header length: uint32 | body length: uint32 | CBOR header | raw body |
 //
 // A Client sends one request frame and reads heartbeats until the response frame. A Mesh sends messages on one
-// connection for each peer and lane, and reads the heartbeats that acknowledge them.
+// connection for each peer and lane, and reads the heartbeats that acknowledge them. Except on the consensus lane, a
+// large message is an offer followed by chunks, which the receiver grants in its heartbeats (package pacing).
 package transport
 
 import (
@@ -19,10 +20,11 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// FrameType tells content from heartbeats and probes.
+// FrameType tells content from the frames that control its transfer.
 type FrameType uint8
 
 // Frame types.
@@ -31,13 +33,17 @@ const (
 	FrameContent FrameType = 1 + iota
 	// FrameHeartbeat has a Heartbeat as its header, and no body.
 	FrameHeartbeat
-	// FrameProbe measures the queueing delay between validators. The receiver returns it at once. It has no body.
-	FrameProbe
+	// FrameOffer announces a wire.Message, whose header and body follow in chunks. It has no body.
+	FrameOffer
+	// FrameChunk has a pacing.Stamp as its header, and the next bytes of the offered message as its body.
+	FrameChunk
+	// FrameCancel takes the place of the remaining chunks. It is empty.
+	FrameCancel
 )
 
 const (
 	framePrefixSize    = 10
-	maxHeartbeatBytes  = 32
+	maxControlBytes    = 96
 	frameBufferSize    = 64 << 10
 	maxFramePartLength = math.MaxInt32
 )
@@ -61,6 +67,8 @@ type Heartbeat struct {
 	NextDelay time.Duration
 	// ReceivedCount is the number of messages that a validator has read from this connection.
 	ReceivedCount uint64
+	// Grant is nil if it has not changed.
+	Grant *pacing.Grant
 }
 
 // FrameLimits bounds the content frames that a reader accepts.
@@ -104,9 +112,15 @@ func (reader *FrameReader) readPrefix(getLimits func() FrameLimits) (frame Frame
 	}
 	frame = Frame{Type: FrameType(prefix[0]), Kind: wire.Kind(prefix[1])}
 	limits := getLimits()
-	if frame.Type == FrameHeartbeat || frame.Type == FrameProbe {
-		limits = FrameLimits{MaxHeaderBytes: maxHeartbeatBytes}
-	} else if frame.Type != FrameContent {
+	switch frame.Type {
+	case FrameContent:
+	case FrameHeartbeat, FrameOffer:
+		limits = FrameLimits{MaxHeaderBytes: maxControlBytes}
+	case FrameChunk:
+		limits = FrameLimits{MaxHeaderBytes: maxControlBytes, MaxBodyBytes: limits.MaxBodyBytes}
+	case FrameCancel:
+		limits = FrameLimits{}
+	default:
 		return Frame{}, 0, fmt.Errorf("%w: unknown type %d", ErrInvalidFrame, frame.Type)
 	}
 	headerLength = int(binary.BigEndian.Uint32(prefix[2:]))
@@ -151,13 +165,17 @@ func (reader *FrameReader) Read(buffer []byte) (int, error) {
 
 // ReadBody returns the rest of the body in a new 4-byte-aligned slice, or nil if it is empty.
 func (reader *FrameReader) ReadBody() ([]byte, error) {
-	if reader.remainingBytes == 0 {
+	return readAligned(reader, reader.remainingBytes)
+}
+
+func readAligned(source io.Reader, sizeBytes int) ([]byte, error) {
+	if sizeBytes == 0 {
 		return nil, nil
 	}
 	// The runtime packs only allocations under 16 bytes.
-	body := make([]byte, reader.remainingBytes, max(reader.remainingBytes, 16))
-	_, err := io.ReadFull(reader, body)
-	return body, err
+	data := make([]byte, sizeBytes, max(sizeBytes, 16))
+	_, err := io.ReadFull(source, data)
+	return data, err
 }
 
 var frameBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, frameBufferSize) }}

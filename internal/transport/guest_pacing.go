@@ -2,25 +2,47 @@ package transport
 
 import (
 	"context"
+	"io"
+	"math"
 
-	"tavora.example/fedledger/internal/transport/pacing"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // GetBulkWriter returns the writer for a model, an aggregate or log entries. Writer must be flushed.
 //
-// Downloads by other hospitals use the uplink. Without pacing they would fill its queue, and the scheduler would leave
-// them the whole link. ctx ends a wait for the scheduler.
+// Downloads by other hospitals use the uplink, where all of them together count as one peer. ctx ends a wait for it.
 func (connection *Connection) GetBulkWriter(ctx context.Context) *FrameWriter {
-	if !connection.Budget.Account.IsGuest() || !connection.scheduler.IsMeasuring() {
+	if !connection.Budget.Account.IsGuest() {
 		return connection.Writer
 	}
 	limitUnsentBytes(connection.socket.Conn)
-	return NewFrameWriter(&pacing.Writer{
-		Path:       connection.scheduler.AddPath(false),
-		Context:    ctx,
-		WriteChunk: connection.Writer.destination.Write,
-		SetWaiting: func(bool) {},
-		Priority:   wire.PriorityGuest,
-	})
+	return NewFrameWriter(guestWriter{ctx: ctx, guests: connection.guests, destination: connection.Writer.destination})
+}
+
+type guestWriter struct {
+	ctx         context.Context
+	guests      *pacing.Peer
+	destination io.Writer
+}
+
+// Write implements io.Writer.
+func (writer guestWriter) Write(data []byte) (totalCount int, err error) {
+	chunks := make(chan pacing.Chunk, 1)
+	outflow := writer.guests.NewOutflow(func(chunk pacing.Chunk) { chunks <- chunk })
+	outflow.HandleGrant(pacing.Grant{PrefixBytes: math.MaxInt}) // A client sends no grants.
+	outflow.Begin(wire.PriorityDefault, len(data))
+	defer outflow.End()
+	for totalCount < len(data) && err == nil {
+		outflow.RequestChunk()
+		select {
+		case chunk := <-chunks:
+			var count int
+			count, err = writer.destination.Write(data[totalCount : totalCount+chunk.SizeBytes])
+			totalCount += count
+		case <-writer.ctx.Done():
+			err = writer.ctx.Err()
+		}
+	}
+	return totalCount, err
 }

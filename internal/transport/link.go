@@ -32,8 +32,6 @@ type link struct {
 	queue *sendQueue
 	// redial is notified when the peer is known to be reachable.
 	redial signal
-	// dueProbes holds the sequence number of a delay probe that is still to be written.
-	dueProbes chan uint64
 
 	// The fields below belong to run.
 	sender        *sender
@@ -49,6 +47,8 @@ type link struct {
 // run replaces a silent connection only once another is established. So an outage is left at the speed of a fresh
 // handshake instead of TCP's retransmission backoff, and a peer that is merely slow keeps its transfer.
 func (link *link) run(ctx context.Context) {
+	// The transfers to a removed peer must not stay pending.
+	defer func() { link.queue.expire(time.Now().Add(time.Second)) }()
 	defer link.stopSender()
 	factor := link.mesh.config.TimeoutFactor
 	for link.waitUntilDialIsDue(ctx) {
@@ -78,14 +78,12 @@ func (link *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 	connection, err := upgrader.upgrade(ctx, *link.peer.address.Load(), GetLanePath(link.lane))
 	if err == nil {
 		upgrader.socket.Load().setTimeouts(0, 0)
-		if link.isPaced() {
+		if link.lane != wire.LaneConsensus {
 			limitUnsentBytes(upgrader.socket.Load().Conn)
 		}
 	}
 	return connection, err
 }
-
-func (link *link) isPaced() bool { return link.peer.path != nil && link.lane != wire.LaneConsensus }
 
 // waitUntilDialIsDue returns false once ctx has ended.
 func (link *link) waitUntilDialIsDue(ctx context.Context) bool {

@@ -12,8 +12,8 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/budget"
-	"tavora.example/fedledger/internal/transport/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -66,6 +66,7 @@ type MeshConfig struct {
 	Logger        *slog.Logger
 	// TimeoutFactor multiplies the timeouts, redial delays and acknowledgement interval of links.
 	TimeoutFactor host.TimeoutFactor
+	Limits        pacing.Limits
 }
 
 // Mesh exchanges messages with the other validators. Its Acceptor sets the peers and supplies incoming connections.
@@ -76,14 +77,18 @@ type Mesh struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
-	scheduler    *pacing.Scheduler
 	pacingPolicy PacingPolicy
+	// wideArea carries the data of other hospitals, whose clients are guests. localArea carries that of the own one.
+	wideArea, localArea *pacing.Link
+	guests              *pacing.Peer
 
 	peers         atomic.Pointer[map[identity.PublicKey]*peer]
 	maxBodyBytes  atomic.Int64
 	maxShardBytes atomic.Int64
 	egressBytes   atomic.Uint64
-	largeAnswers  largeAnswers
+	// ingressBytes counts what the peers on wideArea have sent.
+	ingressBytes atomic.Int64
+	largeAnswers largeAnswers
 }
 
 type peer struct {
@@ -93,9 +98,9 @@ type peer struct {
 	budgets  [wire.LaneCount]*inboundBudget
 	expected expectedAnswers
 	cancel   context.CancelFunc
-	// path is nil for a peer that is not paced.
-	path     *pacing.Path
-	isProbed bool
+	pacer    *pacing.Peer
+	// isLocal and isStandby are from the PacingPolicy at the start.
+	isLocal, isStandby bool
 	// warnings keeps a faulty peer from filling the log.
 	warnings rate.Sometimes
 }
@@ -109,8 +114,9 @@ func NewMesh(config MeshConfig) (*Mesh, error) {
 	mesh := &Mesh{config: config, certificate: certificate}
 	mesh.ctx, mesh.cancel = context.WithCancel(context.Background())
 	mesh.peers.Store(&map[identity.PublicKey]*peer{})
-	mesh.scheduler = pacing.NewScheduler(mesh.sendProbes)
-	mesh.goroutines.Go(func() { mesh.scheduler.Run(mesh.ctx) })
+	mesh.wideArea = pacing.NewLink(systemClock{}, config.Limits)
+	mesh.localArea = pacing.NewLink(systemClock{}, pacing.Limits{LinkRate: localAreaRate})
+	mesh.guests = mesh.wideArea.NewPeer(false)
 	return mesh, nil
 }
 
@@ -124,8 +130,14 @@ func (mesh *Mesh) Close() {
 func (mesh *Mesh) GetEgressBytes() uint64 { return mesh.egressBytes.Load() }
 
 // GetLinkRates implements host.Host.GetLinkRates.
-func (mesh *Mesh) GetLinkRates() host.LinkRates {
-	return host.LinkRates{Send: host.Rate(mesh.scheduler.GetRate()), Receive: host.InitialRate}
+func (mesh *Mesh) GetLinkRates() host.LinkRates { return mesh.wideArea.GetRates() }
+
+// GetProgress implements host.Host.GetProgress.
+func (mesh *Mesh) GetProgress(from identity.PublicKey, kind wire.Kind) host.Progress {
+	if peer := mesh.getPeer(from); peer != nil {
+		return peer.pacer.GetProgress(kind)
+	}
+	return host.Progress{}
 }
 
 // Send implements host.Host.Send. It drops a message to a key that is not a peer.
@@ -161,6 +173,7 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 	mesh.maxBodyBytes.Store(int64(maxBodyBytes))
 	previousPeers, peers := *mesh.peers.Load(), make(map[identity.PublicKey]*peer, len(addresses))
 	hospitalCount := mesh.pacingPolicy.countHospitals(addresses)
+	mesh.wideArea.SetValidatorCount(hospitalCount)
 	for key, address := range addresses {
 		share := budget.ComputeShare(hospitalCount, maxBodyBytes)
 		if mesh.pacingPolicy.IsLocal[key] {
@@ -186,6 +199,7 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 func (mesh *Mesh) refundRound(shardBytes int) {
 	// A usual round sends a peer the shards of two batches, two shard sums and a stripe.
 	const shardCount = 5
+	mesh.wideArea.StartRound(shardBytes)
 	for _, peer := range *mesh.peers.Load() {
 		for lane, link := range peer.links {
 			amount := budget.RoundCost
@@ -209,12 +223,12 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget
 	ctx, cancel := context.WithCancel(mesh.ctx)
 	started := &peer{key: key, cancel: cancel, warnings: rate.Sometimes{Interval: time.Minute}}
 	started.address.Store(&address)
-	mesh.startPacing(ctx, started)
+	mesh.startPacing(started)
 	for lane := range wire.LaneCount {
 		started.links[lane] = &link{
 			mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount),
 			redial: newSignal(), sendingWork: budget.NewWork(share),
-			fetchRequests: make(chan wire.Message, maxWaitingFetchCount), dueProbes: make(chan uint64, 1),
+			fetchRequests: make(chan wire.Message, maxWaitingFetchCount),
 		}
 		started.budgets[lane] = newInboundBudget(limitsByLane[lane], share)
 	}

@@ -1,15 +1,14 @@
 package transport
 
 import (
-	"context"
-	"net"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 )
 
 // PacingPolicy describes the peers that are not validators of other hospitals. Its zero value lists none.
 type PacingPolicy struct {
-	// IsStandby marks the peers that get no probes, so that each hospital has one say in the rate.
+	// IsStandby marks the peers that have no say in the rates, so that each hospital has one.
 	IsStandby map[identity.PublicKey]bool
 	// IsLocal marks the peers on the hospital's own network, whose data does not use the uplink.
 	IsLocal map[identity.PublicKey]bool
@@ -29,32 +28,28 @@ func (policy PacingPolicy) countHospitals(addresses map[identity.PublicKey]strin
 // SetPacingPolicy applies from the next Acceptor.SetAccess, and must not run with that.
 func (mesh *Mesh) SetPacingPolicy(policy PacingPolicy) { mesh.pacingPolicy = policy }
 
-// SetMaxRate caps the paced data at bytesPerSecond. With 0 there is no cap.
-func (mesh *Mesh) SetMaxRate(bytesPerSecond float64) { mesh.scheduler.SetMaxRate(bytesPerSecond) }
-
-func isLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
-
-func (mesh *Mesh) needsPacing(key identity.PublicKey, address string) bool {
-	return !isLoopback(address) && !mesh.pacingPolicy.IsLocal[key]
-}
-
-// isPacingOutdated reports whether key is a peer that would be paced or probed differently if it started at address.
-func (mesh *Mesh) isPacingOutdated(key identity.PublicKey, address string) bool {
+// isPacingOutdated reports whether key is a peer that would be paced differently if it started now.
+func (mesh *Mesh) isPacingOutdated(key identity.PublicKey, _ string) bool {
 	peer := mesh.getPeer(key)
-	isPaced := mesh.needsPacing(key, address)
-	isProbed := isPaced && !mesh.pacingPolicy.IsStandby[key]
-	return peer != nil && (isPaced != (peer.path != nil) || isProbed != peer.isProbed)
+	policy := mesh.pacingPolicy
+	return peer != nil && (peer.isLocal != policy.IsLocal[key] || peer.isStandby != policy.IsStandby[key])
 }
 
-// startPacing registers peer with the scheduler until ctx ends, unless its data uses no wide-area link.
-func (mesh *Mesh) startPacing(ctx context.Context, peer *peer) {
-	if !mesh.needsPacing(peer.key, *peer.address.Load()) {
-		return
+func (mesh *Mesh) startPacing(peer *peer) {
+	peer.isLocal = mesh.pacingPolicy.IsLocal[peer.key]
+	peer.isStandby = mesh.pacingPolicy.IsStandby[peer.key]
+	peer.pacer = mesh.wideArea.NewPeer(!peer.isStandby)
+	if peer.isLocal {
+		peer.pacer = mesh.localArea.NewPeer(false)
 	}
-	peer.isProbed = !mesh.pacingPolicy.IsStandby[peer.key]
-	peer.path = mesh.scheduler.AddPath(peer.isProbed)
-	context.AfterFunc(ctx, peer.path.Close)
 }
+
+// localAreaRate, of 100 Gbit/s, leaves the hospital's own network to TCP.
+const localAreaRate = 100e9 / 8
+
+// systemClock implements pacing.Clock.
+type systemClock struct{}
+
+func (systemClock) Now() time.Time { return time.Now() }
+
+func (systemClock) RunAfter(delay time.Duration, callback func()) { time.AfterFunc(delay, callback) }

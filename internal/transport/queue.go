@@ -2,10 +2,12 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -23,6 +25,8 @@ type sendQueue struct {
 	entries    []*queueEntry
 	takenCount int
 	sizeBytes  int
+	// taken is the entry of the latest take, even if it has been dropped since.
+	taken *queueEntry
 }
 
 type queueEntry struct {
@@ -33,9 +37,11 @@ type queueEntry struct {
 	sendCount int
 	// isQueued holds until the message is written. A small one counts as written once taken.
 	isQueued bool
+	// isCanceled is set if the queue has withdrawn the message, and not its sender.
+	isCanceled bool
 }
 
-func getMessageSize(message wire.Message) int { return len(message.Header) + len(message.Body) }
+func (entry *queueEntry) isWithdrawn() bool { return entry.isCanceled || entry.message.IsCanceled() }
 
 func newSendQueue(maxCount int) *sendQueue {
 	return &sendQueue{nonEmpty: newSignal(), shrunk: newSignal(), maxCount: maxCount}
@@ -46,14 +52,18 @@ func (queue *sendQueue) push(message wire.Message, maxBytes int) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for _, entry := range queue.entries[max(queue.takenCount-1, 0):] {
-		isPending := entry.isQueued && !entry.message.IsCanceled()
+		isPending := entry.isQueued && !entry.isWithdrawn()
 		if isPending && entry.message.Kind == message.Kind && bytes.Equal(entry.message.Header, message.Header) {
 			return
+		}
+		// A speculative message may never get its turn, and would hold up the connection.
+		if entry.message.GetPriority() == wire.PrioritySpeculative && message.GetPriority() > wire.PrioritySpeculative {
+			entry.isCanceled = true
 		}
 	}
 	queue.entries = append(queue.entries, &queueEntry{message: message, queuedAt: time.Now(), isQueued: true})
 	message.RecordQueued()
-	queue.sizeBytes += getMessageSize(message)
+	queue.sizeBytes += message.GetSize()
 	for len(queue.entries) > queue.maxCount || (queue.sizeBytes > maxBytes && len(queue.entries) > 1) {
 		queue.dropOldest()
 	}
@@ -64,6 +74,7 @@ func (queue *sendQueue) push(message wire.Message, maxBytes int) {
 func (queue *sendQueue) releaseEntry(entry *queueEntry) {
 	queue.sizeBytes -= entry.message.GetSize()
 	entry.message.RecordEnded()
+	queue.shrunk.notify()
 }
 
 func (queue *sendQueue) dropOldest() {
@@ -71,29 +82,61 @@ func (queue *sendQueue) dropOldest() {
 	queue.entries[0] = nil
 	queue.entries = queue.entries[1:]
 	queue.takenCount = max(queue.takenCount-1, 0)
-	queue.shrunk.notify()
 }
 
-// take marks the previous message as written, and returns the next that is not canceled, numbered sequence.
+// take marks the previous message as written, and returns the oldest one of the highest priority, numbered sequence.
 func (queue *sendQueue) take(sequence uint64) (message wire.Message, isFound bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if queue.takenCount > 0 {
 		queue.entries[queue.takenCount-1].isQueued = false
 	}
-	for queue.takenCount < len(queue.entries) && queue.entries[queue.takenCount].message.IsCanceled() {
-		queue.releaseEntry(queue.entries[queue.takenCount])
-		queue.entries = slices.Delete(queue.entries, queue.takenCount, queue.takenCount+1)
-		queue.shrunk.notify()
+	for queue.takenCount < len(queue.entries) {
+		waiting := queue.entries[queue.takenCount:]
+		entry := slices.MaxFunc(waiting, func(left, right *queueEntry) int {
+			return cmp.Compare(left.message.GetPriority(), right.message.GetPriority())
+		})
+		queue.entries = removeElement(queue.entries, entry)
+		if entry.isWithdrawn() {
+			queue.releaseEntry(entry)
+			continue
+		}
+		queue.entries = slices.Insert(queue.entries, queue.takenCount, entry)
+		queue.takenCount++
+		queue.taken = entry
+		entry.sendCount++
+		entry.sequence = sequence
+		entry.isQueued = pacing.NeedsOffer(entry.message.GetSize())
+		return entry.message, true
 	}
-	if queue.takenCount == len(queue.entries) {
-		return wire.Message{}, false
+	return wire.Message{}, false
+}
+
+func (queue *sendQueue) isTakenCanceled() bool {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return queue.taken.isWithdrawn()
+}
+
+// dropTaken drops the latest message that was taken, of which the peer has seen nothing to acknowledge.
+func (queue *sendQueue) dropTaken() {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.takenCount > 0 {
+		queue.takenCount--
+		queue.entries = removeElement(queue.entries, queue.taken)
+		queue.releaseEntry(queue.taken)
 	}
-	entry := queue.entries[queue.takenCount]
-	queue.takenCount++
-	entry.sendCount++
-	entry.sequence, entry.isQueued = sequence, getMessageSize(entry.message) > frameBufferSize
-	return entry.message, true
+}
+
+// cancelKind withdraws the messages of kind that the peer has declined.
+func (queue *sendQueue) cancelKind(kind wire.Kind) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, entry := range queue.entries {
+		entry.isCanceled = entry.isCanceled || entry.message.Kind == kind
+	}
+	queue.nonEmpty.notify()
 }
 
 // acknowledge drops the messages numbered up to receivedCount.
@@ -116,7 +159,6 @@ func (queue *sendQueue) rewind() {
 		}
 		return !entry.isQueued
 	})
-	queue.shrunk.notify()
 }
 
 // expire drops the messages that were pushed before cutoff.

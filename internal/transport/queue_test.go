@@ -74,3 +74,26 @@ func TestQueueResendsUnacknowledgedMessagesOnce(t *testing.T) {
 		t.Errorf("%d bytes remain after the last acknowledgement", queue.sizeBytes)
 	}
 }
+
+func TestQueueSkipsCanceledMessages(t *testing.T) {
+	queue := newSendQueue(10)
+	var transfer wire.Transfer
+	queue.push(wire.Message{Header: []byte("a")}.WithTransfer(&transfer), 100)
+	queue.push(wire.Message{Header: []byte("b")}.WithTransfer(&transfer), 100)
+	transfer.Cancel()
+	pushHeaders(queue, "cb", 100)
+	requireHeaders(t, queue, 1, "cb")
+	if sizeBytes := queue.getSizeBytes(); sizeBytes != 2 || transfer.IsPending() {
+		t.Errorf("the queue holds %d bytes and IsPending is %t, expected 2 and false", sizeBytes, transfer.IsPending())
+	}
+}
+
+func TestQueueTakesHigherPrioritiesFirst(t *testing.T) {
+	queue := newSendQueue(10)
+	pushHeaders(queue, "ab", 100)
+	queue.push(wire.Message{Header: []byte("c")}.WithPriority(wire.PriorityRound), 100)
+	requireHeaders(t, queue, 1, "cab")
+	queue.acknowledge(1)
+	queue.rewind()
+	requireHeaders(t, queue, 1, "ab")
+}

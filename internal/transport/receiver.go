@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -20,13 +21,25 @@ func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 		return fmt.Errorf("key %v is no longer a peer", connection.Key)
 	}
 	peer.links[lane].redial.notify()
-	acknowledger := &acknowledger{
-		connection: connection, interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval),
-	}
+	acknowledger := &acknowledger{interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval), due: newSignal()}
 	connection.socket.egressBytes = &mesh.egressBytes
-	connection.socket.onRead = acknowledger.recordRead
+	connection.socket.onRead = func(length int) {
+		if !peer.isLocal {
+			mesh.ingressBytes.Add(int64(length))
+		}
+		acknowledger.recordRead(length)
+	}
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer connection.Close()
+	writing.Go(func() {
+		acknowledger.writeHeartbeats(ctx, connection.Writer)
+		connection.Close()
+	})
 	receiver := &receiver{mesh: mesh, peer: peer, connection: connection, acknowledger: acknowledger}
-	receiver.startedAt = time.Now()
+	if lane != wire.LaneConsensus {
+		receiver.inflow = peer.pacer.NewInflow(acknowledger.sendGrant)
+	}
 	for {
 		err := receiver.receiveFrame(ctx)
 		if errors.Is(err, ErrInvalidFrame) {
@@ -48,70 +61,107 @@ type receiver struct {
 	peer         *peer
 	connection   *Connection
 	acknowledger *acknowledger
-	startedAt    time.Time
+	// inflow is nil on the consensus lane.
+	inflow *pacing.Inflow
 }
 
-// receiveFrame reads one message or probe, once the peer has paid for the earlier ones.
-func (receiver *receiver) receiveFrame(ctx context.Context) error {
-	mesh, peer, connection := receiver.mesh, receiver.peer, receiver.connection
-	frame, headerLength, err := connection.Reader.readPrefix(func() FrameLimits {
+// readPrefix waits for the next frame without a timeout, which applies from its first bytes.
+func (receiver *receiver) readPrefix(getLimits func() FrameLimits) (frame Frame, headerLength int, err error) {
+	connection := receiver.connection
+	connection.SetReadTimeout(0)
+	return connection.Reader.readPrefix(func() FrameLimits {
 		connection.SetReadTimeout(StallTimeout)
-		return mesh.getFrameLimits(connection.lane)
+		return getLimits()
 	})
-	defer connection.SetReadTimeout(0)
+}
+
+// receiveFrame reads one message.
+func (receiver *receiver) receiveFrame(ctx context.Context) error {
+	announced, err := receiver.readAnnouncement()
 	if err != nil {
 		return err
 	}
-	if frame.Type == FrameHeartbeat || frame.Kind.GetLane() != connection.lane {
-		return fmt.Errorf("%w: type %d with kind %d on lane %d",
-			ErrInvalidFrame, frame.Type, frame.Kind, connection.lane)
+	receiver.acknowledger.isFrameLarge = announced.getSize() >= minLargeFrameBytes
+	cost := budget.MessageCost + budget.ComputeFrameCost(announced.headerLength, announced.bodyLength)
+	err = receiver.chargeWork(ctx, cost)
+	if err == nil {
+		err = receiver.receiveContent(ctx, announced)
 	}
-	receiver.acknowledger.isFrameLarge = headerLength+frame.BodyLength >= minLargeFrameBytes
-	inbound := peer.budgets[connection.lane]
-	for delay := inbound.work.GetDelay(); delay > 0; delay = inbound.work.GetDelay() {
+	if err != nil && !errors.Is(err, errCanceledBySender) {
+		return err
+	}
+	receiver.acknowledger.recordProgress(1)
+	return nil
+}
+
+// chargeWork charges the peer cost, once it has paid for its earlier frames.
+func (receiver *receiver) chargeWork(ctx context.Context, cost time.Duration) error {
+	peer := receiver.peer
+	lane := receiver.connection.lane
+	work := peer.budgets[lane].work
+	for delay := work.GetDelay(); delay > 0; delay = work.GetDelay() {
 		peer.warnings.Do(func() {
-			mesh.config.Logger.Warn("peer exceeds its work budget", "peer", peer.key, "lane", connection.lane)
+			receiver.mesh.config.Logger.Warn("peer exceeds its work budget", "peer", peer.key, "lane", lane)
 		})
-		if err := receiver.pauseReading(ctx, delay, nil); err != nil {
+		err := receiver.pauseReading(ctx, delay, nil)
+		if err != nil {
 			return err
 		}
 	}
-	inbound.work.Charge(budget.MessageCost + budget.ComputeFrameCost(headerLength, frame.BodyLength))
-	if frame.Type == FrameProbe {
-		return receiver.answerProbe(headerLength)
-	}
-	err = receiver.receiveContent(ctx, frame, headerLength)
-	if err == nil {
-		receiver.acknowledger.recordProgress(1)
-	}
-	return err
+	work.Charge(cost)
+	return nil
 }
 
 // receiveContent reads the rest of a message, and hands it on or drops it.
-func (receiver *receiver) receiveContent(ctx context.Context, frame Frame, headerLength int) error {
-	mesh, peer, connection := receiver.mesh, receiver.peer, receiver.connection
-	inbound := peer.budgets[connection.lane]
-	if !receiver.admitFrame(frame, headerLength) {
+func (receiver *receiver) receiveContent(ctx context.Context, announced announcement) error {
+	messageType := receiver.mesh.config.MessageTypes[announced.kind]
+	isAdmitted := receiver.admitMessage(announced)
+	if !isAdmitted {
 		// The sender repeats an answer that largeAnswers has closed. Discarding it would take a whole transfer.
-		if isLargeAnswer(mesh.config.MessageTypes[frame.Kind], headerLength+frame.BodyLength) {
+		if isLargeAnswer(messageType, announced.getSize()) {
 			return errUnexpectedLargeAnswer
 		}
-		_, err := io.Copy(io.Discard, connection.Reader)
+		messageType = wire.MessageType{MaxPriority: wire.PrioritySpeculative}
+	}
+	var source io.Reader = receiver.connection.Reader
+	if announced.offer == nil {
+		receiver.peer.pacer.ChargeReceived(announced.getSize())
+	} else {
+		receiver.inflow.Begin(*announced.offer, announced.kind, messageType, announced.getSize())
+		defer receiver.inflow.End()
+		source = &chunkReader{receiver: receiver, ctx: ctx, unframedBytes: announced.getSize()}
+	}
+	if !isAdmitted {
+		_, err := io.CopyN(io.Discard, source, int64(announced.getSize()))
 		return err
 	}
-	message, err := receiver.readContent(frame, headerLength)
+	message, err := receiver.readContent(source, announced)
 	// The socket closes some time after ctx ends, so a removed peer's message can still arrive.
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
-	if answerKind := mesh.config.MessageTypes[frame.Kind].AnswerKind; answerKind != 0 {
+	return receiver.routeMessage(ctx, message)
+}
+
+func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message) error {
+	mesh := receiver.mesh
+	peer := receiver.peer
+	if message.Kind == wire.KindDecline {
+		kind, err := wire.DecodeHeader[wire.Kind](message)
+		if err == nil {
+			peer.links[wire.LaneBulk].queue.cancelKind(*kind)
+		}
+		return nil
+	}
+	if answerKind := mesh.config.MessageTypes[message.Kind].AnswerKind; answerKind != 0 {
 		select {
 		case peer.links[answerKind.GetLane()].fetchRequests <- message:
 		default:
 		}
 		return nil
 	}
-	sizeBytes := getMessageSize(message)
+	inbound := peer.budgets[receiver.connection.lane]
+	sizeBytes := message.GetSize()
 	for !inbound.tryAcquire(sizeBytes) {
 		if err := receiver.pauseReading(ctx, receiver.acknowledger.interval, inbound.released); err != nil {
 			return err
@@ -133,39 +183,39 @@ func (receiver *receiver) pauseReading(ctx context.Context, delay time.Duration,
 	return ctx.Err()
 }
 
-// admitFrame reports whether frame is worth memory. A peer that sends any other need not be faulty, because it
+// admitMessage reports whether a message is worth memory. A peer that sends any other need not be faulty, because it
 // may be in a round with larger shards, or answer a request from before a restart.
-func (receiver *receiver) admitFrame(frame Frame, headerLength int) bool {
+func (receiver *receiver) admitMessage(announced announcement) bool {
 	types := receiver.mesh.config.MessageTypes
-	messageType, isKnown := types[frame.Kind]
+	messageType, isKnown := types[announced.kind]
 	switch {
 	case types == nil:
 		return true
-	case !isKnown, headerLength > messageType.Limits.MaxBytes:
+	case !isKnown, announced.headerLength > messageType.Limits.MaxBytes:
 		return false
-	case messageType.Body == wire.BodyNone && frame.BodyLength > 0:
+	case messageType.Body == wire.BodyNone && announced.bodyLength > 0:
 		return false
-	case messageType.Body == wire.BodyShard && int64(frame.BodyLength) > receiver.mesh.maxShardBytes.Load():
+	case messageType.Body == wire.BodyShard && int64(announced.bodyLength) > receiver.mesh.maxShardBytes.Load():
 		return false
 	}
-	return !messageType.IsSolicited || receiver.peer.expected.takeAnswer(frame.Kind)
+	return !messageType.IsSolicited || receiver.peer.expected.takeAnswer(announced.kind)
 }
 
-func (receiver *receiver) readContent(frame Frame, headerLength int) (message wire.Message, err error) {
+func (receiver *receiver) readContent(source io.Reader, announced announcement) (message wire.Message, err error) {
 	mesh, connection := receiver.mesh, receiver.connection
-	messageType := mesh.config.MessageTypes[frame.Kind]
-	if sizeBytes := headerLength + frame.BodyLength; isLargeAnswer(messageType, sizeBytes) {
+	messageType := mesh.config.MessageTypes[announced.kind]
+	if sizeBytes := announced.getSize(); isLargeAnswer(messageType, sizeBytes) {
 		maxFrameBytes := messageType.Limits.MaxBytes
 		if messageType.Body == wire.BodyArtifact {
 			maxFrameBytes += int(mesh.maxBodyBytes.Load())
 		}
-		mesh.largeAnswers.addRead(largeAnswer{connection, frame.Kind, sizeBytes}, 2*maxFrameBytes)
+		mesh.largeAnswers.addRead(largeAnswer{connection, announced.kind, sizeBytes}, 2*maxFrameBytes)
 		defer mesh.largeAnswers.removeRead(connection)
 	}
-	message.Kind = frame.Kind
-	message.Header, err = connection.Reader.readHeader(headerLength)
+	message.Kind = announced.kind
+	message.Header, err = readAligned(source, announced.headerLength)
 	if err == nil {
-		message.Body, err = connection.Reader.ReadBody()
+		message.Body, err = readAligned(source, announced.bodyLength)
 	}
 	return message, err
 }

@@ -4,15 +4,16 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"tavora.example/fedledger/internal/transport/pacing"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// maxHeartbeatRate bounds the CPU that a peer can consume with heartbeats.
+// maxHeartbeatRate bounds the CPU that a peer can consume with heartbeats that no message calls for.
 const maxHeartbeatRate = 100
 
 // sender writes a queue to one outgoing connection and reads the peer's heartbeats.
@@ -26,16 +27,17 @@ type sender struct {
 	cancel     context.CancelCauseFunc
 	connection io.Closer
 	goroutines sync.WaitGroup
-	// delays belongs to readHeartbeats.
-	delays pacing.DelayEstimator
+	// outflow is nil on the consensus lane. It admits each write through chunks.
+	outflow *pacing.Outflow
+	chunks  chan pacing.Chunk
+	// expectedGrantCount is how many more heartbeats the grants of the offered messages may take.
+	expectedGrantCount atomic.Int64
 
 	mutex                    sync.Mutex
 	sentCount, receivedCount uint64
 	// lastProgressAt is the last heartbeat, or the first write after all earlier ones were acknowledged.
 	lastProgressAt time.Time
 	silenceTimer   *time.Timer
-	// waitingSince is the start of the current wait for the scheduler, or zero.
-	waitingSince time.Time
 }
 
 func startSender(connection io.ReadWriteCloser, link *link, silenceTimeout time.Duration) *sender {
@@ -44,6 +46,10 @@ func startSender(connection io.ReadWriteCloser, link *link, silenceTimeout time.
 	}
 	started.ctx, started.cancel = context.WithCancelCause(context.Background())
 	started.silenceTimer = time.AfterFunc(silenceTimeout, started.changed.notify)
+	if link.lane != wire.LaneConsensus {
+		started.chunks = make(chan pacing.Chunk, 1)
+		started.outflow = link.peer.pacer.NewOutflow(func(chunk pacing.Chunk) { started.chunks <- chunk })
+	}
 	started.goroutines.Go(func() { started.end(started.writeMessages(connection)) })
 	started.goroutines.Go(func() { started.end(started.readHeartbeats(NewFrameReader(connection))) })
 	return started
@@ -68,73 +74,37 @@ func (sender *sender) hasEnded() bool { return sender.ctx.Err() != nil }
 func (sender *sender) isHealthy() bool {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	isHeartbeatOwed := sender.receivedCount < sender.sentCount && sender.waitingSince.IsZero()
+	isHeartbeatOwed := sender.receivedCount < sender.sentCount
 	return !sender.hasEnded() && (!isHeartbeatOwed || time.Since(sender.lastProgressAt) < sender.silenceTimeout)
 }
 
-// setWaiting stops the silence timeout during a wait for the scheduler. The peer cannot acknowledge unwritten data.
-func (sender *sender) setWaiting(isWaiting bool) {
-	sender.mutex.Lock()
-	defer sender.mutex.Unlock()
-	if isWaiting {
-		sender.waitingSince = time.Now()
-		return
-	}
-	silence := max(sender.waitingSince.Sub(sender.lastProgressAt), 0)
-	sender.waitingSince = time.Time{}
-	sender.lastProgressAt = time.Now().Add(-silence)
-	sender.silenceTimer.Reset(sender.silenceTimeout - silence)
-}
-
-func (sender *sender) writeMessages(connection io.Writer) error {
-	link := sender.link
-	paced := &pacing.Writer{
-		Path: link.peer.path, Context: sender.ctx, WriteChunk: connection.Write, SetWaiting: sender.setWaiting,
-	}
+func (sender *sender) writeMessages(connection io.Writer) (err error) {
+	queue := sender.link.queue
 	writer := NewFrameWriter(connection)
-	if link.isPaced() {
-		writer = NewFrameWriter(paced)
-	}
-	var err error
 	for sequence := uint64(1); err == nil; {
-		message, isFound := link.queue.take(sequence)
-		if !isFound {
-			err = sender.waitForMessage(writer)
-			continue
-		}
-		sequence++
-		if message.GetPriority() != paced.Priority {
-			// The buffered end of the previous message keeps its own priority.
+		message, isFound := queue.take(sequence)
+		isBegun := isFound
+		switch {
+		case !isFound:
 			err = writer.Flush()
-			paced.Priority = message.GetPriority()
-		}
-		if link.peer.path != nil && !link.isPaced() {
+			if err == nil {
+				err = queue.nonEmpty.wait(sender.ctx)
+			}
+		case sender.outflow != nil:
+			isBegun, err = sender.writePacedMessage(writer, message)
+		default:
 			// A leader's proposals take up to a third of a slow link, and would overflow its queue.
-			link.mesh.scheduler.ChargeUnpaced(getMessageSize(message))
-		}
-		if err == nil {
+			sender.link.peer.pacer.ChargeSent(message.GetSize())
 			sender.recordSend()
 			err = writer.WriteMessage(message)
-			message.RecordSent(message.GetSize())
+		}
+		if isBegun {
+			sequence++
+		} else if isFound && err == nil {
+			queue.dropTaken()
 		}
 	}
 	return err
-}
-
-// waitForMessage flushes writer. It returns when the queue may have a message, or after it has written a probe.
-func (sender *sender) waitForMessage(writer *FrameWriter) error {
-	err := writer.Flush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-sender.link.queue.nonEmpty:
-		return nil
-	case sequence := <-sender.link.dueProbes:
-		return writer.sendProbe(delayProbe{Sequence: sequence, SentAt: time.Since(sender.startedAt)})
-	case <-sender.ctx.Done():
-		return sender.ctx.Err()
-	}
 }
 
 func (sender *sender) recordSend() {
@@ -154,7 +124,8 @@ func (sender *sender) readHeartbeats(reader *FrameReader) error {
 		if err == nil {
 			err = sender.handleReply(frame)
 		}
-		if err == nil {
+		if err == nil && sender.expectedGrantCount.Add(-1) < 0 {
+			sender.expectedGrantCount.Add(1)
 			err = limiter.Wait(sender.ctx)
 		}
 		if err != nil {
@@ -164,15 +135,16 @@ func (sender *sender) readHeartbeats(reader *FrameReader) error {
 }
 
 func (sender *sender) handleReply(frame Frame) error {
-	if frame.Type == FrameProbe {
-		return sender.recordProbeReply(frame.Header)
-	}
 	heartbeat, err := wire.Decode[Heartbeat](frame.Header)
-	if err == nil {
-		sender.link.queue.acknowledge(heartbeat.ReceivedCount)
-		sender.recordHeartbeat(heartbeat.ReceivedCount)
+	if err != nil {
+		return err
 	}
-	return err
+	sender.link.queue.acknowledge(heartbeat.ReceivedCount)
+	sender.recordHeartbeat(heartbeat.ReceivedCount)
+	if heartbeat.Grant != nil && sender.outflow != nil {
+		sender.outflow.HandleGrant(*heartbeat.Grant)
+	}
+	return nil
 }
 
 func (sender *sender) recordHeartbeat(receivedCount uint64) {

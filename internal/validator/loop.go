@@ -165,6 +165,11 @@ func (loop *eventLoop) Send(to identity.PublicKey, message wire.Message) {
 // GetLinkRates implements host.Host.
 func (loop *eventLoop) GetLinkRates() host.LinkRates { return loop.mesh.GetLinkRates() }
 
+// GetProgress implements host.Host.
+func (loop *eventLoop) GetProgress(from identity.PublicKey, kind wire.Kind) host.Progress {
+	return loop.mesh.GetProgress(from, kind)
+}
+
 // ReadRandom implements host.Host.
 func (*eventLoop) ReadRandom(buffer []byte) {
 	_, _ = rand.Read(buffer) // It never fails.

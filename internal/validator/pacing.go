@@ -1,8 +1,11 @@
 package validator
 
 import (
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport"
 )
 
@@ -15,4 +18,12 @@ func newPacingPolicy(access *node.Access, self identity.PublicKey) transport.Pac
 		policy.IsLocal[key] = ownHospital != "" && access.GetHospital(key) == ownHospital
 	}
 	return policy
+}
+
+func newLinkLimits(settings config.Config) pacing.Limits {
+	const bytesPerMbit = 1e6 / 8
+	return pacing.Limits{
+		LinkRate:    host.Rate(settings.LinkMbitPerSecond) * bytesPerMbit,
+		MaxSendRate: host.Rate(settings.MaxSendMbitPerSecond) * bytesPerMbit,
+	}
 }

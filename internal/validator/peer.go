@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -18,11 +19,11 @@ type MessageHandler func(from identity.PublicKey, message wire.Message)
 
 // connectMesh returns the mesh through which loop sends. The handlers run on loop.
 func (loop *eventLoop) connectMesh(
-	key *identity.PrivateKey, logger *slog.Logger, timeoutFactor host.TimeoutFactor,
+	key *identity.PrivateKey, logger *slog.Logger, timeoutFactor host.TimeoutFactor, limits pacing.Limits,
 	handleMessage MessageHandler, handleConnected func(identity.PublicKey), handleVersion func(identity.PublicKey, int),
 ) (*transport.Mesh, error) {
 	mesh, err := transport.NewMesh(transport.MeshConfig{
-		Key: key, Logger: logger, TimeoutFactor: timeoutFactor, MessageTypes: node.MessageTypes,
+		Key: key, Logger: logger, TimeoutFactor: timeoutFactor, MessageTypes: node.MessageTypes, Limits: limits,
 		HandleMessage: func(from identity.PublicKey, message wire.Message, release func()) {
 			loop.postFrom(from, eventClass(message.Kind.GetLane()), func() {
 				handleMessage(from, message)
@@ -57,7 +58,7 @@ func RunPeer(ctx context.Context, options PeerOptions) error {
 	loop := newEventLoop(ctx)
 	defer loop.stop(nil)
 	var handleMessage MessageHandler // Only the loop uses it.
-	mesh, err := loop.connectMesh(options.Key, options.Logger, 1,
+	mesh, err := loop.connectMesh(options.Key, options.Logger, 1, pacing.Limits{},
 		func(from identity.PublicKey, message wire.Message) { handleMessage(from, message) },
 		func(identity.PublicKey) {}, func(identity.PublicKey, int) {})
 	if err != nil {

@@ -140,7 +140,7 @@ func runNode(
 	loop, logger := newEventLoop(ctx), nodeConfig.Logger
 	defer loop.stop(nil)
 	var core *node.Node // Only the loop uses it.
-	mesh, err := loop.connectMesh(nodeConfig.Key, logger, settings.TimeoutFactor,
+	mesh, err := loop.connectMesh(nodeConfig.Key, logger, settings.TimeoutFactor, newLinkLimits(settings),
 		func(from identity.PublicKey, message wire.Message) {
 			if observer, isObserver := nodeConfig.Host.(MessageObserver); isObserver {
 				observer.ObserveMessage(message)
@@ -153,7 +153,6 @@ func runNode(
 		return err
 	}
 	defer mesh.Close()
-	mesh.SetMaxRate(float64(settings.MaxSendMbitPerSecond) * 1e6 / 8)
 	clients := &server.Server{
 		Post: func(account any, event func()) { loop.postFrom(account, classClient, event) },
 		OpenSession: func(key identity.PublicKey, reserve protocol.MemoryReserver) server.Session {

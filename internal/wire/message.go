@@ -34,6 +34,9 @@ const (
 	KindStripeDigest
 	KindHistoryRequest
 	KindShardSumDigest
+	// KindDecline has a Kind of LaneBulk as its header. The network of its recipient cancels all messages of that kind
+	// that it has not finished sending to the sender.
+	KindDecline
 )
 
 // Kinds on LanePayload.
@@ -72,9 +75,9 @@ type Message struct {
 
 	// decoded is the value of Header in a received message, after MessageTypes.DecodeMessage.
 	decoded any
-	// priority and cancellation tell the transport how to schedule an outgoing message.
-	priority     Priority
-	cancellation *Cancellation
+	// priority and transfer tell the transport how to schedule an outgoing message.
+	priority Priority
+	transfer *Transfer
 }
 
 // NewMessage returns a message with the encoding of header and no body.

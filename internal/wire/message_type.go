@@ -29,6 +29,8 @@ type MessageType struct {
 	AnswerKind Kind
 	// IsSolicited marks an answer that is read only from a peer that was asked for it.
 	IsSolicited bool
+	// MaxPriority is the highest that the message gets on the downlink, whatever its sender claims.
+	MaxPriority Priority
 }
 
 // MessageTypes holds the type of each Kind. Other kinds are invalid.

@@ -1,22 +1,22 @@
 package wire
 
-// Priority selects a message's share of the sender's uplink. It is not transmitted, has no effect on LaneConsensus, and
-// does not reorder the messages of one lane to one peer.
-type Priority uint8
+// Priority orders the messages that wait for the sender's uplink, for one connection and for the receiver's downlink.
+// It has no effect on LaneConsensus.
+type Priority int8
 
-// Priorities. A message that a peer can cause at will must have PriorityDefault.
+// Priorities, from the lowest. They are strict, so the messages above PriorityDefault must be bounded in each round.
 const (
-	PriorityDefault Priority = iota
+	// PrioritySpeculative is for data that the recipient will probably compute itself. Any other message that follows
+	// it on its connection cancels it.
+	PrioritySpeculative Priority = iota - 1
+	// PriorityDefault is for all that a peer or a client can cause at will.
+	PriorityDefault
+	// PriorityRound is for the data that the close of a round needs.
+	PriorityRound
+	// PriorityQuorum is for the parts of a delivery that its certificate needs.
+	PriorityQuorum
 	// PriorityPayload is for an author's broadcast of its payloads, for which votes wait.
 	PriorityPayload
-	// PriorityQuorum is for the parts of a delivery that its certificate needs, and PrioritySurplus for the others.
-	PriorityQuorum
-	PrioritySurplus
-	// PrioritySpeculative is for data that the recipient will probably compute itself.
-	PrioritySpeculative
-	// PriorityGuest is for the downloads of other hospitals' clients.
-	PriorityGuest
-	PriorityCount
 )
 
 // WithPriority returns a copy of message that has priority.

@@ -9,9 +9,6 @@ type Transfer struct {
 	sentBytes    atomic.Int64
 }
 
-// Cancellation is the name under which a Message holds its Transfer.
-type Cancellation = Transfer
-
 // Cancel withdraws the bytes that have not been sent.
 func (transfer *Transfer) Cancel() { transfer.isCanceled.Store(true) }
 
@@ -23,33 +20,33 @@ func (transfer *Transfer) CountSentBytes() int { return int(transfer.sentBytes.L
 
 // WithTransfer returns a copy of message that reports to transfer.
 func (message Message) WithTransfer(transfer *Transfer) Message {
-	message.cancellation = transfer
+	message.transfer = transfer
 	return message
 }
 
 // IsCanceled reports whether the sender has withdrawn message.
 func (message Message) IsCanceled() bool {
-	return message.cancellation != nil && message.cancellation.isCanceled.Load()
+	return message.transfer != nil && message.transfer.isCanceled.Load()
 }
 
 // RecordQueued is for the network, which later calls RecordEnded once.
 func (message Message) RecordQueued() {
-	if message.cancellation != nil {
-		message.cancellation.pendingCount.Add(1)
+	if message.transfer != nil {
+		message.transfer.pendingCount.Add(1)
 	}
 }
 
 // RecordSent notes that the network has written sizeBytes more of message.
 func (message Message) RecordSent(sizeBytes int) {
-	if message.cancellation != nil {
-		message.cancellation.sentBytes.Add(int64(sizeBytes))
+	if message.transfer != nil {
+		message.transfer.sentBytes.Add(int64(sizeBytes))
 	}
 }
 
 // RecordEnded notes that the network has delivered or dropped message.
 func (message Message) RecordEnded() {
-	if message.cancellation != nil {
-		message.cancellation.pendingCount.Add(-1)
+	if message.transfer != nil {
+		message.transfer.pendingCount.Add(-1)
 	}
 }
 

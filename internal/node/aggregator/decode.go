@@ -98,7 +98,7 @@ func (aggregator *Aggregator) sendShardSum(to int, sum []uint32) {
 		Round: aggregator.State.Domain.Round, BatchCount: len(aggregator.State.Batches),
 	}
 	aggregator.Host.Send(aggregator.State.Committee.Keys[to],
-		wire.NewMessage(wire.KindShardSum, reference).WithBody(field.AsBytes(sum)))
+		wire.NewMessage(wire.KindShardSum, reference).WithBody(field.AsBytes(sum)).WithPriority(wire.PriorityRound))
 }
 
 // listCheckedSums returns, by validator index, the well-formed sums of all batches, and how many there are.

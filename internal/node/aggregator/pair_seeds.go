@@ -88,7 +88,7 @@ func (aggregator *Aggregator) announcePairSeeds(secrets []escrow.Scalar) {
 				return
 			}
 			host.Broadcast(aggregator.Host, committee.Keys, committee.Keys[aggregator.Self],
-				wire.NewMessage(wire.KindPairSeeds, announcement))
+				wire.NewMessage(wire.KindPairSeeds, announcement).WithPriority(wire.PriorityRound))
 			now := aggregator.Host.Now()
 			aggregator.pairSeeds.resumeAt = now.Add(min(now.Sub(startedAt), maxSeedPause))
 		}

@@ -155,7 +155,7 @@ func (aggregator *Aggregator) sendStripe(reference protocol.StripeReference) {
 		if hasAnnounced || recipient == aggregator.Self {
 			continue
 		}
-		priority := wire.PriorityDefault
+		priority := wire.PriorityRound
 		offset := (reference.Index + stripeCount - aggregator.getFirstStripe(recipient)) % stripeCount
 		if offset < aggregator.getStripeQuota() {
 			priority = wire.PrioritySpeculative

@@ -22,7 +22,7 @@ func TestQuorumHasPriorityAndOnlySupersededShardsAreCanceled(t *testing.T) {
 	}
 	cluster.Upload(cluster.Workstations[0])
 	cluster.Upload(cluster.Workstations[1])
-	expected := slices.Repeat([]wire.Priority{wire.PriorityQuorum, wire.PriorityQuorum, wire.PrioritySurplus}, 2)
+	expected := slices.Repeat([]wire.Priority{wire.PriorityQuorum, wire.PriorityQuorum, wire.PriorityRound}, 2)
 	if !slices.Equal(priorities, expected) {
 		t.Fatalf("the priorities are %v, expected %v", priorities, expected)
 	}

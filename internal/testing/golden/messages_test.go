@@ -86,6 +86,7 @@ var messageKinds = map[string]wire.Kind{
 	"SnapshotRequest":     wire.KindSnapshotRequest,
 	"EntriesRequest":      wire.KindEntriesRequest,
 	"ArtifactRequest":     wire.KindArtifactRequest,
+	"Decline":             wire.KindDecline,
 	"ShardSumDigest":      wire.KindShardSumDigest,
 	"PairSeeds":           wire.KindPairSeeds,
 	"StripeDigest":        wire.KindStripeDigest,

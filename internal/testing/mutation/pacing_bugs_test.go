@@ -14,21 +14,13 @@ func init() {
 		original: "max(afterFailures, instance.getNetworkTimeout())", replacement: "afterFailures",
 		detectors: []string{"ledger.TestSuddenCongestionReplacesNoLeader"},
 	}, bug{
-		name: "faulty validators set the queueing delay", file: "transport/pacing/probes.go",
-		original: "open.delays[(len(open.delays)-1)/2]", replacement: "open.delays[len(open.delays)-1]",
-		detectors: []string{"transport/pacing.TestFaultyPeersCannotChangeTheRate"},
+		name: "faulty validators set the throughput", file: "transfer/pacing/sample.go",
+		original: "throughputs[count/2]", replacement: "throughputs[count-1]",
+		detectors: []string{"transfer/pacing.TestFaultyPeersCannotChangeTheRate"},
 	}, bug{
 		name: "the view timeout falls with the first fast pong", file: "ledger/round_trip.go",
 		original: "return meter.peak", replacement: "return current",
 		detectors: []string{"ledger.TestTimeoutOutlastsThePayloadQueueThatRaisedIt"},
-	}, bug{
-		name: "the rate does not return to the capacity", file: "transport/pacing/rate.go",
-		original: "drainFactor*controller.capacity", replacement: "0",
-		detectors: []string{"transport/pacing.TestRecurringJitterDoesNotAccumulateReductions"},
-	}, bug{
-		name: "the capacity never falls", file: "transport/pacing/rate.go",
-		original: "controller.capacity = throughput", replacement: "",
-		detectors: []string{"transport/pacing.TestRateFollowsALinkThatBecomesSlower"},
 	}, bug{
 		name: "the result vote precedes the ordered shares", file: "node/aggregator/aggregator.go",
 		original: "&& isReleaseOrdered {", replacement: "&& (isReleaseOrdered || true) {",

@@ -2,9 +2,9 @@ package mutation
 
 func init() {
 	bugs = append(bugs, bug{
-		name: "a probe needs more replies than a quorum has peers", file: "transport/pacing/probes.go",
-		original: "identity.GetQuorum(peerCount+1)-1", replacement: "identity.GetQuorum(peerCount+1)",
-		detectors: []string{"transport/pacing.TestSchedulerFindsTheRateWithExactlyAQuorum"},
+		name: "a sample needs more paths than a quorum has peers", file: "transfer/pacing/sample.go",
+		original: "identity.GetQuorum(validatorCount)-1", replacement: "identity.GetQuorum(validatorCount)",
+		detectors: []string{"transfer/pacing.TestRateIsFoundWithExactlyAQuorum"},
 	}, bug{
 		name: "each late shard sum postpones the request for all", file: "node/aggregator/decode.go",
 		original: "(isCandidateRefuted || waitTime >= 2*timeout)", replacement: "isCandidateRefuted",

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/testing/simulation"
 )
 
 // The consortium for which docs/guarantees.md states the bounds.
@@ -39,7 +39,7 @@ func computeBoundTerms(bytesPerSecond, headCount int) boundTerms {
 	)
 	toDuration := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	computeTransferTime := func(sizeBytes int) time.Duration {
-		return toDuration(float64(sizeBytes) / (simulation.BulkLinkShare * float64(bytesPerSecond)))
+		return toDuration(float64(sizeBytes) / (host.UsableShare * float64(bytesPerSecond)))
 	}
 	return boundTerms{
 		grace:     time.Duration(membership.GetDefaultSettings().GracePeriod),

@@ -1,44 +1,107 @@
 package simulation
 
-import "time"
+import (
+	"time"
 
-// link is one direction of a site's wide-area connection. It sends one message at a time, first in, first out. Its
-// queue drops nothing, because it also stands for the socket buffers of the senders.
-type link struct {
-	// busyUntil is the time at which the queue is empty.
-	busyUntil time.Duration
-}
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/ratednet"
+	"tavora.example/fedledger/internal/wire"
+)
 
-// enqueueMessage returns the times at which the first and the last byte of a message that is queued at now are sent.
-func (link *link) enqueueMessage(now time.Duration, sizeBytes, bytesPerSecond int) (start, end time.Duration) {
-	if bytesPerSecond == 0 {
-		return now, now
+// getEndpoint returns the machine's side of the wide-area link, which it shares with the others at its site.
+func (validator *validator) getEndpoint() *ratednet.Endpoint {
+	if validator.endpoint != nil {
+		return validator.endpoint
 	}
-	start = max(now, link.busyUntil)
-	link.busyUntil = start + time.Duration(sizeBytes)*time.Second/time.Duration(bytesPerSecond)
-	return start, link.busyUntil
-}
-
-// transferBytes calls deliver once sizeBytes have passed the uplink of from, latency, and the downlink of to. Traffic
-// within a site uses no link.
-func (world *world) transferBytes(from, to *validator, sizeBytes int, latency time.Duration, deliver func()) {
-	from = from.getSite()
-	to = to.getSite()
-	if from == to {
-		world.RunAfter(latency, deliver)
-		return
+	world := validator.world
+	site := ratednet.NewSite(validator.hospital.LinkBytesPerSecond)
+	if validator.site != nil {
+		site = validator.site.getEndpoint().Site
 	}
-	world.result.Counts["wide-area bytes"] += sizeBytes
-	sendStart, sendEnd := from.uplink.enqueueMessage(world.Elapsed, sizeBytes, from.hospital.LinkBytesPerSecond)
-	world.result.MaxQueueDelay = max(world.result.MaxQueueDelay, sendStart-world.Elapsed)
-	if to.hospital.LinkBytesPerSecond == 0 {
-		world.RunAfter(sendEnd+latency-world.Elapsed, deliver)
-		return
-	}
-	// The downlink starts with the first byte, so that two links of one rate do not double the transfer time.
-	world.RunAfter(sendStart+latency-world.Elapsed, func() {
-		receiveStart, receiveEnd := to.downlink.enqueueMessage(world.Elapsed, sizeBytes, to.hospital.LinkBytesPerSecond)
-		world.result.MaxQueueDelay = max(world.result.MaxQueueDelay, receiveStart-world.Elapsed)
-		world.RunAfter(max(receiveEnd, sendEnd+latency)-world.Elapsed, deliver)
+	validator.endpoint = ratednet.NewEndpoint(ratednet.Config{
+		Clock:          &world.Clock,
+		Site:           site,
+		ValidatorCount: len(world.schedule.Hospitals),
+		IsValidator:    validator.site == nil,
+		MessageTypes:   node.MessageTypes,
+		Latency:        world.schedule.MaxLatency / 2,
 	})
+	return validator.endpoint
+}
+
+// transferBytes calls deliver once sizeBytes have passed the uplink of from, latency, and the downlink of to.
+func (world *world) transferBytes(from, to *validator, sizeBytes int, latency time.Duration, deliver func()) {
+	world.countWideAreaBytes(from, to, sizeBytes)
+	route := ratednet.Route{
+		Clock: &world.Clock, From: from.getEndpoint().Site, To: to.getEndpoint().Site, Latency: latency,
+	}
+	route.TransferBytes(sizeBytes, deliver)
+}
+
+func (world *world) countWideAreaBytes(from, to *validator, sizeBytes int) {
+	if from.getSite() != to.getSite() {
+		world.result.Counts["wide-area bytes"] += sizeBytes
+	}
+}
+
+// transferMessage is transferBytes for a message between processes. If any link has a rate, the product paces it.
+func (world *world) transferMessage(from, to *validator, message wire.Message, latency time.Duration, deliver func()) {
+	if world.schedule.getSlowestLink() == 0 {
+		world.transferBytes(from, to, message.GetSize(), latency, deliver)
+		return
+	}
+	sizeBytes := len(message.Header) + len(message.Body)*world.getBodyScale(message.Kind)
+	from.getEndpoint().Send(to.getEndpoint(), message, sizeBytes, latency, func() {
+		world.countWideAreaBytes(from, to, sizeBytes)
+		deliver()
+	})
+}
+
+// getBodyScale returns Schedule.BodyScale for a kind whose body grows with the model, and otherwise 1.
+func (world *world) getBodyScale(kind wire.Kind) int {
+	switch kind {
+	case wire.KindShardDelivery, wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindArtifact:
+		return max(world.schedule.BodyScale, 1)
+	default:
+		return 1
+	}
+}
+
+// GetLinkRates implements host.Host, in the bytes of the unscaled model.
+func (process *process) GetLinkRates() host.LinkRates {
+	rates := process.getEndpoint().Link.GetRates()
+	scale := host.Rate(process.world.getBodyScale(wire.KindShardDelivery))
+	rates.Send /= scale
+	rates.Receive /= scale
+	return rates
+}
+
+// GetProgress implements host.Host, in the bytes of the unscaled model.
+func (process *process) GetProgress(from identity.PublicKey, kind wire.Kind) (total host.Progress) {
+	for _, sender := range process.world.validatorsByKey[from] {
+		progress := process.getEndpoint().GetProgress(sender.getEndpoint(), kind)
+		total.ReceivedBytes += progress.ReceivedBytes / process.world.getBodyScale(kind)
+		total.IsDownlinkFull = progress.IsDownlinkFull
+	}
+	return total
+}
+
+func (process *process) setAccess(access *node.Access) {
+	if sizes := access.GetSizes(); process.access == nil || process.access.GetSizes().Round != sizes.Round {
+		threshold := identity.GetFaultLimit(sizes.HospitalCount) + 1
+		shardBytes := field.ElementSize * process.world.getUpdateLength() / threshold
+		process.getEndpoint().Link.StartRound(shardBytes * process.world.getBodyScale(wire.KindShardDelivery))
+	}
+	process.access = access
+}
+
+func (world *world) getMaxQueueDelay() (delay time.Duration) {
+	for _, validator := range world.validators {
+		site := validator.getEndpoint().Site
+		delay = max(delay, site.Uplink.MaxDelay, site.Downlink.MaxDelay)
+	}
+	return delay
 }

@@ -20,10 +20,10 @@ func TestLinksQueueMessagesAtTheirRate(t *testing.T) {
 		"opposite directions": {[]int{1000, 1000}, [][2]int{{0, 1}, {1, 0}}, []float64{11, 11}},
 		"within a site":       {[]int{1}, [][2]int{{0, 0}}, []float64{10}},
 	} {
-		network := &world{result: Result{Counts: Counts{}}}
+		network := &world{schedule: &Schedule{}, result: Result{Counts: Counts{}}}
 		var sites []*validator
 		for _, rate := range test.bytesPerSecond {
-			sites = append(sites, &validator{hospital: &Hospital{LinkBytesPerSecond: rate}})
+			sites = append(sites, &validator{world: network, hospital: &Hospital{LinkBytesPerSecond: rate}})
 		}
 		var actual []float64
 		for _, route := range test.routes {

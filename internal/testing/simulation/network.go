@@ -49,11 +49,7 @@ func (world *world) transmit(from *validator, to identity.PublicKey, message wir
 				delay += drawDuration(world.random, time.Millisecond, maxFaultDelay)
 			}
 			deliver := func() { receiver.receive(from, message) }
-			if world.schedule.BodyScale > 0 && message.Kind.GetLane() == wire.LaneBulk {
-				world.transferBulk(from, receiver, message, delay, deliver)
-			} else {
-				world.transferBytes(from, receiver, len(message.Header)+len(message.Body), delay, deliver)
-			}
+			world.transferMessage(from, receiver, message, delay, deliver)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/protocol"
@@ -54,7 +55,7 @@ func (world *world) computeBounds() bounds {
 	modelBytes := field.ElementSize * world.getUpdateLength() * max(1, schedule.BodyScale)
 	computeTransferTime := func(sizeBytes int) time.Duration {
 		if rate := schedule.getSlowestLink(); rate > 0 {
-			return time.Duration(float64(sizeBytes) / (BulkLinkShare * float64(rate)) * float64(time.Second))
+			return time.Duration(float64(sizeBytes) / (host.UsableShare * float64(rate)) * float64(time.Second))
 		}
 		return 0
 	}

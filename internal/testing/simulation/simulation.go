@@ -116,6 +116,7 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 		}
 		world.result.Counts["events"], world.result.Counts["virtual seconds"] = world.EventCount,
 			int(world.Elapsed.Seconds())
+		world.result.MaxQueueDelay = world.getMaxQueueDelay()
 		result = world.result
 	}()
 	for index, hospital := range schedule.Hospitals {

@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/testing/memoryspool"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/testing/ratednet"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -47,9 +48,8 @@ type validator struct {
 	disturbedUntil time.Duration
 	// submissionTimes holds when the validator first sent a payload of its own.
 	submissionTimes map[submissionKey]time.Duration
-	// uplink and downlink also carry the wide-area traffic of the workstations at this site.
-	uplink, downlink link
-	bulk             bulkLinks
+	// endpoint is nil before its first use. Its link also carries the wide-area traffic of the site's workstations.
+	endpoint *ratednet.Endpoint
 	// running is nil while the validator is down.
 	running *process
 }
@@ -98,7 +98,7 @@ func (validator *validator) start() {
 		ShareKeys:  slices.Clone(validator.shareKeys),
 		Logger:     slog.New(logHandler{started}),
 		TrustStore: &validator.trustStore,
-		SetAccess:  func(access *node.Access) { started.access = access },
+		SetAccess:  started.setAccess,
 	}
 	// Every second gateway has no memory for updates, and spools them all.
 	if validator.index%2 == 1 {

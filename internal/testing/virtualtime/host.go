@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // Host implements the clock, the timers and the workers of host.Host for one run of a validator. The type that embeds
@@ -47,6 +49,9 @@ func (host *Host) Go(work func() (completion func())) {
 func (*Host) GetLinkRates() host.LinkRates {
 	return host.LinkRates{Send: host.InitialRate, Receive: host.InitialRate}
 }
+
+// GetProgress implements host.Host for a network on which each message arrives whole.
+func (*Host) GetProgress(identity.PublicKey, wire.Kind) host.Progress { return host.Progress{} }
 
 // PostEvent passes handle to RunEvent after delay.
 func (host *Host) PostEvent(delay time.Duration, handle func()) {

@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/transport/budget"
 )
@@ -15,13 +16,10 @@ const pacedBytesPerSecond = 1_000_000
 
 // measureDownload returns the virtual time in which a client of hospital gets a response of pacedBytesPerSecond bytes.
 func measureDownload(t *testing.T, hospital string, operation protocol.Operation) time.Duration {
-	fixture := startConfiguredFixture(t, nil, func(mesh *transport.Mesh, acceptor *transport.Acceptor) {
-		mesh.SetMaxRate(pacedBytesPerSecond)
+	limits := pacing.Limits{MaxSendRate: pacedBytesPerSecond}
+	fixture := startConfiguredFixture(t, nil, limits, func(acceptor *transport.Acceptor) {
 		getHospital := func(identity.PublicKey) string { return hospital }
 		acceptor.SetPolicy(budget.Policy{OwnHospital: "own", GetHospital: getHospital})
-		// Pacing needs a remote peer. All dials of these tests stay in memory.
-		peers := map[identity.PublicKey]string{{2}: "peer.invalid:0"}
-		acceptor.SetAccess(peers, 0, func(identity.PublicKey) bool { return true })
 	})
 	go func() {
 		reply := <-fixture.pending

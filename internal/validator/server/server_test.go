@@ -16,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorynet"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/transport/budget"
 	"tavora.example/fedledger/internal/wire"
@@ -97,12 +98,12 @@ func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 
 // startFixture connects one client to a new server, inside synctest.Test. adjust may change the default timeouts.
 func startFixture(t *testing.T, adjust func(*Timeouts)) *fixture {
-	return startConfiguredFixture(t, adjust, func(*transport.Mesh, *transport.Acceptor) {})
+	return startConfiguredFixture(t, adjust, pacing.Limits{}, func(*transport.Acceptor) {})
 }
 
 // startConfiguredFixture is startFixture, and calls configure before the client connects.
 func startConfiguredFixture(
-	t *testing.T, adjust func(*Timeouts), configure func(*transport.Mesh, *transport.Acceptor),
+	t *testing.T, adjust func(*Timeouts), limits pacing.Limits, configure func(*transport.Acceptor),
 ) *fixture {
 	started := &fixture{
 		testSession: &testSession{pending: make(chan func(*protocol.Response), 1), closed: make(chan struct{})},
@@ -121,7 +122,7 @@ func startConfiguredFixture(
 		adjust(&server.Timeouts)
 	}
 	key, logger := identity.NewKeyFromSeed([32]byte{1}), slog.New(slog.DiscardHandler)
-	mesh, err := transport.NewMesh(transport.MeshConfig{Key: key, Logger: logger})
+	mesh, err := transport.NewMesh(transport.MeshConfig{Key: key, Logger: logger, Limits: limits})
 	requireSuccess(t, err)
 	t.Cleanup(mesh.Close)
 	serveClient := func(ctx context.Context, connection *transport.Connection) error {
@@ -131,7 +132,7 @@ func startConfiguredFixture(
 	}
 	acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: serveClient, Logger: logger})
 	acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
-	configure(mesh, acceptor)
+	configure(acceptor)
 	listener := memorynet.Listen(memorynet.NewAddress(), 0)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = acceptor.Serve(t.Context(), listener) })

@@ -1,0 +1,167 @@
+package pacing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// A chunk lasts chunkTime at the rate of its bucket.
+	chunkTime = 2 * time.Millisecond
+	// MinChunkBytes is one TLS record.
+	MinChunkBytes = 16 << 10
+	// wakeUpDelay is how much unused time the uplink makes up for, since a busy process wakes late.
+	wakeUpDelay = 10 * time.Millisecond
+	// roundTripTime is how far grants run ahead of the data. A longer round trip delays a burst of transfers once.
+	roundTripTime = 50 * time.Millisecond
+	// defaultShareDivisor reserves a sixteenth of a full link for wire.PriorityDefault, which includes the ledger's
+	// fetches.
+	defaultShareDivisor = 16
+
+	classCount = int(wire.PriorityPayload-wire.PrioritySpeculative) + 1
+)
+
+// flow is the message that one connection carries in one direction.
+type flow struct {
+	account  *account
+	priority wire.Priority
+	// admittedBytes of sizeBytes have been written or granted.
+	sizeBytes, admittedBytes int
+	// countReadyBytes returns the size of the next admission, or 0 while the flow waits for its peer or its socket.
+	countReadyBytes func() int
+	onAdmitted      func(sizeBytes int)
+}
+
+func (active *flow) getClass() int { return int(active.priority - wire.PrioritySpeculative) }
+
+// bucket admits the bytes of one direction: by strict priority, and by start-time fair queueing among the peers.
+type bucket struct {
+	link      *Link
+	estimator estimator
+	// fixedRate and maxRate are 0 unless they are configured.
+	fixedRate, maxRate host.Rate
+	burstTime          time.Duration
+
+	// tokens is in bytes, as of refilledAt. An admission may overdraw it.
+	tokens     float64
+	refilledAt time.Time
+	// debt holds the bytes that used the link without an admission and are not yet paid for.
+	debt float64
+	// totalBytes counts all admitted bytes and all debt.
+	totalBytes int
+
+	flows        []*flow
+	virtualTimes [classCount]int
+	// defaultDebt is how many bytes higher priorities may take before wire.PriorityDefault has its next turn.
+	defaultDebt int
+	// isFull reports that a flow above wire.PrioritySpeculative waits for tokens.
+	isFull     bool
+	isTimerSet bool
+}
+
+func newBucket(link *Link, linkRate, maxRate host.Rate, burstTime time.Duration) *bucket {
+	return &bucket{
+		link: link, estimator: newEstimator(), fixedRate: host.UsableShare * linkRate, maxRate: maxRate,
+		burstTime: burstTime,
+	}
+}
+
+func (bucket *bucket) getRate() host.Rate {
+	rate := cmp.Or(bucket.fixedRate, bucket.estimator.rate)
+	return min(rate, cmp.Or(bucket.maxRate, rate))
+}
+
+func (bucket *bucket) countBytes(duration time.Duration) int {
+	return int(float64(bucket.getRate()) * duration.Seconds())
+}
+
+func (bucket *bucket) getChunkSize() int { return max(bucket.countBytes(chunkTime), MinChunkBytes) }
+
+func (bucket *bucket) refillTokens() {
+	now := bucket.link.clock.Now()
+	bucket.tokens += float64(bucket.getRate()) * now.Sub(bucket.refilledAt).Seconds()
+	bucket.refilledAt = now
+	unusedTokens := max(bucket.tokens-float64(bucket.countBytes(bucket.burstTime)), 0)
+	bucket.tokens -= unusedTokens
+	bucket.debt = max(bucket.debt-unusedTokens, 0)
+}
+
+// addDebt keeps a second of debt at most, since no queue on the link holds older bytes.
+func (bucket *bucket) addDebt(sizeBytes int) {
+	bucket.refillTokens()
+	bucket.debt = min(bucket.debt+float64(sizeBytes), float64(bucket.getRate()))
+	bucket.totalBytes += sizeBytes
+}
+
+func (bucket *bucket) removeFlow(removed *flow) {
+	bucket.flows = slices.DeleteFunc(bucket.flows, func(other *flow) bool { return other == removed })
+}
+
+// admitFlows admits what the tokens allow, and sets a timer if a flow is left waiting for more.
+func (bucket *bucket) admitFlows() {
+	bucket.refillTokens()
+	next := bucket.selectFlow()
+	for next != nil && bucket.tokens >= 0 {
+		bucket.admitFlow(next)
+		next = bucket.selectFlow()
+	}
+	bucket.isFull = next != nil && next.priority > wire.PrioritySpeculative
+	if next == nil || bucket.isTimerSet {
+		return
+	}
+	bucket.isTimerSet = true
+	bucket.link.clock.RunAfter(bucket.getRate().ComputeTime(1-int(bucket.tokens))+1, func() {
+		bucket.link.mutex.Lock()
+		defer bucket.link.mutex.Unlock()
+		bucket.isTimerSet = false
+		bucket.admitFlows()
+	})
+}
+
+func (bucket *bucket) selectFlow() (next *flow) {
+	for _, candidate := range bucket.flows {
+		if (next == nil || bucket.isBefore(candidate, next)) && candidate.countReadyBytes() > 0 {
+			next = candidate
+		}
+	}
+	return next
+}
+
+func (bucket *bucket) isBefore(left, right *flow) bool {
+	if left.priority == right.priority {
+		return bucket.getStartTag(left) < bucket.getStartTag(right)
+	}
+	if bucket.defaultDebt == 0 && (left.priority == wire.PriorityDefault || right.priority == wire.PriorityDefault) {
+		return left.priority == wire.PriorityDefault
+	}
+	return left.priority > right.priority
+}
+
+func (bucket *bucket) getStartTag(active *flow) int {
+	return max(active.account.finishTags[active.getClass()], bucket.virtualTimes[active.getClass()])
+}
+
+func (bucket *bucket) admitFlow(next *flow) {
+	sizeBytes := next.countReadyBytes()
+	// Peers can cause debt at will, so it takes half of the rate at most.
+	payment := min(bucket.debt, float64(sizeBytes))
+	bucket.debt -= payment
+	bucket.tokens -= float64(sizeBytes) + payment
+	bucket.totalBytes += sizeBytes
+	bucket.defaultDebt = max(bucket.defaultDebt-sizeBytes, 0)
+	if next.priority == wire.PriorityDefault {
+		bucket.defaultDebt = (defaultShareDivisor - 1) * sizeBytes
+	}
+	startTag := bucket.getStartTag(next)
+	bucket.virtualTimes[next.getClass()] = startTag
+	next.account.finishTags[next.getClass()] = startTag + sizeBytes
+	// Flows of one peer have equal tags, and take turns through their order.
+	bucket.removeFlow(next)
+	bucket.flows = append(bucket.flows, next)
+	next.admittedBytes += sizeBytes
+	next.onAdmitted(sizeBytes)
+}

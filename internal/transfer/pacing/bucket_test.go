@@ -1,0 +1,94 @@
+package pacing_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/testing/ratednet"
+	"tavora.example/fedledger/internal/transfer/pacing"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func newConfiguredNetwork(validatorCount int) *network {
+	return newNetwork(validatorCount, 100*mbit, pacing.Limits{LinkRate: 100 * mbit})
+}
+
+// requireShare compares expected with the share of the bucket's rate that the shards of peers get.
+func (network *network) requireShare(t *testing.T, selected direction, peers []*ratednet.Endpoint, expected float64) {
+	t.Helper()
+	network.RunFor(5 * time.Second)
+	share, _ := network.measureShare(selected, peers, 10*time.Second)
+	if actual := share / 0.9; math.Abs(actual-expected) > 0.02 {
+		t.Errorf("the shards have %.3f of the rate, expected %.3f", actual, expected)
+	}
+}
+
+func TestEndlessRequestsGetASixteenthOfAFullLink(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		network := newConfiguredNetwork(60)
+		network.fillLink(selected, network.peers[:19], wire.PriorityDefault)
+		network.fillLink(selected, network.peers[19:], wire.PriorityRound)
+		network.requireShare(t, selected, network.peers[:19], 1.0/16)
+	})
+}
+
+func TestPeerGetsOneTurnForAllItsConnections(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		network := newConfiguredNetwork(41)
+		network.fillLink(selected, network.peers, wire.PriorityQuorum)
+		for _, peer := range network.peers[:20] {
+			from, to := network.getEnds(selected, peer)
+			network.sendEndlessly(from, to, wire.KindCheckInDelivery, wire.PriorityQuorum)
+		}
+		network.requireShare(t, selected, network.peers[20:], 0.5)
+	})
+}
+
+func TestPeersThatStallOccupyNothing(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		network := newConfiguredNetwork(60)
+		network.fillLink(selected, network.peers[19:], wire.PriorityRound)
+		for _, stalling := range network.peers[:19] {
+			*stalling.Site = *ratednet.NewSite(1000)
+			from, to := network.getEnds(selected, stalling)
+			from.Send(to, network.newMessage(wire.KindShardDelivery, wire.PriorityQuorum), 1<<30, latency, func() {})
+		}
+		network.requireShare(t, selected, network.peers[19:], 1)
+	})
+}
+
+func TestConsensusMessagesTakeTheirRateUpToAHalf(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		for consensusShare, expected := range map[float64]float64{0.2: 0.8, 0.56: 0.5} {
+			network := newConfiguredNetwork(60)
+			network.fillLink(selected, network.peers, wire.PriorityQuorum)
+			from, to := network.getEnds(selected, network.peers[0])
+			for delay := time.Duration(0); delay < 15*time.Second; delay += 10 * time.Millisecond {
+				network.RunAfter(delay, func() {
+					sizeBytes := int(consensusShare * 90 * mbit / 100)
+					from.Send(to, wire.Message{Kind: wire.KindPeerStatus}, sizeBytes, latency, func() {})
+				})
+			}
+			network.requireShare(t, selected, network.peers, expected)
+		}
+	})
+}
+
+func TestSenderCannotRaiseThePriorityOfItsKind(t *testing.T) {
+	network := newConfiguredNetwork(7)
+	network.fillLink(downlink, network.peers[1:], wire.PriorityQuorum)
+	network.sendEndlessly(network.peers[0], network.local, wire.KindShardSum, wire.PriorityPayload)
+	network.requireShare(t, downlink, network.peers[1:], 1)
+}
+
+func TestPeerBeyondItsQuotaGetsOnlyAnIdleDownlink(t *testing.T) {
+	network := newConfiguredNetwork(60)
+	network.fillLink(downlink, network.peers[1:], wire.PriorityRound)
+	network.local.Link.StartRound(shardBytes)
+	network.sendEndlessly(network.peers[0], network.local, wire.KindCheckInDelivery, wire.PriorityQuorum)
+	if share, _ := network.measureShare(downlink, network.peers[1:], 3*time.Second); share > 0.6 {
+		t.Errorf("the shards have %.2f of the link, expected at most 0.6 while the quota lasts", share)
+	}
+	network.requireShare(t, downlink, network.peers[1:], 1)
+}

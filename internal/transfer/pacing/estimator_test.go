@@ -1,0 +1,207 @@
+package pacing_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/testing/ratednet"
+	"tavora.example/fedledger/internal/transfer/pacing"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// shortQueue is half of the view timeout. Without pacing, the queue is 1 s.
+const shortQueue = 200 * time.Millisecond
+
+func TestRateFollowsTheLink(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		network := newNetwork(60, 0, pacing.Limits{})
+		network.getQueue(selected).BytesPerSecond = 1000 * mbit
+		network.fillLink(selected, network.peers, wire.PriorityQuorum)
+		for _, mbitPerSecond := range []int{1000, 100, 25, 300, 2000} {
+			network.getQueue(selected).BytesPerSecond = mbitPerSecond * mbit
+			network.runRound(15 * time.Second)
+			network.requireFullLinkWithShortQueue(t, selected, shortQueue)
+		}
+	})
+}
+
+func TestRateIsFoundWithExactlyAQuorum(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		for _, validatorCount := range []int{4, 60} {
+			network := newNetwork(validatorCount, 100*mbit, pacing.Limits{})
+			network.fillLink(selected, network.peers[:identity.GetQuorum(validatorCount)-1], wire.PriorityQuorum)
+			network.runRound(time.Second)
+			network.requireFullLinkWithShortQueue(t, selected, shortQueue)
+		}
+	})
+}
+
+// Each gateway sends each validator about 120 kB for 40 check-ins, and then their certificate.
+func TestFirstCheckInMeasuresASlowLinkAndLeavesAFastOne(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		for _, bytesPerSecond := range []int{25 * mbit, 1000 * mbit} {
+			network := newNetwork(60, bytesPerSecond, pacing.Limits{})
+			for _, sizeBytes := range []int{120_000, 55_000} {
+				for _, peer := range network.peers {
+					from, to := network.getEnds(selected, peer)
+					message := network.newMessage(wire.KindCheckInDelivery, wire.PriorityQuorum)
+					from.Send(to, message, sizeBytes, latency, func() {})
+				}
+				network.RunFor(5 * time.Second)
+			}
+			if share := float64(network.getRate(selected)) / float64(bytesPerSecond); share < 0.85 || share > 1.1 {
+				t.Errorf("the rate is %.2f of %d bytes a second, expected 0.85 to 1.1", share, bytesPerSecond)
+			}
+		}
+	})
+}
+
+func TestFaultyPeersCannotChangeTheRate(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		for _, validatorCount := range []int{4, 13, 60} {
+			// A clock that runs fast or slow feigns or hides a queue, and changes each throughput.
+			for _, factor := range []float64{0.25, 4} {
+				network := newNetwork(validatorCount, 100*mbit, pacing.Limits{})
+				for _, liar := range network.peers[:identity.GetFaultLimit(validatorCount)] {
+					liar.ForgeStamp = func(stamp *pacing.Stamp) { stamp.SentAt = int64(float64(stamp.SentAt) / factor) }
+					liar.ForgeGrant = func(grant *pacing.Grant) {
+						grant.Arrival.ArrivedAt = int64(float64(grant.Arrival.ArrivedAt) * factor)
+					}
+				}
+				network.fillLink(selected, network.peers, wire.PriorityQuorum)
+				network.runRound(time.Second)
+				network.requireFullLinkWithShortQueue(t, selected, shortQueue)
+			}
+		}
+	})
+}
+
+func TestFaultyPeersAloneMeasureNothing(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		network := newNetwork(60, 1000*mbit, pacing.Limits{})
+		for _, liar := range network.peers[:19] {
+			*liar.Site = *ratednet.NewSite(mbit)
+		}
+		network.fillLink(selected, network.peers[:19], wire.PriorityQuorum)
+		network.RunFor(time.Minute)
+		if actual := network.getRate(selected); actual != host.InitialRate {
+			t.Errorf("the rate is %v, expected %v", actual, host.InitialRate)
+		}
+	})
+}
+
+func TestJitterDoesNotLowerTheRate(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		for _, maxJitter := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, time.Second / 5} {
+			network := newNetwork(60, 100*mbit, pacing.Limits{})
+			network.getQueue(selected).DrawJitter = func() time.Duration {
+				period := uint64(network.Elapsed / (150 * time.Millisecond))
+				return time.Duration(rand.New(rand.NewPCG(1, period)).Int64N(int64(maxJitter)))
+			}
+			network.fillLink(selected, network.peers, wire.PriorityQuorum)
+			network.runRound(time.Minute)
+			share, _ := network.measureShare(selected, network.peers, 20*time.Second)
+			t.Logf("jitter of %v: share %.2f", maxJitter, share)
+			if share < 0.8 {
+				t.Errorf("data has %.2f of a link with a jitter of %v, expected at least 0.8", share, maxJitter)
+			}
+		}
+	})
+}
+
+// startUpload adds a flow whose window grows until the queue reaches queueTime and then falls to 70%, as CUBIC's does.
+func (network *network) startUpload(queue *ratednet.Queue, queueTime time.Duration) {
+	const segmentBytes = 16 << 10
+	windowBytes := float64(queue.BytesPerSecond) * queueTime.Seconds() / 2
+	inFlightBytes := 0.0
+	var recoveredAt time.Duration
+	var send func()
+	send = func() {
+		for ; inFlightBytes < windowBytes; inFlightBytes += segmentBytes {
+			start, end := queue.EnqueueBytes(network.Elapsed, segmentBytes)
+			if start-network.Elapsed > queueTime && network.Elapsed > recoveredAt {
+				windowBytes *= 0.7
+				recoveredAt = end + 2*latency
+			}
+			network.RunAfter(end+2*latency-network.Elapsed, func() {
+				inFlightBytes -= segmentBytes
+				windowBytes += segmentBytes / 20
+				send()
+			})
+		}
+	}
+	send()
+}
+
+func TestAnotherUploadDoesNotTakeTheLink(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		for _, queueTime := range []time.Duration{50 * time.Millisecond, 250 * time.Millisecond, time.Second} {
+			network := newNetwork(60, 100*mbit, pacing.Limits{})
+			network.startUpload(network.getQueue(selected), queueTime)
+			network.RunFor(10 * time.Second)
+			network.fillLink(selected, network.peers, wire.PriorityQuorum)
+			for range 12 {
+				share, _ := network.measureShare(selected, network.peers, 5*time.Second)
+				t.Logf("queue of %v: share %.2f", queueTime, share)
+				if share < 0.45 {
+					t.Errorf("data has %.2f of a link with a queue of %v, expected at least 0.45", share, queueTime)
+				}
+			}
+		}
+	})
+}
+
+func TestTenGatewaysShareOneLink(t *testing.T) {
+	const gatewayCount, bytesPerSecond = 10, 1000 * mbit
+	network := newNetwork(60, bytesPerSecond, pacing.Limits{})
+	var gateways []*ratednet.Endpoint
+	for range gatewayCount {
+		config := network.local.Config
+		config.IsValidator = false
+		gateways = append(gateways, ratednet.NewEndpoint(config))
+	}
+	for round := range 6 {
+		startedAt := network.Elapsed
+		network.local.Site.Uplink.MaxDelay = 0
+		pendingCount := gatewayCount * len(network.peers)
+		minTime := host.Rate(bytesPerSecond).ComputeTime(pendingCount * shardBytes)
+		for _, gateway := range gateways {
+			for _, peer := range network.peers {
+				message := network.newMessage(wire.KindShardDelivery, wire.PriorityQuorum)
+				gateway.Send(peer, message, shardBytes, latency, func() { pendingCount-- })
+			}
+		}
+		network.RunUntil(time.Minute, func() bool { return pendingCount == 0 })
+		elapsed := network.Elapsed - startedAt
+		maxDelay := network.local.Site.Uplink.MaxDelay
+		t.Logf("round %d: %v of %v, queue %v", round, elapsed, minTime, maxDelay)
+		if elapsed > minTime*5/4 || round > 1 && maxDelay > shortQueue {
+			t.Errorf("round %d took %v with a queue of %v, expected at most %v and, from round 2, %v",
+				round, elapsed, maxDelay, minTime*5/4, shortQueue)
+		}
+		network.RunFor(10 * time.Minute)
+	}
+}
+
+func TestConfiguredRatesReplaceTheEstimate(t *testing.T) {
+	for _, test := range []struct {
+		limits   pacing.Limits
+		selected direction
+		expected float64
+	}{
+		{pacing.Limits{LinkRate: 50 * mbit}, uplink, 0.45},
+		{pacing.Limits{LinkRate: 50 * mbit}, downlink, 0.45},
+		{pacing.Limits{MaxSendRate: 20 * mbit}, uplink, 0.2},
+		{pacing.Limits{LinkRate: 50 * mbit, MaxSendRate: 20 * mbit}, downlink, 0.45},
+	} {
+		network := newNetwork(7, 100*mbit, test.limits)
+		network.fillLink(test.selected, network.peers, wire.PriorityQuorum)
+		share, _ := network.measureShare(test.selected, network.peers, 30*time.Second)
+		if share < test.expected-0.01 || share > test.expected+0.01 {
+			t.Errorf("%+v: data has %.3f of the %s, expected %v", test.limits, share, test.selected, test.expected)
+		}
+	}
+}

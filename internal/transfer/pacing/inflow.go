@@ -1,0 +1,149 @@
+package pacing
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// All senders together may hold the grants of windowTime unused, and each of them minWindowBytes. The latter lets a
+	// sender to 40 validators fill 80 Mbit/s behind a queue of 1 s.
+	windowTime     = 250 * time.Millisecond
+	minWindowBytes = 256 << 10
+)
+
+// Grant is the state of a receiver. Each one supersedes the earlier ones.
+type Grant struct {
+	_ struct{} `cbor:",toarray"`
+	// The sender may write the first GrantedBytes of the message with Sequence.
+	Sequence     uint64
+	GrantedBytes int
+	// PrefixBytes of each later message need no grant.
+	PrefixBytes int
+	// Arrival is that of the latest chunk.
+	Arrival Arrival
+}
+
+// Inflow grants the messages of one incoming connection, one at a time. It cannot stop a peer that ignores its grants,
+// which can fill the link with any packets.
+type Inflow struct {
+	flow
+	peer          *Peer
+	onGrant       func(Grant)
+	kind          wire.Kind
+	sequence      uint64
+	receivedBytes int
+	// reported has the sender's Position, and lastArrival the receiver's.
+	reported, lastArrival Arrival
+}
+
+// NewInflow returns a flow whose grants onGrant must pass to the sender. The first follows at once.
+func (peer *Peer) NewInflow(onGrant func(Grant)) *Inflow {
+	downlink := peer.link.downlink
+	inflow := &Inflow{peer: peer, onGrant: onGrant}
+	inflow.account = &peer.downlink
+	inflow.countReadyBytes = func() int {
+		if inflow.isWindowFull() {
+			return 0
+		}
+		return min(downlink.getChunkSize(), inflow.sizeBytes-inflow.admittedBytes)
+	}
+	inflow.onAdmitted = func(int) { inflow.sendGrant() }
+	peer.link.mutex.Lock()
+	defer peer.link.mutex.Unlock()
+	inflow.sendGrant()
+	return inflow
+}
+
+func (inflow *Inflow) isWindowFull() bool {
+	downlink := inflow.peer.link.downlink
+	windowBytes := max(downlink.countBytes(windowTime)/len(downlink.flows), minWindowBytes)
+	return inflow.admittedBytes-inflow.receivedBytes >= windowBytes
+}
+
+func (inflow *Inflow) sendGrant() {
+	link := inflow.peer.link
+	inflow.onGrant(Grant{
+		Sequence:     inflow.sequence,
+		GrantedBytes: inflow.admittedBytes,
+		// The prefixes of half the validators fill the link until their first grants take effect.
+		PrefixBytes: link.downlink.countBytes(2*roundTripTime) / link.validatorCount,
+		Arrival:     inflow.reported,
+	})
+}
+
+// Begin starts a message of kind, messageType and sizeBytes. offer may have any content. The caller must End it.
+func (inflow *Inflow) Begin(offer Offer, kind wire.Kind, messageType wire.MessageType, sizeBytes int) {
+	peer := inflow.peer
+	link := peer.link
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	inflow.kind = kind
+	inflow.sequence = offer.Sequence
+	inflow.sizeBytes = sizeBytes
+	inflow.admittedBytes = 0
+	inflow.receivedBytes = 0
+	inflow.priority = max(min(offer.Priority, messageType.MaxPriority), wire.PrioritySpeculative)
+	if !messageType.IsSolicited {
+		peer.chargeQuota(sizeBytes)
+		if peer.unrequestedBytes > link.quotaBytes {
+			inflow.priority = wire.PrioritySpeculative
+		}
+	}
+	inflow.chargeUngranted(offer.PrefixBytes)
+	link.downlink.flows = append(link.downlink.flows, &inflow.flow)
+	link.downlink.admitFlows()
+}
+
+func (peer *Peer) chargeQuota(sizeBytes int) {
+	if peer.round != peer.link.round {
+		peer.round = peer.link.round
+		peer.unrequestedBytes = 0
+	}
+	peer.unrequestedBytes += sizeBytes
+}
+
+// chargeUngranted accounts for the first endBytes of the message, which the sender writes with or without a grant.
+func (inflow *Inflow) chargeUngranted(endBytes int) {
+	endBytes = min(endBytes, inflow.sizeBytes)
+	if endBytes > inflow.admittedBytes {
+		downlink := inflow.peer.link.downlink
+		sizeBytes := endBytes - inflow.admittedBytes
+		downlink.addDebt(sizeBytes)
+		inflow.account.finishTags[inflow.getClass()] = downlink.getStartTag(&inflow.flow) + sizeBytes
+		inflow.admittedBytes = endBytes
+	}
+}
+
+// HandleChunk is called when the stamp of a chunk arrives. position counts the bytes that have arrived from all peers.
+func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
+	link := inflow.peer.link
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if chunk.Stamp.Wait == WaitForGrant && inflow.isWindowFull() {
+		chunk.Stamp.Wait = WaitForNetwork
+	}
+	inflow.receivedBytes += chunk.SizeBytes
+	inflow.peer.receivedBytes[inflow.kind] += chunk.SizeBytes
+	inflow.chargeUngranted(inflow.receivedBytes)
+
+	arrival := Arrival{Sequence: inflow.sequence, Stamp: chunk.Stamp, ArrivedAt: link.clock.Now().UnixNano()}
+	inflow.reported = arrival
+	arrival.Stamp.Position = position
+	link.downlink.recordArrival(inflow.peer, inflow.account, inflow.lastArrival, arrival)
+	inflow.lastArrival = arrival
+	// Until the whole message is granted, the arrival is reported with the next grant.
+	if inflow.admittedBytes == inflow.sizeBytes {
+		inflow.sendGrant()
+	}
+	link.downlink.admitFlows()
+}
+
+// End follows the last chunk of a message, its withdrawal or the loss of its connection.
+func (inflow *Inflow) End() {
+	link := inflow.peer.link
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.downlink.removeFlow(&inflow.flow)
+}

@@ -1,0 +1,148 @@
+package pacing
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/wire"
+)
+
+// minChunkCount gives the estimator several arrivals of each message, even if the rate is far too high.
+const minChunkCount = 4
+
+// Offer precedes the chunks of a message.
+type Offer struct {
+	_ struct{} `cbor:",toarray"`
+	// Sequence numbers the messages of an Outflow.
+	Sequence uint64
+	// Priority can only lower the one that the receiver derives from the message's kind.
+	Priority wire.Priority
+	// PrefixBytes follow without a grant.
+	PrefixBytes int
+}
+
+// Stamp precedes a chunk.
+type Stamp struct {
+	_ struct{} `cbor:",toarray"`
+	// SentAt is in Unix nanoseconds on the sender's clock.
+	SentAt int64
+	// Position counts the bytes that the sender had written to all its peers.
+	Position int
+	Wait     Wait
+}
+
+// Wait says what a sender has waited for since its previous chunk.
+type Wait uint8
+
+// Causes of a wait.
+const (
+	WaitForTokens Wait = iota
+	WaitForGrant
+	// WaitForNetwork means that the socket was full, or that the receiver's whole window was in transit.
+	WaitForNetwork
+)
+
+// Chunk permits the write of the next SizeBytes of a message.
+type Chunk struct {
+	Stamp     Stamp
+	SizeBytes int
+}
+
+// NeedsOffer reports whether a message of sizeBytes is sent in chunks. A smaller one is sent whole, with no grant.
+func NeedsOffer(sizeBytes int) bool { return sizeBytes > MinChunkBytes }
+
+// Outflow paces the messages of one outgoing connection, one at a time.
+type Outflow struct {
+	flow
+	peer     *Peer
+	sequence uint64
+	// prefixBytes is what the receiver lets the next message send before a grant.
+	prefixBytes  int
+	grantedBytes int
+	isWritable   bool
+	lastArrival  Arrival
+	// admittedAt is the time of the previous chunk, and wait describes the time since.
+	admittedAt time.Time
+	wait       Wait
+}
+
+// NewOutflow returns a flow that calls onChunk once for each RequestChunk, unless End comes first.
+func (peer *Peer) NewOutflow(onChunk func(Chunk)) *Outflow {
+	link := peer.link
+	outflow := &Outflow{peer: peer, prefixBytes: MinChunkBytes}
+	outflow.account = &peer.uplink
+	outflow.countReadyBytes = func() int {
+		if !outflow.isWritable {
+			return 0
+		}
+		sizeBytes := min(link.uplink.getChunkSize(), max(outflow.sizeBytes/minChunkCount+1, MinChunkBytes))
+		return min(sizeBytes, outflow.grantedBytes-outflow.admittedBytes)
+	}
+	outflow.onAdmitted = func(sizeBytes int) {
+		outflow.isWritable = false
+		outflow.admittedAt = link.clock.Now()
+		stamp := Stamp{
+			SentAt: outflow.admittedAt.UnixNano(), Position: link.uplink.totalBytes - sizeBytes, Wait: outflow.wait,
+		}
+		onChunk(Chunk{Stamp: stamp, SizeBytes: sizeBytes})
+	}
+	return outflow
+}
+
+// Begin starts a message of sizeBytes, which must be positive. The caller must End it.
+func (outflow *Outflow) Begin(priority wire.Priority, sizeBytes int) Offer {
+	link := outflow.peer.link
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	outflow.sequence++
+	outflow.priority = priority
+	outflow.sizeBytes = sizeBytes
+	outflow.admittedBytes = 0
+	outflow.grantedBytes = sizeBytes
+	if NeedsOffer(sizeBytes) {
+		outflow.grantedBytes = min(outflow.prefixBytes, sizeBytes)
+	}
+	outflow.isWritable = false
+	link.uplink.flows = append(link.uplink.flows, &outflow.flow)
+	return Offer{Sequence: outflow.sequence, Priority: priority, PrefixBytes: outflow.grantedBytes}
+}
+
+// RequestChunk states that the connection has taken the previous chunk, so a peer that does not read gets no tokens.
+func (outflow *Outflow) RequestChunk() {
+	link := outflow.peer.link
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	switch {
+	case link.clock.Now().Sub(outflow.admittedAt) > maxQueueTime:
+		outflow.wait = WaitForNetwork
+	case outflow.admittedBytes == outflow.grantedBytes:
+		outflow.wait = WaitForGrant
+	default:
+		outflow.wait = WaitForTokens
+	}
+	outflow.isWritable = true
+	link.uplink.admitFlows()
+}
+
+// HandleGrant takes a reply of the receiver, with any content.
+func (outflow *Outflow) HandleGrant(grant Grant) {
+	link := outflow.peer.link
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	outflow.prefixBytes = max(grant.PrefixBytes, 1) // The offer leaves with the first chunk.
+	if grant.Arrival != outflow.lastArrival {
+		link.uplink.recordArrival(outflow.peer, outflow.account, outflow.lastArrival, grant.Arrival)
+		outflow.lastArrival = grant.Arrival
+	}
+	if grant.Sequence == outflow.sequence && grant.GrantedBytes > outflow.grantedBytes {
+		outflow.grantedBytes = min(grant.GrantedBytes, outflow.sizeBytes)
+		link.uplink.admitFlows()
+	}
+}
+
+// End follows the last chunk of a message, or withdraws the rest of it.
+func (outflow *Outflow) End() {
+	link := outflow.peer.link
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.uplink.removeFlow(&outflow.flow)
+}

@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tavora.example/fedledger/internal/transfer/pacing"
+	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/wire"
+)
+
+var errCanceledBySender = errors.New("the sender has canceled the message")
+
+// announcement is all that precedes the header of a message.
+type announcement struct {
+	kind                     wire.Kind
+	headerLength, bodyLength int
+	// offer is nil unless the message follows in chunks.
+	offer *pacing.Offer
+}
+
+func (announced announcement) getSize() int { return announced.headerLength + announced.bodyLength }
+
+func (receiver *receiver) readAnnouncement() (announcement, error) {
+	lane := receiver.connection.lane
+	frame, headerLength, err := receiver.readPrefix(func() FrameLimits { return receiver.mesh.getFrameLimits(lane) })
+	switch {
+	case err != nil:
+		return announcement{}, err
+	case frame.Kind.GetLane() == lane && frame.Type == FrameContent:
+		return announcement{kind: frame.Kind, headerLength: headerLength, bodyLength: frame.BodyLength}, nil
+	case frame.Kind.GetLane() != lane || frame.Type != FrameOffer || receiver.inflow == nil:
+		return announcement{}, fmt.Errorf("%w: type %d with kind %d on lane %d",
+			ErrInvalidFrame, frame.Type, frame.Kind, lane)
+	}
+	header, err := decodeControlHeader[offerHeader](receiver.connection.Reader, headerLength)
+	if err != nil {
+		return announcement{}, err
+	}
+	announced := announcement{
+		kind: frame.Kind, headerLength: int(header.HeaderLength), bodyLength: int(header.BodyLength),
+		offer: &header.Offer,
+	}
+	return announced, receiver.mesh.getFrameLimits(lane).check(announced.headerLength, announced.bodyLength)
+}
+
+func decodeControlHeader[T any](reader *FrameReader, headerLength int) (*T, error) {
+	encoded, err := reader.readHeader(headerLength)
+	if err != nil {
+		return nil, err
+	}
+	header, err := wire.Decode[T](encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidFrame, err)
+	}
+	return header, nil
+}
+
+// chunkReader returns the bytes of an offered message without the frames around its chunks.
+type chunkReader struct {
+	*receiver
+	ctx context.Context
+	// unframedBytes of the message follow the current chunk.
+	unframedBytes int
+}
+
+// Read implements io.Reader. It fails with errCanceledBySender if the message ends early.
+func (reader *chunkReader) Read(buffer []byte) (int, error) {
+	if reader.connection.Reader.remainingBytes == 0 {
+		err := reader.beginChunk()
+		if err != nil {
+			return 0, err
+		}
+	}
+	return reader.connection.Reader.Read(buffer)
+}
+
+func (reader *chunkReader) beginChunk() error {
+	// Between chunks the sender waits for its uplink or for a grant, which takes any time and is no silence.
+	reader.acknowledger.setKeepAlive(true)
+	frame, headerLength, err := reader.readPrefix(func() FrameLimits {
+		return FrameLimits{MaxBodyBytes: reader.unframedBytes}
+	})
+	reader.acknowledger.setKeepAlive(false)
+	switch {
+	case err != nil:
+		return err
+	case frame.Type == FrameCancel:
+		return errCanceledBySender
+	case frame.Type != FrameChunk || frame.BodyLength == 0:
+		return fmt.Errorf("%w: type %d with %d bytes, expected a chunk of 1 to %d bytes",
+			ErrInvalidFrame, frame.Type, frame.BodyLength, reader.unframedBytes)
+	}
+	stamp, err := decodeControlHeader[pacing.Stamp](reader.connection.Reader, headerLength)
+	if err != nil {
+		return err
+	}
+	reader.unframedBytes -= frame.BodyLength
+	chunk := pacing.Chunk{Stamp: *stamp, SizeBytes: frame.BodyLength}
+	reader.inflow.HandleChunk(chunk, int(reader.mesh.ingressBytes.Load()))
+	// A message is priced by its bytes, which does not cover the work of many tiny chunks.
+	return reader.chargeWork(reader.ctx, budget.ComputeFrameCost(0, max(pacing.MinChunkBytes-frame.BodyLength, 0)))
+}
