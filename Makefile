@@ -35,7 +35,7 @@ VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '
 RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: help build simulator demo test test-go witness-tools test-quick test-mutations test-toolchains
+.PHONY: help build simulator demo test test-go witness-tools test-quick test-mutations test-toolchains test-upgrade
 .PHONY: golden record-ledger lint lint-go cross race race-virtual-time race-real-time fuzz install dist clean
 
 help: ## List the targets
@@ -65,6 +65,15 @@ test-quick: ## Run the fast Go tests and one simulated consortium
 
 test-mutations: ## Introduce known bugs one at a time, and require that the tests detect each
 	go test ./internal/testing/mutation -count 1 -v -parallel $(MUTATION_JOBS) -timeout 30m -mutations
+
+test-upgrade: .tools/fedledger-ca54d32 .tools/fedledger-b92a03e ## Upgrade running consortia of the released commits
+	for binary in $^; do go test ./cmd/fedledger -run RollingUpgrade -old-binary "$$PWD/$$binary" || exit; done
+
+.tools/fedledger-%:
+	mkdir -p $@.source
+	git archive $* | tar -x -C $@.source
+	go build -C $@.source -trimpath -o "$$PWD/$@" ./cmd/fedledger
+	rm -r $@.source
 
 golden: ## Rewrite the golden vectors after an intended change of a format
 	go test $$(find audit internal workstation -name golden.txt | sed 's|^|./|; s|/testdata/.*||') -run GoldenVectors -update-golden

@@ -14,7 +14,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [The whole validator runs on one event loop](one-event-loop.md) | |
 | [Keeping curve25519-voi](signature-library.md) | |
 | [Execution that no Go release can change](toolchain-independence.md) | |
-| [The upgrade from protocol 1](upgrade-path.md) | |
+| [The upgrade from protocols 1 and 2](upgrade-path.md) | |
 
 ## Rounds
 

@@ -48,3 +48,19 @@ A cap at the roster is not enough, because the faulty hospitals can delay the up
 close also needs s/2 survivors with 1/32 of the largest weight. No update then exceeds 32/236 = 14% of the honest sum at the
 default sizes. With three survivors of four it can be 97%, which only noise can improve. The cost: if the heavy workstations are
 in at most 2f hospitals and all others are 32 times lighter, f of those can abort a round by dropping out after the roster.
+
+## Revocations lowered the minimum
+
+The minimum followed the eligible workstations. 19 of 60 hospitals that revoked theirs, or were convicted, lowered it
+from 410 to 120 without a vote, and a round of 246 updates was unmasked.
+
+| Count for each hospital | Result |
+|---|---|
+| Its quota | Room that is reserved and unused would abort every round |
+| Every name that it ever enrolled, up to its quota | Ordinary replacements raise the minimum above the enrollment |
+| Its peak enrollment since the last vote | Needs new state, which upgraded ledgers lack |
+| The second count for the f hospitals where that gives most, and the eligible ones elsewhere | Chosen: 410 in both attacks |
+
+The chosen rule needs no state, and a consortium in which all eligible workstations survive always reaches it. Its price:
+a hospital that has shrunk for good cannot be told from an attacker, so it counts as before until its quota is lowered.
+Where the cap binds, f other hospitals could abort rounds by their absence until then.

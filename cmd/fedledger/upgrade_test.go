@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	version1Binary = flag.String("version-1-binary", "", "absolute path of a fedledger built from commit ca54d32")
-	shouldRecord   = flag.Bool("record", false, "with -version-1-binary: write testdata/upgrade/version-1.tar.gz again")
+	oldBinary    = flag.String("old-binary", "", "absolute path of a fedledger built from commit ca54d32 or b92a03e")
+	shouldRecord = flag.Bool("record", false, "with ca54d32: write testdata/upgrade/version-1.tar.gz again")
 )
 
 // startPortProxy forwards CONNECT requests for NAME.invalid:NUMBER to the loopback port firstPort+NUMBER, so that the
@@ -49,14 +49,15 @@ func startPortProxy(t *testing.T, firstPort uint16) (url string) {
 	return server.URL
 }
 
-func runUpgradeScripts(t *testing.T, names ...string) {
+func runUpgradeScripts(t *testing.T, variables string, names ...string) {
 	archivePath, err := filepath.Abs("testdata/upgrade/version-1.tar.gz")
 	requireNoError(t, err)
 	firstPort := reservePortRange(t)
 	// The lines after the functions need a running consortium.
 	script, _, _ := strings.Cut(readFile(t, "testdata", "functions.sh"), "\nvoters=")
-	script += fmt.Sprintf("\nexport PORT=%d HTTPS_PROXY=%s NO_PROXY= no_proxy= ARCHIVE='%s' VERSION_1_BINARY='%s'\n",
-		firstPort, startPortProxy(t, firstPort), archivePath, *version1Binary)
+	script += fmt.Sprintf("\nexport PORT=%d HTTPS_PROXY=%s NO_PROXY= no_proxy= ARCHIVE='%s' OLD_BINARY='%s'\n",
+		firstPort, startPortProxy(t, firstPort), archivePath, *oldBinary)
+	script += variables + "\n"
 	for _, name := range append([]string{"functions"}, names...) {
 		script += readFile(t, "testdata", "upgrade", name+".sh")
 	}
@@ -66,9 +67,9 @@ func runUpgradeScripts(t *testing.T, names ...string) {
 func TestStoredConsortiumOfVersion1(t *testing.T) {
 	t.Parallel()
 	if *shouldRecord {
-		runUpgradeScripts(t, "found", "record")
+		runUpgradeScripts(t, "", "found", "record")
 	}
-	runUpgradeScripts(t, "stored")
+	runUpgradeScripts(t, "", "stored")
 }
 
 // The archive has its own script, which needs the fixed ports of its ledger. As in package localcluster, a UDP port is
@@ -91,10 +92,15 @@ func TestStoredConsortiumOfVersion2(t *testing.T) {
 		ops-fixture/check.sh command.sh`, archivePath))
 }
 
-func TestRollingUpgradeFromVersion1(t *testing.T) {
-	if *version1Binary == "" {
-		t.Skip("needs -version-1-binary")
+func TestRollingUpgrade(t *testing.T) {
+	if *oldBinary == "" {
+		t.Skip("needs -old-binary; run 'make test-upgrade'")
 	}
 	t.Parallel()
-	runUpgradeScripts(t, "found", "rolling")
+	for _, phase := range []string{"check_in", "submit", "recovery"} {
+		t.Run(phase, func(t *testing.T) {
+			t.Parallel()
+			runUpgradeScripts(t, "PHASE="+phase, "found", "rolling")
+		})
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -42,14 +41,6 @@ func (state *State) retainArtifacts(next *Snapshot, models []protocol.RetainedMo
 	next.Models = next.selectRetainedModels(models)
 }
 
-// hasReplacedModel reports that a recently closed proposal replaced the model after a round in [startRound, endRound).
-func (snapshot *Snapshot) hasReplacedModel(startRound, endRound uint64) bool {
-	return slices.ContainsFunc(snapshot.Governance.Closed, func(proposal governance.Proposal) bool {
-		return proposal.Change.Kind == governance.SetModel && proposal.Outcome == auditlog.OutcomeApplied &&
-			proposal.Round >= startRound && proposal.Round < endRound
-	})
-}
-
 // selectRetainedModels returns the elements of models, which is in order of time, that snapshot must keep.
 func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) (retained []protocol.RetainedModel) {
 	isRequired := map[wire.Digest]bool{snapshot.Model: true}
@@ -83,37 +74,12 @@ func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) 
 	return retained
 }
 
-// ListModels returns the retained models, oldest first; the last is the current one. It derives them for a snapshot
-// of the genesis or of format version 1, which has none. The caller must not modify the result.
-func (snapshot *Snapshot) ListModels() (models []protocol.RetainedModel) {
+// ListModels returns the retained models, oldest first; the last is the current one. The caller must not modify them.
+func (snapshot *Snapshot) ListModels() []protocol.RetainedModel {
 	if len(snapshot.Models) > 0 {
 		return snapshot.Models
 	}
-	round := snapshot.Domain.Round
-	current := newRetainedModel(round-1, snapshot.Model, &snapshot.Membership, snapshot.UnixMillis)
-	votes := &snapshot.Governance
-	for index, published := range snapshot.Published {
-		trained := current
-		trained.Round, trained.Digest = published.Round, published.Model
-		trained.MaxSizeBytes = max(trained.MaxSizeBytes, published.MaxSizeBytes)
-		trained.IsTrained = true
-		endRound := round
-		if index+1 < len(snapshot.Published) {
-			endRound = snapshot.Published[index+1].Round
-		}
-		// A decision that is no longer in the snapshot may have been a replacement.
-		lacksDecisions := votes.ProposalCount > uint64(len(votes.Open)+len(votes.Closed)) &&
-			published.Round <= votes.Closed[0].Round
-		trained.IsReplaced = lacksDecisions || snapshot.hasReplacedModel(published.Round, endRound)
-		if lacksDecisions || snapshot.hasReplacedModel(published.Round, round) {
-			trained.Manifest = wire.Digest{}
-		}
-		models = append(models, trained)
-	}
-	if len(models) == 0 || models[len(models)-1].IsReplaced {
-		models = append(models, current)
-	}
-	return models
+	return []protocol.RetainedModel{newRetainedModel(0, snapshot.Model, &snapshot.Membership, snapshot.UnixMillis)}
 }
 
 // ListArtifacts returns the digests of the models, optimizer states, aggregates and manifests that a validator keeps,

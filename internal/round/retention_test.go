@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -124,24 +123,5 @@ func TestModelIsRetainedFromTheProposalOfItsPinUntilItIsUnpinned(t *testing.T) {
 		if ledger.isRetained(pinned) != step.isExpected {
 			t.Errorf("step %d: isRetained=%t, expected %t", index, !step.isExpected, step.isExpected)
 		}
-	}
-}
-
-func TestModelsOfAVersion1SnapshotAreDerived(t *testing.T) {
-	ledger := newRetentionLedger()
-	ledger.publishRounds(3)
-	snapshot := ledger.Snapshot
-	manifest := snapshot.Models[0].Manifest
-	snapshot.Models = nil
-	decision := governance.Proposal{Outcome: auditlog.OutcomeApplied, Round: 2}
-	decision.Change.Kind = governance.SetModel
-	snapshot.Governance = governance.State{ProposalCount: 1, Closed: []governance.Proposal{decision}}
-	expected := []protocol.RetainedModel{{Round: 1}, {Round: 2, IsReplaced: true}, {Round: 3, Manifest: manifest}}
-	actual := snapshot.ListModels()
-	if !slices.EqualFunc(actual, expected, func(left, right protocol.RetainedModel) bool {
-		return left.Digest == deriveModel(right.Round) && left.IsReplaced == right.IsReplaced &&
-			left.Manifest == right.Manifest
-	}) {
-		t.Errorf("the models are %+v, expected %+v", actual, expected)
 	}
 }

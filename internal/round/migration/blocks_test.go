@@ -113,6 +113,34 @@ func TestUpgradeEndsInvestigationsAndKeepsSuspensions(t *testing.T) {
 	}
 }
 
+// A membership that the current rules refuse could never be changed again.
+func TestUpgradeKeepsModelsAndAValidMembership(t *testing.T) {
+	for _, chain := range readAllChains() {
+		state := chain.openFirstRound()
+		for _, block := range chain.Blocks {
+			_, next := state.ExecuteBlock(&block)
+			if next == nil {
+				continue
+			}
+			state, _ = round.Open(next)
+			_, upgraded := chain.upgradeCopy(state)
+			if err := upgraded.Membership.Validate(); err != nil {
+				t.Fatal(err)
+			}
+			current, _ := round.Open(upgraded)
+			if current.IsMigrating() || current.Models[len(current.Models)-1].Digest != upgraded.Model {
+				t.Fatalf("the upgraded snapshot is %+v, expected a current one that retains its model", upgraded)
+			}
+			for _, published := range upgraded.Published {
+				hasDigest := func(retained protocol.RetainedModel) bool { return retained.Digest == published.Model }
+				if !slices.ContainsFunc(current.Models, hasDigest) {
+					t.Fatalf("the models are %+v, expected that of round %d", current.Models, published.Round)
+				}
+			}
+		}
+	}
+}
+
 // upgradeCopy returns what an upgrade in the next block would make of state.
 func (chain *chain) upgradeCopy(state *round.State) (entries [][]byte, next *round.Snapshot) {
 	copied, _ := round.Open(state.Snapshot)

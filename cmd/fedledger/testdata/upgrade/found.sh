@@ -1,5 +1,8 @@
-# Founds a consortium with version 1 and leaves it training.
-binary=$VERSION_1_BINARY
+# Founds a consortium with a released version and leaves it training.
+binary=$OLD_BINARY
+old_version=$("$binary" version | sed -n -E 's|.*protocol fedledger/([0-9]+).*|\1|p')
+settings=(--set round_period=0s --set check_in_timeout=2s --set submit_timeout=5s --set grace_period=1s)
+((old_version == 1)) || settings+=(--set investigation_interval=1)
 FEDLEDGER_OUTPUT=model.safetensors sh train.sh none
 number=0
 for name in "${hospitals[@]}"; do
@@ -9,8 +12,7 @@ for name in "${hospitals[@]}"; do
 done
 "$binary" genesis assemble --name Upgrade --model model.safetensors \
   --auditor "payer=$("$binary" auditor init --directory auditor)" \
-  --set round_period=0s --set check_in_timeout=2s --set submit_timeout=5s --set grace_period=1s \
-  {north,south,east,west}/request.json
+  "${settings[@]}" {north,south,east,west}/request.json
 options=(--fingerprint "$("$binary" genesis fingerprint draft.json)" --model model.safetensors)
 for name in "${hospitals[@]}"; do
   "$binary" genesis sign draft.json --directory $name "${options[@]}" > $name/signature.json

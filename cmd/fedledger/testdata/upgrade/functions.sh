@@ -11,11 +11,15 @@ start_workstation() {
   echo $! > "$1.pid"
 }
 stop_process() { kill "$(cat "$1.pid")" && wait "$(cat "$1.pid")"; }
+has_pending_receipt() {
+  "$OLD_BINARY" workstation status --directory "$1" --last 1 | grep finalized | grep -v published
+}
 
 assign_ports() {
   local number=0 name
   for name in "${hospitals[@]}"; do
     edit_file $name/config.toml "s/^listen_address = .*/listen_address = '127.0.0.1:$((PORT + ++number))'/
+      s/^log_level = .*/log_level = 'DEBUG'/
       s/^dashboard_address = .*/dashboard_address = ''/"
   done
 }

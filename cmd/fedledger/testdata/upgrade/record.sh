@@ -7,7 +7,6 @@ stop_process west
 "$binary" validator status --directory north --wait-rounds 3
 "$binary" audit sync log --genesis genesis.json --key-directory auditor
 touch east-ct.blocked
-has_pending_receipt() { "$binary" workstation status --directory "$1" --last 1 | grep finalized | grep -v published; }
 wait_until has_pending_receipt north-ct
 wait_until has_pending_receipt south-ct
 kill -KILL $(cat {north,south,east}{,-ct}.pid)

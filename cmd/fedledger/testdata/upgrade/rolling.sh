@@ -1,23 +1,41 @@
-# Upgrades the running consortium of found.sh, one hospital at a time.
+# Upgrades the running consortium of found.sh by the steps of CHANGELOG.md, one hospital at a time. The old version
+# loses its quorum in the phase $PHASE.
 binary=fedledger
-upgrade_hospital() {
-  stop_process "$1"
-  stop_process "$1-ct"
+upgrade_stopped_hospital() {
+  "$OLD_BINARY" validator backup "$1.zip" --directory "$1" --include-data
   start_validator "$1"
+  stop_process "$1-ct"
   start_workstation "$1-ct"
 }
 
-upgrade_hospital north
-wait_until grep 'hospital=west peer_protocol=1 own_protocol=2' north.log
-expect_failure '"west" .* protocol fedledger/1, expected fedledger/2' fedledger doctor --directory north
-"$VERSION_1_BINARY" validator status --directory west --wait-rounds 4
-upgrade_hospital south
-upgrade_hospital east
+stop_process north
+upgrade_stopped_hospital north
+wait_until grep "hospital=west peer_protocol=$old_version own_protocol=3" north.log
+expect_failure "\"west\" .* protocol fedledger/$old_version, expected fedledger/3" fedledger doctor --directory north
+"$OLD_BINARY" validator status --directory west --wait-rounds 4
+"$OLD_BINARY" audit sync log --genesis genesis.json --key-directory auditor
+
+# A round ends at once if all have submitted, so the submit phase is held open after the receipt of south.
+if [ "$PHASE" = submit ]; then
+  touch east-ct.blocked
+  wait_until has_pending_receipt south-ct
+else
+  grep -m 1 "block executed.* phase=$PHASE " < <(tail -n 0 -f south.log)
+fi
+stop_process south
+rm -f east-ct.blocked
+upgrade_stopped_hospital south
+stop_process east
+upgrade_stopped_hospital east
 wait_for_credit north south east
-upgrade_hospital west
+stop_process west
+upgrade_stopped_hospital west
 wait_for_credit "${hospitals[@]}"
+fedledger doctor --directory north
 for name in "${hospitals[@]}"; do stop_process $name-ct; done
 audit_log
 check_receipts
+grep -B 1 -A 2 '"type":"upgrade"' log/entries.jsonl
+[ -z "$(find . -path '*-ct/updates/*' -type f)" ]
 stop_process west
-expect_failure 'format version "2", expected "1"' "$VERSION_1_BINARY" validator run --directory west
+expect_failure "format version \"3\", expected \"$old_version\"" "$OLD_BINARY" validator run --directory west
