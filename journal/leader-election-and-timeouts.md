@@ -32,3 +32,55 @@ Tests commit with syncs of up to 2 s and with a round trip of 2 s. The three sig
 **Wrong guess.** At first any ended term with a proposal doubled the timeout. Censors propose and commit, so they raised
 it to its cap: 19 censors in a row delayed a payload by 115.2 s. Two changes, measured only together, gave 17.1 s: a term
 with a commit does not count, and a new leader gets 2 timeouts instead of 4 for overdue payloads.
+
+## A censor that keeps its followers behind
+
+All figures from here on are simulated time, from the tests of `internal/ledger`.
+
+A validator more than four blocks behind skipped its censorship check, because its pool was outdated, and went on voting. A
+leader that gave each payload to another quorum kept all 11 honest validators of 16 behind, and censored for the test's 30 s.
+
+Only dropping the exception would let a hospital on a slow link suspect every leader, and beside f liars one honest suspicion
+ends a term. So a validator now judges the leader as of the latest time whose commits it has executed, and votes only with the
+whole certified chain. A limit in blocks was rejected on paper: skipped views can put any number of certified blocks above the
+last commit. The chain is that of the validator's own highest certificate, since an older one in a proposal is not yet verified.
+Six healthy commits at 60 validators took 0.783 s before and 0.784 s after, with different random jitter.
+
+## Slow disks
+
+The timeout followed the own disk, up to 2 s and with a half-life of 2 s. After an idle time each leader was deposed during the
+sync of its proposal, so no follower ever measured a sync. Pongs now carry the sync time, a ping renews an old measurement with
+a small write, and the limit of 2 s on the round trip is gone. The own syncs no longer count separately.
+
+| First commit after an idle minute | Before | After |
+|---|---|---|
+| 60 validators, syncs of 500 ms | 13.5 s, 21 terms | 3.3 s |
+| 16 validators, syncs of 8 s | None in 15 min | 40.5 s |
+
+A sudden change to syncs of 30 s costs one term. A dead leader after the disks recover costs 0.75 s. Rejected on paper: a longer
+memory of the own disk (f+1 fast disks still depose everybody, and an outage lingers), and a sync before each pong (a liar's
+pings would keep every disk busy).
+
+The doubling after failed terms fell by one step in 10 s, and the simulator found it at 3.2 s, 14 s after an outage. It now
+falls at each commit to what that commit needed, and ends after 5 idle seconds.
+
+## Slow leaders
+
+A leader with 150 ms more each way met every timeout, and a commit took 1.03 s instead of 0.13 s. It is now replaced in its fourth commit.
+
+| Measure | Verdict |
+|---|---|
+| The leader's own ping | On paper: a liar answers pings at once |
+| The time of each step | On paper: a liar makes fast steps with its own payloads while others wait |
+| The time by which the oldest payload exceeds ten quorum round trips, in a leaky bucket | Chosen |
+
+Liars that answer pings and withhold votes make every leader wait for distant validators. A fixed number of replacements would
+let them spend it and keep a slow leader. Doubling the allowance after f+1 slow terms gives them only about the delay that they can
+cause under an honest leader. Two first attempts failed, with 2 liars and 2 distant validators of 7:
+
+- Each validator counted only the terms that it had suspected. One suspicion suffices beside the liars, so with 120 ms of distance
+  10 terms still ended in minutes 2 to 4. Counting each term with overdue commits gave 6 terms in 6 minutes.
+- With 300 ms, 86 terms ended in every 30 s. Timeouts carry votes, so late certificates gave terms a commit, and the
+  timeout never doubled. Counting only a commit of the term's own proposal gave 12 terms in 6 minutes.
+
+A faulty leader can still take up to ten round trips for each commit, about three times the healthy time.

@@ -41,3 +41,39 @@ Later runs, with the machine overloaded by other jobs, had medians of 725, 510 a
 
 Retries every 200 ms asked more peers for what was already in transit. At 100 Mbit/s a validator downloaded 268 MiB for
 16 MiB of missing payloads. With one request in flight, whose deadline includes its transfer time, it downloads 16 MiB.
+
+## Whom to ask
+
+Requests went to the peers whose heartbeats claimed the height, and to the leader only if there was none. Two liars of 16 that
+claimed 2⁴⁰ and gave each validator different payloads stalled honest leaders beyond the test's minute, and five made a round
+fail. Now the proposer serves its proposal, and the signers of the highest certificate serve the rest: 0.30 s with or without
+the claims. One queue of peers replaced two cursors and the spent claims. A retry asks one peer instead of two, which
+lowered the copies of a 16 MiB backlog from 1.3, 2.3 and 3.4 to 1.1, 1.8 and 2.4 (40, 5 and 20 Mbit/s, simulated).
+
+An outage left the fetch timeout doubled six times, so each withholding peer then cost 14 s. **Wrong guess:** doubling only when
+late answers arrive. On a shared downlink the copies delay that evidence, and the third case took over 4.8 copies. Now only the
+transfer time doubles, so small requests stay fast.
+
+## Who can spend a quota
+
+| Quota | Could another spend it? |
+|---|---|
+| A sender's pending payloads; the 32 digests of its inventory | Yes, with payloads for it to relay, which cost its hospital the round's credit. Own payloads now have their own of each |
+| Its link and work budget | Yes: peers requested again what their pools had dropped, and answers preceded its certificates. Both are fixed |
+| A standby's finalized payloads of the ended round | Yes, by a leader, since the key is gone: 60 quotas. All payloads of that round now share one |
+| An author's finalized payloads of this round | No. They need its signature, a repeat is free, and it accuses each offender once |
+| A gateway's certificates in a phase | Yes, by guests, with a raised `guest_batch_budget`. They now have their own count |
+| Own batches and groups; governance actions | No. They are charged to the authenticated gateway or author |
+| The quota for relayed payloads; guest budgets | Shared by design. The first only delays a relay until the ledger drains it |
+
+A quota for each pair of sender and author would let f liars fill f² quotas of memory. Two for each sender double it.
+
+Forged copies of a proposed payload counted as held while they awaited verification, and so suppressed the request for it. Only a
+copy from the author or the proposer counts now.
+
+The credit promise required finalization within the grace period, which liars control. Testing it with a stalled ledger found one
+dependence on commits: a group's second certificate waited for the first to be finalized.
+
+**Not fixed.** A validator that alone gets a liar's quota uploads it to every peer, and as a leader it may lose its term meanwhile.
+With 2 liars of 7, distinct quotas for each validator and simulated uplinks of 100 Mbit/s, the next commit took 9.4 to 11.7 s
+(9.7 to 15.0 s before). Proposing large payloads only with a proof of availability would end that, at a round trip more.

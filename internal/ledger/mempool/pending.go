@@ -131,7 +131,7 @@ func (pool *Pool) SetRound(round uint64) {
 	if round != pool.round {
 		pool.round = round
 		maps.DeleteFunc(pool.finalized, func(_ wire.Digest, record finalization) bool { return record.round+1 < round })
-		clear(pool.authorUsage)
+		maps.DeleteFunc(pool.authorUsage, func(key authorRound, _ usage) bool { return key.round < round })
 	}
 	pool.removeObsoleteEntries()
 }
