@@ -47,3 +47,11 @@ A backup was plaintext unless a key was set. Creating a key automatically would 
 backup is for, so the command now refuses without a recipient or `--plaintext`. age refuses to mix post-quantum and
 classic recipients. Dropping the host's key would have made a restore on that host fail later, so the backup goes to both,
 with a note.
+
+## An agent's damaged files
+
+Antivirus quarantine, a disk image or a file system's repair can empty a file that was synced. An empty `trust.json` or
+last record then stopped the agent at every start. Both can be derived: the trust from the last receipt, and the record
+from the ledger. So a damaged record reads as one that a restart has interrupted, and the backlog completes it. The agent
+reads back only to the first intact record, to keep its start independent of its age. A validator does not continue
+without its `trust.json`, because after a lost disk nothing else protects it from ended epochs; its error names the fix.

@@ -27,7 +27,8 @@ func loadTrust(config Config) (*submission.Trust, error) {
 	if config.Trust != nil {
 		err := trust.RestoreState(config.Trust)
 		if err != nil {
-			return nil, fmt.Errorf("restore the saved trust (trust.json of an agent): %w", err)
+			return nil, fmt.Errorf("restore the saved trust (an agent continues from its last receipt if you move "+
+				"its trust.json away): %w", err)
 		}
 	}
 	if receipt := config.LastReceipt; receipt != nil {

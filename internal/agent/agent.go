@@ -124,11 +124,11 @@ func newAgent(options Options) (*agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	trust, lastReceipt, err := directory.loadTrust()
+	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
+	trust, lastReceipt, err := directory.loadTrust(logger)
 	if err != nil {
 		return nil, err
 	}
-	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
 	client, err := workstation.NewClient(workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
@@ -200,12 +200,32 @@ func (agent *agent) runRoundsAfter(ctx context.Context, previousRound uint64) er
 
 // loadLastRecord returns the last round of an earlier process, or 0, and adds its incomplete records to the backlog.
 func (agent *agent) loadLastRecord() (uint64, error) {
-	_, record, err := agent.Directory.findRecordRange()
-	if record == nil {
+	rounds, err := agent.Directory.listRecordRounds()
+	if len(rounds) == 0 {
 		return 0, err
 	}
+	lastRound := rounds[len(rounds)-1]
+	for _, round := range slices.Backward(rounds) {
+		record, err := agent.Directory.LoadRecord(round)
+		if err != nil {
+			return 0, err
+		}
+		if !record.isDamaged {
+			return lastRound, agent.resumeFromRecord(record)
+		}
+		agent.logger.Warn("the record is damaged; fetching it from the ledger", "round", round)
+		err = agent.Directory.copyDamagedRecord(round)
+		if err != nil {
+			return 0, err
+		}
+		agent.backlog.addRounds(round)
+	}
+	return lastRound, nil
+}
+
+func (agent *agent) resumeFromRecord(record *Record) error {
 	if record.LedgerID != agent.ledgerID {
-		return 0, fmt.Errorf("%s holds records of ledger %s, but the genesis file is that of ledger %s",
+		return fmt.Errorf("%s holds records of ledger %s, but the genesis file is that of ledger %s",
 			agent.Directory.getRoundsPath(), record.LedgerID, agent.ledgerID)
 	}
 	agent.reportedSampleCount = record.ReportedSampleCount
@@ -214,7 +234,7 @@ func (agent *agent) loadLastRecord() (uint64, error) {
 		agent.logger.Info("waiting for the end of the round that the restart interrupted", "round", record.Round)
 		agent.backlog.addRounds(record.Round)
 	}
-	return record.Round, nil
+	return nil
 }
 
 func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstation.Result, error) {

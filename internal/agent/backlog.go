@@ -102,6 +102,10 @@ func (agent *agent) completeRecord(ctx context.Context, record *Record, timeout 
 
 // resolveRecord asks the ledger for the result and the outcome, as far as record lacks them.
 func (agent *agent) resolveRecord(ctx context.Context, record *Record) (err error) {
+	if record.isDamaged {
+		record.LedgerID = agent.ledgerID
+		record.Reason = "the record was damaged, and has been fetched from the ledger"
+	}
 	if record.Result == nil {
 		record.Result, err = agent.client.WaitForResult(ctx, record.Round)
 	}
@@ -116,7 +120,9 @@ func (agent *agent) resolveRecord(ctx context.Context, record *Record) (err erro
 	case workstation.OutcomeFinalized:
 		record.Receipt = receipt
 	default:
-		record.Reason = "the submission was interrupted before the update was finalized"
+		if !record.isDamaged {
+			record.Reason = "the submission was interrupted before the update was finalized"
+		}
 	}
 	return nil
 }

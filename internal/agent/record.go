@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -42,6 +43,9 @@ type Record struct {
 	Result *workstation.Result `json:"result,omitempty"`
 	// PendingRounds lists the earlier rounds whose records had no Result when this round started.
 	PendingRounds []uint64 `json:"pending_rounds,omitempty"`
+
+	// isDamaged marks the stand-in for a file that does not decode.
+	isDamaged bool
 }
 
 func (directory Directory) getRecordPath(round uint64) string {
@@ -57,7 +61,18 @@ func (directory Directory) saveRecord(record *Record) error {
 	return nil
 }
 
-// LoadRecord reads the record of round. The error wraps fs.ErrNotExist if there is none.
+// copyDamagedRecord keeps what remains of a record before the ledger's answer replaces it.
+func (directory Directory) copyDamagedRecord(round uint64) error {
+	path := directory.getRecordPath(round)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(path+".damaged", content, 0o600)
+}
+
+// LoadRecord reads the record of round. The error wraps fs.ErrNotExist if there is none. A damaged one has
+// an unknown outcome and no result, like one that a restart has interrupted.
 func (directory Directory) LoadRecord(round uint64) (*Record, error) {
 	path := directory.getRecordPath(round)
 	content, err := os.ReadFile(path)
@@ -65,12 +80,15 @@ func (directory Directory) LoadRecord(round uint64) (*Record, error) {
 		return nil, err
 	}
 	record, err := DecodeRecordFile(path, content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err != nil || record.Version < 1 || record.Round != round {
+		return &Record{
+			Version: recordVersion, Round: round, Outcome: workstation.OutcomeUnknown, isDamaged: true,
+			Reason: "the file of this record is damaged; 'fedledger audit prove' gives the receipt",
+		}, nil
 	}
-	if record.Version < 1 || record.Version > recordVersion || record.Round != round {
-		return nil, fmt.Errorf("%s: version=%d, round=%d, expected 1 to %d and %d",
-			path, record.Version, record.Round, recordVersion, round)
+	if record.Version > recordVersion {
+		return nil, fmt.Errorf("%s has version %d, expected at most %d; use the newer fedledger that wrote it",
+			path, record.Version, recordVersion)
 	}
 	return record, nil
 }
@@ -105,11 +123,11 @@ func (directory Directory) IterateRecords(maxCount uint64) iter.Seq2[*Record, er
 	}
 }
 
-// findRecordRange returns the first round that has a record, and the last record, which is nil if there is none.
-func (directory Directory) findRecordRange() (firstRound uint64, last *Record, err error) {
+// listRecordRounds returns the rounds that have a record, in ascending order.
+func (directory Directory) listRecordRounds() ([]uint64, error) {
 	entries, err := os.ReadDir(directory.getRoundsPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, nil, err
+		return nil, err
 	}
 	var rounds []uint64
 	for _, entry := range entries {
@@ -117,9 +135,16 @@ func (directory Directory) findRecordRange() (firstRound uint64, last *Record, e
 			rounds = append(rounds, round)
 		}
 	}
+	slices.Sort(rounds)
+	return rounds, nil
+}
+
+// findRecordRange returns the first round that has a record, and the last record, which is nil if there is none.
+func (directory Directory) findRecordRange() (firstRound uint64, last *Record, err error) {
+	rounds, err := directory.listRecordRounds()
 	if len(rounds) == 0 {
-		return 0, nil, nil
+		return 0, nil, err
 	}
-	last, err = directory.LoadRecord(slices.Max(rounds))
-	return slices.Min(rounds), last, err
+	last, err = directory.LoadRecord(rounds[len(rounds)-1])
+	return rounds[0], last, err
 }

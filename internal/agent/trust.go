@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"slices"
 
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/workstation"
@@ -13,23 +16,25 @@ import (
 func (directory Directory) getTrustPath() string    { return directory.joinPath("trust.json") }
 func (directory Directory) getConflictPath() string { return directory.joinPath("conflict.json") }
 
-// loadTrust returns the saved trust. A directory without one, such as one of format version 1, has its epochs in its
-// last receipt.
-func (directory Directory) loadTrust() (trust []byte, lastReceipt *workstation.Receipt, err error) {
+// loadTrust returns the saved trust. If that is absent, as in format version 1, or damaged, the last receipt has the
+// epochs.
+func (directory Directory) loadTrust(logger *slog.Logger) (trust []byte, lastReceipt *workstation.Receipt, err error) {
 	trust, err = os.ReadFile(directory.getTrustPath())
-	if !errors.Is(err, fs.ErrNotExist) {
+	if err == nil && !json.Valid(trust) {
+		logger.Warn("the file is damaged; continuing from the last receipt", "path", directory.getTrustPath())
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return trust, nil, err
 	}
-	firstRound, last, err := directory.findRecordRange()
-	if last == nil {
+	rounds, err := directory.listRecordRounds()
+	if err != nil {
 		return nil, nil, err
 	}
-	for round := last.Round; round >= firstRound; round-- {
+	for _, round := range slices.Backward(rounds) {
 		record, err := directory.LoadRecord(round)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
 			return nil, nil, err
 		}
-		if record != nil && record.Receipt != nil {
+		if record.Receipt != nil {
 			return nil, record.Receipt, nil
 		}
 	}

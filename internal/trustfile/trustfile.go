@@ -35,6 +35,9 @@ type content struct {
 // LoadEpochs returns the unverified proofs of all accepted epochs after the first.
 func (directory Directory) LoadEpochs() ([]auditlog.Proof, error) {
 	loaded, err := directory.loadFile(EpochsFileName)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); err != nil && !isUnreadable {
+		err = fmt.Errorf("%w; move the file away, and run 'fedledger genesis install' with a recent genesis file", err)
+	}
 	return loaded.Epochs, err
 }
 
