@@ -10,6 +10,16 @@ groups:
           summary: The validator at {{ $labels.instance }} does not answer.
           fix: Read 'journalctl -u fedledger-validator', then run 'fedledger doctor'.
 
+      # A crash loop resets the timers of the other rules. A fast one misses no scrape, so the start time counts too.
+      - alert: FedledgerValidatorRestarting
+        expr: >-
+          resets(up{job="fedledger"}[30m]) >= 3
+          or changes(process_start_time_seconds{job="fedledger"}[30m]) >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: The validator at {{ $labels.instance }} has stopped or restarted {{ $value }} times in 30 minutes.
+          fix: Read 'journalctl -u fedledger-validator', whose last line before each start names the cause.
+
       - alert: FedledgerStandbyDown
         expr: fedledger_standby_up == 0
         for: 5m

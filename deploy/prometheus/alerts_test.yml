@@ -6,6 +6,10 @@ tests:
     input_series:
       - {series: 'up{job="fedledger", instance="down"}', values: 0x40}
       - {series: 'up{job="fedledger", instance="healthy"}', values: 1x40}
+      - {series: 'up{job="fedledger", instance="crashing"}', values: 1x19 0 0 1 0 0 1 0 0 1 0 0 1 0 0 1 0 0 1 0 0 1}
+      - {series: 'up{job="fedledger", instance="restarted"}', values: 1x34 0 1 0 1x2}
+      - {series: 'process_start_time_seconds{job="fedledger", instance="restarted"}', values: 0x34 _ 2100 _ 2220x2}
+      - {series: 'process_start_time_seconds{job="fedledger", instance="crashing-between-scrapes"}', values: 0+60x40}
       - {series: 'fedledger_connected_validators{instance="healthy"}', values: 50x40}
       - {series: 'fedledger_connected_validators{instance="at-risk"}', values: 40x40}
       - {series: 'fedledger_connected_validators{instance="no-quorum"}', values: 39x40}
@@ -108,6 +112,8 @@ tests:
           - {labels: '{alertname="FedledgerModelNotEvaluated", instance="unevaluated"}', value: 1}
           - {labels: '{alertname="FedledgerHospitalGuilty", instance="verdict"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorDown", instance="down"}', value: 1}
+          - {labels: '{alertname="FedledgerValidatorRestarting", instance="crashing"}', value: 1}
+          - {labels: '{alertname="FedledgerValidatorRestarting", instance="crashing-between-scrapes"}', value: 1}
           - {labels: '{alertname="FedledgerStandbyDown", instance="no-standby"}', value: 1}
           - {labels: '{alertname="FedledgerHistoryConflict", instance="halted"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumLost", instance="no-quorum"}', value: 1}
