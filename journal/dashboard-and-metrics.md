@@ -61,3 +61,13 @@ heartbeats each way every 2 s and a tick every 250 ms.
 - **Seen with 60 hospitals:** each credit bar was nearer to the next column's name than to its own. Rules between the
   columns fixed that.
 - **Doctor's clock check** uses the median of the peers and discounts the round trip. It needs no NTP server.
+
+## A mock hid a page error
+
+The browser tests served a hand-built `Inspection`, in which a paused ledger's workstations were `absent`. A real
+validator gives them no state, so `createProgressTag` threw, and every panel after it stayed blank. The tests checked
+only texts that came earlier. All of the mock's contributions also had one sample count, which hid that the bars showed
+contributions while pay is by samples: a hospital with 6 samples had a bar three times that of one with 70.
+
+Now any uncaught exception fails any browser test, and a failed panel raises a notice and leaves the others. One test
+walks validator processes through the ledger's states, and compares the page with an auditor's statement.

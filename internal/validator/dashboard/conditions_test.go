@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/testing/browser"
 )
 
 // conditionTests maps each state of a ledger of 7 hospitals to the expected text by selector.
@@ -99,13 +100,13 @@ func (ledger *testLedger) endPausedRounds() {
 
 func TestConditionsInBrowser(t *testing.T) {
 	t.Parallel()
-	ctx := startBrowser(t)
+	ctx := browser.Start(t)
 	for name, test := range conditionTests {
 		t.Run(name, func(t *testing.T) {
 			ledger := newTestLedger(t, 7)
 			test.prepare(ledger)
 			requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(ledger.getURL())))
-			waitForTexts(ctx, t, test.expected)
+			browser.WaitForTexts(ctx, t, test.expected)
 		})
 	}
 
@@ -113,7 +114,7 @@ func TestConditionsInBrowser(t *testing.T) {
 	ledger.loseOwnCredit()
 	ledger.addProposals()
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(ledger.getURL())))
-	waitForTexts(ctx, t, map[string]string{
+	browser.WaitForTexts(ctx, t, map[string]string{
 		"#readiness.warning":             "Losing credit",
 		"#own-credit":                    "5 of 8 possible credits · 3 dropped out",
 		"#own-workstations tbody tr":     "Round 4: dropped out 3 in a rowAgent, round 3: late: " + markupName,

@@ -69,6 +69,14 @@ func TestHealthFailsWhileEventLoopIsBlocked(t *testing.T) {
 	})
 }
 
+// newCredit returns the credit of contributions from testLedger.endRound.
+func newCredit(hospital string, publishedCount, abortedCount, failedCount int) hospitalCredit {
+	return hospitalCredit{
+		hospital, publishedCount, abortedCount, failedCount,
+		1250 * uint64(publishedCount), 1250 * uint64(abortedCount), 1250 * uint64(failedCount),
+	}
+}
+
 func requireCredits(t *testing.T, ledger *testLedger, firstRound, lastRound uint64, expected ...hospitalCredit) {
 	t.Helper()
 	var actual struct {
@@ -88,19 +96,19 @@ func TestCreditsCoverLatestRoundsAndFormerMembers(t *testing.T) {
 	ledger := newTestLedger(t, 2)
 	ledger.endRound(auditlog.OutcomePublished, 0, 1)
 	ledger.endRound(auditlog.OutcomeAborted, 1)
-	requireCredits(t, ledger, 1, 2, hospitalCredit{"hospital-0", 1, 0, 0}, hospitalCredit{markupName, 1, 1, 0})
+	requireCredits(t, ledger, 1, 2, newCredit("hospital-0", 1, 0, 0), newCredit(markupName, 1, 1, 0))
 	ledger.members.Hospitals = ledger.members.Hospitals[:1]
 	for range historyRoundCount - 1 {
 		ledger.endRound(auditlog.OutcomePublished, 0)
 	}
 	requireCredits(t, ledger, 2, historyRoundCount+1,
-		hospitalCredit{"hospital-0", historyRoundCount - 1, 0, 0}, hospitalCredit{markupName, 0, 1, 0})
+		newCredit("hospital-0", historyRoundCount-1, 0, 0), newCredit(markupName, 0, 1, 0))
 }
 
 func TestCreditsOfFailedRoundAreCountedSeparately(t *testing.T) {
 	ledger := newTestLedger(t, 1)
 	ledger.endRound(auditlog.OutcomeFailed, 0)
-	requireCredits(t, ledger, 1, 1, hospitalCredit{Hospital: "hospital-0", FailedCount: 1})
+	requireCredits(t, ledger, 1, 1, newCredit("hospital-0", 0, 0, 1))
 }
 
 func TestOneRequestReadsBoundedEntries(t *testing.T) {
@@ -122,7 +130,7 @@ func TestGapInLogEndsPeriodAndIsNoDenialOfCredit(t *testing.T) {
 	ledger.frontier.Append([]byte("the rest of round 2, which a snapshot skipped"))
 	ledger.openRound()
 	ledger.endRound(auditlog.OutcomePublished, 0)
-	requireCredits(t, ledger, 3, 3, hospitalCredit{"hospital-0", 1, 0, 0})
+	requireCredits(t, ledger, 3, 3, newCredit("hospital-0", 1, 0, 0))
 	if statusCode, body := ledger.sendRequest(t, http.MethodGet,
 		"", "/api/receipt?round=2&workstation=workstation-0"); statusCode != http.StatusConflict {
 		t.Errorf("the lookup in the gap = %d %q, expected 409", statusCode, body)

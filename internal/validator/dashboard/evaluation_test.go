@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/browser"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func newEvaluatedLedger(t *testing.T) *testLedger {
 	for index, value := range []auditlog.Decimal{"0.1", "0.6", "0.9", "0.5", "0.4", "0.25"} {
 		ledger.evaluation = &auditlog.Evaluation{
 			ModelRound: uint64(index), DropRoundCount: uint64(max(0, index-2)),
-			Metrics: []auditlog.MetricValue{{Name: "accuracy", Value: value}},
+			Metrics: []auditlog.MetricValue{{Name: "accuracy", Value: value, Noise: "0.0312"}},
 		}
 		ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	}
@@ -37,14 +38,14 @@ func TestMetricsOfEvaluations(t *testing.T) {
 
 func TestEvaluationsInBrowser(t *testing.T) {
 	t.Parallel()
-	ctx := startBrowser(t)
+	ctx := browser.Start(t)
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(newEvaluatedLedger(t).server.URL)))
 	for selector, expected := range map[string]string{
 		"#evaluation-note":      "Lasting drop: for 3 evaluations, accuracy",
-		"#metric-0 circle.best": "Model of round 2: 0.9",
-		"#metric-0 circle.drop": "Model of round 3: 0.5",
+		"#metric-0 circle.best": "Model of round 2: 0.9 ± 0.031",
+		"#metric-0 circle.drop": "Model of round 3: 0.5 ± 0.031",
 		"#metric-1":             "Too few reports",
 	} {
-		waitForText(ctx, t, selector, expected)
+		browser.WaitForText(ctx, t, selector, expected)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/testing/browser"
 )
 
 // newInvestigatedLedger has a sampled round 1 in which hospital 1 is guilty, a scaled round 2 and a skipped round 3.
@@ -35,7 +36,7 @@ func TestMetricsOfInvestigations(t *testing.T) {
 
 func TestInvestigationsInBrowser(t *testing.T) {
 	t.Parallel()
-	ctx := startBrowser(t)
+	ctx := browser.Start(t)
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(newInvestigatedLedger(t).server.URL)))
 	for selector, expected := range map[string]string{
 		"#last-result":              "Round 3 skipped",
@@ -44,6 +45,6 @@ func TestInvestigationsInBrowser(t *testing.T) {
 		"#norm-plot":                "Round 2: scaled, 120% of its budget",
 		"#findings li:nth-child(1)": "GuiltyRound 1" + markupName,
 	} {
-		waitForText(ctx, t, selector, expected)
+		browser.WaitForText(ctx, t, selector, expected)
 	}
 }

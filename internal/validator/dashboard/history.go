@@ -39,12 +39,35 @@ type roundResult struct {
 	Evaluation *auditlog.Evaluation `json:"evaluation,omitempty"`
 }
 
-// hospitalCredit counts a hospital's contributions by the outcome of their rounds.
+// hospitalCredit counts a hospital's contributions and samples by the outcome of their rounds, as a statement does.
 type hospitalCredit struct {
-	Hospital       string `json:"hospital"`
-	PublishedCount int    `json:"published_contributions"`
-	AbortedCount   int    `json:"aborted_contributions"`
-	FailedCount    int    `json:"failed_contributions"`
+	Hospital             string `json:"hospital"`
+	PublishedCount       int    `json:"published_contributions"`
+	AbortedCount         int    `json:"aborted_contributions"`
+	FailedCount          int    `json:"failed_contributions"`
+	PublishedSampleCount uint64 `json:"published_samples"`
+	AbortedSampleCount   uint64 `json:"aborted_samples"`
+	FailedSampleCount    uint64 `json:"failed_samples"`
+}
+
+// roundCredit is a hospital's credit in one round.
+type roundCredit struct {
+	contributionCount int
+	sampleCount       uint64
+}
+
+func (credit *hospitalCredit) addRound(outcome string, added roundCredit) {
+	switch outcome {
+	case auditlog.OutcomePublished:
+		credit.PublishedCount += added.contributionCount
+		credit.PublishedSampleCount += added.sampleCount
+	case auditlog.OutcomeFailed:
+		credit.FailedCount += added.contributionCount
+		credit.FailedSampleCount += added.sampleCount
+	default:
+		credit.AbortedCount += added.contributionCount
+		credit.AbortedSampleCount += added.sampleCount
+	}
 }
 
 // recentRounds describes the latest consecutive ended rounds.
@@ -58,8 +81,8 @@ type recentRounds struct {
 }
 
 type roundSummary struct {
-	result           roundResult
-	countsByHospital map[string]int
+	result            roundResult
+	creditsByHospital map[string]roundCredit
 	// findings holds those that the round has logged, in order.
 	findings []finding
 }
@@ -92,16 +115,8 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 		result.IsIdle = participation != nil && participation.IsIdle ||
 			result.AbortReason == round.ErrEndedForChange.Error()
 		results = append(results, result)
-		for _, hospital := range slices.Sorted(maps.Keys(summary.countsByHospital)) {
-			credit := getCredit(hospital)
-			switch summary.result.Outcome {
-			case auditlog.OutcomePublished:
-				credit.PublishedCount += summary.countsByHospital[hospital]
-			case auditlog.OutcomeFailed:
-				credit.FailedCount += summary.countsByHospital[hospital]
-			default:
-				credit.AbortedCount += summary.countsByHospital[hospital]
-			}
+		for _, hospital := range slices.Sorted(maps.Keys(summary.creditsByHospital)) {
+			getCredit(hospital).addRound(result.Outcome, summary.creditsByHospital[hospital])
 		}
 	}
 	return recentRounds{results, credits, findings}
@@ -129,17 +144,21 @@ func (history *history) loadSummaries(log *logstore.Log, lastRound uint64) (summ
 
 // summarizeRound returns nil unless entries is valid JSON up to the round's result.
 func summarizeRound(entries [][]byte) *roundSummary {
-	summary := &roundSummary{countsByHospital: map[string]int{}}
+	summary := &roundSummary{creditsByHospital: map[string]roundCredit{}}
 	for _, entry := range entries {
 		var fields struct {
 			Round                   uint64
 			Type, Hospital, Verdict string
+			SampleCount             uint64 `json:"sample_count"`
 		}
 		if json.Unmarshal(entry, &fields) != nil {
 			return nil
 		}
 		if fields.Type == auditlog.TypeContribution {
-			summary.countsByHospital[fields.Hospital]++
+			credit := summary.creditsByHospital[fields.Hospital]
+			credit.contributionCount++
+			credit.sampleCount += fields.SampleCount
+			summary.creditsByHospital[fields.Hospital] = credit
 		}
 		if fields.Verdict == auditlog.VerdictGuilty {
 			summary.findings = append(summary.findings, finding{fields.Round, fields.Hospital, fields.Verdict})

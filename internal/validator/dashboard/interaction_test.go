@@ -8,31 +8,32 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/browser"
 )
 
 func TestPastRoundsAndCommitteeChangeInBrowser(t *testing.T) {
 	t.Parallel()
-	ctx := startBrowser(t)
+	ctx := browser.Start(t)
 	ledger := newTestLedger(t, 4)
 	ledger.abortReason = "workstation-0 has neighbors that were credited in 1 other hospitals, expected at least 2"
 	ledger.endRound(auditlog.OutcomeAborted, 0, 1)
 	ledger.aggregateNorm = 300
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(ledger.getURL())))
-	waitForTexts(ctx, t, map[string]string{
+	browser.WaitForTexts(ctx, t, map[string]string{
 		"#missing-title":                "round 2",
 		"#last-abort":                   "1 of the last 2 rounds aborted or failed, most recently round 1",
 		"#rounds tbody tr:nth-child(1)": "published401 min 0 s8 min 50 s10.0 s30%",
 		"#rounds tbody tr:nth-child(2)": "a healthy workstation (" + ledger.abortReason,
 	})
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Focus(chromedp.CSS("#round-2")), chromedp.KeyEvent("\t\r")))
-	waitForText(ctx, t, "#missing", "dropped out workstation-3")
+	browser.WaitForText(ctx, t, "#missing", "dropped out workstation-3")
 
 	ledger.changeStatus(func(status *protocol.Status) { status.IsReady = false })
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
-	waitForTexts(ctx, t, map[string]string{"#round-3": "3", "#readiness.warning": "Catching up"})
-	waitForText(ctx, t, "#missing-title", "round 1")
-	if actual := evaluateScript[string](ctx, t, "document.activeElement.id"); actual != "round-1" {
+	browser.WaitForTexts(ctx, t, map[string]string{"#round-3": "3", "#readiness.warning": "Catching up"})
+	browser.WaitForText(ctx, t, "#missing-title", "round 1")
+	if actual := browser.Evaluate[string](ctx, t, "document.activeElement.id"); actual != "round-1" {
 		t.Errorf("after a new round the focus is on %q, expected round-1", actual)
 	}
 
@@ -48,7 +49,7 @@ func TestPastRoundsAndCommitteeChangeInBrowser(t *testing.T) {
 		}
 	})
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Click(chromedp.CSS("#follow-latest"))))
-	waitForTexts(ctx, t, map[string]string{
+	browser.WaitForTexts(ctx, t, map[string]string{
 		"#missing-title":           "round 3",
 		"#readiness.connected":     "Ready",
 		"#ledger":                  "Epoch 2",
@@ -59,7 +60,7 @@ func TestPastRoundsAndCommitteeChangeInBrowser(t *testing.T) {
 	})
 	for _, widthPixels := range []int64{1280, 360} {
 		requireSuccess(t, chromedp.Do(ctx, chromedp.EmulateViewport(widthPixels, 800)))
-		if evaluateScript[bool](ctx, t, `[...document.querySelectorAll("html, #credits .name")].some(
+		if browser.Evaluate[bool](ctx, t, `[...document.querySelectorAll("html, #credits .name")].some(
 			(element) => element.scrollWidth > element.clientWidth)`) {
 			t.Errorf("at %d pixels, a name is truncated or the page scrolls horizontally", widthPixels)
 		}
@@ -68,15 +69,15 @@ func TestPastRoundsAndCommitteeChangeInBrowser(t *testing.T) {
 
 func TestHiddenTabInBrowser(t *testing.T) {
 	t.Parallel()
-	ctx := startBrowser(t)
+	ctx := browser.Start(t)
 	ledger := newTestLedger(t, 4)
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(ledger.getURL())))
-	waitForText(ctx, t, "#readiness", "Ready")
-	evaluateScript[bool](ctx, t, `!!(window.otherTab = window.open("about:blank"))`)
-	waitForText(ctx, t, ".stale #problem", "a hidden tab does not refresh. Last updated 2")
+	browser.WaitForText(ctx, t, "#readiness", "Ready")
+	browser.Evaluate[bool](ctx, t, `!!(window.otherTab = window.open("about:blank"))`)
+	browser.WaitForText(ctx, t, ".stale #problem", "a hidden tab does not refresh. Last updated 2")
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	// Timers run in order, so a poll that was scheduled with its interval of 1 s would precede this one.
-	requestCount := evaluateScript[int](ctx, t, `new Promise((resolve) => {
+	requestCount := browser.Evaluate[int](ctx, t, `new Promise((resolve) => {
 		const originalFetch = window.fetch;
 		let count = 0;
 		window.fetch = (...parameters) => { count++; return originalFetch(...parameters); };
@@ -85,6 +86,6 @@ func TestHiddenTabInBrowser(t *testing.T) {
 	if requestCount != 0 {
 		t.Errorf("the hidden tab sent %d requests, expected 0", requestCount)
 	}
-	evaluateScript[bool](ctx, t, "!otherTab.close()")
-	waitForTexts(ctx, t, map[string]string{"#round": "Round 2", "#readiness": "Ready"})
+	browser.Evaluate[bool](ctx, t, "!otherTab.close()")
+	browser.WaitForTexts(ctx, t, map[string]string{"#round": "Round 2", "#readiness": "Ready"})
 }

@@ -32,7 +32,8 @@ type ownWorkstation struct {
 	// LastLostRound and LastLostState describe its latest round without credit.
 	LastLostRound uint64 `json:"last_lost_round,omitempty"`
 	LastLostState string `json:"last_lost_state,omitempty"`
-	CurrentState  string `json:"current_state"`
+	// CurrentState is empty while training is paused.
+	CurrentState string `json:"current_state"`
 	// Report is the agent's latest one, unless that is about an idle round or an earlier interruption.
 	Report protocol.FailureReport `json:"report,omitzero"`
 }
@@ -61,10 +62,13 @@ func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
 	})
 	own.RoundCount = len(rounds)
 	for id, workstation := range members.Workstations {
-		if workstation.Hospital != name || workstation.IsRevoked {
+		if workstation.Hospital != name {
 			continue
 		}
-		own.Workstations = append(own.Workstations, summarizeWorkstation(inspection, rounds, id))
+		// A revoked workstation leaves the list, but what it has earned or lost stays in the counts.
+		if !workstation.IsRevoked {
+			own.Workstations = append(own.Workstations, summarizeWorkstation(inspection, rounds, id))
+		}
 		for _, ended := range rounds {
 			if state := ended.GetState(id); state != node.StateNotEnrolled {
 				own.CountsByState[stateNames[state]]++

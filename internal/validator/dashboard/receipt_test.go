@@ -11,11 +11,12 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/testing/browser"
 )
 
 // submitLookup returns the text of the answer directly after the submission.
 func submitLookup(ctx context.Context, t *testing.T, workstation string, round int) string {
-	return evaluateScript[string](ctx, t, fmt.Sprintf(`{
+	return browser.Evaluate[string](ctx, t, fmt.Sprintf(`{
 		const form = document.forms[0];
 		form.workstation.value = %q;
 		form.round.value = %d;
@@ -45,7 +46,7 @@ func TestReceiptLookupInBrowser(t *testing.T) {
 		ledger.server.Config.Handler.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(server.Close)
-	ctx := startBrowser(t)
+	ctx := browser.Start(t)
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(server.URL)))
 	for _, test := range []struct {
 		workstation string
@@ -64,7 +65,7 @@ func TestReceiptLookupInBrowser(t *testing.T) {
 		{"workstation-1", 4, "Not known yet: "},
 	} {
 		submitLookup(ctx, t, test.workstation, test.round)
-		waitForText(ctx, t, "#receipt", test.expected)
+		browser.WaitForText(ctx, t, "#receipt", test.expected)
 	}
 
 	if actual := submitLookup(ctx, t, "slow", 2); actual != "Looking up…" {
@@ -76,9 +77,9 @@ func TestReceiptLookupInBrowser(t *testing.T) {
 	case <-slowRequest.Done():
 	case <-ctx.Done():
 	}
-	waitForText(ctx, t, "#receipt", "Credited: CT")
+	browser.WaitForText(ctx, t, "#receipt", "Credited: CT")
 
 	server.Close()
 	submitLookup(ctx, t, "CT", 2)
-	waitForText(ctx, t, "#receipt", "Lookup failed: ")
+	browser.WaitForText(ctx, t, "#receipt", "Lookup failed: ")
 }

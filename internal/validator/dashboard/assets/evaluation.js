@@ -6,18 +6,22 @@ import { chooseTickStep, createShape } from "./plot.js";
 const margin = { top: 10, right: 16, bottom: 20, left: 56 };
 const minLabelWidthPixels = 56;
 
-/** Returns {round, value, className} for each evaluation of the metric with name, by the round of its model. */
+/** Returns {round, value, text, className} for each evaluation of the metric with name, by the round of its model. */
 function listPoints(state, name) {
   return state.results.flatMap(({ evaluation }) => {
     const metric = evaluation?.metrics.find((candidate) => candidate.name === name);
     if (!metric) return [];
     const isBest = evaluation.model_round === state.evaluation.summary?.best_round;
     const className = isBest ? "best" : evaluation.drop_round_count ? "drop" : "";
-    return [{ round: evaluation.model_round, value: Number(metric.value), className }];
+    return [{ round: evaluation.model_round, value: Number(metric.value), text: formatMetric(metric), className }];
   });
 }
 
-export const formatValue = (value) => String(Number(value.toPrecision(4)));
+const formatValue = (value) => String(Number(value.toPrecision(4)));
+
+/** Returns the value of a metric with its noise, which entries of protocol 2 lack. */
+export const formatMetric = ({ value, noise }) =>
+  formatValue(Number(value)) + (Number(noise) ? ` ± ${Number(Number(noise).toPrecision(2))}` : "");
 
 function drawCurve(id, points) {
   const { width, height } = getElement(id).getBoundingClientRect();
@@ -48,8 +52,8 @@ function drawCurve(id, points) {
   }
   const coordinates = points.map(({ round, value }) => `${getX(round)},${getY(value)}`);
   shapes.push(createShape("polyline", { points: coordinates.join(" ") }));
-  for (const { round, value, className } of points) {
-    const title = createShape("title", {}, `Model of round ${round}: ${formatValue(value)}`);
+  for (const { round, value, text, className } of points) {
+    const title = createShape("title", {}, `Model of round ${round}: ${text}`);
     const radius = className ? 4.5 : 2.5;
     shapes.push(createShape("circle", { class: className, cx: getX(round), cy: getY(value), r: radius }, title));
   }

@@ -8,7 +8,7 @@ const maxPlottedPercent = 150;
 
 export function renderNorms({ status, results, norm_limit: normLimit }) {
   const skippedCount = results.filter((result) => result.skipped).length;
-  setContent("norm-note", `update limit ${Number(normLimit.toPrecision(3))} · ${skippedCount} of the last ${results.length} rounds skipped`);
+  setContent("norm-note", `update limit ${Number(normLimit.toPrecision(3)) || "from the model"} · ${skippedCount} of the last ${results.length} rounds skipped`);
   drawPlot("norm-plot", {
     lastRound: status.round - 1, unit: "%", minMaximum: 1, emptyText: "No published round yet",
     bars: results.filter((result) => result.norm_budget > 0).map((result) => {

@@ -45,7 +45,15 @@ async function pollState() {
   const state = JSON.parse(response.text);
   updatedAt = new Date();
   document.body.classList.remove("stale");
-  renderers.forEach((render) => render(state));
+  for (const render of renderers) {
+    try {
+      render(state);
+    } catch (error) {
+      // One panel's failure must neither blank the others nor pass for current data.
+      reportError(error);
+      renderNotices([{ severity: "critical", label: "Page error", text: `${render.name} failed: ${error}` }, ...state.notices]);
+    }
+  }
 }
 
 function selectRound(event) {

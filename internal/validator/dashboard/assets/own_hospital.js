@@ -6,7 +6,7 @@ import { lossLabels } from "./rounds.js";
 // The arguments of createTag for each state in the round in progress.
 const progressTags = {
   credited: ["done", "credited"], dropout: ["info", "checked in"], no_roster: ["info", "checked in"],
-  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"],
+  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"], paused: ["idle", "paused"],
 };
 
 function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: round, last_lost_state: state, report }, isStandby) {
@@ -24,7 +24,7 @@ function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: roun
   return lines;
 }
 
-export function renderOwnHospital({ own, status }) {
+export function renderOwnHospital({ own, status, paused: isPaused }) {
   const { credited: creditedCount = 0, ...lostCounts } = own.counts;
   const totalCount = Object.values(own.counts).reduce((sum, count) => sum + count, 0);
   const losses = Object.entries(lostCounts).map(([state, count]) => `${formatCount(count)} ${lossLabels[state]}`);
@@ -33,7 +33,7 @@ export function renderOwnHospital({ own, status }) {
     ? createFigure("", own.workstations.length ? "No round with training has ended since this validator started." : "No workstation is enrolled.")
     : createFigure(formatCount(creditedCount), `of ${formatCount(totalCount)} possible credits · ${losses.join(", ") || "none lost"}`)));
   const createProgressTag = ({ current_state: state }) =>
-    state === "dropout" && status.phase === "recovery" ? createTag("warning", lossLabels.dropout) : createTag(...progressTags[state]);
+    state === "dropout" && status.phase === "recovery" ? createTag("warning", lossLabels.dropout) : createTag(...progressTags[isPaused ? "paused" : state]);
   setTable("own-workstations", own.workstations, [
     ["Workstation", (workstation) => createElement("bdi", {}, workstation.name), "nowrap"],
     ["This round", createProgressTag],

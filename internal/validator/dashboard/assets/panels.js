@@ -103,18 +103,18 @@ export function renderCredits(pageState) {
   const { status, results, credits } = pageState;
   const [first, last] = [results[0], results.at(-1)];
   setContent("credit-period", first
-    ? `Contributions in rounds ${first.round} to ${last.round}, closed ${formatTime(first.time)} to ${formatTime(last.time)} UTC`
+    ? `Samples in rounds ${first.round} to ${last.round}, closed ${formatTime(first.time)} to ${formatTime(last.time)} UTC`
     : "No ended round yet");
-  const countUnpublished = (credit) => credit.aborted_contributions + credit.failed_contributions;
-  const maximum = Math.max(...credits.map((credit) => credit.published_contributions + countUnpublished(credit)));
-  const formatCredit = (credit) => formatCount(credit.published_contributions) + (countUnpublished(credit) ? ` + ${formatCount(countUnpublished(credit))}` : "");
+  const countUnpublished = (credit) => credit.aborted_samples + credit.failed_samples;
+  const maximum = Math.max(...credits.map((credit) => credit.published_samples + countUnpublished(credit)));
+  const formatCredit = (credit) => formatCount(credit.published_samples) + (countUnpublished(credit) ? ` + ${formatCount(countUnpublished(credit))}` : "");
   getElement("credits").style.setProperty("--count-width", `${Math.max(...credits.map((credit) => formatCredit(credit).length))}ch`);
   setContent("credits", ...credits.map((credit, index) => {
-    const { hospital, published_contributions: publishedCount, aborted_contributions: abortedCount, failed_contributions: failedCount } = credit;
+    const { hospital, published_samples: publishedCount, aborted_samples: abortedCount, failed_samples: failedCount } = credit;
     const state = index < status.peers.length ? classifyPeer(status.peers[index], status) : "former";
     const name = createHospitalName(hospital, pageState);
     if (state === "former") name.append(" ", createTag("former", "former member"));
-    return createElement("li", { className: hospital === status.hospital ? "own" : "", title: `${hospital} (${state} validator): ${publishedCount} in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
+    return createElement("li", { className: hospital === status.hospital ? "own" : "", title: `${hospital} (${state} validator): ${publishedCount} samples in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
       createElement("span", { className: `marker ${state}` }), name,
       createBar(["published", publishedCount / maximum], ["aborted", abortedCount / maximum], ["failed", failedCount / maximum]),
       createElement("span", { className: "count" }, formatCredit(credit)));

@@ -4,7 +4,7 @@ import {
   createElement, createFigure, createHospitalName, createTag, formatCount, formatDuration, formatTime, getElement,
   setContent, setTable,
 } from "./elements.js";
-import { formatValue } from "./evaluation.js";
+import { formatMetric } from "./evaluation.js";
 
 export const lossLabels = {
   dropout: "dropped out", absent: "absent", suspended: "suspended",
@@ -29,7 +29,7 @@ function describeResult({ idle: isIdle, abort_reason: abortReason, evaluation })
     return `Too many others were missing to hide the update of a healthy workstation (${abortReason})`;
   }
   if (!evaluation) return abortReason;
-  const values = evaluation.metrics.map(({ name, value }) => `${name} ${formatValue(Number(value))}`);
+  const values = evaluation.metrics.map((metric) => `${metric.name} ${formatMetric(metric)}`);
   return `Model of round ${evaluation.model_round}: ${values.join(", ")}`;
 }
 
