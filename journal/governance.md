@@ -64,3 +64,10 @@ against its own clock, and the ledger compares it with the agreed time at a boun
 Under load, a script proposed at one validator and approved at another, which was one block behind and answered "proposal 4 is
 not open". It failed 1 of 4 runs in a stress test. `approve` now waits up to 3 s for its validator to know the proposal, so a
 mistyped number takes that long to be refused.
+
+## What an auditor reads
+
+Every auditor could download all models and aggregates, although a payer or a witness needs only the log. The right is
+now part of the proposal. The two flags have opposite senses on purpose. `Auditor.IsLogOnly` is zero in every released
+genesis file and snapshot, so their digests and their auditors' rights stay. `Change.CanReadModels` is zero by default,
+so a proposal grants the models only if the text that hospitals approve says so.

@@ -92,6 +92,7 @@ type Auditor struct {
 	Header
 	Auditor   string             `json:"auditor"`
 	Key       identity.PublicKey `json:"key"`
+	IsLogOnly bool               `json:"log_only,omitempty"`
 	IsRemoved bool               `json:"removed,omitempty"`
 }
 

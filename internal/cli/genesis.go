@@ -35,7 +35,9 @@ func newGenesisAssembleCommand() *cobra.Command {
 	modelPath := flags.String("model", "", "the first model, as a safetensors file")
 	settings := flags.StringArray("set", nil, "a setting that differs from its default, as `NAME=VALUE` (repeatable)")
 	configuration := flags.StringArray("configuration", nil, "a value for all trainers, as `KEY=VALUE` (repeatable)")
-	auditors := flags.StringArray("auditor", nil, "an auditor, as `NAME=KEY` (repeatable)")
+	auditors := flags.StringArray("auditor", nil, "an auditor, who may read the log, as `NAME=KEY` (repeatable)")
+	modelAuditors := flags.StringArray("model-auditor", nil,
+		"an auditor who may also download all models and aggregates, as `NAME=KEY` (repeatable)")
 	outputPath := flags.String("output", "draft.json", "the file to write")
 	requireFlags(command, "name", "model")
 	return configureReportCommand(command, func(requestPaths []string) (*report, error) {
@@ -50,8 +52,9 @@ func newGenesisAssembleCommand() *cobra.Command {
 		if err != nil {
 			return nil, fmt.Errorf("--configuration: %w", err)
 		}
-		if terms.Auditors, err = parseAuditors(*auditors); err != nil {
-			return nil, fmt.Errorf("--auditor: %w", err)
+		terms.Auditors, err = parseAuditors(*auditors, *modelAuditors)
+		if err != nil {
+			return nil, fmt.Errorf("--model-auditor or --auditor: %w", err)
 		}
 		if terms.Manifest, terms.Model, err = loadModel(*modelPath, nil); err != nil {
 			return nil, err
@@ -71,10 +74,10 @@ func newGenesisAssembleCommand() *cobra.Command {
 	})
 }
 
-func parseAuditors(assignments []string) (auditors []membership.Auditor, err error) {
-	keys, err := parseAssignments(assignments)
+func parseAuditors(logReaders, modelReaders []string) (auditors []membership.Auditor, err error) {
+	keys, err := parseAssignments(slices.Concat(logReaders, modelReaders))
 	for _, name := range slices.Sorted(maps.Keys(keys)) {
-		auditor := membership.Auditor{Name: name}
+		auditor := membership.Auditor{Name: name, IsLogOnly: !slices.Contains(modelReaders, name+"="+keys[name])}
 		var err error
 		auditor.Key, err = identity.ParsePublicKey(keys[name])
 		if err != nil {
@@ -181,10 +184,14 @@ func writeMembers(
 			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name])
 	}
 	if len(auditors) > 0 {
-		fmt.Fprintln(table, "\nauditor\tkey")
+		fmt.Fprintln(table, "\nauditor\tkey\treads")
 	}
 	for _, auditor := range auditors {
-		fmt.Fprintf(table, "%s\t%v\n", auditor.Name, auditor.Key.FormatWithChecksum())
+		rights := "log, models and aggregates"
+		if auditor.IsLogOnly {
+			rights = "log"
+		}
+		fmt.Fprintf(table, "%s\t%v\t%s\n", auditor.Name, auditor.Key.FormatWithChecksum(), rights)
 	}
 	fmt.Fprintln(table, "\nsetting\tvalue")
 	values := settings.ListValues()

@@ -56,10 +56,20 @@ func newProposeCommand() *cobra.Command {
 		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parsePinChange),
 		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseNamedChange),
 		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseNamedChange),
-		newChangeCommand("add-auditor NAME KEY", "Let an auditor read the log, the models and the aggregates",
-			governance.AddAuditor, parseNamedChange),
+		newAddAuditorCommand(),
 		newChangeCommand("remove-auditor NAME", "Remove an auditor", governance.RemoveAuditor, parseNamedChange),
 	)
+}
+
+func newAddAuditorCommand() *cobra.Command {
+	var canReadModels bool
+	command := newChangeCommand("add-auditor NAME KEY", "Let an auditor read the log", governance.AddAuditor,
+		func(change *governance.Change, arguments []string, current *model.Manifest) ([]byte, error) {
+			change.CanReadModels = canReadModels
+			return parseNamedChange(change, arguments, current)
+		})
+	command.Flags().BoolVar(&canReadModels, "models", false, "also let it download all models and aggregates")
+	return command
 }
 
 // newChangeCommand returns the command that proposes a change of kind. usage gives the number of its arguments.

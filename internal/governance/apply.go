@@ -44,7 +44,8 @@ func (change *Change) applyTo(members *membership.Membership) error {
 		members.Hospitals = append(members.Hospitals, change.getHospital())
 		members.Hospitals = members.ResolveSampleQuotas()
 	case AddAuditor:
-		members.Auditors = append(members.Auditors, membership.Auditor{Name: change.Name, Key: change.Key})
+		members.Auditors = append(members.Auditors,
+			membership.Auditor{Name: change.Name, Key: change.Key, IsLogOnly: !change.CanReadModels})
 	case RemoveAuditor:
 		index := slices.IndexFunc(members.Auditors, func(auditor membership.Auditor) bool {
 			return auditor.Name == change.Name

@@ -159,6 +159,7 @@ func (executor *Executor) listChangedRecords(next *membership.Membership) (entri
 				Header:    executor.newHeader(auditlog.TypeAuditor),
 				Auditor:   auditor.Name,
 				Key:       auditor.Key,
+				IsLogOnly: auditor.IsLogOnly,
 				IsRemoved: isRemoved,
 			})
 		}

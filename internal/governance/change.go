@@ -31,7 +31,7 @@ const (
 	SetModel        Kind = "set_model"        // Model, Manifest, ManifestDigest
 	PauseTraining   Kind = "pause_training"
 	ResumeTraining  Kind = "resume_training"
-	AddAuditor      Kind = "add_auditor"    // Name, Key
+	AddAuditor      Kind = "add_auditor"    // Name, Key, CanReadModels
 	RemoveAuditor   Kind = "remove_auditor" // Name
 	PinModel        Kind = "pin_model"      // Model
 	UnpinModel      Kind = "unpin_model"    // Model
@@ -59,6 +59,8 @@ type Change struct {
 	Quota    int                   `json:"quota,omitzero"`
 	// SampleQuota may be 0 for AddHospital, which then applies the default.
 	SampleQuota uint64 `json:"sample_quota,omitzero"`
+	// CanReadModels gives an auditor the models and the aggregates besides the log.
+	CanReadModels bool `json:"read_models,omitzero"`
 	// RequestProof binds ShareKey to Key.
 	RequestProof RequestProof `json:"request_proof,omitzero"`
 	// Round is that of a retained model.
@@ -128,7 +130,12 @@ func (change *Change) describe() (text string, stated Change) {
 		return fmt.Sprintf("set the sample quota of hospital %q to %d", change.Name, change.SampleQuota), stated
 	case AddAuditor:
 		stated.Key = change.Key
-		return fmt.Sprintf("add auditor %q with key %v", change.Name, change.Key), stated
+		stated.CanReadModels = change.CanReadModels
+		text = fmt.Sprintf("add auditor %q with key %v", change.Name, change.Key)
+		if change.CanReadModels {
+			text += ", who may also download all models and aggregates"
+		}
+		return text, stated
 	case RemoveHospital, SuspendHospital, ResumeHospital, RemoveAuditor:
 		return fmt.Sprintf("%s %q", strings.ReplaceAll(string(change.Kind), "_", " "), change.Name), stated
 	case PauseTraining, ResumeTraining:

@@ -40,10 +40,12 @@ type Workstation struct {
 	IsRevoked      bool               `json:"revoked,omitempty"`
 }
 
-// Auditor may read the log, the models and the aggregates.
+// Auditor may read the log.
 type Auditor struct {
 	Name string             `json:"name"`
 	Key  identity.PublicKey `json:"key"`
+	// IsLogOnly denies it the models and the aggregates. No auditor of protocol 1 or 2 has it set.
+	IsLogOnly bool `json:"log_only,omitempty"`
 }
 
 // Membership is the consortium as of one round. A hospital's index is its validator's index.
@@ -59,6 +61,13 @@ type Membership struct {
 	PinnedModels []wire.Digest `json:"pinned_models,omitempty"`
 	// Configuration reaches every trainer.
 	Configuration Configuration `json:"configuration,omitempty"`
+}
+
+// IsLogOnlyAuditor reports whether key is that of an auditor that may not read the models and the aggregates.
+func (membership *Membership) IsLogOnlyAuditor(key identity.PublicKey) bool {
+	return slices.ContainsFunc(membership.Auditors, func(auditor Auditor) bool {
+		return auditor.Key == key && auditor.IsLogOnly
+	})
 }
 
 // NewCommittee returns the validator set of hospitals in an epoch of ledger.

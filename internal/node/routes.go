@@ -12,6 +12,8 @@ type callerRole uint8
 const (
 	// roleMember is any enrolled workstation, auditor or hospital.
 	roleMember callerRole = iota
+	// roleModelReader is a member, except for an auditor that may read only the log.
+	roleModelReader
 	roleWorkstation
 	// roleOperator is the validator's own key.
 	roleOperator
@@ -45,7 +47,7 @@ var routes = map[protocol.Operation]route{
 	protocol.Countersign:      {roleWorkstation, needsRoles, (*Session).advanceSubmission},
 	protocol.GetReceipt:       {roleWorkstation, needsRoles, (*Session).advanceSubmission},
 	protocol.GetResult:        {roleMember, needsRoles, (*Session).answerResult},
-	protocol.GetArtifact:      {roleMember, needsRoles, (*Session).answerArtifact},
+	protocol.GetArtifact:      {roleModelReader, needsRoles, (*Session).answerArtifact},
 	protocol.GetCheckpoint:    {roleMember, needsRoles, (*Session).answerCheckpoint},
 	protocol.GetEntries:       {roleMember, needsRoles, (*Session).answerEntries},
 	protocol.ListModels:       {roleMember, needsRoles, (*Session).answerModelList},
@@ -64,6 +66,9 @@ func (session *Session) checkCaller(role callerRole) *protocol.Response {
 	switch {
 	case !node.access.IsClient(session.key):
 		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not enrolled", session.key)
+	case role == roleModelReader && node.state.Membership.IsLogOnlyAuditor(session.key):
+		return protocol.Refuse(protocol.RefusalInvalid, "the auditor with key %v may read only the log; "+
+			"'fedledger governance propose add-auditor --models' grants more", session.key)
 	case role == roleWorkstation && !isWorkstation:
 		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
 	case role == roleOperator && session.key != node.self:

@@ -16,14 +16,22 @@ train_and_pause() {
   apply_change pause
 }
 
-# A hospital, an auditor and a workstation export the model of a paused consortium.
+# A hospital, a workstation and an auditor with that right export the model of a paused consortium.
 train_and_pause 1
 pinned=$(get_current_digest)
 pinned_round=$(($(get_field round fedledger governance show --directory north) - 1))
 expect_export "$pinned" --directory north
-expect_export "$pinned" --key-directory auditor
+expect_failure 'may read only the log' fedledger model export exported.safetensors --key-directory auditor
+audit_log
 expect_export "$pinned" --key-directory west-ct
 apply_change pin-model "$pinned"
+regulator_key=$(fedledger auditor init --directory regulator)
+apply_change add-auditor regulator "$regulator_key" --models
+expect_export "$pinned" --key-directory regulator
+apply_change remove-auditor regulator
+apply_change add-auditor regulator "$regulator_key"
+expect_failure 'may read only the log' fedledger model export exported.safetensors --key-directory regulator
+expect_output 'regulator .* log$' fedledger governance show --directory north
 
 apply_change resume
 train_and_pause 1
