@@ -117,7 +117,8 @@ func (colluding colludingHost) Send(to identity.PublicKey, message wire.Message)
 func (coalition *coalition) applyPlan(sender, target *validator, message wire.Message) {
 	plan := coalition.plan
 	if isPayloadTraffic(message.Kind) {
-		if plan.withholdsPayloads {
+		isBroadcast := message.GetPriority() == wire.PriorityPayload
+		if isBroadcast && plan.withholdsPayloads || !isBroadcast && plan.servesNoPayloads {
 			return
 		}
 		message = coalition.falsifyBodies(sender, target, message)
@@ -149,7 +150,8 @@ func (validator *validator) injectMessage(target *validator, message wire.Messag
 // isCensored reports whether receiver ignores a message of kind from sender.
 func (coalition *coalition) isCensored(sender, receiver *validator, kind wire.Kind) bool {
 	return coalition.plan.isCensoring && receiver.hospital.IsColluding && !sender.hospital.IsColluding &&
-		isPayloadTraffic(kind) && coalition.world.leader.hospital.IsColluding
+		isPayloadTraffic(kind) && coalition.world.leader.hospital.IsColluding &&
+		!coalition.plan.isCensorshipDeferred
 }
 
 // isPayloadTraffic reports whether the ledger spreads payloads or their digests with messages of kind.

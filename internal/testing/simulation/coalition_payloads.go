@@ -33,6 +33,9 @@ type burst struct {
 	// Each step sends one payload, and steps are interval apart. If that is 0, each author sends all its own at once.
 	interval time.Duration
 	authors  []burstAuthor
+	// lastDigest and sentAt describe the last payload that was sent.
+	lastDigest wire.Digest
+	sentAt     time.Duration
 }
 
 type burstAuthor struct {
@@ -48,24 +51,44 @@ func (coalition *coalition) startBurst(random *rand.Rand) {
 		round:        uint64(len(world.history.rounds)) + drawElement[uint64](random, 0, 0, 0, 0, 0, 0, 0, 1),
 	}
 	if started.distribution == toQuorum || random.IntN(8) == 0 {
-		started.interval = drawDuration(random, world.schedule.MaxLatency/2, 4*world.schedule.MaxLatency)
+		started.interval = drawDuration(random, world.schedule.MaxLatency/4, 2*world.schedule.MaxLatency)
 	}
-	count := drawElement(random, 1+random.IntN(128), mempool.QuotaPayloadCount-12+random.IntN(16))
+	count := 1 + random.IntN(128)
+	if random.Float64() < coalition.plan.intensity {
+		count = mempool.QuotaPayloadCount - 12 + random.IntN(16)
+	}
 	bodyBytes := drawElement(random, 0, 0, 1<<random.IntN(10))
 	for _, member := range coalition.members {
 		started.authors = append(started.authors, burstAuthor{member, count, bodyBytes})
 	}
-	if random.Float64() < coalition.plan.intensity/2 && !coalition.hasSentLargeBurst &&
-		world.schedule.getSlowestLink() == 0 {
-		coalition.hasSentLargeBurst = true
-		started.enlargePayloads(random)
+	isLarge := random.Float64() < coalition.plan.intensity*2/3 && world.schedule.getSlowestLink() == 0
+	delay := world.drawBurstDelay(random)
+	if started.interval > 0 {
+		delay = 0
+		// A censor that has nothing else to propose is replaced at once, so it waits for the first of these payloads.
+		coalition.plan.isCensorshipDeferred = true
 	}
-	delay := drawElement(random, 0, drawDuration(random, time.Millisecond, time.Second),
-		time.Duration(random.Int64N(int64(world.schedule.Settings.SubmitTimeout))))
-	world.count("bursts: " + string(started.distribution))
-	world.printTrace("coalition: after %v, %d payloads of %d bytes each (first author: %d) for round %d, %s, %v apart",
-		delay, count, bodyBytes, started.authors[0].bodyBytes, started.round, started.distribution, started.interval)
-	world.RunAfter(delay, started.sendNext)
+	world.RunAfter(delay, func() {
+		if isLarge && !coalition.hasSentLargeBurst && started.round == uint64(len(world.history.rounds)) {
+			coalition.hasSentLargeBurst = true
+			started.enlargePayloads(random)
+		}
+		world.count("bursts: " + string(started.distribution))
+		world.printTrace("coalition: %d payloads of %d bytes each (first author: %d) for round %d, %s, %v apart",
+			count, bodyBytes, started.authors[0].bodyBytes, started.round, started.distribution, started.interval)
+		started.sendNext()
+	})
+}
+
+// drawBurstDelay aims at the honest payloads, which come at the start of a phase, at its deadline and after its
+// grace period. A payload that only one validator has reaches the others after half a view timeout.
+func (world *world) drawBurstDelay(random *rand.Rand) time.Duration {
+	lead := ledger.DefaultViewTimeout/2 + time.Duration(random.Int64N(int64(ledger.DefaultViewTimeout/2)))
+	if world.history.getCurrentRound().closedAt > 0 {
+		return 0
+	}
+	deadline := time.Duration(world.schedule.Settings.SubmitTimeout)
+	return drawElement(random, 0, lead, deadline-lead, deadline+time.Duration(world.schedule.Settings.GracePeriod)-lead)
 }
 
 // enlargePayloads makes the burst spend about one quota of bytes, in the largest payloads or in many.
@@ -89,6 +112,13 @@ func (burst *burst) sendNext() {
 	if len(burst.authors) == 0 || uint64(len(burst.world.history.rounds)) > burst.round {
 		return
 	}
+	// A block with the payloads of two different quorums would get no certificate.
+	isLastPending := burst.sentAt > 0 && !burst.world.history.getCurrentRound().isOrdered[burst.lastDigest] &&
+		burst.world.Elapsed-burst.sentAt < 4*ledger.DefaultViewTimeout
+	if burst.distribution == toQuorum && (isLastPending || len(burst.world.result.CommitTimes) == 0) {
+		burst.world.RunAfter(burst.interval, burst.sendNext)
+		return
+	}
 	author := burst.authors[0]
 	burst.authors = burst.authors[1:]
 	count := author.remainingCount
@@ -100,6 +130,8 @@ func (burst *burst) sendNext() {
 	for _, recipients := range burst.drawRecipientGroups() {
 		burst.sendPayloads(author, count, recipients)
 	}
+	burst.sentAt = burst.world.Elapsed
+	burst.plan.isCensorshipDeferred = false
 	burst.world.RunAfter(burst.interval, burst.sendNext)
 }
 
@@ -132,13 +164,13 @@ func (burst *burst) sendPayloads(author burstAuthor, count int, recipients []*va
 		payload.Kind, payload.Body = burst.drawBody(author.bodyBytes)
 		burst.signPayload(author.validator, payload)
 	}
+	burst.lastDigest = payloads[count-1].ComputeDigest(committee.Ledger)
 	for chunk := range slices.Chunk(payloads, max(1, protocol.MaxPayloadBodyBytes/2/max(1, author.bodyBytes))) {
 		message := consensus.NewMessage(ledger.KindPayloads, committee.Epoch, chunk)
 		for _, recipient := range recipients {
-			if recipient == author.validator {
-				recipient.receive(recipient, message)
-			} else {
-				author.injectMessage(recipient, message, 0)
+			// The coalition controls the time and order of arrival, so these messages have no random latency.
+			if !burst.world.isPartitioned(author.validator, recipient) {
+				recipient.receive(author.validator, message)
 			}
 		}
 	}

@@ -12,16 +12,18 @@ type plan struct {
 	// intensity is the probability of each tactic that sends only valid messages. Those are harmless one by one, so
 	// some plans must have nearly all of them.
 	intensity float64
-	// victims is the subset of the other validators that a rule may single out. It is not empty.
-	victims []*validator
-	rules   map[wire.Kind]rule
 	// bodyRate is the share of the payload kinds whose bodies are falsified, and bodySeed selects kinds and lies.
 	bodyRate float64
 	bodySeed uint64
 	// isCensoring hides the payloads of all others from the members while one of them leads.
-	isCensoring bool
-	// withholdsPayloads makes the members send payloads and their digests only in bursts.
-	withholdsPayloads bool
+	isCensoring          bool
+	isCensorshipDeferred bool
+	// servesNoPayloads keeps the members from announcing payloads and answering requests for them or for blocks.
+	// withholdsPayloads keeps them from broadcasting their own.
+	servesNoPayloads, withholdsPayloads bool
+	// victims is the subset of the other validators that a rule may single out. It is not empty.
+	victims []*validator
+	rules   map[wire.Kind]rule
 }
 
 // rule is what the members do to a share rate of their messages of one kind.
@@ -67,7 +69,8 @@ func (coalition *coalition) startPlan(random *rand.Rand) {
 		bodyRate:          drawElement(random, 0, 0, 0.3, 1),
 		bodySeed:          random.Uint64(),
 		isCensoring:       random.Float64() < intensity,
-		withholdsPayloads: random.Float64() < intensity,
+		servesNoPayloads:  random.Float64() < intensity,
+		withholdsPayloads: random.Float64() < intensity/3,
 	}
 	coalition.plan = started
 	// Most lies in signed messages get their sender banned, which ends the other tactics.
@@ -82,9 +85,7 @@ func (coalition *coalition) startPlan(random *rand.Rand) {
 			started.rules[kind] = drawRule(ruleRandom)
 		}
 	}
-	coalition.world.printTrace("coalition: first of %d victims %d, censoring %t, withholding %t, bodies %v, rules %+v",
-		len(started.victims), others[0].index, started.isCensoring, started.withholdsPayloads, started.bodyRate,
-		started.rules)
+	coalition.world.printTrace("coalition: first victim %d, %+v", others[0].index, *started)
 	if random.Float64() < intensity {
 		interval := drawDuration(random, 50*time.Millisecond, 200*time.Millisecond)
 		coalition.repeatDuringPlan(interval, coalition.repeatHeartbeats)

@@ -44,9 +44,13 @@ func (workstation *workstation) newFailoverMachine() *failover.Machine {
 
 func (world *world) getTrueTime() time.Time { return startTime.Add(world.Elapsed) }
 
+func (workstation *workstation) usesClientTimeouts() bool {
+	return workstation.isPinned() || workstation.home.world.schedule.UsesClientTimeouts
+}
+
 // drawStallTimeout is usually far below the client's, so that attempts at several gateways race.
 func (workstation *workstation) drawStallTimeout(world *world) time.Duration {
-	if workstation.isPinned() || world.schedule.UsesClientTimeouts {
+	if workstation.usesClientTimeouts() {
 		return failover.MinStallTimeout
 	}
 	return drawElement(world.random, time.Second, 3*time.Second)

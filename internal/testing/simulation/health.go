@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/node/peers"
 )
 
 // This file decides when the conditions "connected quorum" and "healthy hospital" of docs/guarantees.md hold.
@@ -48,6 +51,14 @@ func (validator *validator) getHealthyTime() time.Duration {
 		return never
 	}
 	return validator.disturbedUntil
+}
+
+// getStartDelay returns how long the founders may wait for proofs of later epochs before they join the ledger.
+func (schedule *Schedule) getStartDelay() time.Duration {
+	if schedule.getGenesisAge()+maxClockSkew < auditlog.TrustPeriod {
+		return 0
+	}
+	return peers.ContactTimeout + time.Second
 }
 
 // getQuorumTime returns since when one quorum of correct validators has been connected.

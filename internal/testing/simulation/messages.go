@@ -20,6 +20,7 @@ import (
 const (
 	safetyTable    = "ledger.safety"
 	finalizedTable = "ledger.finalized"
+	payloadTable   = "ledger.payload"
 )
 
 // countedKinds names the messages that show a recovery path at work.

@@ -30,6 +30,7 @@ func (observed observedStore) Write(batch *store.Batch) {
 func (observed observedStore) WriteSynced(batch *store.Batch) {
 	observed.process.hasWritten = true
 	observed.process.hasSynced = true
+	observed.process.recordOrderedPayloads(batch)
 	observed.Store.WriteSynced(batch)
 }
 
@@ -117,8 +118,8 @@ func (validator *validator) sumQuotaPayloadBytes() (sizeBytes int) {
 			remainingCounts[payload.digest] = 2
 		}
 	}
-	const table = "ledger.payload"
-	validator.disk.Scan(store.NewKey(table), store.NewKey(table, math.MaxUint64), func(key, value []byte) bool {
+	end := store.NewKey(payloadTable, math.MaxUint64)
+	validator.disk.Scan(store.NewKey(payloadTable), end, func(key, value []byte) bool {
 		digest := wire.Digest(key[len(key)-len(wire.Digest{}):])
 		if remainingCounts[digest] > 0 {
 			remainingCounts[digest]--

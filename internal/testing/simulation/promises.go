@@ -1,7 +1,8 @@
 package simulation
 
 import (
-	"cmp"
+	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // This file checks the close bound and the credit that docs/guarantees.md promises, in every schedule.
@@ -19,6 +22,9 @@ import (
 type roundTimes struct {
 	// admittedAt is when a workstation learned that its check-in is finalized.
 	admittedAt, sealedAt, closedAt time.Duration
+	sentPayloads                   []sentPayload
+	// isOrdered holds the digest of each payload for whose block an honest validator has voted.
+	isOrdered map[wire.Digest]bool
 }
 
 func (world *world) recordPhaseTime(phase protocol.Phase) {
@@ -87,12 +93,18 @@ func (world *world) checkCloseBound() {
 	}
 	round := world.history.getCurrentRound()
 	settings := &world.schedule.Settings
-	connectedAt := world.getQuorumTime()
+	connectedAt := max(world.getQuorumTime(), world.schedule.getStartDelay())
 	limits := world.computeBounds()
 	requireWithin := func(event string, start, limit time.Duration) {
 		if elapsed := world.Elapsed - max(start, connectedAt); start > 0 && elapsed > limit {
 			world.fail("round %d has waited %v since %s with a connected quorum, expected at most %v:%s",
 				round.opening.Round, elapsed, event, limit, world.describeValidators())
+		}
+	}
+	for _, sent := range round.sentPayloads {
+		if !round.isOrdered[sent.digest] {
+			event := fmt.Sprintf("validator %d sent a payload of kind %d", sent.author.index, sent.kind)
+			requireWithin(event, max(sent.sentAt, sent.author.getHealthyTime()), limits.step)
 		}
 	}
 	if round.roster == nil {
@@ -112,17 +124,40 @@ func (world *world) checkCloseBound() {
 	}
 }
 
-type submissionKey struct {
-	round uint64
-	kind  protocol.PayloadKind
+// sentPayload is a payload that its honest author has sent.
+type sentPayload struct {
+	author *validator
+	kind   protocol.PayloadKind
+	digest wire.Digest
+	sentAt time.Duration
 }
 
 func (validator *validator) recordSubmission(payload *protocol.Payload) {
-	if validator.submissionTimes == nil {
-		validator.submissionTimes = map[submissionKey]time.Duration{}
+	history := &validator.world.history
+	round := history.rounds[payload.Round-1]
+	digest := payload.ComputeDigest(history.committees[0].Ledger)
+	if !slices.ContainsFunc(round.sentPayloads, func(sent sentPayload) bool { return sent.digest == digest }) {
+		sent := sentPayload{validator, payload.Kind, digest, validator.world.Elapsed}
+		round.sentPayloads = append(round.sentPayloads, sent)
 	}
-	key := submissionKey{payload.Round, payload.Kind}
-	validator.submissionTimes[key] = cmp.Or(validator.submissionTimes[key], validator.world.Elapsed)
+}
+
+// recordOrderedPayloads notes the payloads in batch, which the ledger syncs before it votes for their block.
+func (validator *validator) recordOrderedPayloads(batch *store.Batch) {
+	history := &validator.world.history
+	if !validator.hospital.isHonest() || len(history.rounds) == 0 {
+		return
+	}
+	round := history.getCurrentRound()
+	if round.isOrdered == nil {
+		round.isOrdered = map[wire.Digest]bool{}
+	}
+	prefix := store.NewKey(payloadTable)
+	for _, operation := range batch.ListOperations() {
+		if key := operation.Key; operation.End == nil && bytes.HasPrefix(key, prefix) {
+			round.isOrdered[wire.Digest(key[len(key)-len(wire.Digest{}):])] = true
+		}
+	}
 }
 
 // findQuorumSendTime returns when a quorum of healthy validators had sent their payloads of kind in this round, or 0.
@@ -130,8 +165,9 @@ func (world *world) findQuorumSendTime(kind protocol.PayloadKind) time.Duration 
 	round := world.history.getCurrentRound()
 	var times []time.Duration
 	for _, sender := range world.validators {
-		if sentAt := sender.submissionTimes[submissionKey{round.opening.Round, kind}]; sentAt > 0 {
-			times = append(times, max(sentAt, sender.getHealthyTime()))
+		isMatch := func(sent sentPayload) bool { return sent.author == sender && sent.kind == kind }
+		if index := slices.IndexFunc(round.sentPayloads, isMatch); index >= 0 {
+			times = append(times, max(round.sentPayloads[index].sentAt, sender.getHealthyTime()))
 		}
 	}
 	quorum := identity.GetQuorum(round.hospitalCount)

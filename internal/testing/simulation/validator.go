@@ -46,8 +46,6 @@ type validator struct {
 	isCutOff bool
 	// disturbedUntil is when the validator has settled after the faults that have begun so far.
 	disturbedUntil time.Duration
-	// submissionTimes holds when the validator first sent a payload of its own.
-	submissionTimes map[submissionKey]time.Duration
 	// endpoint is nil before its first use. Its link also carries the wide-area traffic of the site's workstations.
 	endpoint *ratednet.Endpoint
 	// running is nil while the validator is down.
