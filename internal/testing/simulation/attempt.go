@@ -30,10 +30,6 @@ func (driver *operationDriver) runAttempt(worker *actor, attempt *failover.Attem
 		attempt.Finish(worker.getTrueTime(), verdict)
 		return
 	}
-	if !attempt.IsAtOwnGateway() && !driver.workstation.usesClientTimeouts() {
-		// No credit is promised to a client that leaves its hospital sooner than the product does.
-		delete(driver.workstation.liveSince, driver.round)
-	}
 	opened.attempt = attempt
 	driver.connections = append(driver.connections, opened)
 	response := driver.exchange(opened)

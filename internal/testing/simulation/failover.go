@@ -44,13 +44,9 @@ func (workstation *workstation) newFailoverMachine() *failover.Machine {
 
 func (world *world) getTrueTime() time.Time { return startTime.Add(world.Elapsed) }
 
-func (workstation *workstation) usesClientTimeouts() bool {
-	return workstation.isPinned() || workstation.home.world.schedule.UsesClientTimeouts
-}
-
 // drawStallTimeout is usually far below the client's, so that attempts at several gateways race.
 func (workstation *workstation) drawStallTimeout(world *world) time.Duration {
-	if workstation.usesClientTimeouts() {
+	if workstation.isPinned() || world.schedule.UsesClientTimeouts {
 		return failover.MinStallTimeout
 	}
 	return drawElement(world.random, time.Second, 3*time.Second)
