@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: sweep.sh SHARD_INDEX SHARD_COUNT
-# Runs one shard of a million simulated schedules on all cores, and exits 1 if any fails (docs/testing.md).
+# Runs one shard of 200,000 simulated schedules on all cores, and exits 1 if any fails (docs/testing.md).
 set -euo pipefail
 
 export SIMULATOR=${SIMULATOR:-$(dirname "$0")/../bin/fedledger-simulate}
@@ -11,24 +11,30 @@ fi
 readonly shard_index=$1 shard_count=$2
 
 # Each line has the number of schedules, the number for one process, and the flags. The longest processes start first.
+# Over half of the schedules have at least 7 validators and --coalition, and so at least 3 rounds.
 readonly parts='
-	60     1    --validators 60 --short
-	20     1    --validators 60
-	120    4    --validators 22
-	1800   20   --validators 10
+	10     1    --validators 60
+	10     1    --validators 60 --short
+	80     2    --validators 22 --coalition
+	1500   10   --validators 16 --coalition
+	6000   20   --validators 10 --coalition
 	1000   10   --validators 4 --growth
-	500    10   --validators 7 --investigations
-	3000   30   --validators 4 --investigations
-	500    20   --validators 4 --investigations --standbys --links
+	1500   10   --validators 7 --coalition --investigations
+	1000   20   --validators 7 --coalition --links
+	90000  50   --validators 7 --coalition
+	1000   30   --validators 4 --investigations
+	400    20   --validators 4 --investigations --standbys --links
 	1000   30   --validators 7 --standbys
-	15000  100  --validators 4 --standbys
-	1000   30   --validators 7 --stalls
-	6000   100  --validators 4 --stalls
-	10000  100  --validators 4 --links
-	5000   50   --validators 7
-	10000  100  --validators 5
-	45000  100  --validators 4
-	900000 200  --validators 4 --short'
+	500    30   --validators 7 --stalls
+	2000   50   --validators 7
+	10000  100  --validators 4 --coalition
+	3000   100  --validators 6 --coalition
+	5000   100  --validators 4 --standbys
+	2000   100  --validators 4 --stalls
+	2000   100  --validators 4 --links
+	3000   100  --validators 5
+	9000   100  --validators 4
+	60000  200  --validators 4 --short'
 
 # list_chunks prints the first seed, the number of seeds and the flags of each process. No two share a seed.
 list_chunks() {
