@@ -8,7 +8,7 @@ type Findings struct {
 	SkippedContributions uint64 `json:"skipped_contributions"`
 	SkippedSamples       uint64 `json:"skipped_samples"`
 	// Unverified credit is that of investigated rounds in which the hospital is guilty or has no clearance, and
-	// unconfirmed credit.
+	// unconfirmed credit. Only rounds of format 2 have those two, and overdue verdicts.
 	UnverifiedContributions uint64 `json:"unverified_contributions"`
 	UnverifiedSamples       uint64 `json:"unverified_samples"`
 	GuiltyVerdicts          uint64 `json:"guilty_verdicts"`
@@ -73,6 +73,10 @@ func (builder *statementBuilder) recordNormTest(result *auditlog.RoundResult) {
 // recordFinding ignores the entries of rounds outside the period.
 func (builder *statementBuilder) recordFinding(entry entry) {
 	switch body := entry.body.(type) {
+	case *auditlog.Investigation:
+		if body.Layer != nil {
+			builder.hasEvidence[body.Round] = true
+		}
 	case *auditlog.Clearance:
 		if cleared := builder.cases[caseKey{body.Round, body.Hospital}]; cleared != nil {
 			cleared.isCleared = true
@@ -103,7 +107,7 @@ func (builder *statementBuilder) sumUnverifiedCredit() {
 		}
 	}
 	for key, investigated := range builder.cases {
-		if investigated.isCleared && !hasMissingAnswers[key.round] {
+		if builder.hasEvidence[key.round] || investigated.isCleared && !hasMissingAnswers[key.round] {
 			continue
 		}
 		credit := builder.credits[key.hospital]

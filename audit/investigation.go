@@ -13,7 +13,9 @@ import (
 type investigation struct {
 	*auditlog.Investigation
 	domain wire.Domain
-	// cases is by hospital name, and items by workstation ID.
+	// evidence holds the parts that precede the next verdict.
+	evidence []byte
+	// cases is by hospital name, and items by workstation ID. Only format 2 has those.
 	cases map[string]*hospitalCase
 	items map[uint32]*item
 }
@@ -40,6 +42,8 @@ func newInvestigationBody(entryType string) any {
 	switch entryType {
 	case auditlog.TypeInvestigation:
 		return new(auditlog.Investigation)
+	case auditlog.TypeEvidence:
+		return new(auditlog.Evidence)
 	case auditlog.TypeHospitalSketch:
 		return new(auditlog.HospitalSketch)
 	case auditlog.TypeAnswer:
@@ -68,6 +72,11 @@ func (state *ledgerState) recordTrigger(result *auditlog.RoundResult) error {
 	switch {
 	case result.NormBudget == 0: // The round is not published, or is of format version 1.
 		return nil
+	case state.maskLayerCount == 1:
+		if result.IsInvestigated || result.IsModelApplied && result.AggregateNorm > result.NormBudget {
+			return fmt.Errorf("round %d has one mask layer, but is investigated or applied above its budget",
+				result.Round)
+		}
 	case !result.IsModelApplied:
 		state.dueTrigger = auditlog.TriggerSkipped
 	case result.AggregateNorm > result.NormBudget:
@@ -93,6 +102,9 @@ func (state *ledgerState) openInvestigation(entry *auditlog.Investigation) error
 	switch {
 	case state.dueTrigger == "" || entry.Trigger != state.dueTrigger:
 		return fmt.Errorf("the trigger of round %d is %q, expected %q", entry.Round, entry.Trigger, state.dueTrigger)
+	case (entry.Layer == nil) != (state.maskLayerCount == 0),
+		entry.Layer != nil && *entry.Layer != auditlog.SelectLayer(state.result.Seed):
+		return fmt.Errorf("the investigation of round %d does not open the layer that its seed selects", entry.Round)
 	case entry.Seed != state.result.Seed || entry.RosterDigest != state.rosterDigest ||
 		creditedCount != state.creditCount:
 		return fmt.Errorf("the investigation has another seed, roster or number of credits than round %d", entry.Round)
@@ -101,7 +113,7 @@ func (state *ledgerState) openInvestigation(entry *auditlog.Investigation) error
 		Investigation: entry, domain: state.domain, cases: map[string]*hospitalCase{}, items: map[uint32]*item{},
 	}
 	for _, workstation := range state.workstations {
-		if workstation.lastCreditedRound != entry.Round {
+		if workstation.lastCreditedRound != entry.Round || entry.Layer != nil {
 			continue
 		}
 		if opened.cases[workstation.Hospital] == nil {

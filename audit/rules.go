@@ -74,6 +74,8 @@ type enrollment struct {
 	// id is the number of workstations that were enrolled before this one.
 	id                uint32
 	lastCreditedRound uint64
+	// lastBinding is the batch binding of the contribution to lastCreditedRound.
+	lastBinding wire.Digest
 }
 
 // ledgerState applies the rules of the ledger to a log, one entry after another. It leaves signatures to its caller.
@@ -87,6 +89,8 @@ type ledgerState struct {
 	canReopen bool
 	// roundProtocol is protocol as of the latest round_open entry.
 	roundProtocol int
+	// maskLayerCount is that of the latest round_open entry, and so 0 in formats 1 and 2.
+	maskLayerCount int
 	// hospitals and workstations also hold those that were removed. roundHospitals is as of the round's opening.
 	hospitals, roundHospitals map[string]auditlog.Hospital
 	workstations              map[string]*enrollment
@@ -156,6 +160,7 @@ func (state *ledgerState) applyEntry(entry entry) error {
 		state.rosterCount, state.creditCount, state.sampleCount = 0, 0, 0
 		state.hospitalSampleCounts = map[string]uint64{}
 		state.roundProtocol = state.protocol
+		state.maskLayerCount = body.MaskLayerCount
 	case *auditlog.Roster:
 		state.stage, state.rosterCount = stageSubmit, body.WorkstationCount
 		state.rosterDigest = body.RosterDigest
@@ -202,6 +207,9 @@ func (state *ledgerState) checkPosition(header auditlog.Header) error {
 	case auditlog.TypeRoundResult, auditlog.TypeUpgrade:
 		isAllowed = state.stage == stageCheckIn || state.stage == stageSubmit
 	}
+	if opened := state.investigations[state.domain.Round-1]; opened != nil && opened.Layer != nil {
+		return fmt.Errorf("unexpected %q entry during the investigation of round %d", header.Type, opened.Round)
+	}
 	if !isAllowed || header.Round != expectedRound {
 		return fmt.Errorf("unexpected %q entry of round %d in round %d, %s",
 			header.Type, header.Round, state.domain.Round, state.stage)
@@ -228,6 +236,7 @@ func (state *ledgerState) upgradeProtocol(upgrade *auditlog.Upgrade) error {
 			state.protocol, upgrade.Protocol)
 	}
 	state.protocol = upgrade.Protocol
+	state.isAfterFailure = false
 	state.canReopen = state.stage == stageCheckIn
 	return nil
 }
@@ -251,6 +260,7 @@ func (state *ledgerState) creditContribution(contribution *auditlog.Contribution
 		return fmt.Errorf("workstation %q is credited twice in round %d", name, contribution.Round)
 	}
 	workstation.lastCreditedRound = contribution.Round
+	workstation.lastBinding = contribution.BatchBinding
 	state.creditCount++
 	state.sampleCount += uint64(contribution.SampleCount)
 	return state.chargeSampleQuota(contribution)

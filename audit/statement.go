@@ -79,6 +79,8 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 	}
 	builder := &statementBuilder{
 		statement: Statement{Period: period}, credits: map[string]Credit{}, cases: map[caseKey]*caseCredit{},
+		hasEvidence: map[uint64]bool{},
+
 		workstationTotals: map[string]Totals{},
 	}
 	if err := replayDirectory(ctx, genesis, directory, builder.visitEntry, func(replay *replay) error {
@@ -93,9 +95,11 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 }
 
 type statementBuilder struct {
-	statement         Statement
-	credits           map[string]Credit
-	cases             map[caseKey]*caseCredit
+	statement Statement
+	credits   map[string]Credit
+	cases     map[caseKey]*caseCredit
+	// hasEvidence marks the investigated rounds whose workstations gave evidence before their credit.
+	hasEvidence       map[uint64]bool
 	workstationTotals map[string]Totals
 	// pending holds the contributions of the round in progress.
 	pending      []*auditlog.Contribution

@@ -80,11 +80,12 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 	if err != nil {
 		return nil, err
 	}
-	buffer := takeBuffer(round.GetParameterCount())
+	buffer := takeBuffer(round.participation.GetBufferLength())
+	encoded := (*buffer)[:round.GetParameterCount()]
 	var masked *submission.Update
-	err = encode(*buffer, weight)
+	err = encode(encoded, weight)
 	if err == nil {
-		masked, err = round.participation.Mask(*buffer)
+		masked, err = round.participation.Mask(encoded)
 	}
 	if err != nil {
 		bufferPool.Put(buffer)

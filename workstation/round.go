@@ -154,9 +154,12 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 	}
 	deadline := time.Now().Add(response.Remaining)
 	entry, weight, err := round.participation.VerifyRoster(response)
-	if errors.Is(err, submission.ErrNotOnRoster) {
+	switch {
+	case errors.Is(err, submission.ErrHospitalGuilty):
+		return nil, newOutcomeError(OutcomeRefused, round.GetNumber(), err)
+	case errors.Is(err, submission.ErrNotOnRoster):
 		return nil, newOutcomeError(OutcomeLate, round.GetNumber(), err)
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	encoding := round.participation.GetEncoding()

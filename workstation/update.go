@@ -25,7 +25,7 @@ var ErrReleased = errors.New("the update has been released")
 // member or after a rejection.
 const maxCountersignCount = 2 * membership.MaxBatchSize
 
-// Update is a masked update. It holds 4 bytes for each parameter until Release.
+// Update is a masked update. Until Release it holds 4 bytes for each parameter, or 12 with two mask layers.
 type Update struct {
 	round    *Round
 	masked   *submission.Update
@@ -120,7 +120,13 @@ func (update *Update) changeState(change func()) {
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
 	change()
-	if update.isReleased && update.userCount == 0 && update.buffer != nil {
+	if update.userCount > 0 || update.buffer == nil {
+		return
+	}
+	if update.isReleased || update.receipt.Load() != nil {
+		update.masked.EraseSecrets()
+	}
+	if update.isReleased {
 		bufferPool.Put(update.buffer)
 		update.buffer = nil
 		update.masked = nil

@@ -61,6 +61,8 @@ type RoundOpen struct {
 	// SnapshotDigest is that of the state from which a validator can join at this round.
 	SnapshotDigest wire.Digest `json:"snapshot_digest"`
 	ModelDigest    wire.Digest `json:"model_digest"`
+	// MaskLayerCount is absent in the entries of formats 1 and 2.
+	MaskLayerCount int `json:"mask_layer_count,omitempty"`
 }
 
 // Roster ends the check-in phase.
@@ -74,6 +76,8 @@ type Roster struct {
 	// A member's weight is its sample count, at most WeightCap. Entries of format version 1 have neither field.
 	WeightCap   uint32 `json:"weight_cap,omitempty"`
 	TotalWeight uint64 `json:"total_weight,omitempty"`
+	// ScaleLimit is model.Encoding.ScaleLimit, from which the budgets follow. Only a round with two mask layers has it.
+	ScaleLimit uint64 `json:"scale_limit,omitempty"`
 }
 
 // Contribution credits one workstation. Signature is the workstation's own, of protocol.ComputeContributionDigest.
@@ -111,7 +115,7 @@ type RoundResult struct {
 	// AbortReason explains OutcomeAborted or OutcomeFailed.
 	AbortReason string    `json:"abort_reason,omitempty"`
 	Time        time.Time `json:"time"`
-	// Seed selects the matrix of the norm test. Only a published round of format version 2 has it and the norm fields.
+	// Seed decides on an investigation. Only a published round, from format 2 on, has it and the norm fields.
 	Seed wire.Digest `json:"seed,omitzero"`
 	// NormLimit is the limit on the L2 norm of each update, in the model's units.
 	NormLimit Decimal `json:"norm_limit,omitempty"`

@@ -4,23 +4,26 @@ import "tavora.example/fedledger/internal/wire"
 
 // Values of Header.Type for investigations.
 //
-// Header.Round of these entries is the investigated round. Its Investigation entry and one HospitalSketch for each
-// credited hospital directly follow its RoundResult. The others appear in any later round.
+// Header.Round of these entries is the investigated round. Its Investigation entry directly follows its RoundResult.
+// The others precede the roster of the next round, or in format 2 appear in any later round.
 const (
 	TypeInvestigation    = "investigation"
-	TypeHospitalSketch   = "hospital_sketch"
-	TypeAnswer           = "answer"
-	TypeRefutation       = "refutation"
-	TypeDisputeEnd       = "dispute_end"
-	TypeClearance        = "clearance"
+	TypeEvidence         = "evidence"
 	TypeVerdict          = "verdict"
 	TypeInvestigationEnd = "investigation_end"
+
+	// Only format 2, in which workstations answered investigations, has the remaining types.
+	TypeHospitalSketch = "hospital_sketch"
+	TypeAnswer         = "answer"
+	TypeRefutation     = "refutation"
+	TypeDisputeEnd     = "dispute_end"
+	TypeClearance      = "clearance"
 )
 
 // IsOfEarlierRound reports whether an entry of entryType is logged in a later round than that of its header.
 func IsOfEarlierRound(entryType string) bool {
 	switch entryType {
-	case TypeAnswer, TypeRefutation, TypeDisputeEnd, TypeClearance, TypeVerdict, TypeInvestigationEnd:
+	case TypeAnswer, TypeRefutation, TypeDisputeEnd, TypeClearance, TypeEvidence, TypeVerdict, TypeInvestigationEnd:
 		return true
 	}
 	return false
@@ -42,18 +45,20 @@ const (
 
 // Values of Verdict.Reason.
 const (
+	ReasonFalseCommitment = "false_commitment"
+	// Only format 2 has the remaining reasons, and VerdictOverdue.
 	ReasonSketchMismatch = "sketch_mismatch"
 	ReasonFalseEdge      = "false_edge"
 	ReasonMissingAnswers = "missing_answers"
 )
 
-// Values of InvestigationEnd.Outcome, besides OutcomeExpired.
+// Values of InvestigationEnd.Outcome, besides OutcomeFailed. Only format 2 has OutcomeCanceled and OutcomeExpired.
 const (
 	OutcomeCompleted = "completed"
 	OutcomeCanceled  = "canceled"
 )
 
-// Investigation asks each credited workstation of a round for an answer.
+// Investigation opens one mask layer of the credited workstations of a round.
 type Investigation struct {
 	Header
 	Trigger      string      `json:"trigger"`
@@ -61,6 +66,17 @@ type Investigation struct {
 	RosterDigest wire.Digest `json:"roster_digest"`
 	// Credited has one bit for each roster position, least significant bit first.
 	Credited []byte `json:"credited"`
+	// Layer is SelectLayer of Seed. It is nil in format 2.
+	Layer *int `json:"layer,omitempty"`
+}
+
+// SelectLayer returns the mask layer that an investigation opens in the round whose result has seed.
+func SelectLayer(seed wire.Digest) int { return int(seed[0] % 2) }
+
+// Evidence holds the next part of the encoding of a layerproof.OpenedLayer. A Verdict follows the last part.
+type Evidence struct {
+	Header
+	Data []byte `json:"data"`
 }
 
 // HospitalSketch states what the masked sketches of a hospital's answers must add up to. From this entry on, the
@@ -116,20 +132,21 @@ type Clearance struct {
 	KeepsStrike bool `json:"keeps_strike,omitempty"`
 }
 
-// Verdict names a hospital that answered falsely or not in time. An investigation gives it at most one of each.
+// Verdict names a hospital with a false commitment or, in format 2, one that answered falsely or not in time.
 type Verdict struct {
 	Header
 	Hospital string `json:"hospital"`
 	Verdict  string `json:"verdict"`
 	Reason   string `json:"reason"`
+	// Workstation signed the false commitment.
+	Workstation string `json:"workstation,omitempty"`
 	// MissingCount is the number of an overdue hospital's credited workstations without a complete answer.
 	MissingCount int `json:"missing_count,omitempty"`
 	// StrikeCount is the number of open investigations, with this one, in which an overdue hospital is overdue.
 	StrikeCount int `json:"strike_count,omitempty"`
 }
 
-// InvestigationEnd closes an investigation and removes its strikes. It follows the RoundResult of a later round.
-// Unverified credit stays so.
+// InvestigationEnd closes an investigation.
 type InvestigationEnd struct {
 	Header
 	Outcome string `json:"outcome"`

@@ -45,7 +45,7 @@ after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
 	flags.StringToStringVar(&options.Settings, "set", nil,
 		"`NAME=VALUE` changes a setting of the ledger, such as noise_ratio=0; repeatable")
 	flags.BoolVar(&options.HasMaliciousWorkstation, "malicious", false,
-		"one workstation sends garbage in round 2 and that round is skipped")
+		"one workstation sends garbage from round 2 on, until an investigation names its hospital")
 	flags.BoolVar(&options.HasTakeover, "takeover", false,
 		"one validator is killed in round 2, and its hospital's standby gateway takes over")
 	addOwnModelMode(command, &options)

@@ -12,3 +12,6 @@ const (
 func (settings *Settings) GetInvestigationInterval() int {
 	return cmp.Or(settings.InvestigationInterval, defaultInvestigationInterval)
 }
+
+// GetMaskLayerCount returns the number of mask layers.
+func (settings *Settings) GetMaskLayerCount() int { return cmp.Or(settings.MaskLayerCount, 1) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
@@ -32,7 +33,9 @@ type Settings struct {
 	GuestBatchBudget int `json:"guest_batch_budget"`
 	// RetainedRounds is the number of rounds whose aggregate and model a validator keeps.
 	RetainedRounds int `json:"retained_rounds"`
-	// InvestigationInterval is the mean number of rounds for each sampled investigation, or 0 for the default.
+	// MaskLayerCount is 1 or 2, or 0 for the default of 1. Only a round with two mask layers can be investigated.
+	MaskLayerCount int `json:"mask_layer_count,omitempty"`
+	// InvestigationInterval is the mean number of such rounds for each sampled investigation, or 0 for the default.
 	InvestigationInterval int `json:"investigation_interval,omitempty"`
 	// NormLimit fixes the limit on the L2 norm of an update. With 0 the limit follows the hospitals' reports.
 	NormLimit float64 `json:"norm_limit,omitempty"`
@@ -101,6 +104,7 @@ func (settings *Settings) Validate(hospitalCount int) error {
 		checkRange("max_batch_size", settings.MaxBatchSize, 1, MaxBatchSize),
 		checkRange("own_batch_budget", settings.OwnBatchBudget, 2, maxBatchBudget),
 		checkRange("guest_batch_budget", settings.GuestBatchBudget, 0, maxBatchBudget),
+		checkRange("mask_layer_count", settings.GetMaskLayerCount(), 1, escrow.MaxMaskLayerCount),
 		checkRange("investigation_interval", settings.GetInvestigationInterval(), 1, MaxInvestigationInterval),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
 		settings.validateEncoding(),

@@ -21,6 +21,7 @@ func (settings *Settings) ListValues() map[string]string {
 	}
 	values["statistics_limit"] = fmt.Sprint(settings.getStatisticsLimit())
 	values["noise_ratio"] = fmt.Sprint(settings.getNoiseRatio())
+	values["mask_layer_count"] = fmt.Sprint(settings.GetMaskLayerCount())
 	values["investigation_interval"] = fmt.Sprint(settings.GetInvestigationInterval())
 	maps.Copy(values, ListOptimizerValues(settings.resolveOptimizer()))
 	return values

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/big"
@@ -30,23 +31,36 @@ func (weight Weight) validate() error {
 
 // splitMaxBudget divides sketch.MaxBudget into a scale, which the members share by weight, and an allowance for the
 // rounding error of each. The allowance is ⌈√parameterCount/2⌉, unless all of those would exceed half the budget.
-func splitMaxBudget(memberCount, parameterCount int) (scale, allowance uint64) {
-	count := uint64(memberCount)
+func (encoding Encoding) splitMaxBudget(parameterCount int) (scale, allowance uint64) {
+	count := uint64(encoding.MemberCount)
 	allowance = min(uint64(math.Ceil(math.Sqrt(float64(parameterCount))/2)), sketch.MaxBudget/2/count)
 	// Each member's part of the scale is rounded up, which takes one more unit.
-	return min(maxScale, sketch.MaxBudget-count*(allowance+1)), allowance
+	return min(cmp.Or(encoding.ScaleLimit, maxScale), sketch.MaxBudget-count*(allowance+1)), allowance
 }
 
-// ComputeBudget returns the largest L2 norm of the encoded update of one of a roster's memberCount members, or 0 for
+// ComputeBudget returns the largest L2 norm of the encoded update of one of the roster's members, or 0 for
 // an invalid weight. The budgets of all members add up to at most sketch.MaxBudget.
-func ComputeBudget(weight Weight, memberCount, parameterCount int) uint64 {
+func (encoding Encoding) ComputeBudget(weight Weight, parameterCount int) uint64 {
 	if weight.validate() != nil {
 		return 0
 	}
-	scale, allowance := splitMaxBudget(memberCount, parameterCount)
+	scale, allowance := encoding.splitMaxBudget(parameterCount)
 	high, low := bits.Mul64(weight.SampleCount, scale)
 	share, remainder := bits.Div64(high, low, weight.TotalSampleCount)
 	return share + min(remainder, 1) + allowance
+}
+
+// ComputeScaleLimit returns the ScaleLimit at which the budgets of memberCount members, who together have weight, add
+// up to at most maxBudget. It is never above the encoding's present scale. maxBudget exceeds those members' allowances.
+func (encoding Encoding) ComputeScaleLimit(weight Weight, memberCount, parameterCount int, maxBudget uint64) uint64 {
+	scale, allowance := encoding.splitMaxBudget(parameterCount)
+	share := maxBudget - uint64(memberCount)*(allowance+1)
+	high, low := bits.Mul64(share, weight.TotalSampleCount)
+	if high >= weight.SampleCount {
+		return scale // The quotient would not fit 64 bits.
+	}
+	limit, _ := bits.Div64(high, low, weight.SampleCount)
+	return min(scale, limit)
 }
 
 // ComputeCoordinateLimit returns an absolute value that all coordinates of an update may have within budget.

@@ -13,7 +13,7 @@ import (
 
 func TestBudgetsOfAnyRosterFitTheNormTest(t *testing.T) {
 	// ⌈2²⁶/2400⌉ + ⌈√5,000,000/2⌉
-	if budget := ComputeBudget(Weight{1, 2400}, 2400, 5e6); budget != 27963+1119 {
+	if budget := (Encoding{MemberCount: 2400}).ComputeBudget(Weight{1, 2400}, 5e6); budget != 27963+1119 {
 		t.Errorf("budget=%d, expected %d", budget, 27963+1119)
 	}
 	rapid.Check(t, func(t *rapid.T) {
@@ -22,8 +22,8 @@ func TestBudgetsOfAnyRosterFitTheNormTest(t *testing.T) {
 		first := rapid.Uint64Range(1, 1<<32).Draw(t, "firstWeight")
 		other := rapid.Uint64Range(1, 1<<32).Draw(t, "otherWeight")
 		total := first + other*uint64(memberCount-1)
-		sum := ComputeBudget(Weight{first, total}, memberCount, parameterCount) +
-			uint64(memberCount-1)*ComputeBudget(Weight{other, total}, memberCount, parameterCount)
+		sum := Encoding{MemberCount: memberCount}.ComputeBudget(Weight{first, total}, parameterCount) +
+			uint64(memberCount-1)*Encoding{MemberCount: memberCount}.ComputeBudget(Weight{other, total}, parameterCount)
 		if sum > sketch.MaxBudget || sum < maxScale {
 			t.Fatalf("sum=%d, expected %d to %d", sum, maxScale, sketch.MaxBudget)
 		}

@@ -27,6 +27,8 @@ type Encoding struct {
 	NoiseRatio float64
 	// MemberCount is the size of the roster.
 	MemberCount int
+	// ScaleLimit, if not 0, replaces the default norm of the sum of the roster's largest encoded updates.
+	ScaleLimit uint64
 	// Metrics have their coordinates after those of the model.
 	Metrics []Metric
 	// Round selects how the next model is rounded to a dtype of 16 bits.
@@ -35,7 +37,7 @@ type Encoding struct {
 
 // getScale returns the norm of the integers that encode an update at the limit, without noise and rounding.
 func (encoding Encoding) getScale(weight Weight, parameterCount int) float64 {
-	scale, _ := splitMaxBudget(encoding.MemberCount, parameterCount)
+	scale, _ := encoding.splitMaxBudget(parameterCount)
 	return float64(weight.SampleCount) / float64(weight.TotalSampleCount) * float64(scale) / encoding.getNoisyNorm()
 }
 
@@ -48,7 +50,7 @@ func (encoding Encoding) getNoisyNorm() float64 {
 // getMaxRelativeNorm returns the largest norm, relative to the limit, whose encoding is expected to fit the budget.
 // It is 1, except in a roster so large that splitMaxBudget has cut the allowance for rounding.
 func (encoding Encoding) getMaxRelativeNorm(weight Weight, parameterCount int) float64 {
-	budget := float64(ComputeBudget(weight, encoding.MemberCount, parameterCount))
+	budget := float64(encoding.ComputeBudget(weight, parameterCount))
 	// Rounding d coordinates of norm t adds at most min(d/4, t·√d) to the expected squared norm.
 	squaredBudget := float64(budget * budget)
 	variance := float64(float64(parameterCount) / 4)

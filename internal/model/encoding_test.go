@@ -110,7 +110,7 @@ func TestEncodedUpdateFitsItsBudget(t *testing.T) {
 		manifest, global := NewFlatModel(test.parameterCount)
 		trained := buildFile(nil, newF32("parameters", slices.Repeat([]float64{9}, test.parameterCount)...))
 		weight := Weight{1, uint64(test.memberCount)}
-		budget := ComputeBudget(weight, test.memberCount, test.parameterCount)
+		budget := Encoding{MemberCount: test.memberCount}.ComputeBudget(weight, test.parameterCount)
 		update := make([]int32, test.parameterCount)
 		for _, noiseRatio := range slices.Repeat([]float64{0, 0.5, 16}, test.drawCount) {
 			encoding := Encoding{

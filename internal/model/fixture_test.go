@@ -76,7 +76,8 @@ func runRound(manifest *Manifest, global, trained []byte, encoding Encoding) (ne
 			aggregate[index] += value
 		}
 	}
-	test := NewNormTest(ComputeNorm(aggregate), count*ComputeBudget(Weight{1, count}, int(count), len(update)), 1)
+	test := NewNormTest(ComputeNorm(aggregate),
+		count*Encoding{MemberCount: int(count)}.ComputeBudget(Weight{1, count}, len(update)), 1)
 	next, _ = manifest.ApplyAggregate(global, aggregate, encoding, Weight{count, count}, test)
 	return next, clipping
 }

@@ -21,7 +21,7 @@ func TestInflatedVarianceDoesNotTakeTheNoiseOfOtherChannels(t *testing.T) {
 	update := make([]int32, manifest.CountParameters())
 	for range 8 {
 		requireValue(manifest.EncodeUpdate(update, global, honest, encoding, Weight{3, 4}, source))
-		update[channelCount] += int32(ComputeBudget(Weight{1, 4}, 4, len(update)))
+		update[channelCount] += int32(Encoding{MemberCount: 4}.ComputeBudget(Weight{1, 4}, len(update)))
 		global, _ = manifest.ApplyAggregate(global, update, encoding, Weight{4, 4}, NormTest{IsPassed: true})
 	}
 	victim := buildLayers(slices.Repeat([]float64{0.7, 1.3}, channelCount/2))

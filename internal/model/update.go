@@ -173,7 +173,7 @@ func (update *update) drawIntegers(destination []int32, clipping Clipping, rando
 		}
 	}
 	scale := update.encoding.getScale(update.weight, len(destination))
-	budget := ComputeBudget(update.weight, update.encoding.MemberCount, len(destination))
+	budget := update.encoding.ComputeBudget(update.weight, len(destination))
 	factor := 1.0
 	for {
 		update.writeIntegers(destination, clipping, seeds, scale*factor)

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
 const (
@@ -43,7 +44,10 @@ func (node *Node) updateAccess() {
 	context := node.state.Context
 	previous := node.access
 	_, maxArtifactBytes := node.listArtifacts()
-	access := &Access{MaxBodyBytes: max(minBodyBytes, maxArtifactBytes), self: node.self, context: context}
+	// The snapshot of an investigation has two polynomials and a few digests for each credited workstation.
+	memberBytes := 2*escrow.PointLength*context.Scheme.Threshold + 512
+	maxSnapshotBytes := minBodyBytes + memberBytes*len(context.Membership.Workstations)
+	access := &Access{MaxBodyBytes: max(maxSnapshotBytes, maxArtifactBytes), self: node.self, context: context}
 	if node.BootstrapPeer != nil && !node.ledger.IsReady() {
 		// If both the ledger and the configuration have an address for the bootstrap peer, either may be outdated.
 		access.bootstrapPriority = 1 + int(node.Host.Now().Unix()/bootstrapPeriodSeconds%2)

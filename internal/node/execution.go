@@ -154,8 +154,12 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	}
 	node.storeManifest()
 	node.storeSnapshot()
+	firstKeptRound := snapshot.Domain.Round
+	if snapshot.Investigation != nil {
+		firstKeptRound-- // The investigator deletes that round's shares.
+	}
 	node.Host.Go(func() func() {
-		custody.DeleteEndedRounds(node.Store, snapshot.Domain.Round)
+		custody.DeleteEndedRounds(node.Store, firstKeptRound)
 		return nil
 	})
 }

@@ -18,9 +18,9 @@ var MessageTypes = listMessageTypes()
 func listMessageTypes() wire.MessageTypes {
 	// scalar holds a header without arrays, of which the largest is a checkpoint that the most validators have signed.
 	scalar := wire.Limits{MaxBytes: 64 << 10, MaxItemCount: 64}
-	// group and batch hold 1,024 members, with the most validators.
+	// group and batch hold 1,024 members, with the most validators and two mask layers.
 	group := wire.Limits{MaxBytes: 8 << 20, MaxItemCount: 10 << 10}
-	batch := wire.Limits{MaxBytes: 2 << 20, MaxItemCount: 8 << 10}
+	batch := wire.Limits{MaxBytes: 13 << 20, MaxItemCount: 12 << 10}
 	segment := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}
 	pairSeeds := wire.Limits{MaxBytes: protocol.MaxPairSeedBytes + 2<<10, MaxItemCount: 64}
 	// epochs holds the proofs of all epochs.

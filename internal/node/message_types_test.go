@@ -16,7 +16,9 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/secagg/merkle"
+	"tavora.example/fedledger/internal/secagg/normproof"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -50,15 +52,23 @@ func TestArraysOfNullsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 func repeatValue[T any](value T, count int) []T { return slices.Repeat([]T{value}, count) }
 
 func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
-	const validatorCount, memberCount = membership.MaxHospitals, max(protocol.MaxGroupSize, membership.MaxBatchSize)
-	commitments := make([]byte, escrow.GetCommitmentsLength(identity.GetFaultLimit(validatorCount)+1))
+	const validatorCount, memberCount = membership.MaxHospitals, membership.MaxBatchSize
+	const groupSize = protocol.MaxGroupSize
+	scheme := escrow.Scheme{Threshold: identity.GetThreshold(validatorCount), MaskLayerCount: 2}
+	commitments := make([]byte, scheme.GetCommitmentsLength())
 	proof := merkle.BuildTree(make([]wire.Digest, validatorCount)).ProveLeaf(0)
-	group := protocol.CheckInGroup{CheckIns: repeatValue(protocol.CheckIn{Commitments: commitments}, memberCount)}
+	group := protocol.CheckInGroup{CheckIns: repeatValue(protocol.CheckIn{Commitments: commitments}, groupSize)}
 	fingerprint := make([]byte, 4*dispersal.NewLayout(1, validatorCount).GetFingerprintLength())
 	manifest := protocol.BatchManifest{
 		Commitment:        protocol.BatchCommitment{Members: make([]protocol.BatchMember, memberCount)},
 		Countersignatures: repeatValue(protocol.Countersignature{Fingerprint: fingerprint}, memberCount),
 	}
+	evidence := &layerproof.BatchEvidence{
+		Members:     repeatValue(layerproof.Evidence{Proof: make([]byte, normproof.ProofLength)}, memberCount),
+		RowSketches: make([]byte, 4*normproof.SketchLength*scheme.Threshold),
+	}
+	manifest.Layers = evidence.Summarize()
+	delivery := protocol.ShardDelivery{Manifest: manifest, Proof: proof, Evidence: evidence}
 	var proposal consensus.Proposal
 	proposal.Block.References = repeatValue(safety.Reference{BodyBytes: math.MaxUint32}, safety.MaxBlockPayloadCount)
 	certificate := safety.QuorumCertificate{Attestations: make([]identity.Attestation, validatorCount)}
@@ -70,10 +80,10 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 	}
 	for _, message := range []wire.Message{
 		wire.NewMessage(wire.KindCheckInDelivery, protocol.CheckInDelivery{
-			Group: group, Ciphertexts: repeatValue(make([]byte, escrow.CiphertextLength), memberCount),
-			Proofs: repeatValue(proof, memberCount), Hints: repeatValue(escrow.Hints(commitments), memberCount),
+			Group: group, Ciphertexts: repeatValue(make([]byte, escrow.CiphertextLength), groupSize),
+			Proofs: repeatValue(proof, groupSize), Hints: repeatValue(escrow.Hints(commitments), groupSize),
 		}),
-		wire.NewMessage(wire.KindShardDelivery, protocol.ShardDelivery{Manifest: manifest, Proof: proof}),
+		wire.NewMessage(wire.KindShardDelivery, delivery),
 		wire.NewMessage(wire.KindPairSeeds, protocol.PairSeeds{
 			Seeds:       make([]byte, protocol.MaxPairSeedBytes),
 			NextDigests: make([]wire.Digest, identity.GetFaultLimit(validatorCount)),
@@ -92,17 +102,22 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	const maxRosterSize = membership.MaxWorkstations / membership.NamesPerQuota
 	acknowledgements := make([]protocol.Acknowledgement, validatorCount)
 	for kind, body := range map[protocol.PayloadKind]any{
-		protocol.PayloadCheckIns: protocol.CheckInCertificate{Group: group, Acknowledgements: acknowledgements},
-		protocol.PayloadBatch:    protocol.BatchCertificate{Manifest: manifest, Acknowledgements: acknowledgements},
+		protocol.PayloadCheckIns:    protocol.CheckInCertificate{Group: group, Acknowledgements: acknowledgements},
+		protocol.PayloadLayerShares: protocol.Recovery{Shares: make([]byte, 64*maxRosterSize)},
+		protocol.PayloadBatch:       protocol.BatchCertificate{Manifest: manifest, Acknowledgements: acknowledgements},
 	} {
 		if _, err := kind.GetBodyLimits().Check(wire.Encode(body)); err != nil {
 			t.Errorf("payload kind %d: %v", kind, err)
 		}
 	}
 	for _, request := range []protocol.Request{
-		{Operation: protocol.Countersign, Digest: &wire.Digest{}, Countersignature: &manifest.Countersignatures[0]},
+		{
+			Operation: protocol.Countersign, Digest: &wire.Digest{}, Countersignature: &manifest.Countersignatures[0],
+			Evidence: &evidence.Members[0],
+		},
 		{
 			Operation: protocol.SubmitCheckIn, CheckIn: &group.CheckIns[0],
 			Ciphertexts: repeatValue(make([]byte, escrow.CiphertextLength), validatorCount),

@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/deadline"
 	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/node/investigator"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
@@ -14,9 +15,10 @@ import (
 // roles is what a validator does in one round besides ordering.
 type roles struct {
 	self identity.GatewayIndex
-	// custodian and aggregator are nil in a standby.
-	custodian  *custody.Custodian
-	aggregator *aggregator.Aggregator
+	// custodian, aggregator and investigator are nil in a standby.
+	custodian    *custody.Custodian
+	aggregator   *aggregator.Aggregator
+	investigator *investigator.Investigator
 	// timer and gateway serve phase. gateway is nil in PhaseRecovery.
 	phase   protocol.Phase
 	timer   *deadline.Timer
@@ -34,6 +36,7 @@ func (roles *roles) closeRound() {
 	roles.close()
 	if roles.custodian != nil {
 		roles.custodian.Close()
+		roles.investigator.Close()
 	}
 }
 
@@ -71,6 +74,10 @@ func (node *Node) startRoles() {
 	node.roles = &roles{
 		self:      self,
 		custodian: custodian,
+		investigator: &investigator.Investigator{Config: investigator.Config{
+			Host: node.Host, Store: node.Store, Ledger: node.ledger, Peers: node.peers, Logger: node.Logger,
+			State: state, Self: identity.ValidatorIndex(self), RequestUpdate: node.requestUpdate,
+		}},
 		aggregator: aggregator.New(aggregator.Config{
 			Host:          node.Host,
 			Ledger:        node.ledger,
@@ -150,6 +157,7 @@ func (node *Node) updateRoles() {
 		return
 	}
 	roles.custodian.Update()
+	roles.investigator.Update(node.isCertified(state.GetOpeningIndex()))
 	if roles.gateway != nil {
 		node.updateGateway(node.updateIdleRound())
 		roles.timer.UpdateNotice(node.getPeerStatus().AnnouncesWork(state.Domain.Round, state.Phase))

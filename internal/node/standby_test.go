@@ -165,7 +165,8 @@ func TestValidatorsStoreNothingForAGuestOfAStandby(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	standby := enrollStandby(cluster, 1)
 	for expectedCount, hospital := range []identity.HospitalIndex{0, standbyHospital} {
-		checkIn := protocol.CheckIn{Commitments: make([]byte, escrow.GetCommitmentsLength(2))}
+		scheme := escrow.Scheme{Threshold: 2, MaskLayerCount: 1}
+		checkIn := protocol.CheckIn{Commitments: make([]byte, scheme.GetCommitmentsLength())}
 		standby.broadcastMessage(wire.NewMessage(wire.KindCheckInDelivery, protocol.CheckInDelivery{
 			Round: 2, Ciphertexts: make([][]byte, 1), Proofs: make([]merkle.Proof, 1),
 			Group: protocol.CheckInGroup{

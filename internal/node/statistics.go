@@ -46,6 +46,9 @@ func (node *Node) recordProgress() {
 		record.RosterCount = len(state.CheckIns)
 		record.LastCheckInAt = now
 	}
+	if state.Roster != nil {
+		record.RosterCount = len(state.Roster.Members) // A verdict may have removed check-ins.
+	}
 	if state.CountCredits() > record.CreditedCount {
 		record.CreditedCount = state.CountCredits()
 		record.LastCreditAt = now
@@ -61,6 +64,14 @@ func (node *Node) recordProgress() {
 		record.resultIndex = state.ResultIndex
 		record.Outcome = state.Result.Outcome
 		record.EndedAt = now
+		record.IsInvestigated = state.Result.IsInvestigated
+	}
+	if count := len(node.statistics); state.Investigation != nil && !state.Investigation.IsOpen() && count > 1 {
+		previous := node.statistics[count-2]
+		if previous.Round+1 == record.Round && previous.InvestigatedAt.IsZero() {
+			previous.InvestigatedAt = now
+			previous.RecoveryMessageCount += state.Investigation.CountReleases()
+		}
 	}
 }
 

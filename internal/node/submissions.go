@@ -79,7 +79,7 @@ func (session *Session) forwardToGateway(workstation uint32, roles *roles) {
 			session.refuse(protocol.RefusalInvalid, "the request lacks the challenge or the countersignature")
 			return
 		}
-		roles.gateway.Countersign(session.member, *request.Digest, request.Countersignature, reply)
+		roles.gateway.Countersign(session.member, request.Request, reply)
 	}
 }
 

@@ -9,15 +9,7 @@ import (
 
 // ForEach calls visit for each index in [0, count) on up to GOMAXPROCS goroutines and returns when all are done.
 // Workers yield between indexes, so visits of about a millisecond do not delay consensus messages.
-func ForEach(count int, visit func(index int)) { runWorkers(runtime.GOMAXPROCS(0), count, visit) }
-
-// ForEachInBackground is ForEach on half of the cores, which leaves the others to more urgent work.
-func ForEachInBackground(count int, visit func(index int)) {
-	runWorkers(runtime.GOMAXPROCS(0)/2, count, visit)
-}
-
-// runWorkers uses the caller's goroutine as the first worker, even if workerCount is 0.
-func runWorkers(workerCount, count int, visit func(index int)) {
+func ForEach(count int, visit func(index int)) {
 	var next atomic.Int64
 	runWorker := func() {
 		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
@@ -28,7 +20,7 @@ func runWorkers(workerCount, count int, visit func(index int)) {
 		}
 	}
 	var group sync.WaitGroup
-	for range min(count, workerCount) - 1 {
+	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
 		group.Go(runWorker)
 	}
 	runWorker()

@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/secagg/merkle"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -79,6 +80,17 @@ type BatchManifest struct {
 	Countersignatures []Countersignature
 	// CumulativeFingerprint is the little-endian fingerprint of the cumulative sum. It is empty without a parent.
 	CumulativeFingerprint []byte `cbor:",omitempty"`
+	// Layers is nil with one mask layer.
+	Layers *layerproof.Summary `cbor:",omitempty"`
+}
+
+// ComputeBinding returns the batch binding that the member at index signs. challenge is that of the commitment.
+func (manifest *BatchManifest) ComputeBinding(domain wire.Domain, challenge wire.Digest, index int) wire.Digest {
+	binding := ComputeBatchBinding(domain, challenge, manifest.Countersignatures[index].Fingerprint)
+	if manifest.Layers == nil {
+		return binding
+	}
+	return manifest.Layers.Statements[index].ExtendBinding(domain, challenge, binding)
 }
 
 // ComputeDigest returns the subject of the batch's acknowledgements. It covers the fingerprints.
@@ -108,6 +120,8 @@ type ShardDelivery struct {
 	Round    uint64
 	Manifest BatchManifest
 	Proof    merkle.Proof
+	// Evidence is needed for an acknowledgement of Manifest.Layers. It may be nil once the batch is finalized.
+	Evidence *layerproof.BatchEvidence `cbor:",omitempty"`
 }
 
 // BatchCertificate proves that enough shards of a batch are stored to rebuild it.

@@ -33,8 +33,8 @@ func BuildCiphertextTree(ciphertexts [][]byte) *merkle.Tree {
 	return merkle.BuildTree(leaves)
 }
 
-// MaxGroupSize keeps a CheckInCertificate below MaxPayloadBodyBytes with the most hospitals.
-const MaxGroupSize = 1024
+// MaxGroupSize keeps a CheckInCertificate below MaxPayloadBodyBytes with the most hospitals and two mask layers.
+const MaxGroupSize = 768
 
 // CheckInGroup holds check-ins of one hospital that Gateway forwards together.
 type CheckInGroup struct {

@@ -50,6 +50,16 @@ type Roster struct {
 	WeightCap uint32
 	// TotalWeight is the sum of the members' weights.
 	TotalWeight uint64
+	// MaskLayerCount is that of the opening's settings. All masking, unmasking and release of shares reads it from
+	// here.
+	MaskLayerCount int
+	// LayerKeys is empty with one mask layer. With two it holds, for each member, the commitment to its self-mask seed
+	// and its second mask public key.
+	LayerKeys []byte `cbor:",omitempty"`
+	// ScaleLimit is model.Encoding.ScaleLimit.
+	ScaleLimit uint64 `cbor:",omitempty"`
+	// GuiltyHospitals lists those that were found guilty after the opening. Their check-ins are left out.
+	GuiltyHospitals []string `cbor:",omitempty"`
 }
 
 // GetWeight returns the capped weight of a member that checked in with sampleCount, and the roster's total.

@@ -29,6 +29,8 @@ const (
 	PayloadGovernance                            // governance.Submission
 	PayloadIdleNotice                            // Notice
 	PayloadFailureNotice                         // Notice
+	PayloadLayerShares                           // Recovery
+	PayloadFindings                              // Findings
 )
 
 // IsCertificate reports whether validators' signatures prove the body, so that execution ignores the author.
@@ -36,7 +38,7 @@ func (kind PayloadKind) IsCertificate() bool {
 	return kind == PayloadCheckIns || kind == PayloadBatch
 }
 
-// MaxPayloadBodyBytes holds a Recovery for the largest enrollment.
+// MaxPayloadBodyBytes holds a Recovery for the largest enrollment, with two shares of each workstation.
 const MaxPayloadBodyBytes = 4 << 20
 
 // GetBodyLimits returns the limits within which the body of a valid payload of kind decodes.
@@ -45,7 +47,7 @@ func (kind PayloadKind) GetBodyLimits() wire.Limits {
 		return wire.Limits{MaxBytes: MaxPayloadBodyBytes, MaxItemCount: OperatorRequestLimits.MaxItemCount + 16}
 	}
 	// The items hold a certificate of 1,024 members with the acknowledgements of the most validators.
-	return wire.Limits{MaxBytes: MaxPayloadBodyBytes, MaxItemCount: 8 << 10}
+	return wire.Limits{MaxBytes: MaxPayloadBodyBytes, MaxItemCount: 10 << 10}
 }
 
 // Payload is one validator's input to the ledger. It has an effect only in its own round. A standby gateway submits
@@ -90,8 +92,8 @@ type Notice struct {
 	NormLevel model.NormLevel `cbor:",omitempty"`
 }
 
-// Recovery holds its author's share for each roster member, in roster order, 32 bytes each: of the self-mask seed
-// if the member is credited and of the mask key otherwise. A share that the author lacks is all zero.
+// Recovery holds its author's shares, 32 bytes each, of the secrets that mask.Graph.ListPublishedSecrets or an
+// investigation names. A share that the author lacks is all zero.
 type Recovery struct {
 	Shares []byte
 }

@@ -18,6 +18,11 @@ func visitNumbers(value reflect.Value, path string, visit func(path string, numb
 				visitNumbers(content, path+"."+field.Name, visit)
 			}
 		}
+	case reflect.Pointer:
+		if value.IsNil() {
+			value.Set(reflect.New(value.Type().Elem()))
+		}
+		visitNumbers(value.Elem(), path, visit)
 	case reflect.Slice, reflect.Array:
 		if value.Len() == 0 {
 			value.Set(reflect.MakeSlice(value.Type(), 2, 2))

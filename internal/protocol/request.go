@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -84,6 +85,8 @@ type Request struct {
 	Proposal         uint64             `cbor:",omitempty"`
 	// IsRoundEnded asks GetOpening for a round before the latest.
 	IsRoundEnded bool `cbor:",omitempty"`
+	// Evidence accompanies Countersignature in a round with two mask layers.
+	Evidence *layerproof.Evidence `cbor:",omitempty"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
 	// KnownSize asks GetOpening for the Prefix of that size, with which the client checks that its receipts still hold.

@@ -4,15 +4,18 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/wire"
 )
 
 var (
 	// scalarLimits holds a request without arrays. The largest holds a fingerprint for the most validators.
 	scalarLimits = wire.Limits{MaxBytes: 4 << 10, MaxItemCount: 16}
+	// countersignLimits adds the evidence of two mask layers.
+	countersignLimits = wire.Limits{MaxBytes: scalarLimits.MaxBytes + layerproof.EvidenceSizeBytes, MaxItemCount: 16}
 	// MemberRequestLimits holds each request of a key other than the validator's own. The largest is a check-in with
 	// one ciphertext for each validator.
-	MemberRequestLimits = wire.Limits{MaxBytes: 28 << 10, MaxItemCount: 32 + membership.MaxHospitals}
+	MemberRequestLimits = wire.Limits{MaxBytes: 32 << 10, MaxItemCount: 32 + membership.MaxHospitals}
 	// OperatorRequestLimits holds any request. The largest proposes a manifest of governance.MaxManifestBytes whose
 	// tensors all have the highest rank.
 	OperatorRequestLimits = wire.Limits{MaxBytes: 256 << 10, MaxItemCount: 112 << 10}
@@ -31,7 +34,7 @@ var requestTypes = map[Operation]requestType{
 	GetRoster:        {scalarLimits, listRound},
 	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.QueuedFor, &r.NormLevel} }},
 	FinishUpload:     {scalarLimits, listRound},
-	Countersign:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Digest, &r.Countersignature} }},
+	Countersign:      {countersignLimits, listCountersignature},
 	GetReceipt:       {scalarLimits, listRound},
 	GetResult:        {scalarLimits, listRound},
 	GetArtifact:      {scalarLimits, func(r *Request) []any { return []any{&r.Digest, &r.HasKeptTensors} }},
@@ -50,6 +53,10 @@ func listRound(request *Request) []any { return []any{&request.Round} }
 
 func listCheckIn(request *Request) []any {
 	return []any{&request.Round, &request.CheckIn, &request.Ciphertexts}
+}
+
+func listCountersignature(request *Request) []any {
+	return []any{&request.Round, &request.Digest, &request.Countersignature, &request.Evidence}
 }
 
 func listNoArguments(*Request) []any { return nil }

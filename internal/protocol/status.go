@@ -117,6 +117,9 @@ type RoundStatistics struct {
 	// EndedAt is when the result was finalized. ServedAt is when it was certified and its artifacts were held.
 	EndedAt  time.Time `json:"ended_at,omitzero"`
 	ServedAt time.Time `json:"served_at,omitzero"`
+	// InvestigatedAt is when the investigation of the round ended.
+	InvestigatedAt time.Time `json:"investigated_at,omitzero"`
+	IsInvestigated bool      `json:"investigated,omitempty"`
 
 	Outcome              string `json:"outcome,omitempty"`
 	EligibleCount        int    `json:"eligible_count"`

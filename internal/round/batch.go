@@ -56,7 +56,7 @@ func (state *State) creditMembers(manifest *protocol.BatchManifest) {
 			Hospital:     workstation.Hospital,
 			SampleCount:  sampleCount,
 			UpdateDigest: member.UpdateDigest,
-			BatchBinding: protocol.ComputeBatchBinding(state.Domain, challenge, countersignature.Fingerprint),
+			BatchBinding: manifest.ComputeBinding(state.Domain, challenge, position),
 			Signature:    countersignature.Signature,
 		})
 	}
@@ -68,6 +68,11 @@ func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.Bat
 	if len(members) == 0 || len(members) > limit || len(manifest.Countersignatures) != len(members) {
 		return fmt.Errorf("batch has %d members and %d countersignatures, expected 1 to %d of each",
 			len(members), len(manifest.Countersignatures), limit)
+	}
+	hasLayers := manifest.Layers != nil
+	if hasLayers != roster.HasTwoLayers() || hasLayers && len(manifest.Layers.Statements) != len(members) {
+		return fmt.Errorf("the layer statements do not fit %d members with %d mask layers",
+			len(members), roster.MaskLayerCount)
 	}
 	fingerprintBytes := 0
 	if manifest.Commitment.HasParent() {
@@ -103,7 +108,7 @@ func (context *Context) FindInvalidCountersignatures(roster *Roster, manifest *p
 			malformed = append(malformed, index)
 		}
 		sampleCount := roster.CheckIns[roster.positions[member.Workstation]].SampleCount
-		binding := protocol.ComputeBatchBinding(context.Domain, challenge, countersignature.Fingerprint)
+		binding := manifest.ComputeBinding(context.Domain, challenge, index)
 		claims[index] = identity.Claim{
 			Key:       context.Membership.Workstations[member.Workstation].Key,
 			Digest:    protocol.ComputeContributionDigest(context.Domain, sampleCount, member.UpdateDigest, binding),
@@ -130,13 +135,11 @@ func (context *Context) CheckShard(manifest *protocol.BatchManifest, index int, 
 	return nil
 }
 
-// CheckShardIncrement requires shard to exceed parentShard by the shard of the sum of the members' updates. Both shards
-// are at index, and have passed CheckShard.
+// CheckShardIncrement requires increment to be the shard of the sum of the members' updates. It is the difference of
+// the shards at index of the batch and of its parent, which have both passed CheckShard.
 func (context *Context) CheckShardIncrement(
-	manifest *protocol.BatchManifest, index int, shard, parentShard []uint32,
+	manifest *protocol.BatchManifest, index int, increment []uint32,
 ) error {
-	increment := slices.Clone(shard)
-	field.SubtractVector(increment, parentShard)
 	challenge := manifest.Commitment.ComputeChallenge(context.Domain)
 	isMatch := context.Layout.MatchesFingerprint(challenge, index, increment, manifest.SumFingerprints())
 	if !isMatch {

@@ -63,8 +63,14 @@ func (state *State) closeUploads() {
 	state.enterPhase(protocol.PhaseRecovery)
 }
 
+// GetRecoverySizeBytes returns the length of protocol.Recovery.Shares if uploads close now. The roster must be sealed.
+func (state *State) GetRecoverySizeBytes() int {
+	dropoutCount := len(state.Roster.Members) - state.CountCredits()
+	return escrow.ScalarLength * (state.CountCredits() + dropoutCount*state.Roster.MaskLayerCount)
+}
+
 func (state *State) recordRecovery(author identity.ValidatorIndex, recovery *protocol.Recovery) {
-	if state.RecoveryMessages[author] == nil && len(recovery.Shares) == len(escrow.Scalar{})*len(state.Roster.Members) {
+	if state.RecoveryMessages[author] == nil && len(recovery.Shares) == state.GetRecoverySizeBytes() {
 		state.RecoveryMessages[author] = recovery.Shares
 	}
 }
@@ -82,13 +88,17 @@ func (state *State) countResultVote(author identity.ValidatorIndex, result proto
 		}
 	}
 	if matchCount >= state.Committee.GetQuorum() {
+		trigger := state.findTrigger(&result)
 		state.endRound(auditlog.RoundResult{
 			Outcome: auditlog.OutcomePublished, AggregateDigest: result.Aggregate, ModelDigest: result.Model,
 			IsModelApplied: result.IsModelApplied, Seed: result.Seed, AggregateNorm: result.AggregateNorm,
 			NormBudget: state.GetClosure().Budget, NormLimit: auditlog.FormatDecimal(state.GetNormLimit()),
 			OptimizerStateDigest: result.OptimizerState,
-			Evaluation:           state.evaluateModel(&result),
+			Evaluation:           state.evaluateModel(&result), IsInvestigated: trigger != "",
 		})
+		if trigger != "" {
+			state.startInvestigation(trigger)
+		}
 	}
 }
 

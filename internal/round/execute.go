@@ -36,14 +36,19 @@ func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]by
 }
 
 func (state *State) executePayload(payload *protocol.Payload) {
+	isInvestigating := state.Investigation.IsOpen()
 	switch phase := state.Phase; {
 	case payload.Kind == protocol.PayloadCheckIns && phase == protocol.PhaseCheckIn:
 		state.admitCheckIns(decodeValidated[protocol.CheckInCertificate](payload))
-	case payload.Kind == protocol.PayloadRosterNotice && phase == protocol.PhaseCheckIn:
+	case payload.Kind == protocol.PayloadLayerShares && isInvestigating:
+		state.Investigation.RecordShares(payload.Author, decodeValidated[protocol.Recovery](payload))
+	case payload.Kind == protocol.PayloadFindings && isInvestigating:
+		state.Investigation.RecordFindings(payload.Author, decodeValidated[protocol.Findings](payload))
+	case payload.Kind == protocol.PayloadRosterNotice && phase == protocol.PhaseCheckIn && !isInvestigating:
 		if state.countNotice(payload) {
 			state.sealRoster()
 		}
-	case payload.Kind == protocol.PayloadIdleNotice && len(state.CheckIns) == 0:
+	case payload.Kind == protocol.PayloadIdleNotice && !isInvestigating && len(state.CheckIns) == 0:
 		// The first check-in voids these notices, so a round that has a roster had its whole check_in_timeout.
 		if state.countNotice(payload) {
 			state.abortRound(ErrEndedForChange)
@@ -129,6 +134,7 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock) *Snapshot 
 	}
 	replacement := state.applyGovernance(next)
 	state.carryModel(next, replacement)
+	state.carryInvestigation(next)
 	next.Frontier = state.Frontier.Clone()
 	return next
 }

@@ -11,6 +11,7 @@ import (
 // GetEncoding returns the encoding of the round's updates. The roster must be sealed.
 func (state *State) GetEncoding() model.Encoding {
 	encoding := state.Membership.Settings.GetEncoding(state.Snapshot.NormLevel, len(state.Roster.Members))
+	encoding.ScaleLimit = state.Roster.ScaleLimit
 	encoding.Round = state.Domain.Round
 	return encoding
 }

@@ -52,6 +52,7 @@ func (state *State) sealRoster() {
 		state.abortRound(ErrEndedForChange)
 		return
 	}
+	state.removeGuiltyCheckIns()
 	roster := &Roster{positions: map[uint32]int{}, hospitalCounts: state.completedCounts}
 	roster.Domain = state.Domain
 	roster.parameterCount = state.Layout.ParameterCount
@@ -68,9 +69,11 @@ func (state *State) sealRoster() {
 		})
 	}
 	roster.capWeights(state.Directory.ComputeMinSurvivorCount())
+	roster.addMaskLayers(state.Context)
+	roster.GuiltyHospitals = state.listGuiltyHospitals()
 	roster.Bytes = wire.Encode(roster.Roster)
 	digest := wire.HashBytes(roster.Bytes)
-	roster.Graph = mask.NewGraph(state.Domain, digest, state.Snapshot.Model, roster.Members)
+	roster.Graph = roster.NewGraph(digest, state.Snapshot.Model)
 	if err := state.checkUnmaskingIsSafe(roster, slices.Repeat([]bool{true}, len(roster.Members)),
 		"checked in"); err != nil {
 		state.abortRound(err)
@@ -84,6 +87,7 @@ func (state *State) sealRoster() {
 		SampleCount:      sampleCount,
 		WeightCap:        roster.WeightCap,
 		TotalWeight:      roster.TotalWeight,
+		ScaleLimit:       roster.ScaleLimit,
 		Time:             state.GetTime(),
 	})
 	state.Roster = roster

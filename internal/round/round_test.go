@@ -67,10 +67,11 @@ func (fixture *fixture) acknowledge(subject wire.Digest, signers ...int) (acknow
 }
 
 func (fixture *fixture) newGroup(workstation int, signers ...int) *protocol.Payload {
+	scheme := escrow.Scheme{Threshold: fixture.Committee.GetThreshold(), MaskLayerCount: 1}
 	checkIn := protocol.CheckIn{
 		Workstation: uint32(workstation),
 		SampleCount: 1,
-		Commitments: make([]byte, escrow.GetCommitmentsLength(fixture.Committee.GetThreshold())),
+		Commitments: make([]byte, scheme.GetCommitmentsLength()),
 	}
 	group := protocol.CheckInGroup{Hospital: identity.HospitalIndex(workstation), CheckIns: []protocol.CheckIn{checkIn}}
 	return newPayload(0, protocol.PayloadCheckIns, protocol.CheckInCertificate{

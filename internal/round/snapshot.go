@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -50,6 +51,10 @@ type Snapshot struct {
 	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.
 	OptimizerState wire.Digest                `cbor:",omitzero"`
 	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
+	// Investigation is nil unless the previous round is investigated.
+	Investigation *investigation.Subject `cbor:",omitempty"`
+	// IsAfterFailure is set from a failed round or investigation until the next published round.
+	IsAfterFailure bool `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

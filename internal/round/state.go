@@ -5,6 +5,7 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -13,8 +14,10 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/secagg/dispersal"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -27,6 +30,7 @@ type Context struct {
 	Membership    *membership.Membership
 	Directory     *membership.Directory
 	Layout        dispersal.Layout
+	Scheme        escrow.Scheme
 	OpeningBytes  []byte
 	// MaxArtifactBytes bounds the size of each of ListArtifacts.
 	MaxArtifactBytes int
@@ -57,6 +61,8 @@ type State struct {
 	ResultIndex  int64
 	OrderedBytes int64
 	Governance   *governance.Executor
+	// Investigation is that of the previous round, or nil. The check-in phase cannot end while it is open.
+	Investigation *investigation.Investigation
 
 	// creditIndexes holds the log index of each credited workstation's entry.
 	creditIndexes       map[uint32]int64
@@ -71,6 +77,8 @@ type State struct {
 	normLevels      map[identity.ValidatorIndex]model.NormLevel
 	equivocators    map[identity.ValidatorIndex]bool
 	newEntries      [][]byte
+	// nextSubject is set by the result of an investigated round.
+	nextSubject *investigation.Subject
 	// evaluation is Snapshot.Evaluation with the round's own result.
 	evaluation protocol.EvaluationSummary
 	// migrated is nil unless an earlier protocol version opened the round.
@@ -107,6 +115,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 			Membership:       members,
 			Directory:        membership.NewDirectory(members),
 			Layout:           opening.GetLayout(),
+			Scheme:           opening.GetScheme(),
 			OpeningBytes:     wire.Encode(opening),
 			MaxArtifactBytes: snapshot.getMaxArtifactBytes(),
 			Models:           models,
@@ -126,6 +135,9 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.Governance.SetRetainedModels(listModelReferences(state.Models))
+	if snapshot.Investigation != nil {
+		state.Investigation = investigation.New(snapshot.Investigation, members, state.Committee, state.appendEntry)
+	}
 	state.enterPhase(protocol.PhaseCheckIn)
 	if migration.IsLegacyVersion(snapshot.Version) {
 		return state, state.openLegacyRound()
@@ -136,6 +148,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		OpeningDigest:  wire.HashBytes(state.OpeningBytes),
 		SnapshotDigest: wire.HashBytes(state.SnapshotBytes),
 		ModelDigest:    snapshot.Model,
+		MaskLayerCount: state.Scheme.MaskLayerCount,
 	})
 	state.Frontier.Append(entry)
 	return state, entry
@@ -167,6 +180,9 @@ func (state *State) CountCredits() int { return len(state.creditIndexes) }
 
 // CountExpected returns how many workstations of hospital may check in or, after the roster, be credited.
 func (state *State) CountExpected(hospital identity.HospitalIndex) int {
+	if slices.Contains(state.listGuiltyHospitals(), state.Membership.Hospitals[hospital].Name) {
+		return state.completedCounts[hospital] // The roster does not wait for check-ins that it will leave out.
+	}
 	if state.Roster == nil {
 		return state.Directory.GetEligibleCounts()[hospital]
 	}

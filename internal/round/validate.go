@@ -52,7 +52,9 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 			}
 			return nil
 		})
-	case protocol.PayloadRecovery:
+	case protocol.PayloadFindings:
+		return validateBody(payload, func(*protocol.Findings) error { return nil })
+	case protocol.PayloadRecovery, protocol.PayloadLayerShares:
 		return validateBody(payload, func(*protocol.Recovery) error { return nil })
 	case protocol.PayloadResult:
 		return validateBody(payload, func(*protocol.Result) error { return nil })
@@ -93,11 +95,12 @@ func CheckGroupShape(committee *identity.Committee, group *protocol.CheckInGroup
 		return fmt.Errorf("group has %d check-ins of hospital %d, expected 1 to %d of a hospital below %d",
 			count, group.Hospital, protocol.MaxGroupSize, len(committee.Keys))
 	}
-	expected := escrow.GetCommitmentsLength(committee.GetThreshold())
+	// GetCheckInClaim requires the exact length, which depends on the round.
+	scheme := escrow.Scheme{Threshold: committee.GetThreshold(), MaskLayerCount: escrow.MaxMaskLayerCount}
 	for _, checkIn := range group.CheckIns {
-		if len(checkIn.Commitments) != expected {
-			return fmt.Errorf("check-in of workstation %d has %d bytes of commitments, expected %d",
-				checkIn.Workstation, len(checkIn.Commitments), expected)
+		if len(checkIn.Commitments) > scheme.GetCommitmentsLength() {
+			return fmt.Errorf("check-in of workstation %d has %d bytes of commitments, expected at most %d",
+				checkIn.Workstation, len(checkIn.Commitments), scheme.GetCommitmentsLength())
 		}
 	}
 	return nil
@@ -110,6 +113,10 @@ func (context *Context) GetCheckInClaim(
 	if context.Directory.GetEligibleHospital(checkIn.Workstation) != int(hospital) {
 		return identity.Claim{}, fmt.Errorf("workstation %d is not an eligible workstation of hospital %d",
 			checkIn.Workstation, hospital)
+	}
+	if expected := context.Scheme.GetCommitmentsLength(); len(checkIn.Commitments) != expected {
+		return identity.Claim{}, fmt.Errorf("the check-in has %d bytes of commitments, expected %d for %d mask layers",
+			len(checkIn.Commitments), expected, context.Scheme.MaskLayerCount)
 	}
 	workstation := &context.Membership.Workstations[checkIn.Workstation]
 	if checkIn.SampleCount == 0 || checkIn.SampleCount > workstation.MaxSampleCount {

@@ -17,7 +17,7 @@ func (roster *Roster) GetMemberWeight(position int) model.Weight {
 
 // GetMemberBudget returns the largest L2 norm of the encoded update of the member at position.
 func (roster *Roster) GetMemberBudget(position int) uint64 {
-	return model.ComputeBudget(roster.GetMemberWeight(position), len(roster.Members), roster.parameterCount)
+	return roster.getBudgetEncoding().ComputeBudget(roster.GetMemberWeight(position), roster.parameterCount)
 }
 
 // sumBudgets returns the budget of the members whose position isSelected marks.

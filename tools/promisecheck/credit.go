@@ -60,7 +60,7 @@ func (check *checker) checkHistory(log *replayedLog) {
 		}
 		penaltyRound, hasPenalty := penaltyRounds[formatHospitalName(hospital)]
 		switch {
-		case hasPenalty && line.Round >= penaltyRound:
+		case hasPenalty && line.Round >= penaltyRound, fault == garbageFault && round.hasInvalidProof(hospital):
 		case !isCorrect || !round.isEligible(name) || round.result == nil || round.result.Outcome != "published":
 		case !slices.Contains(check.report.Rounds[line.Round-1].FaultyValidators, hospital) &&
 			!slices.Contains(check.assumedFaulty, hospital):

@@ -37,6 +37,7 @@ type entry struct {
 	AggregateDigest            string   `json:"aggregate_digest"`
 	ModelDigest                string   `json:"model_digest"`
 	IsModelApplied             bool     `json:"model_applied"`
+	MaskLayerCount             int      `json:"mask_layer_count"`
 	Verdict                    string
 	Time                       time.Time
 	Change                     struct{ Kind string }
@@ -53,6 +54,7 @@ type roundLog struct {
 	hospitals, workstations map[string]member
 	// hasGenesisSettings is false once a proposal has changed the settings.
 	hasGenesisSettings bool
+	maskLayerCount     int
 	isInvestigated     bool
 	// isInterrupted marks a round with an upgrade entry, and isReopened one that opened again after it.
 	isInterrupted, isReopened bool
@@ -135,6 +137,7 @@ func (check *checker) replayLog() *replayedLog {
 			log.ledger = parsed.Ledger
 		case parsed.Type == "round_open":
 			check.openRound(log, &parsed)
+			log.rounds[len(log.rounds)-1].maskLayerCount = parsed.MaskLayerCount
 		case slices.Contains(earlierRoundTypes, parsed.Type):
 			check.replayInvestigationEntry(log, index, &parsed)
 		case check.require(promiseOrder, parsed.Round == len(log.rounds) && parsed.Round > 0,

@@ -7,21 +7,23 @@ import (
 
 const (
 	promiseSkip      = "exactly the published rounds without garbage change the model"
-	promiseVerdict   = "a verdict names a source of each round's garbage, and each false answer is found guilty"
-	promiseInnocence = "no other hospital is guilty, and none is overdue unless a fault delays its answers"
-	promiseClearance = "no hospital is cleared for a round in which it sent garbage"
-	promiseExclusion = "no source of garbage is credited in a round that opens after its verdict"
+	promiseLayers    = "the round after one with garbage has two mask layers, and no round with one is investigated"
+	promiseProof     = "no update with an invalid proof is credited"
+	promiseVerdict   = "garbage in both commitments is found guilty in its round"
+	promiseInnocence = "no hospital without garbage is guilty"
+	promiseExclusion = "no hospital is credited after the round for which it is guilty"
 )
 
 const (
 	garbageFault     = "garbage_update"
 	garbageValueBits = 30
-	// verdictDelayRounds is the number of rounds after a skipped one within which its verdicts must be logged.
-	verdictDelayRounds = 3
 )
 
 // earlierRoundTypes are the entries whose round is an investigated one, which has ended.
-var earlierRoundTypes = []string{"answer", "refutation", "dispute_end", "clearance", "verdict", "investigation_end"}
+var earlierRoundTypes = []string{
+	"evidence", "verdict", "investigation_end",
+	"answer", "refutation", "dispute_end", "clearance", // Only a log that began in format 2 has these.
+}
 
 // loggedVerdict is a verdict entry, with the round that was open when it was logged.
 type loggedVerdict struct {
@@ -35,10 +37,6 @@ func (check *checker) replayInvestigationEntry(log *replayedLog, index int, pars
 	isInvestigated := parsed.Round >= 1 && parsed.Round <= len(log.rounds) && log.rounds[parsed.Round-1].isInvestigated
 	check.require(promiseOrder, isInvestigated, "entry %d is of round %d, which has no investigation",
 		index, parsed.Round)
-	if isInvestigated && parsed.Type == "clearance" {
-		check.require(promiseClearance, check.listGarbageSources(log, parsed.Round)[parsed.Hospital] == nil,
-			"entry %d clears %s for round %d", index, parsed.Hospital, parsed.Round)
-	}
 	if isInvestigated && parsed.Type == "verdict" {
 		log.verdicts = append(log.verdicts, loggedVerdict{parsed, len(log.rounds)})
 	}
@@ -83,21 +81,22 @@ func (check *checker) checkVerdicts(log *replayedLog) {
 			check.checkGarbage(log, index+1)
 		}
 	}
-	mayBeDelayed := len(check.report.Faults) > 0 || len(check.assumedFaulty) > 0
 	for _, verdict := range log.verdicts {
-		sources := check.listGarbageSources(log, verdict.Round)[verdict.Hospital]
-		check.require(promiseInnocence, sources != nil || verdict.Verdict == "overdue" && mayBeDelayed,
-			"%s is %s for round %d, in which it sent no garbage", verdict.Hospital, verdict.Verdict, verdict.Round)
-		for number := verdict.loggedRound + 1; number <= len(log.rounds); number++ {
-			check.checkExclusion(log.rounds[number-1], number, verdict, sources)
+		if log.rounds[verdict.Round-1].maskLayerCount == 0 && verdict.Verdict == "overdue" {
+			continue // Format 2 had this verdict, and its upgrade lifts it.
+		}
+		isSource := check.listGarbageSources(log, verdict.Round)[verdict.Hospital] != nil
+		check.require(promiseInnocence, isSource && verdict.Verdict == "guilty",
+			"%s is %s for round %d, with garbage: %t", verdict.Hospital, verdict.Verdict, verdict.Round, isSource)
+		for number := verdict.Round + 1; number <= len(log.rounds); number++ {
+			check.checkExclusion(log.rounds[number-1], number, verdict)
 		}
 	}
 }
 
-func (check *checker) checkExclusion(round *roundLog, number int, verdict loggedVerdict, sources []int) {
+func (check *checker) checkExclusion(round *roundLog, number int, verdict loggedVerdict) {
 	for workstation, hospital := range check.scenario.listHospitals() {
-		isGuilty := verdict.Verdict == "guilty" && formatHospitalName(hospital) == verdict.Hospital
-		if isGuilty || slices.Contains(sources, workstation) {
+		if formatHospitalName(hospital) == verdict.Hospital {
 			_, isCredited := round.credits[formatWorkstationName(workstation)]
 			check.require(promiseExclusion, !isCredited, "workstation %d is credited in round %d, but %s is %s",
 				workstation, number, verdict.Hospital, verdict.Verdict)
@@ -105,30 +104,35 @@ func (check *checker) checkExclusion(round *roundLog, number int, verdict logged
 	}
 }
 
+// hasInvalidProof reports whether garbage from hospital comes with true commitments in round.
+func (round *roundLog) hasInvalidProof(hospital int) bool {
+	return round.maskLayerCount == 2 && hospital%2 == 1
+}
+
 // checkGarbage checks the result and the verdicts of a published round.
 func (check *checker) checkGarbage(log *replayedLog, number int) {
+	round := log.rounds[number-1]
 	sources := check.listGarbageSources(log, number)
-	isApplied := log.rounds[number-1].result.IsModelApplied
-	check.require(promiseSkip, isApplied == (len(sources) == 0),
-		"round %d has model_applied=%t, with garbage from %v", number, isApplied, sources)
-	if len(sources) == 0 || number+verdictDelayRounds > check.scenario.Rounds {
-		return
+	check.require(promiseSkip, round.result.IsModelApplied == (len(sources) == 0),
+		"round %d has model_applied=%t, with garbage from %v", number, round.result.IsModelApplied, sources)
+	check.require(promiseLayers, round.maskLayerCount != 1 || !round.isInvestigated,
+		"round %d has one mask layer and is investigated", number)
+	if len(sources) > 0 && number < len(log.rounds) {
+		check.require(promiseLayers, log.rounds[number].maskLayerCount == 2,
+			"round %d has garbage, but the next one lacks a second mask layer", number)
 	}
-	verdicts := map[string][]string{}
-	for _, verdict := range log.verdicts {
-		if verdict.Round == number && sources[verdict.Hospital] != nil {
-			verdicts[verdict.Hospital] = append(verdicts[verdict.Hospital], verdict.Verdict)
-		}
-	}
-	check.require(promiseVerdict, len(verdicts) > 0, "no verdict of round %d names one of %v", number, sources)
-	// A source in an even-numbered hospital answers falsely, and one in an odd-numbered hospital never.
-	for hospital := 0; hospital < len(check.scenario.Hospitals); hospital += 2 {
+	for hospital := range check.scenario.Hospitals {
 		name := formatHospitalName(hospital)
-		isFaulty := slices.Contains(check.assumedFaulty, hospital) ||
-			check.hasFault(hospital, func(faultPeriod) bool { return true })
-		if sources[name] != nil && !isFaulty {
-			check.require(promiseVerdict, slices.Contains(verdicts[name], "guilty"),
-				"%s answered falsely for round %d, but its verdicts are %v", name, number, verdicts[name])
+		if sources[name] == nil {
+			continue
+		}
+		check.require(promiseProof, !round.hasInvalidProof(hospital),
+			"round %d credits the garbage of %s", number, name)
+		if round.maskLayerCount == 2 && hospital%4 == 0 {
+			isGuilty := slices.ContainsFunc(log.verdicts, func(verdict loggedVerdict) bool {
+				return verdict.Round == number && verdict.Hospital == name
+			})
+			check.require(promiseVerdict, isGuilty, "%s has no verdict for round %d", name, number)
 		}
 	}
 }

@@ -6,21 +6,23 @@ import (
 	"testing"
 )
 
-// newGarbageRun returns four rounds. Hospital 2 sends garbage in the first, and is found guilty during the second.
+// newGarbageRun returns four rounds. Hospital 0 sends garbage in the first, and is found guilty during the second.
 func newGarbageRun() (*checker, *replayedLog) {
 	check := &checker{record: &record{}, checkCounts: map[string]int{}, violations: map[string][]string{}}
 	check.scenario = scenarioFile{
 		Rounds: 4, Hospitals: []int{1, 1, 1, 1},
-		WorkstationFaults: []workstationFault{{Kind: garbageFault, Fraction: 1, Hospitals: []int{2}, Rounds: []int{1}}},
+		WorkstationFaults: []workstationFault{
+			{Kind: garbageFault, Fraction: 1, Hospitals: []int{0, 1}, Rounds: []int{1}},
+		},
 	}
-	log := &replayedLog{verdicts: []loggedVerdict{newVerdict(2, "guilty")}}
+	log := &replayedLog{verdicts: []loggedVerdict{newVerdict(0, "guilty")}}
 	for range 4 {
 		result := &entry{Outcome: "published", IsModelApplied: true}
-		log.rounds = append(log.rounds, &roundLog{result: result, credits: map[string]int{}})
+		log.rounds = append(log.rounds, &roundLog{result: result, credits: map[string]int{}, maskLayerCount: 2})
 	}
 	log.rounds[0].result.IsModelApplied = false
-	log.rounds[0].credits["workstation-2"] = 1
-	log.rounds[1].credits["workstation-2"] = 2
+	log.rounds[0].credits["workstation-0"] = 1
+	log.rounds[0].isInvestigated = true
 	return check, log
 }
 
@@ -30,7 +32,7 @@ func newVerdict(hospital int, verdict string) loggedVerdict {
 
 func TestEachWrongVerdictBreaksItsPromise(t *testing.T) {
 	addVerdict := func(verdict string) func(*replayedLog) {
-		return func(log *replayedLog) { log.verdicts = append(log.verdicts, newVerdict(0, verdict)) }
+		return func(log *replayedLog) { log.verdicts = append(log.verdicts, newVerdict(2, verdict)) }
 	}
 	for index, test := range []struct {
 		expected []string
@@ -40,10 +42,13 @@ func TestEachWrongVerdictBreaksItsPromise(t *testing.T) {
 		{[]string{promiseSkip}, func(log *replayedLog) { log.rounds[0].result.IsModelApplied = true }},
 		{[]string{promiseSkip}, func(log *replayedLog) { log.rounds[3].result.IsModelApplied = false }},
 		{[]string{promiseVerdict}, func(log *replayedLog) { log.verdicts = nil }},
-		{[]string{promiseVerdict}, func(log *replayedLog) { log.verdicts[0].Verdict = "overdue" }},
+		{[]string{promiseInnocence}, func(log *replayedLog) { log.verdicts[0].Verdict = "overdue" }},
 		{[]string{promiseInnocence}, addVerdict("guilty")},
 		{[]string{promiseInnocence}, addVerdict("overdue")},
-		{[]string{promiseExclusion}, func(log *replayedLog) { log.rounds[2].credits["workstation-2"] = 3 }},
+		{[]string{promiseExclusion}, func(log *replayedLog) { log.rounds[1].credits["workstation-0"] = 3 }},
+		{[]string{promiseProof}, func(log *replayedLog) { log.rounds[0].credits["workstation-1"] = 3 }},
+		{[]string{promiseLayers}, func(log *replayedLog) { log.rounds[0].maskLayerCount = 1 }},
+		{[]string{promiseLayers}, func(log *replayedLog) { log.rounds[1].maskLayerCount = 1 }},
 	} {
 		check, log := newGarbageRun()
 		test.alterLog(log)
@@ -66,16 +71,4 @@ func TestSuspensionNeedsADecisionOrAVerdict(t *testing.T) {
 	maps.Copy(suspension, object{"type": "hospital", "round": 2, "suspended": true})
 	run.entries = append(run.entries, suspension)
 	requireBroken(t, run, promiseGovernance)
-}
-
-func TestSourceOfGarbageMustNotBeCleared(t *testing.T) {
-	for hospital, expectedCount := range map[int]int{1: 0, 2: 1} {
-		check, log := newGarbageRun()
-		log.rounds[0].isInvestigated = true
-		clearance := &entry{member: member{Hospital: formatHospitalName(hospital)}, Type: "clearance", Round: 1}
-		check.replayInvestigationEntry(log, 0, clearance)
-		if actual := check.violations[promiseClearance]; len(actual) != expectedCount {
-			t.Errorf("hospital %d: the violations are %q, expected %d", hospital, actual, expectedCount)
-		}
-	}
 }

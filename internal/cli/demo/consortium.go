@@ -31,7 +31,7 @@ type Options struct {
 	Directory string
 	// ExecutablePath is the fedledger binary that runs the validators.
 	ExecutablePath string
-	// HasMaliciousWorkstation makes the last workstation send garbage in attackRound, and lie about it.
+	// HasMaliciousWorkstation makes the last workstation send garbage from attackRound on.
 	HasMaliciousWorkstation bool
 	// HasTakeover gives one hospital a standby gateway, and kills its validator.
 	HasTakeover bool

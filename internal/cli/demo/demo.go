@@ -77,6 +77,14 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 		fleet.progress.clearLine()
 		fmt.Fprintf(output, tableRowFormat, round+1, record.result.ContributionCount, record.result.DropoutCount,
 			fmt.Sprintf("%.1f s", record.duration.Seconds()), formatPercentage(accuracy), comment)
+		if record.result.IsInvestigated {
+			err = fleet.followInvestigation(ctx, round+1, output)
+		} else if record.hasGarbage {
+			fmt.Fprintln(output, "       The ledger switches to two mask layers, with which it can name a source.")
+		}
+		if err != nil {
+			return fmt.Errorf("investigation of round %d: %w", round+1, err)
+		}
 	}
 	if appliedCount == 0 {
 		return errors.New("every round aborted")

@@ -85,7 +85,8 @@ func (fleet *fleet) runRound(ctx context.Context, number uint64) (*roundRecord, 
 	startTime, memberCount := time.Now(), len(fleet.members)
 	random := rand.New(rand.NewPCG(fleet.options.Seed, number))
 	honestCount := memberCount
-	if fleet.options.HasMaliciousWorkstation && number == attackRound {
+	// A conviction removes the attacker's hospital from the members.
+	if fleet.options.HasMaliciousWorkstation && number >= attackRound && memberCount == fleet.options.WorkstationCount {
 		honestCount--
 		fleet.members[honestCount].isMalicious = true
 		fleet.members[honestCount].isDropout = false

@@ -2,16 +2,21 @@ package demo
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"math/rand/v2"
+	"slices"
 
+	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/workstation"
 )
 
-// attackRound is the round in which the malicious workstation sends garbage.
+// attackRound is the first round in which the malicious workstation sends garbage. It goes on until it is caught.
 const attackRound = 2
 
 // submitGarbage uploads random 30-bit values. The library refuses those, so they replace zeros after its check, and
-// before the upload masks them.
+// before the upload masks them. Two mask layers follow the update in the same buffer. Values there are part of the
+// masks, which gives a valid proof and two false commitments.
 func (member *member) submitGarbage(ctx context.Context) (*workstation.Receipt, error) {
 	_, err := member.round.WaitForRoster(ctx)
 	if err != nil {
@@ -23,8 +28,48 @@ func (member *member) submitGarbage(ctx context.Context) (*workstation.Receipt, 
 		return nil, err
 	}
 	defer update.Release()
+	if cap(buffer) > len(buffer) {
+		buffer = buffer[len(buffer):cap(buffer)]
+	}
 	for index := range buffer {
-		buffer[index] = int32(rand.Uint32()) >> 2
+		buffer[index] = int32(rand.Uint32() >> 2)
 	}
 	return update.Submit(ctx)
+}
+
+// followInvestigation prints the verdicts on round, and stops the workstations of guilty hospitals.
+func (fleet *fleet) followInvestigation(ctx context.Context, round uint64, output io.Writer) error {
+	fleet.progress.startStep(fmt.Sprintf("round %d: investigating", round), 0)
+	findings, err := waitForFindings(ctx, fleet.layout, round)
+	if err != nil {
+		return err
+	}
+	fleet.progress.clearLine()
+	fmt.Fprintln(output, "       Investigation: validators open one mask layer and check its commitments.")
+	var expectedNames []string
+	attacker := fleet.members[len(fleet.members)-1]
+	if attacker.isMalicious {
+		expectedNames = []string{localcluster.GetHospitalName(attacker.hospital)}
+	}
+	if !slices.Equal(findings.guiltyNames, expectedNames) {
+		return fmt.Errorf("the guilty hospitals are %v, expected %v", findings.guiltyNames, expectedNames)
+	}
+	if attacker.isMalicious {
+		fmt.Fprintf(output, "       %s is found guilty and suspended. Its %s hid garbage in a false commitment.\n",
+			findings.guiltyNames[0], localcluster.GetWorkstationName(len(fleet.members)-1))
+		fleet.removeHospital(attacker.hospital)
+	}
+	return nil
+}
+
+func (fleet *fleet) removeHospital(hospital int) {
+	var remaining []*member
+	for _, member := range fleet.members {
+		if member.hospital == hospital {
+			member.client.Close()
+		} else {
+			remaining = append(remaining, member)
+		}
+	}
+	fleet.members = remaining
 }

@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +21,8 @@ import (
 var (
 	// ErrNotOnRoster reports a certified roster that lacks the participation's check-in.
 	ErrNotOnRoster = errors.New("the roster was sealed without this check-in")
+	// ErrHospitalGuilty is the ErrNotOnRoster of a workstation whose hospital was convicted after the opening.
+	ErrHospitalGuilty = fmt.Errorf("%w, because an investigation has found the hospital guilty", ErrNotOnRoster)
 	// ErrAlreadyMasked reports a second update in one participation. Two updates under one mask reveal their
 	// difference.
 	ErrAlreadyMasked = errors.New("the secrets of this round have already masked an update")
@@ -45,8 +48,9 @@ type Participation struct {
 }
 
 type verifiedRoster struct {
-	digest   wire.Digest
-	members  []mask.Member
+	digest wire.Digest
+	// content is nil after masking.
+	content  *protocol.Roster
 	position int
 	weight   model.Weight
 	encoding model.Encoding
@@ -90,7 +94,7 @@ func (participation *Participation) MakeCheckIn(random io.Reader, sampleCount ui
 		recipients[index] = hospital.ShareKey
 	}
 	deal, err := escrow.NewDeal(random, domain, participation.enrollment.ID,
-		identity.GetThreshold(len(recipients)), recipients)
+		participation.opening.GetScheme(), recipients)
 	if err != nil {
 		return protocol.Request{}, fmt.Errorf("share the secrets of round %d: %w", domain.Round, err)
 	}
@@ -139,14 +143,20 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 		Hospital:      participation.hospital,
 		MaskPublicKey: participation.checkIn.CheckIn.Commitments.GetMaskPublicKey(),
 	})
-	if position < 0 {
+	if slices.Contains(roster.GuiltyHospitals, participation.enrollment.Hospital) {
+		return nil, model.Weight{}, ErrHospitalGuilty
+	}
+	layerKeys := participation.checkIn.CheckIn.GetLayerKeys(participation.opening.GetScheme())
+	if position < 0 || !bytes.Equal(roster.GetLayerKeys(position), layerKeys) {
 		return nil, model.Weight{}, ErrNotOnRoster
 	}
 	weight := roster.GetWeight(participation.checkIn.CheckIn.SampleCount)
+	encoding := participation.opening.Settings.GetEncoding(participation.opening.NormLevel, len(roster.Members))
+	encoding.ScaleLimit = roster.ScaleLimit
 	participation.roster = &verifiedRoster{
-		digest: entry.RosterDigest, members: roster.Members, position: position, weight: weight,
-		encoding: participation.opening.Settings.GetEncoding(participation.opening.NormLevel, len(roster.Members)),
-		budget:   model.ComputeBudget(weight, len(roster.Members), participation.opening.GetUpdateLength()),
+		digest: entry.RosterDigest, content: roster, position: position, weight: weight,
+		encoding: encoding,
+		budget:   encoding.ComputeBudget(weight, participation.opening.GetUpdateLength()),
 	}
 	return entry, weight, nil
 }
@@ -165,7 +175,7 @@ func validateRoster(roster *protocol.Roster, opening *Opening) error {
 				position, member.Hospital, len(opening.Hospitals))
 		}
 	}
-	return nil
+	return roster.CheckLayers(opening.Settings.GetMaskLayerCount())
 }
 
 // HasCheckIn reports whether MakeCheckIn has succeeded.
@@ -213,6 +223,7 @@ func (participation *Participation) getWeightLocked() (model.Weight, error) {
 }
 
 // Mask takes ownership of encoded, which becomes the masked update in place, and erases the participation's secrets.
+// Two mask layers are kept in the spare capacity of encoded, if it has GetBufferLength elements.
 // After an error encoded is unchanged and the secrets are unused.
 func (participation *Participation) Mask(encoded []int32) (*Update, error) {
 	participation.mutex.Lock()
@@ -226,13 +237,21 @@ func (participation *Participation) Mask(encoded []int32) (*Update, error) {
 	if err := model.CheckEncoded(encoded, participation.roster.budget); err != nil {
 		return nil, err
 	}
-	graph := mask.NewGraph(participation.opening.Domain, participation.roster.digest, participation.opening.Model,
-		participation.roster.members)
-	terms, err := graph.ListMaskTerms(participation.roster.position, *participation.secrets)
+	update, err := newUpdate(participation, encoded)
 	if err != nil {
 		return nil, err
 	}
 	*participation.secrets = escrow.Secrets{}
-	participation.secrets, participation.roster.members = nil, nil
-	return newUpdate(participation, participation.checkIn.CheckIn.SampleCount, encoded, terms), nil
+	participation.secrets = nil
+	participation.roster.content = nil
+	return update, nil
+}
+
+// GetBufferLength returns the number of elements of a masked update and the mask layers that it keeps.
+func (participation *Participation) GetBufferLength() int {
+	length := participation.opening.GetUpdateLength()
+	if layerCount := participation.opening.Settings.GetMaskLayerCount(); layerCount > 1 {
+		return (1 + layerCount) * length
+	}
+	return length
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
-	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/wire"
@@ -79,14 +77,14 @@ func TestMaskedUpdatesSumToThePlainSum(t *testing.T) {
 	}
 	ledger.SealRoster()
 	roster := members[0].verifyRoster().roster
-	graph := mask.NewGraph(members[0].opening.Domain, roster.digest, members[0].opening.Model, roster.members)
+	graph := roster.content.NewGraph(roster.digest, members[0].opening.Model)
 	expected, sum := make([]int32, parameterCount), make([]uint32, parameterCount)
 	isCredited, secrets := make([]bool, memberCount), make([]escrow.Scalar, memberCount)
 	for id, member := range members {
-		if secrets[id] = member.secrets.MaskKey; id == dropout {
+		if secrets[id] = member.secrets[escrow.MaskKey]; id == dropout {
 			continue
 		}
-		isCredited[id], secrets[id] = true, member.secrets.SelfMaskSeed
+		isCredited[id], secrets[id] = true, member.secrets[escrow.SelfMaskSeed]
 		encoded := make([]int32, parameterCount)
 		for index := range encoded {
 			encoded[index] = int32(index*(id+1)%2001 - 1000)
@@ -255,24 +253,4 @@ func TestAnswersAreBoundToTheirRoundAndContent(t *testing.T) {
 			t.Errorf("%s is accepted", name)
 		}
 	}
-}
-
-// BenchmarkMask compares masking in chunks during the write with whole passes, for 60 masks of 5M parameters.
-func BenchmarkMask(b *testing.B) {
-	const parameterCount = 5_000_000
-	_, member := newMemberOfRoster(b, parameterCount)
-	terms, encoded := make([]prg.Term, 60), make([]int32, parameterCount)
-	b.Run("chunks", func(b *testing.B) {
-		for b.Loop() {
-			requireValue(newUpdate(member.Participation, 1, encoded, terms).WriteTo(io.Discard))
-		}
-	})
-	b.Run("passes", func(b *testing.B) {
-		for b.Loop() {
-			update := newUpdate(member.Participation, 1, encoded, terms)
-			field.ReduceSigned(update.vector, encoded)
-			update.masks.AddTo(update.vector, 0)
-			requireValue(update.hasher.Write(field.AsBytes(update.vector)))
-		}
-	})
 }

@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -25,23 +27,42 @@ type Update struct {
 	participation *Participation
 	sampleCount   uint32
 	vector        []uint32
+	hasTwoLayers  bool
 
 	mutex sync.Mutex
 	// The first maskedLength elements of vector are masked, hashed and immutable.
 	maskedLength int
-	masks        *prg.MaskSet
-	hasher       wire.BulkHasher
-	digest       wire.Digest
+	addMasks     func(chunk []uint32, offset int)
+	// prover is nil with one mask layer, and after EraseSecrets.
+	prover *layerproof.Prover
+	hasher wire.BulkHasher
+	digest wire.Digest
 }
 
-func newUpdate(participation *Participation, sampleCount uint32, encoded []int32, terms []prg.Term) *Update {
-	return &Update{
+// newUpdate derives the masks of participation, whose mutex the caller holds.
+func newUpdate(participation *Participation, encoded []int32) (*Update, error) {
+	opening := participation.opening
+	roster := participation.roster
+	bufferLength := participation.GetBufferLength()
+	buffer := field.AsVector[uint32](field.AsBytes(slices.Grow(encoded, bufferLength-len(encoded))[:bufferLength]))
+	update := &Update{
 		participation: participation,
-		sampleCount:   sampleCount,
-		vector:        field.AsVector[uint32](field.AsBytes(encoded)),
-		masks:         prg.NewMaskSet(terms),
-		hasher:        protocol.NewUpdateHasher(participation.opening.Domain),
+		sampleCount:   participation.checkIn.CheckIn.SampleCount,
+		vector:        buffer[:len(encoded):len(encoded)],
+		hasTwoLayers:  roster.content.HasTwoLayers(),
+		hasher:        protocol.NewUpdateHasher(opening.Domain),
 	}
+	graph := roster.content.NewGraph(roster.digest, opening.Model)
+	if !update.hasTwoLayers {
+		terms, err := graph.GetNeighborhood(roster.position).ListTerms(0, participation.secrets)
+		update.addMasks = prg.NewMaskSet(terms).AddTo
+		return update, err
+	}
+	member := roster.content.NewLayerMember(graph, roster.position, opening.GetLayout(), roster.budget)
+	var err error
+	update.prover, err = layerproof.NewProver(member, participation.secrets, buffer[len(encoded):])
+	update.addMasks = update.prover.AddTo
+	return update, err
 }
 
 // maskUpTo makes sure that the elements before end are masked.
@@ -51,10 +72,11 @@ func (update *Update) maskUpTo(end int) {
 	for update.maskedLength < end {
 		chunk := update.vector[update.maskedLength:min(update.maskedLength+chunkLength, len(update.vector))]
 		field.ReduceSigned(chunk, field.AsVector[int32](field.AsBytes(chunk)))
-		update.masks.AddTo(chunk, update.maskedLength)
+		update.addMasks(chunk, update.maskedLength)
 		_, _ = update.hasher.Write(field.AsBytes(chunk))
 		if update.maskedLength += len(chunk); update.maskedLength == len(update.vector) {
-			update.digest, update.masks = update.hasher.GetDigest(), nil
+			update.digest = update.hasher.GetDigest()
+			update.addMasks = nil
 		}
 	}
 }
@@ -107,12 +129,41 @@ func (update *Update) Countersign(commitment *protocol.BatchCommitment) (protoco
 	challenge := commitment.ComputeChallenge(domain)
 	fingerprint := field.AsBytes(participation.opening.GetLayout().FingerprintVector(challenge, update.vector))
 	binding := protocol.ComputeBatchBinding(domain, challenge, fingerprint)
+	var evidence *layerproof.Evidence
+	if update.hasTwoLayers {
+		var err error
+		evidence, err = update.createEvidence(challenge)
+		if err != nil {
+			return protocol.Request{}, err
+		}
+		binding = evidence.Statement.ExtendBinding(domain, challenge, binding)
+	}
 	signature := participation.key.Sign(protocol.ComputeContributionDigest(domain, update.sampleCount,
 		own.UpdateDigest, binding))
 	return protocol.Request{
-		Operation: protocol.Countersign, Round: domain.Round, Digest: &challenge,
+		Operation: protocol.Countersign, Round: domain.Round, Digest: &challenge, Evidence: evidence,
 		Countersignature: &protocol.Countersignature{Fingerprint: fingerprint, Signature: signature},
 	}, nil
+}
+
+func (update *Update) createEvidence(challenge wire.Digest) (*layerproof.Evidence, error) {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	if update.prover == nil {
+		return nil, errors.New("the secrets of the update are erased")
+	}
+	return update.prover.CreateEvidence(challenge, update.vector)
+}
+
+// EraseSecrets overwrites what an update with two mask layers keeps for Countersign. Call it once the update is
+// credited or abandoned.
+func (update *Update) EraseSecrets() {
+	update.mutex.Lock()
+	defer update.mutex.Unlock()
+	if update.prover != nil {
+		update.prover.Erase()
+		update.prover = nil
+	}
 }
 
 // GetMaxReceiptWithin returns the longest protocol.Response.ReceiptWithin that a workstation honors. Its own gateway

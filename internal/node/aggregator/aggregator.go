@@ -186,7 +186,7 @@ func (aggregator *Aggregator) publish() {
 				result.Aggregate = wire.HashBytes(field.AsBytes(aggregate))
 				return
 			}
-			test := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, 1)
+			test := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
 			result.AggregateNorm = test.Norm
 			next, result.IsModelApplied = manifest.ApplyOptimizer(optimizer, current, aggregate, encoding,
 				closure.Weight, test)

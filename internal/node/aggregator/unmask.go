@@ -27,7 +27,7 @@ func (aggregator *Aggregator) HandlePendingRecovery(payload *protocol.Payload) {
 		return
 	}
 	recovery, err := wire.Decode[protocol.Recovery](payload.Body)
-	if err == nil && len(recovery.Shares) == escrow.ScalarLength*len(state.Roster.Members) {
+	if err == nil && len(recovery.Shares) == state.GetRecoverySizeBytes() {
 		aggregator.pendingShares[payload.Author] = recovery.Shares
 		aggregator.hasNewShares = true
 		aggregator.RequestUpdate(0)
@@ -64,11 +64,10 @@ func (aggregator *Aggregator) updateUnmasking() {
 	aggregator.hasNewShares = false
 	aggregator.attemptedMessageCount = orderedCount
 	aggregator.runWork(func() func() {
-		targets := make([]escrow.RecoveryTarget, len(closure.IsCredited))
-		for position, checkIn := range closure.Roster.CheckIns {
-			targets[position] = escrow.RecoveryTarget{
-				Commitments: checkIn.Commitments, IsSelfMaskSeed: closure.IsCredited[position],
-			}
+		var targets []escrow.RecoveryTarget
+		for _, reference := range closure.Roster.Graph.ListPublishedSecrets(closure.IsCredited) {
+			commitments := closure.Roster.CheckIns[reference.Position].Commitments
+			targets = append(targets, escrow.RecoveryTarget{Commitments: commitments, Secret: reference.Secret})
 		}
 		secrets, isComplete := escrow.RecoverSecrets(threshold, targets, messages)
 		if !isComplete {

@@ -33,6 +33,9 @@ func (custodian *Custodian) updateBatch(held *holding) {
 	case held.isUnacceptable || status == round.BatchSuperseded:
 		held.releaseShard()
 	case held.unverified == nil:
+	case status != round.BatchHead && held.unverified.Manifest.Layers != nil && held.unverified.evidence == nil:
+		// A restarted gateway has no evidence of its finalized head, so the shard waits until this validator executes
+		// that.
 	case status == round.BatchHead || !held.commitment.HasParent():
 		// The signers of a finalized batch have compared it with its parent.
 		custodian.verifyShard(held, nil)

@@ -63,14 +63,14 @@ type holding struct {
 // New returns the custodian of config.State, with what an earlier process stored for that round.
 func New(config Config) *Custodian {
 	custodian := &Custodian{Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[Account]int{}}
-	for _, stored := range loadRecords(config.Store, config.State.Domain.Round) {
+	visitRecords(config.Store, config.State.Domain.Round, func(stored *record) {
 		held := &holding{subject: stored.Subject, account: stored.Account, stored: stored}
 		custodian.holdings[stored.Subject] = held
 		if stored.Manifest != nil {
 			held.commitment = &stored.Manifest.Commitment
 			custodian.liveBatches = append(custodian.liveBatches, held)
 		}
-	}
+	})
 	return custodian
 }
 
@@ -134,12 +134,12 @@ func (custodian *Custodian) syncRecords() {
 	}
 	custodian.isSyncing, custodian.unsynced = true, nil
 	custodian.Host.Go(func() func() {
-		writeSegment(custodian.Store, custodian.State.Domain.Round, records)
+		name := writeSegment(custodian.Store, custodian.State.Domain.Round, records)
 		return func() {
 			if custodian.isClosed {
 				// The segment may have reached the disk after the deletion at the end of the round.
 				custodian.Host.Go(func() func() {
-					DeleteEndedRounds(custodian.Store, custodian.State.Domain.Round+1)
+					custodian.Store.DeleteBlob(name)
 					return nil
 				})
 				return

@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/secagg/merkle"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -30,11 +31,15 @@ type record struct {
 	// Accepted and Shares describe a check-in group.
 	Accepted protocol.Bitmap `cbor:",omitempty"`
 	Shares   []storedShares  `cbor:",omitempty"`
+	// SecondKeyShares is parallel to Shares, or empty with one mask layer.
+	SecondKeyShares []escrow.Scalar `cbor:",omitempty"`
 	// Manifest, Proof and shard describe a batch.
 	Manifest       *protocol.BatchManifest `cbor:",omitempty"`
 	Proof          merkle.Proof            `cbor:",omitempty"`
 	ShardSizeBytes int                     `cbor:",omitempty"`
 	shard          []byte
+	// evidence is set only until the verification starts.
+	evidence *layerproof.BatchEvidence
 }
 
 type storedShares struct {
@@ -45,14 +50,16 @@ type storedShares struct {
 	SelfMaskSeed escrow.Scalar
 }
 
-func writeSegment(blobs store.Store, round uint64, records []*record) {
+func writeSegment(blobs store.Store, round uint64, records []*record) (name string) {
 	var parts [][]byte
 	for _, verified := range records {
 		parts = append(parts, verified.shard)
 	}
 	encoded := wire.Encode(records)
 	parts = append(parts, binary.LittleEndian.AppendUint32(encoded, uint32(len(encoded))))
-	blobs.WriteBlob(BlobDirectory+"/"+fmt.Sprintf(blobNameFormat, round, records[0].Subject), parts...)
+	name = BlobDirectory + "/" + fmt.Sprintf(blobNameFormat, round, records[0].Subject)
+	blobs.WriteBlob(name, parts...)
+	return name
 }
 
 // listSegments returns the names of the segments of the rounds that isSelected.
@@ -67,9 +74,8 @@ func listSegments(blobs store.Store, isSelected func(round uint64) bool) []strin
 	return names
 }
 
-// loadRecords returns the stored records of round, without those of a segment that fails its checksum.
-func loadRecords(blobs store.Store, round uint64) []*record {
-	var records []*record
+// visitRecords visits the stored records of round, without those of a segment that fails its checksum.
+func visitRecords(blobs store.Store, round uint64, visit func(*record)) {
 	for _, name := range listSegments(blobs, func(other uint64) bool { return other == round }) {
 		data, isFound := blobs.ReadBlob(name)
 		if !isFound {
@@ -82,10 +88,9 @@ func loadRecords(blobs store.Store, round uint64) []*record {
 		}
 		for _, stored := range *segment {
 			stored.shard, data = data[:stored.ShardSizeBytes], data[stored.ShardSizeBytes:]
+			visit(stored)
 		}
-		records = append(records, *segment...)
 	}
-	return records
 }
 
 // DeleteEndedRounds deletes the shares and shards of all rounds before currentRound.

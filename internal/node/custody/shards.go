@@ -2,6 +2,7 @@ package custody
 
 import (
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
@@ -40,7 +41,7 @@ func (custodian *Custodian) HandleShard(
 	held := custodian.reserveSlot(account, subject)
 	if held != nil {
 		held.commitment = &manifest.Commitment
-		held.unverified = &record{Manifest: manifest, Proof: delivery.Proof, shard: shard}
+		held.unverified = &record{Manifest: manifest, Proof: delivery.Proof, shard: shard, evidence: delivery.Evidence}
 		custodian.liveBatches = append(custodian.liveBatches, held)
 		custodian.updateBatch(held)
 	}
@@ -54,15 +55,28 @@ func (custodian *Custodian) verifyShard(held *holding, parentShard []uint32) {
 	received := held.unverified
 	manifest := received.Manifest
 	held.unverified = nil
+	evidence := received.evidence
+	received.evidence = nil
+	// The signers of a finalized batch have verified its evidence.
+	needsEvidence := roster.HasTwoLayers() && custodian.State.GetVerdict(held.subject) != round.VerdictAccepted
 	custodian.verifyAndStore(held, func() (*record, error) {
 		if invalid := context.FindInvalidCountersignatures(roster, manifest); len(invalid) > 0 {
 			workstation := manifest.Commitment.Members[invalid[0]].Workstation
 			return nil, fmt.Errorf("the countersignature of workstation %d is invalid", workstation)
 		}
 		err := context.CheckShard(manifest, int(custodian.Self), received.shard, received.Proof)
-		if err == nil && parentShard != nil {
-			shard := field.AsVector[uint32](received.shard)
-			err = context.CheckShardIncrement(manifest, int(custodian.Self), shard, parentShard)
+		if err != nil {
+			return nil, err
+		}
+		increment := field.AsVector[uint32](received.shard)
+		if parentShard != nil {
+			increment = slices.Clone(increment)
+			field.SubtractVector(increment, parentShard)
+			err = context.CheckShardIncrement(manifest, int(custodian.Self), increment)
+		}
+		if err == nil && needsEvidence {
+			batch := context.NewLayerBatch(roster, &manifest.Commitment)
+			err = batch.VerifyEvidence(manifest.Layers, evidence, int(custodian.Self), increment)
 		}
 		return received, err
 	})

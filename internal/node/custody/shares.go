@@ -85,43 +85,18 @@ func (custodian *Custodian) openShares(delivery *protocol.CheckInDelivery) (*rec
 	}
 	forged := identity.FindInvalidClaims(claims)
 	verified := &record{Accepted: protocol.NewBitmap(len(group.CheckIns))}
-	for index, shares := range escrow.OpenShares(custodian.ShareKey, context.Domain, context.Committee.GetThreshold(),
+	for index, shares := range escrow.OpenShares(custodian.ShareKey, context.Domain, context.Scheme,
 		int(custodian.Self), sealed) {
 		if shares != nil && !slices.Contains(forged, index) {
 			verified.Accepted.Set(positions[index])
 			verified.Shares = append(verified.Shares, storedShares{
-				CheckIn: claims[index].Digest, MaskKey: shares.MaskKey, SelfMaskSeed: shares.SelfMaskSeed,
+				CheckIn: claims[index].Digest,
+				MaskKey: shares[escrow.MaskKey], SelfMaskSeed: shares[escrow.SelfMaskSeed],
 			})
+			if context.Scheme.MaskLayerCount > 1 {
+				verified.SecondKeyShares = append(verified.SecondKeyShares, shares[escrow.SecondMaskKey])
+			}
 		}
 	}
 	return verified, nil
-}
-
-// ReleaseShares passes use this validator's recovery message: its share of the self-mask seed of each credited
-// workstation and of the mask key of each dropout, never both. It is the only way for a share to leave the validator.
-func (custodian *Custodian) ReleaseShares(closure *round.Closure, use func(*protocol.Recovery)) {
-	var records []*record
-	for _, held := range custodian.holdings {
-		if held.stored != nil {
-			records = append(records, held.stored)
-		}
-	}
-	custodian.Host.Go(func() func() {
-		sharesByCheckIn := map[wire.Digest]storedShares{}
-		for _, stored := range records {
-			for _, shares := range stored.Shares {
-				sharesByCheckIn[shares.CheckIn] = shares
-			}
-		}
-		recovery := &protocol.Recovery{}
-		for position, checkIn := range closure.Roster.CheckIns {
-			shares := sharesByCheckIn[checkIn.ComputeDigest(custodian.State.Domain)]
-			released := shares.MaskKey
-			if closure.IsCredited[position] {
-				released = shares.SelfMaskSeed
-			}
-			recovery.Shares = append(recovery.Shares, released[:]...)
-		}
-		return func() { use(recovery) }
-	})
 }

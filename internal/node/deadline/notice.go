@@ -15,7 +15,8 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 	if timer.phase == protocol.PhaseSubmit {
 		certificateKind, noticeKind = protocol.PayloadBatch, protocol.PayloadDropoutNotice
 	}
-	if !timer.IsDue() || timer.submittedKind == noticeKind {
+	// The ledger ignores the notices of the check-in phase until the investigation of the previous round has ended.
+	if !timer.IsDue() || timer.submittedKind == noticeKind || timer.state.Investigation.IsOpen() {
 		return
 	}
 	if state := timer.state; !state.IsNobodyMissing() {
@@ -84,7 +85,7 @@ func (timer *Timer) getUsedGrace(now time.Time) time.Duration {
 // SubmitIdleNotice asks to end a round in which nobody has checked in. It leaves the deadline as it is, because a
 // check-in may still be finalized first.
 func (timer *Timer) SubmitIdleNotice() {
-	if timer.submittedKind == 0 {
+	if timer.submittedKind == 0 && !timer.state.Investigation.IsOpen() {
 		timer.submitNotice(protocol.PayloadIdleNotice)
 	}
 }

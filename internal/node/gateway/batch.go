@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -21,8 +22,9 @@ type batch struct {
 	uploads []*Upload
 	// draft is set in bundleCountersigning.
 	draft *draft
-	// countersignatures is parallel to members. An element is nil until its member has answered.
+	// countersignatures and evidence are parallel to members. An element is nil until its member has answered.
 	countersignatures []*protocol.Countersignature
+	evidence          []*layerproof.Evidence
 	// committedAt is when the members got the commitment. progressAt is that or the latest countersignature's time.
 	committedAt, progressAt time.Time
 	// firstSignedAt is zero before the first countersignature.
@@ -35,7 +37,8 @@ func newBatch(gateway *Gateway, sealed *bundle) content {
 		sealed.parent = last.bundle
 	}
 	countersignatures := make([]*protocol.Countersignature, len(sealed.members))
-	return &batch{bundle: sealed, gateway: gateway, countersignatures: countersignatures}
+	evidence := make([]*layerproof.Evidence, len(sealed.members))
+	return &batch{bundle: sealed, gateway: gateway, countersignatures: countersignatures, evidence: evidence}
 }
 
 func getBatch(sealed *bundle) *batch { return sealed.content.(*batch) }
@@ -89,10 +92,8 @@ func (batch *batch) startPreparation() {
 	})
 }
 
-// Countersign records the answer of member to challenge. reply gets the next commitment or a refusal, if any.
-func (gateway *Gateway) Countersign(
-	member *Member, challenge wire.Digest, countersignature *protocol.Countersignature, reply func(*protocol.Response),
-) {
+// Countersign records the protocol.Countersign request of member. reply gets the next commitment or a refusal, if any.
+func (gateway *Gateway) Countersign(member *Member, request *protocol.Request, reply func(*protocol.Response)) {
 	if member.state == memberDropped {
 		reply(member.refusal)
 		return
@@ -105,10 +106,11 @@ func (gateway *Gateway) Countersign(
 	}
 	batch := getBatch(member.bundle)
 	position := slices.Index(batch.members, member)
-	if batch.draft.challenge != challenge || batch.countersignatures[position] != nil {
+	if batch.draft.challenge != *request.Digest || batch.countersignatures[position] != nil {
 		return
 	}
-	batch.countersignatures[position] = countersignature
+	batch.countersignatures[position] = request.Countersignature
+	batch.evidence[position] = request.Evidence
 	batch.progressAt = gateway.Host.Now()
 	if batch.firstSignedAt.IsZero() {
 		batch.firstSignedAt = batch.progressAt
@@ -173,14 +175,17 @@ func (batch *batch) startAssembly() {
 	}
 	gateway.runWork(func() func() {
 		encoded.setCumulativeFingerprint(gateway.Round, manifest)
-		positions, err := encoded.findInvalidMembers(gateway.Round, gateway.Roster, manifest)
+		evidence, positions, err := encoded.collectEvidence(gateway.Round, gateway.Roster, manifest, batch.evidence)
+		if err == nil && len(positions) == 0 {
+			positions, err = encoded.findInvalidMembers(gateway.Round, gateway.Roster, manifest)
+		}
 		if err != nil {
 			return func() { batch.handleSpoolFailure(err) }
 		}
 		if len(positions) > 0 {
 			return func() { batch.rejectCountersignatures(positions) }
 		}
-		outgoing := encoded.assembleDelivery(gateway.Round, manifest)
+		outgoing := encoded.assembleDelivery(gateway.Round, manifest, evidence)
 		return func() {
 			batch.digest = outgoing.subject
 			batch.uploads = nil

@@ -110,7 +110,7 @@ func (gateway *Gateway) HandleShardResponse(
 // restoreHead decodes a head that was made before a restart, and offers its shards to the validators that lack them.
 func (gateway *Gateway) restoreHead(head *round.Batch, shards [][]uint32) (completion func()) {
 	encoded := newDraft(gateway.Round, *head.GetCommitment(), gateway.Round.Layout.Decode(shards))
-	outgoing := encoded.assembleDelivery(gateway.Round, &head.Certificate.Manifest)
+	outgoing := encoded.assembleDelivery(gateway.Round, &head.Certificate.Manifest, nil)
 	hospital := int(head.GetCommitment().Hospital)
 	return func() {
 		if gateway.findLastBatch(identity.HospitalIndex(hospital)) != nil {

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/secagg/merkle"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -61,17 +62,19 @@ func (encoded *draft) findInvalidMembers(
 	if slices.Equal(encoded.computeIncrementFingerprint(context, manifest), manifest.SumFingerprints()) {
 		return nil, nil
 	}
-	fingerprints, err := computeFingerprints(context.Layout, encoded.challenge, encoded.updates)
-	for position, actual := range fingerprints {
+	err := visitUpdates(context.Layout, encoded.updates, func(position int, values []uint32) {
+		actual := context.Layout.FingerprintVector(encoded.challenge, values)
 		if !slices.Equal(actual, manifest.Countersignatures[position].GetFingerprint()) {
 			positions = append(positions, position)
 		}
-	}
+	})
 	return positions, err
 }
 
-// assembleDelivery returns the delivery that sends each validator manifest and its own shard.
-func (encoded *draft) assembleDelivery(context *round.Context, manifest *protocol.BatchManifest) *delivery {
+// assembleDelivery returns the delivery that sends each validator manifest, evidence and its own shard.
+func (encoded *draft) assembleDelivery(
+	context *round.Context, manifest *protocol.BatchManifest, evidence *layerproof.BatchEvidence,
+) *delivery {
 	outgoing := &delivery{
 		subject:     manifest.ComputeDigest(context.Domain),
 		probeKind:   wire.KindShardProbe,
@@ -82,7 +85,9 @@ func (encoded *draft) assembleDelivery(context *round.Context, manifest *protoco
 	}
 	for index, shard := range encoded.shards {
 		proof := encoded.tree.ProveLeaf(index)
-		part := protocol.ShardDelivery{Round: context.Domain.Round, Manifest: *manifest, Proof: proof}
+		part := protocol.ShardDelivery{
+			Round: context.Domain.Round, Manifest: *manifest, Proof: proof, Evidence: evidence,
+		}
 		outgoing.addRecipient(wire.NewMessage(wire.KindShardDelivery, part).WithBody(field.AsBytes(shard)))
 	}
 	return outgoing

@@ -5,8 +5,8 @@ import "time"
 // computeExpiry returns when the batch drops the members that have not countersigned.
 func (batch *batch) computeExpiry() time.Time {
 	gateway := batch.gateway
-	minTimeout := gateway.TimeoutFactor.Scale(maxLag)
-	timeout := gateway.TimeoutFactor.Scale(responseTimeout)
+	minTimeout := gateway.TimeoutFactor.Scale(maxLag + gateway.Round.GetEvidenceTime())
+	timeout := gateway.TimeoutFactor.Scale(responseTimeout + gateway.Round.GetEvidenceTime())
 	if batch.isDelayedByFailedMembers() {
 		timeout = minTimeout
 	}

@@ -142,7 +142,8 @@ func TestGuestsCannotSpendTheLedgerQuotaOfAGateway(t *testing.T) {
 		envelope.IsDropped = envelope.Message.Kind != wire.KindPeerStatus
 	}
 	for index := range groupCount {
-		commitments := bytes.Repeat([]byte{byte(index)}, escrow.GetCommitmentsLength(cluster.Committee.GetThreshold()))
+		scheme := escrow.Scheme{Threshold: cluster.Committee.GetThreshold(), MaskLayerCount: 1}
+		commitments := bytes.Repeat([]byte{byte(index)}, scheme.GetCommitmentsLength())
 		for _, guest := range guests {
 			guest.Opening, guest.CheckIn = guests[0].Opening, protocol.Request{
 				Operation: protocol.SubmitCheckIn,

@@ -151,21 +151,20 @@ func sumUpdates(layout dispersal.Layout, initial []uint32, updates []*maskedUpda
 	return sum, cmp.Or(chunkErrors...)
 }
 
-// computeFingerprints returns the fingerprint of each of updates. It runs outside the event loop.
-func computeFingerprints(layout dispersal.Layout, challenge wire.Digest, updates []*maskedUpdate) ([][]uint32, error) {
+// visitUpdates passes visit the values of each of updates. It runs outside the event loop.
+func visitUpdates(layout dispersal.Layout, updates []*maskedUpdate, visit func(position int, values []uint32)) error {
 	getBuffer := sync.OnceValue(func() []uint32 { return make([]uint32, layout.ParameterCount) })
-	var fingerprints [][]uint32
-	for _, update := range updates {
+	for position, update := range updates {
 		values := update.values
 		if update.file != nil {
 			values = getBuffer()
 			if err := update.copyValues(values); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		fingerprints = append(fingerprints, layout.FingerprintVector(challenge, values))
+		visit(position, values)
 	}
-	return fingerprints, nil
+	return nil
 }
 
 func (update *maskedUpdate) copyValues(vector []uint32) error {

@@ -16,22 +16,7 @@ const keyProofLength = 2 * escrow.ScalarLength
 // relation says that image is the mask key times base.
 type relation struct{ base, image *edwards25519.Point }
 
-// proveKey returns a Schnorr signature of message under key. With relations it is a Chaum-Pedersen proof that key
-// satisfies them too.
-func proveKey(message wire.Digest, key *edwards25519.Scalar, relations ...relation) []byte {
-	publicKey := new(edwards25519.Point).ScalarBaseMult(key)
-	relations = append(relations, relation{edwards25519.NewGeneratorPoint(), publicKey})
-	transcript := encodeRelations(message, relations)
-	// The nonce depends on all that the challenge depends on, so no nonce meets two challenges.
-	nonce := hashToScalar("nonce", key.Bytes(), transcript)
-	for _, relation := range relations {
-		transcript = append(transcript, new(edwards25519.Point).ScalarMult(nonce, relation.base).Bytes()...)
-	}
-	challenge := hashToScalar("challenge", transcript)
-	return append(challenge.Bytes(), nonce.MultiplyAdd(challenge, key, nonce).Bytes()...)
-}
-
-// verifyKeyProof checks a result of proveKey. All points must be in the subgroup of prime order.
+// verifyKeyProof checks a Chaum-Pedersen proof. All points must be in the subgroup of prime order.
 func verifyKeyProof(message wire.Digest, proof []byte, publicKey *edwards25519.Point, relations ...relation) bool {
 	if len(proof) != keyProofLength {
 		return false

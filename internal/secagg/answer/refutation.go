@@ -3,12 +3,11 @@ package answer
 import (
 	"fmt"
 
-	"filippo.io/edwards25519"
-
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/secagg/normproof"
 	"tavora.example/fedledger/internal/secagg/prg"
+	"tavora.example/fedledger/internal/secagg/sketch"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -26,26 +25,8 @@ type Refutation struct {
 	Proof       []byte
 }
 
-// CreateRefutation opens the edge. The workstation must have verified that the ledger records the dispute: only then
-// is the neighbor faulty, and the mask known to the adversary already.
-func (dispute *Dispute) CreateRefutation(maskKey escrow.Scalar) (*Refutation, error) {
-	key, err := dispute.Member.DecodeMaskKey(maskKey)
-	if err != nil {
-		return nil, err
-	}
-	neighborKey, err := dispute.Neighbor.DecodePublicKey()
-	if err != nil {
-		return nil, err
-	}
-	sharedPoint := new(edwards25519.Point).ScalarMult(key, neighborKey)
-	return &Refutation{
-		SharedPoint: escrow.EncodePoint(sharedPoint),
-		Proof:       proveKey(dispute.computeDigest(), key, relation{neighborKey, sharedPoint}),
-	}, nil
-}
-
-// VerifyRefutation returns the seed of the edge's mask. refutation is untrusted.
-func (dispute *Dispute) VerifyRefutation(refutation *Refutation) (prg.Seed, error) {
+// verifyRefutation returns the seed of the edge's mask. refutation is untrusted.
+func (dispute *Dispute) verifyRefutation(refutation *Refutation) (prg.Seed, error) {
 	publicKey, err := dispute.Member.DecodePublicKey()
 	if err != nil {
 		return prg.Seed{}, err
@@ -69,22 +50,12 @@ func (dispute *Dispute) computeDigest() wire.Digest {
 	return dispute.Subject.Masks.Domain.Hash("dispute", dispute)
 }
 
-// ComputeCommitment returns the correct commitment to the edge whose mask has seed. It sketches that whole mask.
-func (subject Subject) ComputeCommitment(seed prg.Seed) normproof.Commitment {
-	openings, _ := subject.sketchEdges([]prg.Term{{Seed: seed}})
-	return openings[0].ComputeCommitment()
-}
-
-// RefutationLength is the number of bytes that AppendTo appends.
-const RefutationLength = len(escrow.Point{}) + keyProofLength
-
-// AppendTo appends the fixed-width form of refutation to data.
-func (refutation *Refutation) AppendTo(data []byte) []byte {
-	return append(append(data, refutation.SharedPoint[:]...), refutation.Proof...)
-}
-
-// GetRefutation returns the element at index of the refutations that AppendTo has written to data.
-func GetRefutation(data []byte, index int) Refutation {
-	data = data[index*RefutationLength:][:RefutationLength]
-	return Refutation{SharedPoint: escrow.Point(data), Proof: data[len(escrow.Point{}):]}
+// computeCommitment returns the correct commitment to the edge whose mask has seed. It sketches that whole mask.
+func (subject Subject) computeCommitment(seed prg.Seed) normproof.Commitment {
+	sources := []sketch.Source{prg.NewMaskSet([]prg.Term{{Seed: seed}}).AddTo}
+	edgeSketch := sketch.NewMatrix(subject.Seed).ComputeSketches(sources, 0, subject.ParameterCount)[0]
+	opening := normproof.Opening{BlindingSeed: subject.Masks.Domain.Hash("edge-blinding", subject.Seed, seed[:])}
+	// The sketches of format 2 were half as long, and trailing zeros do not change a commitment.
+	copy(opening.Sketch[:], edgeSketch[:])
+	return opening.ComputeCommitment()
 }

@@ -60,8 +60,13 @@ func (layout Layout) MatchesFingerprint(challenge wire.Digest, index int, shard,
 		checkElements(shard, layout.GetShardLength()) != nil {
 		return false
 	}
-	projectionCount := len(fingerprint) / layout.RowCount
-	rows := slices.Collect(slices.Chunk(fingerprint, projectionCount))
-	expected := newBasis(findPresent(rows, projectionCount)).interpolateShard(rows, index)
-	return slices.Equal(layout.projectRows(newChallengeCoefficients(challenge), shard), expected)
+	actual := layout.projectRows(newChallengeCoefficients(challenge), shard)
+	return slices.Equal(actual, layout.ExtendImage(fingerprint, index))
+}
+
+// ExtendImage returns the image of the shard at index under a linear map. rowImages holds that of each row in sequence.
+func (layout Layout) ExtendImage(rowImages []uint32, index int) []uint32 {
+	imageLength := len(rowImages) / layout.RowCount
+	rows := slices.Collect(slices.Chunk(rowImages, imageLength))
+	return newBasis(findPresent(rows, imageLength)).interpolateShard(rows, index)
 }

@@ -19,36 +19,41 @@ type Deal struct {
 // A malformed recipient key gets a ciphertext of zero bytes. Ephemeral keys come from crypto/rand, so random
 // determines Secrets and Commitments but not Ciphertexts.
 func NewDeal(
-	random io.Reader, domain wire.Domain, workstation uint32, threshold int, recipients []PublicShareKey,
+	random io.Reader, domain wire.Domain, workstation uint32, scheme Scheme, recipients []PublicShareKey,
 ) (*Deal, error) {
-	if threshold < 1 || threshold > len(recipients) {
-		return nil, fmt.Errorf("threshold=%d, expected 1 to len(recipients)=%d", threshold, len(recipients))
+	if scheme.Threshold < 1 || scheme.Threshold > len(recipients) {
+		return nil, fmt.Errorf("threshold=%d, expected 1 to len(recipients)=%d", scheme.Threshold, len(recipients))
 	}
-	maskKey, err := newRandomPolynomial(random, threshold)
-	if err != nil {
-		return nil, fmt.Errorf("share the mask key: %w", err)
+	if scheme.MaskLayerCount < 1 || scheme.MaskLayerCount > MaxMaskLayerCount {
+		return nil, fmt.Errorf("mask_layer_count=%d, expected 1 to %d", scheme.MaskLayerCount, MaxMaskLayerCount)
 	}
-	selfMaskSeed, err := newRandomPolynomial(random, threshold)
-	if err != nil {
-		return nil, fmt.Errorf("share the self-mask seed: %w", err)
+	polynomials := make([]polynomial, scheme.countSecrets())
+	for secret := range polynomials {
+		var err error
+		polynomials[secret], err = newRandomPolynomial(random, scheme.Threshold)
+		if err != nil {
+			return nil, fmt.Errorf("share secret %d: %w", secret, err)
+		}
 	}
-	return dealPolynomials(domain, workstation, maskKey, selfMaskSeed, recipients)
+	return dealPolynomials(domain, workstation, polynomials, recipients)
 }
 
 func dealPolynomials(
-	domain wire.Domain, workstation uint32, maskKey, selfMaskSeed polynomial, recipients []PublicShareKey,
+	domain wire.Domain, workstation uint32, polynomials []polynomial, recipients []PublicShareKey,
 ) (*Deal, error) {
-	deal := &Deal{
-		Secrets:     Secrets{MaskKey: maskKey.getSecret(), SelfMaskSeed: selfMaskSeed.getSecret()},
-		Commitments: selfMaskSeed.appendCommitments(maskKey.appendCommitments(nil)),
+	deal := &Deal{}
+	plaintexts := make([][]byte, len(recipients))
+	for secret, coefficients := range polynomials {
+		deal.Secrets[secret] = coefficients.getSecret()
+		deal.Commitments = coefficients.appendCommitments(deal.Commitments)
+		for index := range plaintexts {
+			share := coefficients.computeShare(index)
+			plaintexts[index] = append(plaintexts[index], share[:]...)
+		}
 	}
 	context := newEncryptionContext(domain, workstation, deal.Commitments)
-	shares := make([]Shares, len(recipients))
-	for index := range shares {
-		shares[index] = Shares{MaskKey: maskKey.computeShare(index), SelfMaskSeed: selfMaskSeed.computeShare(index)}
-	}
 	var err error
-	deal.Ciphertexts, err = context.encryptShares(recipients, shares)
+	deal.Ciphertexts, err = context.encryptShares(recipients, plaintexts)
 	if err != nil {
 		return nil, err
 	}

@@ -17,14 +17,15 @@ import (
 var testDomain = wire.Domain{Ledger: wire.Digest{1}, Epoch: 2, Round: 3}
 
 type testCommittee struct {
-	threshold   int
-	privateKeys []*PrivateShareKey
-	publicKeys  []PublicShareKey
-	random      *rand.ChaCha8
+	threshold      int
+	maskLayerCount int
+	privateKeys    []*PrivateShareKey
+	publicKeys     []PublicShareKey
+	random         *rand.ChaCha8
 }
 
 func newTestCommittee(validatorCount, threshold int) *testCommittee {
-	committee := &testCommittee{threshold: threshold, random: rand.NewChaCha8([32]byte{})}
+	committee := &testCommittee{threshold: threshold, maskLayerCount: 1, random: rand.NewChaCha8([32]byte{})}
 	for index := range validatorCount {
 		key := DeriveShareKey([32]byte{byte(index)})
 		committee.privateKeys = append(committee.privateKeys, key)
@@ -41,7 +42,12 @@ func requireValue[T any](value T, err error) T {
 }
 
 func (committee *testCommittee) newDeal(workstation uint32) *Deal {
-	return requireValue(NewDeal(committee.random, testDomain, workstation, committee.threshold, committee.publicKeys))
+	scheme := committee.getScheme()
+	return requireValue(NewDeal(committee.random, testDomain, workstation, scheme, committee.publicKeys))
+}
+
+func (committee *testCommittee) getScheme() Scheme {
+	return Scheme{committee.threshold, committee.maskLayerCount}
 }
 
 func (committee *testCommittee) newPolynomial() polynomial {
@@ -49,7 +55,7 @@ func (committee *testCommittee) newPolynomial() polynomial {
 }
 
 func (committee *testCommittee) openShares(validatorIndex int, sealed ...SealedShares) []*Shares {
-	return OpenShares(committee.privateKeys[validatorIndex], testDomain, committee.threshold, validatorIndex, sealed)
+	return OpenShares(committee.privateKeys[validatorIndex], testDomain, committee.getScheme(), validatorIndex, sealed)
 }
 
 func TestCopiedCiphertextDoesNotOpen(t *testing.T) {
@@ -61,15 +67,16 @@ func TestCopiedCiphertextDoesNotOpen(t *testing.T) {
 		t.Fatalf("opened=%v, expected shares for the original workstation only", opened)
 	}
 	for _, domain := range []wire.Domain{{Epoch: 2, Round: 3}, {Ledger: testDomain.Ledger, Epoch: 2, Round: 4}} {
-		if OpenShares(committee.privateKeys[0], domain, 2, 0, []SealedShares{original})[0] != nil {
+		if OpenShares(committee.privateKeys[0], domain, Scheme{2, 1}, 0, []SealedShares{original})[0] != nil {
 			t.Errorf("ciphertext opened in domain %+v", domain)
 		}
 	}
 	key := committee.privateKeys[0]
-	if key.decryptShares(testDomain, 0, SealedShares{7, otherDeal.Commitments, original.Ciphertext, nil}) != nil {
+	other := SealedShares{7, otherDeal.Commitments, original.Ciphertext, nil}
+	if key.decryptShares(testDomain, Scheme{2, 1}, 0, other) != nil {
 		t.Error("ciphertext decrypted under other commitments")
 	}
-	if key.decryptShares(testDomain, 1, original) != nil {
+	if key.decryptShares(testDomain, Scheme{2, 1}, 1, original) != nil {
 		t.Error("ciphertext decrypted under another validator index")
 	}
 }
@@ -77,7 +84,8 @@ func TestCopiedCiphertextDoesNotOpen(t *testing.T) {
 // encryptShares encrypts the same shares for each validator.
 func (committee *testCommittee) encryptShares(workstation uint32, commitments Commitments, shares Shares) [][]byte {
 	context := newEncryptionContext(testDomain, workstation, commitments)
-	repeated := slices.Repeat([]Shares{shares}, len(committee.publicKeys))
+	plaintext := slices.Concat(shares[0][:], shares[1][:], shares[2][:])[:(1+committee.maskLayerCount)*ScalarLength]
+	repeated := slices.Repeat([][]byte{plaintext}, len(committee.publicKeys))
 	return requireValue(context.encryptShares(committee.publicKeys, repeated))
 }
 
@@ -97,9 +105,9 @@ func TestOpenSharesRejectsInvalidDeals(t *testing.T) {
 			return commitments, shares
 		}
 	}
-	addOutputCase("wrong mask key share", func(_ Commitments, shares *Shares) { shares.MaskKey[0] ^= 1 })
-	addOutputCase("wrong seed share", func(_ Commitments, shares *Shares) { shares.SelfMaskSeed[0] ^= 1 })
-	addOutputCase("non-canonical share", func(_ Commitments, shares *Shares) { shares.MaskKey[31] = 0xff })
+	addOutputCase("wrong mask key share", func(_ Commitments, shares *Shares) { shares[MaskKey][0] ^= 1 })
+	addOutputCase("wrong seed share", func(_ Commitments, shares *Shares) { shares[SelfMaskSeed][0] ^= 1 })
+	addOutputCase("non-canonical share", func(_ Commitments, shares *Shares) { shares[MaskKey][31] = 0xff })
 	addOutputCase("undecodable point", func(commitments Commitments, _ *Shares) {
 		copy(commitments[len(commitments)-PointLength:], offCurvePoint[:])
 	})
@@ -182,11 +190,12 @@ func TestMalformedRecipientDoesNotStopDeal(t *testing.T) {
 func TestNewDealRejectsInvalidArguments(t *testing.T) {
 	committee := newTestCommittee(4, 2)
 	for _, threshold := range []int{0, 5} {
-		if _, err := NewDeal(committee.random, testDomain, 1, threshold, committee.publicKeys); err == nil {
+		if _, err := NewDeal(committee.random, testDomain, 1, Scheme{threshold, 1}, committee.publicKeys); err == nil {
 			t.Errorf("threshold=%d: expected an error", threshold)
 		}
 	}
-	if _, err := NewDeal(bytes.NewReader(make([]byte, 200)), testDomain, 1, 2, committee.publicKeys); err == nil {
+	exhausted := bytes.NewReader(make([]byte, 200))
+	if _, err := NewDeal(exhausted, testDomain, 1, Scheme{2, 1}, committee.publicKeys); err == nil {
 		t.Error("exhausted random source: expected an error")
 	}
 }
@@ -196,11 +205,11 @@ func TestSecretsAreRedacted(t *testing.T) {
 	outputs := []string{string(requireValue(json.Marshal(secrets)))}
 	for _, verb := range []string{"%v", "%+v", "%#v", "%x", "%s", "%d"} {
 		outputs = append(outputs, fmt.Sprintf(verb, secrets),
-			fmt.Sprintf(verb, []any{DeriveShareKey([32]byte{}), &secrets.MaskKey}))
+			fmt.Sprintf(verb, []any{DeriveShareKey([32]byte{}), &secrets[MaskKey], secrets[SelfMaskSeed]}))
 	}
 	for _, output := range outputs {
-		if strings.Count(output, redactedText) != 2 {
-			t.Errorf("output=%s, expected two placeholders", output)
+		if strings.Count(output, redactedText) != 3 {
+			t.Errorf("output=%s, expected three placeholders", output)
 		}
 	}
 }
@@ -231,7 +240,7 @@ func FuzzOpenShares(f *testing.F) {
 	committee := newTestCommittee(4, 2)
 	deal := committee.newDeal(1)
 	valid := committee.openShares(0, SealedShares{1, deal.Commitments, deal.Ciphertexts[0], nil})[0]
-	f.Add([]byte(deal.Commitments), slices.Concat(valid.MaskKey[:], valid.SelfMaskSeed[:]))
+	f.Add([]byte(deal.Commitments), slices.Concat(valid[MaskKey][:], valid[SelfMaskSeed][:]))
 	f.Add([]byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, commitments, data []byte) {
 		padded := slices.Concat(data, make([]byte, 2*ScalarLength))
@@ -246,8 +255,8 @@ func FuzzOpenShares(f *testing.F) {
 			return
 		}
 		// At validator index 0, a share commits to the sum of the coefficients.
-		for index, share := range []Scalar{shares.MaskKey, shares.SelfMaskSeed} {
-			points := selectPolynomial(commitments, index == 1)
+		for index, share := range []Scalar{shares[MaskKey], shares[SelfMaskSeed]} {
+			points := SelectPolynomial(commitments, 2, Secret(index))
 			sum := requireValue(Point(points).Decode())
 			sum.Add(sum, requireValue(Point(points[PointLength:]).Decode()))
 			if new(edwards25519.Point).ScalarBaseMult(requireScalar(share)).Equal(sum) != 1 {

@@ -1,4 +1,4 @@
-// Package escrow shares a workstation's two round secrets among the validators and recovers them.
+// Package escrow shares a workstation's round secrets among the validators and recovers them.
 //
 // Each secret is the constant term of a polynomial with threshold coefficients over the scalar field of edwards25519.
 // The validators hold the evaluations at 1, -1, 2, -2 and so on. Each gets its own encrypted to its share key, and
@@ -44,20 +44,45 @@ func (scalar Scalar) Decode() (*edwards25519.Scalar, error) {
 	return edwards25519.NewScalar().SetCanonicalBytes(scalar[:])
 }
 
+// Secret is the index of a secret in Secrets, Shares and Commitments.
+type Secret int
+
+// A workstation has a self-mask seed, and one mask key for each mask layer.
+const (
+	MaskKey Secret = iota
+	SelfMaskSeed
+	SecondMaskKey
+	maxSecretCount
+)
+
+// MaxMaskLayerCount is the number of mask layers of a round that can be investigated.
+const MaxMaskLayerCount = 2
+
+// SelectMaskKey returns the mask key of layer, which is 0 or 1.
+func SelectMaskKey(layer int) Secret { return [...]Secret{MaskKey, SecondMaskKey}[layer] }
+
 // Secrets are the independent secrets of one workstation in one round. They mask at most one update.
-type Secrets struct{ MaskKey, SelfMaskSeed Scalar }
+// With one mask layer, SecondMaskKey is zero.
+type Secrets [maxSecretCount]Scalar
 
 // Shares are one validator's shares of one workstation's Secrets. A valid share is never zero.
-type Shares struct{ MaskKey, SelfMaskSeed Scalar }
+type Shares [maxSecretCount]Scalar
 
-// Commitments holds threshold points for the mask key and then threshold points for the self-mask seed,
-// each list starting with the constant term.
-type Commitments []byte
+// Scheme holds the parameters of all deals of one round.
+type Scheme struct{ Threshold, MaskLayerCount int }
+
+func (scheme Scheme) countSecrets() Secret { return Secret(1 + scheme.MaskLayerCount) }
 
 // GetCommitmentsLength returns the length of Commitments in bytes.
-func GetCommitmentsLength(threshold int) int { return 2 * threshold * PointLength }
+func (scheme Scheme) GetCommitmentsLength() int {
+	return int(scheme.countSecrets()) * scheme.Threshold * PointLength
+}
 
-// GetMaskPublicKey returns the commitment to the mask key, or an encoding of the identity if commitments is too short.
+// Commitments holds threshold points for each secret, each list starting with the constant term. Its length states the
+// number of mask layers, so a signature or an encryption context that covers it is valid for no other number.
+type Commitments []byte
+
+// GetMaskPublicKey returns the commitment to MaskKey, or an encoding of the identity if commitments is too short.
 func (commitments Commitments) GetMaskPublicKey() Point {
 	if len(commitments) < PointLength {
 		return Point{}
@@ -65,10 +90,12 @@ func (commitments Commitments) GetMaskPublicKey() Point {
 	return Point(commitments)
 }
 
-// selectPolynomial returns the half of Commitments or Hints that belongs to one of the two secrets.
-func selectPolynomial(encoding []byte, isSelfMaskSeed bool) []byte {
-	if isSelfMaskSeed {
-		return encoding[len(encoding)/2:]
+// SelectPolynomial returns the threshold points of secret in Commitments or Hints, or nil if encoding is too short.
+func SelectPolynomial(encoding []byte, threshold int, secret Secret) []byte {
+	length := threshold * PointLength
+	end := int(secret+1) * length
+	if len(encoding) < end {
+		return nil
 	}
-	return encoding[:len(encoding)/2]
+	return encoding[end-length : end]
 }

@@ -16,14 +16,12 @@ import (
 // Shares are encrypted with hashed Diffie-Hellman and one ephemeral key for all validators. docs/share-encryption.md
 // has the security argument. A ciphertext is
 //
-//	| ephemeral Point | AES-256-GCM of the two shares |
+//	| ephemeral Point | AES-256-GCM of the shares |
 const (
 	authenticationTagLength = 16
-	sealedSharesLength      = 2*ScalarLength + authenticationTagLength
-	edwardsCiphertextLength = PointLength + sealedSharesLength
 
 	// CiphertextLength is the greatest length of one validator's encrypted Shares, which is that for a P-256 key.
-	CiphertextLength = publicShareKeyLength + sealedSharesLength
+	CiphertextLength = publicShareKeyLength + int(maxSecretCount)*ScalarLength + authenticationTagLength
 )
 
 // zeroNonce is safe because each AES key encrypts one message.
@@ -53,9 +51,9 @@ func deriveCipher(info []byte, ephemeralKey Point, recipient PublicShareKey, sha
 	return authenticated
 }
 
-// encryptShares returns the ciphertext of shares[i] for recipients[i]. A malformed recipient gets zero bytes, and its
-// owner then holds no share.
-func (context encryptionContext) encryptShares(recipients []PublicShareKey, shares []Shares) ([][]byte, error) {
+// encryptShares returns the ciphertext of plaintexts[i] for recipients[i]. A malformed recipient gets zero bytes, and
+// its owner then holds no share.
+func (context encryptionContext) encryptShares(recipients []PublicShareKey, plaintexts [][]byte) ([][]byte, error) {
 	uniformBytes := make([]byte, 2*ScalarLength)
 	_, _ = rand.Read(uniformBytes) // Never fails.
 	ephemeral, err := edwards25519.NewScalar().SetUniformBytes(uniformBytes)
@@ -66,7 +64,7 @@ func (context encryptionContext) encryptShares(recipients []PublicShareKey, shar
 	ciphertexts := make([][]byte, len(recipients))
 	for index, recipient := range recipients {
 		info := context.getInfo(index)
-		plaintext := slices.Concat(shares[index].MaskKey[:], shares[index].SelfMaskSeed[:])
+		plaintext := plaintexts[index]
 		if !recipient.isEdwards() {
 			ciphertexts[index], err = sealP256(recipient, info, plaintext)
 			if err != nil {
@@ -74,7 +72,7 @@ func (context encryptionContext) encryptShares(recipients []PublicShareKey, shar
 			}
 			continue
 		}
-		ciphertext := make([]byte, edwardsCiphertextLength)
+		ciphertext := make([]byte, PointLength+len(plaintext)+authenticationTagLength)
 		if sharedPoint, isValid := recipient.getPoint().ComputeSharedPoint(ephemeral); isValid {
 			sealer := deriveCipher(info, ephemeralKey, recipient, sharedPoint)
 			ciphertext = sealer.Seal(append(ciphertext[:0], ephemeralKey[:]...), zeroNonce, plaintext, nil)
@@ -85,12 +83,14 @@ func (context encryptionContext) encryptShares(recipients []PublicShareKey, shar
 }
 
 // decryptShares returns nil unless the ciphertext was made for key, domain, validatorIndex and the rest of sealed.
-func (key *PrivateShareKey) decryptShares(domain wire.Domain, validatorIndex int, sealed SealedShares) *Shares {
+func (key *PrivateShareKey) decryptShares(
+	domain wire.Domain, scheme Scheme, validatorIndex int, sealed SealedShares,
+) *Shares {
 	info := newEncryptionContext(domain, sealed.Workstation, sealed.Commitments).getInfo(validatorIndex)
 	var plaintext []byte
 	var err error
-	switch len(sealed.Ciphertext) {
-	case edwardsCiphertextLength:
+	switch len(sealed.Ciphertext) - int(scheme.countSecrets())*ScalarLength - authenticationTagLength {
+	case PointLength:
 		ephemeralKey := Point(sealed.Ciphertext)
 		sharedPoint, isValid := ephemeralKey.ComputeSharedPoint(&key.scalar)
 		if !isValid {
@@ -98,7 +98,7 @@ func (key *PrivateShareKey) decryptShares(domain wire.Domain, validatorIndex int
 		}
 		opener := deriveCipher(info, ephemeralKey, key.publicKey, sharedPoint)
 		plaintext, err = opener.Open(nil, zeroNonce, sealed.Ciphertext[PointLength:], nil)
-	case CiphertextLength:
+	case publicShareKeyLength:
 		plaintext, err = key.openP256(info, sealed.Ciphertext)
 	default:
 		return nil
@@ -106,5 +106,9 @@ func (key *PrivateShareKey) decryptShares(domain wire.Domain, validatorIndex int
 	if err != nil {
 		return nil
 	}
-	return &Shares{MaskKey: Scalar(plaintext), SelfMaskSeed: Scalar(plaintext[ScalarLength:])}
+	var shares Shares
+	for secret := range scheme.countSecrets() {
+		shares[secret] = Scalar(plaintext[secret*ScalarLength:])
+	}
+	return &shares
 }

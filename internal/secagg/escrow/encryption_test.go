@@ -15,7 +15,7 @@ func TestAlteredCiphertextDoesNotDecrypt(t *testing.T) {
 		original,
 		nil,
 		original[1:],
-		slices.Concat(original, make([]byte, CiphertextLength-len(original))),
+		slices.Concat(original, make([]byte, publicShareKeyLength-PointLength)),
 		slices.Concat([]byte(addTorsion(original[:PointLength])), original[PointLength:]),
 	}
 	// These ephemeral keys give a shared point that everybody knows.
@@ -29,7 +29,7 @@ func TestAlteredCiphertextDoesNotDecrypt(t *testing.T) {
 		ciphertexts = append(ciphertexts, altered)
 	}
 	for index, ciphertext := range ciphertexts {
-		shares := key.decryptShares(testDomain, 0, SealedShares{Workstation: 1, Ciphertext: ciphertext})
+		shares := key.decryptShares(testDomain, Scheme{2, 1}, 0, SealedShares{Workstation: 1, Ciphertext: ciphertext})
 		if (shares != nil) != (index == 0) {
 			t.Errorf("ciphertext %d: isDecrypted=%t, expected that of the original only", index, shares != nil)
 		}
@@ -47,7 +47,7 @@ func TestRecipientsOfOneDealGetUnrelatedCiphertexts(t *testing.T) {
 		}
 	}
 	sealed := SealedShares{Workstation: 1, Ciphertext: ciphertexts[0]}
-	if committee.privateKeys[2].decryptShares(testDomain, 0, sealed) != nil {
+	if committee.privateKeys[2].decryptShares(testDomain, Scheme{2, 1}, 0, sealed) != nil {
 		t.Error("validator 2 decrypted the shares of validator 0")
 	}
 }

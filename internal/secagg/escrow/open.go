@@ -24,12 +24,12 @@ type SealedShares struct {
 // OpenShares decrypts each entry of sealed and verifies it against its commitments, in parallel.
 // The result has nil for each invalid entry.
 func OpenShares(
-	key *PrivateShareKey, domain wire.Domain, threshold, validatorIndex int, sealed []SealedShares,
+	key *PrivateShareKey, domain wire.Domain, scheme Scheme, validatorIndex int, sealed []SealedShares,
 ) []*Shares {
 	candidates := make([]*candidateShares, len(sealed))
 	parallel.ForEachRange(len(sealed), openRangeLength, func(start, end int) {
 		for index := start; index < end; index++ {
-			candidates[index] = sealed[index].decryptCandidate(key, domain, threshold, validatorIndex)
+			candidates[index] = sealed[index].decryptCandidate(key, domain, scheme, validatorIndex)
 		}
 	})
 	opened := make([]*Shares, len(sealed))
@@ -38,13 +38,13 @@ func OpenShares(
 		var commitments []*edwards25519.Point
 		for _, candidate := range candidates[start:end] {
 			if candidate != nil {
-				values = append(values, candidate.values[:]...)
-				commitments = append(commitments, candidate.commitments[:]...)
+				values = append(values, candidate.values...)
+				commitments = append(commitments, candidate.commitments...)
 			}
 		}
 		isBatchValid := verifyCommitments(values, commitments)
 		for offset, candidate := range candidates[start:end] {
-			if candidate != nil && (isBatchValid || candidate.verifyValues()) {
+			if candidate != nil && (isBatchValid || verifyCommitments(candidate.values, candidate.commitments)) {
 				opened[start+offset] = candidate.shares
 			}
 		}
@@ -55,43 +55,38 @@ func OpenShares(
 // candidateShares holds decrypted shares, decoded in values, and the commitments that they have yet to match.
 type candidateShares struct {
 	shares      *Shares
-	values      [2]edwards25519.Scalar
-	commitments [2]*edwards25519.Point
-}
-
-func (candidate *candidateShares) verifyValues() bool {
-	return verifyCommitment(&candidate.values[0], candidate.commitments[0]) &&
-		verifyCommitment(&candidate.values[1], candidate.commitments[1])
+	values      []edwards25519.Scalar
+	commitments []*edwards25519.Point
 }
 
 // decryptCandidate returns nil if sealed is malformed.
 func (sealed SealedShares) decryptCandidate(
-	key *PrivateShareKey, domain wire.Domain, threshold, validatorIndex int,
+	key *PrivateShareKey, domain wire.Domain, scheme Scheme, validatorIndex int,
 ) *candidateShares {
-	if len(sealed.Commitments) != GetCommitmentsLength(threshold) {
+	if len(sealed.Commitments) != scheme.GetCommitmentsLength() {
 		return nil
 	}
-	shares := key.decryptShares(domain, validatorIndex, sealed)
+	shares := key.decryptShares(domain, scheme, validatorIndex, sealed)
 	if shares == nil {
 		return nil
 	}
-	candidate := &candidateShares{shares: shares}
-	for index, encoding := range []Scalar{shares.MaskKey, shares.SelfMaskSeed} {
+	candidate := &candidateShares{shares: shares, values: make([]edwards25519.Scalar, scheme.countSecrets())}
+	for secret := range scheme.countSecrets() {
+		encoding := shares[secret]
 		// Zero means "absent" in a recovery message, so a dealer could otherwise make its secret unrecoverable
 		// by choosing a polynomial with roots at honest validators.
 		if subtle.ConstantTimeCompare(encoding[:], make([]byte, ScalarLength)) == 1 {
 			return nil
 		}
-		if _, err := candidate.values[index].SetCanonicalBytes(encoding[:]); err != nil {
+		if _, err := candidate.values[secret].SetCanonicalBytes(encoding[:]); err != nil {
 			return nil
 		}
-		isSelfMaskSeed := index == 1
-		points, err := decodeCommittedPolynomial(selectPolynomial(sealed.Commitments, isSelfMaskSeed),
-			selectPolynomial(sealed.Hints, isSelfMaskSeed))
-		if err != nil || !isSelfMaskSeed && IsIdentity(new(edwards25519.Point).MultByCofactor(&points[0])) {
+		points, err := decodeCommittedPolynomial(SelectPolynomial(sealed.Commitments, scheme.Threshold, secret),
+			SelectPolynomial(sealed.Hints, scheme.Threshold, secret))
+		if err != nil || IsIdentity(new(edwards25519.Point).MultByCofactor(&points[0])) {
 			return nil
 		}
-		candidate.commitments[index] = points.computeShareCommitment(validatorIndex)
+		candidate.commitments = append(candidate.commitments, points.computeShareCommitment(validatorIndex))
 	}
 	return candidate
 }

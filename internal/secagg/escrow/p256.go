@@ -39,7 +39,7 @@ func (key *PrivateShareKey) getP256PublicKey() PublicShareKey {
 func sealP256(recipient PublicShareKey, info, plaintext []byte) ([]byte, error) {
 	key, err := suiteKEM.NewPublicKey(recipient[:])
 	if err != nil {
-		return make([]byte, CiphertextLength), nil
+		return make([]byte, publicShareKeyLength+len(plaintext)+authenticationTagLength), nil
 	}
 	return hpke.Seal(key, suiteKDF, suiteAEAD, info, plaintext)
 }

@@ -34,6 +34,13 @@ func (point Point) Decode() (*edwards25519.Point, error) {
 	return element.MultByCofactor(element), nil
 }
 
+// IsCommitmentTo reports whether point stands for secret times the generator. It is constant-time in secret.
+func (point Point) IsCommitmentTo(secret Scalar) bool {
+	element, pointErr := point.Decode()
+	value, scalarErr := secret.Decode()
+	return pointErr == nil && scalarErr == nil && verifyCommitment(value, element)
+}
+
 // IsIdentity reports whether element is the identity. As a mask public key, it would make its pair seeds public.
 func IsIdentity(element *edwards25519.Point) bool {
 	return element.Equal(edwards25519.NewIdentityPoint()) == 1

@@ -33,10 +33,10 @@ func TestTorsionChangesNeitherVerificationNorRecovery(t *testing.T) {
 		if committee.openShares(index, SealedShares{1, commitments, ciphertext, commitments.ComputeHints()})[0] == nil {
 			t.Errorf("validatorIndex=%d rejected valid shares", index)
 		}
-		messages = append(messages, slices.Concat(shares.MaskKey[:], shares.SelfMaskSeed[:]))
+		messages = append(messages, slices.Concat(shares[MaskKey][:], shares[SelfMaskSeed][:]))
 	}
 	messages[0][0] ^= 1 // Forces the verification of single shares.
-	secrets, _ := RecoverSecrets(3, []RecoveryTarget{{commitments, false}, {commitments, true}}, messages)
+	secrets, _ := RecoverSecrets(3, []RecoveryTarget{{commitments, MaskKey}, {commitments, SelfMaskSeed}}, messages)
 	if !slices.Equal(secrets, []Scalar{maskKey.getSecret(), seed.getSecret()}) {
 		t.Error("the secrets differ from the dealt ones")
 	}

@@ -12,14 +12,10 @@ import (
 // shared.
 const maxWindowLength = 8 * batchLength
 
-// RecoveryTarget names one secret of a workstation: its self-mask seed or its mask key.
+// RecoveryTarget names one secret of a workstation.
 type RecoveryTarget struct {
-	Commitments    Commitments
-	IsSelfMaskSeed bool
-}
-
-func (target RecoveryTarget) getPolynomial() []byte {
-	return selectPolynomial(target.Commitments, target.IsSelfMaskSeed)
+	Commitments Commitments
+	Secret      Secret
 }
 
 // RecoverSecrets returns the secret of each target, or nil and false if it cannot yet recover all of them.
@@ -34,8 +30,8 @@ func RecoverSecrets(threshold int, targets []RecoveryTarget, messages [][]byte) 
 			state.senders = append(state.senders, index)
 		}
 	}
-	for index, target := range targets {
-		if len(target.Commitments) != GetCommitmentsLength(threshold) || !state.hasEnoughShares(index) {
+	for index := range targets {
+		if state.getPolynomial(index) == nil || !state.hasEnoughShares(index) {
 			return nil, false
 		}
 	}
@@ -82,6 +78,10 @@ type batchResult struct {
 	faultySenders []int
 }
 
+func (state *recovery) getPolynomial(target int) []byte {
+	return SelectPolynomial(state.targets[target].Commitments, state.threshold, state.targets[target].Secret)
+}
+
 func (state *recovery) getShare(sender, target int) Scalar {
 	return Scalar(state.messages[sender][target*ScalarLength:])
 }
@@ -105,7 +105,7 @@ func (state *recovery) recoverBatch(start, end int) batchResult {
 	commitments := make([]*edwards25519.Point, end-start)
 	for offset := range secrets {
 		var err error
-		commitments[offset], err = Point(state.targets[start+offset].getPolynomial()).Decode()
+		commitments[offset], err = Point(state.getPolynomial(start + offset)).Decode()
 		if err != nil || !worker.interpolateSecret(&secrets[offset], start+offset, nil) {
 			return batchResult{}
 		}
@@ -172,7 +172,7 @@ func (worker *interpolator) correctSecret(
 		return true
 	}
 	knownFaultyCount := len(worker.faultySenders)
-	points, err := decodeCommittedPolynomial(worker.targets[target].getPolynomial(), nil)
+	points, err := decodeCommittedPolynomial(worker.getPolynomial(target), nil)
 	if err != nil || !worker.interpolateSecret(secret, target, points) {
 		return false
 	}

@@ -23,7 +23,7 @@ func newRecoveryFixture(validatorCount, threshold, targetCount int) recoveryFixt
 		coefficients := committee.newPolynomial()
 		halves := []Commitments{coefficients.appendCommitments(nil), otherCommitments}
 		fixture.targets = append(fixture.targets, RecoveryTarget{
-			slices.Concat(halves[target%2], halves[1-target%2]), target%2 == 1,
+			slices.Concat(halves[target%2], halves[1-target%2]), Secret(target % 2),
 		})
 		fixture.secrets = append(fixture.secrets, coefficients.getSecret())
 		for index := range fixture.messages {
@@ -48,7 +48,7 @@ func TestThresholdSharesRecoverDealtSecrets(t *testing.T) {
 		threshold := rapid.IntRange(1, min(validatorCount, 20)).Draw(t, "threshold")
 		committee := newTestCommittee(validatorCount, threshold)
 		deal := committee.newDeal(5)
-		targets := []RecoveryTarget{{deal.Commitments, false}, {deal.Commitments, true}}
+		targets := []RecoveryTarget{{deal.Commitments, MaskKey}, {deal.Commitments, SelfMaskSeed}}
 		messages := make([][]byte, validatorCount)
 		holders := rapid.SliceOfNDistinct(rapid.IntRange(0, validatorCount-1), threshold, threshold, rapid.ID).Draw(t,
 			"holders")
@@ -57,10 +57,10 @@ func TestThresholdSharesRecoverDealtSecrets(t *testing.T) {
 				t.Fatalf("recovery completed with fewer than %d shares", threshold)
 			}
 			shares := committee.openShares(holder, SealedShares{5, deal.Commitments, deal.Ciphertexts[holder], nil})[0]
-			messages[holder] = slices.Concat(shares.MaskKey[:], shares.SelfMaskSeed[:])
+			messages[holder] = slices.Concat(shares[MaskKey][:], shares[SelfMaskSeed][:])
 		}
 		secrets, isComplete := RecoverSecrets(threshold, targets, messages)
-		if !isComplete || secrets[0] != deal.Secrets.MaskKey || secrets[1] != deal.Secrets.SelfMaskSeed ||
+		if !isComplete || secrets[0] != deal.Secrets[MaskKey] || secrets[1] != deal.Secrets[SelfMaskSeed] ||
 			secrets[0] == secrets[1] {
 			t.Fatalf("isComplete=%t, expected the two distinct dealt secrets", isComplete)
 		}
@@ -150,7 +150,8 @@ func TestRecoveryDetectsErrorsThatCancelAcrossTargets(t *testing.T) {
 func FuzzRecoverSecrets(f *testing.F) {
 	fixture := newRecoveryFixture(4, 2, 3)
 	f.Add(fixture.messages[0], fixture.messages[0], []byte(fixture.targets[0].Commitments))
-	f.Add([]byte{}, make([]byte, 3*ScalarLength), make([]byte, GetCommitmentsLength(2)))
+	scheme := Scheme{Threshold: 2, MaskLayerCount: 1}
+	f.Add([]byte{}, make([]byte, 3*ScalarLength), make([]byte, scheme.GetCommitmentsLength()))
 	f.Fuzz(func(t *testing.T, firstMessage, secondMessage, commitments []byte) {
 		messages := [][]byte{firstMessage, secondMessage, fixture.messages[2], fixture.messages[3]}
 		if secrets, _ := RecoverSecrets(2, fixture.targets, messages); !slices.Equal(secrets, fixture.secrets) {

@@ -16,9 +16,6 @@ type Context struct {
 	Model  wire.Digest
 }
 
-// GetContext returns the context of the graph's masks.
-func (graph *Graph) GetContext() Context { return graph.context }
-
 // DerivePairTerm returns the term of workstation for its edge to neighbor, from their Diffie-Hellman value.
 func (context Context) DerivePairTerm(workstation, neighbor uint32, sharedPoint *edwards25519.Point) prg.Term {
 	return context.hashPairTerm(workstation, neighbor, escrow.SharedPoint(sharedPoint.Bytes()))

@@ -2,7 +2,8 @@
 //
 // A workstation adds a self mask and, for each neighbor, a pair mask that the neighbor subtracts. Neighbors are always
 // in different hospitals. The sum of the credited masked updates and the terms of an Unmasking is exactly the sum
-// of the credited updates. The package has no I/O or clock.
+// of the credited updates. A second mask layer adds another pair mask on each edge, from independent keys.
+// The package has no I/O or clock.
 package mask
 
 import (
@@ -32,6 +33,8 @@ type Graph struct {
 	context  Context
 	edgeSeed wire.Digest
 	members  []Member
+	// secondKeys holds the public keys of the second mask layer by position, or is nil.
+	secondKeys []escrow.Point
 	// hospitals is sorted by id.
 	hospitals []hospital
 }

@@ -9,30 +9,62 @@ import (
 	"tavora.example/fedledger/internal/secagg/prg"
 )
 
-// ListMaskTerms returns the terms that the member at position adds to its update: its self mask and one pair mask
-// for each neighbor. It is constant-time in secrets.
-func (graph *Graph) ListMaskTerms(position int, secrets escrow.Secrets) ([]prg.Term, error) {
-	if position < 0 || position >= len(graph.members) {
-		return nil, fmt.Errorf("position=%d is outside the roster of %d members", position, len(graph.members))
+// AddSecondLayer gives a new graph a second mask layer, whose publicKeys are by position.
+func (graph *Graph) AddSecondLayer(publicKeys []escrow.Point) { graph.secondKeys = publicKeys }
+
+func (graph *Graph) countLayers() int { return 1 + min(1, len(graph.secondKeys)) }
+
+// getMember returns the member at position with its public key of layer.
+func (graph *Graph) getMember(layer, position int) Member {
+	member := graph.members[position]
+	if layer > 0 {
+		member.MaskPublicKey = graph.secondKeys[position]
 	}
-	maskKey, err := graph.members[position].DecodeMaskKey(secrets.MaskKey)
+	return member
+}
+
+// Neighborhood holds all public values on which the masks of one member depend.
+type Neighborhood struct {
+	Context Context
+	// Layers lists, for each mask layer, the member and then its neighbors.
+	Layers [][]Member
+}
+
+// GetNeighborhood returns the neighborhood of the member at position.
+func (graph *Graph) GetNeighborhood(position int) Neighborhood {
+	neighborhood := Neighborhood{Context: graph.context, Layers: make([][]Member, graph.countLayers())}
+	for _, listed := range append([]int{position}, graph.ListNeighbors(position)...) {
+		for layer, members := range neighborhood.Layers {
+			neighborhood.Layers[layer] = append(members, graph.getMember(layer, listed))
+		}
+	}
+	return neighborhood
+}
+
+// ListTerms returns the terms that the member adds to its update in layer: the self mask in layer 0, and one pair mask
+// for each neighbor. It reads only the mask key of layer and the self-mask seed, and is constant-time in them.
+func (neighborhood Neighborhood) ListTerms(layer int, secrets *escrow.Secrets) (terms []prg.Term, err error) {
+	context := neighborhood.Context
+	member := neighborhood.Layers[layer][0]
+	maskKey, err := member.decodeMaskKey(secrets[escrow.SelectMaskKey(layer)])
 	if err != nil {
 		return nil, err
 	}
-	terms := []prg.Term{{Seed: graph.deriveSelfSeed(position, secrets.SelfMaskSeed)}}
-	for _, neighbor := range graph.ListNeighbors(position) {
-		sharedPoint, isValid := graph.members[neighbor].MaskPublicKey.ComputeSharedPoint(maskKey)
+	if layer == 0 {
+		terms = append(terms, prg.Term{Seed: context.deriveSelfSeed(member.Workstation, secrets[escrow.SelfMaskSeed])})
+	}
+	for _, neighbor := range neighborhood.Layers[layer][1:] {
+		sharedPoint, isValid := neighbor.MaskPublicKey.ComputeSharedPoint(maskKey)
 		if !isValid {
-			return nil, graph.members[neighbor].newPublicKeyError()
+			return nil, neighbor.newPublicKeyError()
 		}
-		terms = append(terms, graph.derivePairTerm(position, neighbor, sharedPoint))
+		terms = append(terms, context.hashPairTerm(member.Workstation, neighbor.Workstation, sharedPoint))
 	}
 	return terms, nil
 }
 
-func (graph *Graph) deriveSelfSeed(position int, selfMaskSeed escrow.Scalar) prg.Seed {
-	return prg.Seed(graph.context.Domain.Hash("self-mask", graph.context.Roster, graph.context.Model,
-		graph.members[position].Workstation, selfMaskSeed))
+func (context Context) deriveSelfSeed(workstation uint32, selfMaskSeed escrow.Scalar) prg.Seed {
+	return prg.Seed(context.Domain.Hash("self-mask", context.Roster, context.Model, workstation, selfMaskSeed))
 }
 
 func (graph *Graph) derivePairTerm(position, neighbor int, sharedPoint escrow.SharedPoint) prg.Term {
@@ -54,8 +86,8 @@ func (member Member) DecodePublicKey() (*edwards25519.Point, error) {
 	return point, nil
 }
 
-// DecodeMaskKey also checks the key against the roster, because a wrong key would silently corrupt the aggregate.
-func (member Member) DecodeMaskKey(encoding escrow.Scalar) (*edwards25519.Scalar, error) {
+// decodeMaskKey also checks the key against the roster, because a wrong key would silently corrupt the aggregate.
+func (member Member) decodeMaskKey(encoding escrow.Scalar) (*edwards25519.Scalar, error) {
 	publicKey, err := member.DecodePublicKey()
 	if err != nil {
 		return nil, err

@@ -33,7 +33,7 @@ func newKeyedMembers(hospitalSizes []int, seed uint64) ([]Member, []escrow.Secre
 	for position := range members {
 		maskKey := newScalar()
 		secrets[position] = escrow.Secrets{
-			MaskKey: escrow.Scalar(maskKey.Bytes()), SelfMaskSeed: escrow.Scalar(newScalar().Bytes()),
+			escrow.MaskKey: escrow.Scalar(maskKey.Bytes()), escrow.SelfMaskSeed: escrow.Scalar(newScalar().Bytes()),
 		}
 		members[position].MaskPublicKey = escrow.CommitScalar(maskKey)
 	}
@@ -43,9 +43,9 @@ func newKeyedMembers(hospitalSizes []int, seed uint64) ([]Member, []escrow.Secre
 func listPublishedSecrets(isCredited []bool, secrets []escrow.Secrets) []escrow.Scalar {
 	published := make([]escrow.Scalar, len(secrets))
 	for position := range secrets {
-		published[position] = secrets[position].MaskKey
+		published[position] = secrets[position][escrow.MaskKey]
 		if isCredited[position] {
-			published[position] = secrets[position].SelfMaskSeed
+			published[position] = secrets[position][escrow.SelfMaskSeed]
 		}
 	}
 	return published
@@ -70,7 +70,8 @@ func TestUnmaskedSumEqualsPlaintextSum(t *testing.T) {
 			}
 			field.AddVector(expected, update)
 			masked := slices.Clone(update)
-			prg.NewMaskSet(requireValue(graph.ListMaskTerms(position, secrets[position]))).AddTo(masked, 0)
+			prg.NewMaskSet(requireValue(graph.GetNeighborhood(position).ListTerms(0,
+				&secrets[position]))).AddTo(masked, 0)
 			if slices.Equal(masked, update) {
 				t.Fatalf("position=%d: masking did not change the update", position)
 			}
@@ -94,7 +95,7 @@ func TestUnmaskTermsOmitMasksBetweenCreditedMembers(t *testing.T) {
 		if !isCredited[position] {
 			continue
 		}
-		for _, term := range requireValue(graph.ListMaskTerms(position, secrets[position])) {
+		for _, term := range requireValue(graph.GetNeighborhood(position).ListTerms(0, &secrets[position])) {
 			termCounts[term]++
 		}
 		for _, neighbor := range graph.ListNeighbors(position) {
@@ -130,7 +131,7 @@ func TestSeedsAreBoundToRoundRosterAndModel(t *testing.T) {
 		NewGraph(testDomain, wire.Digest{}, testModelDigest, members),
 		NewGraph(testDomain, testRosterDigest, wire.Digest{}, members),
 	} {
-		for _, term := range requireValue(graph.ListMaskTerms(0, secrets[0])) {
+		for _, term := range requireValue(graph.GetNeighborhood(0).ListTerms(0, &secrets[0])) {
 			seeds[term.Seed] = true
 		}
 	}
@@ -149,17 +150,15 @@ func TestInvalidKeysAndArgumentsReturnErrors(t *testing.T) {
 		}
 	}
 	graph := newTestGraph(members)
-	_, err := graph.ListMaskTerms(2, secrets[0])
-	requireError("position outside the roster", err)
-	_, err = graph.ListMaskTerms(0, secrets[1])
+	_, err := graph.GetNeighborhood(0).ListTerms(0, &secrets[1])
 	requireError("secrets of another member", err)
 	_, err = graph.NewUnmasking(isCredited, published[:1], 1)
 	requireError("too few secrets", err)
-	_, err = graph.NewUnmasking(isCredited, []escrow.Scalar{secrets[0].SelfMaskSeed, published[1]}, 1)
+	_, err = graph.NewUnmasking(isCredited, []escrow.Scalar{secrets[0][escrow.SelfMaskSeed], published[1]}, 1)
 	requireError("self-mask seed of a dropout", err)
 	for _, key := range []escrow.Point{{}, {1}, {2}} {
 		graph = newTestGraph([]Member{members[0], {members[1].Workstation, members[1].Hospital, key}})
-		_, err = graph.ListMaskTerms(0, secrets[0])
+		_, err = graph.GetNeighborhood(0).ListTerms(0, &secrets[0])
 		requireError("masking with an invalid neighbor key", err)
 		_, err = requireValue(graph.NewUnmasking(isCredited, published, 1)).ComputePairSeeds(0)
 		requireError("unmasking with an invalid neighbor key", err)
@@ -167,12 +166,12 @@ func TestInvalidKeysAndArgumentsReturnErrors(t *testing.T) {
 }
 
 // One operation is a workstation's whole work, from the roster to its terms.
-func BenchmarkListMaskTerms(b *testing.B) {
+func BenchmarkListTerms(b *testing.B) {
 	for name, sizes := range map[string][]int{"equal": equalSizes, "skewed": skewedSizes} {
 		members, secrets := newKeyedMembers(sizes, 1)
 		b.Run(name, func(b *testing.B) {
 			for position := 0; b.Loop(); position = (position + 1) % len(members) {
-				requireValue(newTestGraph(members).ListMaskTerms(position, secrets[position]))
+				requireValue(newTestGraph(members).GetNeighborhood(position).ListTerms(0, &secrets[position]))
 			}
 		})
 	}

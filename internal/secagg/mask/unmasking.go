@@ -3,6 +3,7 @@ package mask
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -22,26 +23,55 @@ type Unmasking struct {
 	isCredited []bool
 	secrets    []escrow.Scalar
 	partCount  int
-	// maskKeys is set at the positions of the dropouts, and dropoutNeighbors at those of the credited members.
-	maskKeys         []*publishedScalar
+	// maskKeys holds the key of each layer at the positions of the dropouts. dropoutNeighbors is set at all others.
+	maskKeys         [][]*publishedScalar
 	dropoutNeighbors [][]int
 }
 
-// NewUnmasking takes in secrets, by position, the published self-mask seed of a credited member and the mask key of any
-// other. partCount is positive.
-func (graph *Graph) NewUnmasking(isCredited []bool, secrets []escrow.Scalar, partCount int) (*Unmasking, error) {
-	memberCount := len(graph.members)
-	if len(isCredited) != memberCount || len(secrets) != memberCount {
-		return nil, fmt.Errorf("len(isCredited)=%d and len(secrets)=%d, expected %d",
-			len(isCredited), len(secrets), memberCount)
+// SecretReference names one secret of the member at Position.
+type SecretReference struct {
+	Position int
+	Secret   escrow.Secret
+}
+
+// ListPublishedSecrets returns the secrets that unmask the sum: the self-mask seed of each credited member, and all
+// mask keys of each other one. The element at each position is of that member, and the second keys follow those.
+func (graph *Graph) ListPublishedSecrets(isCredited []bool) []SecretReference {
+	references := make([]SecretReference, len(isCredited))
+	for position := range isCredited {
+		if isCredited[position] {
+			references[position] = SecretReference{position, escrow.SelfMaskSeed}
+			continue
+		}
+		references[position] = SecretReference{position, escrow.MaskKey}
+		if graph.countLayers() > 1 {
+			references = append(references, SecretReference{position, escrow.SecondMaskKey})
+		}
 	}
-	maskKeys := make([]*publishedScalar, memberCount)
-	errs := make([]error, memberCount)
-	parallel.ForEachRange(memberCount, keyRangeLength, func(start, end int) {
+	return references
+}
+
+// NewUnmasking takes the secrets that ListPublishedSecrets names. partCount is positive.
+func (graph *Graph) NewUnmasking(isCredited []bool, secrets []escrow.Scalar, partCount int) (*Unmasking, error) {
+	references := graph.ListPublishedSecrets(isCredited)
+	if len(isCredited) != len(graph.members) || len(secrets) != len(references) {
+		return nil, fmt.Errorf("len(isCredited)=%d and len(secrets)=%d, expected %d and %d",
+			len(isCredited), len(secrets), len(graph.members), len(references))
+	}
+	keysByPosition := make([][]escrow.Scalar, len(isCredited))
+	for index, reference := range references {
+		if reference.Secret != escrow.SelfMaskSeed {
+			keysByPosition[reference.Position] = append(keysByPosition[reference.Position], secrets[index])
+		}
+	}
+	maskKeys := make([][]*publishedScalar, len(isCredited))
+	errs := make([]error, len(isCredited))
+	parallel.ForEachRange(len(isCredited), keyRangeLength, func(start, end int) {
 		for position := start; position < end; position++ {
-			if !isCredited[position] {
-				_, errs[position] = graph.members[position].DecodeMaskKey(secrets[position])
-				maskKeys[position] = newPublishedScalar(secrets[position])
+			for layer, key := range keysByPosition[position] {
+				_, err := graph.getMember(layer, position).decodeMaskKey(key)
+				errs[position] = cmp.Or(errs[position], err)
+				maskKeys[position] = append(maskKeys[position], newPublishedScalar(key))
 			}
 		}
 	})
@@ -77,18 +107,20 @@ func (unmasking *Unmasking) ComputePairSeeds(partIndex int) ([]byte, error) {
 		if len(dropouts) == 0 {
 			continue
 		}
-		publicKey, err := graph.members[position].DecodePublicKey()
-		if err != nil {
-			return nil, err
-		}
-		table.setPoint(publicKey)
-		products := make([]*edwards25519.Point, len(dropouts))
-		for index, dropout := range dropouts {
-			products[index] = table.multiplyPoint(unmasking.maskKeys[dropout])
-		}
-		for index, sharedPoint := range encodeSharedPoints(products) {
-			term := graph.derivePairTerm(dropouts[index], position, sharedPoint)
-			seeds = append(seeds, term.Seed[:]...)
+		for layer := range graph.countLayers() {
+			publicKey, err := graph.getMember(layer, position).DecodePublicKey()
+			if err != nil {
+				return nil, err
+			}
+			table.setPoint(publicKey)
+			products := make([]*edwards25519.Point, len(dropouts))
+			for index, dropout := range dropouts {
+				products[index] = table.multiplyPoint(unmasking.maskKeys[dropout][layer])
+			}
+			for index, sharedPoint := range encodeSharedPoints(products) {
+				term := graph.derivePairTerm(dropouts[index], position, sharedPoint)
+				seeds = append(seeds, term.Seed[:]...)
+			}
 		}
 	}
 	return seeds, nil
@@ -103,11 +135,10 @@ func (unmasking *Unmasking) ListTerms(pairSeeds [][]byte) (terms []prg.Term) {
 			if !unmasking.isCredited[position] {
 				continue
 			}
-			dropouts := unmasking.dropoutNeighbors[position]
-			selfMask := prg.Term{Seed: graph.deriveSelfSeed(position, unmasking.secrets[position]), IsNegative: true}
-			terms = append(terms, selfMask)
 			workstation := graph.members[position].Workstation
-			for _, dropout := range dropouts {
+			selfSeed := graph.context.deriveSelfSeed(workstation, unmasking.secrets[position])
+			terms = append(terms, prg.Term{Seed: selfSeed, IsNegative: true})
+			for _, dropout := range slices.Repeat(unmasking.dropoutNeighbors[position], graph.countLayers()) {
 				isNegative := IsPairMaskSubtracted(graph.members[dropout].Workstation, workstation)
 				terms = append(terms, prg.Term{Seed: prg.Seed(seeds), IsNegative: isNegative})
 				seeds = seeds[len(prg.Seed{}):]

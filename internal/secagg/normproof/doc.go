@@ -10,13 +10,13 @@
 //
 // # Statement
 //
-// Public are a context, a budget B, a masked sketch P, and for each edge a sign and E = Commit(e; r), where e is the
-// sketch of that edge's mask. With C = Commit(P; 0) − Σ±E, the prover knows integer vectors s, t and c of 64, 9 and 64
-// elements, each below 2¹²⁰ in magnitude, and a scalar ρ such that
+// Public are a context, a budget B, a masked sketch P, and for each mask E = Commit(e; r), where e is the sketch of
+// that mask. With C = Commit(P; 0) − ΣE, the prover knows integer vectors s, t and c of 128, 9 and 128 elements, each
+// below 2¹²⁰ in magnitude, and a scalar ρ such that
 //
 //	C = Commit(s + p·c; ρ)   and   ‖s‖² + ‖t‖² = 128·B².
 //
-// So s, the sketch of the update, is P − Σ±e modulo p and passes the test. t is the slack and c holds the carries.
+// So s, the sketch of the update, is P − Σe modulo p and passes the test. t is the slack and c holds the carries.
 //
 // # Protocol
 //
@@ -44,14 +44,11 @@
 // Three transcripts with one first message give w and y with z = R·w + y and both equations modulo ℓ, unless the prover
 // knows a relation between the generators. If an element of w were 2¹²⁰ or more in magnitude, at most one value of its
 // bit in a row of R would leave that element of z below 2¹²⁰, so all rows do with probability 2⁻¹²⁸. Then ‖u‖² is
-// below 74·2²⁴⁰ < ℓ, and the equations hold over the integers. Without that range check, c could be a fraction modulo
+// below 137·2²⁴⁰ < ℓ, and the equations hold over the integers. Without that range check, c could be a fraction modulo
 // ℓ, and any C would open to s = 0.
-//
-// Two neighbors that agree on E may have committed to any scalars. E still cancels between them, so the sum of all s
-// is the sum of all P modulo p.
 //
 // # Zero knowledge
 //
-// W and T hide perfectly, and v and d are uniform. An element of R·w is below 2³⁴ in magnitude, so z is within
-// 128·2³⁴/2¹¹⁸ = 2⁻⁷⁷ of y in statistical distance. The prover's group and scalar operations take constant time.
+// W and T hide perfectly, and v and d are uniform. An element of R·w is below 2³⁵ in magnitude, so z is within
+// 128·2³⁵/2¹¹⁸ = 2⁻⁷⁶ of y in statistical distance. The prover's group and scalar operations take constant time.
 package normproof

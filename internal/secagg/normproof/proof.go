@@ -2,8 +2,6 @@ package normproof
 
 import (
 	"errors"
-	"fmt"
-	"io"
 	"slices"
 )
 
@@ -23,30 +21,21 @@ const (
 	ProofLength = headerLength + (witnessLength+equationCount)*encodingLength
 )
 
-var (
-	// ErrOverBudget reports a statement that is false, and so has no proof.
-	ErrOverBudget = errors.New("the sketch of the update exceeds its norm budget")
-	// ErrInvalidProof reports a proof that does not verify.
-	ErrInvalidProof = errors.New("invalid norm proof")
-)
+// ErrInvalidProof reports a proof that does not verify.
+var ErrInvalidProof = errors.New("invalid norm proof")
 
-// CreateProof proves statement. openings is parallel to statement.Edges.
-func CreateProof(random io.Reader, statement *Statement, openings []Opening) ([]byte, error) {
-	if len(openings) != len(statement.Edges) {
-		return nil, fmt.Errorf("len(openings)=%d, expected %d", len(openings), len(statement.Edges))
-	}
-	secret, blinding, err := buildWitness(statement, openings)
-	if err != nil {
-		return nil, err
-	}
-	entropy := make([]byte, encodingLength)
-	if _, err := io.ReadFull(random, entropy); err != nil {
-		return nil, fmt.Errorf("read the randomness of a norm proof: %w", err)
-	}
-	// One nonce under two challenges reveals the witness. The statement and the secret blinding enter the nonces, so
-	// that a generator that repeats, as in a cloned virtual machine, does not repeat them.
+// CreateProof proves statement. openings is parallel to statement.Masks. The proof of a false statement is invalid.
+func CreateProof(statement *Statement, openings []Opening) []byte {
+	secret, blinding := buildWitness(statement, openings)
+	// One nonce under two challenges reveals the witness. As in Ed25519, the nonces are a pseudorandom function of the
+	// statement, which determines the challenges. Its key is the blinding, which is as secret as the witness.
 	encoding := statement.encode()
-	return proveWitness(newStream("nonces", entropy, blinding.Bytes(), encoding), encoding, secret, blinding), nil
+	inputs := [][]byte{blinding.Bytes()}
+	for _, element := range secret {
+		// The witness enters too, so that a fault in its computation repeats no nonce.
+		inputs = append(inputs, element.Bytes())
+	}
+	return proveWitness(newStream("nonces", append(inputs, encoding)...), encoding, secret, blinding)
 }
 
 // proveWitness runs steps 1 to 5 of the protocol.

@@ -24,27 +24,22 @@ var updatesVector = flag.Bool("update", false, "rewrite testdata/vector.json")
 const testBudget = 29_080
 
 // sketchAtLimit has a squared norm of exactly 128·testBudget².
-var sketchAtLimit = sketch.Sketch{8 * testBudget, field.Modulus - 8*testBudget}
+var sketchAtLimit = Sketch{8 * testBudget, field.Modulus - 8*testBudget}
 
 func newRandom(seed byte) *rand.ChaCha8 { return rand.NewChaCha8([32]byte{seed}) }
 
-func buildStatement(updateSketch sketch.Sketch, edgeCount int) (*Statement, []Opening) {
+func buildStatement(updateSketch Sketch, maskCount int) (*Statement, []Opening) {
 	random := newRandom(1)
 	statement := &Statement{Context: wire.Digest{7}, Budget: testBudget, MaskedSketch: updateSketch}
-	openings := make([]Opening, edgeCount)
+	openings := make([]Opening, maskCount)
 	for index := range openings {
 		opening := &openings[index]
 		for row := range opening.Sketch {
 			opening.Sketch[row] = uint32(random.Uint64() % field.Modulus)
 		}
 		_, _ = random.Read(opening.BlindingSeed[:])
-		edge := Edge{Commitment: opening.ComputeCommitment(), IsNegative: index%3 == 1}
-		if edge.IsNegative {
-			statement.MaskedSketch = statement.MaskedSketch.Subtract(opening.Sketch)
-		} else {
-			statement.MaskedSketch = statement.MaskedSketch.Add(opening.Sketch)
-		}
-		statement.Edges = append(statement.Edges, edge)
+		statement.MaskedSketch = statement.MaskedSketch.Add(opening.Sketch)
+		statement.Masks = append(statement.Masks, opening.ComputeCommitment())
 	}
 	return statement, openings
 }
@@ -55,10 +50,7 @@ func verifyProof(statement *Statement, proof []byte) error {
 
 func requireProof(t testing.TB, statement *Statement, openings []Opening) []byte {
 	t.Helper()
-	proof, err := CreateProof(newRandom(2), statement, openings)
-	if err != nil {
-		t.Fatal(err)
-	}
+	proof := CreateProof(statement, openings)
 	if err := verifyProof(statement, proof); err != nil {
 		t.Fatal(err)
 	}
@@ -66,28 +58,28 @@ func requireProof(t testing.TB, statement *Statement, openings []Opening) []byte
 }
 
 func TestTrueStatementsAreProven(t *testing.T) {
-	for _, edgeCount := range []int{0, 1, 59} {
-		for _, updateSketch := range []sketch.Sketch{{}, {63: field.Modulus - 1}, sketchAtLimit} {
-			statement, openings := buildStatement(updateSketch, edgeCount)
+	for _, maskCount := range []int{0, 1, 59} {
+		for _, updateSketch := range []Sketch{{}, {63: field.Modulus - 1}, sketchAtLimit} {
+			statement, openings := buildStatement(updateSketch, maskCount)
 			requireProof(t, statement, openings)
 		}
 	}
-	statement, openings := buildStatement(sketch.Sketch{1<<30 - 10}, 2)
+	statement, openings := buildStatement(Sketch{1<<30 - 10}, 2)
 	statement.Budget = sketch.MaxBudget
 	requireProof(t, statement, openings)
 }
 
 func TestSketchJustOverTheLimitHasNoProof(t *testing.T) {
-	statement, openings := buildStatement(sketchAtLimit.Add(sketch.Sketch{63: 1}), 3)
-	if _, err := CreateProof(newRandom(2), statement, openings); !errors.Is(err, ErrOverBudget) {
-		t.Fatalf("error is %v, expected %v", err, ErrOverBudget)
+	statement, openings := buildStatement(sketchAtLimit.Add(Sketch{127: 1}), 3)
+	if err := verifyProof(statement, CreateProof(statement, openings)); !errors.Is(err, ErrInvalidProof) {
+		t.Fatalf("error is %v, expected %v", err, ErrInvalidProof)
 	}
 }
 
 // Each false witness satisfies all but one of the three relations, for a sketch whose first element is 2²⁹.
 func TestFalseWitnessesAreRejected(t *testing.T) {
 	const oversizedValue = 1 << 29
-	statement, _ := buildStatement(sketch.Sketch{oversizedValue}, 3)
+	statement, _ := buildStatement(Sketch{oversizedValue}, 3)
 	squareRootOfMinusOne := computeSquareRootOfMinusOne()
 	for name, modify := range map[string]func(witness){
 		"the opening of another sketch": func(witness) {},
@@ -100,15 +92,12 @@ func TestFalseWitnessesAreRejected(t *testing.T) {
 			secret[0] = convertInteger(oversizedValue)
 			secret[squaredCount-1] = new(scalar).Multiply(secret[0], squareRootOfMinusOne)
 			squaredNorm := computeDotProduct(secret.getSquaredPart(), secret.getSquaredPart())
-			if squaredNorm.Equal(convertInteger(int64(sketch.ComputeSquaredLimit(testBudget)))) != 1 {
+			if squaredNorm.Equal(convertInteger(statement.getSquaredLimit())) != 1 {
 				t.Fatal("the witness does not satisfy the norm equation")
 			}
 		},
 	} {
-		secret, blinding, err := buildWitness(buildStatement(sketch.Sketch{}, 3))
-		if err != nil {
-			t.Fatal(err)
-		}
+		secret, blinding := buildWitness(buildStatement(Sketch{}, 3))
 		modify(secret)
 		proof := proveWitness(newStream("test"), statement.encode(), secret, blinding)
 		if err := verifyProof(statement, proof); !errors.Is(err, ErrInvalidProof) {
@@ -127,20 +116,19 @@ func computeSquareRootOfMinusOne() *scalar {
 }
 
 func TestProofIsBoundToEachFieldOfItsStatement(t *testing.T) {
-	statement, openings := buildStatement(sketch.Sketch{5}, 3)
+	statement, openings := buildStatement(Sketch{5}, 3)
 	proof := requireProof(t, statement, openings)
 	for name, modify := range map[string]func(*Statement){
 		"context":       func(other *Statement) { other.Context[31]++ },
 		"budget":        func(other *Statement) { other.Budget++ },
 		"masked sketch": func(other *Statement) { other.MaskedSketch[63]++ },
-		"sign":          func(other *Statement) { other.Edges[0].IsNegative = true },
-		"edge order":    func(other *Statement) { slices.Reverse(other.Edges) },
-		"edge count":    func(other *Statement) { other.Edges = other.Edges[1:] },
-		"not a point":   func(other *Statement) { other.Edges[0].Commitment = Commitment{2} },
+		"mask order":    func(other *Statement) { slices.Reverse(other.Masks) },
+		"mask count":    func(other *Statement) { other.Masks = other.Masks[1:] },
+		"not a point":   func(other *Statement) { other.Masks[0] = Commitment{2} },
 		// The zero bytes encode a point of order 4, which leaves C unchanged in the quotient group.
-		"small order": func(other *Statement) { other.Edges = append(other.Edges, Edge{}) },
+		"small order": func(other *Statement) { other.Masks = append(other.Masks, Commitment{}) },
 	} {
-		other, _ := buildStatement(sketch.Sketch{5}, 3)
+		other, _ := buildStatement(Sketch{5}, 3)
 		modify(other)
 		if err := verifyProof(other, proof); !errors.Is(err, ErrInvalidProof) {
 			t.Errorf("%s: error is %v, expected %v", name, err, ErrInvalidProof)
@@ -149,7 +137,7 @@ func TestProofIsBoundToEachFieldOfItsStatement(t *testing.T) {
 }
 
 func TestEachElementOfAProofIsChecked(t *testing.T) {
-	statement, openings := buildStatement(sketch.Sketch{5}, 1)
+	statement, openings := buildStatement(Sketch{5}, 1)
 	proof := requireProof(t, statement, openings)
 	offsets := []int{0}
 	for index := range projectionCount {
@@ -173,7 +161,7 @@ func TestEachElementOfAProofIsChecked(t *testing.T) {
 }
 
 func TestErrorsInABatchDoNotCancel(t *testing.T) {
-	statement, openings := buildStatement(sketch.Sketch{5}, 1)
+	statement, openings := buildStatement(Sketch{5}, 1)
 	valid := requireProof(t, statement, openings)
 	// addToBlindings changes d, which the challenge does not cover.
 	addToBlindings := func(addends ...int64) Claim {
@@ -195,11 +183,11 @@ func TestErrorsInABatchDoNotCancel(t *testing.T) {
 func TestComponentOfSmallOrderChangesNoVerdict(t *testing.T) {
 	var claims []Claim
 	for context := range byte(4) {
-		statement, openings := buildStatement(sketch.Sketch{5}, 1)
+		statement, openings := buildStatement(Sketch{5}, 1)
 		statement.Context[0] = context
-		commitment, _ := new(point).SetBytes(statement.Edges[0].Commitment[:])
+		commitment, _ := new(point).SetBytes(statement.Masks[0][:])
 		orderFour, _ := new(point).SetBytes(make([]byte, encodingLength))
-		statement.Edges[0].Commitment = Commitment(commitment.Add(commitment, orderFour).Bytes())
+		statement.Masks[0] = Commitment(commitment.Add(commitment, orderFour).Bytes())
 		claims = append(claims, Claim{statement, requireProof(t, statement, openings)})
 	}
 	if err := errors.Join(VerifyClaims(claims)...); err != nil {
@@ -207,8 +195,8 @@ func TestComponentOfSmallOrderChangesNoVerdict(t *testing.T) {
 	}
 }
 
-func TestRepeatedRandomnessDoesNotRevealTheSketch(t *testing.T) {
-	first, openings := buildStatement(sketch.Sketch{5}, 3)
+func TestTwoProofsOfOneWitnessDoNotRevealTheSketch(t *testing.T) {
+	first, openings := buildStatement(Sketch{5}, 3)
 	second := *first
 	second.Context[0]++
 	// extractsSketch solves two responses for the first element of the witness, as if they shared a nonce.
@@ -220,9 +208,9 @@ func TestRepeatedRandomnessDoesNotRevealTheSketch(t *testing.T) {
 		return value.Equal(convertInteger(5)) == 1
 	}
 	if extractsSketch(requireProof(t, first, openings), requireProof(t, &second, openings)) {
-		t.Error("two proofs from equal random bytes reveal the sketch")
+		t.Error("two proofs of one witness reveal the sketch")
 	}
-	secret, blinding, _ := buildWitness(first, openings)
+	secret, blinding := buildWitness(first, openings)
 	if !extractsSketch(proveWitness(newStream("test"), first.encode(), secret, blinding),
 		proveWitness(newStream("test"), second.encode(), secret, blinding)) {
 		t.Error("control: two proofs with equal nonces do not reveal the sketch")
@@ -249,12 +237,9 @@ func TestSquaresAddUpToTheRemainder(t *testing.T) {
 
 func TestVector(t *testing.T) {
 	statement, openings := buildStatement(sketchAtLimit, 2)
-	entropy := make([]byte, encodingLength)
-	_, _ = newRandom(2).Read(entropy)
 	actual, err := json.MarshalIndent(map[string]string{
 		"statement":     hex.EncodeToString(statement.encode()),
 		"openings_cbor": hex.EncodeToString(wire.Encode(openings)),
-		"entropy":       hex.EncodeToString(entropy),
 		"proof":         hex.EncodeToString(requireProof(t, statement, openings)),
 	}, "", "\t")
 	if err != nil {
@@ -272,7 +257,7 @@ func TestVector(t *testing.T) {
 }
 
 func FuzzVerifyClaims(f *testing.F) {
-	statement, openings := buildStatement(sketch.Sketch{5}, 2)
+	statement, openings := buildStatement(Sketch{5}, 2)
 	valid := requireProof(f, statement, openings)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, proof []byte) {
@@ -283,11 +268,11 @@ func FuzzVerifyClaims(f *testing.F) {
 }
 
 func BenchmarkProof(b *testing.B) {
-	statement, openings := buildStatement(sketchAtLimit, 59)
+	statement, openings := buildStatement(sketchAtLimit, 2)
 	proof := requireProof(b, statement, openings)
 	b.Run("create", func(b *testing.B) {
 		for b.Loop() {
-			_, _ = CreateProof(newRandom(2), statement, openings)
+			CreateProof(statement, openings)
 		}
 	})
 	b.Run("commit", func(b *testing.B) {

@@ -11,6 +11,32 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+// SketchLength is the number of elements of a Sketch.
+const SketchLength = 2 * sketch.RowCount
+
+// Sketch is a linear image of a vector. Its elements are canonical, unless it is untrusted.
+type Sketch [SketchLength]uint32
+
+// Add returns the sketch of the sum of two vectors.
+func (elements Sketch) Add(other Sketch) Sketch {
+	field.AddVector(elements[:], other[:])
+	return elements
+}
+
+// Subtract returns the sketch of the difference of two vectors.
+func (elements Sketch) Subtract(other Sketch) Sketch {
+	field.SubtractVector(elements[:], other[:])
+	return elements
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (elements Sketch) MarshalBinary() ([]byte, error) { return field.AsBytes(elements[:]), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. It checks the length only.
+func (elements *Sketch) UnmarshalBinary(data []byte) error {
+	return wire.CopyExact(field.AsBytes(elements[:]), data)
+}
+
 // Commitment is a compressed vector Pedersen commitment to a sketch. Equal openings give equal bytes.
 type Commitment [encodingLength]byte
 
@@ -22,9 +48,9 @@ func (commitment *Commitment) UnmarshalBinary(data []byte) error {
 	return wire.CopyExact(commitment[:], data)
 }
 
-// Opening is the secret behind a Commitment. Both ends of an edge derive the same one.
+// Opening is the secret behind a Commitment.
 type Opening struct {
-	Sketch sketch.Sketch
+	Sketch Sketch
 	// BlindingSeed must be uniformly random. The blinding is the first scalar of its stream "blinding".
 	BlindingSeed [32]byte
 }
@@ -38,46 +64,37 @@ func (opening *Opening) ComputeCommitment() Commitment {
 	return Commitment(commitElements(opening.Sketch[:], opening.deriveBlinding()).Bytes())
 }
 
-// Edge is the commitment to the sketch of one pair mask, and the sign with which the masked sketch contains it.
-type Edge struct {
-	Commitment Commitment
-	IsNegative bool
-}
-
-// Statement says that MaskedSketch, without the sketches behind Edges, passes the norm test for Budget.
+// Statement says that MaskedSketch, without the sketches behind Masks, has a squared norm of at most 128·Budget².
 type Statement struct {
-	// Context binds a proof to one ledger, round, seed and workstation.
+	// Context binds a proof to one ledger, round, batch and workstation.
 	Context wire.Digest
 	// Budget is at most sketch.MaxBudget.
 	Budget       uint64
-	MaskedSketch sketch.Sketch
-	Edges        []Edge
+	MaskedSketch Sketch
+	Masks        []Commitment
 }
 
-// encode returns the input of the hashes: the fields in order, with '+' or '-' before each commitment.
+func (statement *Statement) getSquaredLimit() int64 {
+	return int64(SketchLength * statement.Budget * statement.Budget)
+}
+
+// encode returns the input of the hashes: the fields in order.
 func (statement *Statement) encode() []byte {
 	data := binary.LittleEndian.AppendUint64(append([]byte(nil), statement.Context[:]...), statement.Budget)
 	data = append(data, field.AsBytes(statement.MaskedSketch[:])...)
-	for _, edge := range statement.Edges {
-		sign := byte('+')
-		if edge.IsNegative {
-			sign = '-'
-		}
-		data = append(append(data, sign), edge.Commitment[:]...)
+	for _, commitment := range statement.Masks {
+		data = append(data, commitment[:]...)
 	}
 	return data
 }
 
-// sumEdgeCommitments returns Σ±E.
-func (statement *Statement) sumEdgeCommitments() (*point, error) {
+// sumMasks returns ΣE.
+func (statement *Statement) sumMasks() (*point, error) {
 	sum := edwards25519.NewIdentityPoint()
-	for index, edge := range statement.Edges {
-		commitment, err := new(point).SetBytes(edge.Commitment[:])
+	for index, encoding := range statement.Masks {
+		commitment, err := new(point).SetBytes(encoding[:])
 		if err != nil {
-			return nil, fmt.Errorf("commitment of edge %d: %w", index, err)
-		}
-		if edge.IsNegative {
-			commitment.Negate(commitment)
+			return nil, fmt.Errorf("commitment %d: %w", index, err)
 		}
 		sum.Add(sum, commitment)
 	}

@@ -6,7 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"tavora.example/fedledger/internal/secagg/sketch"
+	"tavora.example/fedledger/internal/secagg/field"
 )
 
 // Claim is a statement with its proof. Only Statement.Budget must be trusted.
@@ -57,11 +57,14 @@ type equation struct {
 }
 
 func decodeClaim(claim Claim) (*transcript, error) {
+	if !field.IsCanonical(claim.Statement.MaskedSketch[:]) {
+		return nil, fmt.Errorf("the masked sketch has an element that is not below %d", field.Modulus)
+	}
 	points, scalars, err := decodeElements(claim.Proof)
 	if err != nil {
 		return nil, err
 	}
-	edgeSum, err := claim.Statement.sumEdgeCommitments()
+	maskSum, err := claim.Statement.sumMasks()
 	if err != nil {
 		return nil, err
 	}
@@ -80,14 +83,14 @@ func decodeClaim(claim Claim) (*transcript, error) {
 	for row, response := range sketchResponses {
 		response.MultiplyAdd(challenge, convertInteger(-int64(claim.Statement.MaskedSketch[row])), response)
 	}
-	excess := convertInteger(-int64(sketch.ComputeSquaredLimit(claim.Statement.Budget)))
+	excess := convertInteger(-claim.Statement.getSquaredLimit())
 	excess.Multiply(excess, challenge)
 	excess.MultiplyAdd(excess, challenge, computeDotProduct(responses.getSquaredPart(), responses.getSquaredPart()))
 
 	nonceCommitments := points[2:]
 	return &transcript{challenge, claim.Proof[headerLength:], [...]equation{
 		{nonceCommitments[0], points[0], slices.Concat([]*scalar(responses), maskResponses), blindings[0]},
-		{nonceCommitments[1], edgeSum.Negate(edgeSum), sketchResponses, blindings[1]},
+		{nonceCommitments[1], maskSum.Negate(maskSum), sketchResponses, blindings[1]},
 		{nonceCommitments[2], points[1], []*scalar{excess}, blindings[2]},
 	}}, nil
 }

@@ -4,49 +4,41 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/secagg/sketch"
 )
 
 const (
 	// slackCount squares, each the largest that fits, add up to any integer below 2⁶⁴. Eight do not.
 	slackCount    = 9
-	squaredCount  = sketch.RowCount + slackCount
-	witnessLength = squaredCount + sketch.RowCount
+	squaredCount  = SketchLength + slackCount
+	witnessLength = squaredCount + SketchLength
 )
 
 // witness is w = (s, t, c), or a vector of nonces or responses in the same layout.
 type witness []*scalar
 
 // buildWitness returns w and ρ.
-func buildWitness(statement *Statement, openings []Opening) (witness, *scalar, error) {
+func buildWitness(statement *Statement, openings []Opening) (witness, *scalar) {
 	blinding := new(scalar)
 	updateSketch := statement.MaskedSketch
-	var edgeSums [sketch.RowCount]int64
-	for index, edge := range statement.Edges {
+	var maskSums [SketchLength]int64
+	for index := range openings {
 		opening := &openings[index]
-		sign := int64(1)
-		if edge.IsNegative {
-			sign = -1
-			updateSketch = updateSketch.Add(opening.Sketch)
-		} else {
-			updateSketch = updateSketch.Subtract(opening.Sketch)
-		}
+		updateSketch = updateSketch.Subtract(opening.Sketch)
 		for row, element := range opening.Sketch {
-			edgeSums[row] += sign * int64(element)
+			maskSums[row] += int64(element)
 		}
-		blinding.MultiplyAdd(convertInteger(-sign), opening.deriveBlinding(), blinding)
+		blinding.Subtract(blinding, opening.deriveBlinding())
 	}
-	if !updateSketch.IsWithin(statement.Budget) {
-		return nil, nil, ErrOverBudget
-	}
-	var values, carries [sketch.RowCount]int64
-	remainder := int64(sketch.ComputeSquaredLimit(statement.Budget))
-	for row, value := range updateSketch.LiftSigned() {
+	var lifted [SketchLength]int32
+	field.LiftSigned(lifted[:], updateSketch[:])
+	var values, carries [SketchLength]int64
+	remainder := statement.getSquaredLimit()
+	for row, value := range lifted {
 		values[row] = int64(value)
-		carries[row] = (int64(statement.MaskedSketch[row]) - edgeSums[row] - values[row]) / field.Modulus
-		remainder -= values[row] * values[row]
+		carries[row] = (int64(statement.MaskedSketch[row]) - maskSums[row] - values[row]) / field.Modulus
+		remainder = max(0, remainder-values[row]*values[row])
 	}
-	return convertIntegers(slices.Concat(values[:], splitIntoSquares(remainder), carries[:])), blinding, nil
+	return convertIntegers(slices.Concat(values[:], splitIntoSquares(remainder), carries[:])), blinding
 }
 
 // splitIntoSquares returns slackCount integers whose squares add up to remainder, which is not negative. It does not
@@ -72,7 +64,7 @@ func (vector witness) getSquaredPart() []*scalar { return vector[:squaredCount] 
 // addCarries returns s + p·c.
 func (vector witness) addCarries() []*scalar {
 	modulus := convertInteger(field.Modulus)
-	sums := make([]*scalar, sketch.RowCount)
+	sums := make([]*scalar, SketchLength)
 	for row := range sums {
 		sums[row] = new(scalar).MultiplyAdd(modulus, vector[squaredCount+row], vector[row])
 	}

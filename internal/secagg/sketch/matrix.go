@@ -28,9 +28,8 @@ func NewVectorSource(vector []uint32) Source {
 // integer j. Read as a little-endian integer, its bit 2r minus its bit 2r+1 is the entry in row r.
 // A Matrix is safe for concurrent use.
 type Matrix struct {
-	block   cipher.Block
-	kernel  kernel
-	forEach func(count int, visit func(index int))
+	block  cipher.Block
+	kernel kernel
 }
 
 // NewMatrix returns the matrix of seed, which computes on all cores.
@@ -39,21 +38,14 @@ func NewMatrix(seed wire.Digest) Matrix {
 	if err != nil {
 		panic(err) // A digest has the length of an AES-256 key.
 	}
-	return Matrix{block, kernels[0], parallel.ForEach}
-}
-
-// NewBackgroundMatrix returns the matrix of seed, which computes on half of the cores.
-func NewBackgroundMatrix(seed wire.Digest) Matrix {
-	matrix := NewMatrix(seed)
-	matrix.forEach = parallel.ForEachInBackground
-	return matrix
+	return Matrix{block, kernels[0]}
 }
 
 // ComputeSketches multiplies the first length elements of each source by the columns from firstColumn on.
 // The sources share the expansion of the matrix. Its memory accesses do not depend on the elements.
 func (matrix Matrix) ComputeSketches(sources []Source, firstColumn, length int) []Sketch {
 	parts := make([][]Sketch, (length+taskLength-1)/taskLength)
-	matrix.forEach(len(parts), func(index int) {
+	parallel.ForEach(len(parts), func(index int) {
 		parts[index] = matrix.computePart(sources, firstColumn, index*taskLength, min((index+1)*taskLength, length))
 	})
 	sketches := make([]Sketch, len(sources))

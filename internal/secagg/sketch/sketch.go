@@ -15,44 +15,13 @@ import (
 const (
 	// RowCount is the number of elements in a sketch.
 	RowCount = 64
-	// limitFactor is four times the mean of ‖S·x‖²/‖x‖². A vector within its budget exceeds it with probability 2⁻⁷⁴.
-	limitFactor = 2 * RowCount
-	// MaxBudget is the largest budget, about 1.41·2²⁶, at which one element of ±p/2 fails the test. Coordinates of 2³⁰
+	// MaxBudget is the largest budget, about 1.41·2²⁶, at which an element of ±p/2 has no proof. Coordinates of 2³⁰
 	// add up to about 0 or p/2 in each row, so a larger budget would let more of them pass.
 	MaxBudget = 94_906_265
 )
 
 // Sketch is the image of a vector. Its elements are canonical.
 type Sketch [RowCount]uint32
-
-// ComputeSquaredLimit returns the largest squared norm of a sketch that passes the test for budget.
-// It panics if budget exceeds MaxBudget.
-func ComputeSquaredLimit(budget uint64) uint64 {
-	if budget > MaxBudget {
-		panic(fmt.Sprintf("budget is %d, expected at most %d", budget, MaxBudget))
-	}
-	return limitFactor * budget * budget
-}
-
-// IsWithin is the norm test. It passes the sketch of a vector whose L2 norm is at most budget, if that vector was
-// fixed before the seed was known.
-func (sketch Sketch) IsWithin(budget uint64) bool {
-	remainder := ComputeSquaredLimit(budget)
-	for _, value := range sketch.LiftSigned() {
-		square := uint64(int64(value) * int64(value))
-		if square > remainder {
-			return false
-		}
-		remainder -= square
-	}
-	return true
-}
-
-// LiftSigned returns the representatives of the elements that are nearest to zero.
-func (sketch Sketch) LiftSigned() (values [RowCount]int32) {
-	field.LiftSigned(values[:], sketch[:])
-	return values
-}
 
 // Add returns the sketch of the sum of two vectors.
 func (sketch Sketch) Add(other Sketch) Sketch {

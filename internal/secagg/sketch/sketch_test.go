@@ -4,7 +4,6 @@ import (
 	"crypto/aes"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -63,62 +62,6 @@ func TestSketchesEqualTheReference(t *testing.T) {
 						kernel.name, test, index, actual[index], expected[index])
 				}
 			}
-		}
-	}
-}
-
-func TestLimitIsExact(t *testing.T) {
-	const budget = 1000
-	sketch := Sketch{8 * budget, field.Modulus - 8*budget}
-	if !sketch.IsWithin(budget) {
-		t.Error("a sketch at the limit fails")
-	}
-	sketch[RowCount-1] = 1
-	if sketch.IsWithin(budget) {
-		t.Error("a sketch above the limit passes")
-	}
-	if half := (Sketch{field.Modulus / 2}); half.IsWithin(MaxBudget) {
-		t.Error("an element of half the modulus passes at MaxBudget")
-	}
-	// The squared norm of this sketch is 2⁶⁴, which is zero in a uint64.
-	for row := range sketch {
-		sketch[row] = 1 << 29
-	}
-	if sketch.IsWithin(MaxBudget) {
-		t.Error("a sketch whose squared norm overflows passes")
-	}
-}
-
-func TestPassRates(t *testing.T) {
-	const budget, seedCount, denseLength = 1 << 26, 200, 400
-	repeat := func(value int32, count int) []uint32 {
-		vector := make([]uint32, count)
-		for index := range vector {
-			vector[index] = uint32(value)
-		}
-		return vector
-	}
-	denseValue := budget / math.Sqrt(denseLength)
-	for name, test := range map[string]struct {
-		vector             []uint32
-		minCount, maxCount int
-	}{
-		"one coordinate at the budget": {repeat(budget, 1), seedCount, seedCount},
-		"dense at the budget":          {repeat(int32(denseValue), denseLength), seedCount, seedCount},
-		"2.5 times the budget":         {repeat(int32(2.5*denseValue), denseLength), 0, seedCount / 25},
-		"4 times the budget":           {repeat(int32(4*denseValue), denseLength), 0, 0},
-		"two halves of the modulus":    {repeat(1<<30, 2), 0, 0},
-	} {
-		passCount := 0
-		for seed := range seedCount {
-			sources := []Source{NewVectorSource(test.vector)}
-			if NewMatrix(wire.Digest{byte(seed)}).ComputeSketches(sources, 0, len(test.vector))[0].IsWithin(budget) {
-				passCount++
-			}
-		}
-		if passCount < test.minCount || passCount > test.maxCount {
-			t.Errorf("%s: %d of %d seeds pass, expected %d to %d",
-				name, passCount, seedCount, test.minCount, test.maxCount)
 		}
 	}
 }

@@ -136,6 +136,11 @@ func (faulty *faultyHost) addAbsentMember(round uint64, manifest protocol.BatchM
 			manifest.Commitment.Members = slices.Insert(slices.Clone(manifest.Commitment.Members), position, member)
 			manifest.Countersignatures = slices.Insert(slices.Clone(manifest.Countersignatures), position,
 				manifest.Countersignatures[0])
+			if manifest.Layers != nil {
+				manifest.Layers = new(*manifest.Layers)
+				statements := slices.Clone(manifest.Layers.Statements)
+				manifest.Layers.Statements = slices.Insert(statements, position, statements[0])
+			}
 			return faulty.countersign(round, manifest)
 		}
 	}
@@ -150,7 +155,7 @@ func (faulty *faultyHost) countersign(round uint64, manifest protocol.BatchManif
 	manifest.Countersignatures = slices.Clone(manifest.Countersignatures)
 	for position, member := range manifest.Commitment.Members {
 		answer := &manifest.Countersignatures[position]
-		binding := protocol.ComputeBatchBinding(domain, challenge, answer.Fingerprint)
+		binding := manifest.ComputeBinding(domain, challenge, position)
 		answer.Signature = faulty.workstationKeys[member.Workstation].Sign(
 			protocol.ComputeContributionDigest(domain, scenario.SampleCount, member.UpdateDigest, binding))
 	}

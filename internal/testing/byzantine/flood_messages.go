@@ -125,7 +125,8 @@ func (adversary *Adversary) listCostlyPayloads(round uint64, divisor int) (messa
 func (adversary *Adversary) listCostlyDeliveries(round uint64, divisor int) (messages []wire.Message) {
 	count := protocol.MaxGroupSize / divisor
 	threshold := adversary.committee.GetThreshold()
-	checkIn := protocol.CheckIn{Commitments: make([]byte, escrow.GetCommitmentsLength(threshold))}
+	scheme := escrow.Scheme{Threshold: threshold, MaskLayerCount: 1}
+	checkIn := protocol.CheckIn{Commitments: make([]byte, scheme.GetCommitmentsLength())}
 	group := protocol.CheckInDelivery{Ciphertexts: slices.Repeat([][]byte{make([]byte, 2<<10)}, count)}
 	group.Group = protocol.CheckInGroup{
 		Gateway: adversary.author.GetGateway(), CheckIns: slices.Repeat([]protocol.CheckIn{checkIn}, count),

@@ -29,8 +29,9 @@ func (faulty *faultyHost) sendPayloads(peer int, message wire.Message) {
 		}
 		faulty.enterRound(payload.Round)
 		versions, digest := faulty.rewritePayload(peer, payload), payload.ComputeDigest(faulty.committee.Ledger)
+		hasShares := payload.Kind == protocol.PayloadRecovery || payload.Kind == protocol.PayloadLayerShares
 		substitute := payloadSubstitute{digest: digest, isWithheld: len(versions) == 0}
-		if payload.Kind == protocol.PayloadRecovery && len(versions) > 0 {
+		if hasShares && len(versions) > 0 {
 			substitute.digest = versions[0].ComputeDigest(faulty.committee.Ledger)
 		}
 		faulty.ownPayloads[digest], sent = substitute, append(sent, versions...)
@@ -49,7 +50,16 @@ func (faulty *faultyHost) rewritePayload(peer int, payload protocol.Payload) []p
 		}
 	case protocol.PayloadBatch:
 		return faulty.listBatchVersions(payload)
-	case protocol.PayloadRecovery:
+	case protocol.PayloadFindings:
+		if faulty.takeOpportunity(scenario.BadShares) {
+			findings := decodeOwn[protocol.Findings](payload.Body)
+			for index := range findings.Parts {
+				// Each part accuses the first credited workstation, and no other.
+				findings.Parts[index].Faults = []protocol.Fault{{}}
+			}
+			return []protocol.Payload{faulty.signPayload(payload, findings)}
+		}
+	case protocol.PayloadRecovery, protocol.PayloadLayerShares:
 		if faulty.takeOpportunity(scenario.WithholdData) {
 			faulty.countAction(scenario.WithholdData, "withheld_recovery_messages")
 			return nil

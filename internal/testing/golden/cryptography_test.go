@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/mask"
@@ -71,7 +72,8 @@ func addMasks(vectors golden.Vectors) {
 	var deals []*escrow.Deal
 	var members []mask.Member
 	for id := range uint32(memberCount) {
-		deal := requireValue(escrow.NewDeal(random, domain, id, 2, []escrow.PublicShareKey{shareKey, shareKey}))
+		scheme := escrow.Scheme{Threshold: 2, MaskLayerCount: 1}
+		deal := requireValue(escrow.NewDeal(random, domain, id, scheme, []escrow.PublicShareKey{shareKey, shareKey}))
 		deals = append(deals, deal)
 		members = append(members, mask.Member{
 			Workstation:   id,
@@ -80,7 +82,7 @@ func addMasks(vectors golden.Vectors) {
 		})
 	}
 	graph := mask.NewGraph(domain, firstDigest, secondDigest, members)
-	terms := requireValue(graph.ListMaskTerms(1, deals[1].Secrets))
+	terms := requireValue(graph.GetNeighborhood(1).ListTerms(0, &deals[1].Secrets))
 	masked := make([]uint32, prg.TileLength+4)
 	prg.NewMaskSet(terms).AddTo(masked, 0)
 	vectors["escrow/commitments"] = deals[1].Commitments
@@ -106,6 +108,13 @@ func addSeeds(vectors golden.Vectors) {
 	closure := round.Closure{Roster: &round.Roster{Bytes: []byte{7}}, IsCredited: []bool{true, false}}
 	closure.Roster.Domain = domain
 	vectors["hash/norm-test-seed"] = closure.ComputeSeed([]escrow.Scalar{{8}, {9}})
+	var isSampled []bool
+	for index := range byte(32) {
+		result := &protocol.Result{IsModelApplied: true, Seed: wire.Digest{index}}
+		trigger := investigation.Policy{Interval: 2}.FindTrigger(&protocol.Roster{MaskLayerCount: 2}, result)
+		isSampled = append(isSampled, trigger != "")
+	}
+	vectors["hash/investigation-sample"] = isSampled
 	topology := failover.Topology{Ledger: domain.Ledger}
 	for _, name := range "abcdefghij" {
 		topology.Validators = append(topology.Validators, failover.Gateway{Hospital: string(name)})

@@ -135,6 +135,8 @@ func addPayloads(t *testing.T, vectors golden.Vectors) {
 	addPayload("RosterNotice", protocol.PayloadRosterNotice, new(protocol.Notice))
 	addPayload("Batch", protocol.PayloadBatch, new(protocol.BatchCertificate))
 	addPayload("DropoutNotice", protocol.PayloadDropoutNotice, new(protocol.Notice))
+	addPayload("LayerShares", protocol.PayloadLayerShares, new(protocol.Recovery))
+	addPayload("Findings", protocol.PayloadFindings, new(protocol.Findings))
 	addPayload("Recovery", protocol.PayloadRecovery, new(protocol.Recovery))
 	addPayload("Result", protocol.PayloadResult, new(protocol.Result))
 	addPayload("Equivocation", protocol.PayloadEquivocation, new(protocol.Equivocation))
@@ -197,6 +199,7 @@ func addEntries(vectors golden.Vectors) {
 		auditlog.TypeStandby:          new(auditlog.Standby),
 		auditlog.TypeAuditor:          new(auditlog.Auditor),
 		auditlog.TypeInvestigation:    new(auditlog.Investigation),
+		auditlog.TypeEvidence:         new(auditlog.Evidence),
 		auditlog.TypeHospitalSketch:   new(auditlog.HospitalSketch),
 		auditlog.TypeAnswer:           new(auditlog.Answer),
 		auditlog.TypeRefutation:       new(auditlog.Refutation),

@@ -176,6 +176,11 @@ func (ledger *Ledger) SealRoster(edits ...func(*protocol.Roster)) {
 	slices.SortFunc(roster.Members, func(left, right mask.Member) int {
 		return cmp.Compare(left.Workstation, right.Workstation)
 	})
+	scheme := round.opening.GetScheme()
+	roster.MaskLayerCount = scheme.MaskLayerCount
+	for _, member := range roster.Members {
+		roster.LayerKeys = append(roster.LayerKeys, round.checkIns[member.Workstation].GetLayerKeys(scheme)...)
+	}
 	for _, edit := range edits {
 		edit(&roster)
 	}

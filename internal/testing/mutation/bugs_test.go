@@ -72,8 +72,8 @@ var bugs = []bug{{
 }, {
 	name: "secrets mask a second update",
 	file: "client/submission/participation.go",
-	original: "*participation.secrets = escrow.Secrets{}\n\tparticipation.secrets, participation.roster.members = " +
-		"nil, nil",
+	original: "*participation.secrets = escrow.Secrets{}\n\tparticipation.secrets = nil\n\t" +
+		"participation.roster.content = nil",
 	replacement: "",
 	detectors:   []string{"testing/privacy.TestSecondUpdateUnderTheSameMasks"},
 }, {

@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -121,7 +122,8 @@ func TestLateUpdate(t *testing.T) {
 		attacker.waitForClose()
 		attacker.Certify(1, batch, acknowledgements...)
 		attacker.RequirePublished(others...)
-		selfMask := attacker.deriveSelfTerm(victim, roster, attacker.repeatDeal(victim, victim.ID).Secrets.SelfMaskSeed)
+		selfMask := attacker.deriveSelfTerm(victim, roster,
+			attacker.repeatDeal(victim, victim.ID).Secrets[escrow.SelfMaskSeed])
 		return attacker.canUnmask(victim, roster,
 			selectValue(isControl, subtractTerms(victim.Update.GetVector(), selfMask), victim.Update.GetVector()))
 	})
@@ -156,7 +158,7 @@ func TestChosenDropoutsAroundAVictim(t *testing.T) {
 		roster := attacker.startUploads()
 		accomplices := attacker.Workstations[:selectValue(isControl, faultLimit+1, faultLimit)*workstationsPerHospital]
 		for _, workstation := range accomplices {
-			attacker.addScalar(attacker.repeatDeal(workstation, workstation.ID).Secrets.MaskKey)
+			attacker.addScalar(attacker.repeatDeal(workstation, workstation.ID).Secrets[escrow.MaskKey])
 		}
 		victimHospital := attacker.Workstations[len(attacker.Workstations)-workstationsPerHospital:]
 		attacker.Upload(slices.Concat(accomplices, victimHospital)...)

@@ -101,9 +101,9 @@ func (coalition *coalition) collect() {
 			continue
 		}
 		if workstation.Home.Index < coalition.size {
-			secrets := coalition.repeatDeal(workstation, workstation.ID).Secrets
-			coalition.addScalar(secrets.MaskKey)
-			coalition.addScalar(secrets.SelfMaskSeed)
+			for _, secret := range coalition.repeatDeal(workstation, workstation.ID).Secrets {
+				coalition.addScalar(secret)
+			}
 		}
 		for index, validator := range coalition.Validators[:coalition.size] {
 			sealed := escrow.SealedShares{
@@ -111,10 +111,12 @@ func (coalition *coalition) collect() {
 				Commitments: workstation.CheckIn.CheckIn.Commitments,
 				Ciphertext:  workstation.CheckIn.Ciphertexts[index],
 			}
-			if shares := escrow.OpenShares(validator.ShareKey, workstation.Opening.Domain, faultLimit+1, index,
+			opening := workstation.Opening
+			if shares := escrow.OpenShares(validator.ShareKey, opening.Domain, opening.GetScheme(), index,
 				[]escrow.SealedShares{sealed})[0]; shares != nil {
-				coalition.addScalar(shares.MaskKey)
-				coalition.addScalar(shares.SelfMaskSeed)
+				for _, share := range shares {
+					coalition.addScalar(share)
+				}
 			}
 		}
 	}
@@ -126,20 +128,18 @@ func (coalition *coalition) repeatDeal(workstation *nodetest.Workstation, id uin
 	for _, validator := range coalition.Validators {
 		recipients = append(recipients, validator.ShareKey.GetPublicKey())
 	}
-	deal, err := escrow.NewDeal(workstation.NewSecretSource(), workstation.Opening.Domain, id, faultLimit+1, recipients)
+	opening := workstation.Opening
+	deal, err := escrow.NewDeal(workstation.NewSecretSource(), opening.Domain, id, opening.GetScheme(), recipients)
 	coalition.RequireNoError(err)
 	return deal
 }
 
 // findSecret returns a secret of workstation if the coalition has seen it, or enough scalars that are its shares.
 func (coalition *coalition) findSecret(
-	workstation *nodetest.Workstation, isSelfMaskSeed bool,
+	workstation *nodetest.Workstation, target escrow.Secret,
 ) (secret escrow.Scalar, isFound bool) {
 	commitments := workstation.CheckIn.CheckIn.Commitments
-	polynomial := commitments[:len(commitments)/2]
-	if isSelfMaskSeed {
-		polynomial = commitments[len(commitments)/2:]
-	}
+	polynomial := escrow.SelectPolynomial(commitments, faultLimit+1, target)
 	constant, err := escrow.Point(polynomial).Decode()
 	coalition.RequireNoError(err)
 	if secret, isFound = coalition.scalars[escrow.Point(constant.Bytes())]; isFound {
@@ -162,7 +162,7 @@ func (coalition *coalition) findSecret(
 		messages[index] = share[:]
 	}
 	secrets, isFound := escrow.RecoverSecrets(faultLimit+1,
-		[]escrow.RecoveryTarget{{Commitments: commitments, IsSelfMaskSeed: isSelfMaskSeed}}, messages)
+		[]escrow.RecoveryTarget{{Commitments: commitments, Secret: target}}, messages)
 	if !isFound {
 		return secret, false
 	}
@@ -172,8 +172,8 @@ func (coalition *coalition) findSecret(
 // listKnownSecrets reports which secrets of workstation the coalition can compute.
 func (coalition *coalition) listKnownSecrets(workstation *nodetest.Workstation) (hasMaskKey, hasSelfMaskSeed bool) {
 	coalition.collect()
-	_, hasMaskKey = coalition.findSecret(workstation, false)
-	_, hasSelfMaskSeed = coalition.findSecret(workstation, true)
+	_, hasMaskKey = coalition.findSecret(workstation, escrow.MaskKey)
+	_, hasSelfMaskSeed = coalition.findSecret(workstation, escrow.SelfMaskSeed)
 	return hasMaskKey, hasSelfMaskSeed
 }
 
@@ -183,7 +183,7 @@ func (coalition *coalition) deriveSelfTerm(victim *nodetest.Workstation, roster 
 	coalition.RequireNoError(err)
 	alone := []mask.Member{{Workstation: victim.ID, MaskPublicKey: escrow.CommitScalar(one)}}
 	terms, err := mask.NewGraph(victim.Opening.Domain, wire.HashBytes(roster), victim.Opening.Model, alone).
-		ListMaskTerms(0, escrow.Secrets{MaskKey: escrow.Scalar{1}, SelfMaskSeed: seed})
+		GetNeighborhood(0).ListTerms(0, &escrow.Secrets{escrow.MaskKey: escrow.Scalar{1}, escrow.SelfMaskSeed: seed})
 	coalition.RequireNoError(err)
 	return terms[0]
 }
@@ -192,23 +192,27 @@ func (coalition *coalition) deriveSelfTerm(victim *nodetest.Workstation, roster 
 // whether that leaves any coordinate of the plaintext.
 func (coalition *coalition) canUnmask(victim *nodetest.Workstation, roster []byte, masked []uint32) bool {
 	coalition.collect()
-	members := nodetest.Decode[protocol.Roster](roster).Members
-	graph := mask.NewGraph(victim.Opening.Domain, wire.HashBytes(roster), victim.Opening.Model, members)
+	decoded := nodetest.Decode[protocol.Roster](roster)
+	members := decoded.Members
+	graph := decoded.NewGraph(wire.HashBytes(roster), victim.Opening.Model)
 	position := slices.IndexFunc(members, func(member mask.Member) bool { return member.Workstation == victim.ID })
 	var terms []prg.Term
-	if seed, isFound := coalition.findSecret(victim, true); isFound {
+	if seed, isFound := coalition.findSecret(victim, escrow.SelfMaskSeed); isFound {
 		terms = append(terms, coalition.deriveSelfTerm(victim, roster, seed))
 	}
-	for _, neighbor := range graph.ListNeighbors(position) {
-		// Either end's mask key gives the pair mask.
-		for _, ends := range [][2]int{{position, neighbor}, {neighbor, position}} {
-			if key, isFound := coalition.findSecret(coalition.Workstations[members[ends[0]].Workstation],
-				false); isFound {
-				own, err := graph.ListMaskTerms(ends[0], escrow.Secrets{MaskKey: key})
-				coalition.RequireNoError(err)
-				seed := own[1+slices.Index(graph.ListNeighbors(ends[0]), ends[1])].Seed
-				terms = append(terms, prg.Term{Seed: seed, IsNegative: position > neighbor})
-				break
+	for layer := range decoded.MaskLayerCount {
+		for _, neighbor := range graph.ListNeighbors(position) {
+			// Either end's mask key gives the pair mask.
+			for _, ends := range [][2]int{{position, neighbor}, {neighbor, position}} {
+				owner := coalition.Workstations[members[ends[0]].Workstation]
+				if key, isFound := coalition.findSecret(owner, escrow.SelectMaskKey(layer)); isFound {
+					secrets := &escrow.Secrets{escrow.MaskKey: key, escrow.SecondMaskKey: key}
+					own, err := graph.GetNeighborhood(ends[0]).ListTerms(layer, secrets)
+					coalition.RequireNoError(err)
+					seed := own[1-layer+slices.Index(graph.ListNeighbors(ends[0]), ends[1])].Seed
+					terms = append(terms, prg.Term{Seed: seed, IsNegative: position > neighbor})
+					break
+				}
 			}
 		}
 	}

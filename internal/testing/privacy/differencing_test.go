@@ -1,6 +1,7 @@
 package privacy
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -68,6 +69,8 @@ type observation struct {
 	*auditlog.RoundResult
 	honestSum  []int32
 	victimStep []float64
+	// unit is the difference that one integer of honestSum encodes, up to a constant factor.
+	unit float64
 }
 
 func (consortium *regression) fetchArtifact(digest wire.Digest) []byte {
@@ -115,6 +118,9 @@ func (consortium *regression) observeRound(faultyUpdate []int32, isVictimAbsent 
 	}
 	consortium.Upload(credited...)
 	observed.RoundResult = consortium.RequirePublished(credited...)
+	const defaultScale = 1 << 26
+	scale := cmp.Or(faulty.Participation.GetEncoding().ScaleLimit, defaultScale)
+	observed.unit = observed.NormLimit.GetValue() / float64(scale)
 	observed.honestSum = field.AsVector[int32](consortium.fetchArtifact(observed.AggregateDigest))
 	for index, value := range faultyUpdate {
 		observed.honestSum[index] -= value
@@ -127,8 +133,8 @@ func (consortium *regression) observeRound(faultyUpdate []int32, isVictimAbsent 
 func checkDifference(t *testing.T, withVictim, withoutVictim observation) (isExposed bool) {
 	var product, differenceSquare, stepSquare float64
 	for index, value := range withVictim.victimStep {
-		difference := float64(withVictim.honestSum[index])*withVictim.NormLimit.GetValue() -
-			float64(withoutVictim.honestSum[index])*withoutVictim.NormLimit.GetValue()
+		difference := float64(withVictim.honestSum[index])*withVictim.unit -
+			float64(withoutVictim.honestSum[index])*withoutVictim.unit
 		product += difference * value
 		differenceSquare += difference * difference
 		stepSquare += value * value

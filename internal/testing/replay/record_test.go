@@ -10,7 +10,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/safety"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -75,7 +74,7 @@ func derivePublicKey(label string) identity.PublicKey {
 }
 
 func TestRecordLedger(t *testing.T) {
-	cluster := nodetest.NewCluster(t, 4, 2, func(settings *membership.Settings) { settings.InvestigationInterval = 1 })
+	cluster := nodetest.NewCluster(t, 4, 2, nodetest.InvestigateEveryRound)
 	_, initialModel := model.NewFlatModel(nodetest.ParameterCount)
 	ledger := &storedLedger{Charter: cluster.Genesis.Charter, InitialModel: initialModel}
 	ledger.Aggregates = map[uint64][]int32{}
@@ -110,7 +109,7 @@ func TestRecordLedger(t *testing.T) {
 		t.Fatalf("the recorded log has %d entries, expected the cluster's %d", len(recorder.entries), expected)
 	}
 	for _, expected := range []string{
-		`"model_applied":true`, `"abort_reason"`, `"outcome":"rejected"`, `"type":"epoch"`,
+		`"model_applied":true`, `"abort_reason"`, `"outcome":"rejected"`, `"type":"epoch"`, `"investigation_end"`,
 		`"workstation":"` + "\U0002ebf0",
 	} {
 		if !strings.Contains(log, expected) {

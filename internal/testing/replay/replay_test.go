@@ -80,7 +80,7 @@ func (replica *replica) applyAggregate(t *testing.T) {
 	closure := state.GetClosure()
 	manifest := &state.Membership.Manifest
 	aggregate := replica.ledger.Aggregates[state.Domain.Round]
-	normTest := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, 1)
+	normTest := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
 	replica.model, _ = manifest.ApplyAggregate(replica.model, aggregate, state.GetEncoding(), closure.Weight, normTest)
 	if digest := wire.HashBytes(replica.model); digest != state.Result.ModelDigest {
 		t.Errorf("round %d gives model %v, expected %v", state.Domain.Round, digest, state.Result.ModelDigest)

@@ -29,6 +29,8 @@ var bodyDecoders = map[protocol.PayloadKind]func([]byte) (any, error){
 	protocol.PayloadBatch:         wire.DecodeAs[protocol.BatchCertificate],
 	protocol.PayloadDropoutNotice: wire.DecodeAs[protocol.Notice],
 	protocol.PayloadRecovery:      wire.DecodeAs[protocol.Recovery],
+	protocol.PayloadLayerShares:   wire.DecodeAs[protocol.Recovery],
+	protocol.PayloadFindings:      wire.DecodeAs[protocol.Findings],
 	protocol.PayloadResult:        wire.DecodeAs[protocol.Result],
 	protocol.PayloadEquivocation:  wire.DecodeAs[protocol.Equivocation],
 	protocol.PayloadGovernance:    wire.DecodeAs[governance.Submission],

@@ -55,6 +55,9 @@ type roundHistory struct {
 	// hasReleasedShares is set when the first recovery message of an honest validator is sent.
 	hasReleasedShares bool
 	result            *auditlog.RoundResult
+	// poisoning is nil without a malicious member.
+	poisoning  *poisoning
+	hasVerdict bool
 	// restoredModel is the target of a rollback that follows the result, or zero.
 	restoredModel wire.Digest
 }
@@ -105,11 +108,13 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 		history.checkContribution(parseEntry[auditlog.Contribution](entry))
 	case auditlog.TypeRoundResult:
 		history.checkResult(parseEntry[auditlog.RoundResult](entry))
-		if history.getCurrentRound().result.IsSkipped() {
-			world.count("rounds skipped")
-		}
+		history.checkPoisoning()
 	case auditlog.TypeDecision:
 		history.recordDecision(parseEntry[auditlog.Decision](entry))
+	case auditlog.TypeVerdict:
+		history.checkVerdict(parseEntry[auditlog.Verdict](entry))
+	case auditlog.TypeInvestigationEnd:
+		history.checkInvestigationEnd(parseEntry[auditlog.InvestigationEnd](entry))
 	case auditlog.TypeEpoch:
 		history.checkEpoch(parseEntry[auditlog.Epoch](entry))
 	case auditlog.TypeEquivocation:

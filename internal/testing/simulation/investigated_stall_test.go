@@ -10,7 +10,7 @@ func TestInvestigatedRoundsEndDespiteStallsAndRestarts(t *testing.T) {
 	t.Parallel()
 	generateSchedule := func(seed uint64, validatorCount int) *simulation.Schedule {
 		schedule := simulation.GenerateStallSchedule(seed, validatorCount)
-		schedule.Settings.InvestigationInterval = 1
+		schedule.InvestigateEveryRound()
 		return schedule
 	}
 	simulation.Sweep(generateSchedule, 1, 6, []int{4, 7}, 2, func(result simulation.Result) {

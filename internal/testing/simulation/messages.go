@@ -207,6 +207,8 @@ func (process *process) checkPayload(payload *protocol.Payload) {
 		world.lastCertificate = *payload
 	case protocol.PayloadRecovery:
 		process.checkRecovery(key, decode[protocol.Recovery](payload.Body).Shares)
+	case protocol.PayloadLayerShares:
+		process.checkLayerShares(payload)
 	case protocol.PayloadResult:
 		if previous, hasVoted := world.signatures.results[key]; hasVoted && !bytes.Equal(previous, payload.Body) {
 			world.fail("validator %d votes for two results of round %d", process.index, payload.Round)
@@ -238,7 +240,9 @@ func (process *process) checkRecovery(key statementKey, shares []byte) {
 			process.requireSyncedBlock("its shares")
 		}
 		world.history.checkAbortRule(round)
-		round.hasReleasedShares, released = true, make([]byte, round.roster.WorkstationCount*escrow.ScalarLength)
+		round.hasReleasedShares = true
+		dropoutCount := round.roster.WorkstationCount - len(round.credits)
+		released = make([]byte, (len(round.credits)+dropoutCount*round.opening.MaskLayerCount)*escrow.ScalarLength)
 		world.signatures.shares[key] = released
 	}
 	if len(shares) != len(released) {

@@ -10,16 +10,17 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	world := history.world
 	result := round.result
 	credited := model.Weight{TotalSampleCount: round.roster.TotalWeight}
+	// Simulated workstations report no norm, so the faulty hospitals alone must not move the limit.
+	encoding := world.schedule.Settings.GetEncoding(0, round.roster.WorkstationCount)
+	encoding.ScaleLimit = round.roster.ScaleLimit
 	var budget uint64
 	for workstation := range round.credits {
 		weight := credited
 		weight.SampleCount = uint64(min(workstation.sampleCount, round.roster.WeightCap))
-		budget += model.ComputeBudget(weight, round.roster.WorkstationCount, len(round.sum))
+		budget += encoding.ComputeBudget(weight, len(round.sum))
 		credited.SampleCount += weight.SampleCount
 	}
-	// Simulated workstations report no norm, so the faulty hospitals alone must not move the limit.
-	encoding := world.schedule.Settings.GetEncoding(0, round.roster.WorkstationCount)
-	test := model.NewNormTest(model.ComputeNorm(round.sum), budget, 1)
+	test := model.NewNormTest(model.ComputeNorm(round.sum), budget, round.opening.MaskLayerCount)
 	if result.AggregateNorm != test.Norm || result.NormBudget != budget ||
 		result.NormLimit.GetValue() != encoding.NormLimit {
 		world.fail("result is %+v, expected the norm test %+v and the limit %g", result, test, encoding.NormLimit)

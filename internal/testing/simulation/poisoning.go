@@ -1,15 +1,95 @@
 package simulation
 
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
+)
+
 // garbageValue fails the norm test of any roster, and the honest updates cannot make its sum wrap around.
 const garbageValue = 1<<30 - 1<<27
 
+// poisoning is the oversized update of one round.
+type poisoning struct {
+	source *workstation
+	// falseLayers lists the mask layers whose commitments hide the excess.
+	falseLayers []int
+}
+
 func (workstation *workstation) isMalicious() bool { return workstation.home.hospital.IsMalicious }
 
-// getExcess returns what the workstation adds to its update. The first malicious one of a round is its source.
-func (current *participation) getExcess(world *world) int32 {
-	if !current.isMalicious() || world.result.PoisonSources[current.round] != "" {
-		return 0
+// addGarbage makes the first malicious workstation of a round its source. buffer is that of its unread update, which
+// is masked only when it is read, and in which the two mask layers follow the values.
+func (current *participation) addGarbage(world *world, buffer []int32) {
+	round := world.history.rounds[current.round-1]
+	if !current.isMalicious() || round.poisoning != nil {
+		return
 	}
-	world.result.PoisonSources[current.round] = current.home.name
-	return garbageValue
+	round.poisoning = &poisoning{source: current.workstation}
+	current.plaintext[0] += garbageValue
+	if round.opening.MaskLayerCount > 1 {
+		round.poisoning.falseLayers = drawElement(world.random, nil, []int{0}, []int{1}, []int{0, 1})
+	}
+	falseLayers := round.poisoning.falseLayers
+	if falseLayers == nil {
+		buffer[0] += garbageValue
+	}
+	for _, layer := range falseLayers {
+		buffer[(1+layer)*len(current.plaintext)] = garbageValue / int32(len(falseLayers))
+	}
+}
+
+// checkPoisoning follows each result. Garbage is credited only behind a false commitment, or with one mask layer.
+func (history *history) checkPoisoning() {
+	world := history.world
+	round := history.getCurrentRound()
+	plan := round.poisoning
+	if round.result.IsSkipped() {
+		world.count("rounds skipped")
+	}
+	if plan != nil && plan.falseLayers == nil && round.opening.MaskLayerCount > 1 {
+		world.count("garbage with an invalid proof")
+		if round.credits[plan.source] {
+			world.fail("the garbage of %s is credited without a false commitment", plan.source.name)
+		}
+	}
+}
+
+// checkVerdict requires that the guilty hospital has falsified the opened layer.
+func (history *history) checkVerdict(verdict *auditlog.Verdict) {
+	round := history.rounds[verdict.Round-1]
+	if !round.hasOpenedGarbage() || round.poisoning.source.home.name != verdict.Hospital {
+		history.world.fail("the verdict %+v names no source of a false commitment", verdict)
+	}
+	round.hasVerdict = true
+	history.world.count("verdicts guilty")
+}
+
+// checkInvestigationEnd requires a complete investigation that has convicted whoever falsified the opened layer.
+func (history *history) checkInvestigationEnd(end *auditlog.InvestigationEnd) {
+	round := history.rounds[end.Round-1]
+	if end.Outcome != auditlog.OutcomeCompleted || round.hasOpenedGarbage() != round.hasVerdict {
+		history.world.fail("the investigation of round %d is %s with hasVerdict=%t",
+			end.Round, end.Outcome, round.hasVerdict)
+	}
+	history.world.count("investigations")
+	history.getCurrentRound().investigatedAt = history.world.Elapsed
+}
+
+func (round *roundHistory) hasOpenedGarbage() bool {
+	plan := round.poisoning
+	return plan != nil && round.credits[plan.source] &&
+		slices.Contains(plan.falseLayers, auditlog.SelectLayer(round.result.Seed))
+}
+
+// checkLayerShares allows shares of one mask layer only after a synced result of a round with two.
+func (process *process) checkLayerShares(payload *protocol.Payload) {
+	round := process.world.history.rounds[payload.Round-2]
+	expectedBytes := 2 * escrow.ScalarLength * len(round.credits)
+	if round.opening.MaskLayerCount < 2 || !round.result.IsInvestigated ||
+		len(decode[protocol.Recovery](payload.Body).Shares) != expectedBytes {
+		process.world.fail("validator %d releases a layer after the result %+v", process.index, round.result)
+	}
 }

@@ -25,6 +25,8 @@ type roundTimes struct {
 	sentPayloads                   []sentPayload
 	// isOrdered holds the digest of each payload for whose block an honest validator has voted.
 	isOrdered map[wire.Digest]bool
+	// investigatedAt is the end of the investigation of the previous round.
+	investigatedAt time.Duration
 }
 
 func (world *world) recordPhaseTime(phase protocol.Phase) {
@@ -107,6 +109,13 @@ func (world *world) checkCloseBound() {
 			requireWithin(event, max(sent.sentAt, sent.author.getHealthyTime()), limits.step)
 		}
 	}
+	number := round.opening.Round
+	if number > 1 && world.history.rounds[number-2].result.IsInvestigated && round.investigatedAt == 0 {
+		// The steps are the shares, the first votes, and the votes that replace those of faulty validators.
+		requireWithin("the start of an investigation", round.openedAt, 3*limits.step)
+		return
+	}
+	connectedAt = max(connectedAt, round.investigatedAt-time.Duration(settings.CheckInTimeout))
 	if round.roster == nil {
 		requireWithin("its first check-in", round.admittedAt, time.Duration(settings.CheckInTimeout)+limits.roster)
 		requireWithin("the roster notices", world.findQuorumSendTime(protocol.PayloadRosterNotice), limits.step)

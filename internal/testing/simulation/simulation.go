@@ -44,8 +44,6 @@ type Result struct {
 	MaxQueueDelay time.Duration
 	// Log is what the last audited validator served.
 	Log LogCopy
-	// PoisonSources holds, by round, the name of the hospital with an oversized update.
-	PoisonSources map[uint64]string
 }
 
 // Counts maps the name of an incident to its number of occurrences.
@@ -101,7 +99,6 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 		signatures:        newSignatureRecord(),
 		pendingFaultCount: len(schedule.Faults),
 	}
-	world.result.PoisonSources = map[uint64]string{}
 	defer func() {
 		if value := recover(); value != nil {
 			failure, isViolation := value.(violation)

@@ -4,6 +4,7 @@ import "math/rand/v2"
 
 // InvestigateEveryRound also adds the rounds in which the first investigation reaches its verdicts.
 func (schedule *Schedule) InvestigateEveryRound() {
+	schedule.Settings.MaskLayerCount = 2
 	schedule.Settings.InvestigationInterval = 1
 	schedule.RoundCount = max(schedule.RoundCount, 3)
 }

@@ -162,7 +162,8 @@ func (workstation *workstation) makeCheckIn(
 // maskUpdate verifies the roster in response and masks a random update. It reports whether the check-in is listed.
 func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
 	_, weight, err := current.participation.VerifyRoster(response)
-	if errors.Is(err, submission.ErrNotOnRoster) && current.fault == workstationChecksInTwice {
+	if errors.Is(err, submission.ErrNotOnRoster) && current.fault == workstationChecksInTwice ||
+		errors.Is(err, submission.ErrHospitalGuilty) && current.isMalicious() {
 		return false
 	}
 	requireNoError(err, "verify a roster")
@@ -172,12 +173,10 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	}
 	current.encodeMetrics(actor.world, values, weight)
 	current.plaintext = values
-	encoded := slices.Clone(values)
-	current.update, err = current.participation.Mask(encoded)
+	buffer := make([]int32, current.participation.GetBufferLength())
+	current.update, err = current.participation.Mask(buffer[:copy(buffer, values)])
 	requireNoError(err, "mask an update")
-	// An update is masked when it is first read, so this comes after the check of its norm.
-	values[0] += current.getExcess(actor.world)
-	encoded[0] = values[0]
+	current.addGarbage(actor.world, buffer)
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{
 		current.workstation, current.round, values, current.update.GetVector(),
 	}

@@ -132,6 +132,9 @@ func (current *participation) forgeFingerprint(request *protocol.Request) {
 	fingerprint := bytes.Clone(request.Countersignature.Fingerprint)
 	fingerprint[0] ^= 1
 	binding := protocol.ComputeBatchBinding(current.domain, *request.Digest, fingerprint)
+	if request.Evidence != nil {
+		binding = request.Evidence.Statement.ExtendBinding(current.domain, *request.Digest, binding)
+	}
 	signature := current.key.Sign(protocol.ComputeContributionDigest(current.domain, current.sampleCount,
 		current.update.GetDigest(), binding))
 	request.Countersignature = &protocol.Countersignature{Fingerprint: fingerprint, Signature: signature}

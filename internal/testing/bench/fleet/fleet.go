@@ -78,10 +78,13 @@ func New(options Options) (*Fleet, error) {
 		return nil, err
 	}
 	fleet := &Fleet{Options: options, guests: newGuestLimiter(guestLimit, options.Logger)}
-	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, options.Scenario.ParameterCount),
-		fleet.countUploaders)
+	bufferLength := options.Scenario.ParameterCount
+	if options.Scenario.MayHaveTwoLayers() {
+		bufferLength *= 3
+	}
+	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, bufferLength), fleet.countUploaders)
 	// A real workstation has its own machine, on which the update's memory is resident from training.
-	updateBytes := int64(options.Scenario.ParameterCount) * field.ElementSize
+	updateBytes := int64(bufferLength) * field.ElementSize
 	// The admission lets a whole hospital in, even one that exceeds its capacity.
 	heldCount := max(fleet.admission.capacity, slices.Max(options.Scenario.Hospitals))
 	heap.Reserve(min(int64(heldCount*9/8)*updateBytes,

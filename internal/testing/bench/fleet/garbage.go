@@ -1,16 +1,34 @@
 package fleet
 
 import (
+	"math/rand/v2"
+
+	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/workstation"
 )
 
-// maskGarbage returns an update far above its norm budget. The library refuses such values, so they replace
-// zeros after its check, and before the upload masks them.
+// maskGarbage returns an update far above its norm budget. The library refuses such values, so they replace zeros after
+// its check, and before the upload masks them. Two mask layers follow the update in the same buffer. Values there count
+// as masks, which gives a valid proof and a false commitment, whereas values in the update give an invalid proof.
 func (current *turn) maskGarbage() (*workstation.Update, error) {
-	var buffer []int32
-	update, err := current.round.MaskEncoded(func(encoded []int32) { buffer = encoded })
-	if err == nil {
-		current.fleet.Scenario.FillGarbage(buffer, current.number, current.Index, 0)
+	var encoded []int32
+	update, err := current.round.MaskEncoded(func(buffer []int32) { encoded = buffer })
+	if err != nil {
+		return nil, err
 	}
-	return update, err
+	current.fleet.Scenario.FillGarbage(encoded, current.number, current.Index, 0)
+	layers := field.AsVector[uint32](field.AsBytes(encoded[len(encoded):cap(encoded)]))
+	if len(layers) == 0 || current.Hospital%2 == 1 {
+		return update, nil
+	}
+	layer := rand.IntN(2)
+	hiding := layers[layer*len(encoded):][:len(encoded)]
+	field.ReduceSigned(hiding, encoded)
+	clear(encoded)
+	if current.Hospital%4 == 0 {
+		// The other commitment hides one unit of the first coordinate.
+		layers[(1-layer)*len(encoded)] = 1
+		field.SubtractVector(hiding[:1], []uint32{1})
+	}
+	return update, nil
 }

@@ -55,7 +55,8 @@ func (watcher *watcher) recordStatus(status *protocol.Status) Position {
 	servedRound := position.Round - 1
 	for _, statistics := range status.Rounds {
 		watcher.recordStatistics(statistics)
-		if int(statistics.Round) == position.Round-1 && statistics.ServedAt.IsZero() {
+		awaitsVerdicts := statistics.IsInvestigated && statistics.InvestigatedAt.IsZero()
+		if int(statistics.Round) == position.Round-1 && (statistics.ServedAt.IsZero() || awaitsVerdicts) {
 			servedRound--
 		}
 	}

@@ -32,6 +32,7 @@ func (run *mergedRun) checkRun(report *Report) error {
 	check := &checker{mergedRun: run}
 	check.checkCheckpoints()
 	check.checkFaults()
+	check.checkVerdicts()
 	check.checkMemory()
 	check.checkSlowdown(report.Rounds)
 	for _, round := range report.Rounds {
@@ -77,14 +78,15 @@ func (check *checker) checkCredits(round Round) (credited []int) {
 		if entry != "" {
 			credited = append(credited, workstation.Index)
 		}
+		isExcluded := check.isExcluded(round.Round, workstation)
 		switch {
-		case entry != "" && !fault.MayBeCredited():
+		case entry != "" && (!fault.MayBeCredited() || isExcluded):
 			check.addProblem("%s is credited", describe())
 		case event.Outcome == record.OutcomeFinalized:
 			if err := check.verifyReceipt(event.Event, entry); err != nil {
 				check.addProblem("%s: %w", describe(), err)
 			}
-		case !fault.MustBeCredited() || round.Outcome != auditlog.OutcomePublished:
+		case !fault.MustBeCredited() || isExcluded || round.Outcome != auditlog.OutcomePublished:
 		case slices.Contains(round.FaultyValidators, workstation.Hospital):
 			check.uncredited = append(check.uncredited, describe())
 		default:
@@ -123,7 +125,11 @@ func (check *checker) checkResult(round Round, credited []int) {
 		check.checkGarbage(round.Round)
 		expected = wire.HashBytes(field.AsBytes(check.scenario.ComputeSum(round.Round, credited)))
 	}
-	if isPublished != (round.RecoveryMessageCount > 0) || round.RecoveryMessageCount > len(check.validators) {
+	maxMessageCount := len(check.validators)
+	if result.IsInvestigated {
+		maxMessageCount *= 2
+	}
+	if isPublished != (round.RecoveryMessageCount > 0) || round.RecoveryMessageCount > maxMessageCount {
 		check.addProblem("round %d: %d recovery messages were ordered with outcome %q",
 			round.Round, round.RecoveryMessageCount, result.Outcome)
 	}

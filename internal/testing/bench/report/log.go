@@ -10,12 +10,16 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/bench/record"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // mergedLog is the longest exported log, of which every other one is a prefix.
 type mergedLog struct {
+	// maskLayerCounts is by round.
+	maskLayerCounts map[int]int
+	verdicts        []caseKey
 	// committee is that of the genesis file, and committees holds that of each epoch.
 	committee  *identity.Committee
 	committees map[uint64]*identity.Committee
@@ -51,7 +55,7 @@ func (run *mergedRun) loadLog() (*mergedLog, error) {
 	}
 	log := &mergedLog{
 		committee: run.genesis.GetCommittee(), contributions: map[credit]string{},
-		results: map[int]auditlog.RoundResult{}, sizes: map[string]int64{},
+		results: map[int]auditlog.RoundResult{}, sizes: map[string]int64{}, maskLayerCounts: map[int]int{},
 	}
 	log.committees = map[uint64]*identity.Committee{log.committee.Epoch: log.committee}
 	if log.text, err = os.ReadFile(path); err != nil {
@@ -82,9 +86,9 @@ func (run *mergedRun) loadLog() (*mergedLog, error) {
 func (run *mergedRun) indexEntry(log *mergedLog, line []byte, indexesByName map[string]int) error {
 	var entry struct {
 		auditlog.RoundResult
-		Workstation string `json:"workstation"`
-		Hospital    string `json:"hospital"`
-		Verdict     string `json:"verdict"`
+		Workstation    string `json:"workstation"`
+		Hospital       string `json:"hospital"`
+		MaskLayerCount int    `json:"mask_layer_count"`
 	}
 	if err := json.Unmarshal(line, &entry); err != nil {
 		return err
@@ -105,6 +109,11 @@ func (run *mergedRun) indexEntry(log *mergedLog, line []byte, indexesByName map[
 			committee.Keys = append(committee.Keys, validator.Key)
 		}
 		log.committees[epoch.Epoch] = committee
+	case auditlog.TypeRoundOpen:
+		log.maskLayerCounts[round] = entry.MaskLayerCount
+	case auditlog.TypeVerdict:
+		hospital := membership.FindHospital(run.genesis.Membership.Hospitals, entry.Hospital)
+		log.verdicts = append(log.verdicts, caseKey{round, hospital})
 	case auditlog.TypeEquivocation:
 		log.equivocators = append(log.equivocators, entry.Hospital)
 	case auditlog.TypeRoundResult:

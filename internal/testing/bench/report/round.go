@@ -59,6 +59,7 @@ type Round struct {
 	StandbyModelSeconds  float64 `json:"standby_model_s,omitempty"`
 	MaxStandbyRSSBytes   int64   `json:"max_standby_rss_bytes,omitempty"`
 
+	MaskLayerCount        int     `json:"mask_layer_count"`
 	OverlapsInvestigation bool    `json:"overlaps_investigation"`
 	InvestigationSeconds  float64 `json:"investigation_s,omitempty"`
 
@@ -132,6 +133,7 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 		round.ViewChangeCount = max(round.ViewChangeCount, statistics.ViewChangeCount)
 	}
 	run.addUsage(&round)
+	run.addInvestigation(&round, times)
 	run.addStandbys(&round, times)
 	if number == run.scenario.RoundCount {
 		round.ModelDownloadSeconds = run.computeModelDownloadSeconds()
@@ -195,8 +197,9 @@ func (report *Report) PrintSummary(output io.Writer) {
 			printLine("  standby_model_s=%.2f faulty_standbys=%v; MB: max_standby=%.0f",
 				round.StandbyModelSeconds, round.FaultyStandbys, toMegabytes(round.MaxStandbyRSSBytes))
 		}
-		if round.OverlapsInvestigation {
-			printLine("  overlaps_investigation=true investigation_s=%.2f", round.InvestigationSeconds)
+		if round.MaskLayerCount > 1 {
+			printLine("  mask_layer_count=%d overlaps_investigation=%t investigation_s=%.2f",
+				round.MaskLayerCount, round.OverlapsInvestigation, round.InvestigationSeconds)
 		}
 		printLine("  cpu_s: total=%.1f runner=%.1f max_validator=%.2f; MB: peak_total=%.0f runner=%.0f "+
 			"max_validator=%.0f max_disk=%.0f max_egress=%.1f ordered=%.1f",

@@ -3,8 +3,11 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"slices"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 )
 
 const minValueBits, maxValueBits = 2, 11
@@ -17,7 +20,14 @@ func (scenario *Scenario) GetValueBits() int {
 		memberCount += count
 	}
 	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(memberCount)}
-	budget := float64(model.ComputeBudget(weight, memberCount, scenario.ParameterCount))
+	encoding := model.Encoding{MemberCount: memberCount}
+	if scenario.MayHaveTwoLayers() {
+		count := slices.Max(scenario.Hospitals)
+		heaviest := model.Weight{SampleCount: uint64(count), TotalSampleCount: weight.TotalSampleCount}
+		encoding.ScaleLimit = encoding.ComputeScaleLimit(heaviest, min(count, membership.MaxBatchSize),
+			scenario.ParameterCount, layerproof.MaxBatchBudget)
+	}
+	budget := float64(encoding.ComputeBudget(weight, scenario.ParameterCount))
 	length := float64(scenario.ParameterCount)
 	bitCount := maxValueBits
 	for ; bitCount >= minValueBits; bitCount-- {
@@ -30,6 +40,15 @@ func (scenario *Scenario) GetValueBits() int {
 		}
 	}
 	return bitCount
+}
+
+// MayHaveTwoLayers reports whether the settings or a garbage update can give a round two mask layers.
+func (scenario *Scenario) MayHaveTwoLayers() bool {
+	settings, _ := scenario.GetSettings() // Validate reports invalid settings.
+	return settings.GetMaskLayerCount() > 1 ||
+		slices.ContainsFunc(scenario.WorkstationFaults, func(fault WorkstationFault) bool {
+			return fault.Kind == GarbageUpdate
+		})
 }
 
 // checkValueBits requires valid hospitals and parameters.

@@ -16,7 +16,7 @@ func TestValueBitsAreTheMostThatFitTheBudget(t *testing.T) {
 		update := make([]int32, test.parameterCount)
 		parsed.FillUpdate(update, 1, 1, 0)
 		weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(test.memberCount)}
-		budget := model.ComputeBudget(weight, test.memberCount, test.parameterCount)
+		budget := model.Encoding{MemberCount: test.memberCount}.ComputeBudget(weight, test.parameterCount)
 		norm := model.ComputeNorm(update)
 		bitCount := parsed.GetValueBits()
 		if bitCount != test.expected || norm > budget || bitCount < maxValueBits && 2*norm <= budget {

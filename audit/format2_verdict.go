@@ -17,6 +17,9 @@ func (state *ledgerState) applyFinding(entry entry) error {
 	if opened == nil || entry.Round >= state.domain.Round {
 		return fmt.Errorf("unexpected %q entry: round %d has no open investigation", entry.Type, entry.Round)
 	}
+	if opened.Layer != nil {
+		return state.applyLayerFinding(opened, entry)
+	}
 	switch body := entry.body.(type) {
 	case *auditlog.Answer:
 		return opened.recordAnswer(body, state.workstations[body.Workstation])

@@ -1,0 +1,102 @@
+package round
+
+import (
+	"cmp"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round/investigation"
+	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// isAfterFailure reports whether a round or an investigation has failed since the last published round.
+func (state *State) isAfterFailure() bool {
+	return state.Snapshot.IsAfterFailure ||
+		state.Investigation != nil && state.Investigation.Outcome == auditlog.OutcomeFailed
+}
+
+// findTrigger returns the reason why the round is investigated, or "". A quorum has voted for result.
+func (state *State) findTrigger(result *protocol.Result) string {
+	policy := investigation.Policy{
+		Budget: state.GetClosure().Budget, IsAfterFailure: state.isAfterFailure(),
+		Interval: uint64(state.Membership.Settings.GetInvestigationInterval()),
+	}
+	return policy.FindTrigger(&state.Roster.Roster, result)
+}
+
+// startInvestigation follows the round_result entry.
+func (state *State) startInvestigation(trigger string) {
+	roster := state.Roster
+	subject := &investigation.Subject{
+		Roster: roster.Roster, Model: state.Snapshot.Model, Layout: state.Layout,
+		Layer: auditlog.SelectLayer(state.Result.Seed),
+	}
+	for index := range state.Committee.Keys {
+		subject.Holders = append(subject.Holders, state.Membership.Hospitals[index].Name)
+	}
+	batches := slices.SortedStableFunc(slices.Values(state.Batches), func(left, right *Batch) int {
+		return cmp.Compare(left.GetCommitment().Hospital, right.GetCommitment().Hospital)
+	})
+	for _, batch := range batches {
+		state.addInvestigatedMembers(subject, &batch.Certificate.Manifest)
+	}
+	credited := protocol.NewBitmap(len(roster.Members))
+	for _, member := range subject.Members {
+		credited.Set(member.Position)
+	}
+	state.nextSubject = subject
+	state.appendEntry(auditlog.Investigation{
+		Header: state.newHeader(auditlog.TypeInvestigation), Trigger: trigger, Seed: state.Result.Seed,
+		RosterDigest: wire.HashBytes(roster.Bytes), Credited: credited, Layer: &subject.Layer,
+	})
+}
+
+func (state *State) addInvestigatedMembers(subject *investigation.Subject, manifest *protocol.BatchManifest) {
+	challenge := manifest.Commitment.ComputeChallenge(state.Domain)
+	threshold := state.Scheme.Threshold
+	for index, member := range manifest.Commitment.Members {
+		position, _ := state.Roster.FindPosition(member.Workstation)
+		checkIn := state.Roster.CheckIns[position]
+		fingerprint := manifest.Countersignatures[index].Fingerprint
+		subject.Members = append(subject.Members, investigation.Member{
+			Position: position, Budget: state.Roster.GetMemberBudget(position),
+			CheckIn: checkIn.ComputeDigest(state.Domain),
+			Commitments: slices.Concat(
+				escrow.SelectPolynomial(checkIn.Commitments, threshold, escrow.SelectMaskKey(subject.Layer)),
+				escrow.SelectPolynomial(checkIn.Commitments, threshold, escrow.SelfMaskSeed)),
+			Statement: manifest.Layers.Statements[index], Challenge: challenge,
+			FingerprintBinding: protocol.ComputeBatchBinding(state.Domain, challenge, fingerprint),
+		})
+	}
+}
+
+func (state *State) listGuiltyHospitals() []string {
+	if state.Investigation == nil {
+		return nil
+	}
+	return state.Investigation.GuiltyHospitals
+}
+
+// removeGuiltyCheckIns keeps the guilty hospitals off this round's roster. Their suspension starts with the next round.
+func (state *State) removeGuiltyCheckIns() {
+	for workstation := range state.CheckIns {
+		if slices.Contains(state.listGuiltyHospitals(), state.Membership.Workstations[workstation].Hospital) {
+			delete(state.CheckIns, workstation)
+			state.completedCounts[state.Directory.GetEligibleHospital(workstation)]--
+		}
+	}
+}
+
+// carryInvestigation gives next, which has its membership, what the ended round means for investigations.
+func (state *State) carryInvestigation(next *Snapshot) {
+	outcome := state.Result.Outcome
+	next.Investigation = state.nextSubject
+	next.IsAfterFailure = outcome == auditlog.OutcomeFailed ||
+		outcome == auditlog.OutcomeAborted && state.isAfterFailure()
+	if state.Result.IsSkipped() && !state.Roster.HasTwoLayers() {
+		// Nobody can name the source of this aggregate, so all later rounds carry evidence.
+		next.Membership.Settings.MaskLayerCount = escrow.MaxMaskLayerCount
+	}
+}

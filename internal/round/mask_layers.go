@@ -1,0 +1,58 @@
+package round
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/layerproof"
+)
+
+// addMaskLayers completes a roster that has its members and their weights.
+func (roster *Roster) addMaskLayers(context *Context) {
+	roster.MaskLayerCount = context.Scheme.MaskLayerCount
+	if !roster.HasTwoLayers() {
+		return
+	}
+	hospitalWeights := make([]uint64, len(roster.hospitalCounts))
+	for position, checkIn := range roster.CheckIns {
+		roster.LayerKeys = append(roster.LayerKeys, checkIn.GetLayerKeys(context.Scheme)...)
+		hospitalWeights[roster.Members[position].Hospital] += roster.GetMemberWeight(position).SampleCount
+	}
+	// A batch is of one hospital, so at this scale none exceeds its limit, and no gateway has to split one. The scale
+	// falls only if a hospital has more than about a ninth of the roster's weight.
+	for hospital, sampleCount := range hospitalWeights {
+		if memberCount := min(roster.hospitalCounts[hospital], membership.MaxBatchSize); memberCount > 0 {
+			weight := model.Weight{SampleCount: sampleCount, TotalSampleCount: roster.TotalWeight}
+			roster.ScaleLimit = roster.getBudgetEncoding().ComputeScaleLimit(weight, memberCount,
+				roster.parameterCount, layerproof.MaxBatchBudget)
+		}
+	}
+}
+
+// getBudgetEncoding returns the fields of the round's encoding that determine budgets.
+func (roster *Roster) getBudgetEncoding() model.Encoding {
+	return model.Encoding{MemberCount: len(roster.Members), ScaleLimit: roster.ScaleLimit}
+}
+
+// NewLayerBatch returns the inputs of the evidence of a batch whose members are on roster, which has two mask layers.
+func (context *Context) NewLayerBatch(roster *Roster, commitment *protocol.BatchCommitment) layerproof.Batch {
+	batch := layerproof.Batch{Challenge: commitment.ComputeChallenge(context.Domain)}
+	for _, member := range commitment.Members {
+		position, _ := roster.FindPosition(member.Workstation)
+		budget := roster.GetMemberBudget(position)
+		batch.Members = append(batch.Members, roster.NewLayerMember(roster.Graph, position, context.Layout, budget))
+	}
+	return batch
+}
+
+// GetEvidenceTime returns what a timeout for a countersignature adds for its evidence. It allows for one core without
+// vector instructions (journal/mask-layers.md).
+func (context *Context) GetEvidenceTime() time.Duration {
+	const proofTime, timePerParameter = 200 * time.Millisecond, 200 * time.Nanosecond
+	if context.Scheme.MaskLayerCount == 1 {
+		return 0
+	}
+	return proofTime + time.Duration(context.Layout.ParameterCount)*timePerParameter
+}
