@@ -52,7 +52,7 @@ def run_trainer(directory: Path, index: int) -> list[fedledger.Task]:
             while count_check_ins(validators / "0") == 0:
                 pass
             change_configuration(validators, "rate=0.01", "epochs=2", "augment=true", "note=größer als", 'code="7"')
-        metrics = {"accuracy": index / 4, "loss": float("nan"), "private": 1.0}
+        metrics = {"accuracy": index / 4, "loss": float("inf" if index else "nan"), "private": 1.0}
         assert task.send(task.get_arrays(), sample_count=1 + index, metrics=metrics).status == "finalized"
     return tasks
 
