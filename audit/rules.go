@@ -278,7 +278,7 @@ func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 			state.sampleCount, state.rosterCount)
 	case !slices.Contains(outcomes, result.Outcome):
 		return fmt.Errorf("outcome is %q, expected one of %q", result.Outcome, outcomes)
-	case result.Time.Before(state.time):
+	case result.Time.Before(state.time) && state.roundProtocol < firstCorrectingProtocol:
 		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.time)
 	}
 	state.stage, state.time = stageEnded, result.Time

@@ -77,21 +77,34 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 		return nil, fmt.Errorf("the period is from %s to %s, expected its start before its end",
 			formatTime(period.From), formatTime(period.To))
 	}
+	builder, err := buildStatement(ctx, genesis, directory, period, nil)
+	if err == nil && builder.times.lastCorrectionRound > 0 {
+		builder, err = buildStatement(ctx, genesis, directory, period, builder.times.byRound)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &builder.statement, nil
+}
+
+// buildStatement replays the log once. correctedTimes is nil, or the result of an earlier pass.
+func buildStatement(
+	ctx context.Context, genesis *Genesis, directory string, period Period, correctedTimes []time.Time,
+) (*statementBuilder, error) {
 	builder := &statementBuilder{
-		statement: Statement{Period: period}, credits: map[string]Credit{}, cases: map[caseKey]*caseCredit{},
+		times:          roundTimes{byRound: []time.Time{time.UnixMilli(genesis.parsed.FoundedUnixMillis)}},
+		correctedTimes: correctedTimes,
+		statement:      Statement{Period: period}, credits: map[string]Credit{}, cases: map[caseKey]*caseCredit{},
 		hasEvidence: map[uint64]bool{},
 
 		workstationTotals: map[string]Totals{},
 	}
-	if err := replayDirectory(ctx, genesis, directory, builder.visitEntry, func(replay *replay) error {
+	return builder, replayDirectory(ctx, genesis, directory, builder.visitEntry, func(replay *replay) error {
 		if !builder.statement.IsFinal {
 			builder.completeStatement(replay)
 		}
 		return nil
-	}); err != nil {
-		return nil, err
-	}
-	return &builder.statement, nil
+	})
 }
 
 type statementBuilder struct {
@@ -102,11 +115,16 @@ type statementBuilder struct {
 	hasEvidence       map[uint64]bool
 	workstationTotals map[string]Totals
 	// pending holds the contributions of the round in progress.
-	pending      []*auditlog.Contribution
-	isPeriodOver bool
+	pending        []*auditlog.Contribution
+	isPeriodOver   bool
+	times          roundTimes
+	correctedTimes []time.Time
 }
 
 func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byte) {
+	if result, isResult := entry.body.(*auditlog.RoundResult); isResult {
+		builder.times.addResult(result.Time)
+	}
 	if builder.statement.IsFinal {
 		return
 	}
@@ -115,8 +133,12 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 		builder.pending = append(builder.pending, body)
 	case *auditlog.RoundResult:
 		period := builder.statement.Period
-		if builder.isPeriodOver = !period.To.IsZero() && !body.Time.Before(period.To); !builder.isPeriodOver &&
-			!body.Time.Before(period.From) {
+		roundTime := builder.times.byRound[body.Round]
+		if body.Round < uint64(len(builder.correctedTimes)) {
+			roundTime = builder.correctedTimes[body.Round]
+		}
+		builder.isPeriodOver = !period.To.IsZero() && !roundTime.Before(period.To)
+		if !builder.isPeriodOver && !roundTime.Before(period.From) {
 			builder.creditRound(body.Outcome)
 			builder.recordNormTest(body)
 		}

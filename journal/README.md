@@ -15,6 +15,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Keeping curve25519-voi](signature-library.md) | |
 | [Execution that no Go release can change](toolchain-independence.md) | |
 | [The upgrade from protocols 1 and 2](upgrade-path.md) | |
+| [A wrong agreed time](wrong-agreed-time.md) | |
 
 ## Rounds
 

@@ -65,7 +65,7 @@ func (node *Node) updateIdleRound() (canStartTimer bool) {
 	if state.Phase != protocol.PhaseCheckIn || node.isEpochUnproven() {
 		return false
 	}
-	isPausedRoundOver := state.Membership.IsPaused && node.Host.Now().Sub(state.GetTime()) >= maxPausedRoundAge
+	isPausedRoundOver := state.Membership.IsPaused && node.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
 	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
 		return len(state.CheckIns) > 0
 	}

@@ -56,7 +56,7 @@ func (node *Node) updateShareKeys() {
 		return
 	}
 	createdUnixMillis := cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital.Name], node.Genesis.FoundedUnixMillis)
-	age := state.GetTime().Sub(time.UnixMilli(createdUnixMillis))
+	age := state.GetTime().Sub(time.UnixMilli(createdUnixMillis)).Abs()
 	isExpired := node.ShareKeyLifetime > 0 && age >= node.ShareKeyLifetime
 	// A routine rotation waits for a round with check-ins, so that it never makes an idle ledger produce a block.
 	isDue := announced == hospital.ShareKey && isExpired && len(state.CheckIns) > 0

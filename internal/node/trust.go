@@ -125,5 +125,5 @@ func (node *Node) isLedgerKindSafe(kind wire.Kind) bool {
 }
 
 func (node *Node) isStateStale() bool {
-	return node.Host.Now().Sub(node.state.GetTime()) > auditlog.TrustPeriod
+	return node.Host.Now().Sub(node.state.GetTime()).Abs() > auditlog.TrustPeriod
 }

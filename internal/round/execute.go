@@ -98,7 +98,11 @@ func (state *State) countNotice(payload *protocol.Payload) bool {
 		return false
 	}
 	times := slices.Sorted(maps.Values(timesByAuthor))
-	state.UnixMillis = max(state.UnixMillis, times[len(times)/2])
+	// Correct clocks never move the time back, so statements become final. A larger step back corrects a wrong time.
+	median := times[len(times)/2]
+	if median > state.UnixMillis || median < state.UnixMillis-auditlog.MaxClockSkew.Milliseconds() {
+		state.UnixMillis = median
+	}
 	return true
 }
 

@@ -85,7 +85,9 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 	deadline = now.Add(time.Duration(settings.SubmitTimeout))
 	if period := time.Duration(settings.RoundPeriod).Milliseconds(); period > 0 {
 		// The roster's agreed time selects the multiple, so that all validators select the same one.
-		if periodEnd := time.UnixMilli((timer.state.UnixMillis/period + 1) * period); periodEnd.After(deadline) {
+		// Wrong clocks may have agreed on a future time, so the wait is at most one period on the monotonic clock.
+		remaining := time.UnixMilli((timer.state.UnixMillis/period + 1) * period).Sub(now)
+		if periodEnd := now.Add(min(remaining, time.Duration(settings.RoundPeriod))); periodEnd.After(deadline) {
 			deadline = periodEnd
 		}
 	}
