@@ -104,7 +104,7 @@ func (world *world) checkCloseBound() {
 		}
 	}
 	for _, sent := range round.sentPayloads {
-		if !round.isOrdered[sent.digest] {
+		if !round.isOrdered[sent.digest] && sent.author.running == sent.author {
 			event := fmt.Sprintf("validator %d sent a payload of kind %d", sent.author.index, sent.kind)
 			requireWithin(event, max(sent.sentAt, sent.author.getHealthyTime()), limits.step)
 		}
@@ -133,20 +133,21 @@ func (world *world) checkCloseBound() {
 	}
 }
 
-// sentPayload is a payload that its honest author has sent.
+// sentPayload is a payload that its honest author has sent. A crash of the author may lose it.
 type sentPayload struct {
-	author *validator
+	author *process
 	kind   protocol.PayloadKind
 	digest wire.Digest
 	sentAt time.Duration
 }
 
-func (validator *validator) recordSubmission(payload *protocol.Payload) {
-	history := &validator.world.history
+func (process *process) recordSubmission(payload *protocol.Payload) {
+	history := &process.world.history
 	round := history.rounds[payload.Round-1]
 	digest := payload.ComputeDigest(history.committees[0].Ledger)
-	if !slices.ContainsFunc(round.sentPayloads, func(sent sentPayload) bool { return sent.digest == digest }) {
-		sent := sentPayload{validator, payload.Kind, digest, validator.world.Elapsed}
+	isSame := func(sent sentPayload) bool { return sent.digest == digest && sent.author == process }
+	if !slices.ContainsFunc(round.sentPayloads, isSame) {
+		sent := sentPayload{process, payload.Kind, digest, process.world.Elapsed}
 		round.sentPayloads = append(round.sentPayloads, sent)
 	}
 }
@@ -174,7 +175,7 @@ func (world *world) findQuorumSendTime(kind protocol.PayloadKind) time.Duration 
 	round := world.history.getCurrentRound()
 	var times []time.Duration
 	for _, sender := range world.validators {
-		isMatch := func(sent sentPayload) bool { return sent.author == sender && sent.kind == kind }
+		isMatch := func(sent sentPayload) bool { return sent.author == sender.running && sent.kind == kind }
 		if index := slices.IndexFunc(round.sentPayloads, isMatch); index >= 0 {
 			times = append(times, max(round.sentPayloads[index].sentAt, sender.getHealthyTime()))
 		}
