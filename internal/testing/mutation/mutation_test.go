@@ -29,7 +29,11 @@ type bug struct {
 	name, file, original, replacement string
 	// detectors lists the tests that must each fail, as PACKAGE.TEST.
 	detectors []string
+	// companions are applied too, each to another file, where two guards would each prevent the fault.
+	companions []bug
 }
+
+func (mutation bug) listEdits() []bug { return append([]bug{mutation}, mutation.companions...) }
 
 func (mutation bug) apply(t *testing.T) string {
 	source, err := os.ReadFile(filepath.Join("../..", mutation.file))
@@ -49,19 +53,22 @@ func (mutation bug) apply(t *testing.T) string {
 // writeOverlay returns the path of an overlay file that introduces the bug.
 func (mutation bug) writeOverlay(t *testing.T) string {
 	directory := t.TempDir()
-	sourcePath, overlayPath := filepath.Join(directory, "mutation.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{
-		"Replace": {filepath.Join("../..", mutation.file): sourcePath},
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for path, content := range map[string][]byte{sourcePath: []byte(mutation.apply(t)), overlayPath: overlay} {
+	writeFile := func(name string, content []byte) (path string) {
+		path = filepath.Join(directory, url.PathEscape(name))
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			t.Fatal(err)
 		}
+		return path
 	}
-	return overlayPath
+	replacements := map[string]string{}
+	for _, edit := range mutation.listEdits() {
+		replacements[filepath.Join("../..", edit.file)] = writeFile(edit.file, []byte(edit.apply(t)))
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return writeFile("overlay.json", overlay)
 }
 
 // testRunner links the tests of each package at most once, and runs each detector at most once.
@@ -109,7 +116,11 @@ func (runner *testRunner) requireVerdict(t *testing.T, detector, verdict string)
 
 func TestBugsStillApply(t *testing.T) {
 	for _, mutation := range bugs {
-		t.Run(mutation.name, func(t *testing.T) { mutation.apply(t) })
+		t.Run(mutation.name, func(t *testing.T) {
+			for _, edit := range mutation.listEdits() {
+				edit.apply(t)
+			}
+		})
 	}
 }
 
