@@ -32,15 +32,17 @@ func takeBuffer(length int) *[]int32 {
 type Clipping struct {
 	// Norm is the L2 norm of the differences before clipping and noise, apart from normalization statistics.
 	Norm float64 `json:"norm"`
-	// Factor multiplies those differences, and StatisticsFactor the others.
+	// Factor is the smallest factor of those tensors, and StatisticsFactor that of the others.
 	Factor           float64 `json:"factor"`
 	StatisticsFactor float64 `json:"statistics_factor"`
+	// TensorFactors has each factor below 1, by the tensor's name.
+	TensorFactors map[string]float64 `json:"tensor_factors,omitempty"`
 }
 
 // GetClipping returns the clipping of an update from Mask, and nil for one from MaskEncoded.
 func (update *Update) GetClipping() *Clipping { return update.clipping }
 
-// Mask clips the difference between trained, a safetensors file, and the global model to the round's norm limit, adds
+// Mask clips the difference between trained, a safetensors file, and the global model to the round's limits, adds
 // the round's noise, and masks the result. GetModel and WaitForRoster must have succeeded. A round masks one update at
 // most. A file that does not match the model or has a value that is not finite gives OutcomeRefused and uses no
 // secret, so a corrected file may follow.
@@ -59,8 +61,16 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	update.clipping = new(Clipping(clipping))
+	update.clipping = &Clipping{clipping.Norm, clipping.Factor, clipping.StatisticsFactor, clipping.TensorFactors}
+	update.normLevels = clipping.Levels
 	return update, nil
+}
+
+// ListNormLimits returns the limit of each averaged tensor that is not tied, by name. global is from GetModel.
+// Mask divides each tensor's differences by its limit, and clips the whole to an L2 norm of 1.
+func (round *Round) ListNormLimits(global []byte) (map[string]float64, error) {
+	opening := round.opening
+	return opening.Manifest.ListNormLimits(global, opening.Settings.GetEncoding(opening.NormLevels, 0))
 }
 
 // MaskEncoded is Mask for an update that is already encoded. It needs no model, clips nothing and adds no noise. fill

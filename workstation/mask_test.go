@@ -16,16 +16,15 @@ func TestOnlyTheOwnHospitalLearnsTheNorm(t *testing.T) {
 		round := cluster.joinRound(1, cluster.newClient(0, Config{}))[0]
 		requireValue(round.GetModel(t.Context()))
 		update := requireValue(round.Mask(trainModel(cluster.Model, 8)))
-		// Both factors include the random scaling that fits the noise into the budget.
-		if clipping := update.GetClipping(); clipping.Norm != 8 || clipping.Factor/clipping.StatisticsFactor != 0.125 {
-			t.Errorf("clipping is %+v, expected the norm 8 and factors in the ratio 0.125", clipping)
+		if clipping := update.GetClipping(); clipping.Norm != 8 || clipping.Factor > 0.25 || clipping.Factor < 0.04 {
+			t.Errorf("clipping is %+v, expected the norm 8, and the factor 0.25 or less to fit the noise", clipping)
 		}
-		var actual []model.NormLevel
+		var actual []model.NormLevels
 		hospitals := cluster.listOrder()[:2]
 		cluster.setBehavior(restrictTo(func(
 			_ context.Context, request *protocol.Request, _ func() *protocol.Response,
 		) (*protocol.Response, error) {
-			actual = append(actual, request.NormLevel)
+			actual = append(actual, request.NormLevels)
 			return protocol.Refuse(protocol.RefusalUnavailable, "queue timeout"), nil
 		}, protocol.BeginUpload), hospitals...)
 		for _, hospital := range hospitals {
@@ -33,7 +32,8 @@ func TestOnlyTheOwnHospitalLearnsTheNorm(t *testing.T) {
 				t.Fatalf("hospital %q accepted the update, expected a refusal", hospital)
 			}
 		}
-		if expected := []model.NormLevel{model.ComputeNormLevel(8), 0}; !slices.Equal(actual, expected) {
+		expected := []model.NormLevels{{model.ComputeNormLevel(8)}, nil}
+		if !slices.EqualFunc(actual, expected, slices.Equal) {
 			t.Errorf("the reported levels are %v, expected %v", actual, expected)
 		}
 	})

@@ -25,7 +25,8 @@ type Result struct {
 	IsModelApplied bool   `json:"model_applied"`
 	// IsInvestigated reports that the validators open one mask layer of the round.
 	IsInvestigated bool `json:"investigated,omitempty"`
-	// NormLimit is the limit on the L2 norm of each update of a published round, in the model's units.
+	// NormLimit is the setting norm_limit, or else the largest of Round.ListNormLimits, in a published round. It is 0
+	// until hospitals have reported norms for the model.
 	NormLimit float64 `json:"norm_limit,omitempty"`
 	// AggregateNorm is the L2 norm of the aggregate's integers, and NormBudget the most that honest updates reach.
 	AggregateNorm uint64 `json:"aggregate_norm,omitempty"`

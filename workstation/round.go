@@ -27,15 +27,14 @@ type Roster struct {
 	TotalSampleCount uint64
 	// Deadline is the local time at which uploads end, as one validator stated it.
 	Deadline time.Time
-	// NormLimit is the L2 norm to which Round.Mask clips an update, and NoiseRatio the relative norm of its noise.
+	// NormLimit is as in Result, and NoiseRatio is the setting noise_ratio.
 	NormLimit, NoiseRatio float64
 	// NormBudget is the largest L2 norm that Round.MaskEncoded accepts.
 	NormBudget uint64
 	// EncodedLimit is an absolute value that all coordinates may have within NormBudget.
 	EncodedLimit int32
-	// Weight is the workstation's sample count, at most the roster's weight cap. Its share of the aggregate is
-	// Weight/TotalWeight.
-	Weight, TotalWeight uint64
+	// Weight is the workstation's sample count, at most WeightCap. Its share of the aggregate is Weight/TotalWeight.
+	Weight, WeightCap, TotalWeight uint64
 }
 
 // GetNumber returns the number of the round.
@@ -165,9 +164,9 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 	encoding := round.participation.GetEncoding()
 	return &Roster{
 		WorkstationCount: entry.WorkstationCount, TotalSampleCount: entry.SampleCount, Deadline: deadline,
-		NormLimit: encoding.NormLimit, NoiseRatio: encoding.NoiseRatio,
+		NormLimit: round.opening.Manifest.GetMaxNormLimit(encoding), NoiseRatio: encoding.NoiseRatio,
 		NormBudget: round.participation.GetBudget(), EncodedLimit: round.participation.GetCoordinateLimit(),
-		Weight: weight.SampleCount, TotalWeight: weight.TotalSampleCount,
+		Weight: weight.SampleCount, WeightCap: uint64(entry.WeightCap), TotalWeight: weight.TotalSampleCount,
 	}, nil
 }
 

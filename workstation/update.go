@@ -27,9 +27,10 @@ const maxCountersignCount = 2 * membership.MaxBatchSize
 
 // Update is a masked update. Until Release it holds 4 bytes for each parameter, or 12 with two mask layers.
 type Update struct {
-	round    *Round
-	masked   *submission.Update
-	clipping *Clipping
+	round      *Round
+	masked     *submission.Update
+	clipping   *Clipping
+	normLevels model.NormLevels
 	// hasCountersigned is false as long as no batch can credit the update.
 	hasCountersigned atomic.Bool
 	receipt          atomic.Pointer[Receipt]
@@ -197,8 +198,8 @@ func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*proto
 		QueuedFor: time.Duration(update.queuedNanoseconds.Load()),
 	}
 	// The norm says something about the training data, so only the own hospital learns it, and only if it is needed.
-	if update.clipping != nil && attempt.isAtOwnGateway() && update.round.opening.Settings.NormLimit == 0 {
-		request.NormLevel = model.ComputeNormLevel(update.clipping.Norm)
+	if attempt.isAtOwnGateway() && update.round.opening.Settings.NormLimit == 0 {
+		request.NormLevels = update.normLevels
 	}
 	return attempt.call(ctx, request)
 }

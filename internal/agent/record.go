@@ -37,8 +37,9 @@ type Record struct {
 	ReportedSampleCount uint32               `json:"reported_sample_count,omitempty"`
 	UpdatedAt           time.Time            `json:"updated_at,omitzero"`
 	Receipt             *workstation.Receipt `json:"receipt,omitempty"`
-	// Clipping is set once the update is masked.
-	Clipping *workstation.Clipping `json:"clipping,omitempty"`
+	// WeightCap is the most samples that count in the round's mean. It and Clipping are set once the update is masked.
+	WeightCap uint64                `json:"weight_cap,omitempty"`
+	Clipping  *workstation.Clipping `json:"clipping,omitempty"`
 	// Result is nil until the round has ended and Outcome is final.
 	Result *workstation.Result `json:"result,omitempty"`
 	// PendingRounds lists the earlier rounds whose records had no Result when this round started.

@@ -34,6 +34,8 @@ type participation struct {
 	roundContext context.Context
 	// uploadDeadline is that of the round's task.
 	uploadDeadline atomic.Pointer[time.Time]
+	// weightCap may be read once waitForRoster has returned.
+	weightCap uint64
 }
 
 // runRound returns once round has ended, and its record is complete or in the backlog.
@@ -188,6 +190,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	update, err := work.round.Mask(trained)
 	if err == nil {
 		work.record.Clipping = update.GetClipping()
+		work.record.WeightCap = work.weightCap
 	}
 	return update, err
 }
@@ -196,6 +199,7 @@ func (work *participation) waitForRoster(ctx context.Context) error {
 	roster, err := work.round.WaitForRoster(ctx)
 	if err == nil {
 		work.uploadDeadline.Store(&roster.Deadline)
+		work.weightCap = roster.WeightCap
 	}
 	return err
 }

@@ -117,7 +117,7 @@ type RoundResult struct {
 	Time        time.Time `json:"time"`
 	// Seed decides on an investigation. Only a published round, from format 2 on, has it and the norm fields.
 	Seed wire.Digest `json:"seed,omitzero"`
-	// NormLimit is the limit on the L2 norm of each update, in the model's units.
+	// NormLimit bounds the L2 norm of each update, in the model's units. With 0, the limits followed its values.
 	NormLimit Decimal `json:"norm_limit,omitempty"`
 	// AggregateNorm is the L2 norm of the aggregate's integers, rounded up, and NormBudget the most that honest updates
 	// reach. An aggregate above its budget was scaled down to it if IsModelApplied, and skipped otherwise.

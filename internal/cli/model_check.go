@@ -29,10 +29,10 @@ func newModelCheckCommand() *cobra.Command {
 	var weight model.Weight
 	command := &cobra.Command{
 		Use:   "check GLOBAL_FILE TRAINED_FILE",
-		Short: "Dry run: report the norm of an update, and the range, resolution and noise of each tensor",
+		Short: "Dry run: report the norm, limit, range, resolution and noise of each tensor of an update",
 		Long: `Encode the difference between two models as a workstation would, without a network, and report each
-averaged tensor. Unless the genesis file fixes the norm limit, it is the one that a ledger reaches if all updates
-are like this one. The exit code is 1 if a workstation would refuse the update.`,
+averaged tensor. Unless the genesis file fixes the norm limit, the limits are those that a ledger reaches if all
+updates are like this one. The exit code is 1 if a workstation would refuse the update.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			report, err := reportModelUpdate(genesisPath, arguments[0], arguments[1], weight)
@@ -73,11 +73,11 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 		return nil, err
 	}
 	memberCount := int(min(weight.TotalSampleCount/max(1, weight.SampleCount), membership.MaxWorkstations))
-	// The first pass measures the norm, which sets the limit of the second.
+	// The first pass measures the norms, which set the limits of the second.
 	report := &updateReport{}
 	for range 2 {
-		encoding := settings.GetEncoding(model.ComputeNormLevel(report.Clipping.Norm), memberCount)
-		report.NormLimit = encoding.NormLimit
+		encoding := settings.GetEncoding(report.Clipping.Levels, memberCount)
+		report.NormLimit = manifest.GetMaxNormLimit(encoding)
 		report.Tensors, report.Clipping, err = manifest.ReportUpdate(global, trained, encoding, weight)
 	}
 	if report.Tensors == nil {
@@ -91,14 +91,15 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 
 func (report *updateReport) writeTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "tensor\telements\tmin difference\tmax difference\tresolution\tnoise\tnon-finite")
+	fmt.Fprintln(table, "tensor\telements\tmin difference\tmax difference\tresolution\tnoise\tnon-finite\tnorm\tlimit")
 	for _, tensor := range report.Tensors {
-		fmt.Fprintf(table, "%q\t%d\t%.3g\t%.3g\t%.2g\t%.2g\t%d\n", tensor.Name, tensor.ElementCount,
-			tensor.MinDifference, tensor.MaxDifference, tensor.Resolution, tensor.NoiseDeviation, tensor.NonFiniteCount)
+		fmt.Fprintf(table, "%q\t%d\t%.3g\t%.3g\t%.2g\t%.2g\t%d\t%.3g\t%.3g\n", tensor.Name, tensor.ElementCount,
+			tensor.MinDifference, tensor.MaxDifference, tensor.Resolution, tensor.NoiseDeviation,
+			tensor.NonFiniteCount, tensor.Norm, tensor.NormLimit)
 	}
 	if report.refusal == nil {
-		fmt.Fprintf(table, "\nThe norm is %.4g. At the limit %g, the clipping factor is %.3g (%.3g for statistics).\n",
-			report.Clipping.Norm, report.NormLimit, report.Clipping.Factor, report.Clipping.StatisticsFactor)
+		fmt.Fprintf(table, "\nThe norm is %.4g, and the smallest clipping factor is %.3g (%.3g for statistics).\n",
+			report.Clipping.Norm, report.Clipping.Factor, report.Clipping.StatisticsFactor)
 	}
 	for _, tensor := range report.Tensors {
 		if tensor.IsUnchanged {

@@ -55,9 +55,9 @@ func TestModelCheckReportsRangeAndNorm(t *testing.T) {
 		t.Fatalf("output is %q with error %v, expected 1 tensor", output, err)
 	}
 	tensor := report.Tensors[0]
-	if tensor.MaxDifference != 0.375 || tensor.IsUnchanged || report.NormLimit != 0.5 ||
-		tensor.NoiseDeviation != 0.125 {
-		t.Errorf("report is %+v, expected the difference 0.375, the limit 0.5 and noise of 0.125", report)
+	if tensor.MaxDifference != 0.375 || tensor.IsUnchanged || report.NormLimit != 1 || tensor.NormLimit != 1 ||
+		math.Abs(tensor.NoiseDeviation-0.375/math.Sqrt2) > 1e-9 {
+		t.Errorf("report is %+v, expected the difference 0.375, the limit 1 and noise of 0.265", report)
 	}
 }
 

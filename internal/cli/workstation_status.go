@@ -60,7 +60,7 @@ func writeWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 
 func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, error]) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\tclipping factor\treason")
+	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\tclipping factor\tweight cap\treason")
 	for record, err := range records {
 		if err != nil {
 			return err
@@ -73,8 +73,13 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 		if record.Clipping != nil {
 			factor = fmt.Sprintf("%.3g", record.Clipping.Factor)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\n",
-			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), factor, record.Reason)
+		weightCap := "-"
+		if record.WeightCap != 0 {
+			weightCap = fmt.Sprint(record.WeightCap)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\t%s\n",
+			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), factor,
+			weightCap, record.Reason)
 	}
 	return table.Flush()
 }

@@ -13,22 +13,25 @@ const (
 	defaultStatisticsLimit = 0.25
 	minStatisticsLimit     = 1e-3
 	maxStatisticsLimit     = 1e6
+	// defaultWeightCapRatio is the smallest whole factor that leaves the weights of the examples unchanged.
+	defaultWeightCapRatio = 4
 )
 
-// GetNormLimit returns the fixed limit on the norm of an update, or else that of the ledger's adaptive level.
-func (settings *Settings) GetNormLimit(level model.NormLevel) float64 {
-	return cmp.Or(settings.NormLimit, level.GetLimit())
-}
-
-// GetEncoding returns the encoding of a roster of memberCount workstations, at the ledger's adaptive level.
-func (settings *Settings) GetEncoding(level model.NormLevel, memberCount int) model.Encoding {
+// GetEncoding returns the encoding of a roster of memberCount workstations, at the ledger's adaptive levels.
+func (settings *Settings) GetEncoding(levels model.NormLevels, memberCount int) model.Encoding {
 	return model.Encoding{
-		NormLimit:       settings.GetNormLimit(level),
+		NormLimit:       settings.NormLimit,
+		NormLevels:      levels,
 		StatisticsLimit: settings.getStatisticsLimit(),
 		NoiseRatio:      settings.getNoiseRatio(),
 		MemberCount:     memberCount,
 		Metrics:         settings.ListMetrics(),
 	}
+}
+
+// GetWeightCapRatio returns WeightCapRatio or its default.
+func (settings *Settings) GetWeightCapRatio() int {
+	return cmp.Or(settings.WeightCapRatio, defaultWeightCapRatio)
 }
 
 func (settings *Settings) getStatisticsLimit() float64 {
@@ -44,8 +47,9 @@ func (settings *Settings) getNoiseRatio() float64 {
 
 func (settings *Settings) validateEncoding() error {
 	return errors.Join(
-		checkRange("norm_limit", settings.GetNormLimit(0), model.MinNormLimit, model.MaxNormLimit),
+		checkRange("norm_limit", cmp.Or(settings.NormLimit, 1), model.MinNormLimit, model.MaxNormLimit),
 		checkRange("statistics_limit", settings.getStatisticsLimit(), minStatisticsLimit, maxStatisticsLimit),
 		checkRange("noise_ratio", settings.getNoiseRatio(), 0, maxNoiseRatio),
+		checkRange("weight_cap_ratio", settings.GetWeightCapRatio(), defaultWeightCapRatio, MaxSampleCount),
 	)
 }

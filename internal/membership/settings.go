@@ -52,6 +52,8 @@ type Settings struct {
 	ServerMomentum     *float64 `json:"server_momentum,omitempty"`
 	ServerBeta2        *float64 `json:"server_beta2,omitempty"`
 	ServerTau          *float64 `json:"server_tau,omitempty"`
+	// WeightCapRatio is the ratio of a roster's weight cap to its reference sample count, or 0 for the default.
+	WeightCapRatio int `json:"weight_cap_ratio,omitempty"`
 }
 
 // Limits on settings.

@@ -20,6 +20,7 @@ func (settings *Settings) ListValues() map[string]string {
 		values[name] = fmt.Sprint(field.Interface())
 	}
 	values["statistics_limit"] = fmt.Sprint(settings.getStatisticsLimit())
+	values["weight_cap_ratio"] = fmt.Sprint(settings.GetWeightCapRatio())
 	values["noise_ratio"] = fmt.Sprint(settings.getNoiseRatio())
 	values["mask_layer_count"] = fmt.Sprint(settings.GetMaskLayerCount())
 	values["investigation_interval"] = fmt.Sprint(settings.GetInvestigationInterval())

@@ -48,17 +48,15 @@ func (manifest *Manifest) ApplyOptimizer(
 	nextModel, nextTensors := manifest.newFile(layout)
 	weightStep, nextState := optimizer.newStep(current.OptimizerState, parameterCount)
 	steps := make([]tensorStep, len(manifest.Tensors))
-	for index, units := range manifest.listStatisticUnits(globalTensors, encoding) {
+	roles := manifest.listRoles()
+	for index, limit := range manifest.listLimits(globalTensors, encoding) {
 		steps[index] = tensorStep{
 			dtype: manifest.Tensors[index].DType, global: globalTensors[index], next: nextTensors[index],
-			normLimit: encoding.NormLimit, statisticUnits: units, scale: scale, round: encoding.Round,
+			resolution: limit / scale, round: encoding.Round, isVariance: roles[index] == roleVariance,
 		}
-		if units == nil {
+		if roles[index] == roleWeight {
 			steps[index].optimizer = weightStep
 		}
-	}
-	for _, layer := range manifest.ListStatistics() {
-		steps[layer.VarianceIndex].isVariance = true
 	}
 	forEachChunk(manifest.listChunks(), func(_ int, chunk chunk) {
 		steps[chunk.tensorIndex].applyChunk(chunk, aggregate[chunk.updateOffset:])
@@ -76,24 +74,23 @@ func (manifest *Manifest) ApplyOptimizer(
 
 // tensorStep computes the next values of one tensor.
 type tensorStep struct {
-	dtype            safetensors.DType
-	global, next     []byte
-	normLimit, scale float64
-	round            uint64
-	// statisticUnits replaces normLimit for a mean or a variance.
-	statisticUnits []float64
-	isVariance     bool
+	dtype        safetensors.DType
+	global, next []byte
+	// resolution is the difference that one integer unit of the aggregate represents.
+	resolution float64
+	round      uint64
+	isVariance bool
 	// optimizer is nil for a tensor that moves by the plain mean.
 	optimizer *optimizerStep
 }
 
 func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
-	resolution := step.normLimit / step.scale
+	resolution := step.resolution
 	if step.optimizer != nil {
 		step.optimizeChunk(chunk, sums, resolution)
 		return
 	}
-	if step.dtype == safetensors.F32 && step.statisticUnits == nil &&
+	if step.dtype == safetensors.F32 && !step.isVariance &&
 		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums[chunk.start:chunk.end], resolution) {
 		return
 	}
@@ -103,9 +100,6 @@ func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := buffer.load(step.dtype, step.global, start, chunk.end)
 		for index, sum := range sums[start:][:len(values)] {
-			if step.statisticUnits != nil {
-				resolution = step.statisticUnits[start+index] / step.scale
-			}
 			if step.isVariance {
 				lowest = max(values[index]/maxVarianceRatio, smallest)
 			}
@@ -148,7 +142,7 @@ func clampValue(value, lowest, largest float64) float64 {
 // GetRoundingBound returns the largest distance between a coordinate of Tensors[tensorIndex] after ApplyAggregate and
 // the exact result of the creditedCount clipped updates with their noise, for a result of at most magnitude in absolute
 // value. It is one integer unit for each workstation, plus the final rounding to the dtype. The tensor must be
-// averaged, and neither a mean nor a variance.
+// averaged and no variance, and encoding.NormLimit must be at least its limit.
 func (manifest *Manifest) GetRoundingBound(
 	tensorIndex int, encoding Encoding, credited Weight, creditedCount int, magnitude float64,
 ) float64 {

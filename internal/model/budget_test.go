@@ -84,11 +84,11 @@ func TestNormLevelRoundsUpToAPowerOfTwo(t *testing.T) {
 		1: 1, 1.01: 2, 0.3: 0.5, 4: 4, 1e-300: MinNormLimit, 1e300: MaxNormLimit,
 	} {
 		level := ComputeNormLevel(norm)
-		if level == 0 || level > MaxNormLevel || level.GetLimit() != expected {
-			t.Errorf("norm=%g: level=%d, limit=%g, expected %g", norm, level, level.GetLimit(), expected)
+		if level == 0 || level > MaxNormLevel || level.getNorm() != expected {
+			t.Errorf("norm=%g: level=%d, limit=%g, expected %g", norm, level, level.getNorm(), expected)
 		}
 	}
-	if level := ComputeNormLevel(0); level != 0 || level.GetLimit() != InitialNormLimit {
+	if level := ComputeNormLevel(0); level != 0 || level.getNorm() != 0 {
 		t.Errorf("norm=0: level=%d, expected no value", level)
 	}
 }

@@ -49,19 +49,19 @@ func (buffer *tile) load(dtype safetensors.DType, data []byte, start, end int) [
 	return values
 }
 
-// loadDifferences is load for trained - global.
-func (buffer *tile) loadDifferences(dtype safetensors.DType, global, trained []byte, start, end int) []float64 {
-	if dtype == safetensors.F32 {
-		differences := buffer[:min(tileLength, end-start)]
-		subtractF32(differences, global[4*start:], trained[4*start:])
-		return differences
+// sumFloatSquares uses four sums, because a single one would wait for the latency of each addition.
+func sumFloatSquares(values []float64) float64 {
+	var sum0, sum1, sum2, sum3 float64
+	for ; len(values) >= 4; values = values[4:] {
+		sum0 += float64(values[0] * values[0])
+		sum1 += float64(values[1] * values[1])
+		sum2 += float64(values[2] * values[2])
+		sum3 += float64(values[3] * values[3])
 	}
-	var globalBuffer tile
-	differences := buffer.load(dtype, trained, start, end)
-	for index, value := range globalBuffer.load(dtype, global, start, end) {
-		differences[index] -= value
+	for _, value := range values {
+		sum0 += float64(value * value)
 	}
-	return differences
+	return sum0 + sum1 + sum2 + sum3
 }
 
 func isFinite(value float64) bool {

@@ -9,7 +9,7 @@ import (
 )
 
 func newDefaultEncoding() Encoding {
-	return Encoding{NormLimit: 1, StatisticsLimit: 0.25, NoiseRatio: 0.5, MemberCount: 4}
+	return Encoding{StatisticsLimit: 0.25, NoiseRatio: 0.5, MemberCount: 4}
 }
 
 // buildNetwork returns a network whose tensors have ResNet-18's proportions. The values of each tensor are normal
@@ -57,12 +57,17 @@ func TestDifferencingExposesNoTensor(t *testing.T) {
 		"victim is unusual":   {[4]float64{5e-4, 0.3, 0.3, 0.01}, [4]float64{5e-4, 0.01, 0.01, 5e-4}},
 		"frozen backbone":     {[4]float64{0, 0.07, 0.1, 0.02}, [4]float64{0, 0.07, 0.1, 0.02}},
 	} {
-		for _, noiseRatio := range []float64{0.5, 0} {
+		for _, settings := range []struct{ noiseRatio, normLimit float64 }{{0.5, 1}, {0, 1}, {0.5, 0}, {0, 0}} {
 			source := rand.NewChaCha8([32]byte{})
 			random := rand.New(source)
 			manifest, global := inferModel(buildNetwork(random, [4]float64{}))
 			encoding := newDefaultEncoding()
-			encoding.NoiseRatio = noiseRatio
+			encoding.NoiseRatio = settings.noiseRatio
+			encoding.NormLimit = settings.normLimit
+			encoding.NormLevels = manifest.BuildNormLevels(func(index int) NormLevel {
+				count := manifest.Tensors[index].CountElements()
+				return ComputeNormLevel(test.others[index] * math.Sqrt(float64(count)))
+			})
 			update := make([]int32, manifest.CountParameters())
 			difference := make([]int32, len(update))
 			victim := buildNetwork(random, test.victim)
@@ -80,7 +85,7 @@ func TestDifferencingExposesNoTensor(t *testing.T) {
 				if test.victim[index] == 0 {
 					continue
 				}
-				checkRelativeError(t, name+", "+spec.Name, noiseRatio, relativeError)
+				checkRelativeError(t, name+", "+spec.Name, settings.noiseRatio, relativeError)
 			}
 		}
 	}
@@ -96,9 +101,9 @@ func TestFrozenTensorsStayBitIdenticalWithDefaultNoise(t *testing.T) {
 			t.Errorf("%s has moved by %g, expected 0", name, distance)
 		}
 	}
-	// The head gets all the noise, as if the other tensors were kept. The mean of four draws has half the norm of one.
-	if norm := computeDistance(readValues(next, "head"), readValues(trained, "head")); math.Abs(norm-0.25) > 0.02 {
-		t.Errorf("the head's noise has norm %g, expected 0.25", norm)
+	// The head's differences have norm 0.032. The mean of four draws has half the norm of one.
+	if norm := computeDistance(readValues(next, "head"), readValues(trained, "head")); math.Abs(norm/0.0112-1) > 0.08 {
+		t.Errorf("the head's noise has norm %g, expected 0.0112", norm)
 	}
 	if next, _ := runRound(manifest, global, global, newDefaultEncoding()); !slices.Equal(next, global) {
 		t.Error("a round of unchanged models has changed the model")
@@ -138,8 +143,8 @@ func TestMeanOfAChannelWithATinyVarianceGetsNoise(t *testing.T) {
 	for pair := range slices.Chunk(readValues(next, "bn.running_mean"), 2) {
 		squaredNoise += (pair[0] - 0.1) * (pair[0] - 0.1)
 	}
-	if deviation := math.Sqrt(squaredNoise / 500); math.Abs(deviation-0.044) > 0.005 {
-		t.Errorf("a difference of 0.1 has noise with deviation %g, expected 0.044", deviation)
+	if deviation := math.Sqrt(squaredNoise / 500); math.Abs(deviation-0.053) > 0.005 {
+		t.Errorf("a difference of 0.1 has noise with deviation %g, expected 0.053", deviation)
 	}
 }
 

@@ -1,29 +1,20 @@
 package model
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
-const (
-	// statisticsShare is the largest norm of the normalization statistics in an update of norm 1.
-	statisticsShare = 0.5
-	// noiseMargin enlarges the room for the noise's squared norm, to a total norm of 1.12 at the default ratio. An
-	// update whose noise is spread over millions of coordinates then practically never needs to be scaled down.
-	noiseMargin = 1.0176
-	// minReferenceVariance is BatchNorm's usual epsilon. It lets a tensor of zeros grow.
-	minReferenceVariance = 1e-5
-	// maxReferenceVariance keeps the units of an F64 variance finite.
-	maxReferenceVariance = 1e150
-)
+// noiseMargin enlarges the room for the noise's squared norm, so that an update at the limits whose noise is spread
+// over many coordinates rarely needs to be scaled down.
+const noiseMargin = 1.02
 
 // Encoding holds the parameters that all members of a roster use to convert between floats and integers.
 type Encoding struct {
-	// NormLimit is the L2 norm to which an update's differences are clipped, apart from normalization statistics.
+	// NormLimit is the fixed limit of all tensors but normalization statistics, or 0 if NormLevels sets the limits.
 	NormLimit float64
-	// StatisticsLimit is the root mean square to which the relative differences of those statistics are clipped.
+	// StatisticsLimit is the root mean square of the statistics' relative differences that uses half of NormLimit.
 	StatisticsLimit float64
-	// NoiseRatio is the norm of the Gaussian noise in each update, as a multiple of the limit.
+	// NormLevels is the ledger's summary of the hospitals' reports.
+	NormLevels NormLevels
+	// NoiseRatio is the norm of each of the two terms of a tensor's noise, as a multiple of that of its differences.
 	NoiseRatio float64
 	// MemberCount is the size of the roster.
 	MemberCount int
@@ -43,7 +34,7 @@ func (encoding Encoding) getScale(weight Weight, parameterCount int) float64 {
 
 // getNoisyNorm returns the norm that is reserved for an update of norm 1 with its noise.
 func (encoding Encoding) getNoisyNorm() float64 {
-	squaredNoiseNorm := float64(noiseMargin * encoding.NoiseRatio * encoding.NoiseRatio)
+	squaredNoiseNorm := float64(2 * noiseMargin * encoding.NoiseRatio * encoding.NoiseRatio)
 	return math.Sqrt(1 + squaredNoiseNorm)
 }
 
@@ -56,54 +47,4 @@ func (encoding Encoding) getMaxRelativeNorm(weight Weight, parameterCount int) f
 	variance := float64(float64(parameterCount) / 4)
 	norm := max(math.Sqrt(max(0, squaredBudget-variance)), math.Sqrt(squaredBudget+variance)-math.Sqrt(variance))
 	return min(1, norm/encoding.getNoisyNorm()/encoding.getScale(weight, parameterCount))
-}
-
-// listStatisticUnits returns, for each coordinate of each mean and variance, the difference that counts as much as
-// NormLimit does in another tensor. Other tensors have nil. Raw statistics would dwarf the weights in a norm.
-func (manifest *Manifest) listStatisticUnits(globalTensors [][]byte, encoding Encoding) [][]float64 {
-	units := make([][]float64, len(manifest.Tensors))
-	statisticCount := 0
-	for _, layer := range manifest.ListStatistics() {
-		variances := manifest.Tensors[layer.VarianceIndex].listReferenceVariances(globalTensors[layer.VarianceIndex])
-		units[layer.VarianceIndex] = variances
-		statisticCount += len(variances)
-		if layer.MeanIndex < 0 {
-			continue
-		}
-		for _, variance := range variances {
-			units[layer.MeanIndex] = append(units[layer.MeanIndex], math.Sqrt(variance))
-		}
-		statisticCount += len(variances)
-	}
-	// Division by ½ compiles to an addition, so without the conversion arm64 would fuse it with the product.
-	factor := float64(math.Sqrt(float64(statisticCount))*encoding.StatisticsLimit) / statisticsShare
-	for _, tensorUnits := range units {
-		for index := range tensorUnits {
-			tensorUnits[index] *= factor
-		}
-	}
-	return units
-}
-
-// getMaxUnit returns the largest unit of a tensor, given its element of listStatisticUnits.
-func (encoding Encoding) getMaxUnit(statisticUnits []float64) float64 {
-	if len(statisticUnits) == 0 {
-		return encoding.NormLimit
-	}
-	return slices.Max(statisticUnits)
-}
-
-// listReferenceVariances adds the tensor's mean to each variance in data, so that a channel near zero can grow.
-func (spec TensorSpec) listReferenceVariances(data []byte) []float64 {
-	variances := make([]float64, spec.CountElements())
-	spec.DType.DecodeFloats(variances, data)
-	mean := 0.0
-	for index, variance := range variances {
-		variances[index] = clampValue(variance, 0, maxReferenceVariance)
-		mean += variances[index] / float64(len(variances))
-	}
-	for index := range variances {
-		variances[index] = max(variances[index]+mean, minReferenceVariance)
-	}
-	return variances
 }

@@ -34,15 +34,15 @@ func TestStatisticsAreClippedApartFromTheWeights(t *testing.T) {
 	}
 	manifest, global := inferModel(newFile(0, 60, 800))
 	encoding := Encoding{NormLimit: 1, StatisticsLimit: 0.25, MemberCount: 1}
-	// The reference variance is 1,600, so both relative differences are 1.
-	next, clipping := runRound(manifest, global, newFile(0.5, 100, 2400), encoding)
+	// The reference variance is 1,600, so both relative differences are 1. The weight leaves 0.8 of the limit to them.
+	next, clipping := runRound(manifest, global, newFile(0.6, 100, 2400), encoding)
 	actual := slices.Concat(readValues(next, "a"), readValues(next, "bn.running_mean"),
 		readValues(next, "bn.running_var"))
-	if computeDistance(actual, []float64{0.5, 70, 1200}) > 1e-3 {
-		t.Errorf("next=%g, expected [0.5 70 1200]", actual)
+	if computeDistance(actual, []float64{0.6, 76, 1440}) > 1e-3 {
+		t.Errorf("next=%g, expected [0.6 76 1440]", actual)
 	}
-	if clipping.Norm != 0.5 || clipping.Factor != 1 || math.Abs(clipping.StatisticsFactor-0.25) > 1e-9 {
-		t.Errorf("clipping=%+v, expected norm 0.5 and factors 1 and 0.25", clipping)
+	if float32(clipping.Norm) != 0.6 || clipping.Factor != 1 || math.Abs(clipping.StatisticsFactor-0.4) > 1e-7 {
+		t.Errorf("clipping=%+v, expected norm 0.6 and factors 1 and 0.4", clipping)
 	}
 }
 
@@ -65,13 +65,14 @@ func TestNoiseIsGaussianFreshAndAbsentFromKeptTensors(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newF32("a", zeros...), newF32("frozen", 7)),
 		Override{Pattern: "frozen", Rule: Kept})
 	encoding := Encoding{NormLimit: 8, StatisticsLimit: 1, NoiseRatio: 0.5, MemberCount: 1}
-	trained := buildFile(nil, newF32("a", slices.Repeat([]float64{1e-20}, len(zeros))...), newF32("frozen", 8))
+	steps := slices.Repeat([]float64{-math.Sqrt(32 / float64(len(zeros)))}, len(zeros))
+	trained := buildFile(nil, newF32("a", steps...), newF32("frozen", 8))
 	next, _ := runRound(manifest, global, trained, encoding)
 	noise := readValues(next, "a")
-	norm := computeDistance(noise, zeros)
+	norm := computeDistance(noise, steps)
 	kurtosis := 0.0
 	for _, value := range noise {
-		kurtosis += math.Pow(value/norm, 4) * float64(len(noise))
+		kurtosis += math.Pow((value-steps[0])/norm, 4) * float64(len(noise))
 	}
 	if math.Abs(norm-4) > 0.04 || math.Abs(kurtosis-3) > 0.1 || readValues(next, "frozen")[0] != 7 {
 		t.Errorf("norm=%g, kurtosis=%g, frozen=%g, expected 4, 3 and 7", norm, kurtosis, readValues(next, "frozen"))
@@ -82,7 +83,7 @@ func TestNoiseIsGaussianFreshAndAbsentFromKeptTensors(t *testing.T) {
 	// The mean of four independent draws has half the norm.
 	encoding.MemberCount = 4
 	next, _ = runRound(manifest, global, trained, encoding)
-	if norm := computeDistance(readValues(next, "a"), zeros); math.Abs(norm-2) > 0.02 {
+	if norm := computeDistance(readValues(next, "a"), steps); math.Abs(norm-2) > 0.02 {
 		t.Errorf("norm=%g with 4 members, expected 2", norm)
 	}
 	_, err := manifest.EncodeUpdate(make([]int32, len(zeros)), global, global, encoding, Weight{1, 4}, &bytes.Buffer{})
@@ -129,6 +130,7 @@ func TestFittingTheBudgetDoesNotSelectTheNoise(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newF32("a", make([]float64, 1000)...), newF32("scalar", 0)))
 	trained := buildFile(nil, newF32("a", slices.Repeat([]float64{0.03}, 1000)...), newF32("scalar", 0.316))
 	encoding := newDefaultEncoding()
+	encoding.NormLimit = 1
 	encoding.MemberCount = 2400
 	next, _ := runRound(manifest, global, trained, encoding)
 	if actual := readValues(next, "scalar")[0]; math.Abs(actual-0.316) > 0.02 {

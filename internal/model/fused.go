@@ -11,11 +11,15 @@ func widenF32(element *[4]byte) float64 {
 	return float64(math.Float32frombits(binary.LittleEndian.Uint32(element[:])))
 }
 
-func subtractF32(differences []float64, globalData, trainedData []byte) {
-	global := safetensors.SplitElements[[4]byte](globalData, len(differences))[:len(differences)]
-	trained := safetensors.SplitElements[[4]byte](trainedData, len(differences))[:len(differences)]
-	for index := range differences {
-		differences[index] = widenF32(&trained[index]) - widenF32(&global[index])
+// subtractF32 widens trainedData to values, and subtracts globalData from those, in one pass.
+func subtractF32(differences, values []float64, globalData, trainedData []byte) {
+	global := safetensors.SplitElements[[4]byte](globalData, len(values))[:len(values)]
+	trained := safetensors.SplitElements[[4]byte](trainedData, len(values))[:len(values)]
+	differences = differences[:len(values)]
+	for index := range values {
+		value := widenF32(&trained[index])
+		values[index] = value
+		differences[index] = value - widenF32(&global[index])
 	}
 }
 

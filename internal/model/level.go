@@ -1,18 +1,22 @@
 package model
 
-import "math"
+import (
+	"fmt"
+	"math"
+	"slices"
+)
 
 const (
-	// InitialNormLimit applies to a new, replaced or migrated model until enough hospitals have reported their norms.
-	InitialNormLimit = 1
-	// MinNormLimit is the smallest norm limit.
+	// MinNormLimit is the smallest fixed norm limit, and the norm of the lowest level.
 	MinNormLimit = 0x1p-40
-	// MaxNormLimit is the largest norm limit.
+	// MaxNormLimit is the largest fixed norm limit, and the norm of the highest level.
 	MaxNormLimit = 0x1p40
-	// unitLevel is the level of the norm 1.
-	unitLevel = 41
+	// UnitNormLevel is the level of the norm 1.
+	UnitNormLevel NormLevel = 41
 	// MaxNormLevel is the level of MaxNormLimit.
-	MaxNormLevel NormLevel = 2*unitLevel - 1
+	MaxNormLevel = 2*UnitNormLevel - 1
+	// maxLevelCount bounds the size of NormLevels in requests, notices and snapshots.
+	maxLevelCount = 2048
 )
 
 // NormLevel is a norm that is rounded up to a power of two, from 1 for MinNormLimit on. 0 stands for no value.
@@ -24,13 +28,84 @@ func ComputeNormLevel(norm float64) NormLevel {
 		return 0
 	}
 	_, exponent := math.Frexp(math.Nextafter(clampValue(norm, MinNormLimit, MaxNormLimit), 0))
-	return NormLevel(unitLevel + exponent)
+	return NormLevel(int(UnitNormLevel) + exponent)
 }
 
-// GetLimit returns the power of two of level, or InitialNormLimit for no value.
-func (level NormLevel) GetLimit() float64 {
+// getNorm returns the power of two of level, or 0 for no value.
+func (level NormLevel) getNorm() float64 {
 	if level == 0 {
-		return InitialNormLimit
+		return 0
 	}
-	return math.Ldexp(1, int(level)-unitLevel)
+	return math.Ldexp(1, int(level)-int(UnitNormLevel))
+}
+
+// NormLevels has the level of the differences of each tensor, in manifest order, or is empty if none has a value.
+// Tensors whose indexes are equal modulo maxLevelCount share the largest of their levels. A value is never modified.
+type NormLevels []NormLevel
+
+// Validate checks levels from any source.
+func (levels NormLevels) Validate() error {
+	if len(levels) > maxLevelCount || levels.getMax() > MaxNormLevel {
+		return fmt.Errorf("there are %d norm levels up to %d, expected at most %d up to %d",
+			len(levels), levels.getMax(), maxLevelCount, MaxNormLevel)
+	}
+	return nil
+}
+
+// GetLevel returns the level of the tensor with tensorIndex.
+func (levels NormLevels) GetLevel(tensorIndex int) NormLevel {
+	if index := tensorIndex % maxLevelCount; index < len(levels) {
+		return levels[index]
+	}
+	return 0
+}
+
+func (levels NormLevels) getMax() NormLevel {
+	if len(levels) == 0 {
+		return 0
+	}
+	return slices.Max(levels)
+}
+
+// BuildNormLevels returns the levels that computeLevel gives for the tensors that updates hold.
+func (manifest *Manifest) BuildNormLevels(computeLevel func(tensorIndex int) NormLevel) NormLevels {
+	levels := make(NormLevels, min(len(manifest.Tensors), maxLevelCount))
+	for index, spec := range manifest.Tensors {
+		if spec.isEncoded() {
+			levels[index%maxLevelCount] = max(levels[index%maxLevelCount], computeLevel(index))
+		}
+	}
+	if levels.getMax() == 0 {
+		return nil
+	}
+	return levels
+}
+
+// NormReport is what one workstation tells its hospital about its update before clipping and noise.
+type NormReport struct {
+	Levels NormLevels
+	// SampleCount is that of the workstation's Weight.
+	SampleCount uint64
+}
+
+// ComputeMedianLevels returns the median of each tensor's reported levels, weighted as the updates are. Workstations
+// with more samples take more steps, so an unweighted median would clip the updates that count most.
+func (manifest *Manifest) ComputeMedianLevels(reports []NormReport) NormLevels {
+	return manifest.BuildNormLevels(func(tensorIndex int) NormLevel {
+		var sampleCounts [MaxNormLevel + 1]uint64
+		var totalCount, lowerCount uint64
+		for _, report := range reports {
+			if level := report.Levels.GetLevel(tensorIndex); level != 0 {
+				sampleCounts[level] += report.SampleCount
+				totalCount += report.SampleCount
+			}
+		}
+		for level, count := range sampleCounts {
+			lowerCount += count
+			if 2*lowerCount > totalCount {
+				return NormLevel(level)
+			}
+		}
+		return 0
+	})
 }

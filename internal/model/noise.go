@@ -39,7 +39,7 @@ func computeNormalQuantile(word uint32) float64 {
 // noiseSource expands a secret seed with AES-256 in counter mode.
 type noiseSource struct {
 	stream cipher.Stream
-	words  [2 * tileLength]uint32
+	words  [tileLength]uint32
 }
 
 func newNoiseSource(seed [32]byte) *noiseSource {
@@ -47,24 +47,37 @@ func newNoiseSource(seed [32]byte) *noiseSource {
 	return &noiseSource{stream: cipher.NewCTR(requireValue(aes.NewCipher(seed[:])), make([]byte, aes.BlockSize))}
 }
 
-// roundWithNoise multiplies a tile of differences by factor and adds Gaussian noise. It then rounds up with a
-// probability equal to the fraction. The expected integer is thus the exact value, so differences far below one unit
-// still add up over the members of a roster.
-func (source *noiseSource) roundWithNoise(destination []int32, differences []float64, factor, deviation float64) {
-	count := len(differences)
-	data := field.AsBytes(source.words[:2*count])
+// drawWords returns count uniform words, which are valid until the next call.
+func (source *noiseSource) drawWords(count int) []uint32 {
+	data := field.AsBytes(source.words[:count])
 	clear(data)
 	source.stream.XORKeyStream(data, data)
+	return source.words[:count]
+}
+
+// multiplyByNormals multiplies each of a tile of values by its own normal value with mean 0 and deviation.
+func (source *noiseSource) multiplyByNormals(values []float64, deviation float64) {
 	table := getQuantileTable()
-	fractions := source.words[count:][:count]
-	for index, word := range source.words[:count] {
+	for index, word := range source.drawWords(len(values))[:len(values)] {
 		cell := word / cellWidth
-		noise := float64(table[cell].start + float32(table[cell].slope*float32(word%cellWidth)))
+		normal := float64(table[cell].start + float32(table[cell].slope*float32(word%cellWidth)))
 		// The unsigned subtraction wraps around, so one comparison finds both tails.
 		if cell-tailCellCount >= cellCount-2*tailCellCount {
-			noise = computeNormalQuantile(word)
+			normal = computeNormalQuantile(word)
 		}
-		value := float64(differences[index]*factor) + float64(noise*deviation)
-		destination[index] = int32((int64(value*0x1p32) + int64(fractions[index])) >> 32)
+		values[index] *= normal * deviation
+	}
+}
+
+// roundSums multiplies the sums of a tile of differences and their noise by factor, and rounds each up with a
+// probability equal to its fraction. The expected integer is thus the exact value, so differences far below one unit
+// still add up over the members of a roster.
+func (source *noiseSource) roundSums(destination []int32, differences, noise []float64, factor float64) {
+	count := len(differences)
+	destination = destination[:count]
+	noise = noise[:count]
+	factor *= 0x1p32
+	for index, fraction := range source.drawWords(count)[:count] {
+		destination[index] = int32((int64((differences[index]+noise[index])*factor) + int64(fraction)) >> 32)
 	}
 }

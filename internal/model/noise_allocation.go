@@ -2,111 +2,90 @@ package model
 
 import "math"
 
-// noiseGain multiplies the squared norm of a tensor's differences to give its share of the noise. At the default noise
-// ratio, a workstation's own noise then leaves a relative error of 0.53 in that tensor.
-const noiseGain = 1.25 * 1.25
+const (
+	// maxNonNegativeNoise is the largest ratio of the noise to the trained value, in a tensor without a negative value.
+	maxNonNegativeNoise = 1 - 1.0/maxVarianceRatio
+	// roundingDeviationCount is the distance from zero, in standard deviations of the roster's rounding error, below
+	// which a value of such a tensor is not rounded down at random.
+	roundingDeviationCount = 8
+)
 
-// listNoiseDeviations returns the root mean square of the noise in each tensor, relative to the limit. The norm of all
-// the noise is NoiseRatio, unless no weight has changed. computeClipping must have succeeded.
+// getChannelLength returns the number of elements for each index of the first dimension that exceeds 1. A channel is
+// thus a row of a matrix, a filter of a convolution, or one element of a vector.
+func (spec TensorSpec) getChannelLength() int {
+	for _, dimension := range spec.Shape {
+		if dimension > 1 {
+			return spec.CountElements() / dimension
+		}
+	}
+	return 1
+}
+
+// loadDeviations returns the standard deviation of the noise on each difference of the tile at start, at a noise
+// ratio of 1. The noise is the sum of two terms, each with the norm of the tensor's own differences. It thus depends on
+// no limit and on no other tensor, and a frozen tensor stays bit-identical (journal/noise-allocation.md).
 //
-// Equal noise in all coordinates would not cover a small tensor with large differences, such as a statistic or a
-// classifier. So each tensor first gets a share that is proportional to its squared norm, and only the remainder is
-// spread evenly over the weights. A tensor without a difference gets none, so a frozen one stays bit-identical.
-func (update *update) listNoiseDeviations() []float64 {
-	var weightSum, statisticSum float64
-	changedWeightCount := 0
-	for index, squaredNorm := range update.squaredNorms {
-		if update.statisticUnits[index] != nil {
-			statisticSum += squaredNorm
-		} else if squaredNorm > 0 {
-			weightSum += squaredNorm
-			changedWeightCount += update.manifest.Tensors[index].CountElements()
-		}
+// The first term follows each channel's differences, so it covers a channel that has changed much. The second follows
+// each channel's values, so it covers one that has changed little. Equal noise in all channels would destroy those
+// with small values, such as a small variance or the sum of a rare code.
+func (buffer *tile) loadDeviations(tensor *tensorUpdate, start int, differences, trained []float64) []float64 {
+	deviations := buffer[:len(differences)]
+	gain := tensor.squaredNorm / tensor.trainedSquaredNorm
+	if gain == 0 || !isFinite(gain) {
+		// The squares of the trained values are all 0 or have overflowed, so both terms follow the differences.
+		gain = 1
+		trained = differences
 	}
-	encoding := update.encoding
-	maxNorm := encoding.getMaxRelativeNorm(update.weight, update.manifest.GetUpdateLength(encoding.Metrics))
-	remainder := float64(maxNorm * maxNorm)
-	takeGain := func(squaredNorm float64) float64 {
-		gain := clampValue(remainder/squaredNorm, 0, noiseGain)
-		remainder = max(0, remainder-float64(gain*squaredNorm))
-		return gain
+	channelLength := tensor.getChannelLength()
+	if channelLength == 1 {
+		for index, value := range trained[:len(differences)] {
+			difference := differences[index]
+			deviations[index] = math.Sqrt(float64(difference*difference) + float64(gain*(value*value)))
+		}
+		return deviations
 	}
-	// Near the limit the full gain does not fit. Statistics come first, because they describe the data directly.
-	statisticGain := takeGain(statisticSum)
-	weightGain := takeGain(weightSum)
-
-	deviations := make([]float64, len(update.squaredNorms))
-	for index, squaredNorm := range update.squaredNorms {
-		if squaredNorm == 0 {
-			continue
+	// A channel that crosses the end of a tile counts as two, so no sum outlives its tile.
+	for offset := 0; offset < len(deviations); {
+		end := min(offset+channelLength-(start+offset)%channelLength, len(deviations))
+		sum := sumFloatSquares(differences[offset:end]) + float64(gain*sumFloatSquares(trained[offset:end]))
+		for deviation := math.Sqrt(sum / float64(end-offset)); offset < end; offset++ {
+			deviations[offset] = deviation
 		}
-		meanSquare := squaredNorm / float64(update.manifest.Tensors[index].CountElements())
-		variance := statisticGain * meanSquare
-		if update.statisticUnits[index] == nil {
-			variance = float64(weightGain*meanSquare) + remainder/float64(changedWeightCount)
-		}
-		deviations[index] = encoding.NoiseRatio * math.Sqrt(variance)
 	}
 	return deviations
 }
 
-// listChannelFactors returns, for each coordinate of each mean and variance, the ratio of its noise's deviation to the
-// root mean square of its tensor. Other tensors have nil.
-//
-// Half of the noise is proportional to the channel's own variance, or its root for a mean. The units include the
-// layer's mean variance, so equal noise in those units would destroy the channels with small variances. The other half
-// is proportional to the channel's difference, which may be large although its variance is small.
-func (update *update) listChannelFactors() [][]float64 {
-	factors := make([][]float64, len(update.manifest.Tensors))
-	for _, layer := range update.manifest.ListStatistics() {
-		spec := update.manifest.Tensors[layer.VarianceIndex]
-		scales := make([]float64, spec.CountElements())
-		trained := make([]float64, len(scales))
-		spec.DType.DecodeFloats(scales, update.global[layer.VarianceIndex])
-		spec.DType.DecodeFloats(trained, update.trained[layer.VarianceIndex])
-		for index, variance := range scales {
-			scales[index] = clampValue(max(variance, trained[index]), 0, maxReferenceVariance) + minReferenceVariance
-		}
-		factors[layer.VarianceIndex] = update.computeChannelFactors(layer.VarianceIndex, scales)
-		if layer.MeanIndex < 0 {
-			continue
-		}
-		for index, variance := range scales {
-			scales[index] = math.Sqrt(variance)
-		}
-		factors[layer.MeanIndex] = update.computeChannelFactors(layer.MeanIndex, scales)
-	}
-	return factors
-}
-
-// computeChannelFactors returns one element of listChannelFactors, given the channels' variances or their roots.
-func (update *update) computeChannelFactors(tensorIndex int, scales []float64) []float64 {
-	factors := make([]float64, len(scales))
-	for index, scale := range scales {
-		factors[index] = scale / update.statisticUnits[tensorIndex][index]
-	}
-	var differences []float64
-	update.forEachTile(chunk{tensorIndex: tensorIndex, end: len(scales)}, func(_ int, values []float64) {
-		differences = append(differences, values...)
-	})
-	normalizeValues(factors)
-	normalizeValues(differences)
-	for index, difference := range differences {
-		factors[index] = math.Sqrt((float64(factors[index]*factors[index]) + float64(difference*difference)) / 2)
-	}
-	return factors
-}
-
-// normalizeValues scales values to a root mean square of 1, unless that is 0.
-func normalizeValues(values []float64) {
-	meanSquare := 0.0
-	for _, value := range values {
-		meanSquare += value * value / float64(len(values))
-	}
-	if meanSquare == 0 {
+// writeChunk writes the clipped differences of chunk with their noise to destination, which starts with the tensor.
+func (update *update) writeChunk(destination []int32, chunk chunk, scale float64, source *noiseSource) {
+	tensor := &update.tensors[chunk.tensorIndex]
+	if tensor.squaredNorm == 0 {
+		clear(destination[chunk.start:chunk.end])
 		return
 	}
-	for index := range values {
-		values[index] /= math.Sqrt(meanSquare)
-	}
+	factor := scale * tensor.factor / tensor.limit
+	// meanUnit is the change of the roster's mean for one integer unit.
+	meanUnit := tensor.limit / scale * float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
+	var buffer tile
+	tensor.forEachTile(chunk.start, chunk.end, func(start int, differences, trained []float64) {
+		noise := buffer.loadDeviations(tensor, start, differences, trained)
+		source.multiplyByNormals(noise, update.encoding.NoiseRatio)
+		integers := destination[start:]
+		if tensor.hasNegativeValue {
+			source.roundSums(integers, differences, noise, factor)
+			return
+		}
+		// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN. The
+		// bounds on the noise are symmetric, so they add no bias.
+		for index, value := range trained {
+			noise[index] = clampValue(noise[index], -maxNonNegativeNoise*value, maxNonNegativeNoise*value)
+		}
+		source.roundSums(integers, differences, noise, factor)
+		for index, value := range trained {
+			// Rounding a fall by at most the global value adds at most this variance to the mean.
+			roundingVariance := (value - differences[index]) * meanUnit
+			if value*value < roundingDeviationCount*roundingDeviationCount*roundingVariance && integers[index] < 0 {
+				integers[index] = int32((differences[index] + noise[index]) * factor)
+			}
+		}
+	})
 }

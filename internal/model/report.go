@@ -1,6 +1,9 @@
 package model
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // TensorReport describes the update of one averaged tensor. Differences are trained - global.
 type TensorReport struct {
@@ -9,7 +12,10 @@ type TensorReport struct {
 	// MinDifference and MaxDifference are the range of the finite differences, or 0 if there is none.
 	MinDifference float64 `json:"min_difference"`
 	MaxDifference float64 `json:"max_difference"`
-	// Resolution is the largest difference that one integer unit represents for this workstation.
+	// Norm is that of the differences, and NormLimit is as in ListNormLimits.
+	Norm      float64 `json:"norm"`
+	NormLimit float64 `json:"norm_limit"`
+	// Resolution is the difference that one integer unit represents for this workstation.
 	Resolution float64 `json:"resolution"`
 	// NoiseDeviation is the largest standard deviation of the noise that this workstation adds to a difference.
 	NoiseDeviation float64 `json:"noise_deviation"`
@@ -28,51 +34,51 @@ func (manifest *Manifest) ReportUpdate(
 	if err != nil {
 		return nil, Clipping{}, err
 	}
-	var reports []TensorReport
-	deviations := make([]float64, len(manifest.Tensors))
-	clipping, err := update.computeClipping()
+	var clipping Clipping
+	err = update.measureTensors()
 	if err == nil {
-		deviations = update.listMaxDeviations()
+		update.clipTensors()
+		clipping = update.describeClipping()
 	}
-	for index, spec := range manifest.Tensors {
-		if !spec.isEncoded() {
+	var reports []TensorReport
+	scale := encoding.getScale(weight, manifest.GetUpdateLength(encoding.Metrics))
+	for _, tensor := range update.tensors {
+		if !tensor.isEncoded() {
 			continue
 		}
-		report := spec.reportDifferences(update.global[index], update.trained[index])
-		unit := encoding.getMaxUnit(update.statisticUnits[index])
-		report.Resolution = unit / encoding.getScale(weight, manifest.GetUpdateLength(encoding.Metrics))
-		report.NoiseDeviation = deviations[index]
+		report := tensor.reportDifferences()
+		report.Resolution = tensor.limit / scale
+		if err == nil {
+			report.Norm = math.Sqrt(tensor.squaredNorm)
+			report.NoiseDeviation = encoding.NoiseRatio * tensor.factor * tensor.findMaxDeviation()
+		}
 		reports = append(reports, report)
 	}
 	return reports, clipping, err
 }
 
-// listMaxDeviations returns TensorReport.NoiseDeviation for each tensor. computeClipping must have succeeded.
-func (update *update) listMaxDeviations() []float64 {
-	deviations := update.listNoiseDeviations()
-	for index, factors := range update.listChannelFactors() {
-		for channel := range factors {
-			factors[channel] *= update.statisticUnits[index][channel]
-		}
-		deviations[index] *= update.encoding.getMaxUnit(factors)
-	}
-	return deviations
+// findMaxDeviation returns the largest result of loadDeviations.
+func (tensor *tensorUpdate) findMaxDeviation() (deviation float64) {
+	var buffer tile
+	tensor.forEachTile(0, tensor.CountElements(), func(start int, differences, trained []float64) {
+		deviation = max(deviation, slices.Max(buffer.loadDeviations(tensor, start, differences, trained)))
+	})
+	return deviation
 }
 
-func (spec TensorSpec) reportDifferences(global, trained []byte) TensorReport {
-	var buffer tile
-	count := spec.CountElements()
-	report := TensorReport{Name: spec.Name, ElementCount: count}
+func (tensor *tensorUpdate) reportDifferences() TensorReport {
+	count := tensor.CountElements()
+	report := TensorReport{Name: tensor.Name, ElementCount: count, NormLimit: tensor.limit}
 	lowest, highest := math.Inf(1), math.Inf(-1)
-	for start := 0; start < count; start += tileLength {
-		for _, difference := range buffer.loadDifferences(spec.DType, global, trained, start, count) {
+	tensor.forEachTile(0, count, func(_ int, differences, _ []float64) {
+		for _, difference := range differences {
 			if isFinite(difference) {
 				lowest, highest = min(lowest, difference), max(highest, difference)
 			} else {
 				report.NonFiniteCount++
 			}
 		}
-	}
+	})
 	if report.NonFiniteCount < count {
 		report.MinDifference, report.MaxDifference = lowest, highest
 	}

@@ -62,6 +62,27 @@ func (manifest *Manifest) ListStatistics() []Statistics {
 	return layers
 }
 
+// tensorRole distinguishes the normalization statistics from all other tensors.
+type tensorRole uint8
+
+const (
+	roleWeight tensorRole = iota
+	roleMean
+	roleVariance
+)
+
+// listRoles returns the role of each tensor, in manifest order.
+func (manifest *Manifest) listRoles() []tensorRole {
+	roles := make([]tensorRole, len(manifest.Tensors))
+	for _, layer := range manifest.ListStatistics() {
+		roles[layer.VarianceIndex] = roleVariance
+		if layer.MeanIndex >= 0 {
+			roles[layer.MeanIndex] = roleMean
+		}
+	}
+	return roles
+}
+
 // findMeanName reports whether name is that of a variance, and returns the name that its mean would have.
 func findMeanName(name string) (meanName string, isVariance bool) {
 	for _, suffixes := range statisticSuffixes {

@@ -147,7 +147,7 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	encoding.NoiseRatio = 0.5
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "7f0c80ecc2028406563f8130065a4d261aec8556db24ba07a854a29df6b5c7c0"
+	const expected = "d55f048f3e2f5b189ac47a815d1584c083381f0791e2c54cb855682c03e75e71"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}
@@ -159,9 +159,12 @@ func TestReportUpdate(t *testing.T) {
 	actual, _, err := manifest.ReportUpdate(global, trained, newPlainEncoding(8, 2), Weight{1, 1 << 23})
 	checkError(t, err, "value NaN is not finite")
 	expected := []TensorReport{
-		{Name: "a", ElementCount: 3, MinDifference: -3.125, MaxDifference: 100, Resolution: 1, NonFiniteCount: 1},
-		{Name: "empty", Resolution: 1},
-		{Name: "frozen", ElementCount: 1, Resolution: 1, IsUnchanged: true},
+		{
+			Name: "a", ElementCount: 3, MinDifference: -3.125, MaxDifference: 100, NormLimit: 8, Resolution: 1,
+			NonFiniteCount: 1,
+		},
+		{Name: "empty", NormLimit: 8, Resolution: 1},
+		{Name: "frozen", ElementCount: 1, NormLimit: 8, Resolution: 1, IsUnchanged: true},
 	}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("reports=%+v, expected %+v", actual, expected)

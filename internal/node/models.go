@@ -42,6 +42,7 @@ func (session *Session) answerModelList() {
 	state := session.node.state
 	response := &protocol.Response{}
 	for _, retained := range state.Models {
+		retained.NormLevels = nil // No client needs them, and they would be most of the response.
 		response.Models = append(response.Models, protocol.ListedModel{
 			RetainedModel: retained,
 			IsPinned:      slices.Contains(state.Membership.PinnedModels, retained.Digest),

@@ -15,36 +15,43 @@ const maxNormReportAge = 16
 
 // normReports holds the levels that this hospital's workstations reported in the latest round that had any.
 type normReports struct {
-	round  uint64
-	levels map[uint32]model.NormLevel
+	round         uint64
+	manifest      *model.Manifest
+	byWorkstation map[uint32]model.NormReport
 }
 
-// addLevel ignores guests, or a faulty hospital's workstations could outnumber those of an honest one.
-func (reports *normReports) addLevel(
-	state *round.State, self identity.HospitalIndex, workstation uint32, level model.NormLevel,
+// addLevels ignores other hospitals' workstations, or those of a faulty hospital could outweigh the own ones.
+func (reports *normReports) addLevels(
+	state *round.State, self identity.HospitalIndex, workstation uint32, levels model.NormLevels,
 ) {
-	if level == 0 || level > model.MaxNormLevel || state.Directory.GetEligibleHospital(workstation) != int(self) {
+	isOwn := state.Directory.GetEligibleHospital(workstation) == int(self)
+	if len(levels) == 0 || levels.Validate() != nil || !isOwn {
 		return
 	}
 	if reports.round != state.Domain.Round {
-		*reports = normReports{round: state.Domain.Round, levels: map[uint32]model.NormLevel{}}
+		*reports = normReports{state.Domain.Round, &state.Membership.Manifest, map[uint32]model.NormReport{}}
 	}
-	reports.levels[workstation] = level
+	// A workstation may have received the roster before this validator, which then cannot know its weight.
+	report := model.NormReport{Levels: levels, SampleCount: 1}
+	if checkIn := state.CheckIns[workstation]; checkIn != nil && state.Roster != nil {
+		report.SampleCount = state.Roster.GetWeight(checkIn.SampleCount).SampleCount
+	}
+	reports.byWorkstation[workstation] = report
 }
 
 // expireLevels forgets the reports of an earlier round that is too old or that trained a model since replaced.
 func (reports *normReports) expireLevels(state *round.State) {
 	age := state.Domain.Round - reports.round
-	isModelReplaced := age > 0 && state.Snapshot.NormLevel == 0
+	isModelReplaced := age > 0 && len(state.Snapshot.NormLevels) == 0
 	if age > maxNormReportAge || isModelReplaced {
 		*reports = normReports{}
 	}
 }
 
-// computeMedian returns the hospital's level for its dropout notice, or 0 if it has none.
-func (reports *normReports) computeMedian() model.NormLevel {
-	if len(reports.levels) == 0 {
-		return 0
+// computeMedian returns the hospital's levels for its dropout notice.
+func (reports *normReports) computeMedian() model.NormLevels {
+	if reports.manifest == nil {
+		return nil
 	}
-	return slices.Sorted(maps.Values(reports.levels))[len(reports.levels)/2]
+	return reports.manifest.ComputeMedianLevels(slices.Collect(maps.Values(reports.byWorkstation)))
 }

@@ -114,7 +114,7 @@ func (node *Node) enterPhase() {
 	roles.timer = deadline.NewTimer(node.Host, node.Store, node.ledger, node.peers, state)
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
 	node.normReports.expireLevels(state)
-	roles.timer.GetNormLevel = node.normReports.computeMedian
+	roles.timer.GetNormLevels = node.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {
 		var earlierDeliveries map[wire.Digest]custody.Account
 		if roles.custodian != nil {

@@ -65,7 +65,8 @@ func (session *Session) forwardToGateway(workstation uint32, roles *roles) {
 	case protocol.SubmitCheckIn:
 		session.member = roles.gateway.AddCheckIn(request.CheckIn, request.Ciphertexts, reply)
 	case protocol.BeginUpload:
-		session.node.normReports.addLevel(session.node.state, roles.self.GetHospital(), workstation, request.NormLevel)
+		hospital := roles.self.GetHospital()
+		session.node.normReports.addLevels(session.node.state, hospital, workstation, request.NormLevels)
 		session.member = roles.gateway.BeginUpload(workstation, request.QueuedFor, func(response *protocol.Response) {
 			if response.Refusal == nil && session.pending == request {
 				session.upload = session.member.GetUpload()

@@ -18,8 +18,8 @@ type Opening struct {
 	Manifest  model.Manifest
 	Model     wire.Digest
 	IsPaused  bool
-	// NormLevel is the argument of Settings.GetEncoding.
-	NormLevel model.NormLevel `cbor:",omitempty"`
+	// NormLevels is the argument of Settings.GetEncoding.
+	NormLevels model.NormLevels `cbor:",omitempty"`
 	// AppliedRoundCount is the number of rounds that have trained Model.
 	AppliedRoundCount uint64                   `cbor:",omitempty"`
 	Configuration     membership.Configuration `cbor:",omitempty"`

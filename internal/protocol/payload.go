@@ -88,8 +88,8 @@ type FinalizedBlock struct {
 // notice that the recovery phase is overdue and that there is a reason to end it.
 type Notice struct {
 	UnixMillis int64
-	// NormLevel is, in a dropout notice, the median of what the workstations of the author's hospital have reported.
-	NormLevel model.NormLevel `cbor:",omitempty"`
+	// NormLevels is, in a dropout notice, the median of the reports of the author's own workstations.
+	NormLevels model.NormLevels `cbor:",omitempty"`
 }
 
 // Recovery holds its author's shares, 32 bytes each, of the secrets that mask.Graph.ListPublishedSecrets or an

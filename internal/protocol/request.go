@@ -93,8 +93,8 @@ type Request struct {
 	KnownSize int64 `cbor:",omitempty"`
 	// QueuedFor is the time that earlier BeginUpload requests for the same update have waited at other hospitals.
 	QueuedFor time.Duration `cbor:",omitempty"`
-	// NormLevel is that of the update before clipping and noise. Only BeginUpload at the own hospital has it.
-	NormLevel model.NormLevel `cbor:",omitempty"`
+	// NormLevels is model.NormReport.Levels. Only BeginUpload at the own hospital has it.
+	NormLevels model.NormLevels `cbor:",omitempty"`
 	// FailureReport has its own round.
 	FailureReport FailureReport `cbor:",omitempty"`
 }

@@ -29,8 +29,8 @@ type RetainedModel struct {
 
 	// A rollback restores the remaining fields. AppliedRoundCount is as in Opening.
 	AppliedRoundCount uint64 `json:"applied_round_count,omitempty"`
-	// NormLevel is the adaptive norm limit of the round that followed.
-	NormLevel model.NormLevel `json:"norm_level,omitempty"`
+	// NormLevels sets the adaptive limits of the round that followed.
+	NormLevels model.NormLevels `json:"-" cbor:"norm_levels,omitempty"`
 	// OptimizerState is the digest of the state that Optimizer had with this model, or zero for none.
 	Optimizer      model.Optimizer `json:"optimizer,omitzero"`
 	OptimizerState wire.Digest     `json:"optimizer_state_digest,omitzero"`

@@ -7,9 +7,9 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
-// maxCoverRatio is the factor by which a survivor's weight may be below the largest and still help to hide that
-// update. It exceeds weightCapRatio, so that ordinary dropouts among unequal workstations do not abort a round.
-const maxCoverRatio = 32
+// coverMargin times weight_cap_ratio is the factor by which a survivor's weight may be below the largest and still help
+// to hide that update. Without the margin, ordinary dropouts among unequal workstations would abort a round.
+const coverMargin = 8
 
 // checkUnmaskingIsSafe applies the abort rule. f hospitals can subtract their own updates from the aggregate, so what
 // remains without any f must have enough survivors, enough of comparable weight, and none that they could isolate.
@@ -27,6 +27,7 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 			maxWeight = max(maxWeight, roster.GetMemberWeight(position).SampleCount)
 		}
 	}
+	maxCoverRatio := coverMargin * uint64(state.Membership.Settings.GetWeightCapRatio())
 	coverCount := roster.countOutsideLargestHospitals(func(position int) bool {
 		return isSurvivor[position] && maxCoverRatio*roster.GetMemberWeight(position).SampleCount >= maxWeight
 	})

@@ -56,7 +56,7 @@ func (state *State) executePayload(payload *protocol.Payload) {
 	case payload.Kind == protocol.PayloadBatch && phase == protocol.PhaseSubmit:
 		state.creditBatch(decodeValidated[protocol.BatchCertificate](payload))
 	case payload.Kind == protocol.PayloadDropoutNotice && phase == protocol.PhaseSubmit:
-		state.recordNormLevel(payload)
+		state.recordNormLevels(payload)
 		if state.countNotice(payload) {
 			state.closeUploads()
 		}

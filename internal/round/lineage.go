@@ -21,11 +21,11 @@ func (state *State) carryModel(next *Snapshot, replacement *governance.Change) {
 		models = state.appendReplacement(models, next, replacement)
 	}
 	current := models[len(models)-1]
-	next.NormLevel = state.computeNextNormLevel()
+	next.NormLevels = state.computeNextNormLevels()
 	next.OptimizerState = state.Snapshot.OptimizerState
 	algorithm := state.Membership.Settings.GetOptimizer().Algorithm
 	if replacement != nil || state.Result.IsModelApplied {
-		next.NormLevel = current.NormLevel
+		next.NormLevels = current.NormLevels
 		next.OptimizerState = current.OptimizerState
 		algorithm = current.Optimizer.Algorithm
 	}
@@ -48,7 +48,7 @@ func (state *State) listModelsWithResult() []protocol.RetainedModel {
 	if result.IsModelApplied {
 		last := &models[len(models)-1]
 		last.AppliedRoundCount = state.getCurrentModel().AppliedRoundCount + 1
-		last.NormLevel = state.computeNextNormLevel()
+		last.NormLevels = state.computeNextNormLevels()
 		last.Optimizer = state.Membership.Settings.GetOptimizer()
 		last.OptimizerState = result.OptimizerStateDigest
 		stateSizeBytes := last.Optimizer.GetStateSize(state.Membership.Manifest.CountParameters())
@@ -70,7 +70,7 @@ func (state *State) appendReplacement(
 	target := &models[slices.Index(listModelReferences(models), change.GetModelReference())]
 	target.IsRestored = true
 	added.AppliedRoundCount = target.AppliedRoundCount
-	added.NormLevel = target.NormLevel
+	added.NormLevels = target.NormLevels
 	added.Optimizer = target.Optimizer
 	added.OptimizerState = target.OptimizerState
 	added.MaxSizeBytes = target.MaxSizeBytes

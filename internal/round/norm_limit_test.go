@@ -20,11 +20,11 @@ func TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange(t *testing.T) {
 		}
 		current := drawLevels("current", 1, 1, 1)[0]
 		honest := drawLevels("honest", 1, 1, 2*faultLimit+2)
-		next := AdaptNormLevel(current, slices.Concat(honest, drawLevels("faulty", 0, 0, faultLimit)), faultLimit+1)
+		next := adaptNormLevel(current, slices.Concat(honest, drawLevels("faulty", 0, 0, faultLimit)), faultLimit+1)
 		low, high := slices.Min(honest), slices.Max(honest)
 		isOutward := next < min(current, low) || next > max(current, high)
 		isStuck := len(honest) > faultLimit && next == current && (current < low || current > high)
-		if isOutward || isStuck || next > current+1 {
+		if isOutward || isStuck || next > current+1 || next < current-1 {
 			t.Fatalf("level %d is followed by %d, with honest reports from %d to %d", current, next, low, high)
 		}
 	})

@@ -68,7 +68,7 @@ func (state *State) sealRoster() {
 			MaskPublicKey: checkIn.Commitments.GetMaskPublicKey(),
 		})
 	}
-	roster.capWeights(state.Directory.ComputeMinSurvivorCount())
+	roster.capWeights(state.Directory.ComputeMinSurvivorCount(), state.Membership.Settings.GetWeightCapRatio())
 	roster.addMaskLayers(state.Context)
 	roster.GuiltyHospitals = state.listGuiltyHospitals()
 	roster.Bytes = wire.Encode(roster.Roster)

@@ -46,8 +46,8 @@ type Snapshot struct {
 	Departed []auditlog.EpochValidator
 	// Models is read through ListModels.
 	Models []protocol.RetainedModel `cbor:",omitempty"`
-	// NormLevel is the adaptive norm limit. It is 0 until hospitals have reported on Model or its predecessors.
-	NormLevel model.NormLevel `cbor:",omitempty"`
+	// NormLevels sets the adaptive limits. It is empty until hospitals have reported on Model or its predecessors.
+	NormLevels model.NormLevels `cbor:",omitempty"`
 	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.
 	OptimizerState wire.Digest                `cbor:",omitzero"`
 	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`

@@ -74,7 +74,7 @@ type State struct {
 	verdicts        map[wire.Digest]Verdict
 	noticeTimes     map[protocol.PayloadKind]map[identity.ValidatorIndex]int64
 	resultVotes     map[identity.ValidatorIndex]protocol.Result
-	normLevels      map[identity.ValidatorIndex]model.NormLevel
+	normLevels      map[identity.ValidatorIndex]model.NormLevels
 	equivocators    map[identity.ValidatorIndex]bool
 	newEntries      [][]byte
 	// nextSubject is set by the result of an investigated round.
@@ -101,7 +101,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	models := snapshot.ListModels()
 	opening := protocol.Opening{
 		Domain: snapshot.Domain, Hospitals: members.Hospitals, Settings: members.Settings,
-		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsPaused, NormLevel: snapshot.NormLevel,
+		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsPaused, NormLevels: snapshot.NormLevels,
 		AppliedRoundCount: models[len(models)-1].AppliedRoundCount,
 		Configuration:     members.Configuration,
 		Evaluation:        snapshot.Evaluation,
@@ -131,7 +131,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		earlyBatches:     map[wire.Digest][]*Batch{},
 		verdicts:         map[wire.Digest]Verdict{},
 		resultVotes:      map[identity.ValidatorIndex]protocol.Result{},
-		normLevels:       map[identity.ValidatorIndex]model.NormLevel{},
+		normLevels:       map[identity.ValidatorIndex]model.NormLevels{},
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.Governance.SetRetainedModels(listModelReferences(state.Models))

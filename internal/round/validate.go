@@ -7,7 +7,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
@@ -47,10 +46,7 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 				return fmt.Errorf("notice time is %d ms, expected 0 to %d",
 					notice.UnixMillis, int64(auditlog.MaxUnixMillis))
 			}
-			if notice.NormLevel > model.MaxNormLevel {
-				return fmt.Errorf("notice has norm level %d, expected at most %d", notice.NormLevel, model.MaxNormLevel)
-			}
-			return nil
+			return notice.NormLevels.Validate()
 		})
 	case protocol.PayloadFindings:
 		return validateBody(payload, func(*protocol.Findings) error { return nil })

@@ -1,14 +1,12 @@
 package round
 
 import (
+	"math"
 	"sort"
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 )
-
-// weightCapRatio is the ratio of the weight cap to the reference sample count.
-const weightCapRatio = 4
 
 // GetMemberWeight returns the capped weight of the member at position, and the roster's total.
 func (roster *Roster) GetMemberWeight(position int) model.Weight {
@@ -43,13 +41,13 @@ func (roster *Roster) sumWeights(isSelected []bool) model.Weight {
 
 // capWeights sets WeightCap and TotalWeight. The reference is the largest sample count that minSurvivorCount members
 // reach outside any f hospitals. That many honest members reach it, so inflated claims cannot raise it further.
-func (roster *Roster) capWeights(minSurvivorCount int) {
+func (roster *Roster) capWeights(minSurvivorCount, weightCapRatio int) {
 	reference := sort.Search(membership.MaxSampleCount, func(sampleCount int) bool {
 		return roster.countOutsideLargestHospitals(func(position int) bool {
 			return int(roster.CheckIns[position].SampleCount) > sampleCount
 		}) < minSurvivorCount
 	})
-	roster.WeightCap = weightCapRatio * uint32(reference)
+	roster.WeightCap = uint32(min(uint64(weightCapRatio)*uint64(reference), math.MaxUint32))
 	for position := range roster.Members {
 		roster.TotalWeight += roster.GetMemberWeight(position).SampleCount
 	}

@@ -12,13 +12,17 @@ import (
 
 func TestWeightsOfASmallConsortium(t *testing.T) {
 	for _, test := range []struct {
-		sampleCounts [][]uint32
-		expected     []uint64
+		sampleCounts   [][]uint32
+		expected       []uint64
+		weightCapRatio int
 	}{
-		{[][]uint32{{400}, {200}, {100}, {20}}, []uint64{400, 200, 100, 20}},
-		{[][]uint32{{100_000}, {100}, {100}, {100}}, []uint64{400, 100, 100, 100}},
+		{[][]uint32{{400}, {200}, {100}, {20}}, []uint64{400, 200, 100, 20}, 0},
+		{[][]uint32{{100_000}, {100}, {100}, {100}}, []uint64{400, 100, 100, 100}, 0},
+		{[][]uint32{{100_000}, {100}, {100}, {1}}, []uint64{100_000, 100, 100, 1}, 100_000},
+		{[][]uint32{{65_536}, {65_536}, {65_536}, {1}}, []uint64{65_536, 65_536, 65_536, 1}, 65_536},
 	} {
 		state := newSizedFixture(repeatValue(1, 4))
+		state.Membership.Settings.WeightCapRatio = test.weightCapRatio
 		state.sealRoster(test.sampleCounts)
 		var total uint64
 		for position, expected := range test.expected {

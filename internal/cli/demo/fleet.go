@@ -37,7 +37,7 @@ type member struct {
 	hospital, indexInHospital int
 
 	round                              *workstation.Round
-	trainedModel                       []byte
+	update                             synthetic.ClippedUpdate
 	isDropout, isMalicious, isCredited bool
 }
 
@@ -154,7 +154,7 @@ func (member *member) trainModel(ctx context.Context, roundNumber, seed uint64) 
 	if err != nil {
 		return err
 	}
-	member.trainedModel, err = synthetic.TrainLocal(globalModel, member.hospital, member.indexInHospital, seed)
+	member.update.Trained, err = synthetic.TrainLocal(globalModel, member.hospital, member.indexInHospital, seed)
 	return err
 }
 
@@ -171,7 +171,7 @@ func (member *member) submitUpdate(ctx context.Context) error {
 	if member.isMalicious {
 		_, err = member.submitGarbage(ctx)
 	} else {
-		_, err = member.round.Submit(ctx, member.trainedModel)
+		err = member.submitTrainedModel(ctx)
 	}
 	// An attacker that missed the deadline has sent nothing.
 	member.isMalicious = member.isMalicious && err == nil
@@ -180,5 +180,19 @@ func (member *member) submitUpdate(ctx context.Context) error {
 		outcome == workstation.OutcomeRoundAborted {
 		return nil
 	}
+	return err
+}
+
+func (member *member) submitTrainedModel(ctx context.Context) error {
+	if _, err := member.round.WaitForRoster(ctx); err != nil {
+		return err
+	}
+	update, err := member.round.Mask(member.update.Trained)
+	if err != nil {
+		return err
+	}
+	defer update.Release()
+	member.update.TensorFactors = update.GetClipping().TensorFactors
+	_, err = update.Submit(ctx)
 	return err
 }

@@ -40,10 +40,11 @@ func TestAgentsAreClippedOnceAndThenRaiseTheLimit(t *testing.T) {
 	if math.Abs(weight-100) > 1e-4 {
 		t.Errorf("the trained weight is %g, expected 100", weight)
 	}
-	for round, expected := range map[uint64]float64{1: 0.01, 2: 1} {
+	for round, expected := range map[uint64]float64{1: 0.02, 2: 1} {
 		record, err := agent.Directory(filepath.Join(consortium, "workstations", "0")).LoadRecord(round)
-		if err != nil || record.Clipping == nil || record.Clipping.Factor != expected {
-			t.Errorf("the record is %+v with error %v, expected the clipping factor %g", record, err, expected)
+		if err != nil || record.Clipping == nil || record.Clipping.Factor != expected ||
+			record.WeightCap != 4*uint64(record.Receipt.SampleCount) {
+			t.Errorf("the record is %+v with error %v, expected a weight cap and the factor %g", record, err, expected)
 		}
 	}
 }

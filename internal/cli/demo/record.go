@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/cli/synthetic"
@@ -16,10 +18,12 @@ import (
 type roundRecord struct {
 	result                 *workstation.Result
 	globalModel, nextModel []byte
-	// creditedModels holds the trained model of each workstation that has a receipt.
-	creditedModels [][]byte
-	hasGarbage     bool
-	duration       time.Duration
+	// maxNormLimit is the largest limit of any tensor.
+	maxNormLimit float64
+	// creditedUpdates holds the update of each workstation that has a receipt.
+	creditedUpdates []synthetic.ClippedUpdate
+	hasGarbage      bool
+	duration        time.Duration
 }
 
 func fetchRoundRecord(ctx context.Context, members []*member, number uint64) (_ *roundRecord, err error) {
@@ -31,6 +35,11 @@ func fetchRoundRecord(ctx context.Context, members []*member, number uint64) (_ 
 	if err != nil {
 		return nil, err
 	}
+	limits, err := members[0].round.ListNormLimits(record.globalModel)
+	if err != nil {
+		return nil, err
+	}
+	record.maxNormLimit = slices.Max(slices.Collect(maps.Values(limits)))
 	nextRound, err := client.WaitForRound(ctx, number+1)
 	if err != nil {
 		return nil, err
@@ -41,7 +50,7 @@ func fetchRoundRecord(ctx context.Context, members []*member, number uint64) (_ 
 	for _, member := range members {
 		record.hasGarbage = record.hasGarbage || member.isMalicious
 		if member.isCredited {
-			record.creditedModels = append(record.creditedModels, member.trainedModel)
+			record.creditedUpdates = append(record.creditedUpdates, member.update)
 		}
 	}
 	return record, nil
@@ -60,25 +69,24 @@ func (record *roundRecord) checkResult(settings membership.Settings) (comment st
 	case record.hasGarbage:
 		return fmt.Sprintf("skipped: the aggregate's norm is %d times its budget, so the model stays",
 			result.AggregateNorm/result.NormBudget), nil
-	case result.ContributionCount != len(record.creditedModels):
+	case result.ContributionCount != len(record.creditedUpdates):
 		return "", fmt.Errorf("the ledger credits %d workstations, but %d have a receipt",
-			result.ContributionCount, len(record.creditedModels))
+			result.ContributionCount, len(record.creditedUpdates))
 	case settings.GetOptimizer().Algorithm != "":
 		return fmt.Sprintf("not compared: %s does not step by the mean", settings.ServerOptimizer), nil
 	}
 	deviation, err := record.compareWithAverage(settings)
-	return fmt.Sprintf("%.3f, within the noise bound %.3f at norm limit %g",
-		deviation.Distance, deviation.Bound, result.NormLimit), err
+	return fmt.Sprintf("%.3f, within the noise bound %.3f", deviation.Distance, deviation.Bound), err
 }
 
 // compareWithAverage returns an error unless a published round has moved the model by the mean of the clipped updates
 // that have a receipt, within the bound on noise and rounding.
 func (record *roundRecord) compareWithAverage(settings membership.Settings) (synthetic.Deviation, error) {
 	result := record.result
-	settings.NormLimit = result.NormLimit
-	encoding := settings.GetEncoding(0, result.ContributionCount+result.DropoutCount)
+	settings.NormLimit = record.maxNormLimit
+	encoding := settings.GetEncoding(nil, result.ContributionCount+result.DropoutCount)
 	deviation, err := synthetic.CompareWithAverage(record.globalModel, record.nextModel,
-		record.creditedModels, encoding)
+		record.creditedUpdates, encoding)
 	if err == nil && deviation.Distance > deviation.Bound {
 		err = fmt.Errorf("the ledger's model differs from the mean of the clipped updates by %g, expected at most %g",
 			deviation.Distance, deviation.Bound)

@@ -12,12 +12,14 @@ import (
 func TestComparisonDetectsWrongModelAndWrongCount(t *testing.T) {
 	_, initialModel := synthetic.NewModel()
 	var trainedModels [][]byte
+	var updates []synthetic.ClippedUpdate
 	for hospital := range 3 {
 		trainedModel, err := synthetic.TrainLocal(initialModel, hospital, 0, 1)
 		if err != nil {
 			t.Fatal(err)
 		}
 		trainedModels = append(trainedModels, trainedModel)
+		updates = append(updates, synthetic.ClippedUpdate{Trained: trainedModel})
 	}
 	for _, test := range []struct {
 		averagedCount, contributionCount int
@@ -29,9 +31,9 @@ func TestComparisonDetectsWrongModelAndWrongCount(t *testing.T) {
 		}
 		record := roundRecord{
 			result: &workstation.Result{
-				IsPublished: true, ContributionCount: test.contributionCount, NormLimit: 16,
+				IsPublished: true, ContributionCount: test.contributionCount,
 			},
-			globalModel: initialModel, nextModel: nextModel, creditedModels: trainedModels,
+			globalModel: initialModel, nextModel: nextModel, creditedUpdates: updates, maxNormLimit: 16,
 		}
 		_, err = record.checkResult(membership.Settings{NoiseRatio: new(0.1)})
 		if (err == nil) != (test.expectedError == "") ||

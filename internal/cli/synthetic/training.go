@@ -1,6 +1,7 @@
 package synthetic
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -91,59 +92,63 @@ type Deviation struct {
 	Distance, Bound float64
 }
 
-// CompareWithAverage compares next with global plus the exact mean of the clipped updates of the credited
-// workstations' trainedFiles. For a correct next, Distance exceeds Bound with a probability below 10⁻⁹.
-func CompareWithAverage(global, next []byte, trainedFiles [][]byte, encoding model.Encoding) (Deviation, error) {
-	count := len(trainedFiles)
+// ClippedUpdate is a trained file with the clipping factors that its workstation has reported.
+type ClippedUpdate struct {
+	Trained       []byte
+	TensorFactors map[string]float64
+}
+
+// CompareWithAverage compares next with global plus the exact mean of the credited workstations' updates.
+// encoding.NormLimit is the largest limit of any tensor. For a correct next, Distance exceeds Bound with a probability
+// below 10⁻⁹.
+func CompareWithAverage(global, next []byte, updates []ClippedUpdate, encoding model.Encoding) (Deviation, error) {
+	count := len(updates)
 	if count < 1 || count > encoding.MemberCount {
-		return Deviation{}, fmt.Errorf("len(trainedFiles)=%d, expected 1 to %d", count, encoding.MemberCount)
+		return Deviation{}, fmt.Errorf("len(updates)=%d, expected 1 to %d", count, encoding.MemberCount)
 	}
-	models := make([][]float64, count+2)
-	for index, file := range append([][]byte{global, next}, trainedFiles...) {
-		tensors, err := computeMeans([][]byte{file})
+	globalTensors, globalErr := computeMeans([][]byte{global})
+	nextTensors, nextErr := computeMeans([][]byte{next})
+	if err := errors.Join(globalErr, nextErr); err != nil {
+		return Deviation{}, err
+	}
+	manifest := newManifest()
+	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(encoding.MemberCount)}
+	// Under this limit, ReportUpdate gives the noise before clipping.
+	unclipped := model.Encoding{NormLimit: model.MaxNormLimit, NoiseRatio: encoding.NoiseRatio, MemberCount: count}
+	expected := slices.Concat(globalTensors...)
+	// Both are means over the updates: of the noise's squared norm, and of its largest variance in any coordinate.
+	var squaredNoiseNorm, maxVariance float64
+	for _, update := range updates {
+		reports, _, err := manifest.ReportUpdate(global, update.Trained, unclipped, weight)
 		if err != nil {
 			return Deviation{}, err
 		}
-		models[index] = slices.Concat(tensors...)
-	}
-	globalValues, nextValues := models[0], models[1]
-	expected := slices.Clone(globalValues)
-	for _, trained := range models[2:] {
-		factor := min(1, encoding.NormLimit/computeDistance(trained, globalValues)) / float64(count)
-		for index, value := range trained {
-			expected[index] += factor * (value - globalValues[index])
+		remaining := expected
+		maxDeviation := 0.0
+		for tensorIndex, trained := range requireValue(computeMeans([][]byte{update.Trained})) {
+			report := reports[tensorIndex]
+			factor := cmp.Or(update.TensorFactors[report.Name], 1)
+			for index, value := range trained {
+				remaining[index] += factor * (value - globalTensors[tensorIndex][index]) / float64(count)
+			}
+			remaining = remaining[len(trained):]
+			termNorm := encoding.NoiseRatio * factor * report.Norm
+			squaredNoiseNorm += 2 * termNorm * termNorm / float64(count)
+			maxDeviation = max(maxDeviation, factor*report.NoiseDeviation)
 		}
+		maxVariance += maxDeviation * maxDeviation / float64(count)
 	}
-	credited := model.Weight{SampleCount: uint64(count), TotalSampleCount: uint64(encoding.MemberCount)}
+	weight.SampleCount = uint64(count)
+	nextValues := slices.Concat(nextTensors...)
 	magnitude := max(slices.Max(nextValues), -slices.Min(nextValues))
 	rootLength := math.Sqrt(float64(len(expected)))
-	roundingBound := rootLength * newManifest().GetRoundingBound(0, encoding, credited, count, magnitude)
+	roundingBound := rootLength * manifest.GetRoundingBound(0, encoding, weight, count, magnitude)
 	// The norm of independent normal values exceeds its root mean square by t times their largest deviation with a
 	// probability of at most exp(-t²/2).
-	maxDeviation, err := computeMaxNoiseDeviation(global, trainedFiles, encoding)
-	noiseBound := (encoding.NoiseRatio*encoding.NormLimit + 6.5*maxDeviation) / math.Sqrt(float64(count))
+	noiseBound := (math.Sqrt(squaredNoiseNorm) + 6.5*math.Sqrt(maxVariance)) / math.Sqrt(float64(count))
 	// An update that its noise takes beyond the budget is scaled down, on average by at most this distance.
-	scalingBound := maxDeviation / 2
-	return Deviation{computeDistance(nextValues, expected), noiseBound + scalingBound + roundingBound}, err
-}
-
-// computeMaxNoiseDeviation returns the root mean square of each update's largest deviation of the noise.
-func computeMaxNoiseDeviation(global []byte, trainedFiles [][]byte, encoding model.Encoding) (float64, error) {
-	manifest := newManifest()
-	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(encoding.MemberCount)}
-	varianceSum := 0.0
-	for _, trained := range trainedFiles {
-		reports, _, err := manifest.ReportUpdate(global, trained, encoding, weight)
-		if err != nil {
-			return 0, err
-		}
-		deviation := 0.0
-		for _, report := range reports {
-			deviation = max(deviation, report.NoiseDeviation)
-		}
-		varianceSum += deviation * deviation
-	}
-	return math.Sqrt(varianceSum / float64(len(trainedFiles))), nil
+	scalingBound := math.Sqrt(maxVariance) / 2
+	return Deviation{computeDistance(nextValues, expected), noiseBound + scalingBound + roundingBound}, nil
 }
 
 func computeDistance(left, right []float64) float64 {

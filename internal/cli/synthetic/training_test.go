@@ -3,6 +3,7 @@ package synthetic
 import (
 	"bytes"
 	"flag"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ var isFullCount = flag.Bool("full-count", false, "train with 60 hospitals of 40 
 type federation struct {
 	hospitalCount, workstationCount int
 	global                          []byte
-	level                           model.NormLevel
+	levels                          model.NormLevels
 }
 
 func newFederation() *federation {
@@ -46,52 +47,79 @@ func (federation *federation) trainLocally(roundNumber int) [][][]byte {
 	return files
 }
 
-// runRound clips, adds noise and adapts the norm limit as a ledger with the default settings does.
-func (federation *federation) runRound(t *testing.T, roundNumber int) {
+// trainedModel is one workstation's result of a round.
+type trainedModel struct {
+	file     []byte
+	hospital int
+	weight   model.Weight
+}
+
+// aggregateModels clips, adds noise and adapts the limits as a ledger with the default settings does.
+func (federation *federation) aggregateModels(models []trainedModel, roundNumber int) (updates []ClippedUpdate) {
 	manifest := newManifest()
-	rosterSize := federation.hospitalCount * federation.workstationCount
-	encoding := new(membership.Settings).GetEncoding(federation.level, rosterSize)
-	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(rosterSize)}
+	encoding := federation.getEncoding()
 	update := make([]int32, manifest.CountParameters())
 	aggregate := make([]int32, len(update))
 	random := rand.NewChaCha8([32]byte{byte(roundNumber)})
-	files := federation.trainLocally(roundNumber)
-	var levels []model.NormLevel
-	for _, hospitalFiles := range files {
-		var norms []float64
-		for _, trained := range hospitalFiles {
-			clipping := requireValue(manifest.EncodeUpdate(update, federation.global, trained, encoding,
-				weight, random))
-			norms = append(norms, clipping.Norm)
-			for index, value := range update {
-				aggregate[index] += value
-			}
+	reports := make([][]model.NormReport, federation.hospitalCount)
+	credited := model.Weight{TotalSampleCount: models[0].weight.TotalSampleCount}
+	for _, trained := range models {
+		clipping := requireValue(
+			manifest.EncodeUpdate(update, federation.global, trained.file, encoding, trained.weight, random))
+		for index, value := range update {
+			aggregate[index] += value
 		}
-		slices.Sort(norms)
-		levels = append(levels, model.ComputeNormLevel(norms[len(norms)/2]))
+		credited.SampleCount += trained.weight.SampleCount
+		updates = append(updates, ClippedUpdate{trained.file, clipping.TensorFactors})
+		reports[trained.hospital] = append(reports[trained.hospital],
+			model.NormReport{Levels: clipping.Levels, SampleCount: trained.weight.SampleCount})
 	}
-	trainedFiles := slices.Concat(files...)
-	weight.SampleCount = uint64(len(trainedFiles))
-	next, _ := manifest.ApplyAggregate(federation.global, aggregate, encoding, weight, model.NormTest{IsPassed: true})
-	deviation := requireValue(CompareWithAverage(federation.global, next, trainedFiles, encoding))
+	federation.global, _ = manifest.ApplyAggregate(
+		federation.global, aggregate, encoding, credited, model.NormTest{IsPassed: true})
+	var medians []model.NormLevels
+	for _, hospitalReports := range reports[:identity.GetQuorum(federation.hospitalCount)] {
+		medians = append(medians, manifest.ComputeMedianLevels(hospitalReports))
+	}
+	threshold := identity.GetThreshold(federation.hospitalCount)
+	federation.levels = round.AdaptNormLevels(manifest, federation.levels, medians, threshold)
+	return updates
+}
+
+func (federation *federation) getEncoding() model.Encoding {
+	return new(membership.Settings).GetEncoding(federation.levels, federation.hospitalCount*federation.workstationCount)
+}
+
+// runRound trains with equal weights, and compares the result with the mean of the clipped updates.
+func (federation *federation) runRound(t *testing.T, roundNumber int) {
+	global := federation.global
+	encoding := federation.getEncoding()
+	limits := requireValue(newManifest().ListNormLimits(global, encoding))
+	encoding.NormLimit = slices.Max(slices.Collect(maps.Values(limits)))
+	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(encoding.MemberCount)}
+	var models []trainedModel
+	for hospital, files := range federation.trainLocally(roundNumber) {
+		for _, file := range files {
+			models = append(models, trainedModel{file, hospital, weight})
+		}
+	}
+	updates := federation.aggregateModels(models, roundNumber)
+	deviation := requireValue(CompareWithAverage(global, federation.global, updates, encoding))
 	if deviation.Distance > deviation.Bound {
 		t.Fatalf("round %d: deviation=%+v", roundNumber, deviation)
 	}
-	t.Logf("round %d: accuracy %.3f, norm limit %g, deviation %+v",
-		roundNumber, requireValue(MeasureAccuracy(next, federation.hospitalCount)), encoding.NormLimit, deviation)
-	federation.global = next
-	federation.level = round.AdaptNormLevel(federation.level, levels, identity.GetThreshold(federation.hospitalCount))
+	t.Logf("round %d: accuracy %.3f, limits %v, deviation %+v",
+		roundNumber, requireValue(MeasureAccuracy(federation.global, federation.hospitalCount)), limits, deviation)
 }
 
 func TestClippingAndNoiseCostAtMostOnePoint(t *testing.T) {
-	const roundCount, extraRoundCount = 8, 2
+	const roundCount = 8
 	plain, encoded := newFederation(), newFederation()
 	for index := range roundCount {
 		plain.global = requireValue(AverageModels(slices.Concat(plain.trainLocally(index + 1)...)))
 		t.Logf("round %d: plain accuracy %.3f",
 			index+1, requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)))
 	}
-	for index := range roundCount + extraRoundCount {
+	for index := range roundCount {
 		encoded.runRound(t, index+1)
 	}
 	expected := requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)) - 0.01
@@ -149,10 +177,11 @@ func TestTrainLocalDependsOnEachArgument(t *testing.T) {
 func TestCompareWithAverageDetectsMissingUpdate(t *testing.T) {
 	_, global := NewModel()
 	trainedFiles := [][]byte{global, requireValue(TrainLocal(global, 0, 0, 0))}
+	updates := []ClippedUpdate{{Trained: trainedFiles[0]}, {Trained: trainedFiles[1]}}
 	for count := 1; count <= 2; count++ {
 		next := requireValue(AverageModels(trainedFiles[:count]))
 		encoding := model.Encoding{NormLimit: 64, MemberCount: 2}
-		deviation := requireValue(CompareWithAverage(global, next, trainedFiles, encoding))
+		deviation := requireValue(CompareWithAverage(global, next, updates, encoding))
 		if (deviation.Distance <= deviation.Bound) != (count == 2) {
 			t.Errorf("average of %d files: deviation=%+v", count, deviation)
 		}

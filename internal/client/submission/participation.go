@@ -151,7 +151,7 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 		return nil, model.Weight{}, ErrNotOnRoster
 	}
 	weight := roster.GetWeight(participation.checkIn.CheckIn.SampleCount)
-	encoding := participation.opening.Settings.GetEncoding(participation.opening.NormLevel, len(roster.Members))
+	encoding := participation.opening.Settings.GetEncoding(participation.opening.NormLevels, len(roster.Members))
 	encoding.ScaleLimit = roster.ScaleLimit
 	participation.roster = &verifiedRoster{
 		digest: entry.RosterDigest, content: roster, position: position, weight: weight,

@@ -25,8 +25,8 @@ type Ledger interface {
 
 // Timer is the local deadline of one phase. After a restart, the peers' heartbeats restore it.
 type Timer struct {
-	// GetNormLevel, if not nil, returns protocol.Notice.NormLevel for the dropout notice.
-	GetNormLevel func() model.NormLevel
+	// GetNormLevels, if not nil, returns protocol.Notice.NormLevels for the dropout notice.
+	GetNormLevels func() model.NormLevels
 	// WatchGroups is that of the custodian. The roster notice needs it.
 	WatchGroups func() (isAnyPending func() bool)
 

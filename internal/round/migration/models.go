@@ -23,19 +23,21 @@ type publishedRound struct {
 }
 
 type retainedModel struct {
-	Round             uint64          `cbor:"round"`
-	Digest            wire.Digest     `cbor:"model_digest"`
-	Manifest          wire.Digest     `cbor:"manifest_digest,omitzero"`
-	UnixMillis        int64           `cbor:"unix_millis"`
-	MaxSizeBytes      int             `cbor:"max_size_bytes"`
-	IsTrained         bool            `cbor:"trained"`
-	IsReplaced        bool            `cbor:"replaced"`
-	IsRestored        bool            `cbor:"restored,omitempty"`
-	IsBest            bool            `cbor:"best,omitempty"`
-	AppliedRoundCount uint64          `cbor:"applied_round_count,omitempty"`
-	NormLevel         uint8           `cbor:"norm_level,omitempty"`
-	Optimizer         model.Optimizer `cbor:"optimizer,omitzero"`
-	OptimizerState    wire.Digest     `cbor:"optimizer_state_digest,omitzero"`
+	Round             uint64      `cbor:"round"`
+	Digest            wire.Digest `cbor:"model_digest"`
+	Manifest          wire.Digest `cbor:"manifest_digest,omitzero"`
+	UnixMillis        int64       `cbor:"unix_millis"`
+	MaxSizeBytes      int         `cbor:"max_size_bytes"`
+	IsTrained         bool        `cbor:"trained"`
+	IsReplaced        bool        `cbor:"replaced"`
+	IsRestored        bool        `cbor:"restored,omitempty"`
+	IsBest            bool        `cbor:"best,omitempty"`
+	AppliedRoundCount uint64      `cbor:"applied_round_count,omitempty"`
+	NormLevel         uint8       `cbor:"norm_level,omitempty"`
+	// NormLevels is empty except in encodeCurrentFields.
+	NormLevels     []uint8         `cbor:"norm_levels,omitempty"`
+	Optimizer      model.Optimizer `cbor:"optimizer,omitzero"`
+	OptimizerState wire.Digest     `cbor:"optimizer_state_digest,omitzero"`
 }
 
 // newRetainedModel describes a model of members that became the global one just before current.

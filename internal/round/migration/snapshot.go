@@ -11,6 +11,7 @@ package migration
 
 import (
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
@@ -40,8 +41,10 @@ type snapshot struct {
 	Models         []retainedModel    `cbor:",omitempty"`
 	Investigations investigationState `cbor:",omitempty"`
 	NormLevel      uint8              `cbor:",omitempty"`
-	OptimizerState wire.Digest        `cbor:",omitzero"`
-	Evaluation     evaluationSummary  `cbor:",omitzero"`
+	// NormLevels is empty except in encodeCurrentFields.
+	NormLevels     []uint8           `cbor:",omitempty"`
+	OptimizerState wire.Digest       `cbor:",omitzero"`
+	Evaluation     evaluationSummary `cbor:",omitzero"`
 }
 
 type opening struct {
@@ -108,7 +111,22 @@ func ConvertSnapshot(data []byte) []byte {
 func (converted snapshot) encodeCurrentFields() []byte {
 	converted.Models = converted.listModels()
 	converted.Investigations = investigationState{}
+	converted.NormLevels = takeNormLevel(&converted.NormLevel)
+	converted.Models = slices.Clone(converted.Models)
+	for index := range converted.Models {
+		converted.Models[index].NormLevels = takeNormLevel(&converted.Models[index].NormLevel)
+	}
 	return wire.Encode(converted)
+}
+
+// takeNormLevel clears the level of a whole model, and returns it as that of the first tensor. It then bounds the other
+// tensors' limits until hospitals have reported on those.
+func takeNormLevel(level *uint8) (levels []uint8) {
+	if *level != 0 {
+		levels = []uint8{*level}
+	}
+	*level = 0
+	return levels
 }
 
 // decodeCertified decodes a snapshot or a payload body that a quorum has accepted.

@@ -15,7 +15,7 @@ func init() {
 		detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 	}, bug{
 		name: "rounding to nearest", file: "model/noise.go",
-		original: "int64(fractions[index])", replacement: "int64(fractions[index]&0|1<<31)",
+		original: "int64(fraction)", replacement: "int64(fraction&0|1<<31)",
 		detectors: []string{"model.TestSmallStepsOfManyMembersAddUp"},
 	}, bug{
 		name: "one hospital sets the norm limit", file: "round/norm_limit.go",
@@ -23,7 +23,7 @@ func init() {
 		detectors: []string{"round.TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange"},
 	}, bug{
 		name: "guests report norms", file: "node/norm_reports.go",
-		original: "state.Directory.GetEligibleHospital(workstation) != int(self)", replacement: "false",
+		original: "state.Directory.GetEligibleHospital(workstation) == int(self)", replacement: "true",
 		detectors: []string{"node.TestGuestsDoNotMoveTheNormLimit"},
 	}, bug{
 		name: "a result vote without the seed", file: "node/aggregator/aggregator.go",

@@ -7,7 +7,7 @@ func init() {
 		detectors: []string{"round.TestFaultyWorkstationsDoNotCountAsSurvivors"},
 	}, bug{
 		name: "survivors of any weight cover an update", file: "round/abort_rule.go",
-		original: "maxCoverRatio = 32", replacement: "maxCoverRatio = 1 << 30",
+		original: "coverMargin = 8", replacement: "coverMargin = 1 << 28",
 		detectors: []string{"round.TestSurvivorsOfNegligibleWeightDoNotCoverAnUpdate"},
 	}, bug{
 		name: "no weight cap", file: "protocol/opening.go",

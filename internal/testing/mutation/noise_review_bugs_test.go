@@ -2,9 +2,9 @@ package mutation
 
 func init() {
 	bugs = append(bugs, bug{
-		name: "one inflated variance takes a statistic's noise", file: "model/noise_allocation.go",
-		original:    "float64(difference*difference)) / 2",
-		replacement: "0*difference)",
-		detectors:   []string{"model.TestInflatedVarianceDoesNotTakeTheNoiseOfOtherChannels"},
+		name: "one inflated channel takes the noise of the others", file: "model/noise_allocation.go",
+		original:    "float64(difference*difference)",
+		replacement: "0*difference",
+		detectors:   []string{"model.TestInflatedChannelDoesNotTakeTheNoiseOfOthers"},
 	})
 }

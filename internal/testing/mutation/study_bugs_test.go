@@ -21,9 +21,9 @@ func init() {
 			detectors:   []string{"model.TestForgedVotesDiscardAMetric"},
 		},
 		{
-			name: "study: all tensors have equal noise", file: "model/noise_allocation.go",
-			original:    "noiseGain = 1.25 * 1.25",
-			replacement: "noiseGain = 0",
+			name: "study: the noise covers only the channels that have changed", file: "model/noise_allocation.go",
+			original:    "gain*(value*value)",
+			replacement: "0*value",
 			detectors:   []string{"model.TestDifferencingExposesNoTensor"},
 		},
 		{

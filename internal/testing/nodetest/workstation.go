@@ -19,8 +19,8 @@ type Workstation struct {
 	ID   uint32
 	Key  *identity.PrivateKey
 	Home *Validator
-	// NormLevel is sent with each upload, to any gateway.
-	NormLevel model.NormLevel
+	// NormLevels is sent with each upload, to any gateway.
+	NormLevels model.NormLevels
 
 	Trust         *submission.Trust
 	Opening       *submission.Opening
@@ -124,7 +124,7 @@ func (workstation *Workstation) send(
 	session *node.Session, request protocol.Request, reply func(*node.Session, *protocol.Response),
 ) {
 	request.Round = workstation.GetRound()
-	request.NormLevel = workstation.NormLevel
+	request.NormLevels = workstation.NormLevels
 	session.HandleRequest(&request, func(response *protocol.Response) {
 		workstation.cluster.RunAfter(jobDuration, func() { reply(session, response) })
 	})

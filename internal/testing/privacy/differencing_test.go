@@ -9,7 +9,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -91,7 +90,7 @@ func (consortium *regression) maskTrainedStep(workstation *nodetest.Workstation)
 	clipping, err := workstation.Opening.Manifest.EncodeUpdate(
 		workstation.Plaintext, global, trained, workstation.Participation.GetEncoding(), weight, consortium.noiseSource)
 	consortium.RequireNoError(err)
-	workstation.NormLevel = model.ComputeNormLevel(clipping.Norm)
+	workstation.NormLevels = clipping.Levels
 	workstation.Update, err = workstation.Participation.Mask(slices.Clone(workstation.Plaintext))
 	consortium.RequireNoError(err)
 	return step
@@ -103,6 +102,9 @@ func (consortium *regression) observeRound(faultyUpdate []int32, isVictimAbsent 
 	consortium.CheckIn(credited...)
 	faulty := credited[0]
 	_, _, err := faulty.Participation.VerifyRoster(faulty.FetchRoster(faulty.Home))
+	consortium.RequireNoError(err)
+	global := consortium.fetchArtifact(faulty.Opening.Model)
+	limits, err := faulty.Opening.Manifest.ListNormLimits(global, faulty.Participation.GetEncoding())
 	consortium.RequireNoError(err)
 	// The session checks the norm at once but masks lazily, so the buffer is filled in between.
 	buffer := make([]int32, featureCount)
@@ -120,7 +122,7 @@ func (consortium *regression) observeRound(faultyUpdate []int32, isVictimAbsent 
 	observed.RoundResult = consortium.RequirePublished(credited...)
 	const defaultScale = 1 << 26
 	scale := cmp.Or(faulty.Participation.GetEncoding().ScaleLimit, defaultScale)
-	observed.unit = observed.NormLimit.GetValue() / float64(scale)
+	observed.unit = limits["parameters"] / float64(scale)
 	observed.honestSum = field.AsVector[int32](consortium.fetchArtifact(observed.AggregateDigest))
 	for index, value := range faultyUpdate {
 		observed.honestSum[index] -= value

@@ -11,7 +11,7 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	result := round.result
 	credited := model.Weight{TotalSampleCount: round.roster.TotalWeight}
 	// Simulated workstations report no norm, so the faulty hospitals alone must not move the limit.
-	encoding := world.schedule.Settings.GetEncoding(0, round.roster.WorkstationCount)
+	encoding := world.schedule.Settings.GetEncoding(nil, round.roster.WorkstationCount)
 	encoding.ScaleLimit = round.roster.ScaleLimit
 	var budget uint64
 	for workstation := range round.credits {

@@ -1,6 +1,7 @@
 """Trains the examples on a running consortium, from a copy outside the checkout."""
 
 import json
+import math
 import os
 import shutil
 import subprocess
@@ -42,97 +43,83 @@ def train_example(name: str, round_count: int, command: list[str]) -> Any:
     return evaluation
 
 
-def compute_statistic_units(model: Any) -> dict[str, Any]:
-    """Return, for each BatchNorm statistic, the difference that counts as much as the norm limit does in a weight."""
-    units = {}
-    for name in model:
-        if name.endswith("running_var"):
-            variances = model[name].astype(np.float64)
-            units[name] = np.maximum(variances + variances.mean(), 1e-5)
-            units[name.replace("running_var", "running_mean")] = np.sqrt(units[name])
-    statistics_limit, statistics_share = 0.25, 0.5
-    factor = np.sqrt(sum(unit.size for unit in units.values())) * statistics_limit / statistics_share
-    return {name: factor * unit for name, unit in units.items()}
+def compute_noise_variances(difference: Any, trained: Any) -> Any:
+    """Return the variance of one workstation's noise on each difference before clipping (docs/models.md)."""
+    noise_ratio, tile_length = 0.5, 512
+    channel_length = trained.size // next((length for length in trained.shape if length > 1), 1)
+    indexes = np.arange(trained.size)
+    groups = np.cumsum((indexes % channel_length == 0) | (indexes % tile_length == 0)) - 1
+    difference, trained = difference.ravel(), trained.ravel()
+    squares = np.square(difference) + np.square(trained) * (difference @ difference) / (trained @ trained)
+    variances = noise_ratio**2 * (np.bincount(groups, squares) / np.bincount(groups))[groups]
+    if trained.min() < 0 or not difference.any():
+        return variances
+    # The variance of a standard normal value that is clamped to the bound.
+    bounds = 0.75 * trained / np.sqrt(variances)
+    tails = np.array([math.erfc(bound / math.sqrt(2)) for bound in bounds])
+    return variances * (1 - tails - bounds * np.sqrt(2 / np.pi) * np.exp(-(bounds**2) / 2) + tails * bounds**2)
 
 
-def compute_noise_variances(previous: Any, trained: Any, units: dict[str, Any], factors: dict[str, float]) -> Any:
-    """Return the variance of one workstation's noise in each tensor, given the tensors' units and clipping factors."""
-    steps = {name: (trained[name].astype(np.float64) - previous[name]) * factors[name] / units[name] for name in units}
-    squares = {name: np.square(step).sum() for name, step in steps.items()}
-    weight_names = [name for name in units if "running_" not in name and squares[name] > 0]
-    weight_square = sum(squares[name] for name in weight_names)
-    noise_ratio, gain = 0.5, 1.25**2
-    remainder = 1 - gain * (sum(squares.values()) - weight_square)
-    weight_gain = min(gain, remainder / weight_square)
-    even_share = (remainder - weight_gain * weight_square) / sum(previous[name].size for name in weight_names)
-    variances = {}
-    for name, unit in units.items():
-        if "running_" in name:
-            variance_name = name.replace("running_mean", "running_var")
-            scales = np.maximum(previous[variance_name], trained[variance_name]).astype(np.float64) + 1e-5
-            shares = (np.square(scales) if name == variance_name else scales) / np.square(unit)
-            shares = gain * (shares * squares[name] / shares.sum() + np.square(steps[name])) / 2
-        else:
-            share = weight_gain * squares[name] / previous[name].size + even_share * (name in weight_names)
-            shares = np.full(previous[name].shape, share)
-        variances[name] = shares * np.square(noise_ratio * unit)
-    return variances
+def compute_first_limit(values: Any, tensor_count: int) -> Any:
+    """Return a tensor's limit in round 1, which follows from its values alone."""
+    return 2 * np.sqrt(tensor_count) * np.exp2(np.ceil(np.log2(np.linalg.norm(values.astype(np.float64)) or 1)))
+
+
+def compute_first_factors(previous: Any, trained: Any, names: list[str]) -> Any:
+    """Return the clipping factor of each tensor in round 1."""
+    limits = [compute_first_limit(previous[name], len(names)) for name in names]
+    norms = np.array([np.linalg.norm(trained[name].astype(np.float64) - previous[name]) for name in names]) / limits
+    low, high = 0.0, 1.0
+    for _ in range(60):
+        middle = (low + high) / 2
+        low, high = (middle, high) if np.linalg.norm(np.minimum(norms, middle)) <= 1 else (low, middle)
+    return low / np.maximum(norms, low)
 
 
 def check_round(round_number: int, specs: list[Any]) -> None:
-    """Require that the next model is the mean of the clipped updates, with noise of the documented norm."""
+    """Require that the next model is the mean of the clipped updates, with the documented noise."""
     paths = [f"trained-{round_number}-{index}" for index in range(WORKSTATION_COUNT)]
     counts = [int(safetensors.safe_open(path, "numpy").metadata()["fedledger.sample_count"]) for path in paths]
     assert len(set(counts)) == WORKSTATION_COUNT, "the split must be uneven"
-    updates = [safetensors.numpy.load_file(path) for path in paths]
     previous, following = (safetensors.numpy.load_file(f"global-{round_number + step}-0") for step in (0, 1))
-    names = [spec["name"] for spec in specs if spec["rule"] == "averaged" and "running_" not in spec["name"]]
+    names = [spec["name"] for spec in specs if spec["rule"] == "averaged"]
     for spec in specs:
         if spec["rule"] == "kept":
             np.testing.assert_array_equal(following[spec["name"]], previous[spec["name"]], strict=True)
 
-    def compute_step(arrays: Any) -> Any:
-        return np.concatenate([(arrays[name].astype(np.float64) - previous[name]).ravel() for name in names])
+    steps: dict[str, Any] = dict.fromkeys(names, 0.0)
+    variances: dict[str, Any] = dict.fromkeys(names, 0.0)
+    for index, path in enumerate(paths):
+        update = safetensors.numpy.load_file(path)
+        record = json.loads(Path(f"consortium/workstations/{index}/rounds/{round_number:09}.json").read_text())
+        factors = np.array([record["clipping"].get("tensor_factors", {}).get(name, 1) for name in names])
+        if round_number == 1:
+            # An update that its noise takes beyond the budget is scaled down with that noise, most in a small model.
+            scalings = factors / compute_first_factors(previous, update, names)
+            assert 0.5 < scalings[0] < 1 + 1e-6
+            np.testing.assert_allclose(scalings, scalings[0], rtol=1e-6)
+        print(f"round {round_number}, {counts[index]} samples: smallest clipping factor {factors.min():.2g}")
+        for name, factor in zip(names, factors * counts[index] / sum(counts), strict=True):
+            trained = update[name].astype(np.float64)
+            steps[name] += factor * (trained - previous[name]).ravel()
+            variances[name] += factor**2 * compute_noise_variances(trained - previous[name], trained)
 
-    records = [
-        json.loads(Path(f"consortium/workstations/{index}/rounds/{round_number:09}.json").read_text())
-        for index in range(WORKSTATION_COUNT)
-    ]
-    limit = records[0]["result"]["norm_limit"]
-    steps = np.array([compute_step(update) for update in updates])
-    norms = np.linalg.norm(steps, axis=1)
-    factors = np.array([record["clipping"]["factor"] for record in records])
-    units = compute_statistic_units(previous)
-    differences = {name: np.array([update[name] for update in updates], np.float64) - previous[name] for name in units}
-    squares = sum((np.square(differences[name] / units[name]).sum(axis=1) for name in units), np.zeros(len(updates)))
-    expected_factors = np.minimum(1, np.sqrt(1 - np.minimum(squares, 0.25)) * limit / norms)
-    # An update that its noise takes beyond the budget is scaled down with that noise, most in a small model.
-    scalings = factors / expected_factors
-    assert scalings.max() < 1 + 1e-6
-    assert scalings.min() > 0.5
-    expected = np.average(steps * factors[:, None], axis=0, weights=counts)
-    statistics_factors = scalings * np.sqrt(0.25 / np.maximum(squares, 0.25))
-    variances: dict[str, Any] = dict.fromkeys([*names, *units], 0.0)
-    for index, update in enumerate(updates):
-        tensor_factors = dict.fromkeys(names, expected_factors[index])
-        tensor_factors |= dict.fromkeys(units, statistics_factors[index] / scalings[index])
-        tensor_units = dict.fromkeys(names, limit) | units
-        for name, variance in compute_noise_variances(previous, update, tensor_units, tensor_factors).items():
-            variances[name] += variance * (scalings[index] * counts[index] / sum(counts)) ** 2
-    # Rounding to integers and to the dtype exceeds the noise in a tensor that has hardly changed.
-    for name in variances:
-        variances[name] += WORKSTATION_COUNT * np.square(1.12 * units.get(name, limit) / 2**26) / 6
-        variances[name] += np.square(np.spacing(following[name]).astype(np.float64)) / 12
-    deviations = np.sqrt(np.concatenate([variances[name].ravel() for name in names]))
-    noise = (compute_step(following) - expected) / deviations
-    assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
-    assert abs(noise @ expected) / np.linalg.norm(expected) < 7, "the step has the wrong length"
-    for name in units:
-        mean = previous[name] + np.average(differences[name] * statistics_factors[:, None], axis=0, weights=counts)
+    errors = []
+    for name in names:
+        values = previous[name].astype(np.float64).ravel()
+        expected = values + steps[name]
         if name.endswith("running_var"):
-            mean = np.maximum(mean, previous[name] / 4)
-        np.testing.assert_array_less(np.abs(following[name] - mean), 7 * np.sqrt(variances[name]), err_msg=name)
-    print(f"round {round_number}, samples {counts}: limit {limit}, norms {norms.round(2)}, scalings {scalings}")
+            expected = np.maximum(expected, values / 4)
+        # Rounding to integers and to the dtype exceeds the noise in a tensor that has hardly changed.
+        if round_number == 1:
+            limit = compute_first_limit(values, len(names))
+            variances[name] += WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
+        variances[name] += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
+        errors.append((following[name].ravel() - expected) / np.sqrt(variances[name]))
+        np.testing.assert_array_less(np.abs(errors[-1]), 7, err_msg=name)
+    noise, step = np.concatenate(errors), np.concatenate(list(steps.values()))
+    assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
+    assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
 
 
 def test_flower_client_matches_central_training() -> None:

@@ -1,0 +1,83 @@
+package model
+
+import (
+	"math"
+	"slices"
+)
+
+// Clipping states how far an update was scaled down. A factor of 1 leaves a tensor's differences unchanged.
+type Clipping struct {
+	// Norm is the L2 norm of the differences before clipping and noise, apart from normalization statistics.
+	Norm float64 `json:"norm"`
+	// Factor is the smallest factor of those tensors, and StatisticsFactor that of the others.
+	Factor           float64 `json:"factor"`
+	StatisticsFactor float64 `json:"statistics_factor"`
+	// TensorFactors has each factor below 1, by the tensor's name.
+	TensorFactors map[string]float64 `json:"tensor_factors,omitempty"`
+	// Levels has the norm of each tensor's differences before clipping and noise.
+	Levels NormLevels `json:"-"`
+}
+
+// clipTensors sets the factor of each tensor, so that the update is within the limits. Only the tensors that use the
+// most of their limits are scaled down, so one tensor with large differences costs the others nothing. Under a fixed
+// limit, all weights count as one tensor and keep their direction, and so do all statistics.
+func (update *update) clipTensors() {
+	getGroupIndex := func(tensorIndex int) int {
+		switch {
+		case update.encoding.NormLimit == 0:
+			return tensorIndex
+		case update.tensors[tensorIndex].isStatistic:
+			return 1
+		}
+		return 0
+	}
+	squaredNorms := make([]float64, len(update.tensors)+1)
+	for index, tensor := range update.tensors {
+		squaredNorms[getGroupIndex(index)] += tensor.squaredNorm / (tensor.limit * tensor.limit)
+	}
+	updateLength := update.manifest.GetUpdateLength(update.encoding.Metrics)
+	maxNorm := update.encoding.getMaxRelativeNorm(update.weight, updateLength)
+	threshold := findClippingThreshold(squaredNorms, float64(maxNorm*maxNorm))
+	for index := range update.tensors {
+		update.tensors[index].factor = 1
+		if squaredNorm := squaredNorms[getGroupIndex(index)]; squaredNorm > threshold {
+			update.tensors[index].factor = math.Sqrt(threshold / squaredNorm)
+		}
+	}
+}
+
+// findClippingThreshold returns the largest threshold at which the sum of min(value, threshold) is at most maxSum.
+func findClippingThreshold(values []float64, maxSum float64) float64 {
+	for index, value := range slices.Sorted(slices.Values(values)) {
+		if threshold := maxSum / float64(len(values)-index); value > threshold {
+			return threshold
+		}
+		maxSum -= value
+	}
+	return math.Inf(1)
+}
+
+// describeClipping summarizes the tensors' norms and factors.
+func (update *update) describeClipping() Clipping {
+	clipping := Clipping{Factor: 1, StatisticsFactor: 1, TensorFactors: map[string]float64{}}
+	squaredNorm := 0.0
+	for _, tensor := range update.tensors {
+		switch {
+		case tensor.squaredNorm == 0:
+			continue
+		case tensor.isStatistic:
+			clipping.StatisticsFactor = min(clipping.StatisticsFactor, tensor.factor)
+		default:
+			clipping.Factor = min(clipping.Factor, tensor.factor)
+			squaredNorm += tensor.squaredNorm
+		}
+		if tensor.factor < 1 {
+			clipping.TensorFactors[tensor.Name] = tensor.factor
+		}
+	}
+	clipping.Norm = math.Sqrt(squaredNorm)
+	clipping.Levels = update.manifest.BuildNormLevels(func(tensorIndex int) NormLevel {
+		return ComputeNormLevel(math.Sqrt(update.tensors[tensorIndex].squaredNorm))
+	})
+	return clipping
+}
