@@ -30,6 +30,6 @@ type LinkRates struct {
 type Progress struct {
 	// ReceivedBytes grows with each chunk. Only its differences have a meaning.
 	ReceivedBytes int
-	// IsDownlinkFull reports that senders wait for the receiver's grants, so that more requests would gain nothing.
+	// IsDownlinkFull reports that senders wait for the receiver's link, so that more requests would gain nothing.
 	IsDownlinkFull bool
 }

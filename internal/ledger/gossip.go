@@ -77,7 +77,7 @@ func (instance *instance) broadcastSubmissions() {
 	instance.gossip.unsent = nil
 	sentBytes := 0
 	for _, message := range encodePayloads(instance.committee.Epoch, payloads) {
-		message = message.WithPriority(wire.PriorityPayload)
+		message = message.WithPriority(wire.PriorityUrgent)
 		host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, message)
 		sentBytes += len(message.Header) * len(instance.committee.Keys)
 	}

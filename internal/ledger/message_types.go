@@ -42,7 +42,7 @@ func ListMessageTypes() wire.MessageTypes {
 		},
 		KindPayloads: {
 			Decode: decodeHeader[[]protocol.Payload], Limits: payloads, ItemCost: 5 * time.Microsecond,
-			MaxPriority: wire.PriorityPayload,
+			MaxPriority: wire.PriorityUrgent,
 		},
 	}
 }

@@ -79,7 +79,7 @@ func (instance *instance) sendPings(now time.Time) {
 		}
 	}
 	ping := consensus.NewMessage(KindPing, instance.committee.Epoch, Ping{SentAt: now.Sub(meter.origin)})
-	ping = ping.WithPriority(wire.PriorityPayload)
+	ping = ping.WithPriority(wire.PriorityUrgent)
 	host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self, ping)
 }
 

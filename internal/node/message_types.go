@@ -41,23 +41,27 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
 
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
-		wire.KindShardResponse: {Decode: wire.DecodeAs[protocol.ShardReference], Limits: scalar, Body: shard},
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},
 		wire.KindStripe:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: shard},
 
 		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Segment], Limits: segment, IsSolicited: true},
 		wire.KindHistory: {Decode: wire.DecodeAs[catchup.History], Limits: epochs, IsSolicited: true},
+		wire.KindShardResponse: {
+			Decode: wire.DecodeAs[protocol.ShardReference], Limits: scalar, Body: shard, IsSolicited: true,
+		},
 		wire.KindSnapshot: {
 			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: artifact, IsSolicited: true,
 		},
 		wire.KindArtifact: {Decode: wire.DecodeAs[wire.Digest], Limits: scalar, Body: artifact, IsSolicited: true},
 	}
+	// Sums and artifacts give the own workstations their model, which a slow link must not delay for the next round.
 	// Stripes are left at the default, because a validator with a full downlink expands them sooner than they arrive.
 	for kind, priority := range map[wire.Kind]wire.Priority{
 		wire.KindCheckInDelivery: wire.PriorityQuorum,
 		wire.KindShardDelivery:   wire.PriorityQuorum,
 		wire.KindShardResponse:   wire.PriorityRound,
-		wire.KindShardSum:        wire.PriorityRound,
+		wire.KindShardSum:        wire.PriorityUrgent,
+		wire.KindArtifact:        wire.PriorityUrgent,
 		wire.KindPairSeeds:       wire.PriorityRound,
 	} {
 		messageType := types[kind]

@@ -91,7 +91,7 @@ type largeAnswer struct {
 }
 
 func isLargeAnswer(messageType wire.MessageType, sizeBytes int) bool {
-	return messageType.IsSolicited && sizeBytes >= minLargeAnswerBytes
+	return messageType.IsSolicited && messageType.Body != wire.BodyShard && sizeBytes >= minLargeAnswerBytes
 }
 
 // addRead closes the earlier reads of the same kind that no longer fit into maxBytes, which holds two of the largest.

@@ -15,8 +15,9 @@ const (
 	PriorityRound
 	// PriorityQuorum is for the parts of a delivery that its certificate needs.
 	PriorityQuorum
-	// PriorityPayload is for an author's broadcast of its payloads, for which votes wait.
-	PriorityPayload
+	// PriorityUrgent is for an author's broadcast of its payloads, for which votes wait. A receiver also gives it to
+	// what it needs for the next model.
+	PriorityUrgent
 )
 
 // WithPriority returns a copy of message that has priority.

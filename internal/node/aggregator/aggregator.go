@@ -23,6 +23,7 @@ import (
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/prg"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -101,10 +102,10 @@ func New(config Config) *Aggregator {
 			}),
 			received:      make([]receivedSum, validatorCount),
 			announcements: make([]protocol.ShardSumDigest, validatorCount),
-			expectedSince: make([]time.Time, validatorCount),
-			sentAt:        make([]time.Time, validatorCount),
 		},
 	}
+	aggregator.decoding.sumFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSum))
+	aggregator.decoding.digestFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSumDigest))
 	aggregator.ownSum.fetcher = aggregator.newFetcher()
 	return aggregator
 }
@@ -117,11 +118,9 @@ func (aggregator *Aggregator) Update() {
 			aggregator.releaseShares()
 		}
 	}
-	if aggregator.State.Result == nil {
-		aggregator.updateShardSum()
-	}
+	aggregator.updateShardSum()
 	aggregator.updateCandidate()
-	aggregator.replaceEarlySums()
+	aggregator.updateSumRequests()
 	if aggregator.closure == nil || aggregator.isPublishing {
 		return
 	}
@@ -139,11 +138,11 @@ func (aggregator *Aggregator) Update() {
 	}
 }
 
-// IsMakingProgress reports whether work is running or ended within timeout.
+// IsMakingProgress reports whether the missing sums are on their way, or else work is running or ended within timeout.
 func (aggregator *Aggregator) IsMakingProgress(timeout time.Duration) bool {
-	if aggregator.maskedSum == nil {
-		// The k sums in transit complete at about the same time, and are half as large as the artifacts.
-		timeout += host.ComputeSlowLinkTime(field.ElementSize * aggregator.State.Layout.ParameterCount)
+	// k sums are half as large as the artifacts. Late ones cause work, which must not prolong the wait for the rest.
+	if collector := &aggregator.decoding; collector.isFetching {
+		return collector.sumFetcher.IsAwaiting(collector.fetch) || aggregator.isComputingSum()
 	}
 	return aggregator.jobCount > 0 || aggregator.Host.Now().Sub(aggregator.progressAt) < timeout
 }

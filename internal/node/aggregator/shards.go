@@ -9,6 +9,8 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // shardSummer adds up this validator's shards of the heads of all chains.
@@ -19,21 +21,19 @@ type shardSummer struct {
 	seenCount int
 	// lastBatchAt is when the last of those batches was finalized.
 	lastBatchAt time.Time
-	// lastShardAt is when the shard of a head was last found stored.
-	lastShardAt time.Time
 	// isEarlySumDue is set from the first attempt to send an early sum until the next batch.
 	isEarlySumDue bool
-	// sentBatchCount batches were finalized at the last broadcast of a sum.
-	sentBatchCount int
-	isAdding       bool
-	// sum is the last one that was broadcast. isComplete is set once it is that of the closed round.
-	sum        []uint32
-	isComplete bool
+	isAdding      bool
+	// sent is the last of sentCount broadcast sums, or nil.
+	sent      *SentSum
+	sentCount int
 }
 
 type headShard struct {
-	batch       *round.Batch
-	finalizedAt time.Time
+	batch *round.Batch
+	// delivery is nil while the gateway is busy with a later batch.
+	delivery   *transfer.Watch
+	isDeclined bool
 	// isRepairing is never cleared, so that a gateway cannot restart a repair with an invalid delivery.
 	isRepairing bool
 	// shard is set once it is stored or repaired.
@@ -45,34 +45,46 @@ func (aggregator *Aggregator) newFetcher() *repair.Fetcher {
 		Host:          aggregator.Host,
 		Round:         aggregator.State.Context,
 		TimeoutFactor: aggregator.TimeoutFactor,
+		FirstIndex:    int(aggregator.Self),
 		RunWork:       aggregator.runWork,
 		UseShards:     aggregator.rebuildShard,
 	})
 }
 
+// updateShardSum gets the shard of each head from its gateway, or else repairs it. Once the round has its result,
+// nobody needs this validator's sum, and k sums of its peers cost it less than one repair.
 func (aggregator *Aggregator) updateShardSum() {
 	summer := &aggregator.ownSum
+	isNeeded := aggregator.State.Result == nil
 	aggregator.updateHeads()
 	var repairs []*round.Batch
 	for _, head := range summer.heads {
 		if head.shard == nil {
 			head.shard = aggregator.Custodian.FindShard(head.batch.Digest)
-			if head.shard != nil {
-				summer.lastShardAt = aggregator.Host.Now()
-			}
 		}
-		if head.shard == nil && (head.isRepairing || aggregator.needsRepair(head)) {
+		switch {
+		case head.shard != nil || !isNeeded:
+			aggregator.declineDelivery(head)
+		case head.isRepairing || aggregator.updateDelivery(head):
 			head.isRepairing = true
 			repairs = append(repairs, head.batch)
 		}
 	}
 	summer.fetcher.Update(repairs)
-	switch {
-	case aggregator.closure == nil:
-	case summer.sentBatchCount == summer.seenCount:
-		summer.isComplete = true
-	default:
+	if isNeeded && aggregator.closure != nil && aggregator.GetSentSum() == nil {
 		aggregator.addAndBroadcastShards()
+	}
+}
+
+func (aggregator *Aggregator) getGatewayKey(head *headShard) identity.PublicKey {
+	return aggregator.State.GetGatewayKey(head.batch.GetCommitment().Gateway)
+}
+
+// declineDelivery waits for the close, since it would also cancel the shard of a later batch.
+func (aggregator *Aggregator) declineDelivery(head *headShard) {
+	if aggregator.closure != nil && !head.isDeclined && !aggregator.Custodian.IsHeld(head.batch.Digest) {
+		head.isDeclined = true
+		aggregator.getInbox(wire.KindShardDelivery).Decline(aggregator.getGatewayKey(head))
 	}
 }
 
@@ -86,22 +98,40 @@ func (aggregator *Aggregator) updateHeads() {
 		summer.heads = slices.DeleteFunc(summer.heads, func(head *headShard) bool {
 			return head.batch.Digest == parent
 		})
-		summer.heads = append(summer.heads, &headShard{batch: batch, finalizedAt: summer.lastBatchAt})
+		summer.heads = append(summer.heads, &headShard{batch: batch})
 	}
 }
 
-// SendEarlySum uses the idle links shortly before deadline to exchange the shard sums, once in a round, if uploads
-// appear to be over. A sum of masked updates reveals nothing. If another batch follows, the close sends the sum again.
+// SendEarlySum uses the idle links shortly before deadline to exchange the shard sums, if uploads appear to be over. A
+// sum of masked updates reveals nothing. If another batch follows, the sum is sent again.
 func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
 	state := aggregator.State
+	summer := &aggregator.ownSum
 	now := aggregator.Host.Now()
-	isIdle := now.Sub(aggregator.ownSum.lastBatchAt) >= aggregator.TimeoutFactor.Scale(minRetryDelay)
-	isDeadlineNear := deadline.Sub(now) <= aggregator.computeRetryDelay(len(state.Committee.Keys))
-	if aggregator.ownSum.sentBatchCount == 0 && isIdle && isDeadlineNear &&
-		!aggregator.Peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase) {
-		aggregator.ownSum.isEarlySumDue = true
+	isIdle := now.Sub(summer.lastBatchAt) >= aggregator.TimeoutFactor.Scale(transfer.StallTimeout)
+	// The recipients' links may be slower than the own one.
+	lead := max(time.Duration(state.Membership.Settings.GracePeriod), aggregator.computeDispersalTime())
+	if !isIdle || deadline.Sub(now) > lead || aggregator.GetSentSum() != nil || summer.sentCount >= maxEarlyCount-1 {
+		return
+	}
+	// A busy gateway will probably make the sum obsolete. But those that hold the grace period open may be lying.
+	maxBusyCount := 0
+	if !now.Before(deadline) {
+		maxBusyCount = state.Committee.GetThreshold() - 1
+	}
+	busyKeys := slices.DeleteFunc(slices.Clone(state.ListGatewayKeys()), func(key identity.PublicKey) bool {
+		return !aggregator.Peers.IsAnyBusy([]identity.PublicKey{key}, state.Domain.Round, state.Phase)
+	})
+	if len(busyKeys) <= maxBusyCount {
+		summer.isEarlySumDue = true
 		aggregator.addAndBroadcastShards()
 	}
+}
+
+// computeDispersalTime returns the time in which a link like the own one delivers a batch, with some slack.
+func (aggregator *Aggregator) computeDispersalTime() time.Duration {
+	sizeBytes := len(aggregator.State.Committee.Keys) * aggregator.getShardSize()
+	return aggregator.TimeoutFactor.Scale(transfer.StallTimeout) + transfer.ComputeLinkTime(aggregator.Host, sizeBytes)
 }
 
 // addAndBroadcastShards does nothing while a shard is missing or a worker is adding them.
@@ -126,35 +156,32 @@ func (aggregator *Aggregator) addAndBroadcastShards() {
 			summer.isAdding = false
 			// A batch that was finalized meanwhile has made the sum obsolete.
 			if batchCount == len(aggregator.State.Batches) {
-				summer.sum = sum
 				aggregator.broadcastShardSum(sum)
 			}
 		}
 	})
 }
 
-// needsRepair reports whether the gateway has had its time to deliver the shard. A repair costs k times the bytes.
-func (aggregator *Aggregator) needsRepair(head *headShard) bool {
-	if aggregator.Custodian.IsHeld(head.batch.Digest) {
+// updateDelivery reports whether the gateway of head has stopped sending the shard. A repair costs k times the bytes.
+func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
+	summer := &aggregator.ownSum
+	gateway := aggregator.getGatewayKey(head)
+	// While batches are being finalized, the shard waits behind their deliveries, and a child may make it obsolete.
+	// A repair would delay those deliveries, and so cause further repairs (journal/pacing.md).
+	isDue := aggregator.closure != nil || summer.isEarlySumDue || !aggregator.Peers.IsConnected(gateway) ||
+		aggregator.Host.Now().Sub(summer.lastBatchAt) >= aggregator.computeDispersalTime()
+	state := aggregator.State
+	isBusy := aggregator.closure == nil &&
+		aggregator.Peers.IsAnyBusy([]identity.PublicKey{gateway}, state.Domain.Round, state.Phase)
+	if isBusy {
+		head.delivery = nil
 		return false
 	}
-	committee := aggregator.State.Committee
-	shardCount := len(committee.Keys)
-	waitStart := head.finalizedAt
-	summer := &aggregator.ownSum
-	isReceiving := aggregator.Host.Now().Sub(summer.lastShardAt) < aggregator.TimeoutFactor.Scale(minRetryDelay)
-	switch {
-	case !aggregator.Peers.IsConnected(aggregator.State.GetGatewayKey(head.batch.GetCommitment().Gateway)):
-		shardCount = 0
-	case aggregator.closure != nil, summer.isEarlySumDue && !isReceiving:
-		// The sum now waits for this shard, so the gateway gets only the time for the recipients beyond its quorum.
-		shardCount -= committee.GetQuorum()
-	default:
-		// While batches are being finalized, the shard waits behind their deliveries, and a child may make it obsolete.
-		// A repair would delay those deliveries, and so cause further repairs (journal/pacing.md).
-		waitStart = summer.lastBatchAt
+	if head.delivery == nil {
+		head.delivery = aggregator.getInbox(wire.KindShardDelivery).NewWatch(gateway, aggregator.getShardSize())
 	}
-	return aggregator.Host.Now().Sub(waitStart) >= aggregator.computeRetryDelay(shardCount)
+	head.delivery.Update(state.Layout.RowCount)
+	return isDue && head.delivery.IsOverdue() && !aggregator.Custodian.IsHeld(head.batch.Digest)
 }
 
 // HandleShardResponse passes the shard of validator from to the repair that has asked for it.

@@ -33,6 +33,8 @@ type stripe struct {
 	announcements map[int]wire.Digest
 	// offers holds the unverified content from the stripe's two senders, in order of arrival.
 	offers []*offer
+	// isSettled is set once the content has arrived or is declined.
+	isSettled bool
 	// isAccepted is set once values holds the offered content. It cancels an expansion in progress.
 	isAccepted atomic.Bool
 	// values is nil until the stripe is known.
@@ -88,7 +90,18 @@ func (aggregator *Aggregator) updateStripes() (isComplete bool) {
 		}
 		return false
 	}
+	aggregator.declineStripes()
 	return true
+}
+
+// declineStripes cancels the stripes that are still on their way, once all are known.
+func (aggregator *Aggregator) declineStripes() {
+	for index, part := range aggregator.stripes {
+		if first, _ := aggregator.getStripeSenders(index); !part.isSettled && first != aggregator.Self {
+			part.isSettled = true
+			aggregator.getInbox(wire.KindStripe).Decline(aggregator.State.Committee.Keys[first])
+		}
+	}
 }
 
 // getStripeQuota returns how many stripes each validator must expand so that every stripe has f+1 announcements.
@@ -137,7 +150,8 @@ func (aggregator *Aggregator) expandStripe(index int) {
 				wire.NewMessage(wire.KindStripeDigest, reference))
 			first, backup := aggregator.getStripeSenders(index)
 			isUnsent := part.announcements[int(first)] != reference.Digest
-			if aggregator.Self == first || aggregator.Self == backup && isUnsent {
+			isSender := aggregator.Self == first || aggregator.Self == backup && isUnsent
+			if isSender && aggregator.State.Result == nil {
 				aggregator.sendStripe(reference)
 			}
 		}
@@ -179,6 +193,7 @@ func (aggregator *Aggregator) HandleStripe(
 		aggregator.expandedCounts[from]++
 	}
 	part := aggregator.stripes[reference.Index]
+	part.isSettled = part.isSettled || message.Kind == wire.KindStripe
 	if part.values != nil {
 		return nil
 	}

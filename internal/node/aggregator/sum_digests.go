@@ -1,9 +1,6 @@
 package aggregator
 
 import (
-	"slices"
-	"time"
-
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
@@ -28,10 +25,14 @@ func hashShardSum(domain wire.Domain, sum []uint32) wire.Digest {
 // bytes go only to this validator and the next k−1, so that each receives k sums.
 func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 	context, batchCount := aggregator.State.Context, len(aggregator.State.Batches)
-	aggregator.ownSum.sentBatchCount = batchCount
-	clear(aggregator.decoding.sentAt)
+	if earlier := aggregator.ownSum.sent; earlier != nil {
+		earlier.transfer.Cancel()
+	}
+	sent := aggregator.newSentSum(sum)
+	aggregator.ownSum.sent = sent
+	aggregator.ownSum.sentCount++
 	for offset := range context.Layout.RowCount {
-		aggregator.sendShardSum((int(aggregator.Self)+offset)%len(context.Committee.Keys), sum)
+		sent.sendCopy(context.Committee.Keys[(int(aggregator.Self)+offset)%len(context.Committee.Keys)])
 	}
 	aggregator.runWork(func() func() {
 		message := wire.NewMessage(wire.KindShardSumDigest, protocol.ShardSumDigest{
@@ -49,11 +50,8 @@ func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 func (aggregator *Aggregator) HandleShardSumDigest(from identity.ValidatorIndex, announced *protocol.ShardSumDigest) {
 	if announced.BatchCount > aggregator.decoding.announcements[from].BatchCount {
 		aggregator.decoding.announcements[from] = *announced
-		aggregator.decoding.expectedSince[from] = time.Time{}
-		if aggregator.isRegularSender(int(from)) {
-			aggregator.decoding.expectedSince[from] = aggregator.Host.Now()
-		}
 		if aggregator.closure != nil && aggregator.hasAnnounced(int(from)) {
+			aggregator.decoding.digestFetcher.HandleAnswer(aggregator.State.Committee.Keys[from], nil)
 			aggregator.RequestUpdate(0)
 		}
 	}
@@ -65,7 +63,7 @@ func (aggregator *Aggregator) hasAnnounced(index int) bool {
 }
 
 // updateCandidate computes the candidate once k sums of all batches have arrived. Before the close it does so only for
-// the batches of this validator's own early sum, so at most once.
+// the batches of this validator's own early sums.
 func (aggregator *Aggregator) updateCandidate() {
 	collector := &aggregator.decoding
 	context := aggregator.State.Context
@@ -73,7 +71,7 @@ func (aggregator *Aggregator) updateCandidate() {
 	if collector.candidate != nil && collector.candidate.batchCount != batchCount {
 		collector.candidate = nil
 	}
-	isDue := aggregator.closure != nil || batchCount > 0 && aggregator.ownSum.sentBatchCount == batchCount
+	isDue := aggregator.closure != nil || aggregator.GetSentSum() != nil
 	if !isDue || collector.candidate != nil || aggregator.maskedSum != nil {
 		return
 	}
@@ -114,102 +112,4 @@ func (aggregator *Aggregator) countAnnouncements() (matchCount, mismatchCount in
 		}
 	}
 	return matchCount, mismatchCount
-}
-
-// getPredecessor returns the index of the validator at distance before this one. It is its own inverse.
-func (aggregator *Aggregator) getPredecessor(distance int) int {
-	validatorCount := aggregator.State.Layout.ShardCount
-	return (int(aggregator.Self) + validatorCount - distance) % validatorCount
-}
-
-func (aggregator *Aggregator) isRegularSender(index int) bool {
-	return aggregator.getPredecessor(index) < aggregator.State.Layout.RowCount
-}
-
-// replaceEarlySums requests before the close what the decoding needs in place of withheld or wrong early sums.
-func (aggregator *Aggregator) replaceEarlySums() {
-	collector := &aggregator.decoding
-	batchCount := len(aggregator.State.Batches)
-	if aggregator.closure != nil || batchCount == 0 || aggregator.ownSum.sentBatchCount != batchCount {
-		return
-	}
-	// Validators send their early sums up to a tick apart, so one counts as missing only when the others have stopped.
-	isIdle := aggregator.Host.Now().Sub(collector.receivedAt) >= aggregator.TimeoutFactor.Scale(minRetryDelay)/2
-	if collector.candidate == nil && isIdle {
-		aggregator.requestSubstitutes()
-	}
-	_, mismatchCount := aggregator.countAnnouncements()
-	if mismatchCount < aggregator.State.Layout.RowCount {
-		return
-	}
-	for index := range collector.announcements {
-		if aggregator.hasAnnounced(index) {
-			aggregator.expectShardSum(index)
-		}
-	}
-}
-
-// expectShardSum requests the announced sum of the validator with index, unless it is already on its way.
-func (aggregator *Aggregator) expectShardSum(index int) {
-	if aggregator.decoding.expectedSince[index].IsZero() {
-		aggregator.decoding.expectedSince[index] = aggregator.Host.Now()
-		aggregator.requestShardSum(index)
-	}
-}
-
-// requestSubstitutes keeps k sums received or on their way, from the nearest announcers, once k+f validators have
-// announced theirs. So a validator that is silent, slow or withholds its sum delays nobody for long.
-func (aggregator *Aggregator) requestSubstitutes() {
-	collector := &aggregator.decoding
-	layout := aggregator.State.Layout
-	now := aggregator.Host.Now()
-	var announcers []int
-	for distance := range layout.ShardCount {
-		if index := aggregator.getPredecessor(distance); aggregator.hasAnnounced(index) {
-			announcers = append(announcers, index)
-		}
-	}
-	if len(announcers) < 2*layout.RowCount-1 {
-		return
-	}
-	if collector.announcedAt.IsZero() && aggregator.closure != nil {
-		collector.announcedAt = now
-	}
-	timeout, hasTimeout := aggregator.computeTransferTimeout(announcers)
-	neededCount := layout.RowCount
-	for _, index := range announcers {
-		aggregator.expectShardSum(index)
-		remaining := timeout - now.Sub(collector.expectedSince[index])
-		switch {
-		case aggregator.hasReceived(index) || !hasTimeout:
-			neededCount--
-		case remaining > 0:
-			neededCount--
-			aggregator.RequestUpdate(remaining)
-		default:
-			// An overdue sender gets two substitutes, because those may be faulty too.
-			neededCount++
-		}
-		if neededCount == 0 {
-			return
-		}
-	}
-}
-
-// computeTransferTimeout returns twice the median time of the sums that have arrived from announcers, with some slack.
-// Faulty senders can shorten it, which costs n sums at most, and requestAllSums bounds what they can add.
-func (aggregator *Aggregator) computeTransferTimeout(announcers []int) (timeout time.Duration, isKnown bool) {
-	collector := &aggregator.decoding
-	var transferTimes []time.Duration
-	for _, index := range announcers {
-		since := collector.expectedSince[index]
-		if index != int(aggregator.Self) && aggregator.hasReceived(index) && !since.IsZero() {
-			transferTimes = append(transferTimes, max(collector.received[index].receivedAt.Sub(since), 0))
-		}
-	}
-	if len(transferTimes) == 0 {
-		return 0, false
-	}
-	slices.Sort(transferTimes)
-	return 2*transferTimes[(len(transferTimes)-1)/2] + aggregator.TimeoutFactor.Scale(minRetryDelay)/4, true
 }

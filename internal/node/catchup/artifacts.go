@@ -2,9 +2,11 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -17,6 +19,7 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 		return service.Artifacts.Has(digest) || service.isWriting[digest] || slices.Contains(computedDigests, digest)
 	})
 	if len(missing) == 0 {
+		service.artifacts.Update()
 		clear(service.artifactAttemptCounts)
 		service.local = localFetch{}
 		return
@@ -30,7 +33,7 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 		return countPasses(left) - countPasses(right)
 	})
 	now := service.Host.Now()
-	if countPasses(digest) > 0 && now.Sub(service.artifactRequestedAt) < minRepeatInterval {
+	if countPasses(digest) > 0 && now.Before(service.artifactRetryAt) {
 		return
 	}
 	// A source is kept until it fails. Without the wait for a quorum, standbys that start together would all keep the
@@ -41,15 +44,22 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 			return
 		}
 	}
-	request := wire.NewMessage(wire.KindArtifactRequest, digest)
-	isSent := service.request(&service.artifacts, request, sizeBytes, service.mayHoldArtifacts)
-	if isSent {
-		service.artifactRequestedAt = now
+	var items []transfer.Item
+	for _, other := range missing {
+		// A download that has begun goes on, or a slow link would finish none.
+		if other == digest || service.artifacts.IsReceiving(other) {
+			request := wire.NewMessage(wire.KindArtifactRequest, other)
+			items = append(items, service.newItem(&service.artifacts, other, request, sizeBytes, service.isCurrent))
+		}
+	}
+	sentCount := service.artifacts.Update(items...)
+	if sentCount > 0 {
+		service.artifactRetryAt = now.Add(time.Duration(sentCount) * minRepeatInterval)
 		service.artifactAttemptCounts[digest]++
 	}
 }
 
-func (service *Service) mayHoldArtifacts(status peers.Status) bool {
+func (service *Service) isCurrent(status peers.Status) bool {
 	return status.Round+1 >= service.GetState().Domain.Round
 }
 
@@ -70,7 +80,7 @@ func (service *Service) HandleArtifact(from identity.PublicKey, digest wire.Dige
 	if len(body) == 0 {
 		service.scheduleLocalRetry(from, digest)
 	}
-	service.checkAnswer(&service.artifacts, from, func() func() {
+	service.checkAnswer(&service.artifacts, from, digest, func() func() {
 		if wire.HashBytes(body) != digest {
 			return nil
 		}

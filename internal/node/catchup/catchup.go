@@ -8,6 +8,7 @@ package catchup
 import (
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -18,16 +19,12 @@ import (
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// A request times out after minTimeout plus transferSlackFactor times the time of its bytes on a slow link.
-	minTimeout          = time.Second
-	transferSlackFactor = 2
-	// minRepeatInterval limits how often a peer can ask for the same thing.
-	minRepeatInterval = 500 * time.Millisecond
-)
+// minRepeatInterval limits how often a peer can ask for the same thing.
+const minRepeatInterval = 500 * time.Millisecond
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -63,13 +60,14 @@ type Service struct {
 	Config
 	snapshots, entries, artifacts fetcher
 	// height is the last height seen, and heightAt is when it was reached.
-	height   uint64
-	heightAt time.Time
+	height           uint64
+	heightAt         time.Time
+	isSnapshotNeeded bool
 	// backfillHead is the head that the outstanding request for entries names.
 	backfillHead auditlog.Head
 	// artifactAttemptCounts counts the requests for each missing artifact.
 	artifactAttemptCounts map[wire.Digest]int
-	artifactRequestedAt   time.Time
+	artifactRetryAt       time.Time
 	local                 localFetch
 	isWriting             map[wire.Digest]bool
 	served                map[servedKey]*servedRequest
@@ -85,13 +83,13 @@ type Service struct {
 	hasAskedPeers bool
 }
 
-// fetcher has one request outstanding, and moves to the next peer when that fails.
+// fetcher needs one valid answer at a time.
 type fetcher struct {
-	cursor    int
-	expiresAt time.Time
-	peer      identity.PublicKey
-	// checking marks the peers whose answer is being verified.
-	checking map[identity.PublicKey]bool
+	*transfer.Fetcher
+	// cursor selects the peer that is asked first.
+	cursor int
+	// checking holds the peers whose answer is being verified, with its item's ID if it was awaited.
+	checking map[identity.PublicKey]any
 }
 
 type servedKey struct {
@@ -118,10 +116,9 @@ func New(config Config) *Service {
 	service.historyCursor = int(config.Self[0])
 	service.startedAt = config.Host.Now()
 	service.artifactAttemptCounts = map[wire.Digest]int{}
-	for _, source := range []*fetcher{&service.snapshots, &service.entries, &service.artifacts} {
-		// The key selects the first peer, which spreads the requests of different validators.
-		*source = fetcher{cursor: int(config.Self[0]), checking: map[identity.PublicKey]bool{}}
-	}
+	service.snapshots = service.newFetcher(wire.KindSnapshot)
+	service.entries = service.newFetcher(wire.KindEntries)
+	service.artifacts = service.newFetcher(wire.KindArtifact)
 	return service
 }
 
@@ -129,53 +126,61 @@ func New(config Config) *Service {
 func (service *Service) Update(computedDigests []wire.Digest) {
 	service.requestHistories()
 	service.updateReturning()
-	service.fetchSnapshot()
-	service.fetchEntries()
+	snapshotItems := service.listSnapshotItems()
+	service.isSnapshotNeeded = len(snapshotItems) > 0
+	service.snapshots.Update(snapshotItems...)
+	service.entries.Update(service.listEntryItems()...)
 	service.fetchArtifact(computedDigests)
 }
 
-// request sends message to the next connected peer that isCandidate, unless a request of source is outstanding.
-func (service *Service) request(
-	source *fetcher, message wire.Message, sizeBytes int, isCandidate func(peers.Status) bool,
-) (isSent bool) {
-	now, keys := service.Host.Now(), service.ListSources()
-	if now.Before(source.expiresAt) || source.checking[source.peer] {
-		return false
+func (service *Service) newFetcher(answerKind wire.Kind) fetcher {
+	return fetcher{
+		Fetcher: transfer.NewFetcher(transfer.Inbox{Host: service.Host, Kind: answerKind}),
+		// The key selects the first peer, which spreads the requests of different validators.
+		cursor:   int(service.Self[0]),
+		checking: map[identity.PublicKey]any{},
 	}
-	if !source.expiresAt.IsZero() {
-		source.cursor++
-	}
+}
+
+// newItem describes the fetch of one answer to request, from the connected peers that are candidates.
+func (service *Service) newItem(
+	source *fetcher, id any, request wire.Message, sizeBytes int, isCandidate func(peers.Status) bool,
+) transfer.Item {
+	item := transfer.Item{ID: id, Request: request, SizeBytes: sizeBytes, NeededCount: 1}
+	keys := service.ListSources()
 	for offset := range keys {
 		key := keys[(source.cursor+offset)%len(keys)]
-		if key != service.Self && service.Peers.IsConnected(key) && isCandidate(service.Peers.GetStatus(key)) {
-			source.cursor, source.peer = (source.cursor+offset)%len(keys), key
-			source.expiresAt = now.Add(minTimeout + transferSlackFactor*host.ComputeSlowLinkTime(sizeBytes))
-			service.Host.Send(key, message)
-			return true
+		if source.checking[key] == id {
+			item.ReceivedCount = 1
+		} else if key != service.Self && service.Peers.IsConnected(key) && isCandidate(service.Peers.GetStatus(key)) {
+			item.Sources = append(item.Sources, key)
 		}
 	}
-	return false
+	return item
 }
 
 // checkAnswer runs verify outside the event loop for at most one answer of a peer at a time. verify returns the
-// function that uses a valid answer, or nil.
-func (service *Service) checkAnswer(source *fetcher, from identity.PublicKey, verify func() (use func())) {
-	if source.checking[from] {
+// function that uses a valid answer, or nil. The peer of a valid one is asked first the next time.
+func (service *Service) checkAnswer(source *fetcher, from identity.PublicKey, id any, verify func() (use func())) {
+	if _, isChecking := source.checking[from]; isChecking {
 		return
 	}
-	source.checking[from] = true
+	wasAwaited := source.HandleAnswer(from, id)
+	if !wasAwaited {
+		id = nil
+	}
+	source.checking[from] = id
 	service.Host.Go(func() func() {
 		use := verify()
 		return func() {
 			delete(source.checking, from)
-			if use != nil {
-				source.expiresAt = time.Time{}
-				use()
-				service.RequestUpdate(0)
-			} else if from == source.peer {
-				// The peer loses its turn, which it could otherwise keep with one invalid answer after another.
-				source.expiresAt, source.peer = service.Host.Now(), identity.PublicKey{}
+			if use != nil && wasAwaited {
+				source.cursor = max(slices.Index(service.ListSources(), from), 0)
 			}
+			if use != nil {
+				use()
+			}
+			service.RequestUpdate(0)
 		}
 	})
 }

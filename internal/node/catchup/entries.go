@@ -4,7 +4,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/logstore"
-	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -14,11 +14,11 @@ const segmentSizeBytes = 2 << 20
 // EntriesRequest is the header of wire.KindEntriesRequest. The header of wire.KindEntries is a logstore.Segment.
 type EntriesRequest struct{ Start, TreeSize int64 }
 
-// fetchEntries closes the gap that a snapshot left in the log.
-func (service *Service) fetchEntries() {
+// listEntryItems lists what closes the gap that a snapshot left in the log.
+func (service *Service) listEntryItems() []transfer.Item {
 	state, start := service.GetState(), service.Log.GetCompleteSize()
 	if start >= state.GetOpeningIndex() {
-		return
+		return nil
 	}
 	// The head stays the same until the log reaches it, so that a late answer still verifies.
 	if start >= service.backfillHead.Size {
@@ -26,9 +26,8 @@ func (service *Service) fetchEntries() {
 			Size: state.Snapshot.Frontier.Size, Root: state.Snapshot.Frontier.GetRoot(),
 		}
 	}
-	service.request(&service.entries,
-		wire.NewMessage(wire.KindEntriesRequest, EntriesRequest{start, service.backfillHead.Size}), segmentSizeBytes,
-		func(status peers.Status) bool { return status.Round+1 >= state.Domain.Round })
+	request := wire.NewMessage(wire.KindEntriesRequest, EntriesRequest{start, service.backfillHead.Size})
+	return []transfer.Item{service.newItem(&service.entries, start, request, segmentSizeBytes, service.isCurrent)}
 }
 
 // HandleEntriesRequest serves a segment of the log.
@@ -50,7 +49,7 @@ func (service *Service) HandleEntries(from identity.PublicKey, segment *logstore
 	if segment.Start > size || segment.Start+int64(len(segment.Entries)) <= size || size >= head.Size {
 		return
 	}
-	service.checkAnswer(&service.entries, from, func() func() {
+	service.checkAnswer(&service.entries, from, size, func() func() {
 		if service.Log.Backfill(segment, head) != nil {
 			return nil
 		}

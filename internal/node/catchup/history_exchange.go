@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func (service *Service) requestHistories() {
 		// A peer is awaited once for each epoch, so its false claims cannot hold up a snapshot again and again.
 		if isConnected && service.Peers.GetStatus(key).Epoch >= nextEpoch && exchange.awaitedEpoch < nextEpoch {
 			exchange.awaitedEpoch = nextEpoch
-			exchange.awaitedUntil = now.Add(minTimeout)
+			exchange.awaitedUntil = now.Add(transfer.StallTimeout)
 			isDue = true
 		}
 		if isDue {

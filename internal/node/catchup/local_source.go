@@ -5,11 +5,12 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// localRateFactor is the rate of a hospital's own network over that of a slow wide-area link.
-const localRateFactor = 10
+// localRate is that of a hospital's own network.
+const localRate host.Rate = 1e9 / 8
 
 // localFetch is a standby's attempt to get an artifact from its own validator, so that it enters the hospital once.
 type localFetch struct {
@@ -23,13 +24,13 @@ func (service *Service) isStandby() bool { return service.GetOwnValidator() != s
 // requestLocally asks a standby's own validator for digest when that is due, and reports whether to wait for it.
 func (service *Service) requestLocally(digest wire.Digest, sizeBytes int) (isPending bool) {
 	validator := service.GetOwnValidator()
-	if !service.Peers.IsConnected(validator) || !service.mayHoldArtifacts(service.Peers.GetStatus(validator)) {
+	if !service.Peers.IsConnected(validator) || !service.isCurrent(service.Peers.GetStatus(validator)) {
 		return false
 	}
 	now := service.Host.Now()
 	local := &service.local
 	if local.digest != digest {
-		timeout := minTimeout + transferSlackFactor*host.ComputeSlowLinkTime(sizeBytes)/localRateFactor
+		timeout := transfer.StallTimeout + localRate.ComputeTime(2*sizeBytes)
 		*local = localFetch{digest: digest, deadline: now.Add(timeout)}
 	}
 	if !now.Before(local.deadline) {

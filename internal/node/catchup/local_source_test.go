@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/testing/memorystore"
+	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -20,7 +20,7 @@ const ownIndex, remoteIndex = 2, 5
 
 // standbyFixture is the host of a standby's Service. Each element of requests is INDEX@TIME.
 type standbyFixture struct {
-	host.Host
+	virtualtime.Host
 	service  *Service
 	keys     []identity.PublicKey
 	model    []byte
@@ -29,6 +29,8 @@ type standbyFixture struct {
 }
 
 func (fixture *standbyFixture) Now() time.Time { return time.Unix(0, 0).Add(fixture.elapsed) }
+
+func (*standbyFixture) ReadRandom([]byte) {}
 
 func (*standbyFixture) Go(work func() func()) { work()() }
 
@@ -53,10 +55,10 @@ func newStandbyFixture() *standbyFixture {
 			ListArtifacts:   func() ([]wire.Digest, int) { return []wire.Digest{wire.HashBytes(fixture.model)}, 20e6 },
 			RequestUpdate:   func(time.Duration) {},
 		},
-		artifacts:             fetcher{cursor: remoteIndex, checking: map[identity.PublicKey]bool{}},
 		artifactAttemptCounts: map[wire.Digest]int{},
 		isWriting:             map[wire.Digest]bool{},
 	}
+	fixture.service.artifacts = fixture.service.newFetcher(wire.KindArtifact)
 	return fixture
 }
 

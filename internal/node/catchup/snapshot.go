@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -29,7 +30,7 @@ type SnapshotHeader struct {
 	Prefix  *auditlog.Prefix
 }
 
-func (service *Service) fetchSnapshot() {
+func (service *Service) listSnapshotItems() []transfer.Item {
 	state, now := service.GetState(), service.Host.Now()
 	if state.Height != service.height {
 		service.height, service.heightAt = state.Height, now
@@ -43,11 +44,12 @@ func (service *Service) fetchSnapshot() {
 	}
 	isAhead := func(key identity.PublicKey) bool { return isCandidate(service.Peers.GetStatus(key)) }
 	if !slices.ContainsFunc(service.ListSources(), isAhead) || service.isHistoryAwaited() {
-		return
+		return nil
 	}
 	request := SnapshotRequest{Round: state.Domain.Round, History: service.getLocalHistory().makeRequest()}
 	message := wire.NewMessage(wire.KindSnapshotRequest, request)
-	service.request(&service.snapshots, message, len(state.SnapshotBytes), isCandidate)
+	item := service.newItem(&service.snapshots, wire.KindSnapshot, message, len(state.SnapshotBytes), isCandidate)
+	return []transfer.Item{item}
 }
 
 // HandleSnapshotRequest serves the stored snapshot once a checkpoint covers it.
@@ -67,12 +69,12 @@ func (service *Service) HandleSnapshotRequest(from identity.PublicKey, message w
 
 // HandleSnapshot installs a requested snapshot if the latest known epoch certifies it and its log extends the own one.
 func (service *Service) HandleSnapshot(from identity.PublicKey, header *SnapshotHeader, body []byte) {
-	if service.snapshots.expiresAt.IsZero() {
+	if !service.isSnapshotNeeded {
 		return
 	}
 	local := service.getLocalHistory()
 	history := &History{Epochs: header.Epochs, Checkpoint: header.Opening.GetCheckpoint(), Prefix: header.Prefix}
-	service.checkAnswer(&service.snapshots, from, func() func() {
+	service.checkAnswer(&service.snapshots, from, wire.KindSnapshot, func() func() {
 		result := local.compareHistory(history)
 		if result.conflict != nil {
 			return func() { service.Halt(result.conflict) }

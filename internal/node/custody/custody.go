@@ -40,7 +40,8 @@ type Custodian struct {
 	liveBatches   []*holding
 	updatedHeight uint64
 	// invalidCounts counts the deliveries that failed verification. An honest gateway makes none.
-	invalidCounts map[Account]int
+	invalidCounts  map[Account]int
+	repairAccounts map[identity.GatewayIndex]repairAccount
 	// unsynced holds the verified records that wait for the segment in progress, if isSyncing.
 	unsynced  []*record
 	isSyncing bool

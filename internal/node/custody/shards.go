@@ -103,6 +103,9 @@ func (custodian *Custodian) HandleShardRequest(from identity.GatewayIndex, reque
 	if shard != nil {
 		response.Proof = custodian.holdings[request.Batch].stored.Proof
 	}
-	custodian.Host.Send(custodian.State.GetGatewayKey(from),
-		wire.NewMessage(wire.KindShardResponse, response).WithBody(field.AsBytes(shard)))
+	message := wire.NewMessage(wire.KindShardResponse, response)
+	if shard != nil {
+		message = message.WithBody(field.AsBytes(shard)).WithPriority(custodian.chargeRepair(from, request.Batch))
+	}
+	custodian.Host.Send(custodian.State.GetGatewayKey(from), message)
 }

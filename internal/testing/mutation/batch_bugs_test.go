@@ -105,12 +105,12 @@ var chainBugs = []bug{{
 	original: " || gateway.hasChild(sealed)", replacement: "",
 	detectors: []string{"node/gateway.TestValidatorThatLacksTheParentGetsItForTheChild"},
 }, {
-	name: "chain repair has no backoff", file: "node/repair/repair.go",
-	original: "<<from.doublingCount", replacement: "",
+	name: "chain repair has no backoff", file: "transfer/fetcher.go",
+	original: "<< asked.doublingCount", replacement: "",
 	detectors: []string{"node/aggregator.TestAnswersThatQueueOnASlowLinkAreNotRequestedWithoutEnd"},
 }, {
-	name: "chain repair waits for a slow source", file: "node/repair/repair.go",
-	original: "return selected", replacement: "return nil",
+	name: "chain repair waits for a slow source", file: "transfer/fetcher.go",
+	original: "|| isBehind &&", replacement: "|| isBehind && false &&",
 	detectors: []string{"node/aggregator.TestSlowSourcesDelayNoRepair"},
 }, {
 	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",

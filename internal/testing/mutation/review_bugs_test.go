@@ -5,9 +5,5 @@ func init() {
 		name: "a sample needs more paths than a quorum has peers", file: "transfer/pacing/sample.go",
 		original: "identity.GetQuorum(validatorCount)-1", replacement: "identity.GetQuorum(validatorCount)",
 		detectors: []string{"transfer/pacing.TestRateIsFoundWithExactlyAQuorum"},
-	}, bug{
-		name: "each late shard sum postpones the request for all", file: "node/aggregator/decode.go",
-		original: "(isCandidateRefuted || waitTime >= 2*timeout)", replacement: "isCandidateRefuted",
-		detectors: []string{"node/aggregator.TestStaggeredSumsPostponeTheRequestOnlyOnce"},
 	})
 }

@@ -117,7 +117,7 @@ func (colluding colludingHost) Send(to identity.PublicKey, message wire.Message)
 func (coalition *coalition) applyPlan(sender, target *validator, message wire.Message) {
 	plan := coalition.plan
 	if isPayloadTraffic(message.Kind) {
-		isBroadcast := message.GetPriority() == wire.PriorityPayload
+		isBroadcast := message.GetPriority() == wire.PriorityUrgent
 		if isBroadcast && plan.withholdsPayloads || !isBroadcast && plan.servesNoPayloads {
 			return
 		}

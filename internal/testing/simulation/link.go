@@ -98,10 +98,11 @@ func (process *process) setAccess(access *node.Access) {
 	process.access = access
 }
 
-func (world *world) getMaxQueueDelay() (delay time.Duration) {
+func (world *world) recordLinks() {
+	result := &world.result
 	for _, validator := range world.validators {
 		site := validator.getEndpoint().Site
-		delay = max(delay, site.Uplink.MaxDelay, site.Downlink.MaxDelay)
+		result.MaxQueueDelay = max(result.MaxQueueDelay, site.Uplink.MaxDelay, site.Downlink.MaxDelay)
+		result.DownlinkBytes = append(result.DownlinkBytes, site.Downlink.TotalBytes)
 	}
-	return delay
 }

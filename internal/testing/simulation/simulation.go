@@ -42,6 +42,8 @@ type Result struct {
 	CommitTimes, FaultStarts []time.Duration
 	// MaxQueueDelay is the longest time that a message waited for one link.
 	MaxQueueDelay time.Duration
+	// DownlinkBytes holds all that has entered each hospital.
+	DownlinkBytes []int
 	// Log is what the last audited validator served.
 	Log LogCopy
 }
@@ -113,7 +115,7 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 		}
 		world.result.Counts["events"], world.result.Counts["virtual seconds"] = world.EventCount,
 			int(world.Elapsed.Seconds())
-		world.result.MaxQueueDelay = world.getMaxQueueDelay()
+		world.recordLinks()
 		result = world.result
 	}()
 	for index, hospital := range schedule.Hospitals {

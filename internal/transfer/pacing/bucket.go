@@ -22,7 +22,7 @@ const (
 	// fetches.
 	defaultShareDivisor = 16
 
-	classCount = int(wire.PriorityPayload-wire.PrioritySpeculative) + 1
+	classCount = int(wire.PriorityUrgent-wire.PrioritySpeculative) + 1
 )
 
 // flow is the message that one connection carries in one direction.

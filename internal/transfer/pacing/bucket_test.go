@@ -78,7 +78,7 @@ func TestConsensusMessagesTakeTheirRateUpToAHalf(t *testing.T) {
 func TestSenderCannotRaiseThePriorityOfItsKind(t *testing.T) {
 	network := newConfiguredNetwork(7)
 	network.fillLink(downlink, network.peers[1:], wire.PriorityQuorum)
-	network.sendEndlessly(network.peers[0], network.local, wire.KindShardSum, wire.PriorityPayload)
+	network.sendEndlessly(network.peers[0], network.local, wire.KindPairSeeds, wire.PriorityUrgent)
 	network.requireShare(t, downlink, network.peers[1:], 1)
 }
 
@@ -91,4 +91,17 @@ func TestPeerBeyondItsQuotaGetsOnlyAnIdleDownlink(t *testing.T) {
 		t.Errorf("the shards have %.2f of the link, expected at most 0.6 while the quota lasts", share)
 	}
 	network.requireShare(t, downlink, network.peers[1:], 1)
+}
+
+func TestUrgentMessagesHoldUpDeliveriesOnlyWithinTheirQuota(t *testing.T) {
+	network := newConfiguredNetwork(60)
+	network.fillLink(downlink, network.peers[19:], wire.PriorityQuorum)
+	network.local.Link.StartRound(shardBytes)
+	for _, liar := range network.peers[:19] {
+		network.sendEndlessly(liar, network.local, urgentKind, wire.PriorityDefault)
+	}
+	if share, _ := network.measureShare(downlink, network.peers[19:], 3*time.Second); share > 0.1 {
+		t.Errorf("the shards have %.2f of the link, expected at most 0.1 while the quota lasts", share)
+	}
+	network.requireShare(t, downlink, network.peers[19:], 40.0/59)
 }

@@ -84,24 +84,37 @@ func (inflow *Inflow) Begin(offer Offer, kind wire.Kind, messageType wire.Messag
 	inflow.sizeBytes = sizeBytes
 	inflow.admittedBytes = 0
 	inflow.receivedBytes = 0
-	inflow.priority = max(min(offer.Priority, messageType.MaxPriority), wire.PrioritySpeculative)
-	if !messageType.IsSolicited {
-		peer.chargeQuota(sizeBytes)
-		if peer.unrequestedBytes > link.quotaBytes {
-			inflow.priority = wire.PrioritySpeculative
-		}
-	}
+	inflow.priority = peer.chargeQuota(offer, messageType, sizeBytes)
 	inflow.chargeUngranted(offer.PrefixBytes)
 	link.downlink.flows = append(link.downlink.flows, &inflow.flow)
 	link.downlink.admitFlows()
 }
 
-func (peer *Peer) chargeQuota(sizeBytes int) {
-	if peer.round != peer.link.round {
-		peer.round = peer.link.round
-		peer.unrequestedBytes = 0
+// chargeQuota returns the priority of an offered message. Priorities are strict, so the quotas bound for how long
+// faulty peers can hold up the lower ones.
+func (peer *Peer) chargeQuota(offer Offer, messageType wire.MessageType, sizeBytes int) wire.Priority {
+	link := peer.link
+	if peer.round != link.round {
+		peer.round = link.round
+		peer.used = quota{}
 	}
-	peer.unrequestedBytes += sizeBytes
+	priority := messageType.MaxPriority
+	// What is urgent for the receiver need not be for the sender.
+	if priority < wire.PriorityUrgent {
+		priority = max(min(offer.Priority, priority), wire.PrioritySpeculative)
+	}
+	if messageType.IsSolicited {
+		return priority
+	}
+	peer.used.totalBytes += sizeBytes
+	if peer.used.totalBytes > link.quota.totalBytes {
+		return wire.PrioritySpeculative
+	}
+	if priority == wire.PriorityUrgent && peer.used.urgentBytes+sizeBytes <= link.quota.urgentBytes {
+		peer.used.urgentBytes += sizeBytes
+		return priority
+	}
+	return min(priority, wire.PriorityQuorum)
 }
 
 // chargeUngranted accounts for the first endBytes of the message, which the sender writes with or without a grant.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -39,9 +40,12 @@ type Link struct {
 	uplink, downlink *bucket
 	validatorCount   int
 	// round counts the calls of StartRound.
-	round      uint64
-	quotaBytes int
+	round uint64
+	quota quota
 }
+
+// quota counts the bytes that one peer sends unasked in a round.
+type quota struct{ totalBytes, urgentBytes int }
 
 // NewLink returns a link without peers.
 func NewLink(clock Clock, limits Limits) *Link {
@@ -63,10 +67,11 @@ func (link *Link) SetValidatorCount(validatorCount int) {
 func (link *Link) StartRound(shardBytes int) {
 	// An honest peer sends at most its ledger quota, its default budgets of 16 batches, two sums and two stripes.
 	const payloadBytes, shardCount = 16 << 20, 20
+	const usualPayloadBytes = 256 << 10
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	link.round++
-	link.quotaBytes = payloadBytes + shardCount*shardBytes
+	link.quota = quota{totalBytes: payloadBytes + shardCount*shardBytes, urgentBytes: usualPayloadBytes + 2*shardBytes}
 }
 
 // GetRates implements host.Host.GetLinkRates.
@@ -86,10 +91,10 @@ type Peer struct {
 	link             *Link
 	isValidator      bool
 	uplink, downlink account
-	// unrequestedBytes were offered in round.
-	round            uint64
-	unrequestedBytes int
-	receivedBytes    map[wire.Kind]int
+	// used was offered in round.
+	round         uint64
+	used          quota
+	receivedBytes map[wire.Kind]int
 }
 
 // account is a peer's state in one direction.
@@ -108,7 +113,26 @@ func (link *Link) NewPeer(isValidator bool) *Peer {
 func (peer *Peer) GetProgress(kind wire.Kind) host.Progress {
 	peer.link.mutex.Lock()
 	defer peer.link.mutex.Unlock()
-	return host.Progress{ReceivedBytes: peer.receivedBytes[kind], IsDownlinkFull: peer.link.downlink.isFull}
+	return host.Progress{ReceivedBytes: peer.receivedBytes[kind], IsDownlinkFull: peer.link.isDownlinkFull()}
+}
+
+// isDownlinkFull also holds while the rate is far too high: more validators are then in the middle of a message than
+// can be faulty or slow.
+func (link *Link) isDownlinkFull() bool {
+	// The initial chunks of 60 validators take 4 s at 25 Mbit/s.
+	const maxChunkInterval = 5 * time.Second
+	maxSlowCount := link.validatorCount - identity.GetQuorum(link.validatorCount)
+	if link.downlink.isFull || len(link.downlink.flows) <= maxSlowCount {
+		return link.downlink.isFull
+	}
+	cutoff := link.clock.Now().Add(-maxChunkInterval)
+	senders := map[*account]bool{}
+	for _, active := range link.downlink.flows {
+		if active.priority > wire.PrioritySpeculative && active.account.path.recordedAt.After(cutoff) {
+			senders[active.account] = true
+		}
+	}
+	return len(senders) > maxSlowCount
 }
 
 // ChargeSent counts sizeBytes that were written without an Outflow.

@@ -14,13 +14,15 @@ import (
 const (
 	mbit       = 125_000
 	shardBytes = 1_000_000
+	urgentKind = wire.KindShardSum
 	latency    = 20 * time.Millisecond
 )
 
 var messageTypes = wire.MessageTypes{
 	wire.KindShardDelivery:   {MaxPriority: wire.PriorityQuorum},
 	wire.KindCheckInDelivery: {MaxPriority: wire.PriorityQuorum},
-	wire.KindShardSum:        {MaxPriority: wire.PriorityRound},
+	urgentKind:               {MaxPriority: wire.PriorityUrgent},
+	wire.KindPairSeeds:       {MaxPriority: wire.PriorityRound},
 }
 
 // network has one endpoint with a limited link, and peers with unlimited ones.

@@ -1,0 +1,64 @@
+package aggregator_test
+
+import (
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestValidatorWithoutItsShardsDecodesAfterThePeersHaveEndedTheRound(t *testing.T) {
+	const slow = 3
+	cluster := startSubmitPhase(t, 4, 1)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		kind := envelope.Message.Kind
+		envelope.IsDropped = envelope.To == slow && (kind == wire.KindShardDelivery || kind == wire.KindShardResponse)
+		if envelope.To == slow && kind != wire.KindAcknowledgement && kind != wire.KindShardSum {
+			envelope.Delay = 2500 * time.Millisecond
+		}
+		if kind == wire.KindArtifactRequest {
+			t.Errorf("validator %d requests an artifact", envelope.From)
+		}
+	}
+	cluster.Upload(cluster.Workstations...)
+	cluster.WaitUntil("the slow validator serves the model", func() bool {
+		return !getFirstRoundStatistics(cluster.Validators[slow]).ServedAt.IsZero()
+	})
+}
+
+// Each faulty validator's sum arrives just before the aggregator would count as idle.
+func TestLateSumsDoNotPostponeTheFetchOfTheModel(t *testing.T) {
+	const faultyCount, victim, maxDelay = 8, 8, 3 * time.Second
+	cluster := startSubmitPhase(t, 3*faultyCount+1, 1)
+	var requestedAt time.Time
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardSum && envelope.To == victim {
+			envelope.Delay = time.Duration(envelope.From) * 900 * time.Millisecond
+			envelope.IsDropped = envelope.From == 0 || envelope.From >= faultyCount
+		}
+		if envelope.Message.Kind == wire.KindArtifactRequest {
+			requestedAt = cluster.GetTime()
+		}
+	}
+	cluster.Upload(cluster.Workstations...)
+	cluster.WaitUntil("a request for the model", func() bool { return !requestedAt.IsZero() })
+	if delay := requestedAt.Sub(getFirstRoundStatistics(cluster.Validators[victim]).EndedAt); delay > maxDelay {
+		t.Errorf("the model was requested %v after the result, expected at most %v", delay, maxDelay)
+	}
+}
+
+func TestGatewayThatStaysBusyDoesNotPreventEarlySums(t *testing.T) {
+	const liar = 6
+	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
+		if envelope.From == liar && envelope.Message.Kind == wire.KindPeerStatus {
+			status := nodetest.Decode[peers.Status](envelope.Message.Header)
+			status.IsBusy = status.Phase == protocol.PhaseSubmit
+			envelope.Message = wire.NewMessage(wire.KindPeerStatus, status)
+		}
+	})
+	cluster.RequirePublished(credited...)
+	requireDecodingWithoutTransfer(t, cluster.Validators[0])
+}

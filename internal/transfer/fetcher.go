@@ -1,0 +1,268 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// sparesPerFailure lets 19 faulty sources cause two timeouts in a row at most.
+	sparesPerFailure = 3
+	// maxDoublingCount bounds how often the interval between the repetitions of a request doubles.
+	maxDoublingCount = 3
+)
+
+// Item is something of which the owner of a Fetcher needs answers from different sources.
+type Item struct {
+	// ID is a comparable value that stays the same from one update to the next.
+	ID      any
+	Request wire.Message
+	// SizeBytes bounds one answer.
+	SizeBytes int
+	// Of NeededCount answers, ReceivedCount are verified or being verified.
+	NeededCount, ReceivedCount int
+	// Sources lists those that may still answer, in order of preference. The first PushedCount answer unasked.
+	Sources     []identity.PublicKey
+	PushedCount int
+}
+
+// Fetcher asks as many sources as answers are missing, and further ones only in place of those that fail. Each source
+// has one request outstanding and gets the next when it answers, so fast sources serve most items.
+type Fetcher struct {
+	inbox   Inbox
+	fetches []*fetch
+	// sources is forgotten whenever no item is left.
+	sources   map[identity.PublicKey]*source
+	hasAnswer bool
+	// receivedAt is when the ReceivedCount of an item last grew.
+	receivedAt time.Time
+}
+
+type fetch struct {
+	Item
+	requests []*request
+	askedAt  map[identity.PublicKey]time.Time
+	// askedCount counts the requests so far without their repetitions, and the answers that came with no request.
+	askedCount int
+}
+
+type request struct {
+	*Watch
+	fetch *fetch
+}
+
+type source struct {
+	outstanding *request
+	// hasFailed puts the source behind the others.
+	hasFailed bool
+	// doublingCount outlives a request, or the copies of answers that are merely late could fill the link.
+	doublingCount int
+}
+
+// NewFetcher returns a fetcher of the answers that arrive in inbox.
+func NewFetcher(inbox Inbox) *Fetcher {
+	return &Fetcher{inbox: inbox, sources: map[identity.PublicKey]*source{}}
+}
+
+// Update fetches items, earlier ones first, and declines the answers of all others. It returns the number of requests
+// that it has sent.
+func (fetcher *Fetcher) Update(items ...Item) (sentCount int) {
+	fetcher.setItems(items)
+	for _, work := range fetcher.fetches {
+		work.askedCount = max(work.askedCount, work.ReceivedCount+len(work.requests))
+		fetcher.expectPushes(work)
+		for _, outstanding := range work.requests {
+			// Each failure lowers the expected rate, since all sources may be slower than the own link.
+			outstanding.Update(max(work.NeededCount, work.askedCount))
+		}
+		sentCount += fetcher.askSources(work) + fetcher.repeatRequests(work)
+	}
+	return sentCount
+}
+
+func (fetcher *Fetcher) setItems(items []Item) {
+	var fetches []*fetch
+	for _, item := range items {
+		work := fetcher.findFetch(item.ID)
+		if work == nil {
+			work = &fetch{askedAt: map[identity.PublicKey]time.Time{}}
+		}
+		if item.ReceivedCount > work.ReceivedCount {
+			fetcher.receivedAt = fetcher.inbox.Host.Now()
+		}
+		work.Item = item
+		fetches = append(fetches, work)
+	}
+	for _, work := range fetcher.fetches {
+		for len(work.requests) > 0 && !slices.Contains(fetches, work) {
+			fetcher.declineRequest(work.requests[0])
+		}
+	}
+	if len(fetches) == 0 && len(fetcher.fetches) > 0 {
+		clear(fetcher.sources)
+		fetcher.hasAnswer = false
+	}
+	fetcher.fetches = fetches
+}
+
+func (fetcher *Fetcher) findFetch(id any) *fetch {
+	for _, work := range fetcher.fetches {
+		if work.ID == id {
+			return work
+		}
+	}
+	return nil
+}
+
+func (fetcher *Fetcher) getSource(key identity.PublicKey) *source {
+	if fetcher.sources[key] == nil {
+		fetcher.sources[key] = &source{}
+	}
+	return fetcher.sources[key]
+}
+
+// isOverdue is stricter than the Watch for one of several sources that has not begun although another has finished.
+func (fetcher *Fetcher) isOverdue(outstanding *request) bool {
+	isBehind := outstanding.fetch.NeededCount > 1 && fetcher.hasAnswer && outstanding.receivedBytes == 0
+	return outstanding.IsOverdue() || isBehind && outstanding.hasLag(StallTimeout/4)
+}
+
+func (fetcher *Fetcher) listOverdue(work *fetch) (overdue []*request) {
+	for _, outstanding := range work.requests {
+		if fetcher.isOverdue(outstanding) {
+			overdue = append(overdue, outstanding)
+		}
+	}
+	return overdue
+}
+
+// expectPushes declines an answer that starts after enough others, if it would take their share of a full downlink.
+func (fetcher *Fetcher) expectPushes(work *fetch) {
+	inbox := fetcher.inbox
+	for _, key := range work.Sources[:work.PushedCount] {
+		switch {
+		case !work.askedAt[key].IsZero() || fetcher.getSource(key).outstanding != nil:
+		case fetcher.countExpected(work) >= work.NeededCount && inbox.Host.GetProgress(key, inbox.Kind).IsDownlinkFull:
+			work.askedAt[key] = inbox.Host.Now()
+			inbox.Decline(key)
+		default:
+			fetcher.addRequest(work, key)
+		}
+	}
+}
+
+// countExpected returns how many answers have arrived or are on their way.
+func (fetcher *Fetcher) countExpected(work *fetch) int {
+	return work.ReceivedCount + len(work.requests) - len(fetcher.listOverdue(work))
+}
+
+func (fetcher *Fetcher) askSources(work *fetch) (sentCount int) {
+	for _, outstanding := range fetcher.listOverdue(work) {
+		fetcher.getSource(outstanding.from).hasFailed = true
+	}
+	if work.ReceivedCount >= work.NeededCount {
+		return 0
+	}
+	expectedCount := fetcher.countExpected(work)
+	spareCount := min(sparesPerFailure*max(work.askedCount-expectedCount, 0), work.NeededCount-1)
+	for ; expectedCount+sentCount < work.NeededCount+spareCount; sentCount++ {
+		key, isFound := fetcher.selectSource(work)
+		if !isFound {
+			break
+		}
+		// An overdue answer may still come first, but f stalled ones must not hold f buffers of an artifact's size.
+		if len(work.requests) >= 3*work.NeededCount-1 {
+			fetcher.declineRequest(slices.MinFunc(fetcher.listOverdue(work), func(left, right *request) int {
+				return cmp.Compare(left.countLiveBytes(), right.countLiveBytes())
+			}))
+		}
+		fetcher.addRequest(work, key)
+		fetcher.inbox.Host.Send(key, work.Request)
+	}
+	return sentCount
+}
+
+// selectSource prefers the idle source that was asked for work the longest ago, or never.
+func (fetcher *Fetcher) selectSource(work *fetch) (selected identity.PublicKey, isFound bool) {
+	latest := fetcher.inbox.Host.Now().Add(-fetcher.inbox.TimeoutFactor.Scale(StallTimeout))
+	for _, key := range work.Sources {
+		candidate := fetcher.getSource(key)
+		if candidate.outstanding != nil {
+			continue
+		}
+		order := work.askedAt[key].Compare(latest)
+		if order < 0 || order == 0 && isFound && fetcher.getSource(selected).hasFailed && !candidate.hasFailed {
+			selected = key
+			latest = work.askedAt[key]
+			isFound = true
+		}
+	}
+	return selected, isFound
+}
+
+// repeatRequests covers lost messages, once no answers arrive behind which they could be waiting. A source drops the
+// repetition of an answer that it has still queued.
+func (fetcher *Fetcher) repeatRequests(work *fetch) (sentCount int) {
+	now := fetcher.inbox.Host.Now()
+	for _, outstanding := range work.requests {
+		asked := fetcher.getSource(outstanding.from)
+		interval := fetcher.inbox.TimeoutFactor.Scale(2 * StallTimeout << asked.doublingCount)
+		isSilent := outstanding.IsOverdue() && outstanding.countLiveBytes() == 0
+		if isSilent && min(now.Sub(work.askedAt[outstanding.from]), now.Sub(fetcher.receivedAt)) >= interval {
+			asked.doublingCount = min(asked.doublingCount+1, maxDoublingCount)
+			work.askedAt[outstanding.from] = now
+			fetcher.inbox.Host.Send(outstanding.from, work.Request)
+			sentCount++
+		}
+	}
+	return sentCount
+}
+
+func (fetcher *Fetcher) addRequest(work *fetch, key identity.PublicKey) {
+	added := &request{Watch: fetcher.inbox.NewWatch(key, work.SizeBytes), fetch: work}
+	fetcher.getSource(key).outstanding = added
+	work.requests = append(work.requests, added)
+	work.askedAt[key] = fetcher.inbox.Host.Now()
+	work.askedCount++
+}
+
+func (fetcher *Fetcher) removeRequest(removed *request) {
+	fetcher.getSource(removed.from).outstanding = nil
+	work := removed.fetch
+	work.requests = slices.DeleteFunc(work.requests, func(other *request) bool { return other == removed })
+}
+
+func (fetcher *Fetcher) declineRequest(declined *request) {
+	fetcher.removeRequest(declined)
+	fetcher.inbox.Decline(declined.from)
+}
+
+// HandleAnswer records that from has answered for the item with id, and reports whether that answer was awaited. It
+// counts as a failure unless the owner adds it to ReceivedCount.
+func (fetcher *Fetcher) HandleAnswer(from identity.PublicKey, id any) (wasAwaited bool) {
+	fetcher.hasAnswer = true
+	outstanding := fetcher.getSource(from).outstanding
+	wasAwaited = outstanding != nil && outstanding.fetch.ID == id
+	if wasAwaited {
+		fetcher.removeRequest(outstanding)
+	}
+	return wasAwaited
+}
+
+// IsAwaiting reports whether an answer for the item with id is outstanding and not overdue.
+func (fetcher *Fetcher) IsAwaiting(id any) bool {
+	work := fetcher.findFetch(id)
+	return work != nil && len(fetcher.listOverdue(work)) < len(work.requests)
+}
+
+// IsReceiving reports whether an answer for the item with id is arriving, however slowly.
+func (fetcher *Fetcher) IsReceiving(id any) bool {
+	work := fetcher.findFetch(id)
+	return work != nil && slices.ContainsFunc(work.requests, func(outstanding *request) bool {
+		return outstanding.countLiveBytes() > 0
+	})
+}
