@@ -79,7 +79,12 @@ func (fetcher *Fetcher) Update(items ...Item) (sentCount int) {
 			// Each failure lowers the expected rate, since all sources may be slower than the own link.
 			outstanding.Update(max(work.NeededCount, work.askedCount))
 		}
-		sentCount += fetcher.askSources(work) + fetcher.repeatRequests(work)
+		sentCount += fetcher.askSources(work, 0) + fetcher.repeatRequests(work)
+	}
+	// Spares come from the sources that no item needs, or failures could double the bytes of every item.
+	for _, work := range fetcher.fetches {
+		failureCount := max(work.askedCount-fetcher.countExpected(work), 0)
+		sentCount += fetcher.askSources(work, min(sparesPerFailure*failureCount, work.NeededCount-1))
 	}
 	return sentCount
 }
@@ -160,7 +165,7 @@ func (fetcher *Fetcher) countExpected(work *fetch) int {
 	return work.ReceivedCount + len(work.requests) - len(fetcher.listOverdue(work))
 }
 
-func (fetcher *Fetcher) askSources(work *fetch) (sentCount int) {
+func (fetcher *Fetcher) askSources(work *fetch, spareCount int) (sentCount int) {
 	for _, outstanding := range fetcher.listOverdue(work) {
 		fetcher.getSource(outstanding.from).hasFailed = true
 	}
@@ -168,7 +173,6 @@ func (fetcher *Fetcher) askSources(work *fetch) (sentCount int) {
 		return 0
 	}
 	expectedCount := fetcher.countExpected(work)
-	spareCount := min(sparesPerFailure*max(work.askedCount-expectedCount, 0), work.NeededCount-1)
 	for ; expectedCount+sentCount < work.NeededCount+spareCount; sentCount++ {
 		key, isFound := fetcher.selectSource(work)
 		if !isFound {

@@ -53,7 +53,8 @@ type Connection struct {
 	socket *bufferedSocket
 	guests *pacing.Peer
 	// lane is wire.LaneCount for a client.
-	lane wire.Lane
+	lane      wire.Lane
+	isReverse bool
 	// owner outlives its entry in Acceptor.keys, so that a removed key still returns its shared connections.
 	owner  *keyState
 	cancel context.CancelFunc
@@ -243,6 +244,9 @@ func (acceptor *Acceptor) serveSocket(ctx context.Context, pending *handshake, l
 	connection.SetReadTimeout(0)
 	if connection.lane == wire.LaneCount {
 		return acceptor.config.ServeClient(ctx, connection)
+	}
+	if connection.isReverse {
+		return acceptor.config.Mesh.serveReverse(ctx, connection)
 	}
 	return acceptor.config.Mesh.receive(ctx, connection)
 }

@@ -65,7 +65,9 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	if offered := request.Header.Get("Upgrade"); offered != UpgradeProtocol {
 		return http.StatusUpgradeRequired, fmt.Errorf("protocol is %q, expected %q", offered, UpgradeProtocol)
 	}
-	for connection.lane < wire.LaneCount && request.URL.Path != GetLanePath(connection.lane) {
+	var lanePath string
+	lanePath, connection.isReverse = strings.CutSuffix(request.URL.Path, reversePathSuffix)
+	for connection.lane < wire.LaneCount && lanePath != GetLanePath(connection.lane) {
 		connection.lane++
 	}
 	maxCount := maxLaneConnectionCount
@@ -92,6 +94,9 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	if !state.connectionLimiter.Allow() {
 		return http.StatusTooManyRequests, fmt.Errorf("key %v opens more than %d connections a second",
 			connection.Key, keyConnectionRate)
+	}
+	if connection.isReverse {
+		return http.StatusSwitchingProtocols, nil // Its link keeps only the latest one.
 	}
 	connections := state.connections[connection.lane]
 	hasRoom := len(connections) < maxCount

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/budget"
@@ -24,7 +25,13 @@ func (announced announcement) getSize() int { return announced.headerLength + an
 
 func (receiver *receiver) readAnnouncement() (announcement, error) {
 	lane := receiver.connection.lane
-	frame, headerLength, err := receiver.readPrefix(func() FrameLimits { return receiver.mesh.getFrameLimits(lane) })
+	var idleTimeout time.Duration
+	if receiver.connection.isReverse {
+		idleTimeout = receiver.mesh.config.TimeoutFactor.Scale(reverseIdleTimeout)
+	}
+	frame, headerLength, err := receiver.readPrefix(idleTimeout, func() FrameLimits {
+		return receiver.mesh.getFrameLimits(lane)
+	})
 	switch {
 	case err != nil:
 		return announcement{}, err
@@ -79,7 +86,7 @@ func (reader *chunkReader) Read(buffer []byte) (int, error) {
 func (reader *chunkReader) beginChunk() error {
 	// Between chunks the sender waits for its uplink or for a grant, which takes any time and is no silence.
 	reader.acknowledger.setKeepAlive(true)
-	frame, headerLength, err := reader.readPrefix(func() FrameLimits {
+	frame, headerLength, err := reader.readPrefix(0, func() FrameLimits {
 		return FrameLimits{MaxBodyBytes: reader.unframedBytes}
 	})
 	reader.acknowledger.setKeepAlive(false)

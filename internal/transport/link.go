@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/transport/budget"
@@ -32,6 +33,11 @@ type link struct {
 	queue *sendQueue
 	// redial is notified when the peer is known to be reachable.
 	redial signal
+	// reverse is the latest connection from a peer without an address, which accepted hands to run.
+	reverse  atomic.Pointer[Connection]
+	accepted chan *Connection
+	// answerExpected is notified at each request whose answer the peer sends on this lane.
+	answerExpected signal
 
 	// The fields below belong to run.
 	sender        *sender
@@ -71,18 +77,26 @@ func (link *link) run(ctx context.Context) {
 }
 
 func (link *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
+	if *link.peer.address.Load() == "" {
+		return link.acceptReverse(ctx, link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout))
+	}
+	connection, socket, err := link.dialPath(ctx, GetLanePath(link.lane))
+	if err == nil {
+		socket.setTimeouts(0, 0)
+		if link.lane != wire.LaneConsensus {
+			limitUnsentBytes(socket.Conn)
+		}
+	}
+	return connection, err
+}
+
+func (link *link) dialPath(ctx context.Context, path string) (io.ReadWriteCloser, *bufferedSocket, error) {
 	upgrader := &upgrader{
 		certificate: link.mesh.certificate, serverKey: link.peer.key, egressBytes: &link.mesh.egressBytes,
 		silenceTimeout: link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout),
 	}
-	connection, err := upgrader.upgrade(ctx, *link.peer.address.Load(), GetLanePath(link.lane))
-	if err == nil {
-		upgrader.socket.Load().setTimeouts(0, 0)
-		if link.lane != wire.LaneConsensus {
-			limitUnsentBytes(upgrader.socket.Load().Conn)
-		}
-	}
-	return connection, err
+	connection, err := upgrader.upgrade(ctx, *link.peer.address.Load(), path)
+	return connection, upgrader.socket.Load(), err
 }
 
 // waitUntilDialIsDue returns false once ctx has ended.

@@ -67,6 +67,9 @@ type MeshConfig struct {
 	// TimeoutFactor multiplies the timeouts, redial delays and acknowledgement interval of links.
 	TimeoutFactor host.TimeoutFactor
 	Limits        pacing.Limits
+	// IsDialOnly is for a process that its peers list without an address. It gets their messages on
+	// wire.LaneConsensus, and on other lanes only the answers to its requests.
+	IsDialOnly bool
 }
 
 // Mesh exchanges messages with the other validators. Its Acceptor sets the peers and supplies incoming connections.
@@ -97,6 +100,7 @@ type peer struct {
 	links    [wire.LaneCount]*link
 	budgets  [wire.LaneCount]*inboundBudget
 	expected expectedAnswers
+	ctx      context.Context
 	cancel   context.CancelFunc
 	pacer    *pacing.Peer
 	// isLocal and isStandby are from the PacingPolicy at the start.
@@ -153,6 +157,7 @@ func (mesh *Mesh) Send(to identity.PublicKey, message wire.Message) {
 	}
 	if answerKind := mesh.config.MessageTypes[message.Kind].AnswerKind; answerKind != 0 {
 		peer.expected.addAnswer(answerKind)
+		peer.links[answerKind.GetLane()].answerExpected.notify()
 	}
 	peer.links[lane].sendingWork.Charge(budget.ComputeFrameCost(len(message.Header), len(message.Body)))
 	peer.links[lane].queue.push(message, max(limitsByLane[lane].maxQueuedBytes, 2*limits.MaxBodyBytes))
@@ -221,7 +226,7 @@ func (peer *peer) setShare(share budget.Share) {
 
 func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget.Share) *peer {
 	ctx, cancel := context.WithCancel(mesh.ctx)
-	started := &peer{key: key, cancel: cancel, warnings: rate.Sometimes{Interval: time.Minute}}
+	started := &peer{key: key, ctx: ctx, cancel: cancel, warnings: rate.Sometimes{Interval: time.Minute}}
 	started.address.Store(&address)
 	mesh.startPacing(started)
 	for lane := range wire.LaneCount {
@@ -229,6 +234,7 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget
 			mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount),
 			redial: newSignal(), sendingWork: budget.NewWork(share),
 			fetchRequests: make(chan wire.Message, maxWaitingFetchCount),
+			accepted:      make(chan *Connection), answerExpected: newSignal(),
 		}
 		started.budgets[lane] = newInboundBudget(limitsByLane[lane], share)
 	}
@@ -239,6 +245,9 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget
 	}
 	for _, link := range started.links {
 		mesh.goroutines.Go(func() { link.run(ctx) })
+		if mesh.config.IsDialOnly {
+			mesh.goroutines.Go(func() { link.keepReverse(ctx) })
+		}
 	}
 	return started
 }

@@ -65,10 +65,12 @@ type receiver struct {
 	inflow *pacing.Inflow
 }
 
-// readPrefix waits for the next frame without a timeout, which applies from its first bytes.
-func (receiver *receiver) readPrefix(getLimits func() FrameLimits) (frame Frame, headerLength int, err error) {
+// readPrefix waits for the next frame for idleTimeout, or with 0 without end.
+func (receiver *receiver) readPrefix(
+	idleTimeout time.Duration, getLimits func() FrameLimits,
+) (frame Frame, headerLength int, err error) {
 	connection := receiver.connection
-	connection.SetReadTimeout(0)
+	connection.SetReadTimeout(idleTimeout)
 	return connection.Reader.readPrefix(func() FrameLimits {
 		connection.SetReadTimeout(StallTimeout)
 		return getLimits()
