@@ -25,6 +25,8 @@ type Item struct {
 	SizeBytes int
 	// Of NeededCount answers, ReceivedCount are verified or being verified.
 	NeededCount, ReceivedCount int
+	// SpareCount, at most NeededCount, is how many idle sources are asked in addition even before any has failed.
+	SpareCount int
 	// Sources lists those that may still answer, in order of preference. The first PushedCount answer unasked.
 	Sources     []identity.PublicKey
 	PushedCount int
@@ -84,7 +86,8 @@ func (fetcher *Fetcher) Update(items ...Item) (sentCount int) {
 	// Spares come from the sources that no item needs, or failures could double the bytes of every item.
 	for _, work := range fetcher.fetches {
 		failureCount := max(work.askedCount-fetcher.countExpected(work), 0)
-		sentCount += fetcher.askSources(work, min(sparesPerFailure*failureCount, work.NeededCount-1))
+		spareCount := min(sparesPerFailure*failureCount, work.NeededCount-1)
+		sentCount += fetcher.askSources(work, max(spareCount, work.SpareCount))
 	}
 	return sentCount
 }

@@ -25,6 +25,7 @@ func startSlowPair(
 	link = startRelay(t, receiver.address, 0)
 	receiver.setPeerAddresses(map[identity.PublicKey]string{sender.key: sender.address})
 	sender.setPeerAddresses(map[identity.PublicKey]string{receiver.key: link.address})
+	receiver.wideArea.SetValidatorCount(4) // One slow sender of four says nothing about the downlink.
 	requireDeliveryOnAllLanes(t, sender, receiver, "start", func() {})
 	return sender, receiver, link
 }

@@ -33,7 +33,8 @@ type Fetcher struct {
 	requests    *transfer.Fetcher
 	collections map[wire.Digest]*collection
 	// isFaulty marks the validators that have sent an invalid shard. They are not asked again.
-	isFaulty []bool
+	isFaulty       []bool
+	completedCount int
 }
 
 // collection holds the shards of one batch. Its slices are by validator index.
@@ -103,6 +104,10 @@ func (fetcher *Fetcher) newItem(collected *collection) transfer.Item {
 		ID: collected.batch.Digest, Request: collected.request,
 		SizeBytes: layout.GetShardLength() * field.ElementSize, NeededCount: layout.RowCount,
 	}
+	// After many repairs, spares for the last ones add little, and keep timeouts out of the close bound.
+	if fetcher.completedCount >= layout.RowCount {
+		item.SpareCount = layout.RowCount
+	}
 	for _, index := range collected.sourceIndexes {
 		if collected.isReceived[index] {
 			item.ReceivedCount++
@@ -147,6 +152,7 @@ func (fetcher *Fetcher) addShard(collected *collection, index int, shard []uint3
 	collected.validCount++
 	if collected.validCount == fetcher.Round.Layout.RowCount {
 		collected.shards = nil
+		fetcher.completedCount++
 		fetcher.RunWork(func() func() { return fetcher.UseShards(collected.batch, shards) })
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/transfer"
 )
 
 // The consortium for which docs/guarantees.md states the bounds.
@@ -34,8 +35,9 @@ func computeBoundTerms(bytesPerSecond, headCount int) boundTerms {
 		viewTimeout        = 400 * time.Millisecond
 		maskCount          = 85_000
 		maskBytesPerSecond = 8 * 4e9
-		repairDelay        = 2600 * time.Millisecond
-		wastedShardCount   = faultLimit + 2*quorum
+		repairDelay        = 2 * transfer.StallTimeout
+		// A gateway may trickle for the time of 2k shards, and as many may be invalid or spare.
+		wastedShardCount = 4 * threshold
 	)
 	toDuration := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	computeTransferTime := func(sizeBytes int) time.Duration {
@@ -56,12 +58,12 @@ func (terms boundTerms) getCloseBound() time.Duration {
 		max(terms.repair+terms.exchange, terms.ordering+terms.unmasking)
 }
 
-// addFloods gives each faulty validator a turn beside those that repair, and its clients the weight of their class.
-func (terms boundTerms) addFloods() boundTerms {
-	const repairingCount, requestWeight, guestWeight = validatorCount - quorum, 16, 2
-	for _, term := range []*time.Duration{&terms.repair, &terms.exchange} {
-		*term = *term * (repairingCount + faultLimit) * (requestWeight + guestWeight) / (repairingCount * requestWeight)
-	}
+// addFloods gives the flood its sixteenth of each link, and each faulty validator the repairs that a source cannot
+// tell from needed ones: one head of each of n−q hospitals.
+func (terms boundTerms) addFloods(bytesPerSecond host.Rate) boundTerms {
+	terms.repair += (host.UsableShare * bytesPerSecond).ComputeTime(faultLimit * (validatorCount - quorum) * shardBytes)
+	terms.repair = terms.repair * 16 / 15
+	terms.exchange = terms.exchange * 16 / 15
 	return terms
 }
 
@@ -73,7 +75,7 @@ func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, row := range [][2]boundTerms{{fast, slow}, {fast.addFloods(), slow.addFloods()}} {
+	for _, row := range [][2]boundTerms{{fast, slow}, {fast.addFloods(fastLink), slow.addFloods(slowLink)}} {
 		totals := fmt.Sprintf("| **%.0f s** | **%.0f s** |",
 			row[0].getCloseBound().Seconds(), row[1].getCloseBound().Seconds())
 		if !strings.Contains(string(page), totals) {
