@@ -78,8 +78,9 @@ func (fetcher *Fetcher) Update(items ...Item) (sentCount int) {
 		work.askedCount = max(work.askedCount, work.ReceivedCount+len(work.requests))
 		fetcher.expectPushes(work)
 		for _, outstanding := range work.requests {
-			// Each failure lowers the expected rate, since all sources may be slower than the own link.
-			outstanding.Update(max(work.NeededCount, work.askedCount))
+			// Each answer frees a share of the link. Each failure lowers the expected rate, since all sources may be
+			// slower than the own link.
+			outstanding.Update(max(work.NeededCount, work.askedCount) - work.ReceivedCount)
 		}
 		sentCount += fetcher.askSources(work, 0) + fetcher.repeatRequests(work)
 	}
