@@ -257,6 +257,12 @@ func TestCountersignedBatchIsAwaitedAfterTheDeadline(t *testing.T) {
 func TestCertifiedAnswerNeedsOneValidator(t *testing.T) {
 	for outcome, endCheckIn := range map[Outcome]func(*cluster){
 		OutcomeRoundAborted: func(cluster *cluster) { cluster.EndRound(auditlog.OutcomeAborted) },
+		OutcomeRefused: func(cluster *cluster) {
+			cluster.SealRoster(func(roster *protocol.Roster) {
+				roster.Members = nil
+				roster.GuiltyHospitals = []string{"hospital-0"}
+			})
+		},
 		OutcomeLate: func(cluster *cluster) {
 			cluster.SealRoster(func(roster *protocol.Roster) { roster.Members = nil })
 		},

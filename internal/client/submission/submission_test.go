@@ -177,7 +177,12 @@ func TestInvalidRostersAreRefused(t *testing.T) {
 		"repeated member":  {func(roster *protocol.Roster) { roster.Members[1].Workstation = 0 }, false},
 		"unsorted":         {func(roster *protocol.Roster) { slices.Reverse(roster.Members) }, false},
 		"unknown hospital": {func(roster *protocol.Roster) { roster.Members[1].Hospital = 4 }, false},
-		"other domain":     {func(roster *protocol.Roster) { roster.Domain.Round++ }, false},
+		"two mask layers": {func(roster *protocol.Roster) {
+			roster.MaskLayerCount = 2
+			roster.LayerKeys = make([]byte, 2*2*escrow.PointLength)
+		}, false},
+		"no mask layer": {func(roster *protocol.Roster) { roster.MaskLayerCount = 0 }, false},
+		"other domain":  {func(roster *protocol.Roster) { roster.Domain.Round++ }, false},
 	} {
 		ledger := ledgertest.New(4, 2, 1)
 		member := newParticipant(t, ledger, 0)

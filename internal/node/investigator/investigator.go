@@ -51,6 +51,8 @@ type Investigator struct {
 	// voteCount counts the submitted findings, and lastVote is the digest of the latest.
 	voteCount int
 	lastVote  wire.Digest
+	// nextOffset counts the parts, from index Self on, that this validator has computed or skipped.
+	nextOffset int
 	// isClosed cancels the work in progress.
 	isClosed atomic.Bool
 }
@@ -139,9 +141,9 @@ func (investigator *Investigator) startVote() {
 		maxPartCount = committee.GetThreshold()
 	}
 	var partIndexes []int
-	for offset := range committee.Keys {
-		index := (int(investigator.Self) + offset) % len(committee.Keys)
-		if len(partIndexes) < maxPartCount && current.NeedsVote(index, investigator.Self) {
+	for ; investigator.nextOffset < len(committee.Keys) && len(partIndexes) < maxPartCount; investigator.nextOffset++ {
+		index := (int(investigator.Self) + investigator.nextOffset) % len(committee.Keys)
+		if current.NeedsVote(index, investigator.Self) {
 			partIndexes = append(partIndexes, index)
 		}
 	}

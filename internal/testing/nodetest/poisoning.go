@@ -34,13 +34,16 @@ func (workstation *Workstation) MaskGarbage(falseLayers ...int) {
 func (cluster *Cluster) WaitForInvestigation(round uint64) (outcome string) {
 	cluster.test.Helper()
 	cluster.WaitForAll("the end of the investigation", func(validator *Validator) bool {
+		status := validator.Node.GetStatus()
+		if status.CheckpointSize != status.LogSize || status.Round <= round {
+			return false
+		}
 		ends := ListEntries[auditlog.InvestigationEnd](validator, auditlog.TypeInvestigationEnd)
 		if len(ends) == 0 || ends[len(ends)-1].Round != round {
 			return false
 		}
 		outcome = ends[len(ends)-1].Outcome
-		status := validator.Node.GetStatus()
-		return status.CheckpointSize == status.LogSize
+		return true
 	})
 	return outcome
 }

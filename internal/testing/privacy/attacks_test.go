@@ -246,9 +246,16 @@ func TestDifferentModelForOneWorkstation(t *testing.T) {
 }
 
 // The coalition's gateway loses the victim's upload, so that its trainer submits again, before and after a restart.
-func TestSecondUpdateUnderTheSameMasks(t *testing.T) {
+func TestSecondUpdateUnderTheSameMasks(t *testing.T) { runSecondUpdate(t) }
+
+// With two mask layers, the victim keeps its secrets after masking.
+func TestSecondUpdateUnderTheSameTwoLayers(t *testing.T) {
+	runSecondUpdate(t, nodetest.InvestigateEveryRound)
+}
+
+func runSecondUpdate(t *testing.T, adjustments ...func(*membership.Settings)) {
 	runWithControl(t, "secrets that survive a restart", func(t *testing.T, isControl bool) bool {
-		attacker, victim := newCoalition(t, faultLimit)
+		attacker, victim := newCoalition(t, faultLimit, adjustments...)
 		attacker.startUploads()
 		response, first, firstPlaintext := victim.FetchRoster(victim.Home), victim.Update.GetVector(), victim.Plaintext
 		attacker.RunFor(time.Second)

@@ -140,6 +140,9 @@ func (coalition *coalition) findSecret(
 ) (secret escrow.Scalar, isFound bool) {
 	commitments := workstation.CheckIn.CheckIn.Commitments
 	polynomial := escrow.SelectPolynomial(commitments, faultLimit+1, target)
+	if polynomial == nil {
+		return secret, false
+	}
 	constant, err := escrow.Point(polynomial).Decode()
 	coalition.RequireNoError(err)
 	if secret, isFound = coalition.scalars[escrow.Point(constant.Bytes())]; isFound {
