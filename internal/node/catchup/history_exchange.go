@@ -32,7 +32,6 @@ func (service *Service) requestHistories() {
 	}
 	now := service.Host.Now()
 	sources := service.ListSources()
-	nextEpoch := service.Certifier.GetProvenEpoch() + 1
 	periodicIndex := -1
 	if period := now.Truncate(peers.IdleInterval); !period.Equal(service.historyPeriod) {
 		service.historyPeriod = period
@@ -43,9 +42,8 @@ func (service *Service) requestHistories() {
 		exchange := service.exchanges[key]
 		isConnected := service.Peers.IsConnectedAt(key, now)
 		isDue := index == periodicIndex || isConnected && !exchange.wasConnected
-		// A peer is awaited once for each epoch, so its false claims cannot hold up a snapshot again and again.
-		if isConnected && service.Peers.GetStatus(key).Epoch >= nextEpoch && exchange.awaitedEpoch < nextEpoch {
-			exchange.awaitedEpoch = nextEpoch
+		if service.hasNewEpochClaim(key) {
+			exchange.awaitedEpoch = service.Certifier.GetProvenEpoch() + 1
 			exchange.awaitedUntil = now.Add(transfer.StallTimeout)
 			isDue = true
 		}
@@ -56,6 +54,14 @@ func (service *Service) requestHistories() {
 		exchange.wasConnected = isConnected
 		service.exchanges[key] = exchange
 	}
+}
+
+// hasNewEpochClaim reports whether peer claims an unproven epoch and has not been awaited for it. A peer is awaited
+// once for each epoch, so neither its false claims nor its reconnections hold up a snapshot again and again.
+func (service *Service) hasNewEpochClaim(peer identity.PublicKey) bool {
+	provenEpoch := service.Certifier.GetProvenEpoch()
+	return service.Peers.GetStatus(peer).Epoch > provenEpoch && service.exchanges[peer].awaitedEpoch <= provenEpoch &&
+		service.Peers.IsConnected(peer)
 }
 
 // isHistoryAwaited reports whether a peer may be about to prove that the latest known epoch has ended. A validator
@@ -69,7 +75,7 @@ func (service *Service) isHistoryAwaited() bool {
 	isStarting := now.Sub(service.startedAt) <= connectTimeout
 	return slices.ContainsFunc(service.ListSources(), func(key identity.PublicKey) bool {
 		exchange := service.exchanges[key]
-		isUnasked := !exchange.wasConnected && (isStarting || service.Peers.IsConnected(key))
+		isUnasked := isStarting && !exchange.wasConnected || service.hasNewEpochClaim(key)
 		return isUnasked || now.Before(exchange.awaitedUntil)
 	})
 }

@@ -35,10 +35,7 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 	if state.Height != service.height {
 		service.height, service.heightAt = state.Height, now
 	}
-	minRound := state.Domain.Round + 2
-	if now.Sub(service.heightAt) > stallTimeout || state.Domain.Epoch < service.Certifier.GetProvenEpoch() {
-		minRound--
-	}
+	minRound := service.getMinSnapshotRound()
 	isCandidate := func(status peers.Status) bool {
 		return status.Round >= minRound && status.Epoch >= service.reported.GetEpoch()
 	}
@@ -46,10 +43,21 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 	if !slices.ContainsFunc(service.ListSources(), isAhead) || service.isHistoryAwaited() {
 		return nil
 	}
-	request := SnapshotRequest{Round: state.Domain.Round, History: service.getLocalHistory().makeRequest()}
+	request := SnapshotRequest{Round: minRound - 1, History: service.getLocalHistory().makeRequest()}
 	message := wire.NewMessage(wire.KindSnapshotRequest, request)
 	item := service.newItem(&service.snapshots, wire.KindSnapshot, message, len(state.SnapshotBytes), isCandidate)
 	return []transfer.Item{item}
+}
+
+// getMinSnapshotRound returns the first round that block sync is not expected to reach. A heartbeat only selects whom
+// to ask, so the snapshot itself must be of that round or a later one.
+func (service *Service) getMinSnapshotRound() uint64 {
+	state := service.GetState()
+	isStalled := state.Height == service.height && service.Host.Now().Sub(service.heightAt) > stallTimeout
+	if isStalled || state.Domain.Epoch < service.Certifier.GetProvenEpoch() {
+		return state.Domain.Round + 1
+	}
+	return state.Domain.Round + 2
 }
 
 // HandleSnapshotRequest serves the stored snapshot once a checkpoint covers it.
@@ -91,7 +99,7 @@ func (service *Service) HandleSnapshot(from identity.PublicKey, header *Snapshot
 			current := service.getLocalHistory()
 			isUnchanged := current.head.Size == local.head.Size && current.trusted == local.trusted &&
 				current.reported == local.reported
-			if isUnchanged && !service.isHistoryAwaited() && snapshot.Domain.Round > service.GetState().Domain.Round {
+			if isUnchanged && !service.isHistoryAwaited() && snapshot.Domain.Round >= service.getMinSnapshotRound() {
 				service.InstallSnapshot(snapshot, result.verifier)
 			} else {
 				service.snapshots.cursor++
