@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,9 +81,12 @@ func (service *Service) HandleArtifact(from identity.PublicKey, digest wire.Dige
 	if len(body) == 0 {
 		service.scheduleLocalRetry(from, digest)
 	}
-	service.checkAnswer(&service.artifacts, from, digest, func() func() {
-		if wire.HashBytes(body) != digest {
-			return nil
+	service.checkAnswer(&service.artifacts, from, digest, func() (func(), error) {
+		if len(body) == 0 {
+			return nil, nil
+		}
+		if actual := wire.HashBytes(body); actual != digest {
+			return nil, fmt.Errorf("an artifact of %d bytes has digest %v, expected %v", len(body), actual, digest)
 		}
 		return func() {
 			service.isWriting[digest] = true
@@ -91,6 +95,6 @@ func (service *Service) HandleArtifact(from identity.PublicKey, digest wire.Dige
 				delete(service.isWriting, digest)
 				service.RequestUpdate(0)
 			})
-		}
+		}, nil
 	})
 }

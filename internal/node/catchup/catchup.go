@@ -90,6 +90,9 @@ type fetcher struct {
 	cursor int
 	// checking holds the peers whose answer is being verified, with its item's ID if it was awaited.
 	checking map[identity.PublicKey]any
+	// rejectedCount counts the invalid answers since the start.
+	rejectedCount     int
+	rejectionLoggedAt time.Time
 }
 
 type servedKey struct {
@@ -160,8 +163,9 @@ func (service *Service) newItem(
 }
 
 // checkAnswer runs verify outside the event loop for at most one answer of a peer at a time. verify returns the
-// function that uses a valid answer, or nil. The peer of a valid one is asked first the next time.
-func (service *Service) checkAnswer(source *fetcher, from identity.PublicKey, id any, verify func() (use func())) {
+// function that uses a valid answer, or the reason to reject it, or neither if the peer lacks the data.
+// The peer of a valid one is asked first the next time.
+func (service *Service) checkAnswer(source *fetcher, from identity.PublicKey, id any, verify func() (func(), error)) {
 	if _, isChecking := source.checking[from]; isChecking {
 		return
 	}
@@ -171,9 +175,12 @@ func (service *Service) checkAnswer(source *fetcher, from identity.PublicKey, id
 	}
 	source.checking[from] = id
 	service.Host.Go(func() func() {
-		use := verify()
+		use, err := verify()
 		return func() {
 			delete(source.checking, from)
+			if err != nil {
+				service.logRejection(source, from, err)
+			}
 			if use != nil && wasAwaited {
 				source.cursor = max(slices.Index(service.ListSources(), from), 0)
 			}
@@ -183,6 +190,17 @@ func (service *Service) checkAnswer(source *fetcher, from identity.PublicKey, id
 			service.RequestUpdate(0)
 		}
 	})
+}
+
+// logRejection writes one line a minute at most, so that a faulty peer cannot fill the log.
+func (service *Service) logRejection(source *fetcher, from identity.PublicKey, cause error) {
+	source.rejectedCount++
+	now := service.Host.Now()
+	if now.Sub(source.rejectionLoggedAt) >= time.Minute {
+		source.rejectionLoggedAt = now
+		service.Logger.Warn("rejected a peer's answer while catching up",
+			"peer", from, "cause", cause, "rejected_count", source.rejectedCount)
+	}
 }
 
 // beginServing limits a peer to one request of a kind at a time. It returns nil if the request is to be ignored, and

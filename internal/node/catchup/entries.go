@@ -49,11 +49,12 @@ func (service *Service) HandleEntries(from identity.PublicKey, segment *logstore
 	if segment.Start > size || segment.Start+int64(len(segment.Entries)) <= size || size >= head.Size {
 		return
 	}
-	service.checkAnswer(&service.entries, from, size, func() func() {
-		if service.Log.Backfill(segment, head) != nil {
-			return nil
+	service.checkAnswer(&service.entries, from, size, func() (func(), error) {
+		err := service.Log.Backfill(segment, head)
+		if err != nil {
+			return nil, err
 		}
 		// A faulty validator could otherwise keep its turn by serving one entry at a time.
-		return func() { service.entries.cursor++ }
+		return func() { service.entries.cursor++ }, nil
 	})
 }

@@ -82,17 +82,17 @@ func (service *Service) HandleSnapshot(from identity.PublicKey, header *Snapshot
 	}
 	local := service.getLocalHistory()
 	history := &History{Epochs: header.Epochs, Checkpoint: header.Opening.GetCheckpoint(), Prefix: header.Prefix}
-	service.checkAnswer(&service.snapshots, from, wire.KindSnapshot, func() func() {
+	service.checkAnswer(&service.snapshots, from, wire.KindSnapshot, func() (func(), error) {
 		result := local.compareHistory(history)
 		if result.conflict != nil {
-			return func() { service.Halt(result.conflict) }
+			return func() { service.Halt(result.conflict) }, nil
 		}
 		if result.err != nil {
-			return nil
+			return nil, result.err
 		}
 		snapshot, err := verifySnapshot(result.verifier, header.Opening, body)
 		if err != nil {
-			return nil
+			return nil, err
 		}
 		return func() {
 			// The verdict holds only for the history that the snapshot was compared with.
@@ -104,7 +104,7 @@ func (service *Service) HandleSnapshot(from identity.PublicKey, header *Snapshot
 			} else {
 				service.snapshots.cursor++
 			}
-		}
+		}, nil
 	})
 }
 
