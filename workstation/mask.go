@@ -13,11 +13,6 @@ import (
 // ErrAlreadyMasked reports a second update in one round. Two updates under one mask reveal their difference.
 var ErrAlreadyMasked = submission.ErrAlreadyMasked
 
-// ErrRepeatedUpdate is never returned.
-//
-// Deprecated: Each update has fresh noise, so a trainer may repeat one.
-var ErrRepeatedUpdate = errors.New("the update repeats an earlier one for the same model")
-
 // bufferPool holds the *[]int32 of released updates.
 var bufferPool sync.Pool
 
