@@ -72,3 +72,39 @@ workstation's round, at 0.16 core-seconds, is within its target of 0.25.
 
 The first version stalled some rounds of small models. A validator can get every stripe of the masks from its peers before it has
 recovered a secret, and then voted with a zero seed. `aggregator.TestValidatorThatExpandsNoStripeVotesForTheSameSeed` covers that.
+
+## One limit for each tensor
+
+A common limit gave a tensor with small differences no resolution beside a buffer with large ones, and clipped both alike.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Shares of the one budget | Equal. A faulty workstation can put √T times an honest tensor's limit into one tensor | Shares by size, which let it move a scalar of a large model by thousands of limits |
+| Clipping | Only the tensors that use most, until the whole fits | Each tensor alone, which wastes what the others leave |
+| Round 1 | The norm of the tensor's values. Noise no longer follows the limit, so a large one costs only resolution and the bound on poisoning | 1, which cost ResNet-18 over a round |
+| A frozen tensor | At most the largest reported level | The lowest level, which would stop a tensor that few hospitals train |
+| A fall | At most by half | Any factor: a scalar's difference can be near 0 once, and each doubling back takes a round |
+
+An upgrade gives the former level to the first tensor, where it bounds the others, so it does not reopen the wide limits of round 1.
+
+## Uneven sites
+
+The demo's task, with one epoch on 4 to 860 log-normal samples at each of 2,400 workstations. The share of the variance of the
+logarithm that lies between hospitals is 0, 50 or 92%. Rounds to 88%, interpolated from one run each:
+
+| Variant | 0 | 50% | 92% |
+|---|---|---|---|
+| Plain FedAvg | 9.6 | 11.1 | 11.0 |
+| Before, without the weight cap | 13.3 | 17.8 | 21.0 |
+| Limits for each tensor, weighted medians, no weight cap | 9.2 | 16.9 | 21.0 |
+| The same with a headroom of 2 | 9.8 | 12.5 | 13.0 |
+| The same with 4 | 10.0 | 12.5 | 11.6 |
+| Headroom 4, default weight cap | 9.8 | 13.3 | 13.6 |
+| Headroom 4, twice that cap | 9.9 | 13.3 | 14.3 |
+| **Headroom 2, default weight cap** | 9.4 | 13.2 | 13.3 |
+| The same with unweighted medians | 8.0 | 12.8 | 13.8 |
+
+Under the cap, 4 gains nothing over 2 and doubles what an attacker may add. The first guess, unweighted medians, explains little of
+this task's lag. Weights stay, because without them a hospital's heavy workstation can be clipped by any factor. 3.3% of the weight is
+now clipped by over a tenth. The last two columns remain 19 and 21% behind, and 26 and 36% at 90.8%: their heavy hospitals look like f
+liars to both rules. A quorum that trusts them can raise `weight_cap_ratio` and fix `norm_limit`.

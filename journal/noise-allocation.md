@@ -89,3 +89,42 @@ and those of `study` shape the noise by the variance alone.
 | `breast_cancer` | 1,000 | 163 to 165 of 171 | 161 |
 | `private_patients` | 200 | 96.0%, deviation 0.8 | 85% |
 | `study` | 6 | 95 to 98% at best, then at most 69% in 30 damaged rounds | 80%, then three rounds 11 points below the best |
+
+## The remainder destroyed models
+
+All noise had the norm L/2, and what the tensors' shares left was spread evenly over the weights. One unnamed variance raised L
+to 2,048, and in round 1 L was 1 whatever the update. Every example had PyTorch's names and updates of about norm 1, so no test
+showed it.
+
+| Option | Result |
+|---|---|
+| More name patterns | Misses numbered tensors and the next kind of buffer |
+| Equal noise within a tensor, in proportion to its differences | The same fault one level down: 4.8 points on ResNet-18's statistics in the table above |
+| Noise in proportion to each coordinate's value | On paper, the coordinates near zero show whether a row of an embedding has changed |
+| Log-normal noise for positive tensors | On paper, mostly 0 and rarely huge for a variance that falls by a large factor |
+| **Two terms of `noise_ratio` times the tensor's norm, shaped by each channel's differences and by its values** | The rule of the statistics, for all tensors and without names |
+
+The total is 0.71 of the differences, where it was 0.5 to 1 depending on the rounding of L. In a tensor without a negative value,
+the noise is clamped symmetrically and a value near zero is not rounded down at random. Without either, a variance of
+`TestUnnamedVariancesKeepTheirSignAndScale` becomes negative.
+
+PyTorch trainers on scikit-learn's digits drove the real encoder and the rule for levels, without a network. At 2,400 workstations,
+12 trained models were each encoded 200 times. Each figure is one seed, in %:
+
+| Model | Workstations, rounds | Plain | Before | Now |
+|---|---|---|---|---|
+| CNN with numbered tensors in Keras's order, unscaled inputs | 4, 10 | 97.6, 97.6 | 9.8, 9.8 | 97.5, 97.7 |
+| The same with Keras's momentum of 0.99 | 4, 30 | 98.9, 98.7 | 11.8, 9.4 | 99.2, 98.7 |
+| The first | 2,400, 10 | 98.0, 98.1 | 17.4, 10.2 | 98.0, 98.0 |
+| MONAI's VQVAE: explained variance, mean of the last 10 rounds | 4, 40 | 97.4, 97.4, 98.5 | Diverged 3 times | 97.6, 96.9, 98.3 |
+| The same | 2,400, 30 | 96.7, 96.6 | Not run | 96.9, 96.4 |
+| Pretrained ResNet-18 | 4, 3 | 93.6, 91.5, 95.2 | 77.0, 76.4, 70.5 | 94.0, 89.0, 93.1 |
+| The same | 4, 7 | 98.7, 98.7, 97.6 | 98.6, 98.5, 97.2 | 99.1, 97.5, 99.4 |
+| The same with numbered tensors | 4, 7 | | Not run | 98.5, 98.7, 98.1 |
+
+The VQVAE is up to four rounds behind at first. The differencing error of a whole model fell from 0.9 to 0.83, and that of an unusual
+victim's statistics rose from 0.52 to 0.55.
+
+The encoder still reads the models twice, and a channel's sums stay within a tile. But it has more loops over each tile: 5,000,000
+parameters took 46 ms in place of 35 on a loaded machine. A float32 square root gave no visible gain there. Those loops are scalar,
+and are the place for vector code.

@@ -64,3 +64,9 @@ from 410 to 120 without a vote, and a round of 246 updates was unmasked.
 The chosen rule needs no state, and a consortium in which all eligible workstations survive always reaches it. Its price:
 a hospital that has shrunk for good cannot be told from an attacker, so it counts as before until its quota is lowered.
 Where the cap binds, f other hospitals could abort rounds by their absence until then.
+
+## A setting for true FedAvg
+
+The documented plain settings still capped a share of 54% to 33%. `weight_cap_ratio` now replaces the factor 4, and the factor 32
+is 8 times it, or uncapped rosters would abort. Lifting the cap whenever `noise_ratio` is 0 was rejected: an upgrade would then
+remove a protection without a vote.

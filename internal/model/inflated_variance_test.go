@@ -21,10 +21,12 @@ func TestInflatedChannelDoesNotTakeTheNoiseOfOthers(t *testing.T) {
 		manifest, global := inferModel(buildLayer(1, 1))
 		victim := buildLayer(0.7, 1.3)
 		update := make([]int32, manifest.CountParameters())
+		encoding := newDefaultEncoding()
+		encoding.NormLevels = NormLevels{ComputeNormLevel(2.4)}
 		var estimates []int32
 		var means []float64
 		for range 100 {
-			requireValue(manifest.EncodeUpdate(update, global, victim, newDefaultEncoding(), Weight{1, 4}, source))
+			requireValue(manifest.EncodeUpdate(update, global, victim, encoding, Weight{1, 4}, source))
 			estimates = append(estimates, update[1:channelCount]...)
 			means = append(means, readValues(victim, "a.running_mean")[1:]...)
 		}

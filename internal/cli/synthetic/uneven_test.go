@@ -79,7 +79,7 @@ func TestUnevenSitesNeedAtMostFifteenPercentMoreRounds(t *testing.T) {
 	expected := requireValue(MeasureAccuracy(plain.global, plain.hospitalCount))
 	actual := requireValue(MeasureAccuracy(encoded.global, plain.hospitalCount))
 	t.Logf("accuracy=%.3f, plain accuracy=%.3f, clippedShare=%.3f", actual, expected, clippedShare)
-	if actual < expected || clippedShare > 0.02 {
-		t.Error("expected at least the plain accuracy, and at most 2% of the weight clipped")
+	if actual < expected || clippedShare > 0.05 {
+		t.Error("expected at least the plain accuracy, and at most 5% of the weight clipped")
 	}
 }
