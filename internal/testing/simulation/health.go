@@ -40,7 +40,7 @@ func (world *world) recordDisturbance(fault *Fault) {
 
 // isHarmless reports whether the targets of fault still exchange messages well within the view timeout.
 func (fault *Fault) isHarmless() bool {
-	const maxHarmlessSlowdown = 40 * time.Millisecond
+	const maxHarmlessSlowdown = 150 * time.Millisecond
 	isSlowdown := fault.Kind == FaultSlowDisk || fault.Kind == FaultSlowLink
 	return fault.Kind == FaultDuplication || isSlowdown && fault.Slowdown <= maxHarmlessSlowdown
 }
