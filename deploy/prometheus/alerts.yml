@@ -155,14 +155,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Some update exceeded its budget, so the last aggregate was scaled down.
-          fix: The dashboard shows the verdicts once the next round has ended.
+          fix: The dashboard shows any verdict.
 
       - alert: FedledgerRoundSkipped
         expr: fedledger_recent_skipped_rounds > 0
         labels: {severity: warning}
         annotations:
           summary: The aggregates of {{ $value }} of the last 144 rounds failed the norm test.
-          fix: The dashboard names the source's hospital once the next round has ended.
+          fix: Rounds now have two mask layers. If the source goes on, the dashboard soon shows a verdict.
 
       - alert: FedledgerModelDegraded
         expr: fedledger_model_lasting_drop == 1

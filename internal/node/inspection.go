@@ -26,6 +26,8 @@ type Inspection struct {
 	// NormLimit is that of the round in progress.
 	NormLimit  float64
 	Evaluation protocol.EvaluationSummary
+	// GuiltyHospitals lists the verdicts that the round in progress has logged, which are for the previous round.
+	GuiltyHospitals []string
 	// EndedRounds holds the latest rounds whose end this process has executed, oldest first.
 	EndedRounds  []Participation
 	CurrentRound Participation
@@ -45,10 +47,11 @@ func (node *Node) Inspect() *Inspection {
 		NormLimit:  state.GetNormLimit(),
 		Evaluation: state.Snapshot.Evaluation,
 
-		EndedRounds:    slices.Clone(node.participations),
-		CurrentRound:   newParticipation(state),
-		FailureReports: maps.Clone(node.failureReports),
-		OpenProposals:  slices.Clone(state.Governance.ListOpenProposals()),
+		GuiltyHospitals: slices.Clone(state.ListGuiltyHospitals()),
+		EndedRounds:     slices.Clone(node.participations),
+		CurrentRound:    newParticipation(state),
+		FailureReports:  maps.Clone(node.failureReports),
+		OpenProposals:   slices.Clone(state.Governance.ListOpenProposals()),
 	}
 	inspection.Checkpoint, _ = node.certifier.GetLatest()
 	roles := node.roles

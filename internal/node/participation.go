@@ -1,6 +1,10 @@
 package node
 
-import "tavora.example/fedledger/internal/round"
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/round"
+)
 
 // HistoryRoundCount is the number of ended rounds that monitoring covers: one day of 10-minute rounds.
 const HistoryRoundCount = 144
@@ -45,7 +49,7 @@ func newParticipation(state *round.State) Participation {
 	members := state.Membership
 	isSuspended := map[string]bool{}
 	for _, hospital := range members.Hospitals {
-		isSuspended[hospital.Name] = hospital.IsSuspended
+		isSuspended[hospital.Name] = hospital.IsSuspended || slices.Contains(state.ListGuiltyHospitals(), hospital.Name)
 	}
 	states := make([]WorkstationState, len(members.Workstations))
 	for id := range uint32(len(states)) {

@@ -38,7 +38,7 @@ func (state *State) executeGovernance(payload *protocol.Payload) {
 
 // applyGovernance gives next the membership that follows the ended round, and logs the changes.
 func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Change) {
-	state.Governance.SuspendHospitals(state.listGuiltyHospitals())
+	state.Governance.SuspendHospitals(state.ListGuiltyHospitals())
 	transition := state.Governance.Finish(state.UnixMillis, len(state.CheckIns) == 0)
 	next.Membership, next.Governance = *transition.Membership, transition.State
 	if transition.Replacement != nil {

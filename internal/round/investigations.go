@@ -72,7 +72,8 @@ func (state *State) addInvestigatedMembers(subject *investigation.Subject, manif
 	}
 }
 
-func (state *State) listGuiltyHospitals() []string {
+// ListGuiltyHospitals returns the names of those that the investigation of the previous round has convicted so far.
+func (state *State) ListGuiltyHospitals() []string {
 	if state.Investigation == nil {
 		return nil
 	}
@@ -82,7 +83,7 @@ func (state *State) listGuiltyHospitals() []string {
 // removeGuiltyCheckIns keeps the guilty hospitals off this round's roster. Their suspension starts with the next round.
 func (state *State) removeGuiltyCheckIns() {
 	for workstation := range state.CheckIns {
-		if slices.Contains(state.listGuiltyHospitals(), state.Membership.Workstations[workstation].Hospital) {
+		if slices.Contains(state.ListGuiltyHospitals(), state.Membership.Workstations[workstation].Hospital) {
 			delete(state.CheckIns, workstation)
 			state.completedCounts[state.Directory.GetEligibleHospital(workstation)]--
 		}

@@ -70,7 +70,7 @@ func (state *State) sealRoster() {
 	}
 	roster.capWeights(state.Directory.ComputeMinSurvivorCount(), state.Membership.Settings.GetWeightCapRatio())
 	roster.addMaskLayers(state.Context)
-	roster.GuiltyHospitals = state.listGuiltyHospitals()
+	roster.GuiltyHospitals = state.ListGuiltyHospitals()
 	roster.Bytes = wire.Encode(roster.Roster)
 	digest := wire.HashBytes(roster.Bytes)
 	roster.Graph = roster.NewGraph(digest, state.Snapshot.Model)

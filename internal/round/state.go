@@ -180,7 +180,7 @@ func (state *State) CountCredits() int { return len(state.creditIndexes) }
 
 // CountExpected returns how many workstations of hospital may check in or, after the roster, be credited.
 func (state *State) CountExpected(hospital identity.HospitalIndex) int {
-	if slices.Contains(state.listGuiltyHospitals(), state.Membership.Hospitals[hospital].Name) {
+	if slices.Contains(state.ListGuiltyHospitals(), state.Membership.Hospitals[hospital].Name) {
 		return state.completedCounts[hospital] // The roster does not wait for check-ins that it will leave out.
 	}
 	if state.Roster == nil {

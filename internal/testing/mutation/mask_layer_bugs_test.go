@@ -32,12 +32,12 @@ var maskLayerBugs = []bug{{
 	name: "layers: recovery releases the second key of a credited member", file: "secagg/mask/unmasking.go",
 	original:    "SecretReference{position, escrow.SelfMaskSeed}",
 	replacement: "SecretReference{position, escrow.SecondMaskKey}",
-	detectors:   []string{"testing/privacy.TestOneOpenedLayerExposesNoUpdate"},
+	detectors:   []string{"testing/privacy.TestCloseReleasesTheSeedOrBothKeys"},
 }, {
 	name: "layers: recovery releases the seed of a dropout", file: "secagg/mask/unmasking.go",
 	original:    "SecretReference{position, escrow.SecondMaskKey}",
 	replacement: "SecretReference{position, escrow.SelfMaskSeed}",
-	detectors:   []string{"testing/privacy.TestOneOpenedLayerExposesNoUpdate"},
+	detectors:   []string{"testing/privacy.TestCloseReleasesTheSeedOrBothKeys"},
 }, {
 	name: "layers: both layers have one key", file: "secagg/escrow/deal.go",
 	original:    "return dealPolynomials(domain,",

@@ -64,6 +64,24 @@ func (coalition *coalition) demandBothLayers() {
 	}
 }
 
+// The coalition intercepts every validator's recovery message.
+func TestCloseReleasesTheSeedOrBothKeys(t *testing.T) {
+	t.Parallel()
+	attacker, victim := newCoalition(t, faultLimit, nodetest.InvestigateEveryRound)
+	dropout := attacker.listHonest()[0]
+	attacker.uploadWithGarbage(dropout, 0)
+	attacker.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = len(envelope.ListPayloads(protocol.PayloadRecovery)) > 0
+		if envelope.IsDropped {
+			attacker.scanBytes(envelope.Message.Header)
+		}
+	}
+	attacker.waitForClose()
+	attacker.RunFor(time.Second)
+	attacker.requireKnownSecrets(t, victim, escrow.SelfMaskSeed)
+	attacker.requireKnownSecrets(t, dropout, escrow.MaskKey, escrow.SecondMaskKey)
+}
+
 // The coalition provokes an investigation, and also holds the update of a dropout, both of whose keys are released.
 func TestOneOpenedLayerExposesNoUpdate(t *testing.T) {
 	runWithControl(t, "both layers", func(t *testing.T, isControl bool) (isExposed bool) {

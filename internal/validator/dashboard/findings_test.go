@@ -20,6 +20,8 @@ func newInvestigatedLedger(t *testing.T) *testLedger {
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	ledger.aggregateNorm = 50_000
 	ledger.endRound(auditlog.OutcomePublished, 0, 3)
+	ledger.members.Settings.MaskLayerCount = 2
+	ledger.guiltyHospitals = []string{"hospital-3"}
 	return ledger
 }
 
@@ -31,6 +33,7 @@ func TestMetricsOfInvestigations(t *testing.T) {
 		"fedledger_last_aggregate_budget 1000",
 		"fedledger_last_aggregate_skipped 1",
 		`&amp;",status="guilty"} 1`,
+		`fedledger_investigation_cases{hospital="hospital-3",status="guilty"} 1`,
 	)
 }
 
@@ -41,9 +44,10 @@ func TestInvestigationsInBrowser(t *testing.T) {
 	for selector, expected := range map[string]string{
 		"#last-result":              "Round 3 skipped",
 		"#norm-note":                "update limit 0.5 · 1 of the last 3 rounds skipped",
-		"#findings-note":            "3 of the last 3 rounds",
+		"#findings-note":            "two mask layers · 3 of the last 3 rounds",
 		"#norm-plot":                "Round 2: scaled, 120% of its budget",
-		"#findings li:nth-child(1)": "GuiltyRound 1" + markupName,
+		"#findings li:nth-child(1)": "GuiltyRound 3hospital-3",
+		"#findings li:nth-child(2)": "GuiltyRound 1" + markupName,
 	} {
 		browser.WaitForText(ctx, t, selector, expected)
 	}

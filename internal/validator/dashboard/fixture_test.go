@@ -43,7 +43,8 @@ type testLedger struct {
 	log      *logstore.Log
 	frontier auditlog.Frontier
 	// aggregateNorm is that of the next published round, whose budget is 1,000.
-	aggregateNorm uint64
+	aggregateNorm   uint64
+	guiltyHospitals []string
 	// evaluation is that of the next published round.
 	evaluation        *auditlog.Evaluation
 	evaluationSummary protocol.EvaluationSummary
@@ -104,7 +105,7 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 	}.FormatCheckpoint(&identity.Committee{}, nil)
 	visit(&node.Inspection{
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
-		NormLimit: 0.5, Evaluation: ledger.evaluationSummary,
+		NormLimit: 0.5, GuiltyHospitals: ledger.guiltyHospitals, Evaluation: ledger.evaluationSummary,
 		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,
 		CurrentRound: node.Participation{
 			Round:  status.Round,

@@ -106,6 +106,9 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 	}
 	summaries := history.loadSummaries(inspection.Log, inspection.Status.Round-1)
 	findings := []finding{}
+	for _, hospital := range inspection.GuiltyHospitals {
+		findings = append(findings, finding{inspection.Status.Round - 1, hospital, auditlog.VerdictGuilty})
+	}
 	for _, summary := range summaries {
 		findings = append(findings, summary.findings...)
 	}

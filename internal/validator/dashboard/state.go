@@ -14,14 +14,15 @@ import (
 
 // state is the body of /api/state.
 type state struct {
-	Consortium string           `json:"consortium"`
-	Status     *protocol.Status `json:"status"`
-	Version    string           `json:"version"`
-	Notices    noticeList       `json:"notices"`
-	IsPaused   bool             `json:"paused"`
-	Deadline   time.Time        `json:"deadline,omitzero"`
-	Timings    []roundTiming    `json:"timings"`
-	NormLimit  float64          `json:"norm_limit"`
+	Consortium     string           `json:"consortium"`
+	Status         *protocol.Status `json:"status"`
+	Version        string           `json:"version"`
+	Notices        noticeList       `json:"notices"`
+	IsPaused       bool             `json:"paused"`
+	Deadline       time.Time        `json:"deadline,omitzero"`
+	Timings        []roundTiming    `json:"timings"`
+	NormLimit      float64          `json:"norm_limit"`
+	MaskLayerCount int              `json:"mask_layer_count"`
 	recentRounds
 	Evaluation         evaluationState `json:"evaluation"`
 	Own                ownHospital     `json:"own"`
@@ -44,7 +45,8 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		body := state{
 			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.Membership.IsPaused,
 			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds), NormLimit: inspection.NormLimit,
-			Version: GetProgramVersion(), Own: summarizeOwnHospital(inspection), SuspendedHospitals: []string{},
+			MaskLayerCount: inspection.Membership.Settings.GetMaskLayerCount(),
+			Version:        GetProgramVersion(), Own: summarizeOwnHospital(inspection), SuspendedHospitals: []string{},
 		}
 		for _, hospital := range inspection.Membership.Hospitals {
 			if hospital.IsSuspended {

@@ -22,8 +22,9 @@ export function renderNorms({ status, results, norm_limit: normLimit }) {
   });
 }
 
-export function renderFindings({ results, findings }) {
-  setContent("findings-note", `${results.filter((result) => result.investigated).length} of the last ${results.length} rounds`);
+export function renderFindings({ results, findings, mask_layer_count: maskLayerCount }) {
+  const layers = maskLayerCount > 1 ? "two mask layers" : "off with one mask layer";
+  setContent("findings-note", `${layers} · ${results.filter((result) => result.investigated).length} of the last ${results.length} rounds`);
   const rows = [...Map.groupBy(findings, (finding) => finding.round)].map(([round, group]) => createElement("li", {},
     createElement("span", { className: "badge guilty" }, "Guilty"), createElement("span", {}, `Round ${round}`),
     createElement("span", {}, ...group.flatMap(({ hospital }, index) => [index > 0 ? ", " : "", createElement("bdi", {}, hospital)]))));
