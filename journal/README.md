@@ -53,12 +53,13 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Federated evaluation, server optimizers and rollback](federated-evaluation.md) | The encoding of metrics and their noise, by [metric-tallies.md](metric-tallies.md) |
 | [Metrics as votes in random slots](metric-tallies.md) | |
 | [Model review of the norm test and investigations, before they were built](norm-design-review.md) | |
-| [How answers reach the ledger](investigation-ledger.md) | The second expansion of many masks, by [close-bound.md](close-bound.md) |
-| [Who answers an investigation, and from what](answering-investigations.md) | The fallback to memory and the runner's wait for check-ins, by [answer-deadline.md](answer-deadline.md) |
-| [Model review of the investigation code](investigation-review.md) | "Not fixed", by [silent-neighbors.md](silent-neighbors.md) |
+| [How answers reach the ledger](investigation-ledger.md) | All, by [mask-layers.md](mask-layers.md) |
+| [Who answers an investigation, and from what](answering-investigations.md) | All, by [mask-layers.md](mask-layers.md) |
+| [Model review of the investigation code](investigation-review.md) | All, by [mask-layers.md](mask-layers.md) |
 | [The sketch kernel](sketch-kernel.md) | |
-| [The deadline for answers](answer-deadline.md) | |
-| [What silence can hide](silent-neighbors.md) | |
+| [The deadline for answers](answer-deadline.md) | All, by [mask-layers.md](mask-layers.md) |
+| [What silence can hide](silent-neighbors.md) | All, by [mask-layers.md](mask-layers.md) |
+| [Evidence before the receipt: two mask layers](mask-layers.md) | |
 
 ## Workstations
 

@@ -123,8 +123,11 @@ func (investigator *Investigator) updateLoss() {
 	if !isSuspected || investigator.lossSuspectedAt.IsZero() {
 		investigator.lossSuspectedAt = now
 	}
-	isCertain := investigator.attemptedCount == len(committee.Keys)
-	if !investigator.hasReportedLoss && (isCertain || now.Sub(investigator.lossSuspectedAt) >= shareTimeout) {
+	// A validator that left with the investigated round may have held a needed share, even within the fault limit. The
+	// roster must then not wait for the faulty validators, at the price that they can void this one investigation.
+	hasDeparture := len(investigator.State.Snapshot.Departed) > 0
+	isFinal := investigator.attemptedCount == len(committee.Keys) || isSuspected && hasDeparture
+	if !investigator.hasReportedLoss && (isFinal || now.Sub(investigator.lossSuspectedAt) >= shareTimeout) {
 		investigator.hasReportedLoss = true
 		investigator.Ledger.Submit(protocol.PayloadFindings, wire.Encode(protocol.Findings{AreSharesLost: true}))
 	}

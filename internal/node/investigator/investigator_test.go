@@ -198,6 +198,27 @@ func TestVerdictSurvivesAChangeOfValidatorsAndARevocation(t *testing.T) {
 	}
 }
 
+// The departing validator holds one of the two shares that are needed, and a faulty one never releases its own.
+func TestRosterDoesNotWaitForTheSharesOfADepartedValidator(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 5, 1, nodetest.InvestigateEveryRound)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.ApproveChange(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-4"})
+	cluster.Upload(cluster.Workstations...)
+	for _, validator := range cluster.Validators[1:4] {
+		deleteShares(validator)
+	}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.From == 3 && len(envelope.ListPayloads(protocol.PayloadLayerShares)) > 0 {
+			envelope.IsDropped = true
+			cluster.Validators[3].Stop()
+			cluster.Validators[4].Stop()
+		}
+	}
+	requireOutcome(t, cluster, 1, auditlog.OutcomeFailed)
+}
+
 func TestLostSharesEndTheInvestigationAndCauseAnother(t *testing.T) {
 	t.Parallel()
 	for _, isValidatorDown := range []bool{false, true} {
