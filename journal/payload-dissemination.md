@@ -52,7 +52,7 @@ lowered the copies of a 16 MiB backlog from 1.3, 2.3 and 3.4 to 1.1, 1.8 and 2.4
 
 An outage left the fetch timeout doubled six times, so each withholding peer then cost 14 s. **Wrong guess:** doubling only when
 late answers arrive. On a shared downlink the copies delay that evidence, and the third case took over 4.8 copies. Now only the
-transfer time doubles, so small requests stay fast.
+transfer time doubles. That alone left 4 MiB payloads waiting for 21 s, so it also doubles only if bytes of the answer are arriving.
 
 ## Who can spend a quota
 

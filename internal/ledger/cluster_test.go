@@ -70,6 +70,8 @@ type node struct {
 	isByzantine bool
 	// alterMessage may change an outgoing message, and returns false to drop it.
 	alterMessage func(to *node, message *wire.Message) bool
+	// downlink is nil unless limitDownlink has been called for the node.
+	downlink *sharedDownlink
 	// extraLatency is added to each message to or from the node.
 	extraLatency time.Duration
 	// heightOffset falsifies the height in heartbeats.

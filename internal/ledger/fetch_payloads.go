@@ -26,14 +26,15 @@ type fetchWindow struct {
 	// requested lists the payloads of the outstanding request, and requestedBytes is their size.
 	requested      []Locator
 	requestedBytes int
+	// sourceBytes is what had arrived from the source of that request before it was sent.
+	sourceBytes int
 	// halvingCount applies to the size limit of a request, and doublingCount to its transfer time.
 	halvingCount, doublingCount int
 	// lateSources holds those whose requests have timed out since the last doubling or fast answer.
 	lateSources []*peer
 }
 
-// getTimeout doubles only the transfer time. Copies of a small answer cannot fill a link, so the doublings that an
-// outage leaves behind hardly delay it.
+// getTimeout doubles only the transfer time, because copies of a small answer cannot fill a link.
 func (window *fetchWindow) getTimeout(retryInterval time.Duration) time.Duration {
 	transferTime := transferSlackFactor * host.ComputeSlowLinkTime(window.requestedBytes)
 	return retryInterval + transferTime<<window.doublingCount
@@ -109,7 +110,7 @@ func (instance *instance) fetchPayloads(now time.Time, initialDelay, retryInterv
 		return
 	}
 	if isOutstanding {
-		window.recordTimeout(timer.source, instance.committee.GetThreshold())
+		window.recordTimeout(instance.findSlowSource(), instance.committee.GetThreshold())
 	}
 	window.selectPayloads(instance.iterateMissingPayloads)
 	if len(window.requested) == 0 {
@@ -122,8 +123,23 @@ func (instance *instance) fetchPayloads(now time.Time, initialDelay, retryInterv
 		timer.source = instance.selectSource(timer, window.requested[0].Height, true)
 	}
 	if timer.source != nil {
+		window.sourceBytes = instance.host.GetProgress(timer.source.key, KindPayloads).ReceivedBytes
 		instance.send(timer.source.key, KindPayloadRequest, window.requested)
 	}
+}
+
+// findSlowSource returns the source of the outstanding request if its answer is arriving or waits for the downlink,
+// and otherwise nil. An answer that an outage has lost says nothing about the rate of the link.
+func (instance *instance) findSlowSource() *peer {
+	source := instance.fetcher.payloads.source
+	if source == nil {
+		return nil
+	}
+	progress := instance.host.GetProgress(source.key, KindPayloads)
+	if progress.ReceivedBytes == instance.fetcher.window.sourceBytes && !progress.IsDownlinkFull {
+		return nil
+	}
+	return source
 }
 
 func (instance *instance) finishPayloadRequest(now time.Time, retryInterval time.Duration) {

@@ -18,6 +18,8 @@ type sharedDownlink struct {
 	queues        [][]wire.Message
 	receivedBytes []int
 	offeredBytes  int
+	// totalBytes counts all that has arrived from each sender.
+	totalBytes []int
 }
 
 func limitDownlink(receiver *node, bytesPerSecond int) *sharedDownlink {
@@ -25,7 +27,9 @@ func limitDownlink(receiver *node, bytesPerSecond int) *sharedDownlink {
 	link := &sharedDownlink{
 		receiver: receiver, bytesPerSecond: bytesPerSecond,
 		queues: make([][]wire.Message, len(nodes)), receivedBytes: make([]int, len(nodes)),
+		totalBytes: make([]int, len(nodes)),
 	}
+	receiver.downlink = link
 	for index, sender := range nodes {
 		sender.alterMessage = func(to *node, message *wire.Message) bool {
 			if to != receiver || message.Kind != KindPayloads {
@@ -52,7 +56,9 @@ func (link *sharedDownlink) transferBytes() {
 		}
 	}
 	for _, index := range senders {
-		link.receivedBytes[index] += link.bytesPerSecond / stepsPerSecond / len(senders)
+		shareBytes := link.bytesPerSecond / stepsPerSecond / len(senders)
+		link.receivedBytes[index] += shareBytes
+		link.totalBytes[index] += shareBytes
 		message := link.queues[index][0]
 		if link.receivedBytes[index] < len(message.Header) {
 			continue

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
@@ -60,6 +61,13 @@ func (process *process) Send(to identity.PublicKey, message wire.Message) {
 			}
 		})
 	}
+}
+
+func (process *process) GetProgress(from identity.PublicKey, _ wire.Kind) (progress host.Progress) {
+	if link := process.node.downlink; link != nil {
+		progress.ReceivedBytes = link.totalBytes[process.node.cluster.nodesByKey[from][0].index]
+	}
+	return progress
 }
 
 func (process *process) ReadRandom(buffer []byte) {

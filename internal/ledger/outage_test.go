@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,14 +10,16 @@ import (
 )
 
 func TestLostRequestsDoNotLengthenTheFetchTimeout(t *testing.T) {
-	cluster := startCluster(t, 7, Options{})
-	order := cluster.listNextLeaders(7)
-	lagging := order[6]
-	cluster.withholdPayloads(lagging)
-	order[1].submitBody("data")
-	cluster.RunFor(30 * time.Second)
-	dropMessages(order[:4], func(wire.Kind) bool { return false })
-	cluster.requireCaughtUp(lagging, time.Second)
+	for bodyBytes, timeout := range map[int]time.Duration{4: time.Second, 2 << 20: 2 * time.Second} {
+		cluster := startCluster(t, 7, Options{})
+		order := cluster.listNextLeaders(7)
+		lagging := order[6]
+		cluster.withholdPayloads(lagging)
+		order[1].submitBody(strings.Repeat("x", bodyBytes))
+		cluster.RunFor(30 * time.Second)
+		dropMessages(order[:4], func(wire.Kind) bool { return false })
+		cluster.requireCaughtUp(lagging, timeout)
+	}
 }
 
 func TestViewTimeoutReturnsToItsMinimumWithTheFirstFastCommit(t *testing.T) {
