@@ -56,7 +56,7 @@ func (opened *investigation) checkEvidence(verdict *auditlog.Verdict, accused *e
 	case layer.Layer != *opened.Layer:
 		return fmt.Errorf("the evidence is of layer %d, expected %d", layer.Layer, *opened.Layer)
 	case layout.ParameterCount < 1 || layout.ParameterCount > model.MaxUpdateLength ||
-		layout.RowCount < 1 || layout.RowCount > membership.MaxHospitals:
+		layout.RowCount < 1 || layout.RowCount > membership.MaxValidators:
 		return fmt.Errorf("the evidence has the invalid layout %+v", layout)
 	}
 	isFalse, err := layer.IsCommitmentFalse(make([]uint32, layout.ParameterCount), new(atomic.Bool))

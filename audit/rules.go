@@ -118,7 +118,7 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 	}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
 		state.hospitals[hospital.Name] = auditlog.Hospital{
-			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended,
+			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended, IsMember: hospital.IsMember,
 		}
 	}
 	for id, founder := range genesis.parsed.Membership.Workstations {
@@ -286,16 +286,16 @@ func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 }
 
 func (state *ledgerState) checkDecision(decision *auditlog.Decision) error {
-	memberCount, approvalCount := 0, 0
+	var validatorCount, approvalCount int
 	for name, hospital := range state.roundHospitals {
-		if !hospital.IsRemoved {
-			memberCount++
+		if !hospital.IsRemoved && !hospital.IsMember {
+			validatorCount++
 			if slices.Contains(decision.Approvers, name) {
 				approvalCount++
 			}
 		}
 	}
-	if quorum := identity.GetQuorum(memberCount); decision.Outcome == auditlog.OutcomeApplied &&
+	if quorum := identity.GetQuorum(validatorCount); decision.Outcome == auditlog.OutcomeApplied &&
 		approvalCount < quorum {
 		return fmt.Errorf("proposal %d is applied with the approval of %d hospitals, expected at least %d",
 			decision.Proposal, approvalCount, quorum)

@@ -21,7 +21,8 @@ func newPrepareCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "prepare SCENARIO", Short: "Found the consortium of a run on several machines", Args: cobra.ExactArgs(1),
 	}
-	addresses := command.Flags().StringSlice("addresses", nil, "HOST:PORT of each validator, separated by commas")
+	addresses := command.Flags().StringSlice("addresses", nil,
+		"HOST:PORT of each validator, separated by commas; members take the following ports of those hosts in turn")
 	directory := command.Flags().String("output", "", "new directory for the plan, to be copied to every machine")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		input, err := scenario.Load(arguments[0])

@@ -77,9 +77,9 @@ func newCommand() *cobra.Command {
 
 func (selected *options) validate() error {
 	for _, count := range selected.validatorCounts {
-		if count < membership.MinHospitals || count > membership.MaxHospitals {
+		if count < membership.MinValidators || count > membership.MaxValidators {
 			return fmt.Errorf("--validators holds %d, expected %d to %d",
-				count, membership.MinHospitals, membership.MaxHospitals)
+				count, membership.MinValidators, membership.MaxValidators)
 		}
 	}
 	if selected.seedCount < 1 || selected.workerCount < 1 {

@@ -52,7 +52,7 @@ type Approval struct {
 	Hospital string `json:"hospital"`
 }
 
-// Decision closes a proposal. With OutcomeApplied, Approvers holds a quorum of the hospitals of the round in Header.
+// Decision closes a proposal. With OutcomeApplied, Approvers holds a quorum of the validators of the round in Header.
 type Decision struct {
 	Header
 	Proposal  uint64   `json:"proposal"`
@@ -74,6 +74,8 @@ type Hospital struct {
 	SampleQuota uint64 `json:"sample_quota,omitempty"`
 	IsSuspended bool   `json:"suspended,omitempty"`
 	IsRemoved   bool   `json:"removed,omitempty"`
+	// IsMember is set for a hospital without a validator, which has no vote.
+	IsMember bool `json:"member,omitempty"`
 }
 
 // Workstation holds the whole new record of a workstation that was enrolled, changed or revoked. A name identifies

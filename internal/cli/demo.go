@@ -18,7 +18,7 @@ func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Train a diagnosis model on a whole consortium that runs on this machine",
-		Long: `Found a consortium, start one validator process for each hospital, and train a small diagnosis model on
+		Long: `Found a consortium, start one process for each hospital, and train a small diagnosis model on
 generated scans, with 5% dropouts. Each round's model is checked against the mean of the same updates,
 after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
 		Example: "  fedledger demo\n  fedledger demo --validators 4 --workstations 20 --malicious",
@@ -28,7 +28,7 @@ after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
 				return err
 			}
 			if !command.Flags().Changed("workstations") {
-				options.WorkstationCount = demoWorkstationsPerHospital * options.ValidatorCount
+				options.WorkstationCount = demoWorkstationsPerHospital * (options.ValidatorCount + options.MemberCount)
 			}
 			return demo.Run(command.Context(), options, command.OutOrStdout(), command.ErrOrStderr())
 		},
@@ -36,8 +36,9 @@ after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
 	flags := command.Flags()
 	flags.IntVar(&options.ValidatorCount, "validators", demoValidatorCount,
 		"number of hospitals, each with one validator")
+	flags.IntVar(&options.MemberCount, "members", 0, "number of further hospitals, each with only a gateway")
 	flags.IntVar(&options.WorkstationCount, "workstations", 0,
-		"number of workstations in all (default 40 for each validator)")
+		"number of workstations in all (default 40 for each hospital)")
 	flags.IntVar(&options.RoundCount, "rounds", 5, "number of training rounds")
 	flags.Uint64Var(&options.Seed, "seed", 1, "selects the dropouts and the order of the scans")
 	flags.StringVar(&options.Directory,

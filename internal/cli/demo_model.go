@@ -52,7 +52,7 @@ func addOwnModelMode(command *cobra.Command, options *demo.Options) {
 			options.ValidatorCount = ownModelValidatorCount
 		}
 		if !flags.Changed("workstations") {
-			options.WorkstationCount = options.ValidatorCount
+			options.WorkstationCount = options.ValidatorCount + options.MemberCount
 		}
 		if options.ExecutablePath, err = os.Executable(); err != nil {
 			return err

@@ -152,8 +152,8 @@ func newGenesisShowCommand() *cobra.Command {
 		return &report{description, func(table io.Writer) {
 			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of "+
 				"%d\nworkstations\t%d\nmodel\t%v, %d averaged parameters\n",
-				genesis.Name, fingerprint, isSigned, identity.GetQuorum(len(members.Hospitals)), len(members.Hospitals),
-				len(members.Workstations),
+				genesis.Name, fingerprint, isSigned, identity.GetQuorum(members.CountValidators()),
+				members.CountValidators(), len(members.Workstations),
 				genesis.Model, members.Manifest.CountParameters())
 			writeMembers(table, hospitals, enrolledSamples, members.Auditors, &members.Settings)
 			writeConfiguration(table, members.Configuration)
@@ -177,11 +177,11 @@ func writeMembers(
 	auditors []membership.Auditor, settings *membership.Settings,
 ) {
 	totalQuota := sumSampleQuotas(hospitals)
-	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples")
+	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples\tvalidator")
 	for _, hospital := range hospitals {
-		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d\n",
+		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d\t%t\n",
 			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key.FormatWithChecksum(), hospital.Address,
-			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name])
+			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name], !hospital.IsMember)
 	}
 	if len(auditors) > 0 {
 		fmt.Fprintln(table, "\nauditor\tkey\treads")

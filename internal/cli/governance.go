@@ -74,7 +74,8 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 	}
 	return &report{overview, func(table io.Writer) {
 		fmt.Fprintf(table, "round\t%d\nepoch\t%d\nquorum\t%d of %d\npaused\t%t\nmodel\t%v\n",
-			overview.Round, overview.Epoch, overview.Quorum, len(overview.Hospitals), overview.IsPaused, overview.Model)
+			overview.Round, overview.Epoch, overview.Quorum, len(membership.ListValidators(overview.Hospitals)),
+			overview.IsPaused, overview.Model)
 		writeMembers(table, overview.Hospitals, overview.EnrolledSamples, overview.Auditors, &overview.Settings)
 		writeConfiguration(table, overview.Configuration)
 		if len(overview.Proposals) > 0 {

@@ -34,6 +34,10 @@ func newProposeCommand() *cobra.Command {
 	return newGroupCommand("propose", "Propose a change, which counts as this hospital's approval",
 		newChangeCommand("add-hospital REQUEST", "Add the hospital of a request.json", governance.AddHospital,
 			parseHospitalRequest),
+		newChangeCommand("add-member REQUEST", "Add a hospital without a validator, from 'hospital init --member'",
+			governance.AddMember, parseHospitalRequest),
+		newChangeCommand("promote-member REQUEST", "Replace a member's gateway by the validator of a request.json",
+			governance.PromoteMember, parseHospitalRequest),
 		newChangeCommand("remove-hospital NAME", "Remove a hospital and revoke its workstations",
 			governance.RemoveHospital, parseNamedChange),
 		newChangeCommand("suspend-hospital NAME", "Keep a hospital's workstations out of rounds; its validator "+
@@ -143,6 +147,10 @@ func parseHospitalRequest(change *governance.Change, arguments []string, _ *mode
 	if count := len(request.Workstations); count > 0 {
 		return nil, fmt.Errorf("%s lists %d workstations, which only a founder's request may; run 'fedledger "+
 			"hospital init' again without --workstations, and enroll them afterwards", arguments[0], count)
+	}
+	if change.Kind != governance.ReplaceKey && request.Hospital.IsMember != (change.Kind == governance.AddMember) {
+		return nil, fmt.Errorf("%s has member=%t; only add-member takes a request from 'hospital init --member', "+
+			"and it takes no other", arguments[0], request.Hospital.IsMember)
 	}
 	*change = governance.NewValidatorChange(change.Kind, request.Hospital, request.Signature)
 	return nil, nil

@@ -30,14 +30,17 @@ func newHospitalInitCommand() *cobra.Command {
 	var application founding.Application
 	command := &cobra.Command{
 		Use:   "init --name NAME --address HOST:PORT",
-		Short: "Create a validator directory and the signed request to found or join a consortium",
+		Short: "Create a hospital's directory and the signed request to found or join a consortium",
 		Long: "Create keys/ and config.toml unless they exist, and write request.json, which holds nothing secret.\n" +
 			"An existing key or configuration is never changed.\n\n" + workstationListHelp,
 		Args: cobra.NoArgs,
 	}
 	directory, flags := addValidatorDirectoryFlag(command), command.Flags()
 	flags.StringVar(&application.Name, "name", "", "the hospital's name on the ledger")
-	flags.StringVar(&application.Address, "address", "", "host:port at which other hospitals dial the validator")
+	flags.StringVar(&application.Address, "address", "",
+		"host:port at which other hospitals dial the validator, or with --member the own workstations the gateway")
+	flags.BoolVar(&application.IsMember, "member", false,
+		"run only a gateway, which needs no open port and has no vote")
 	flags.IntVar(&application.Quota, "quota", 50, "the most workstations that the hospital may have enrolled at once")
 	flags.Uint64Var(&application.SampleQuota, "sample-quota", 0, "the most that its workstations' max_sample_count "+
 		"may add up to (default: the sum in --workstations, or else the median of the other hospitals)")

@@ -108,3 +108,7 @@ func (action *Action) Validate() error {
 		return action.Propose.Change.validate()
 	}
 }
+
+func (action *Action) isVote() bool {
+	return action.Propose != nil || action.Approve != 0 || action.Withdraw != 0
+}

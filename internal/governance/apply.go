@@ -12,36 +12,51 @@ import (
 func editMembership(
 	members *membership.Membership, edit func(*membership.Membership) error,
 ) (*membership.Membership, error) {
-	edited := *members
-	// An absent sample quota follows the enrollments, so it is fixed before they can change.
-	edited.Hospitals = members.ResolveSampleQuotas()
-	edited.Workstations = slices.Clone(members.Workstations)
-	edited.Auditors = slices.Clone(members.Auditors)
-	if err := edit(&edited); err != nil {
+	edited := cloneMembership(members)
+	if err := edit(edited); err != nil {
 		return nil, err
 	}
 	if err := edited.Validate(); err != nil {
 		return nil, err
 	}
-	return &edited, nil
+	return edited, nil
+}
+
+func cloneMembership(members *membership.Membership) *membership.Membership {
+	clone := *members
+	// An absent sample quota follows the enrollments, so it is fixed before they can change.
+	clone.Hospitals = members.ResolveSampleQuotas()
+	clone.Workstations = slices.Clone(members.Workstations)
+	clone.Auditors = slices.Clone(members.Auditors)
+	return &clone
 }
 
 // applyTo edits members. The caller validates the result.
 func (change *Change) applyTo(members *membership.Membership) error {
-	if change.Address != "" && slices.ContainsFunc(members.Hospitals, func(other membership.Hospital) bool {
+	if err := change.editRecords(members); err != nil {
+		return err
+	}
+	// A member's address is on its own network, so other hospitals may have the same one.
+	validators := membership.ListValidators(members.Hospitals)
+	isUsed := slices.ContainsFunc(validators, func(other membership.Hospital) bool {
 		return other.Address == change.Address && other.Name != change.Name
-	}) {
+	})
+	if isUsed && membership.FindHospital(validators, change.Name) >= 0 {
 		return fmt.Errorf("address %q is that of another hospital", change.Address)
 	}
-	if change.Kind == AddHospital || change.Kind == ReplaceKey || change.Kind == AddAuditor {
+	return nil
+}
+
+func (change *Change) editRecords(members *membership.Membership) error {
+	if change.hasRequest() || change.Kind == AddAuditor {
 		// One hospital could otherwise block the change by enrolling a workstation with the proposed key.
 		revokeWorkstations(members, func(workstation *membership.Workstation) bool {
 			return workstation.Key == change.Key
 		})
 	}
 	switch change.Kind {
-	case AddHospital:
-		members.Hospitals = append(members.Hospitals, change.getHospital())
+	case AddHospital, AddMember:
+		insertHospital(members, change.getHospital())
 		members.Hospitals = members.ResolveSampleQuotas()
 	case AddAuditor:
 		members.Auditors = append(members.Auditors,
@@ -70,6 +85,15 @@ func (change *Change) applyTo(members *membership.Membership) error {
 		return change.applyToHospital(members)
 	}
 	return nil
+}
+
+// insertHospital adds hospital as the last validator or the last member.
+func insertHospital(members *membership.Membership, hospital membership.Hospital) {
+	index := len(members.Hospitals)
+	if !hospital.IsMember {
+		index = members.CountValidators()
+	}
+	members.Hospitals = slices.Insert(members.Hospitals, index, hospital)
 }
 
 func (change *Change) applySettings(members *membership.Membership) error {
@@ -104,7 +128,19 @@ func (change *Change) applyToHospital(members *membership.Membership) error {
 		if hospital.Key == change.Key {
 			return fmt.Errorf("hospital %q already has key %v", change.Name, change.Key)
 		}
-		hospital.Key, hospital.ShareKey, hospital.Address = change.Key, change.ShareKey, change.Address
+		change.setKeys(hospital)
+	case PromoteMember:
+		if !hospital.IsMember {
+			return fmt.Errorf("hospital %q already has a validator", change.Name)
+		}
+		if hospital.Key == change.Key {
+			return fmt.Errorf("key %v is that of the member's gateway, expected a new one", change.Key)
+		}
+		promoted := *hospital
+		promoted.IsMember = false
+		change.setKeys(&promoted)
+		members.Hospitals = slices.Delete(members.Hospitals, index, index+1)
+		insertHospital(members, promoted)
 	case SetAddress:
 		hospital.Address = change.Address
 	case SetQuota:
@@ -115,6 +151,12 @@ func (change *Change) applyToHospital(members *membership.Membership) error {
 		hospital.IsSuspended = change.Kind == SuspendHospital
 	}
 	return nil
+}
+
+func (change *Change) setKeys(hospital *membership.Hospital) {
+	hospital.Key = change.Key
+	hospital.ShareKey = change.ShareKey
+	hospital.Address = change.Address
 }
 
 func revokeWorkstations(members *membership.Membership, isSelected func(*membership.Workstation) bool) {

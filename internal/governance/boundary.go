@@ -52,7 +52,7 @@ func (executor *Executor) Finish(unixMillis int64, isIdle bool) *Transition {
 		executor.closeProposal(transition, proposal)
 	}
 	executor.carryProposals(transition, undecided)
-	for _, hospital := range transition.Membership.Hospitals {
+	for _, hospital := range membership.ListValidators(transition.Membership.Hospitals) {
 		if index := membership.FindHospital(executor.current.Hospitals, hospital.Name); index < 0 ||
 			executor.current.Hospitals[index].ShareKey != hospital.ShareKey {
 			transition.State.ShareKeyTimes[hospital.Name] = unixMillis
@@ -72,8 +72,11 @@ func (transition *Transition) applyProposal(proposal *Proposal) {
 		proposal.Outcome, proposal.Reason = auditlog.OutcomeRejected, truncateReason(err)
 		return
 	}
-	proposal.Outcome, transition.Membership, transition.StartsEpoch = auditlog.OutcomeApplied, members,
-		proposal.Change.changesCommittee()
+	proposal.Outcome = auditlog.OutcomeApplied
+	transition.StartsEpoch = !slices.EqualFunc(
+		membership.ListValidators(transition.Membership.Hospitals), membership.ListValidators(members.Hospitals),
+		func(previous, next membership.Hospital) bool { return previous.Key == next.Key })
+	transition.Membership = members
 	if proposal.Change.ReplacesModel() {
 		transition.Replacement = new(proposal.Change)
 	}
@@ -124,6 +127,7 @@ func (executor *Executor) listChangedRecords(next *membership.Membership) (entri
 			Quota:       hospital.Quota,
 			SampleQuota: hospital.SampleQuota,
 			IsSuspended: hospital.IsSuspended,
+			IsMember:    hospital.IsMember,
 			IsRemoved:   membership.FindHospital(next.Hospitals, hospital.Name) < 0,
 		}
 	}

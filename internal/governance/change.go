@@ -20,6 +20,8 @@ type Kind string
 // Kinds of change, with the fields that each uses.
 const (
 	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, Quota, SampleQuota, RequestProof
+	AddMember       Kind = "add_member"       // As AddHospital, without ShareKey
+	PromoteMember   Kind = "promote_member"   // As ReplaceKey
 	RemoveHospital  Kind = "remove_hospital"  // Name
 	SuspendHospital Kind = "suspend_hospital" // Name
 	ResumeHospital  Kind = "resume_hospital"  // Name
@@ -101,7 +103,7 @@ func (change *Change) CheckModel(file []byte) error {
 func (change *Change) describe() (text string, stated Change) {
 	stated = Change{Kind: change.Kind, Name: change.Name}
 	switch change.Kind {
-	case AddHospital:
+	case AddHospital, AddMember:
 		stated.Address = change.Address
 		stated.Key = change.Key
 		stated.ShareKey = change.ShareKey
@@ -112,13 +114,19 @@ func (change *Change) describe() (text string, stated Change) {
 		if change.SampleQuota != 0 {
 			sampleQuota = fmt.Sprint("sample quota ", change.SampleQuota)
 		}
-		return fmt.Sprintf("add hospital %q at %q with quota %d, %s and key %v",
-			change.Name, change.Address, change.Quota, sampleQuota, change.Key), stated
-	case ReplaceKey:
+		verb := strings.ReplaceAll(string(change.Kind), "_", " ")
+		return fmt.Sprintf("%s %q at %q with quota %d, %s and key %v",
+			verb, change.Name, change.Address, change.Quota, sampleQuota, change.Key), stated
+	case ReplaceKey, PromoteMember:
 		stated.Address, stated.Key, stated.ShareKey = change.Address, change.Key, change.ShareKey
 		stated.RequestProof = change.RequestProof
-		return fmt.Sprintf("replace the validator of hospital %q with key %v at %q",
-			change.Name, change.Key, change.Address), stated
+		format := "replace the validator of hospital %q with key %v at %q"
+		if change.Kind == PromoteMember {
+			format = "give member %q a validator, with a vote, with key %v at %q"
+		} else if change.isForMember() {
+			format = "replace the gateway of member %q with key %v at %q"
+		}
+		return fmt.Sprintf(format, change.Name, change.Key, change.Address), stated
 	case SetAddress:
 		stated.Address = change.Address
 		return fmt.Sprintf("set the address of hospital %q to %q", change.Name, change.Address), stated
@@ -189,7 +197,7 @@ func (change Change) validate() error {
 		return fmt.Errorf("change has the unknown kind %q", change.Kind)
 	case !bytes.Equal(encoding, wire.Encode(stated)):
 		return fmt.Errorf("change sets a field that kind %q does not use", change.Kind)
-	case change.Kind == AddHospital || change.Kind == ReplaceKey:
+	case change.hasRequest():
 		return change.verifyRequest()
 	case change.Kind != SetModel && manifest == nil:
 		return nil
@@ -204,14 +212,17 @@ func (change Change) validate() error {
 	return manifest.Validate()
 }
 
-// changesCommittee reports whether change starts an epoch.
-func (change *Change) changesCommittee() bool {
-	return change.Kind == AddHospital || change.Kind == RemoveHospital || change.Kind == ReplaceKey
+// hasRequest reports whether change gives a hospital the keys of its signed request.
+func (change *Change) hasRequest() bool {
+	return slices.Contains([]Kind{AddHospital, AddMember, PromoteMember, ReplaceKey}, change.Kind)
 }
+
+// isForMember reports whether the request of change is for a gateway without a validator.
+func (change *Change) isForMember() bool { return change.ShareKey == escrow.PublicShareKey{} }
 
 func (change *Change) getHospital() membership.Hospital {
 	return membership.Hospital{
 		Name: change.Name, Address: change.Address, Key: change.Key, ShareKey: change.ShareKey,
-		Quota: change.Quota, SampleQuota: change.SampleQuota,
+		Quota: change.Quota, SampleQuota: change.SampleQuota, IsMember: change.Kind == AddMember,
 	}
 }

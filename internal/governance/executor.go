@@ -14,8 +14,9 @@ import (
 // Executor executes the actions of one round. A hospital is named by its index in that round.
 type Executor struct {
 	round uint64
-	// next is current with the hospitals' own changes so far. Each change replaces it.
+	// next is current with the hospitals' own changes so far. After the first it belongs to draft.
 	current, next *membership.Membership
+	draft         *draft
 	state         State
 	actionCounts  []int
 	outcomes      map[outcomeKey]Outcome
@@ -57,7 +58,7 @@ func (executor *Executor) GetNextMembership() *membership.Membership { return ex
 func (executor *Executor) ListOpenProposals() []Proposal { return executor.state.Open }
 
 func (executor *Executor) isApproved(proposal Proposal) bool {
-	return len(proposal.Approvers) >= identity.GetQuorum(len(executor.current.Hospitals))
+	return len(proposal.Approvers) >= identity.GetQuorum(executor.current.CountValidators())
 }
 
 // Execute applies submission, whose action has passed Validate, and returns the entries to append to the log.
@@ -82,6 +83,10 @@ func (executor *Executor) Check(hospital identity.HospitalIndex, action *Action)
 	if err := action.Validate(); err != nil {
 		return err
 	}
+	if !action.isVote() {
+		_, err := executor.prepareOwnAction(hospital, action)
+		return err
+	}
 	trial := *executor
 	trial.state.Open = slices.Clone(executor.state.Open)
 	_, _, err := trial.executeAction(hospital, action)
@@ -94,6 +99,8 @@ func (executor *Executor) executeAction(
 ) (proposalID uint64, entry any, err error) {
 	name := executor.current.Hospitals[hospital].Name
 	switch {
+	case action.isVote() && executor.current.Hospitals[hospital].IsMember:
+		return 0, nil, fmt.Errorf("hospital %q is a member, and only hospitals with a validator propose and vote", name)
 	case action.Propose != nil:
 		return executor.openProposal(name, action.Propose)
 	case action.Approve != 0:
@@ -102,14 +109,22 @@ func (executor *Executor) executeAction(
 	case action.Withdraw != 0:
 		return action.Withdraw, nil, executor.withdrawProposal(name, action.Withdraw)
 	}
-	next, err := editMembership(executor.next, func(members *membership.Membership) error {
-		return action.applyOwnAction(members, name)
-	})
-	if err == nil && (!slices.Equal(next.Workstations, executor.next.Workstations) ||
-		!slices.Equal(next.Hospitals, executor.next.ResolveSampleQuotas())) {
-		executor.next = next
+	edited, err := executor.prepareOwnAction(hospital, action)
+	if err != nil {
+		return 0, nil, err
 	}
-	return 0, nil, err
+	isChanged := executor.draft.commitExcerpt(edited)
+	if isChanged {
+		executor.next = executor.draft.members
+	}
+	return 0, nil, nil
+}
+
+func (executor *Executor) prepareOwnAction(hospital identity.HospitalIndex, action *Action) (*excerpt, error) {
+	if executor.draft == nil {
+		executor.draft = newDraft(executor.current)
+	}
+	return executor.draft.prepareAction(executor.current.Hospitals[hospital].Name, action)
 }
 
 func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint64, entry any, err error) {
@@ -204,7 +219,7 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 	members := executor.current
 	overview := &Overview{
 		Round:           executor.round,
-		Quorum:          identity.GetQuorum(len(members.Hospitals)),
+		Quorum:          identity.GetQuorum(members.CountValidators()),
 		IsPaused:        members.IsPaused,
 		Settings:        members.Settings,
 		Configuration:   members.Configuration,
@@ -212,6 +227,9 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		EnrolledSamples: members.SumEnrolledSamples(),
 		Auditors:        members.Auditors,
 		Proposals:       slices.Concat(executor.state.Closed, executor.state.Open),
+	}
+	if index := membership.FindHospital(members.Hospitals, hospital); index >= 0 {
+		overview.ActionCount = executor.actionCounts[index]
 	}
 	for index := range overview.Proposals {
 		if proposal := &overview.Proposals[index]; proposal.ID != proposalID {

@@ -222,7 +222,7 @@ func TestLargestEntriesFitALogTile(t *testing.T) {
 		address := findLongestAccepted("%s:1", character, membership.ValidateAddress)
 		for _, entry := range []any{
 			auditlog.Decision{
-				Approvers: slices.Repeat([]string{name}, membership.MaxHospitals),
+				Approvers: slices.Repeat([]string{name}, membership.MaxValidators),
 				Reason:    strings.Repeat(character, maxReasonBytes),
 			},
 			auditlog.Proposal{
@@ -230,7 +230,7 @@ func TestLargestEntriesFitALogTile(t *testing.T) {
 			},
 			auditlog.Epoch{
 				Validators: slices.Repeat([]auditlog.EpochValidator{{Hospital: name, Address: address}},
-					membership.MaxHospitals),
+					membership.MaxValidators),
 			},
 		} {
 			if size := len(auditlog.FormatEntry(entry)); size > auditlog.MaxEntryBytes {

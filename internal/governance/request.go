@@ -15,14 +15,14 @@ type RequestProof struct {
 	Signature   identity.Signature `json:"signature"`
 }
 
-// NewValidatorChange returns the AddHospital or ReplaceKey change for the request of hospital, which has signature and
-// lists no workstation or standby.
+// NewValidatorChange returns the change of kind for the request of hospital, which has signature and lists no
+// workstation or standby.
 func NewValidatorChange(kind Kind, hospital membership.Hospital, signature identity.Signature) Change {
 	change := Change{
 		Kind: kind, Name: hospital.Name, Address: hospital.Address, Key: hospital.Key, ShareKey: hospital.ShareKey,
 		RequestProof: RequestProof{hospital.Address, hospital.Quota, hospital.SampleQuota, signature},
 	}
-	if kind == AddHospital {
+	if kind == AddHospital || kind == AddMember {
 		change.Quota = hospital.Quota
 		change.SampleQuota = hospital.SampleQuota
 	}
@@ -34,7 +34,7 @@ func NewValidatorChange(kind Kind, hospital membership.Hospital, signature ident
 func (change *Change) verifyRequest() error {
 	proof := change.RequestProof
 	requested := membership.Hospital{
-		Name: change.Name, Key: change.Key, ShareKey: change.ShareKey,
+		Name: change.Name, Key: change.Key, ShareKey: change.ShareKey, IsMember: change.isForMember(),
 		Address: proof.Address, Quota: proof.Quota, SampleQuota: proof.SampleQuota,
 	}
 	digest := membership.ComputeRequestDigest(membership.RequestVersion, requested, nil)

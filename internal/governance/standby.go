@@ -23,7 +23,7 @@ func (enrollment *StandbyEnrollment) applyTo(members *membership.Membership, hos
 		return fmt.Errorf("the standby's possession_proof is not for hospital %q; "+
 			"'fedledger gateway init --hospital %q' writes one", hospital.Name, hospital.Name)
 	}
-	for _, other := range members.Hospitals {
+	for _, other := range membership.ListValidators(members.Hospitals) {
 		if other.Address == standby.Address {
 			return fmt.Errorf("address %q is that of the validator of hospital %q", standby.Address, other.Name)
 		}

@@ -85,6 +85,8 @@ type Overview struct {
 	EnrolledSamples map[string]uint64 `json:"enrolled_samples"`
 	// Manifest is that of the current model. It is nil in the overview for a proposal that has no manifest.
 	Manifest *model.Manifest `json:"-" cbor:"manifest,omitempty"`
+	// ActionCount is the Submission.Index that the round expects next from the operator's hospital.
+	ActionCount int `json:"-" cbor:"action_count,omitempty"`
 	// Proposals holds the latest closed proposals, then the open ones.
 	Proposals []Proposal `json:"proposals"`
 	// Workstations holds those of the operator's hospital, with the changes that take effect in the next round.

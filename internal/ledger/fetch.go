@@ -115,7 +115,7 @@ func (instance *instance) selectSource(timer *fetchTimer, height uint64, isCerti
 	return instance.ledger.peers.takeNext(func(peer *peer) bool {
 		isHolder := peer.hasExecuted(committee.Epoch, height) || isCertified && (asksAll || isSigner[peer.key])
 		// The fault limit does not cover standbys, so none of them gets a turn.
-		return isHolder && peer.isAlive(now) && !isStandbyIndex(instance.findAuthor(peer.key))
+		return isHolder && peer.isAlive(now) && !instance.isLightGateway(instance.findAuthor(peer.key))
 	})
 }
 

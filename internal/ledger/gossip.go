@@ -167,6 +167,9 @@ func (instance *instance) handleInventory(sender int, inventory *Inventory) erro
 		// The pool would drop the relayed payloads, so requests would only fill the sender's link again and again.
 		offers = offers[:min(len(offers), int(inventory.OwnCount))]
 	}
+	// The list covers light gateways only once one announces, because every event scans it.
+	missingCount := max(0, sender+1-len(instance.gossip.offers))
+	instance.gossip.offers = append(instance.gossip.offers, make([][]wire.Digest, missingCount)...)
 	instance.gossip.offers[sender] = slices.DeleteFunc(offers, instance.isPayloadKnown)
 	return nil
 }
@@ -227,7 +230,7 @@ func (instance *instance) requestOffers(now time.Time) {
 			backoff := earlierBackoffs[digest]
 			isDue := backoff.admitPeer(peer, now)
 			if isDue {
-				backoff.recordRequest(peer, instance.committee.GetThreshold(), now)
+				backoff.recordRequest(peer, instance.committee, now)
 				isRequested[digest] = true
 				locators = append(locators, Locator{Digest: digest})
 			}

@@ -64,11 +64,12 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 		round:       config.Application.GetRound(),
 		chain:       newChain(start),
 		roundTrips:  newRoundTripMeter(len(committee.Keys), config.Host.Now()),
-		gossip:      gossip{offers: make([][]wire.Digest, int(identity.FirstStandby)+len(committee.Keys))},
+		gossip:      gossip{offers: make([][]wire.Digest, len(committee.Keys))},
 		accuser:     accuser{cases: make([]accusation, len(committee.Keys))},
 	}
 	ledger.instance = instance
 	instance.pool = mempool.NewPool(instance.self, instance.round)
+	instance.pool.GetQuota = instance.getQuota
 	if previous != nil && previous.committee.Epoch == committee.Epoch {
 		instance.replica = previous.replica
 	} else {

@@ -92,8 +92,7 @@ func New(config Config) *Ledger {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Options.ViewTimeout = cmp.Or(config.Options.ViewTimeout, DefaultViewTimeout)
 	if config.GetHospitals == nil {
-		withoutStandbys := make([]membership.Hospital, identity.FirstStandby)
-		config.GetHospitals = func() []membership.Hospital { return withoutStandbys }
+		config.GetHospitals = func() []membership.Hospital { return nil }
 	}
 	if config.OnFork == nil {
 		config.OnFork = panicOnFork

@@ -84,7 +84,7 @@ func (instance *instance) handleMessage(from identity.PublicKey, message wire.Me
 		return nil
 	case message.Kind == KindInventory && instance.self >= 0:
 		return consensus.Dispatch(message, epoch, sender, instance.handleInventory)
-	case isStandbyIndex(sender):
+	case instance.isLightGateway(sender):
 		return nil
 	case message.Kind == KindPing:
 		return consensus.Dispatch(message, epoch, sender, instance.handlePing)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 	"time"
+
+	"tavora.example/fedledger/internal/identity"
 )
 
 // maxOfferDelay is the time of a whole answer at about 15 Mbit/s. It also bounds what lost answers can cost.
@@ -34,8 +36,8 @@ func (backoff *offerBackoff) admitPeer(peer int, now time.Time) bool {
 	return now.After(backoff.dueAt) || !slices.Contains(backoff.retriedPeers, peer)
 }
 
-func (backoff *offerBackoff) recordRequest(peer, threshold int, now time.Time) {
-	if len(backoff.askedValidators) >= threshold {
+func (backoff *offerBackoff) recordRequest(peer int, committee *identity.Committee, now time.Time) {
+	if len(backoff.askedValidators) >= committee.GetThreshold() {
 		backoff.retryAt = now.Add(min(now.Sub(backoff.honestAskedAt), maxOfferDelay))
 		backoff.dueAt = time.Time{}
 		if slices.Contains(backoff.retriedPeers, peer) {
@@ -44,8 +46,8 @@ func (backoff *offerBackoff) recordRequest(peer, threshold int, now time.Time) {
 		backoff.retriedPeers = append(backoff.retriedPeers, peer)
 		return
 	}
-	// The fault limit does not cover standbys.
-	if !isStandbyIndex(peer) && !slices.Contains(backoff.askedValidators, peer) {
+	// The fault limit does not cover light gateways.
+	if peer < len(committee.Keys) && !slices.Contains(backoff.askedValidators, peer) {
 		backoff.askedValidators = append(backoff.askedValidators, peer)
 		backoff.honestAskedAt = now
 	}

@@ -6,39 +6,28 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/protocol"
 )
 
-// A standby gateway takes no part in consensus. It fetches the blocks that validators' heartbeats announce, and submits
-// payloads under its own author index. Its key can change in any round, whereas a validator's changes with the epoch.
+// A light gateway, which is a member's or a standby, takes no part in consensus. It submits payloads under its own
+// author index. Its key and index can change in any round, whereas a validator's change with the epoch.
 
-func isStandbyIndex(author int) bool { return author >= int(identity.FirstStandby) }
+func (instance *instance) isLightGateway(author int) bool {
+	return author >= len(instance.committee.Keys)
+}
 
-// findAuthor returns the index of the validator or the standby that has key in the current round, or -1.
+// findAuthor returns the index of the validator or the light gateway that has key in the current round, or -1.
 func (instance *instance) findAuthor(key identity.PublicKey) int {
 	index := instance.committee.FindIndex(key)
 	if index >= 0 {
 		return index
 	}
-	if hospital := membership.FindStandby(instance.ledger.config.GetHospitals(), key); hospital >= 0 {
-		return int(identity.HospitalIndex(hospital).GetStandby())
-	}
-	return -1
+	return membership.FindLightGateway(instance.ledger.config.GetHospitals(), key)
 }
 
-// isAuthorInRange reports whether the author of payload is a validator, or the standby index of a hospital.
-func (instance *instance) isAuthorInRange(payload *protocol.Payload) bool {
-	hospital := int(payload.Author)
-	if payload.IsByStandby() {
-		hospital -= int(identity.FirstStandby)
-	}
-	return hospital < len(instance.committee.Keys)
-}
-
-// getAuthorKey returns the key that author has in the current round. It is zero for a standby that is not enrolled.
+// getAuthorKey returns the key that author has in the current round. It is zero for a gateway that is not enrolled.
 func (instance *instance) getAuthorKey(author int) identity.PublicKey {
-	if isStandbyIndex(author) {
-		return instance.ledger.config.GetHospitals()[identity.GatewayIndex(author).GetHospital()].Standby.Key
+	if instance.isLightGateway(author) {
+		return membership.GetGatewayKey(instance.ledger.config.GetHospitals(), identity.GatewayIndex(author))
 	}
 	return instance.committee.Keys[author]
 }
@@ -51,7 +40,7 @@ func (instance *instance) isStandby() bool {
 // it only after that, so a validator that lags merely votes later.
 func (instance *instance) isAuthorKeyUnknown(entry *mempool.Entry) bool {
 	isCertified := instance.chain.certifiedDigests[entry.Digest]
-	return entry.Payload.IsByStandby() && entry.Payload.Round > instance.round && !isCertified
+	return instance.isLightGateway(int(entry.Payload.Author)) && entry.Payload.Round > instance.round && !isCertified
 }
 
 // resumeEarlyEntries queues the entries that have waited for their author's key and no longer need to.
@@ -91,7 +80,8 @@ func (instance *instance) hasStandbyCaughtUp() bool {
 // answers use none of the hospital's wide-area link.
 func (instance *instance) findLocalSource(height uint64) *peer {
 	author := instance.findAuthor(instance.ledger.self)
-	if !isStandbyIndex(author) {
+	if author < 0 || instance.self >= 0 ||
+		!instance.committee.HasValidator(identity.GatewayIndex(author).GetHospital()) {
 		return nil
 	}
 	local := instance.ledger.peers.byKey[instance.committee.Keys[identity.GatewayIndex(author).GetHospital()]]

@@ -11,7 +11,8 @@ import (
 
 // Such a payload would otherwise move between the two queues, and start an empty job each time.
 func TestEvictedPayloadOfALaterRoundLeavesTheValidationQueues(t *testing.T) {
-	lagging := &instance{pool: mempool.NewPool(0, 0)}
+	committee := &identity.Committee{Keys: make([]identity.PublicKey, 4)}
+	lagging := &instance{committee: committee, pool: mempool.NewPool(0, 0)}
 	author := identity.ValidatorIndex(identity.HospitalIndex(1).GetStandby())
 	evicted := &mempool.Entry{Payload: &protocol.Payload{Author: author, Round: 1}, Digest: wire.Digest{1}}
 	if !lagging.isAuthorKeyUnknown(evicted) {

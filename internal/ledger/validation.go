@@ -55,7 +55,7 @@ func (instance *instance) handlePayloads(sender int, payloads *[]protocol.Payloa
 		if err := instance.checkPayload(&payload); err != nil {
 			return err
 		}
-		if !isStandbyIndex(sender) || sender == int(payload.Author) {
+		if !instance.isLightGateway(sender) || sender == int(payload.Author) {
 			instance.addPayload(&payload, sender)
 		}
 	}
@@ -64,11 +64,11 @@ func (instance *instance) handlePayloads(sender int, payloads *[]protocol.Payloa
 
 func (instance *instance) checkPayload(payload *protocol.Payload) error {
 	committee := instance.committee
-	if payload.Epoch != committee.Epoch || !instance.isAuthorInRange(payload) ||
+	if payload.Epoch != committee.Epoch || payload.Author.GetGateway() >= identity.GatewayIndexLimit ||
 		len(payload.Body) > protocol.MaxPayloadBodyBytes {
-		return fmt.Errorf("%w: payload of epoch %d, author %d and %d bytes, expected epoch %d, one of %d hospitals "+
+		return fmt.Errorf("%w: payload of epoch %d, author %d and %d bytes, expected epoch %d, an author below %d "+
 			"and at most %d bytes", ErrInvalidMessage,
-			payload.Epoch, payload.Author, len(payload.Body), committee.Epoch, len(committee.Keys),
+			payload.Epoch, payload.Author, len(payload.Body), committee.Epoch, identity.GatewayIndexLimit,
 			protocol.MaxPayloadBodyBytes)
 	}
 	return nil
@@ -114,13 +114,13 @@ func (instance *instance) planValidation(entry *mempool.Entry, isWatching bool) 
 	sender := entry.GetSender()
 	task.authorKey = instance.getAuthorKey(int(entry.Payload.Author))
 	// A standby's connection proves nothing, because its key may have been replaced since the payload arrived.
-	isDirect := sender == int(entry.Payload.Author) && !entry.Payload.IsByStandby()
+	isDirect := sender == int(entry.Payload.Author) && !instance.isLightGateway(int(entry.Payload.Author))
 	if isDirect && sender == instance.self {
 		task.isSigned = true
 		return task
 	}
 	// A standby's key of an ended round is no longer known. A block may still hold its payload, which has no effect.
-	isVoid := entry.Payload.IsByStandby() && entry.Payload.Round < instance.round
+	isVoid := instance.isLightGateway(int(entry.Payload.Author)) && entry.Payload.Round < instance.round
 	canDefer := isVoid || instance.chain.certifiedDigests[entry.Digest] || task.checksBody && isDirect && isWatching
 	task.checksSignature, task.isSigned = !canDefer, !canDefer
 	if instance.chain.certifiedDigests[entry.Digest] && entry.Payload.Kind.IsLegacy() {

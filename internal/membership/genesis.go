@@ -63,16 +63,17 @@ func (charter *Charter) GetCommittee() *identity.Committee {
 
 // Sign returns a founding hospital's signature of charter.
 func (charter *Charter) Sign(key *identity.PrivateKey) identity.Signature {
-	return key.Sign(charter.computeFoundingDigest())
+	return key.Sign(charter.ComputeFoundingDigest())
 }
 
-func (charter *Charter) computeFoundingDigest() wire.Digest {
+// ComputeFoundingDigest returns what each founder signs.
+func (charter *Charter) ComputeFoundingDigest() wire.Digest {
 	return wire.Domain{Ledger: charter.ComputeLedgerID()}.Hash("founding")
 }
 
 // VerifySignatures requires the signature of every founding hospital.
 func (genesis *Genesis) VerifySignatures() error {
-	digest := genesis.computeFoundingDigest()
+	digest := genesis.ComputeFoundingDigest()
 	for _, hospital := range genesis.Membership.Hospitals {
 		if !hospital.Key.Verify(digest, genesis.Signatures[hospital.Name]) {
 			return fmt.Errorf("the signature of hospital %q is missing or is for other content", hospital.Name)

@@ -12,13 +12,13 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// Hospital is a member of the consortium and its validator.
+// Hospital takes part in the consortium with a validator or, as a member, with only a gateway.
 type Hospital struct {
 	Name string `json:"name"`
-	// Address is the host and port at which others dial the validator.
+	// Address is the host and port at which others dial the validator, or a member's workstations its gateway.
 	Address  string                `json:"address"`
 	Key      identity.PublicKey    `json:"key"`
-	ShareKey escrow.PublicShareKey `json:"share_key"`
+	ShareKey escrow.PublicShareKey `json:"share_key,omitzero"`
 	// Quota is the most workstations that the hospital may have enrolled at once.
 	Quota int `json:"quota"`
 	// SampleQuota limits the sum of MaxSampleCount over those workstations, and so the hospital's credit in a round.
@@ -28,6 +28,8 @@ type Hospital struct {
 	IsSuspended bool `json:"suspended,omitempty"`
 	// Standby is enrolled and revoked by the hospital alone.
 	Standby Standby `json:"standby,omitzero"`
+	// IsMember is set for a hospital without a validator. Key is then that of its gateway, and ShareKey is zero.
+	IsMember bool `json:"member,omitempty"`
 }
 
 // Workstation is one enrollment. Its ID is its index in Membership.Workstations. ID, name and hospital never change.
@@ -48,7 +50,7 @@ type Auditor struct {
 	IsLogOnly bool `json:"log_only,omitempty"`
 }
 
-// Membership is the consortium as of one round. A hospital's index is its validator's index.
+// Membership is the consortium as of one round. Hospitals lists the members last.
 type Membership struct {
 	Hospitals    []Hospital     `json:"hospitals"`
 	Workstations []Workstation  `json:"workstations"`
@@ -73,7 +75,7 @@ func (membership *Membership) IsLogOnlyAuditor(key identity.PublicKey) bool {
 // NewCommittee returns the validator set of hospitals in an epoch of ledger.
 func NewCommittee(ledger wire.Digest, epoch uint64, hospitals []Hospital) *identity.Committee {
 	committee := &identity.Committee{Ledger: ledger, Epoch: epoch}
-	for _, hospital := range hospitals {
+	for _, hospital := range ListValidators(hospitals) {
 		committee.Keys = append(committee.Keys, hospital.Key)
 	}
 	return committee
@@ -84,10 +86,11 @@ func FindHospital(hospitals []Hospital, name string) int {
 	return slices.IndexFunc(hospitals, func(hospital Hospital) bool { return hospital.Name == name })
 }
 
-// Directory answers look-ups about the workstations of one Membership.
+// Directory answers look-ups about the workstations and gateways of one Membership.
 type Directory struct {
 	membership      *Membership
 	idsByKey        map[identity.PublicKey]uint32
+	gatewaysByKey   map[identity.PublicKey]identity.GatewayIndex
 	hospitalIndexes []int // by workstation ID; -1 if the workstation cannot take part
 	eligibleCounts  []int // by hospital index
 }
@@ -97,6 +100,7 @@ func NewDirectory(membership *Membership) *Directory {
 	directory := &Directory{
 		membership:      membership,
 		idsByKey:        make(map[identity.PublicKey]uint32, len(membership.Workstations)),
+		gatewaysByKey:   indexGateways(membership.Hospitals),
 		hospitalIndexes: slices.Repeat([]int{-1}, len(membership.Workstations)),
 		eligibleCounts:  make([]int, len(membership.Hospitals)),
 	}
@@ -105,8 +109,8 @@ func NewDirectory(membership *Membership) *Directory {
 		indexesByName[hospital.Name] = index
 	}
 	for id, workstation := range membership.Workstations {
-		index, isMember := indexesByName[workstation.Hospital]
-		if !isMember || workstation.IsRevoked {
+		index, isListed := indexesByName[workstation.Hospital]
+		if !isListed || workstation.IsRevoked {
 			continue
 		}
 		directory.idsByKey[workstation.Key] = uint32(id)

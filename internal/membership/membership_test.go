@@ -30,7 +30,7 @@ func TestUnsafeSettingsAreNamed(t *testing.T) {
 }
 
 func TestDefaultSettingsAreValidForEachSize(t *testing.T) {
-	for count := membership.MinHospitals; count <= membership.MaxHospitals; count++ {
+	for count := membership.MinValidators; count <= membership.MaxValidators; count++ {
 		if err := new(membership.GetDefaultSettings()).Validate(count); err != nil {
 			t.Errorf("%d hospitals: %v", count, err)
 		}

@@ -20,7 +20,7 @@ type Settings struct {
 	SubmitTimeout Duration `json:"submit_timeout"`
 	// GracePeriod bounds how long a deadline notice waits for gateways with a batch in progress.
 	GracePeriod Duration `json:"grace_period"`
-	// MinNeighborHospitals is m of the abort rule. With 0 it follows the number of hospitals: f+1+⌊f/4⌋.
+	// MinNeighborHospitals is m of the abort rule. With 0 it follows the number of validators: f+1+⌊f/4⌋.
 	MinNeighborHospitals int `json:"min_neighbor_hospitals"`
 	// MinSurvivorFraction applies to the enrollment outside the f largest hospitals.
 	MinSurvivorFraction float64 `json:"min_survivor_fraction"`
@@ -58,7 +58,7 @@ type Settings struct {
 
 // Limits on settings.
 const (
-	// MaxBatchSize keeps a manifest below protocol.MaxPayloadBodyBytes with MaxHospitals hospitals.
+	// MaxBatchSize keeps a manifest below protocol.MaxPayloadBodyBytes with MaxValidators validators.
 	MaxBatchSize      = 1024
 	maxBatchBudget    = 1024
 	maxRetainedRounds = 4096
@@ -83,24 +83,24 @@ func GetDefaultSettings() Settings {
 	}
 }
 
-// GetMinNeighborHospitals returns m for a consortium of hospitalCount hospitals.
-func (settings *Settings) GetMinNeighborHospitals(hospitalCount int) int {
+// GetMinNeighborHospitals returns m for a consortium of validatorCount validators.
+func (settings *Settings) GetMinNeighborHospitals(validatorCount int) int {
 	if settings.MinNeighborHospitals != 0 {
 		return settings.MinNeighborHospitals
 	}
-	faultLimit := identity.GetFaultLimit(hospitalCount)
+	faultLimit := identity.GetFaultLimit(validatorCount)
 	return faultLimit + 1 + faultLimit/4
 }
 
 // Validate refuses settings that could expose an update or keep rounds from ending.
-func (settings *Settings) Validate(hospitalCount int) error {
+func (settings *Settings) Validate(validatorCount int) error {
 	return errors.Join(
 		checkRange("round_period", settings.RoundPeriod, 0, Duration(maxTimeout)),
 		checkRange("check_in_timeout", settings.CheckInTimeout, Duration(minTimeout), Duration(maxTimeout)),
 		checkRange("submit_timeout", settings.SubmitTimeout, Duration(minTimeout), Duration(maxTimeout)),
 		checkRange("grace_period", settings.GracePeriod, Duration(minTimeout), Duration(maxTimeout)),
-		checkRange("min_neighbor_hospitals", settings.GetMinNeighborHospitals(hospitalCount),
-			identity.GetThreshold(hospitalCount), identity.GetQuorum(hospitalCount)-1),
+		checkRange("min_neighbor_hospitals", settings.GetMinNeighborHospitals(validatorCount),
+			identity.GetThreshold(validatorCount), identity.GetQuorum(validatorCount)-1),
 		checkRange("min_survivor_fraction", settings.MinSurvivorFraction, 0.01, 1),
 		checkRange("max_sample_count", settings.MaxSampleCount, 1, MaxSampleCount),
 		checkRange("max_batch_size", settings.MaxBatchSize, 1, MaxBatchSize),

@@ -27,12 +27,14 @@ func (standby Standby) ValidateAddresses() error {
 	return cmp.Or(ValidateAddress(standby.Address), ValidateAddress(standby.GetLocalAddress()))
 }
 
-// FindStandby returns the index of the hospital whose standby has key, or -1.
-func FindStandby(hospitals []Hospital, key identity.PublicKey) int {
-	for index := range hospitals {
-		// Anyone can sign for the zero key, so it must not match a hospital without a standby.
-		if standby := &hospitals[index].Standby; standby.Key == key && standby.IsEnrolled() {
-			return index
+// FindLightGateway returns the identity.GatewayIndex of the member's gateway or the standby that has key, or -1.
+func FindLightGateway(hospitals []Hospital, key identity.PublicKey) int {
+	for index := range identity.HospitalIndex(len(hospitals)) {
+		switch hospital := &hospitals[index]; {
+		case hospital.IsMember && hospital.Key == key:
+			return int(index.GetGateway())
+		case hospital.Standby.Key == key && hospital.Standby.IsEnrolled(): // Anyone can sign for the zero key.
+			return int(index.GetStandby())
 		}
 	}
 	return -1

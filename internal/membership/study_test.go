@@ -25,7 +25,7 @@ func TestInvalidStudySettingsAreRefused(t *testing.T) {
 		name, value, _ := strings.Cut(assignment, "=")
 		err := settings.Update(map[string]string{name: value})
 		if err == nil {
-			err = settings.Validate(MinHospitals)
+			err = settings.Validate(MinValidators)
 		}
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s gives the error %v, expected %q", assignment, err, expected)

@@ -25,13 +25,14 @@ func (directory *Directory) ComputeMinSurvivorCount() int {
 	for index, hospital := range directory.membership.Hospitals {
 		restoredCounts[index] = max(directory.eligibleCounts[index], min(nameCounts[hospital.Name], hospital.Quota))
 	}
-	return directory.membership.Settings.ComputeMinSurvivorCount(directory.eligibleCounts, restoredCounts)
+	members := directory.membership
+	return members.Settings.ComputeMinSurvivorCount(members.CountValidators(), directory.eligibleCounts, restoredCounts)
 }
 
 // ComputeMinSurvivorCount returns that minimum for hospitals with eligibleCounts workstations, of which any f may have
 // their restoredCounts instead.
-func (settings *Settings) ComputeMinSurvivorCount(eligibleCounts, restoredCounts []int) int {
-	faultLimit := identity.GetFaultLimit(len(eligibleCounts))
+func (settings *Settings) ComputeMinSurvivorCount(validatorCount int, eligibleCounts, restoredCounts []int) int {
+	faultLimit := identity.GetFaultLimit(validatorCount)
 	var enrolledCount, reachableCount int
 	// The sum of counts without the k largest is the maximum, over all limits, of Σ min(count, limit) − k·limit. For
 	// one limit, the best hospitals to restore are simply those that gain the most.

@@ -32,7 +32,8 @@ func TestSurvivorMinimumIsTheLargestThatAnyCoalitionCouldRestore(t *testing.T) {
 		}
 		expected := max(membership.MinSurvivorCount, min((enrolledCount+3)/4, reachableCount))
 		settings := membership.Settings{MinSurvivorFraction: 0.25}
-		if actual := settings.ComputeMinSurvivorCount(eligibleCounts, restoredCounts); actual != expected {
+		actual := settings.ComputeMinSurvivorCount(len(eligibleCounts), eligibleCounts, restoredCounts)
+		if actual != expected {
 			t.Fatalf("the minimum is %d, expected %d", actual, expected)
 		}
 		if limit := membership.SumWithoutLargest(eligibleCounts, faultLimit); expected > max(limit, 2) {

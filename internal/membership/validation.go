@@ -1,18 +1,25 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
 // Limits on a membership.
 const (
-	MinHospitals = 4
-	// MaxHospitals gives a quorum of 99. Package note opens at most 100 signature lines.
-	MaxHospitals = 148
+	MinValidators = 4
+	// MaxValidators gives a quorum of 99. Package note opens at most 100 signature lines.
+	MaxValidators = 148
+	MaxHospitals  = MaxValidators
+	// MaxTotalHospitals counts the members too.
+	MaxTotalHospitals = int(identity.FirstStandby)
+	// MaxTotalQuota bounds the sum of the quotas, and so the roster. Two shares for each workstation fit one payload.
+	MaxTotalQuota = 65_000
 	// MaxWorkstations counts revoked enrollments too.
-	MaxWorkstations = 100_000
+	MaxWorkstations = NamesPerQuota * MaxTotalQuota
 	// NamesPerQuota times its quota is the most names that a hospital may ever enroll. They are reserved for it
 	// within MaxWorkstations, so no hospital can use up another's.
 	NamesPerQuota   = 3
@@ -26,10 +33,12 @@ const (
 // Validate checks the limits, and that names and keys are unique.
 func (membership *Membership) Validate() error {
 	for _, err := range []error{
-		checkRange("the number of hospitals", len(membership.Hospitals), MinHospitals, MaxHospitals),
+		checkMembersAreLast(membership.Hospitals),
+		checkRange("the number of hospitals", len(membership.Hospitals), MinValidators, MaxTotalHospitals),
+		checkRange("the number of validators", membership.CountValidators(), MinValidators, MaxValidators),
 		checkRange("the number of workstations", len(membership.Workstations), 0, MaxWorkstations),
 		checkRange("the number of auditors", len(membership.Auditors), 0, MaxAuditors),
-		membership.Settings.Validate(len(membership.Hospitals)),
+		membership.Settings.Validate(membership.CountValidators()),
 		membership.Manifest.Validate(),
 		membership.Configuration.Validate(),
 	} {
@@ -37,8 +46,17 @@ func (membership *Membership) Validate() error {
 			return err
 		}
 	}
+	return membership.ValidateRecords()
+}
+
+// ValidateRecords is the part of Validate that also holds for any subset of the records.
+func (membership *Membership) ValidateRecords() error {
 	seen := uniquenessCheck{names: map[string]bool{}, owners: map[identity.PublicKey]string{}}
 	enrolledCounts, nameCounts, reservedCount := map[string]int{}, map[string]int{}, len(membership.Workstations)
+	isListed := map[string]bool{}
+	for _, hospital := range membership.Hospitals {
+		isListed[hospital.Name] = true
+	}
 	for _, workstation := range membership.Workstations {
 		if err := seen.addName("workstation", workstation.Name); err != nil {
 			return err
@@ -53,7 +71,7 @@ func (membership *Membership) Validate() error {
 			membership.Settings.MaxSampleCount); err != nil {
 			return fmt.Errorf("workstation %q: %w (the consortium's setting)", workstation.Name, err)
 		}
-		if FindHospital(membership.Hospitals, workstation.Hospital) < 0 {
+		if !isListed[workstation.Hospital] {
 			return fmt.Errorf("workstation %q belongs to hospital %q, which is not a member",
 				workstation.Name, workstation.Hospital)
 		}
@@ -82,8 +100,8 @@ func (membership *Membership) Validate() error {
 		reservedCount += max(0, NamesPerQuota*hospital.Quota-nameCounts[hospital.Name])
 	}
 	if reservedCount > MaxWorkstations {
-		return fmt.Errorf("the quotas reserve %d workstation names (%d for each unit), expected at most %d",
-			reservedCount, NamesPerQuota, MaxWorkstations)
+		return fmt.Errorf("the quotas reserve %d workstation names (%d for each unit), expected at most %d; "+
+			"all quotas together may be %d", reservedCount, NamesPerQuota, MaxWorkstations, MaxTotalQuota)
 	}
 	for _, auditor := range membership.Auditors {
 		if err := seen.add("auditor", auditor.Name, auditor.Key); err != nil {
@@ -101,7 +119,13 @@ func (hospital *Hospital) validate(enrolledCount int) error {
 		return fmt.Errorf("quota is %d, expected %d (its enrolled workstations) to %d",
 			hospital.Quota, enrolledCount, MaxWorkstations)
 	}
-	return hospital.ShareKey.Validate()
+	if !hospital.IsMember {
+		return hospital.ShareKey.Validate()
+	}
+	if hospital.ShareKey != (escrow.PublicShareKey{}) {
+		return errors.New("a member has a share key, expected none")
+	}
+	return nil
 }
 
 type uniquenessCheck struct {

@@ -52,7 +52,7 @@ func TestArraysOfNullsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 func repeatValue[T any](value T, count int) []T { return slices.Repeat([]T{value}, count) }
 
 func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
-	const validatorCount, memberCount = membership.MaxHospitals, membership.MaxBatchSize
+	const validatorCount, memberCount = membership.MaxValidators, membership.MaxBatchSize
 	const groupSize = protocol.MaxGroupSize
 	scheme := escrow.Scheme{Threshold: identity.GetThreshold(validatorCount), MaskLayerCount: 2}
 	commitments := make([]byte, scheme.GetCommitmentsLength())

@@ -33,7 +33,7 @@ func (opening *Opening) GetCommittee() *identity.Committee {
 
 // GetLayout returns the erasure code's layout of an update.
 func (opening *Opening) GetLayout() dispersal.Layout {
-	return dispersal.NewLayout(opening.GetUpdateLength(), len(opening.Hospitals))
+	return dispersal.NewLayout(opening.GetUpdateLength(), len(membership.ListValidators(opening.Hospitals)))
 }
 
 // GetUpdateLength returns the number of integers in an update.
@@ -46,6 +46,8 @@ func (opening *Opening) GetUpdateLength() int {
 type Roster struct {
 	Domain  wire.Domain
 	Members MemberList
+	// ValidatorCount is n, from which the degree of the neighbor graph follows.
+	ValidatorCount int
 	// WeightCap limits the weight of each member, which is otherwise its sample count.
 	WeightCap uint32
 	// TotalWeight is the sum of the members' weights.

@@ -50,8 +50,8 @@ func (kind PayloadKind) GetBodyLimits() wire.Limits {
 	return wire.Limits{MaxBytes: MaxPayloadBodyBytes, MaxItemCount: 10 << 10}
 }
 
-// Payload is one validator's input to the ledger. It has an effect only in its own round. A standby gateway submits
-// certificates too, with its identity.GatewayIndex as Author.
+// Payload is one validator's input to the ledger. It has an effect only in its own round. A light gateway submits
+// certificates too, and a member its own governance actions, with its identity.GatewayIndex as Author.
 type Payload struct {
 	_         struct{} `cbor:",toarray"`
 	Epoch     uint64
@@ -61,9 +61,6 @@ type Payload struct {
 	Body      []byte
 	Signature identity.Signature
 }
-
-// IsByStandby reports whether Author names a standby gateway.
-func (payload *Payload) IsByStandby() bool { return payload.Author.GetGateway().IsStandby() }
 
 // ComputeDigest returns the digest that the author signs and that blocks order. It excludes the signature.
 func (payload *Payload) ComputeDigest(ledger wire.Digest) wire.Digest {

@@ -54,5 +54,5 @@ func (roster *Roster) countOutsideLargestHospitals(isSelected func(position int)
 			counts[member.Hospital]++
 		}
 	}
-	return membership.SumWithoutLargest(counts, identity.GetFaultLimit(len(counts)))
+	return membership.SumWithoutLargest(counts, identity.GetFaultLimit(roster.ValidatorCount))
 }

@@ -23,15 +23,14 @@ type ChainView interface {
 	GetHead(gateway identity.GatewayIndex, hospital identity.HospitalIndex) *Batch
 }
 
+type chainID struct {
+	gateway  identity.GatewayIndex
+	hospital identity.HospitalIndex
+}
+
 // GetHead implements ChainView.
 func (state *State) GetHead(gateway identity.GatewayIndex, hospital identity.HospitalIndex) *Batch {
-	for _, head := range state.Heads {
-		commitment := head.GetCommitment()
-		if commitment.Gateway == gateway && commitment.Hospital == hospital {
-			return head
-		}
-	}
-	return nil
+	return state.headsByChain[chainID{gateway, hospital}]
 }
 
 // getHeadDigest returns the digest of the head of the chain of commitment, or zero.
@@ -98,7 +97,9 @@ func (state *State) decideBatch(batch *Batch) {
 }
 
 func (state *State) extendChain(batch *Batch) {
-	parent := batch.GetCommitment().Parent
+	commitment := batch.GetCommitment()
+	parent := commitment.Parent
+	state.headsByChain[chainID{commitment.Gateway, commitment.Hospital}] = batch
 	state.verdicts[batch.Digest] = VerdictAccepted
 	state.Batches = append(state.Batches, batch)
 	state.Heads = slices.DeleteFunc(state.Heads, func(head *Batch) bool { return head.Digest == parent })

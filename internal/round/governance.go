@@ -30,7 +30,7 @@ func (snapshot *Snapshot) getMaxArtifactBytes() int {
 }
 
 func (state *State) executeGovernance(payload *protocol.Payload) {
-	for _, entry := range state.Governance.Execute(payload.Author.GetHospital(),
+	for _, entry := range state.Governance.Execute(payload.Author.GetGateway().GetHospital(),
 		decodeValidated[governance.Submission](payload)) {
 		state.appendEntry(entry)
 	}
@@ -56,12 +56,12 @@ func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Cha
 func (state *State) startEpoch(next *Snapshot) {
 	next.Domain.Epoch++
 	epoch := auditlog.Epoch{Header: state.newHeader(auditlog.TypeEpoch), Epoch: next.Domain.Epoch}
-	for _, hospital := range next.Membership.Hospitals {
+	for _, hospital := range membership.ListValidators(next.Membership.Hospitals) {
 		epoch.Validators = append(epoch.Validators, newEpochValidator(hospital))
 	}
 	state.appendEntry(epoch)
 	committee := membership.NewCommittee(next.Domain.Ledger, next.Domain.Epoch, next.Membership.Hospitals)
-	for _, hospital := range state.Membership.Hospitals {
+	for _, hospital := range membership.ListValidators(state.Membership.Hospitals) {
 		if committee.FindIndex(hospital.Key) < 0 {
 			next.Departed = append(next.Departed, newEpochValidator(hospital))
 		}

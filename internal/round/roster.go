@@ -55,6 +55,7 @@ func (state *State) sealRoster() {
 	state.removeGuiltyCheckIns()
 	roster := &Roster{positions: map[uint32]int{}, hospitalCounts: state.completedCounts}
 	roster.Domain = state.Domain
+	roster.ValidatorCount = len(state.Committee.Keys)
 	roster.parameterCount = state.Layout.ParameterCount
 	var sampleCount uint64
 	for position, workstation := range slices.Sorted(maps.Keys(state.CheckIns)) {

@@ -67,6 +67,7 @@ type State struct {
 	// creditIndexes holds the log index of each credited workstation's entry.
 	creditIndexes       map[uint32]int64
 	creditedSampleCount uint64
+	headsByChain        map[chainID]*Batch
 	// earlyBatches holds the batches that were ordered before their parent, by its digest.
 	earlyBatches map[wire.Digest][]*Batch
 	// completedCounts counts, by hospital, the workstations that have finished the current phase.
@@ -124,10 +125,11 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		Frontier:         snapshot.Frontier.Clone(),
 		UnixMillis:       snapshot.UnixMillis,
 		CheckIns:         map[uint32]*protocol.CheckIn{},
-		RecoveryMessages: make([][]byte, len(members.Hospitals)),
+		RecoveryMessages: make([][]byte, members.CountValidators()),
 		Governance:       governance.NewExecutor(snapshot.Domain.Round, snapshot.Governance, members),
 		evaluation:       snapshot.Evaluation,
 		creditIndexes:    map[uint32]int64{},
+		headsByChain:     map[chainID]*Batch{},
 		earlyBatches:     map[wire.Digest][]*Batch{},
 		verdicts:         map[wire.Digest]Verdict{},
 		resultVotes:      map[identity.ValidatorIndex]protocol.Result{},
@@ -221,7 +223,7 @@ func (state *State) GetTime() time.Time { return time.UnixMilli(state.UnixMillis
 func (state *State) enterPhase(phase protocol.Phase) {
 	state.Phase = phase
 	state.noticeTimes = map[protocol.PayloadKind]map[identity.ValidatorIndex]int64{}
-	state.completedCounts = make([]int, len(state.Committee.Keys))
+	state.completedCounts = make([]int, len(state.Membership.Hospitals))
 }
 
 func (state *State) newHeader(entryType string) auditlog.Header {

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
@@ -18,8 +19,10 @@ const maxEvidenceBytes = 32 << 10
 // ValidatePayload checks all of payload that does not depend on the state. A certificate's quorum includes honest
 // validators, which have checked its workstations' signatures and enrollment, so those are not checked again.
 func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) error {
-	if payload.IsByStandby() && !payload.Kind.IsCertificate() {
-		return fmt.Errorf("standby gateway %d submits kind %d, expected a certificate", payload.Author, payload.Kind)
+	author := payload.Author.GetGateway()
+	isMemberAction := payload.Kind == protocol.PayloadGovernance && !author.IsStandby()
+	if committee.IsLightGateway(author) && !payload.Kind.IsCertificate() && !isMemberAction {
+		return fmt.Errorf("light gateway %d submits kind %d, expected a certificate", payload.Author, payload.Kind)
 	}
 	domain := committee.GetDomain(payload.Round)
 	switch payload.Kind {
@@ -87,9 +90,9 @@ func validateBody[T any](payload *protocol.Payload, validate func(*T) error) err
 // CheckGroupShape checks the sizes and indexes in group.
 func CheckGroupShape(committee *identity.Committee, group *protocol.CheckInGroup) error {
 	if count := len(group.CheckIns); count == 0 || count > protocol.MaxGroupSize ||
-		int(group.Hospital) >= len(committee.Keys) {
+		int(group.Hospital) >= membership.MaxTotalHospitals {
 		return fmt.Errorf("group has %d check-ins of hospital %d, expected 1 to %d of a hospital below %d",
-			count, group.Hospital, protocol.MaxGroupSize, len(committee.Keys))
+			count, group.Hospital, protocol.MaxGroupSize, membership.MaxTotalHospitals)
 	}
 	// GetCheckInClaim requires the exact length, which depends on the round.
 	scheme := escrow.Scheme{Threshold: committee.GetThreshold(), MaskLayerCount: escrow.MaxMaskLayerCount}

@@ -24,7 +24,7 @@ const minValidatorCount = 4
 
 // Options describes a demo.
 type Options struct {
-	ValidatorCount, WorkstationCount, RoundCount int
+	ValidatorCount, MemberCount, WorkstationCount, RoundCount int
 	// Seed selects the dropouts and the order of the scans. Keys and masks are always random.
 	Seed uint64
 	// Directory, which must not exist, receives the keys and data and is kept. The default is a temporary one.
@@ -50,12 +50,15 @@ func (options Options) overrideSettings(settings membership.Settings) membership
 // Validate names the first flag whose value is invalid.
 func (options Options) Validate() error {
 	switch {
-	case options.ValidatorCount < minValidatorCount || options.ValidatorCount > membership.MaxHospitals:
+	case options.ValidatorCount < minValidatorCount || options.ValidatorCount > membership.MaxValidators:
 		return fmt.Errorf("--validators is %d, expected %d to %d",
-			options.ValidatorCount, minValidatorCount, membership.MaxHospitals)
-	case options.WorkstationCount < options.ValidatorCount:
-		return fmt.Errorf("--workstations is %d, expected at least one for each of %d validators",
-			options.WorkstationCount, options.ValidatorCount)
+			options.ValidatorCount, minValidatorCount, membership.MaxValidators)
+	case options.MemberCount < 0 || options.countHospitals() > membership.MaxTotalHospitals:
+		return fmt.Errorf("--members is %d, expected 0 to %d",
+			options.MemberCount, membership.MaxTotalHospitals-options.ValidatorCount)
+	case options.WorkstationCount < options.countHospitals():
+		return fmt.Errorf("--workstations is %d, expected at least one for each of %d hospitals",
+			options.WorkstationCount, options.countHospitals())
 	case options.HasMaliciousWorkstation && options.RoundCount < attackRound:
 		return fmt.Errorf("--rounds is %d, expected at least %d with --malicious", options.RoundCount, attackRound)
 	case options.HasTakeover && options.RoundCount < takeoverRound:
@@ -70,9 +73,11 @@ func (options Options) Validate() error {
 	return settings.Validate(options.ValidatorCount)
 }
 
+func (options Options) countHospitals() int { return options.ValidatorCount + options.MemberCount }
+
 // countWorkstations returns the number of workstations of hospital. No hospital has more than hospital 0.
 func (options Options) countWorkstations(hospital int) int {
-	return (options.WorkstationCount + options.ValidatorCount - 1 - hospital) / options.ValidatorCount
+	return (options.WorkstationCount + options.countHospitals() - 1 - hospital) / options.countHospitals()
 }
 
 // task is what a consortium trains. Its rounds run back to back.
@@ -99,7 +104,7 @@ func runConsortium(
 	if err != nil {
 		return fmt.Errorf("create the consortium's directory: %w", err)
 	}
-	ports, err := localcluster.ReservePorts(options.ValidatorCount + 2)
+	ports, err := localcluster.ReservePorts(options.countHospitals() + 2)
 	if err != nil {
 		return err
 	}
@@ -158,6 +163,7 @@ func describeConsortium(options Options, task task, addresses []string) localclu
 	for hospital, address := range addresses {
 		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{
 			Address: address, WorkstationCount: options.countWorkstations(hospital),
+			IsMember:  hospital >= options.ValidatorCount,
 			Configure: func(configuration *config.Config) { configuration.TimeoutFactor = task.timeoutFactor },
 		})
 	}

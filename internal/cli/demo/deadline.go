@@ -35,7 +35,7 @@ func measureSubmitTimeout(options Options, initialModel []byte) (time.Duration, 
 	})
 	timePerRun := time.Since(startTime) / time.Duration(len(runErrors))
 	work := submitWorkPerWorkstation*options.WorkstationCount +
-		submitWorkPerValidatorPair*options.ValidatorCount*options.ValidatorCount
+		submitWorkPerValidatorPair*options.ValidatorCount*options.countHospitals()
 	return (minSubmitTimeout + time.Duration(work)*timePerRun).Round(100 * time.Millisecond), errors.Join(runErrors...)
 }
 

@@ -27,6 +27,9 @@ func Run(ctx context.Context, options Options, output, progressOutput io.Writer)
 	fmt.Fprintf(output, "%d hospitals with one validator each, %d workstations, %d scans, %d parameters.\n",
 		options.ValidatorCount, options.WorkstationCount, options.WorkstationCount*synthetic.SampleCount,
 		manifest.CountParameters())
+	if options.MemberCount > 0 {
+		fmt.Fprintf(output, "%d more hospitals are members, with a gateway and no validator.\n", options.MemberCount)
+	}
 	fmt.Fprintf(output, "Dropouts in each round: %d. They check in and then stay silent, so uploads end at their "+
 		"deadline, after %v.\n",
 		countDropouts(options.WorkstationCount), submitTimeout)
@@ -50,7 +53,7 @@ func Run(ctx context.Context, options Options, output, progressOutput io.Writer)
 }
 
 func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output io.Writer) error {
-	accuracy, err := synthetic.MeasureAccuracy(initialModel, fleet.options.ValidatorCount)
+	accuracy, err := synthetic.MeasureAccuracy(initialModel, fleet.options.countHospitals())
 	if err != nil {
 		return err
 	}
@@ -71,7 +74,7 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 		if record.result.IsModelApplied {
 			appliedCount++
 		}
-		if accuracy, err = synthetic.MeasureAccuracy(record.nextModel, fleet.options.ValidatorCount); err != nil {
+		if accuracy, err = synthetic.MeasureAccuracy(record.nextModel, fleet.options.countHospitals()); err != nil {
 			return err
 		}
 		fleet.progress.clearLine()
@@ -96,7 +99,7 @@ func compareWithLoneHospital(fleet *fleet, roundCount int, accuracy float64, out
 	options, name := fleet.options, localcluster.GetHospitalName(0)
 	fleet.progress.startStep("training "+name+" alone", 0)
 	loneAccuracy, err := synthetic.MeasureAccuracy(synthetic.TrainAlone(0, options.countWorkstations(0), roundCount,
-		options.Seed), options.ValidatorCount)
+		options.Seed), options.countHospitals())
 	if err != nil {
 		return err
 	}

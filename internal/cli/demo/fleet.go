@@ -58,7 +58,7 @@ func newFleet(
 		return nil, err
 	}
 	fleet := &fleet{options: options, layout: layout, progress: progress}
-	for hospital := range options.ValidatorCount {
+	for hospital := range options.countHospitals() {
 		for index := range options.countWorkstations(hospital) {
 			if config.Key, err = workstation.LoadKey(layout.GetWorkstationDirectory(len(fleet.members))); err != nil {
 				return nil, err

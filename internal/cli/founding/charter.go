@@ -30,19 +30,26 @@ type Terms struct {
 	Configuration membership.Configuration
 }
 
-// Assemble returns an unsigned genesis file. Hospitals and workstations are numbered in the order of requests.
+// Assemble returns an unsigned genesis file. Hospitals and workstations are numbered in the order of requests, except
+// that members follow the hospitals with a validator.
 func Assemble(terms Terms, requests []*Request) (*membership.Genesis, error) {
 	members := membership.Membership{
 		Auditors: terms.Auditors, Settings: terms.Settings, Manifest: *terms.Manifest,
 		Configuration: terms.Configuration,
 	}
+	var memberHospitals []membership.Hospital
 	for _, request := range requests {
 		if err := request.Verify(); err != nil {
 			return nil, err
 		}
-		members.Hospitals = append(members.Hospitals, request.Hospital)
+		if request.Hospital.IsMember {
+			memberHospitals = append(memberHospitals, request.Hospital)
+		} else {
+			members.Hospitals = append(members.Hospitals, request.Hospital)
+		}
 		members.Workstations = append(members.Workstations, request.Workstations...)
 	}
+	members.Hospitals = slices.Concat(members.Hospitals, memberHospitals)
 	draft := &membership.Genesis{Charter: membership.Charter{
 		Version:           membership.GenesisVersion,
 		Name:              terms.Name,

@@ -36,17 +36,47 @@ func InitializeHospital(
 		return nil, nil, err
 	}
 	keyDirectory := config.GetKeyDirectory(directory)
-	if err = CreateKeys(directory); errors.Is(err, fs.ErrExist) {
+	if application.IsMember {
+		_, err = createIdentity(directory)
+	} else {
+		err = CreateKeys(directory)
+	}
+	if errors.Is(err, fs.ErrExist) {
 		keptPaths = append(keptPaths, keyDirectory)
-		if _, err = keyfile.LoadShareKeys(keyDirectory); errors.Is(err, fs.ErrNotExist) {
-			_, err = keyfile.CreateShareKey(keyDirectory)
-		}
+		err = completeKeys(directory, application.IsMember)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	request, err = CreateRequest(directory, application)
 	return request, keptPaths, err
+}
+
+// completeKeys gives a validator's identity key a share key if it has none. It refuses to change the role of a key.
+func completeKeys(directory string, isMember bool) error {
+	keyDirectory := config.GetKeyDirectory(directory)
+	_, err := keyfile.LoadShareKeys(keyDirectory)
+	hasShareKey := !errors.Is(err, fs.ErrNotExist)
+	switch {
+	case isMember && hasShareKey:
+		return fmt.Errorf("%s holds a validator's keys, expected a new directory for a member", keyDirectory)
+	case isMember:
+		return nil
+	case IsLightGateway(directory):
+		return fmt.Errorf("%s holds a gateway's key, expected --member or a new directory", keyDirectory)
+	case !hasShareKey:
+		_, err = keyfile.CreateShareKey(keyDirectory)
+	}
+	return err
+}
+
+// IsLightGateway reports whether directory was initialized for a member or for a standby gateway.
+func IsLightGateway(directory string) bool {
+	if request, err := LoadRequest(filepath.Join(directory, RequestFileName)); err == nil {
+		return request.Hospital.IsMember
+	}
+	_, err := os.Stat(filepath.Join(directory, StandbyFileName))
+	return err == nil
 }
 
 // createConfiguration writes the default configuration, or returns the path of an existing one. An empty listenAddress

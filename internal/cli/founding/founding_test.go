@@ -38,7 +38,7 @@ func newPublicKey() (key identity.PublicKey) {
 }
 
 func createFounders(t testing.TB) (directories []string, requests []*Request, terms Terms) {
-	for index := range membership.MinHospitals {
+	for index := range membership.MinValidators {
 		directory := t.TempDir()
 		requireNoError(t, errors.Join(CreateKeys(directory), config.Write(directory, config.GetDefault())))
 		request, err := CreateRequest(directory, Application{

@@ -40,7 +40,9 @@ type Application struct {
 	Standby membership.Standby
 
 	Name string
-	// Address is the host and port at which others will dial the validator.
+	// IsMember asks for a gateway and no validator.
+	IsMember bool
+	// Address is the host and port at which others will dial the validator, or workstations a member's gateway.
 	Address string
 	Quota   int
 	// SampleQuota is 0 for the sum of the MaxSampleCount of Workstations.
@@ -72,14 +74,17 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 	if err != nil {
 		return nil, err
 	}
-	shareKeys, err := keyfile.LoadShareKeys(config.GetKeyDirectory(directory))
-	if err != nil {
-		return nil, err
-	}
 	request := &Request{Version: membership.RequestVersion, Hospital: membership.Hospital{
 		Name: application.Name, Address: application.Address, Quota: application.Quota,
-		Key: key.GetPublicKey(), ShareKey: shareKeys[len(shareKeys)-1].GetPublicKey(), Standby: application.Standby,
+		Key: key.GetPublicKey(), Standby: application.Standby, IsMember: application.IsMember,
 	}}
+	if !application.IsMember {
+		shareKeys, err := keyfile.LoadShareKeys(config.GetKeyDirectory(directory))
+		if err != nil {
+			return nil, err
+		}
+		request.Hospital.ShareKey = shareKeys[len(shareKeys)-1].GetPublicKey()
+	}
 	for _, workstation := range application.Workstations {
 		workstation.Hospital = application.Name
 		request.Workstations = append(request.Workstations, workstation)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
 )
@@ -36,7 +37,7 @@ type Options struct {
 // NewValidatorCommand returns the command with which the fedledger binary at path runs the validator at index.
 func NewValidatorCommand(path string, layout Layout, index int) *exec.Cmd {
 	group := "validator"
-	if _, isStandby := SplitIndex(index); isStandby {
+	if founding.IsLightGateway(layout.GetValidatorDirectory(index)) {
 		group = "gateway"
 	}
 	return exec.Command(path, group, "run", "--directory", layout.GetValidatorDirectory(index))

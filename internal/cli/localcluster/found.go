@@ -33,6 +33,8 @@ type Consortium struct {
 type Hospital struct {
 	Address          string
 	WorkstationCount int
+	// IsMember gives the hospital a gateway and no validator. Members follow all other hospitals.
+	IsMember bool
 	// DashboardAddress is empty for no dashboard, because validators on one machine cannot share the default port.
 	DashboardAddress string
 	// Configure, if set, changes the validator's configuration, which by default listens on Address.
@@ -42,7 +44,7 @@ type Hospital struct {
 	ConfigureStandby func(*config.Config)
 }
 
-// Found runs every step of package founding for all hospitals of consortium, in a directory without keys.
+// Found creates all hospitals of consortium and their genesis file, in a directory without keys.
 func Found(layout Layout, consortium Consortium) (*membership.Genesis, error) {
 	auditorKey, err := keyfile.CreateIdentity(layout.GetAuditorDirectory())
 	if err != nil {
@@ -84,10 +86,11 @@ func Found(layout Layout, consortium Consortium) (*membership.Genesis, error) {
 		}))
 }
 
-// InstallGenesis gives genesis to the validators and the standby gateways of hospitals.
+// InstallGenesis links the genesis file of layout into the directories of all processes of hospitals.
 func InstallGenesis(layout Layout, genesis *membership.Genesis, hospitals []int) error {
 	for _, index := range ListProcesses(genesis, hospitals) {
-		err := founding.InstallGenesis(layout.GetValidatorDirectory(index), genesis)
+		path := config.ResolvePath(layout.GetValidatorDirectory(index), config.GetDefault().GenesisPath)
+		err := os.Link(layout.GetGenesisPath(), path)
 		if err != nil {
 			return err
 		}
@@ -99,6 +102,7 @@ func createHospital(layout Layout, consortium Consortium, index, firstWorkstatio
 	hospital, directory := consortium.Hospitals[index], layout.GetValidatorDirectory(index)
 	application := founding.Application{
 		Name: GetHospitalName(index), Address: hospital.Address, Quota: hospital.WorkstationCount,
+		IsMember: hospital.IsMember,
 	}
 	for id := firstWorkstation; id < firstWorkstation+hospital.WorkstationCount; id++ {
 		key, err := keyfile.CreateIdentity(layout.GetWorkstationDirectory(id))
@@ -114,24 +118,33 @@ func createHospital(layout Layout, consortium Consortium, index, firstWorkstatio
 	configuration.ListenAddress, configuration.InitialModelPath = hospital.Address,
 		filepath.Join("..", "..", modelFileName)
 	configuration.DashboardAddress = hospital.DashboardAddress
+	if hospital.IsMember {
+		configuration.InitialModelPath = ""
+	}
 	if hospital.Configure != nil {
 		hospital.Configure(&configuration)
 	}
-	if err := errors.Join(founding.CreateKeys(directory), config.Write(directory, configuration)); err != nil {
+	err := config.Write(directory, configuration)
+	if err != nil {
 		return nil, err
 	}
-	var err error
 	application.Standby, err = createStandby(layout, hospital, index)
 	if err != nil {
 		return nil, err
 	}
-	return founding.CreateRequest(directory, application)
+	request, _, err := founding.InitializeHospital(directory, application, "")
+	return request, err
 }
 
 func collectSignatures(layout Layout, charter *membership.Charter) (*membership.Genesis, error) {
+	// SignDraft would validate and hash the whole charter again for each of up to a thousand hospitals.
+	digest := charter.ComputeFoundingDigest()
 	signatures := make([]identity.Signature, len(charter.Membership.Hospitals))
-	if err := forEachHospital(len(signatures), func(index int) (err error) {
-		_, signatures[index], err = founding.SignDraft(layout.GetValidatorDirectory(index), charter)
+	if err := forEachHospital(len(signatures), func(index int) error {
+		key, err := keyfile.LoadIdentity(config.GetKeyDirectory(layout.GetValidatorDirectory(index)))
+		if err == nil {
+			signatures[index] = key.Sign(digest)
+		}
 		return err
 	}); err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ func TestStartReportsAValidatorThatExits(t *testing.T) {
 	layout := Layout{t.TempDir()}
 	consortium := Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 1}
 	consortium.Manifest, consortium.Model = model.NewFlatModel(1)
-	for index, address := range reservePorts(t, membership.MinHospitals).Addresses {
+	for index, address := range reservePorts(t, membership.MinValidators).Addresses {
 		consortium.Hospitals = append(consortium.Hospitals, Hospital{Address: address, WorkstationCount: index})
 	}
 	genesis, err := Found(layout, consortium)

@@ -28,7 +28,7 @@ const testTimeout = 3 * time.Minute
 
 // startConsortium runs 4 validators whose workstations never check in.
 func startConsortium(t *testing.T) (context.Context, localcluster.Layout) {
-	ports, err := localcluster.ReservePorts(membership.MinHospitals)
+	ports, err := localcluster.ReservePorts(membership.MinValidators)
 	requireNoError(t, err)
 	layout := localcluster.Layout{Directory: t.TempDir()}
 	consortium := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 1}
@@ -127,7 +127,7 @@ func TestConcurrentActionsExecuteOnceAcrossRounds(t *testing.T) {
 	const connectionsPerHospital, actionCount = 2, 3
 	ctx, layout := startConsortium(t)
 	var operators sync.WaitGroup
-	for index := range connectionsPerHospital * membership.MinHospitals {
+	for index := range connectionsPerHospital * membership.MinValidators {
 		hospital := index / connectionsPerHospital
 		client := connectOperator(ctx, t, layout, hospital)
 		operators.Go(func() {
@@ -154,7 +154,7 @@ func TestConcurrentActionsExecuteOnceAcrossRounds(t *testing.T) {
 	operators.Wait()
 	client := connectOperator(ctx, t, layout, 0)
 	outcome, err := client.Submit(ctx, newProposal(governance.Change{Kind: governance.PauseTraining}), nil)
-	if requireNoError(t, err); outcome.Proposal != 1+connectionsPerHospital*membership.MinHospitals*actionCount {
+	if requireNoError(t, err); outcome.Proposal != 1+connectionsPerHospital*membership.MinValidators*actionCount {
 		t.Errorf("the last proposal has ID %d, expected one proposal for each action", outcome.Proposal)
 	}
 }

@@ -89,8 +89,9 @@ func (participation *Participation) MakeCheckIn(random io.Reader, sampleCount ui
 		return protocol.Request{}, fmt.Errorf("sample count is %d, expected 1 to the enrolled max_sample_count of %d",
 			sampleCount, participation.enrollment.MaxSampleCount)
 	}
-	recipients := make([]escrow.PublicShareKey, len(participation.opening.Hospitals))
-	for index, hospital := range participation.opening.Hospitals {
+	validators := membership.ListValidators(participation.opening.Hospitals)
+	recipients := make([]escrow.PublicShareKey, len(validators))
+	for index, hospital := range validators {
 		recipients[index] = hospital.ShareKey
 	}
 	deal, err := escrow.NewDeal(random, domain, participation.enrollment.ID,

@@ -34,7 +34,7 @@ func BenchmarkRoster(b *testing.B) {
 		})
 		b.Run(fmt.Sprintf("neighbors/members=%d", memberCount), func(b *testing.B) {
 			for b.Loop() {
-				mask.NewGraph(wire.Domain{}, digest, wire.Digest{}, members).ListNeighbors(memberCount / 2)
+				mask.NewGraph(wire.Domain{}, digest, wire.Digest{}, members, 60).ListNeighbors(memberCount / 2)
 			}
 		})
 	}

@@ -5,9 +5,14 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
-// listStandbys returns the standby gateways of hospitals, each with the address for its own workstations.
+// listStandbys returns the light gateways of hospitals, each with the address for its own workstations.
 func listStandbys(hospitals []membership.Hospital) (standbys []auditlog.EpochValidator) {
 	for _, hospital := range hospitals {
+		if hospital.IsMember {
+			standbys = append(standbys, auditlog.EpochValidator{
+				Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key,
+			})
+		}
 		if standby := hospital.Standby; standby.IsEnrolled() {
 			standbys = append(standbys, auditlog.EpochValidator{
 				Hospital: hospital.Name, Address: standby.GetLocalAddress(), Key: standby.Key,
@@ -17,7 +22,7 @@ func listStandbys(hospitals []membership.Hospital) (standbys []auditlog.EpochVal
 	return standbys
 }
 
-// GetStandbys returns the standby gateways of the latest opening. The caller must not modify them.
+// GetStandbys returns the light gateways of the latest opening. The caller must not modify them.
 func (trust *Trust) GetStandbys() []auditlog.EpochValidator {
 	trust.mutex.RLock()
 	defer trust.mutex.RUnlock()

@@ -46,6 +46,7 @@ func NewTrustFromVerifier(verifier *auditlog.Verifier, founders []membership.Hos
 }
 
 func listValidators(hospitals []membership.Hospital) []auditlog.EpochValidator {
+	hospitals = membership.ListValidators(hospitals)
 	validators := make([]auditlog.EpochValidator, len(hospitals))
 	for index, hospital := range hospitals {
 		validators[index] = auditlog.EpochValidator{

@@ -14,12 +14,13 @@ import (
 type finalization struct{ round, height uint64 }
 
 type authorRound struct {
-	author identity.ValidatorIndex
-	round  uint64
+	author     identity.ValidatorIndex
+	round      uint64
+	isSeparate bool
 }
 
-func getAuthorRound(payload *protocol.Payload) authorRound {
-	return authorRound{payload.Author, payload.Round}
+func (pool *Pool) getAuthorRound(payload *protocol.Payload) authorRound {
+	return authorRound{payload.Author, payload.Round, pool.GetQuota(payload).IsSeparate}
 }
 
 // IsPending reports whether digest is held, of the current round and not finalized. It may still await validation.
@@ -58,9 +59,9 @@ func (pool *Pool) FindOldest(excluded map[wire.Digest]bool) *Entry {
 func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Reference {
 	projected := maps.Clone(pool.authorUsage)
 	chargeAuthor := func(entry *Entry) {
-		used := projected[getAuthorRound(entry.Payload)]
+		used := projected[pool.getAuthorRound(entry.Payload)]
 		used.addPayload(entry.Payload, 1)
-		projected[getAuthorRound(entry.Payload)] = used
+		projected[pool.getAuthorRound(entry.Payload)] = used
 	}
 	for entry := range pool.IteratePending() {
 		if ordered[entry.Digest] {
@@ -70,7 +71,7 @@ func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Refere
 	var references []safety.Reference
 	bodyBytes := 0
 	for entry := range pool.IteratePending() {
-		isExhausted := projected[getAuthorRound(entry.Payload)].isExhausted(entry.Payload.IsByStandby())
+		isExhausted := projected[pool.getAuthorRound(entry.Payload)].isExhausted(pool.GetQuota(entry.Payload))
 		if !entry.IsSigned || ordered[entry.Digest] || isExhausted {
 			continue
 		}
@@ -95,13 +96,15 @@ func (pool *Pool) MarkFinalized(payload *protocol.Payload, digest wire.Digest, h
 	if isRepeated || payload.Round+1 < pool.round || payload.Round > pool.round {
 		return false
 	}
-	charged := getAuthorRound(payload)
+	charged := pool.getAuthorRound(payload)
+	quota := pool.GetQuota(payload)
 	if payload.Round < pool.round {
-		// Payloads of the ended round share one quota, because a leader can invent those of any standby.
-		charged.author = 0
+		// Payloads of the ended round share one quota, because a leader can invent those of any light gateway.
+		charged = authorRound{round: payload.Round}
+		quota = ValidatorQuota
 	}
 	used := pool.authorUsage[charged]
-	isExpected := !used.isExhausted(identity.GatewayIndex(charged.author).IsStandby())
+	isExpected := !used.isExhausted(quota)
 	used.addPayload(payload, 1)
 	pool.authorUsage[charged] = used
 	pool.finalized[digest] = finalization{payload.Round, height}

@@ -29,13 +29,23 @@ const (
 	StandbyQuotaBodyBytes    = QuotaBodyBytes / 6
 )
 
+// Quota limits the payloads of one account. The last payload may exceed BodyBytes.
+type Quota struct {
+	PayloadCount, BodyBytes int
+	// IsSeparate marks the second quota of an author that has two.
+	IsSeparate bool
+}
+
+// ValidatorQuota applies to a validator's own payloads, and again to those that it relays.
+var ValidatorQuota = Quota{PayloadCount: QuotaPayloadCount, BodyBytes: QuotaBodyBytes}
+
 // NoSender is the sender of a payload that came from outside the committee. It has no quota.
 const NoSender = -1
 
 // account identifies one quota of pending payloads.
 type account struct {
-	sender    int
-	isRelayed bool
+	sender                int
+	isRelayed, isSeparate bool
 }
 
 type usage struct{ payloadCount, bodyBytes int }
@@ -45,11 +55,8 @@ func (used *usage) addPayload(payload *protocol.Payload, sign int) {
 	used.bodyBytes += sign * len(payload.Body)
 }
 
-func (used usage) isExhausted(isStandby bool) bool {
-	if isStandby {
-		return used.payloadCount >= StandbyQuotaPayloadCount || used.bodyBytes >= StandbyQuotaBodyBytes
-	}
-	return used.payloadCount >= QuotaPayloadCount || used.bodyBytes >= QuotaBodyBytes
+func (used usage) isExhausted(quota Quota) bool {
+	return used.payloadCount >= quota.PayloadCount || used.bodyBytes >= quota.BodyBytes
 }
 
 // Entry is a payload in the pool. Callers must not modify Payload.
@@ -97,6 +104,9 @@ func (entry *Entry) HasUnverifiedCopyFrom(sender int) bool {
 
 // Pool is the set of payloads that one validator holds.
 type Pool struct {
+	// GetQuota returns the quota of the author of payload. By default that is ValidatorQuota.
+	GetQuota func(payload *protocol.Payload) Quota
+
 	self        int
 	round       uint64
 	entries     map[wire.Digest]*Entry
@@ -110,7 +120,8 @@ type Pool struct {
 // NewPool returns the empty pool of validator self, which has no quota as a sender.
 func NewPool(self int, round uint64) *Pool {
 	return &Pool{
-		self: self, round: round, entries: make(map[wire.Digest]*Entry),
+		GetQuota: func(*protocol.Payload) Quota { return ValidatorQuota },
+		self:     self, round: round, entries: make(map[wire.Digest]*Entry),
 		senderUsage: make(map[account]usage),
 		finalized:   make(map[wire.Digest]finalization), authorUsage: make(map[authorRound]usage),
 	}
@@ -120,6 +131,7 @@ func NewPool(self int, round uint64) *Pool {
 // It returns the entry if it is new. The caller then validates it and calls AcceptEntry or RejectEntry.
 func (pool *Pool) AddPayload(payload *protocol.Payload, digest wire.Digest, sender int, now time.Time) *Entry {
 	charged := account{sender: sender, isRelayed: sender != int(payload.Author)}
+	charged.isSeparate = !charged.isRelayed && pool.GetQuota(payload).IsSeparate
 	canCharge := pool.canCharge(payload, charged) && pool.isAdmissible(payload, digest)
 	entry, isKnown := pool.entries[digest]
 	if !isKnown {
@@ -149,13 +161,16 @@ func (pool *Pool) canCharge(payload *protocol.Payload, charged account) bool {
 	if charged.sender == NoSender || payload.Round > pool.round && charged.isRelayed {
 		return false
 	}
-	return charged.sender == pool.self ||
-		!pool.senderUsage[charged].isExhausted(identity.GatewayIndex(charged.sender).IsStandby())
+	quota := ValidatorQuota
+	if !charged.isRelayed {
+		quota = pool.GetQuota(payload)
+	}
+	return charged.sender == pool.self || !pool.senderUsage[charged].isExhausted(quota)
 }
 
 // CanRelay reports whether the pool has room for another author's payload from the validator sender.
 func (pool *Pool) CanRelay(sender int) bool {
-	return !pool.senderUsage[account{sender: sender, isRelayed: true}].isExhausted(false)
+	return !pool.senderUsage[account{sender: sender, isRelayed: true}].isExhausted(ValidatorQuota)
 }
 
 func (pool *Pool) chargeAccount(entry *Entry, sign int) {
@@ -202,7 +217,7 @@ func (pool *Pool) isRequired(payload *protocol.Payload, digest wire.Digest) bool
 func (pool *Pool) isAdmissible(payload *protocol.Payload, digest wire.Digest) bool {
 	_, isFinalized := pool.finalized[digest]
 	return !isFinalized && (payload.Round == pool.round || payload.Round == pool.round+1) &&
-		!pool.authorUsage[getAuthorRound(payload)].isExhausted(payload.IsByStandby())
+		!pool.authorUsage[pool.getAuthorRound(payload)].isExhausted(pool.GetQuota(payload))
 }
 
 func (pool *Pool) removeObsoleteEntries() {

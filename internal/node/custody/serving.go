@@ -15,12 +15,13 @@ type repairAccount struct {
 }
 
 // chargeRepair returns the priority of the answer to a request for the shard of batch. A validator of the connected
-// quorum needs each head that it has not signed once, and only from the gateways of the n−q hospitals outside that
+// quorum needs each head that it has not signed once, and only from the gateways of the hospitals outside that
 // quorum. Nothing else has priority, so a flood of requests cannot slow those repairs.
 func (custodian *Custodian) chargeRepair(from identity.GatewayIndex, batch wire.Digest) wire.Priority {
 	state := custodian.State
 	position := slices.IndexFunc(state.Heads, func(head *round.Batch) bool { return head.Digest == batch })
-	if position < 0 || from.IsStandby() || state.Heads[position].IsSignedBy(from.GetHospital().GetValidator()) {
+	if position < 0 || state.Committee.IsLightGateway(from) ||
+		state.Heads[position].IsSignedBy(from.GetHospital().GetValidator()) {
 		return wire.PriorityDefault
 	}
 	if custodian.repairAccounts == nil {
@@ -32,7 +33,7 @@ func (custodian *Custodian) chargeRepair(from identity.GatewayIndex, batch wire.
 		custodian.repairAccounts[from] = account
 	}
 	hospital := state.Heads[position].GetCommitment().Gateway.GetHospital()
-	maxHospitalCount := len(state.Committee.Keys) - state.Committee.GetQuorum()
+	maxHospitalCount := len(state.Membership.Hospitals) - state.Committee.GetQuorum()
 	if account.batches[batch] || !account.hospitals[hospital] && len(account.hospitals) == maxHospitalCount {
 		return wire.PriorityDefault
 	}

@@ -97,8 +97,9 @@ func (custodian *Custodian) HandleShardRequest(from identity.GatewayIndex, reque
 	}
 	response := protocol.ShardReference{Round: request.Round, Batch: request.Batch}
 	shard := custodian.FindShard(request.Batch)
-	if shard != nil && from.IsStandby() && custodian.holdings[request.Batch].account.Gateway != from {
-		return // A standby needs only the head of its own chain, after a restart.
+	isLight := custodian.State.Committee.IsLightGateway(from)
+	if shard != nil && isLight && custodian.holdings[request.Batch].account.Gateway != from {
+		return // A light gateway needs only the head of its own chain, after a restart.
 	}
 	if shard != nil {
 		response.Proof = custodian.holdings[request.Batch].stored.Proof

@@ -48,7 +48,7 @@ func newProver(layout dispersal.Layout, position int) *Prover {
 		})
 		secondKeys = append(secondKeys, commitSecret(index, escrow.SecondMaskKey))
 	}
-	graph := mask.NewGraph(wire.Domain{Round: 1}, wire.Digest{2}, wire.Digest{3}, members)
+	graph := mask.NewGraph(wire.Domain{Round: 1}, wire.Digest{2}, wire.Digest{3}, members, 60)
 	graph.AddSecondLayer(secondKeys)
 	member := &Member{graph.GetNeighborhood(position), commitSecret(position, escrow.SelfMaskSeed), layout, testBudget}
 	return requireValue(NewProver(member, deriveSecrets(position), make([]uint32, 2*layout.ParameterCount)))

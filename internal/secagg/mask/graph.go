@@ -21,6 +21,10 @@ import (
 // targetDegree is the least number of neighbors of a member, if the other hospitals are large enough.
 const targetDegree = 48
 
+// minHospitalDegree is the number of hospitals that are adjacent to each one on a roster with more than that. It keeps
+// aborts by chance as rare as in a consortium of 60 validators and no members.
+const minHospitalDegree = 60
+
 // Member is a workstation on the roster. Its position is its index in the roster.
 type Member struct {
 	Workstation   uint32
@@ -37,22 +41,67 @@ type Graph struct {
 	secondKeys []escrow.Point
 	// hospitals is sorted by id.
 	hospitals []hospital
+	// degree is the number of hospitals that are adjacent to each one. If that is not all others, ring lists the
+	// indexes of hospitals in a seeded order, and each is adjacent to the degree/2 nearest on either side.
+	degree int
+	ring   []int32
 }
 
 type hospital struct {
 	id        identity.HospitalIndex
 	positions []int32
+	ringIndex int
 }
 
 // NewGraph returns the graph of members, which the caller must not modify afterwards.
-// The edges depend on domain, rosterDigest and members; the masks depend on modelDigest too.
-func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members []Member) *Graph {
-	return &Graph{
+// The edges depend on all arguments but modelDigest; the masks depend on that too.
+func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members []Member, validatorCount int) *Graph {
+	graph := &Graph{
 		context:   Context{Domain: domain, Roster: rosterDigest, Model: modelDigest},
 		edgeSeed:  domain.Hash("neighbor-graph", rosterDigest),
 		members:   members,
 		hospitals: groupByHospital(members),
 	}
+	// With a degree of at least n, any f hospitals leave each other one n−f adjacent hospitals, which exceeds the
+	// abort rule's minimum. That holds for every order, so a hospital gains nothing by choosing the roster's digest.
+	graph.degree = min(len(graph.hospitals)-1, max(minHospitalDegree, validatorCount+validatorCount%2))
+	if graph.degree < len(graph.hospitals)-1 {
+		graph.arrangeRing(domain.Hash("hospital-ring", rosterDigest))
+	}
+	return graph
+}
+
+func (graph *Graph) arrangeRing(seed wire.Digest) {
+	indexes := make([]int32, len(graph.hospitals))
+	for index := range indexes {
+		indexes[index] = int32(index)
+	}
+	var walker edgeWalker
+	walker.generator.Seed(seed)
+	graph.ring = walker.shufflePositions(nil, indexes)
+	for ringIndex, index := range graph.ring {
+		graph.hospitals[index].ringIndex = ringIndex
+	}
+}
+
+// listAdjacentHospitals returns the indexes in graph.hospitals of those that are adjacent to the one at ownIndex.
+func (graph *Graph) listAdjacentHospitals(ownIndex int) []int {
+	indexes := make([]int, 0, graph.degree)
+	count := len(graph.hospitals)
+	if graph.ring == nil {
+		for index := range count {
+			if index != ownIndex {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes
+	}
+	for offset := -graph.degree / 2; offset <= graph.degree/2; offset++ {
+		if offset != 0 {
+			indexes = append(indexes, int(graph.ring[(graph.hospitals[ownIndex].ringIndex+offset+count)%count]))
+		}
+	}
+	return indexes
 }
 
 // groupByHospital is a counting sort, because every workstation runs it on the whole roster.
@@ -67,7 +116,7 @@ func groupByHospital(members []Member) []hospital {
 	}
 	hospitals := make([]hospital, len(counts))
 	for id, count := range counts {
-		hospitals[id] = hospital{identity.HospitalIndex(id), make([]int32, 0, count)}
+		hospitals[id] = hospital{id: identity.HospitalIndex(id), positions: make([]int32, 0, count)}
 	}
 	for index := range members {
 		own := &hospitals[members[index].Hospital]
@@ -81,10 +130,7 @@ func (graph *Graph) ListNeighbors(position int) []int {
 	ownIndex := graph.findHospital(position)
 	var neighbors []int
 	walker := edgeWalker{graph: graph}
-	for otherIndex := range graph.hospitals {
-		if otherIndex == ownIndex {
-			continue
-		}
+	for _, otherIndex := range graph.listAdjacentHospitals(ownIndex) {
 		walker.visitPairEdges(min(ownIndex, otherIndex), max(ownIndex, otherIndex), func(first, second int) {
 			if first == position {
 				neighbors = append(neighbors, second)
@@ -99,8 +145,7 @@ func (graph *Graph) ListNeighbors(position int) []int {
 
 // getPairDegree returns the number of neighbors that each member of a hospital has in one of smallerCount members.
 func (graph *Graph) getPairDegree(smallerCount int) int {
-	otherHospitalCount := len(graph.hospitals) - 1
-	return min((targetDegree+otherHospitalCount-1)/otherHospitalCount, smallerCount)
+	return min((targetDegree+graph.degree-1)/graph.degree, smallerCount)
 }
 
 // findHospital returns the index in graph.hospitals of the hospital of position.
@@ -143,8 +188,10 @@ func (graph *Graph) FindIsolated(
 func (graph *Graph) visitEdges(visit func(first, second int)) {
 	walker := edgeWalker{graph: graph}
 	for higherIndex := range graph.hospitals {
-		for lowerIndex := range higherIndex {
-			walker.visitPairEdges(lowerIndex, higherIndex, visit)
+		for _, lowerIndex := range graph.listAdjacentHospitals(higherIndex) {
+			if lowerIndex < higherIndex {
+				walker.visitPairEdges(lowerIndex, higherIndex, visit)
+			}
 		}
 	}
 }

@@ -39,7 +39,7 @@ func newMembers(hospitalSizes []int) []Member {
 }
 
 func newTestGraph(members []Member) *Graph {
-	return NewGraph(testDomain, testRosterDigest, testModelDigest, members)
+	return NewGraph(testDomain, testRosterDigest, testModelDigest, members, 60)
 }
 
 func drawCredited(random *rand.Rand, memberCount int, dropoutFraction float64) []bool {
@@ -101,14 +101,14 @@ func TestEdgesDependOnRosterAndRoundOnly(t *testing.T) {
 	if len(expected) != 59 {
 		t.Errorf("degree=%d, expected 59", len(expected))
 	}
-	if !slices.Equal(NewGraph(testDomain, testRosterDigest, wire.Digest{}, members).ListNeighbors(0), expected) {
+	if !slices.Equal(NewGraph(testDomain, testRosterDigest, wire.Digest{}, members, 60).ListNeighbors(0), expected) {
 		t.Error("the neighbors depend on the model digest")
 	}
 	nextRound := testDomain
 	nextRound.Round++
 	for _, graph := range []*Graph{
-		NewGraph(nextRound, testRosterDigest, testModelDigest, members),
-		NewGraph(testDomain, wire.Digest{}, testModelDigest, members),
+		NewGraph(nextRound, testRosterDigest, testModelDigest, members, 60),
+		NewGraph(testDomain, wire.Digest{}, testModelDigest, members, 60),
 	} {
 		if slices.Equal(graph.ListNeighbors(0), expected) {
 			t.Errorf("round=%d, rosterDigest=%s: the neighbors did not change",

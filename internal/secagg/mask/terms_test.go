@@ -127,9 +127,9 @@ func TestSeedsAreBoundToRoundRosterAndModel(t *testing.T) {
 	seeds := make(map[prg.Seed]bool)
 	for _, graph := range []*Graph{
 		newTestGraph(members),
-		NewGraph(nextRound, testRosterDigest, testModelDigest, members),
-		NewGraph(testDomain, wire.Digest{}, testModelDigest, members),
-		NewGraph(testDomain, testRosterDigest, wire.Digest{}, members),
+		NewGraph(nextRound, testRosterDigest, testModelDigest, members, 60),
+		NewGraph(testDomain, wire.Digest{}, testModelDigest, members, 60),
+		NewGraph(testDomain, testRosterDigest, wire.Digest{}, members, 60),
 	} {
 		for _, term := range requireValue(graph.GetNeighborhood(0).ListTerms(0, &secrets[0])) {
 			seeds[term.Seed] = true

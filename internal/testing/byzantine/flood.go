@@ -85,7 +85,7 @@ func (adversary *Adversary) floodWhileEnabled(
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	refresh()
-	for index, victim := range adversary.genesis.Membership.Hospitals {
+	for index, victim := range adversary.genesis.Membership.Hospitals[:len(adversary.committee.Keys)] {
 		if index != int(adversary.self) {
 			start(ctx, victim, &connections)
 		}
@@ -133,7 +133,7 @@ func (flood *flooder) listRequestFloods(keyIndex int) []requestFlood {
 		protocol.Request{Operation: protocol.GetResult, Round: laterRound},
 		protocol.Request{
 			Operation:   protocol.SubmitCheckIn,
-			Ciphertexts: slices.Repeat([][]byte{make([]byte, 150)}, membership.MaxHospitals),
+			Ciphertexts: slices.Repeat([][]byte{make([]byte, 150)}, membership.MaxValidators),
 		},
 		getLargestAction(),
 	}

@@ -99,7 +99,7 @@ func (faulty *faultyHost) commitGarbage(delivery *protocol.ShardDelivery, shards
 	forged.acknowledgements = map[identity.ValidatorIndex]protocol.Acknowledgement{
 		faulty.self: {Attestation: identity.Attestation{Signer: faulty.self, Signature: signature}},
 	}
-	if faulty.isStandby() {
+	if faulty.isLightGateway() {
 		clear(forged.acknowledgements)
 	}
 	return forged

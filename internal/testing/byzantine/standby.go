@@ -13,14 +13,16 @@ import (
 
 func (adversary *Adversary) findRole() {
 	adversary.author = adversary.self
-	index := membership.FindStandby(adversary.genesis.Membership.Hospitals, adversary.key.GetPublicKey())
+	index := membership.FindLightGateway(adversary.genesis.Membership.Hospitals, adversary.key.GetPublicKey())
 	if index >= 0 {
-		adversary.self = identity.HospitalIndex(index).GetValidator()
-		adversary.author = identity.ValidatorIndex(identity.HospitalIndex(index).GetStandby())
+		adversary.self = identity.GatewayIndex(index).GetHospital().GetValidator()
+		adversary.author = identity.ValidatorIndex(index)
 	}
 }
 
-func (adversary *Adversary) isStandby() bool { return adversary.author != adversary.self }
+func (adversary *Adversary) isLightGateway() bool {
+	return adversary.committee.IsLightGateway(adversary.author.GetGateway())
+}
 
 // impersonateValidator makes a standby with one of the behaviors that need a vote or a share act as if it had them.
 // With each heartbeat it sends the payloads that only a validator may submit, and a vote in its validator's name.
@@ -41,7 +43,7 @@ func (faulty *faultyHost) impersonateValidator(peer int) {
 	}
 	var payloads []protocol.Payload
 	for _, attack := range attacks {
-		if faulty.isStandby() && faulty.takeOpportunity(attack.behavior) {
+		if faulty.isLightGateway() && faulty.takeOpportunity(attack.behavior) {
 			payloads = append(payloads, faulty.signPayload(protocol.Payload{
 				Epoch: faulty.committee.Epoch, Round: faulty.status.Load().Round, Author: faulty.author,
 				Kind: attack.kind,

@@ -81,13 +81,18 @@ func addMasks(vectors golden.Vectors) {
 			MaskPublicKey: deal.Commitments.GetMaskPublicKey(),
 		})
 	}
-	graph := mask.NewGraph(domain, firstDigest, secondDigest, members)
+	graph := mask.NewGraph(domain, firstDigest, secondDigest, members, 60)
 	terms := requireValue(graph.GetNeighborhood(1).ListTerms(0, &deals[1].Secrets))
 	masked := make([]uint32, prg.TileLength+4)
 	prg.NewMaskSet(terms).AddTo(masked, 0)
 	vectors["escrow/commitments"] = deals[1].Commitments
 	vectors["escrow/share-key"] = shareKey
 	vectors["hash/neighbor-graph"] = graph.ListNeighbors(1)
+	ring := make([]mask.Member, 70)
+	for index := range ring {
+		ring[index].Hospital = identity.HospitalIndex(index)
+	}
+	vectors["hash/hospital-ring"] = mask.NewGraph(domain, firstDigest, secondDigest, ring, 4).ListNeighbors(0)
 	vectors["hash/self-mask"] = terms[0]
 	vectors["hash/pair-mask"] = terms[1]
 	vectors["mask/across-tiles"] = masked[prg.TileLength-4:]

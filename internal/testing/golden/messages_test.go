@@ -144,7 +144,8 @@ func addPayloads(t *testing.T, vectors golden.Vectors) {
 	addPayload("IdleNotice", protocol.PayloadIdleNotice, new(protocol.Notice))
 	addPayload("FailureNotice", protocol.PayloadFailureNotice, new(protocol.Notice))
 	requireComplete(t, kinds, func(kind protocol.PayloadKind) bool {
-		err := round.ValidatePayload(&identity.Committee{}, &protocol.Payload{Kind: kind})
+		committee := &identity.Committee{Keys: make([]identity.PublicKey, 4)}
+		err := round.ValidatePayload(committee, &protocol.Payload{Kind: kind})
 		return !strings.Contains(fmt.Sprint(err), "is unknown")
 	})
 }

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	bugs = append(bugs, bug{
 		name: "faulty workstations count as survivors", file: "round/abort_rule.go",
-		original: "identity.GetFaultLimit(len(counts))", replacement: "0",
+		original: "identity.GetFaultLimit(roster.ValidatorCount)", replacement: "0",
 		detectors: []string{"round.TestFaultyWorkstationsDoNotCountAsSurvivors"},
 	}, bug{
 		name: "survivors of any weight cover an update", file: "round/abort_rule.go",

@@ -10,8 +10,8 @@ func init() {
 		},
 		{
 			name: "overload: faulty announcers start the backoff", file: "ledger/offer_backoff.go",
-			original:    "!isStandbyIndex(peer) &&",
-			replacement: "!isStandbyIndex(peer) ||",
+			original:    "peer < len(committee.Keys) &&",
+			replacement: "peer < len(committee.Keys) ||",
 			detectors:   []string{"ledger.TestOfferRequestsBackOffOnlyAfterAnHonestValidatorWasAsked"},
 		},
 		{

@@ -4,7 +4,7 @@ func init() {
 	bugs = append(bugs, []bug{
 		{
 			name: "standby: a standby submits notices", file: "round/validate.go",
-			original:    "payload.IsByStandby() && !payload.Kind.IsCertificate()",
+			original:    "committee.IsLightGateway(author) && !payload.Kind.IsCertificate()",
 			replacement: "false",
 			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
 		},
@@ -15,9 +15,9 @@ func init() {
 			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
 		},
 		{
-			name: "standby: a standby has a validator's quota", file: "ledger/mempool/pool.go",
-			original:    "if isStandby {",
-			replacement: "if false {",
+			name: "standby: a standby has a validator's quota", file: "ledger/quota.go",
+			original:    "case !committee.IsLightGateway(author):",
+			replacement: "case true:",
 			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
 		},
 		{
@@ -46,8 +46,8 @@ func init() {
 		},
 		{
 			name: "standby: notices ignore a busy standby", file: "round/gateways.go",
-			original:    "if hospital.Standby.IsEnrolled() {",
-			replacement: "if false {",
+			original:    "ListLightGateways(context.Membership.Hospitals)",
+			replacement: "ListLightGateways(nil)",
 			detectors:   []string{"node.TestStandbyHeartbeatCountsAsWorkInProgress"},
 		},
 		{

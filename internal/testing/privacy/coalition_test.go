@@ -185,7 +185,7 @@ func (coalition *coalition) deriveSelfTerm(victim *nodetest.Workstation, roster 
 	one, err := escrow.Scalar{1}.Decode()
 	coalition.RequireNoError(err)
 	alone := []mask.Member{{Workstation: victim.ID, MaskPublicKey: escrow.CommitScalar(one)}}
-	terms, err := mask.NewGraph(victim.Opening.Domain, wire.HashBytes(roster), victim.Opening.Model, alone).
+	terms, err := mask.NewGraph(victim.Opening.Domain, wire.HashBytes(roster), victim.Opening.Model, alone, 60).
 		GetNeighborhood(0).ListTerms(0, &escrow.Secrets{escrow.MaskKey: escrow.Scalar{1}, escrow.SelfMaskSeed: seed})
 	coalition.RequireNoError(err)
 	return terms[0]

@@ -20,7 +20,7 @@ func GenerateGrowthSchedule(seed uint64, founderCount int) *Schedule {
 	schedule.MaxLatency = drawDuration(random, time.Millisecond, 100*time.Millisecond)
 	schedule.WorkstationFaultRate = drawElement(random, 0, 0.2)
 	schedule.Hospitals[random.IntN(founderCount)].ForgesHistories = true
-	for range min(2+random.IntN(5), membership.MaxHospitals-founderCount) {
+	for range min(2+random.IntN(5), membership.MaxValidators-founderCount) {
 		schedule.AddChange(governance.AddHospital, -1)
 	}
 	for range random.IntN(6) {

@@ -47,9 +47,9 @@ func (schedule *Schedule) drawChanges(random *rand.Rand, changeCount int) (minSi
 	for _, leaving := range random.Perm(size)[:changeCount] {
 		kind := drawElement(random, governance.AddHospital, governance.RemoveHospital, governance.ReplaceKey)
 		switch {
-		case kind == governance.RemoveHospital && size > membership.MinHospitals:
+		case kind == governance.RemoveHospital && size > membership.MinValidators:
 			size--
-		case kind == governance.AddHospital && size < membership.MaxHospitals:
+		case kind == governance.AddHospital && size < membership.MaxValidators:
 			size++
 		default:
 			kind = governance.ReplaceKey

@@ -90,7 +90,7 @@ func (process *process) checkMessage(message wire.Message) {
 		process.checkTimeout(decode[consensus.Envelope[consensus.Timeout]](message.Header))
 	case ledger.KindPayloads:
 		for _, payload := range decode[consensus.Envelope[[]protocol.Payload]](message.Header).Value {
-			if !payload.IsByStandby() && process.isSigner(payload.Epoch, payload.Author) {
+			if !payload.Author.GetGateway().IsStandby() && process.isSigner(payload.Epoch, payload.Author) {
 				process.checkPayload(&payload)
 			}
 		}

@@ -40,9 +40,9 @@ type Options struct {
 }
 
 func (options *Options) validate() error {
-	if options.ValidatorCount < 1 || options.ValidatorCount > membership.MaxHospitals {
+	if options.ValidatorCount < 1 || options.ValidatorCount > membership.MaxValidators {
 		return fmt.Errorf("the validator count is %d, expected 1 to %d",
-			options.ValidatorCount, membership.MaxHospitals)
+			options.ValidatorCount, membership.MaxValidators)
 	}
 	if options.PayloadBytes < minPayloadBytes || options.PayloadBytes > protocol.MaxPayloadBodyBytes {
 		return fmt.Errorf("the payload size is %d bytes, expected %d to %d",

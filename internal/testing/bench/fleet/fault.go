@@ -43,7 +43,7 @@ func (simulated *member) getOwnHospital() membership.Hospital {
 }
 
 func (simulated *member) getOtherHospital() membership.Hospital {
-	hospitals := simulated.fleet.Genesis.Membership.Hospitals
+	hospitals := membership.ListValidators(simulated.fleet.Genesis.Membership.Hospitals)
 	return hospitals[(simulated.Hospital+1)%len(hospitals)]
 }
 

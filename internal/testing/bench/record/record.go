@@ -28,6 +28,8 @@ type Part struct {
 	Validators []*Validator `json:"validators"`
 	// Standbys has the same record for each standby gateway, with its hospital as Index.
 	Standbys []*Validator `json:"standbys,omitempty"`
+	// Members has the same record for the gateway of each member.
+	Members []*Validator `json:"members,omitempty"`
 	// ModelDownloadSeconds is the result of Fleet.MeasureModelDownload.
 	ModelDownloadSeconds float64 `json:"model_download_s,omitempty"`
 	// Runner holds the usage of the process that simulates the workstations, by round.

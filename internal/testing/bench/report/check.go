@@ -147,7 +147,7 @@ func (check *checker) checkResult(round Round, credited []int) {
 // checkFaults requires that each fault was injected and acted, and that the log accuses only real equivocators.
 func (check *checker) checkFaults() {
 	targetCounts, equivocators := map[int]int{}, []int{}
-	for _, validator := range slices.Concat(check.validators, check.standbys) {
+	for _, validator := range slices.Concat(check.validators, check.members, check.standbys) {
 		for _, fault := range validator.Faults {
 			targetCounts[fault.ScenarioIndex]++
 			if fault.Kind == scenario.Equivocate && slices.Contains(check.validators, validator) {

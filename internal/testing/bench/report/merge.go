@@ -33,6 +33,7 @@ type mergedRun struct {
 	contents     []*record.ContentStore
 	workstations []scenario.Workstation
 	validators   []*record.Validator
+	members      []*record.Validator
 	standbys     []*record.Validator
 	exports      []record.Export
 	history      map[credit]*HistoryLine
@@ -60,7 +61,7 @@ func writeReport(input Input, directory string) (*Report, error) {
 	for _, part := range run.parts {
 		report.Machines = append(report.Machines, part.Machine)
 	}
-	report.Faults = listFaults(run.validators)
+	report.Faults = listFaults(slices.Concat(run.validators, run.members))
 	report.StandbyFaults = listFaults(run.standbys)
 	for number := 1; number <= run.scenario.RoundCount; number++ {
 		round, err := run.buildRound(number)
@@ -77,7 +78,7 @@ func writeReport(input Input, directory string) (*Report, error) {
 
 // addMissingRecords marks the validators and events that no machine has reported as unfinished.
 func (run *mergedRun) addMissingRecords() {
-	for _, index := range run.scenario.ListHospitals() {
+	for _, index := range run.scenario.ListValidators() {
 		if !slices.ContainsFunc(run.validators, func(validator *record.Validator) bool {
 			return validator.Index == index
 		}) {
@@ -110,6 +111,7 @@ func combineParts(input Input) (*mergedRun, error) {
 			run.startedAt = part.StartedAt
 		}
 		run.validators = append(run.validators, part.Validators...)
+		run.members = append(run.members, part.Members...)
 		run.standbys = append(run.standbys, part.Standbys...)
 		for _, export := range part.Exports {
 			exports[export.Validator] = export
@@ -121,7 +123,9 @@ func combineParts(input Input) (*mergedRun, error) {
 	if record.JoinFailures(input.Parts) != nil {
 		run.addMissingRecords()
 	}
-	slices.SortFunc(run.validators, func(first, second *record.Validator) int { return first.Index - second.Index })
+	for _, processes := range [][]*record.Validator{run.validators, run.members} {
+		slices.SortFunc(processes, func(first, second *record.Validator) int { return first.Index - second.Index })
+	}
 	var indexes []int
 	for _, validator := range run.validators {
 		indexes = append(indexes, validator.Index)
@@ -131,9 +135,9 @@ func combineParts(input Input) (*mergedRun, error) {
 			return nil, fmt.Errorf("validator %d is healthy at the end but has no export", validator.Index)
 		}
 	}
-	if !slices.Equal(indexes, run.scenario.ListHospitals()) {
+	if !slices.Equal(indexes, run.scenario.ListValidators()) {
 		return nil, fmt.Errorf("the parts cover hospitals %v, expected each of 0 to %d once",
-			indexes, len(run.scenario.Hospitals)-1)
+			indexes, run.scenario.CountValidators()-1)
 	}
 	for round := 1; round <= run.scenario.RoundCount; round++ {
 		for _, workstation := range run.workstations {

@@ -57,6 +57,8 @@ type Round struct {
 
 	ModelDownloadSeconds float64 `json:"model_download_s,omitempty"`
 	StandbyModelSeconds  float64 `json:"standby_model_s,omitempty"`
+	MaxMemberCPUSeconds  float64 `json:"max_member_cpu_s,omitempty"`
+	MaxMemberRSSBytes    int64   `json:"max_member_rss_bytes,omitempty"`
 	MaxStandbyRSSBytes   int64   `json:"max_standby_rss_bytes,omitempty"`
 
 	MaskLayerCount        int     `json:"mask_layer_count"`
@@ -134,6 +136,7 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 	}
 	run.addUsage(&round)
 	run.addInvestigation(&round, times)
+	run.addMembers(&round, times)
 	run.addStandbys(&round, times)
 	if number == run.scenario.RoundCount {
 		round.ModelDownloadSeconds = run.computeModelDownloadSeconds()
@@ -196,6 +199,10 @@ func (report *Report) PrintSummary(output io.Writer) {
 		if round.StandbyModelSeconds > 0 {
 			printLine("  standby_model_s=%.2f faulty_standbys=%v; MB: max_standby=%.0f",
 				round.StandbyModelSeconds, round.FaultyStandbys, toMegabytes(round.MaxStandbyRSSBytes))
+		}
+		if round.MaxMemberRSSBytes > 0 {
+			printLine("  max_member_cpu_s=%.2f; MB: max_member=%.0f",
+				round.MaxMemberCPUSeconds, toMegabytes(round.MaxMemberRSSBytes))
 		}
 		if round.MaskLayerCount > 1 {
 			printLine("  mask_layer_count=%d overlaps_investigation=%t investigation_s=%.2f",

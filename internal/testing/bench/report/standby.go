@@ -24,6 +24,20 @@ func (run *mergedRun) addStandbys(round *Round, times *roundTimes) {
 	}
 }
 
+// addMembers adds what the members' gateways used in round, and lists those with a fault among the faulty validators.
+func (run *mergedRun) addMembers(round *Round, times *roundTimes) {
+	for _, member := range run.members {
+		if usage := member.Usage[round.Round]; usage != nil {
+			round.TotalCPUSeconds += usage.CPUSeconds
+			round.MaxMemberCPUSeconds = max(round.MaxMemberCPUSeconds, usage.CPUSeconds)
+			round.MaxMemberRSSBytes = max(round.MaxMemberRSSBytes, usage.MaxRSSBytes)
+		}
+		if member.HasFaultBetween(times.openedAt, times.endedAt) {
+			round.FaultyValidators = append(round.FaultyValidators, member.Index)
+		}
+	}
+}
+
 // computeModelDownloadSeconds returns the time of the slowest machine, or 0 if one has none.
 func (run *mergedRun) computeModelDownloadSeconds() (seconds float64) {
 	for _, part := range run.parts {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,7 +46,7 @@ func startExporters(ctx context.Context, plan *plan, validators []int, store *re
 	ctx, cancel := context.WithCancel(ctx)
 	set.stopFollowing = func() { cancel(); group.Wait() }
 	lastPrunedRound := plan.scenario.RoundCount + 2 - plan.genesis.Membership.Settings.RetainedRounds
-	for _, index := range validators {
+	for _, index := range slices.DeleteFunc(slices.Clone(validators), plan.scenario.IsLightGateway) {
 		exporter := &exporter{
 			plan: plan, client: plan.newClient(index), store: store, nextRound: 1,
 			export: record.Export{Validator: index, Aggregates: map[int]wire.Digest{}},

@@ -182,7 +182,7 @@ func (source *plan) listReferences() []int {
 	if len(source.scenario.ValidatorFaults) == 0 {
 		return nil
 	}
-	candidates := slices.DeleteFunc(source.scenario.ListHospitals(), source.scenario.IsListedAsFaulty)
+	candidates := slices.DeleteFunc(source.scenario.ListValidators(), source.scenario.IsListedAsFaulty)
 	return candidates[max(0, len(candidates)-2):]
 }
 

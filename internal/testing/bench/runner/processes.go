@@ -23,23 +23,33 @@ const (
 	downloadDelay = 2 * time.Second
 )
 
-// completeAddresses returns the address of each validator of input, followed by that of each standby gateway.
+// completeAddresses returns the address of each hospital of input, followed by that of each standby gateway. Given only
+// the validators' addresses, it puts hospital i on the machine of validator i modulo n, at the next port.
 func completeAddresses(input *scenario.Scenario, addresses []string) ([]string, error) {
-	count := len(input.Hospitals)
-	switch {
-	case input.HasStandbys && len(addresses) == 2*count, !input.HasStandbys && len(addresses) == count:
-		return addresses, nil
-	case len(addresses) != count:
-		return nil, fmt.Errorf("%d addresses are given, expected one for each of %d hospitals", len(addresses), count)
+	hospitalCount := len(input.Hospitals)
+	validatorCount := input.CountValidators()
+	processCount := hospitalCount
+	if input.HasStandbys {
+		processCount *= 2
+	}
+	if !slices.Contains([]int{validatorCount, hospitalCount, processCount}, len(addresses)) {
+		return nil, fmt.Errorf("%d addresses are given, expected one for each of %d validators",
+			len(addresses), validatorCount)
 	}
 	completed := slices.Clone(addresses)
-	for _, address := range addresses {
-		host, portText, addressErr := net.SplitHostPort(address)
+	for index := len(addresses); index < processCount; index++ {
+		previous := completed[index-validatorCount]
+		portOffset := 1
+		if index >= hospitalCount {
+			previous = completed[index-hospitalCount]
+			portOffset = standbyPortOffset
+		}
+		host, portText, addressErr := net.SplitHostPort(previous)
 		port, portErr := strconv.Atoi(portText)
 		if addressErr != nil || portErr != nil {
-			return nil, fmt.Errorf("address is %q, expected HOST:PORT", address)
+			return nil, fmt.Errorf("address is %q, expected HOST:PORT", previous)
 		}
-		completed = append(completed, net.JoinHostPort(host, strconv.Itoa(port+standbyPortOffset)))
+		completed = append(completed, net.JoinHostPort(host, strconv.Itoa(port+portOffset)))
 	}
 	return completed, nil
 }
@@ -54,7 +64,7 @@ func (site *site) listReferences() (references []int) {
 	if !site.isExternal {
 		return site.plan.listReferences()
 	}
-	count := len(site.plan.scenario.Hospitals)
+	count := site.plan.scenario.CountValidators()
 	for offset := range identity.GetFaultLimit(count) {
 		references = append(references, (site.hospitals[0]+1+offset)%count)
 	}
@@ -75,16 +85,19 @@ func (source *plan) isRestartExpected(index int) (isExpected bool) {
 	return isExpected
 }
 
-// separateStandbys moves the records of the standby gateways from part.Validators to part.Standbys.
-func separateStandbys(part *record.Part) {
+// separateLightGateways moves records from part.Validators to part.Standbys and part.Members.
+func (source *plan) separateLightGateways(part *record.Part) {
 	processes := part.Validators
 	part.Validators = nil
 	for _, process := range processes {
 		hospital, isStandby := localcluster.SplitIndex(process.Index)
 		process.Index = hospital
-		if isStandby {
+		switch {
+		case isStandby:
 			part.Standbys = append(part.Standbys, process)
-		} else {
+		case source.scenario.IsLightGateway(hospital):
+			part.Members = append(part.Members, process)
+		default:
 			part.Validators = append(part.Validators, process)
 		}
 	}

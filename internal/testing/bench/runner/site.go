@@ -130,7 +130,7 @@ func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) *
 	monitoring.Wait()
 	progress.FillPart(part, site.plan.scenario.RoundCount)
 	faultError := site.addFaults(part)
-	separateStandbys(part)
+	site.plan.separateLightGateways(part)
 	if runError == nil {
 		part.ModelDownloadSeconds = site.measureModelDownload(ctx, workstations).Seconds()
 	}

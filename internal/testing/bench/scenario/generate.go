@@ -14,8 +14,8 @@ import (
 // Generate draws a valid scenario with at most maxHospitalCount hospitals. Its validator faults have at most f
 // targets in all, and its expectations follow from the protocol's promises.
 func Generate(seed uint64, maxHospitalCount int) (*Scenario, error) {
-	if err := checkRange("the maximum hospital count", maxHospitalCount, membership.MinHospitals,
-		membership.MaxHospitals); err != nil {
+	if err := checkRange("the maximum hospital count", maxHospitalCount, membership.MinValidators,
+		membership.MaxValidators); err != nil {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(seed, 0))

@@ -43,12 +43,13 @@ func (scenario *Scenario) predictOutcome(round int) string {
 			certainCounts[slices.Index(certainCounts, slices.Max(certainCounts))] = 0
 		}
 	}
-	faultLimit := identity.GetFaultLimit(hospitalCount)
-	minSurvivorCount := settings.ComputeMinSurvivorCount(scenario.Hospitals, scenario.Hospitals)
+	validatorCount := scenario.CountValidators()
+	faultLimit := identity.GetFaultLimit(validatorCount)
+	minSurvivorCount := settings.ComputeMinSurvivorCount(validatorCount, scenario.Hospitals, scenario.Hospitals)
 	abortProbability := 0.0
 	for hospital, size := range scenario.Hospitals {
 		abortProbability += float64(size) * scenario.computeIsolationProbability(hospital, certainCounts,
-			settings.GetMinNeighborHospitals(hospitalCount))
+			settings.GetMinNeighborHospitals(validatorCount))
 	}
 	switch {
 	case membership.SumWithoutLargest(possibleCounts, faultLimit) < minSurvivorCount:

@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type Scenario struct {
 	ValidatorFaults   []ValidatorFault   `json:"validator_faults"`
 	Expect            Expectation        `json:"expect"`
 	HasStandbys       bool               `json:"standby_gateways,omitempty"`
+	// ValidatorCount, unless 0, is the number of hospitals that have a validator. The others are members.
+	ValidatorCount int `json:"validator_count,omitempty"`
 	// Firewall, if not empty, lets each workstation reach only the gateways of its own hospital.
 	Firewall string `json:"firewall,omitempty"`
 	// Links limits the wide-area links of hospitals.
@@ -133,7 +136,7 @@ func (scenario *Scenario) GetSettings() (membership.Settings, error) {
 			return settings, fmt.Errorf("settings: %w", err)
 		}
 	}
-	return settings, settings.Validate(len(scenario.Hospitals))
+	return settings, settings.Validate(scenario.CountValidators())
 }
 
 // Workstation identifies a simulated workstation and its hospital by index.
@@ -159,13 +162,26 @@ func (scenario *Scenario) ListHospitals() []int {
 	return indexes
 }
 
+// CountValidators returns n.
+func (scenario *Scenario) CountValidators() int {
+	return cmp.Or(scenario.ValidatorCount, len(scenario.Hospitals))
+}
+
+// ListValidators returns the indexes of the hospitals that have a validator.
+func (scenario *Scenario) ListValidators() []int {
+	return scenario.ListHospitals()[:scenario.CountValidators()]
+}
+
+// IsLightGateway reports whether the process at index is a member's gateway or a standby.
+func (scenario *Scenario) IsLightGateway(index int) bool { return index >= scenario.CountValidators() }
+
 // MayHaveFault reports whether a fault whose kind satisfies isMatch can target validator.
 func (scenario *Scenario) MayHaveFault(validator int, isMatch func(ValidatorFaultKind) bool) bool {
 	return slices.ContainsFunc(scenario.ValidatorFaults, func(fault ValidatorFault) bool {
 		if identity.GatewayIndex(validator).IsStandby() {
 			return isMatch(fault.Kind) && slices.Contains(fault.ListStandbyIndexes(), validator)
 		}
-		return isMatch(fault.Kind) &&
-			(fault.Validators.IsLeader || slices.Contains(fault.Validators.Indexes, validator))
+		mayLead := fault.Validators.IsLeader && !scenario.IsLightGateway(validator)
+		return isMatch(fault.Kind) && (mayLead || slices.Contains(fault.Validators.Indexes, validator))
 	})
 }

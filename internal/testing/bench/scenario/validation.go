@@ -19,8 +19,12 @@ const (
 
 // Validate returns an error for each key whose value is out of range.
 func (scenario *Scenario) Validate() error {
-	if err := checkRange("the length of hospitals", len(scenario.Hospitals), membership.MinHospitals,
-		membership.MaxHospitals); err != nil {
+	hospitalCount := len(scenario.Hospitals)
+	err := cmp.Or(
+		checkRange("the length of hospitals", hospitalCount, membership.MinValidators, membership.MaxTotalHospitals),
+		checkRange("validator_count", scenario.CountValidators(), membership.MinValidators,
+			min(hospitalCount, membership.MaxValidators)))
+	if err != nil {
 		return err
 	}
 	_, settingsError := scenario.GetSettings()

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/ledger/mempool"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// Upper bounds on the parts of a member's payloads. Its quota follows its workstations, so that all members together
+// can order only a small multiple of what they need.
+const (
+	acknowledgementBytes = 96
+	// A check-in has up to three commitments for each share of the threshold, and may be ordered twice. A batch has a
+	// fingerprint of similar size for each workstation.
+	workstationBytesPerShare = 256
+	workstationBytes         = 1024
+	// actionBytes holds one enrollment of a workstation or a standby.
+	actionBytes = 512
+)
+
+// getQuota returns the quota to which payload is charged. It is zero for a payload that no honest author makes now.
+func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
+	committee := instance.committee
+	author := payload.Author.GetGateway()
+	hospitals := instance.ledger.config.GetHospitals()
+	switch {
+	case !committee.IsLightGateway(author):
+		return mempool.ValidatorQuota
+	case committee.HasValidator(author.GetHospital()):
+		return mempool.Quota{PayloadCount: mempool.StandbyQuotaPayloadCount, BodyBytes: mempool.StandbyQuotaBodyBytes}
+	case payload.Round != instance.round || int(author.GetHospital()) >= len(hospitals):
+		return mempool.Quota{} // The index may be another member's in the next round.
+	}
+	workstationCount := hospitals[author.GetHospital()].Quota
+	var quota mempool.Quota
+	if payload.Kind == protocol.PayloadGovernance {
+		// Enrollments have their own quota, or they could cost the member the round's credit.
+		quota.IsSeparate = true
+		quota.PayloadCount = membership.ScaleBudget(hospitals, governance.MaxActionsPerRound)
+		quota.BodyBytes = (quota.PayloadCount + workstationCount) * actionBytes
+	} else {
+		quota.PayloadCount = membership.ScaleBudget(hospitals, mempool.StandbyQuotaPayloadCount/2)
+		quota.BodyBytes = quota.PayloadCount*(workstationBytes+len(committee.Keys)*acknowledgementBytes) +
+			workstationCount*(workstationBytes+committee.GetThreshold()*workstationBytesPerShare)
+	}
+	if len(payload.Body) > quota.BodyBytes {
+		return mempool.Quota{}
+	}
+	return quota
+}
