@@ -31,7 +31,7 @@ func (aggregator *Aggregator) updateSumRequests() {
 	threshold := aggregator.State.Layout.RowCount
 	item, unannounced := aggregator.newSumItem()
 	_, _, checkedCount := aggregator.listCheckedSums()
-	_, mismatchCount := aggregator.countAnnouncements()
+	matchCount, mismatchCount := aggregator.countAnnouncements()
 	collector.fetch = sumFetch{batchCount: len(aggregator.State.Batches), isRefuted: mismatchCount >= threshold}
 	item.ID = collector.fetch
 	var sumItems, digestItems []transfer.Item
@@ -59,7 +59,8 @@ func (aggregator *Aggregator) updateSumRequests() {
 	}
 	// An announcement may be lost. A validator that has no sum yet ignores the request, so this adds no load.
 	isClosed := aggregator.closure != nil && aggregator.Host.Now().Sub(aggregator.closedAt) >= timeout
-	if isClosed && !isAwaiting && aggregator.maskedSum == nil && !aggregator.isComputingSum() {
+	isDecided := aggregator.maskedSum != nil || matchCount >= 2*threshold-1
+	if isClosed && !isAwaiting && !isDecided && !aggregator.isComputingSum() {
 		digestItems = append(digestItems, transfer.Item{
 			Request: item.Request, NeededCount: len(aggregator.State.Committee.Keys), Sources: unannounced,
 		})

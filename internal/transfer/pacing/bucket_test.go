@@ -105,3 +105,15 @@ func TestUrgentMessagesHoldUpDeliveriesOnlyWithinTheirQuota(t *testing.T) {
 	}
 	network.requireShare(t, downlink, network.peers[19:], 40.0/59)
 }
+
+func TestDownlinkIsFullBeforeItIsMeasuredButNotThroughFaultyPeers(t *testing.T) {
+	for senderCount, expected := range map[int]bool{20: false, 21: true} {
+		network := newNetwork(60, 25*mbit, pacing.Limits{})
+		network.fillLink(downlink, network.peers[:senderCount], wire.PriorityQuorum)
+		network.RunFor(2 * time.Second)
+		actual := network.local.GetProgress(network.peers[0], wire.KindShardDelivery).IsDownlinkFull
+		if actual != expected {
+			t.Errorf("IsDownlinkFull is %t with %d senders, expected %t", actual, senderCount, expected)
+		}
+	}
+}
