@@ -94,7 +94,8 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [CBOR frames on upgraded HTTP, not Protocol Buffers over gRPC](transport-encoding.md) | |
 | [Links between validators: acknowledge, and dial before closing](peer-links.md) | The delay of heartbeats, by [round-cpu.md](round-cpu.md) |
-| [Pacing bulk data](pacing.md) | The growth, the recovery of the rate and the view timeout, by [rate-control-traces.md](rate-control-traces.md) |
+| [Pacing bulk data](pacing.md) | |
+| [Fetching and dispersing](fetching.md) | |
 | [What traces showed about the rate control](rate-control-traces.md) | |
 | [The critical path of the close, and floods](close-critical-path.md) | No substitutes before the close, by [close-with-liars.md](close-with-liars.md) |
 | [The close with liars, and with 24,000 workstations](close-with-liars.md) | |

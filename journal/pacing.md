@@ -1,6 +1,55 @@
 # Pacing bulk data
 
-## Problem
+Protocol 3 replaced a delay controller with receiver grants and a throughput estimate. [Fetching](fetching.md) has the retries
+on top of them. The second half of this entry and [its traces](rate-control-traces.md) describe the delay controller.
+
+## Why the delay controller went
+
+It lowered its rate whenever the uplink had 20 ms of queue. Any other upload keeps such a queue, so the rate fell to its minimum of
+1 MB/s: on 60 machines a round took 43 s and lost 26 credits. And it controlled no downlink, so 59 faster peers overflowed one of 25 Mbit/s.
+
+## The transfer
+
+A prototype with configured rates had shown that two token buckets, for writes and for grants, beat windows. The rest was decided on paper:
+
+| Choice | Instead of | Why |
+|---|---|---|
+| One message at a time on a connection | Streams | The receiver holds one buffer for each, as before. A higher priority overtakes queued messages, but not one in progress |
+| A prefix that needs no grant | An offer, then a grant | Four steps of a round would each lose a round trip |
+| The sender can demote its offer | The class from the kind alone | Surplus shards would take equal grants, and a quorum the time of 59 shards instead of 41 |
+| Start-time fair queueing | The peer with the fewest bytes in the round | Gateways have sent the most, so heads would come after sums |
+| Strict priorities with quotas | Weights | A flood of requests gets a sixteenth, whatever the number of liars |
+| The receiver declines by kind | Classifying each offer on the event loop | One small message, and no callback from the transport |
+
+## The estimate
+
+Each chunk carries its send time and the sender's byte count over all peers. Two chunks to one peer thus measure the throughput
+of the whole link, and the median of q−1 peers is that of an honest one. Summing acknowledged bytes would let liars hoard their reports.
+
+It starts at 1 Gbit/s. A rate that is too high degrades to plain TCP for a second, while one that is too low wastes the link.
+
+The figures are from the tests of `transfer/pacing`: 60 validators, 100 Mbit/s, virtual time, endless transfers. Each row includes those above it,
+and from the second on the model has a bounded queue.
+
+| Design | Share of the link, after 60 s beside an upload with a 1 s queue | With 200 ms of jitter | What was wrong |
+|---|---|---|---|
+| At a queue of 20 ms, use 95% of the recent peak | 0.23 on the downlink, falling | 0.42 | Reductions came faster than growth: the old fault, more slowly |
+| At most one such reduction in 4.5 s | 0.17 | 0.55 | A foreign queue made samples with too little data count as overloads |
+| Only samples that the link limited can lower the rate much | 0.36 | 0.75 | The small reductions still added up |
+| No further one until the queue has drained | 0.89 | 0.37 | The mean of a queued sample is biased |
+| A queue takes back no more than the growth | 0.74 | 0.83 | A clean link queued 200 ms, so 95% of the peak caps it too. That gave 0.60 with jitter |
+| Paths that are short of a sample keep their arrivals | Not noted; the test requires 0.45 in every 5 s | 0.88 | Dropping them had discarded the fastest arrivals |
+
+The last two rows' jitter differs: before the last, the model was corrected to keep packets in order, which alone gave 0.57.
+The last row slowed the detection of a queue. The longest on a clean link rose from 135 to 164 ms, and the new test's limit was set at 200.
+A clean link is used to 0.91 to 0.99. The first 5 s beside the 1 s queue get 0.5.
+
+The first check-in measures a link of 25 Mbit/s to within 15%. Ten gateways on one link take at most 1.25 times its floor.
+
+**Not built: storing the rates on disk.** They last as long as the process. A restart costs one unpaced second of a full link,
+and no timeout relies on the rate alone.
+
+## The delay controller's problem
 
 With 60 machines at 100 Mbit/s and 40 ms, `stragglers` took 24 s with 9 view changes at MTU 1,500, and 59 s with 23 at MTU
 60,000. 59 bulk connections wrote at once, so votes waited in the link's queue or were dropped from it. The simulator and the

@@ -109,9 +109,9 @@ var chainBugs = []bug{{
 	original: "<< asked.doublingCount", replacement: "",
 	detectors: []string{"node/aggregator.TestAnswersThatQueueOnASlowLinkAreNotRequestedWithoutEnd"},
 }, {
-	name: "chain repair waits for a slow source", file: "transfer/fetcher.go",
+	name: "a source that has not begun gets the whole timeout", file: "transfer/fetcher.go",
 	original: "|| isBehind &&", replacement: "|| isBehind && false &&",
-	detectors: []string{"node/aggregator.TestSlowSourcesDelayNoRepair"},
+	detectors: []string{"node/aggregator.TestAnnouncedSumsThatAreWithheldAreReplacedBeforeTheTimeout"},
 }, {
 	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",
 	original:    "gateway.certificateCount >= maxCertificateCount",
