@@ -24,13 +24,20 @@ type Sizes struct {
 	HospitalCount, WorkstationCount int
 	// ArtifactBytes bounds a retained model or aggregate, and ShardBytes a shard or a stripe.
 	ArtifactBytes, ShardBytes int
+	// MemberQuotas holds the quota of each hospital without a validator, by name.
+	MemberQuotas map[string]int
 }
 
 // GetSizes returns the sizes of the round.
 func (access *Access) GetSizes() Sizes {
 	context := access.context
+	memberQuotas := map[string]int{}
+	for _, member := range context.Membership.Hospitals[len(context.Committee.Keys):] {
+		memberQuotas[member.Name] = member.Quota
+	}
 	return Sizes{
-		Round: context.Domain.Round, HospitalCount: len(context.Committee.Keys),
+		MemberQuotas: memberQuotas,
+		Round:        context.Domain.Round, HospitalCount: len(context.Committee.Keys),
 		WorkstationCount: len(context.Membership.Workstations),
 		ArtifactBytes:    context.MaxArtifactBytes,
 		ShardBytes:       max(minShardBytes, 4*context.Layout.GetShardLength()),

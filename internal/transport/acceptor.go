@@ -127,7 +127,7 @@ func (acceptor *Acceptor) SetAccess(
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
 	acceptor.isClient = isClient
-	if len(peers)*peerDescriptorCount > acceptor.shares.Peers {
+	if countPeerDescriptors(peers) > acceptor.shares.Peers {
 		acceptor.warnOfDescriptorLimit("peers", len(peers))
 	}
 	// A peer's pacing is fixed at its start, so a peer that needs another leaves and joins again.
@@ -161,6 +161,7 @@ func (acceptor *Acceptor) SetPolicy(policy budget.Policy) {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
 	acceptor.config.Mesh.maxShardBytes.Store(int64(policy.ShardBytes))
+	acceptor.config.Mesh.budgetPolicy = policy
 	isNewRound := acceptor.accounts.SetPolicy(policy)
 	if isNewRound {
 		acceptor.config.Mesh.refundRound(policy.ShardBytes)

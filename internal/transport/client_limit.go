@@ -4,11 +4,23 @@ import (
 	"cmp"
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // peerDescriptorCount holds a connection and its replacement, on each lane and in each direction.
 const peerDescriptorCount = 2 * maxLaneConnectionCount * int(wire.LaneCount)
+
+// countPeerDescriptors gives a peer without an address half as many, because it keeps only four connections.
+func countPeerDescriptors(addresses map[identity.PublicKey]string) (count int) {
+	for _, address := range addresses {
+		count += peerDescriptorCount
+		if address == "" {
+			count -= peerDescriptorCount / 2
+		}
+	}
+	return count
+}
 
 // addClientLocked counts a client's connection, and closes one if the clients then exceed their share of descriptors.
 func (acceptor *Acceptor) addClientLocked(connection *Connection) {

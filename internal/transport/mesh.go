@@ -52,6 +52,12 @@ var limitsByLane = [wire.LaneCount]laneLimits{
 	},
 }
 
+// The largest header of a member is that of a batch with two mask layers and the most validators.
+const (
+	baseMemberHeaderBytes           = 128 << 10
+	memberHeaderBytesPerWorkstation = 16 << 10
+)
+
 // MeshConfig holds what a Mesh needs. Its functions are called from many goroutines and must not block.
 type MeshConfig struct {
 	Key *identity.PrivateKey
@@ -81,6 +87,8 @@ type Mesh struct {
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
 	pacingPolicy PacingPolicy
+	budgetPolicy budget.Policy
+	memberPool   *budget.Work
 	// wideArea carries the data of other hospitals, whose clients are guests. localArea carries that of the own one.
 	wideArea, localArea *pacing.Link
 	guests              *pacing.Peer
@@ -105,6 +113,8 @@ type peer struct {
 	pacer    *pacing.Peer
 	// isLocal and isStandby are from the PacingPolicy at the start.
 	isLocal, isStandby bool
+	// memberHeaderBytes bounds the headers from the gateway of a member. It is 0 for any other peer.
+	memberHeaderBytes atomic.Int64
 	// warnings keeps a faulty peer from filling the log.
 	warnings rate.Sometimes
 }
@@ -115,7 +125,7 @@ func NewMesh(config MeshConfig) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	mesh := &Mesh{config: config, certificate: certificate}
+	mesh := &Mesh{config: config, certificate: certificate, memberPool: budget.NewMemberPool()}
 	mesh.ctx, mesh.cancel = context.WithCancel(context.Background())
 	mesh.peers.Store(&map[identity.PublicKey]*peer{})
 	mesh.wideArea = pacing.NewLink(systemClock{}, config.Limits)
@@ -185,12 +195,18 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 			// A standby fetches every block from its own validator, which costs several times a peer's rate.
 			share = share.WithOwnHospitalRate()
 		}
+		var memberHeaderBytes int
+		if quota, isMember := mesh.budgetPolicy.FindMemberQuota(key); isMember {
+			share = share.DivideAmongMembers(len(mesh.budgetPolicy.MemberQuotas), mesh.memberPool)
+			memberHeaderBytes = baseMemberHeaderBytes + quota*memberHeaderBytesPerWorkstation
+		}
 		if peers[key] = previousPeers[key]; peers[key] == nil {
 			peers[key] = mesh.startPeer(key, address, share)
 		} else {
 			peers[key].address.Store(&address)
 			peers[key].setShare(share)
 		}
+		peers[key].memberHeaderBytes.Store(int64(memberHeaderBytes))
 	}
 	mesh.peers.Store(&peers)
 	for key, previous := range previousPeers {

@@ -164,7 +164,7 @@ func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message
 	}
 	inbound := peer.budgets[receiver.connection.lane]
 	sizeBytes := message.GetSize()
-	for !inbound.tryAcquire(sizeBytes) {
+	for !inbound.tryAcquire(sizeBytes, peer.memberHeaderBytes.Load() > 0) {
 		if err := receiver.pauseReading(ctx, receiver.acknowledger.interval, inbound.released); err != nil {
 			return err
 		}
@@ -190,7 +190,10 @@ func (receiver *receiver) pauseReading(ctx context.Context, delay time.Duration,
 func (receiver *receiver) admitMessage(announced announcement) bool {
 	types := receiver.mesh.config.MessageTypes
 	messageType, isKnown := types[announced.kind]
+	memberHeaderBytes := int(receiver.peer.memberHeaderBytes.Load())
 	switch {
+	case memberHeaderBytes > 0 && announced.headerLength > memberHeaderBytes:
+		return false
 	case types == nil:
 		return true
 	case !isKnown, announced.headerLength > messageType.Limits.MaxBytes:
@@ -250,11 +253,12 @@ func newInboundBudget(limits laneLimits, share budget.Share) *inboundBudget {
 	return &inboundBudget{limits: limits, work: budget.NewWork(share), released: newSignal()}
 }
 
-// tryAcquire admits a message of any size while the budget is not used up.
-func (inbound *inboundBudget) tryAcquire(sizeBytes int) bool {
+// tryAcquire admits a message of any size while the budget is not used up. A member has one message at a time.
+func (inbound *inboundBudget) tryAcquire(sizeBytes int, isMember bool) bool {
 	inbound.mutex.Lock()
 	defer inbound.mutex.Unlock()
-	if inbound.count >= inbound.limits.maxPendingCount || inbound.sizeBytes >= inbound.limits.maxPendingBytes {
+	if inbound.count >= inbound.limits.maxPendingCount || inbound.sizeBytes >= inbound.limits.maxPendingBytes ||
+		isMember && inbound.count > 0 {
 		return false
 	}
 	inbound.count++

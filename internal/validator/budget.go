@@ -12,6 +12,6 @@ func newBudgetPolicy(access *node.Access, self identity.PublicKey) budget.Policy
 	return budget.Policy{
 		Round: sizes.Round, HospitalCount: sizes.HospitalCount, WorkstationCount: sizes.WorkstationCount,
 		ArtifactBytes: sizes.ArtifactBytes, ShardBytes: sizes.ShardBytes,
-		GetHospital: access.GetHospital, OwnHospital: access.GetHospital(self),
+		GetHospital: access.GetHospital, OwnHospital: access.GetHospital(self), MemberQuotas: sizes.MemberQuotas,
 	}
 }

@@ -92,7 +92,7 @@ func (check *checker) checkExports(log *replayedLog) {
 	if last := check.scenario.Rounds; last > 0 && last <= len(log.rounds) {
 		minSize = int64(log.rounds[last-1].resultIndex) + 1
 	}
-	for validator, hospital := range check.genesis.Membership.Hospitals {
+	for validator, hospital := range check.genesis.validators {
 		exported, isExported := check.exports[validator]
 		isMember := bytes.Equal(log.hospitals[hospital.Name].Key, hospital.Key)
 		if !isExported {

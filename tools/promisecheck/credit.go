@@ -125,11 +125,14 @@ func (check *checker) checkSurvivors(number int, round *roundLog) {
 			survivorCounts[workstation.Hospital]++
 		}
 	}
-	settings, faultLimit := check.genesis.Membership.Settings, getFaultLimit(len(round.hospitals))
+	settings, faultLimit := check.genesis.Membership.Settings, getFaultLimit(len(round.validators))
 	minSurvivorCount, minNeighborCount := 2, faultLimit+1
 	if round.hasGenesisSettings {
-		configuredCount := settings.MinSurvivorFraction * float64(sumWithoutLargest(enrolledCounts, faultLimit))
-		minSurvivorCount = max(2, min(int(math.Ceil(configuredCount)), sumWithoutLargest(enrolledCounts, 2*faultLimit)))
+		restoredCounts := round.countRestoredWorkstations()
+		enrolledCount := maximizeSum(enrolledCounts, restoredCounts, faultLimit, faultLimit)
+		reachableCount := maximizeSum(enrolledCounts, restoredCounts, faultLimit, 2*faultLimit)
+		configuredCount := int(math.Ceil(settings.MinSurvivorFraction * float64(enrolledCount)))
+		minSurvivorCount = max(2, min(configuredCount, reachableCount))
 		if minNeighborCount = settings.MinNeighborHospitals; minNeighborCount == 0 {
 			minNeighborCount = faultLimit + 1 + faultLimit/4
 		}
@@ -138,6 +141,41 @@ func (check *checker) checkSurvivors(number int, round *roundLog) {
 	check.require(promiseAbort, survivorCount >= minSurvivorCount && len(survivorCounts) > minNeighborCount,
 		"round %d is published with %d survivors outside the f largest of %d hospitals, expected at least %d of %d",
 		number, survivorCount, len(survivorCounts), minSurvivorCount, minNeighborCount+1)
+}
+
+// countRestoredWorkstations counts each hospital's workstations with the revoked and suspended ones, up to its quota.
+// The rules of formats 1 and 2, which have no mask layer count, restored none.
+func (round *roundLog) countRestoredWorkstations() map[string]int {
+	counts := map[string]int{}
+	for _, workstation := range round.workstations {
+		if round.maskLayerCount > 0 && counts[workstation.Hospital] < round.hospitals[workstation.Hospital].Quota {
+			counts[workstation.Hospital]++
+		}
+	}
+	return counts
+}
+
+// maximizeSum returns the largest sumWithoutLargest after restoring the counts of any faultLimit hospitals. Only the
+// part of a count below the smallest excluded one adds to the sum, so it tries the best choice for each such cutoff.
+func maximizeSum(counts, restoredCounts map[string]int, faultLimit, excludedCount int) int {
+	best := sumWithoutLargest(counts, excludedCount)
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(restoredCounts)), func(name string) bool {
+		return restoredCounts[name] <= counts[name]
+	})
+	maxCutoff := 0
+	for _, name := range names {
+		maxCutoff = max(maxCutoff, restoredCounts[name])
+	}
+	for cutoff := 1; cutoff <= maxCutoff; cutoff++ {
+		computeGain := func(name string) int { return min(restoredCounts[name], cutoff) - min(counts[name], cutoff) }
+		slices.SortStableFunc(names, func(left, right string) int { return computeGain(right) - computeGain(left) })
+		chosen := maps.Clone(counts)
+		for _, name := range names[:min(len(names), faultLimit)] {
+			chosen[name] = restoredCounts[name]
+		}
+		best = max(best, sumWithoutLargest(chosen, excludedCount))
+	}
+	return best
 }
 
 func sumWithoutLargest(countsByHospital map[string]int, excludedCount int) (sum int) {
@@ -161,7 +199,7 @@ func (check *checker) checkAggregate(log *replayedLog, number int, round *roundL
 		len(credited) == len(round.credits),
 		"the aggregate of round %d has digest %s, expected %x", number, round.result.AggregateDigest, digest)
 	for validator := range check.exports {
-		if _, isMember := log.hospitals[check.genesis.Membership.Hospitals[validator].Name]; isMember {
+		if _, isMember := log.hospitals[check.genesis.validators[validator].Name]; isMember {
 			served, err := os.ReadFile(check.getExportPath(validator, fmt.Sprintf("aggregate-%d.bin", number)))
 			check.require(promiseSum, err == nil && bytes.Equal(served, expected),
 				"validator %d does not serve the sum of round %d (%v)", validator, number, err)

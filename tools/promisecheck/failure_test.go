@@ -30,3 +30,18 @@ func TestRoundMayFailOnlyBeyondTheFaultLimit(t *testing.T) {
 	run.entries = slices.Delete(run.entries, firstCreditIndex, firstCreditIndex+2)
 	requireBroken(t, run, promiseAbort)
 }
+
+// f hospitals that revoke all their workstations leave the sums, and so the survivor minimum, as they were.
+func TestSurvivorMinimumRestoresRevokedWorkstations(t *testing.T) {
+	enrolledCounts := map[string]int{}
+	restoredCounts := map[string]int{}
+	for index := range 60 {
+		restoredCounts[formatHospitalName(index)] = 40
+		if index >= 19 {
+			enrolledCounts[formatHospitalName(index)] = 40
+		}
+	}
+	if actual := maximizeSum(enrolledCounts, restoredCounts, 19, 19); actual != 41*40 {
+		t.Errorf("the sum without the f largest is %d, expected %d", actual, 41*40)
+	}
+}

@@ -52,6 +52,8 @@ type roundLog struct {
 	credits                 map[string]int
 	sampleCount             uint64
 	hospitals, workstations map[string]member
+	// validators holds the hospitals that have one.
+	validators map[string]member
 	// hasGenesisSettings is false once a proposal has changed the settings.
 	hasGenesisSettings bool
 	maskLayerCount     int
@@ -118,7 +120,7 @@ func (round *roundLog) isEligible(name string) bool {
 func (check *checker) replayLog() *replayedLog {
 	founders := check.genesis.Membership
 	log := &replayedLog{
-		epochs:             []*epochLog{{founders.Hospitals, 1, math.MaxInt64}},
+		epochs:             []*epochLog{{check.genesis.validators, 1, math.MaxInt64}},
 		hospitals:          indexByName(founders.Hospitals),
 		workstations:       indexByName(founders.Workstations),
 		changeKinds:        map[uint64]string{},
@@ -156,10 +158,12 @@ func (check *checker) openRound(log *replayedLog, opening *entry) {
 	check.require(promiseOrder, log.modelDigest == "" || opening.ModelDigest == log.modelDigest,
 		"round %d opens with model %s, expected %s", opening.Round, opening.ModelDigest, log.modelDigest)
 	validators := log.epochs[len(log.epochs)-1].validators
+	voters := maps.Clone(log.hospitals)
+	maps.DeleteFunc(voters, func(_ string, hospital member) bool { return hospital.HasNoValidator })
 	check.require(promiseGovernance,
-		opening.Epoch == uint64(len(log.epochs)) && len(validators) == len(log.hospitals) &&
+		opening.Epoch == uint64(len(log.epochs)) && len(validators) == len(voters) &&
 			!slices.ContainsFunc(validators, func(validator member) bool {
-				return !bytes.Equal(validator.Key, log.hospitals[validator.Name].Key)
+				return !bytes.Equal(validator.Key, voters[validator.Name].Key)
 			}),
 		"round %d opens in epoch %d, expected epoch %d with the keys of the current hospitals",
 		opening.Round, opening.Epoch, len(log.epochs))
@@ -167,6 +171,7 @@ func (check *checker) openRound(log *replayedLog, opening *entry) {
 	log.rounds = append(log.rounds, &roundLog{
 		credits:            map[string]int{},
 		hospitals:          maps.Clone(log.hospitals),
+		validators:         voters,
 		workstations:       maps.Clone(log.workstations),
 		hasGenesisSettings: log.hasGenesisSettings,
 		isReopened:         isReopened,
@@ -198,7 +203,7 @@ func (check *checker) replayRoundEntry(log *replayedLog, index int, parsed *entr
 		round.isInvestigated = check.require(promiseOrder, round.result != nil && round.result.Outcome == "published",
 			"entry %d investigates a round that is not published", index)
 	case "equivocation":
-		validator := slices.IndexFunc(check.genesis.Membership.Hospitals, func(hospital member) bool {
+		validator := slices.IndexFunc(check.genesis.validators, func(hospital member) bool {
 			return hospital.Name == parsed.Hospital
 		})
 		check.require(promiseAccusation, slices.Contains(check.assumedFaulty, validator) ||
@@ -236,9 +241,9 @@ func (check *checker) replayChange(log *replayedLog, round *roundLog, index int,
 		if parsed.Outcome != "applied" {
 			return
 		}
-		approvers := maps.Clone(round.hospitals)
+		approvers := maps.Clone(round.validators)
 		maps.DeleteFunc(approvers, func(name string, _ member) bool { return !slices.Contains(parsed.Approvers, name) })
-		quorum := getQuorum(len(round.hospitals))
+		quorum := getQuorum(len(round.validators))
 		log.hasDecision = check.require(promiseGovernance, len(approvers) >= quorum,
 			"entry %d applies a proposal with %d approvers, expected %d", index, len(approvers), quorum)
 		if kind := log.changeKinds[parsed.Proposal]; kind == "set_model" || kind == "roll_back" {

@@ -38,11 +38,12 @@ func (check *checker) hasFault(validator int, isMatch func(faultPeriod) bool) bo
 // countConnected returns the size of the largest group of validators that reach each other at instant, if only the
 // faults that satisfy isCounted exist.
 func (check *checker) countConnected(instant time.Time, isCounted func(faultPeriod) bool) (largest int) {
-	sides := make([]uint64, len(check.genesis.Membership.Hospitals))
+	sides := make([]uint64, len(check.genesis.validators))
 	isDown := map[int]bool{}
 	for _, faults := range check.report.Faults {
 		for _, period := range faults.Periods {
 			switch span := period.getInterval(); {
+			case faults.Validator >= len(sides): // A member has no vote.
 			case !isCounted(period) || !period.isOutage() || instant.Before(span.start) || !instant.Before(span.end):
 			case period.Kind == "partition":
 				sides[faults.Validator] ^= hashValues(0, period.ScenarioIndex)
@@ -72,7 +73,7 @@ func (check *checker) listQuorumLosses(isCounted func(faultPeriod) bool) (losses
 	slices.SortFunc(instants, time.Time.Compare)
 	wasLost := false
 	for _, instant := range instants {
-		isLost := check.countConnected(instant, isCounted) < getQuorum(len(check.genesis.Membership.Hospitals))
+		isLost := check.countConnected(instant, isCounted) < getQuorum(len(check.genesis.validators))
 		if isLost && !wasLost {
 			losses = append(losses, interval{start: instant})
 		} else if wasLost && !isLost {

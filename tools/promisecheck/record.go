@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -45,10 +46,14 @@ type member struct {
 	Name, Hospital              string
 	Key                         hexBytes
 	MaxSampleCount              uint64 `json:"max_sample_count"`
+	Quota                       int
 	Suspended, Revoked, Removed bool
+	HasNoValidator              bool `json:"member"`
 }
 
 type genesisFile struct {
+	// validators lists the founders that have one.
+	validators  []member
 	ModelDigest string `json:"model_digest"`
 	Membership  struct {
 		Hospitals, Workstations []member
@@ -125,8 +130,10 @@ func loadRecord(scenarioPath, directory string) (*record, error) {
 		}
 		loaded.history = append(loaded.history, line)
 	}
+	loaded.genesis.validators = slices.DeleteFunc(slices.Clone(loaded.genesis.Membership.Hospitals),
+		func(hospital member) bool { return hospital.HasNoValidator })
 	var longest []byte
-	for index := range loaded.genesis.Membership.Hospitals {
+	for index := range loaded.genesis.validators {
 		checkpoint, err := os.ReadFile(loaded.getExportPath(index, "checkpoint"))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue

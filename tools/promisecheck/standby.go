@@ -15,6 +15,8 @@ func (check *checker) isServedByStandby(hospital, number int) bool {
 }
 
 func (check *checker) hasQuorumWithout(faultyValidators []int) bool {
-	count := len(check.genesis.Membership.Hospitals)
-	return count-len(faultyValidators)-len(check.assumedFaulty) >= getQuorum(count)
+	count := len(check.genesis.validators)
+	faulty := slices.DeleteFunc(slices.Concat(faultyValidators, check.assumedFaulty),
+		func(index int) bool { return index >= count })
+	return count-len(faulty) >= getQuorum(count)
 }

@@ -47,7 +47,7 @@ type commit struct {
 // readCommits returns nothing unless the validators logged at level debug.
 func (check *checker) readCommits() []commit {
 	byHeight := map[[2]int]commit{}
-	for validator := range check.genesis.Membership.Hospitals {
+	for validator := range check.genesis.validators {
 		// Logs are optional.
 		text, _ := os.ReadFile(filepath.Join(check.directory, "logs", fmt.Sprintf("validator-%d.log", validator)))
 		for line := range bytes.Lines(text) {
@@ -130,7 +130,7 @@ func (check *checker) checkQuorumLoss(loss interval, commits []commit) {
 		loss.end.Sub(loss.start).Round(time.Millisecond), commits[next].round, delay.Round(time.Millisecond))
 	isSplit := check.countConnected(loss.end.Add(-drainTime), func(period faultPeriod) bool {
 		return period.Kind != "partition"
-	}) >= getQuorum(len(check.genesis.Membership.Hospitals))
+	}) >= getQuorum(len(check.genesis.validators))
 	if isSplit && (hasPendingWork || commits[next-1].isRecovering) {
 		check.require(promiseResume, delay <= check.maxResumeTime,
 			"the first commit is %v after the split, expected at most %v", delay, check.maxResumeTime)
@@ -152,7 +152,7 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 			continue
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
-		bound := time.Duration(settings.GracePeriod) + 4*computeOrderingBound(len(round.hospitals))
+		bound := time.Duration(settings.GracePeriod) + 4*computeOrderingBound(len(round.validators))
 		deadline := round.roster.Time.Add(time.Duration(settings.SubmitTimeout))
 		period := time.Duration(settings.RoundPeriod).Milliseconds()
 		if period > 0 {

@@ -37,6 +37,8 @@ type Policy struct {
 	// GetHospital returns the name of the hospital that key belongs to, or "" for an auditor.
 	GetHospital func(key identity.PublicKey) string
 	OwnHospital string
+	// MemberQuotas holds the quota of workstations of each hospital without a validator, by name.
+	MemberQuotas map[string]int
 }
 
 func (policy *Policy) computeAllowance() time.Duration {
@@ -44,10 +46,20 @@ func (policy *Policy) computeAllowance() time.Duration {
 	return baseAllowance + ComputeFrameCost(allowedRosterReadCount*rosterBytes, 0)
 }
 
+// FindMemberQuota returns the quota of the hospital of key, if that is a member.
+func (policy *Policy) FindMemberQuota(key identity.PublicKey) (quota int, isMember bool) {
+	if len(policy.MemberQuotas) == 0 {
+		return 0, false
+	}
+	quota, isMember = policy.MemberQuotas[policy.GetHospital(key)]
+	return quota, isMember
+}
+
 // Accounts holds one Account for each hospital and one for the auditors. Its caller serializes its methods.
 type Accounts struct {
-	policy Policy
-	byName map[string]*Account
+	policy     Policy
+	byName     map[string]*Account
+	memberPool *Work
 }
 
 // Account is what the clients of one hospital share.
@@ -77,6 +89,12 @@ func (accounts *Accounts) computeShare(hospital string) (share Share, memoryByte
 	share = ComputeShare(policy.HospitalCount, policy.ArtifactBytes)
 	if hospital == policy.OwnHospital || hospital == "" {
 		return share.WithOwnHospitalRate(), ownMemoryBytes
+	}
+	if _, isMember := policy.MemberQuotas[hospital]; isMember {
+		if accounts.memberPool == nil {
+			accounts.memberPool = NewMemberPool()
+		}
+		share = share.DivideAmongMembers(len(policy.MemberQuotas), accounts.memberPool)
 	}
 	return share, guestMemoryBytes
 }

@@ -34,6 +34,8 @@ const (
 	faultyCoreCount = 0.25
 	// minShareCount keeps one hospital of a small consortium from getting far more than it can honestly use.
 	minShareCount = 16
+	// minMemberBurst holds what the start of a round refunds.
+	minMemberBurst = 2 * RoundCost
 )
 
 // ComputeFrameCost returns the price of receiving or producing a frame, without that of its items.
@@ -44,15 +46,19 @@ func ComputeFrameCost(headerBytes, bodyBytes int) time.Duration {
 // Share is the size of a Work.
 type Share struct {
 	coreCount float64
-	burst     time.Duration
+	// burst bounds the balance, and maxCharge one charge.
+	burst, maxCharge time.Duration
+	// pool, if not nil, takes over the debt of the Work while it has none itself.
+	pool *Work
 }
 
 // ComputeShare returns the share of one among hospitalCount hospitals. Its burst holds four bodies of maxBodyBytes.
 func ComputeShare(hospitalCount, maxBodyBytes int) Share {
 	const minBodyBytes = 64 << 20
+	burst := ComputeFrameCost(0, 4*max(maxBodyBytes, minBodyBytes))
 	return Share{
 		coreCount: faultyCoreCount / float64(max(minShareCount, identity.GetFaultLimit(hospitalCount))),
-		burst:     ComputeFrameCost(0, 4*max(maxBodyBytes, minBodyBytes)),
+		burst:     burst, maxCharge: burst,
 	}
 }
 
@@ -61,6 +67,20 @@ func (share Share) WithOwnHospitalRate() Share {
 	share.coreCount = faultyCoreCount
 	return share
 }
+
+// DivideAmongMembers returns the share of one of memberCount members. Any number of them may be faulty, so together
+// they get only what f hospitals do. As much again is in pool, for those that have used their own part.
+func (share Share) DivideAmongMembers(memberCount int, pool *Work) Share {
+	pool.SetShare(share.WithOwnHospitalRate())
+	coreCount := min(share.coreCount, faultyCoreCount/float64(memberCount))
+	share.burst = max(minMemberBurst, time.Duration(float64(share.burst)*coreCount/share.coreCount))
+	share.coreCount = coreCount
+	share.pool = pool
+	return share
+}
+
+// NewMemberPool returns the argument of DivideAmongMembers.
+func NewMemberPool() *Work { return NewWork(ComputeShare(0, 0)) }
 
 // Work is a token bucket of processor time that can be overdrawn, because most prices are known only afterwards.
 // It is safe for concurrent use.
@@ -105,8 +125,28 @@ func (work *Work) Charge(cost time.Duration) { work.addToBalance(-cost) }
 // Refund puts amount into the bucket, up to its burst.
 func (work *Work) Refund(amount time.Duration) { work.addToBalance(amount) }
 
-// GetDelay returns the time until the bucket is out of debt.
-func (work *Work) GetDelay() time.Duration { return work.addToBalance(0) }
+// GetDelay returns the time after which the bucket may be out of debt, or 0 if it is.
+func (work *Work) GetDelay() time.Duration {
+	delay := work.addToBalance(0)
+	if delay == 0 {
+		return 0
+	}
+	work.mutex.Lock()
+	share := work.share
+	work.mutex.Unlock()
+	if share.pool == nil {
+		return delay
+	}
+	if poolDelay := share.pool.GetDelay(); poolDelay > 0 {
+		// A thousand waiters would otherwise all wake for each charge that the pool can take.
+		const minPollInterval = 100 * time.Millisecond
+		return min(delay, max(poolDelay, minPollInterval))
+	}
+	debt := time.Duration(math.Ceil(float64(delay) * share.coreCount))
+	share.pool.Charge(debt)
+	work.Refund(debt)
+	return 0
+}
 
 // WaitAndCharge charges cost once the bucket is out of debt.
 func (work *Work) WaitAndCharge(ctx context.Context, cost time.Duration) error {
