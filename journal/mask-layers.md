@@ -8,7 +8,7 @@ of 1,008 rounds and was never found guilty. [silent-neighbors.md](silent-neighbo
 the source hides its excess in the edge to a workstation that is off.
 
 So answers, disputes, relays, strikes, the hospitals' sketches and the stored updates were deleted.
-[docs/investigations.md](../docs/investigations.md) describes the replacement. The product is 2,350 lines shorter. The auditor
+[docs/investigations.md](../docs/investigations.md) describes the replacement. The product is about 2,300 lines shorter. The auditor
 keeps its rules for format 2, and a log that b92a03e wrote tests them.
 
 Rejected on paper: lattice masks (an inexact sum), one common challenge for all batches (a silent member drops its hospital),
@@ -38,6 +38,24 @@ The first run with 19 attackers gave 30.2, which was too good. Suspended hospita
 The prototype had 64 outputs instead of 128, and sketched three vectors instead of four. For one machine of 8 cores with 40
 workstations these add up to about 14 core-seconds a round, or 45% of a 3.9 s round against a target of 30%. An investigation
 should take 7 s of computing. Both are derived, not measured.
+
+With a small model the proofs dominate. In `garbage.json`, whose 60 validators share one machine, a round took 80 core-seconds
+with one layer and 170 to 280 with two. One run passed. Another lost 6 credits of a round at a load of 100 on 32 cores.
+So the check of a batch of 10 was made cheaper. These are the least and the median of 12 alternating runs under load:
+
+| Change | ms |
+|---|---|
+| None | 10.7, 13.8 |
+| One bit instead of one byte for each entry of the range check's matrix, and sums of limbs | 9.2, 13.4 |
+| Also precomputed multiples of the generators | 7.2, 8.8 |
+
+The next run passed at a load of 40 to 120, with 143 to 178 core-seconds a round. An investigation adds about 140.
+
+## Model review
+
+A model that had not written it read the code that releases shares, at 783fb8e, and found no fault. It traced a dropout with
+copied commitments, a second check-in, a restart or a rolled-back disk between the two releases, a false snapshot that names a
+round with one layer, a dropout's evidence, a joining validator, and grinding of the layer.
 
 ## Decisions
 

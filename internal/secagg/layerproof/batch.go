@@ -21,7 +21,7 @@ const (
 	MaxBatchBudget = sketch.MaxBudget / budgetFactor
 	// EvidenceSizeBytes bounds the encoding of a valid Evidence.
 	EvidenceSizeBytes = 16 + statementLength + field.ElementSize*normproof.SketchLength + normproof.ProofLength
-	// proofsPerTask proofs share one multiplication by the generators, which costs as much as the rest of 4 proofs.
+	// proofsPerTask proofs share one multiplication by the generators, which costs as much as the rest of 10 proofs.
 	proofsPerTask = 64
 )
 

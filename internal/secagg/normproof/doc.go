@@ -23,7 +23,7 @@
 // It is a sigma protocol under the Fiat-Shamir transform. The witness is w = (s, t, c), and u = (s, t).
 //
 //  1. The prover draws y, 128 integers in [2¹¹⁸, 2¹¹⁹), and sends W = Commit(w, y; r₀).
-//  2. The stream "projection" of the statement and W gives a binary matrix R of 128 rows, one byte's low bit an entry.
+//  2. The stream "projection" of the statement and W gives a binary matrix R of 128 rows, each from 34 bytes.
 //  3. The prover sends z = R·w + y in 15 bytes an element. It draws a nonce vector a as long as w, whose parts are aₛ,
 //     aₜ, a_c and aᵤ = (aₛ, aₜ), and nonces b₀, b₁, b₂. It sends T = Commit(2⟨u, aᵤ⟩; r₂),
 //     A₀ = Commit(a, −R·a; b₀), A₁ = Commit(aₛ + p·a_c; b₁) and A₂ = Commit(‖aᵤ‖²; b₂).

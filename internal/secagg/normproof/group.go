@@ -67,11 +67,14 @@ func reduceBytes(data []byte) *scalar {
 	return result
 }
 
+const bias = 1 << 63
+
+var biasScalar = reduceBytes(binary.LittleEndian.AppendUint64(nil, bias))
+
 // convertInteger does not branch on the sign of value, which may be secret.
 func convertInteger(value int64) *scalar {
-	const bias = 1 << 63
 	result := reduceBytes(binary.LittleEndian.AppendUint64(nil, uint64(value)^bias))
-	return result.Subtract(result, reduceBytes(binary.LittleEndian.AppendUint64(nil, bias)))
+	return result.Subtract(result, biasScalar)
 }
 
 func convertIntegers[T int64 | uint32](values []T) []*scalar {

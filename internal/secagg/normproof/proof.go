@@ -79,7 +79,7 @@ func proveWitness(random stream, statement []byte, secret witness, statementBlin
 }
 
 func deriveMatrix(statement, witnessCommitment []byte) []byte {
-	return newStream("projection", statement, witnessCommitment).readBytes(projectionCount * witnessLength)
+	return newStream("projection", statement, witnessCommitment).readBytes(projectionCount * rowLength)
 }
 
 func deriveChallenge(statement, header []byte) *scalar {

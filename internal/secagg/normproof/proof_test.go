@@ -235,6 +235,30 @@ func TestSquaresAddUpToTheRemainder(t *testing.T) {
 	}
 }
 
+func TestPublicCommitmentEqualsTheSecretOne(t *testing.T) {
+	scalars := newStream("test").readScalars(len(getGenerators()))
+	copy(scalars, convertIntegers([]int64{-1, 0, 1, maxDigit, maxDigit + 1, math.MaxInt64}))
+	if commitPublic(scalars).Equal(commitSecret(scalars[1:], scalars[0])) != 1 {
+		t.Fatal("the commitments differ")
+	}
+}
+
+func TestProjectionsEqualSumsOfScalars(t *testing.T) {
+	vector := witness(newStream("test").readScalars(witnessLength))
+	matrix := deriveMatrix(nil, nil)
+	for row, actual := range vector.computeProjections(matrix) {
+		expected := new(scalar)
+		for column, element := range vector {
+			if matrix[row*rowLength+column/8]>>(column%8)&1 == 1 {
+				expected.Add(expected, element)
+			}
+		}
+		if actual.Equal(expected) != 1 {
+			t.Fatalf("projection %d differs", row)
+		}
+	}
+}
+
 func TestVector(t *testing.T) {
 	statement, openings := buildStatement(sketchAtLimit, 2)
 	actual, err := json.MarshalIndent(map[string]string{

@@ -125,8 +125,9 @@ func checkEquations(batch []*transcript) bool {
 		inputs = append(inputs, decoded.challenge.Bytes(), decoded.responseBytes)
 	}
 	factors := newStream("batch", inputs...)
-	points := slices.Clone(getGenerators())
-	scalars := convertIntegers(make([]int64, len(points)))
+	generatorCount := len(getGenerators())
+	scalars := convertIntegers(make([]int64, generatorCount))
+	var points []*point
 	for _, decoded := range batch {
 		for _, equation := range decoded.equations {
 			factor := factors.readScalars(1)[0]
@@ -139,6 +140,7 @@ func checkEquations(batch []*transcript) bool {
 			points = append(points, equation.nonceCommitment, equation.commitment)
 		}
 	}
-	sum := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points)
+	sum := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars[generatorCount:], points)
+	sum.Add(sum, commitPublic(scalars[:generatorCount]))
 	return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 }

@@ -1,6 +1,7 @@
 package normproof
 
 import (
+	"math/bits"
 	"slices"
 
 	"tavora.example/fedledger/internal/secagg/field"
@@ -11,6 +12,8 @@ const (
 	slackCount    = 9
 	squaredCount  = SketchLength + slackCount
 	witnessLength = squaredCount + SketchLength
+	// rowLength is the length of a row of R in bytes.
+	rowLength = (witnessLength + 7) / 8
 )
 
 // witness is w = (s, t, c), or a vector of nonces or responses in the same layout.
@@ -71,17 +74,31 @@ func (vector witness) addCarries() []*scalar {
 	return sums
 }
 
-// computeProjections returns R·vector. The low bit of each byte of matrix is an entry of R.
-func (vector witness) computeProjections(matrix []byte) []*scalar {
-	var projections []*scalar
-	for row := range slices.Chunk(matrix, witnessLength) {
-		sum := new(scalar)
-		for column, entry := range row {
-			if entry&1 == 1 {
-				sum.Add(sum, vector[column])
+// computeProjections returns R·vector. matrix holds rowLength bytes for each row of R, least significant bit first.
+// It adds 32-bit limbs and reduces each row once instead of after each addition.
+func (vector witness) computeProjections(matrix []byte) (projections []*scalar) {
+	// The zero limbs after the last element cancel the unused bits of a row.
+	var limbs [8 * rowLength][encodingLength / 4]uint32
+	for index, element := range vector {
+		copy(field.AsBytes(limbs[index][:]), element.Bytes())
+	}
+	for row := range slices.Chunk(matrix, rowLength) {
+		var sums [encodingLength/4 + 1]uint64
+		for index, entries := range row {
+			for ; entries != 0; entries &= entries - 1 {
+				for position, limb := range &limbs[8*index+bits.TrailingZeros8(entries)] {
+					sums[position] += uint64(limb)
+				}
 			}
 		}
-		projections = append(projections, sum)
+		var carried [len(sums)]uint32
+		var carry uint64
+		for position, sum := range sums {
+			carry += sum
+			carried[position] = uint32(carry)
+			carry >>= 32
+		}
+		projections = append(projections, reduceBytes(field.AsBytes(carried[:])))
 	}
 	return projections
 }

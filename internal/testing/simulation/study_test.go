@@ -22,3 +22,13 @@ func TestMetricsAndRollbacksUnderGeneratedFaults(t *testing.T) {
 		t.Errorf("expected an evaluation for each of the %d schedules, and a rollback for 1 in 4", counts["schedules"])
 	}
 }
+
+// With 4 hospitals, two mask layers lower the scale of the encoding, on which the tally of the metrics depends.
+func TestMetricsWithTwoMaskLayers(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.GenerateStudySchedule(1, 4)
+	schedule.InvestigateEveryRound()
+	if counts := runSchedule(t, schedule).Counts; counts["evaluations"] == 0 || counts["investigations"] == 0 {
+		t.Errorf("counts are %v, expected evaluations and investigations", counts)
+	}
+}
