@@ -71,6 +71,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.OutputDirectory, "output", "", "directory for the results")
 	flags.StringVar(&options.WorkDirectory,
 		"work-directory", "", "where to create the directory for keys and data (default: the temporary directory)")
+	flags.IntVar(&options.ProcessCount, "processes", 0,
+		"number of processes for the workstations (default: from the limit on open files)")
 	flags.BoolVar(&options.KeepsWorkDirectory, "keep", false, "keep the keys and data afterwards")
 	flags.BoolVar(&options.EnablesPprof, "pprof", false, "give each validator a pprof address and log it")
 	flags.TextVar(&logLevel, "log-level", logLevel, "log level of the validators")

@@ -109,6 +109,7 @@ func (action *Action) Validate() error {
 	}
 }
 
-func (action *Action) isVote() bool {
+// IsVote reports whether action concerns a proposal, which only a hospital with a validator may do.
+func (action *Action) IsVote() bool {
 	return action.Propose != nil || action.Approve != 0 || action.Withdraw != 0
 }

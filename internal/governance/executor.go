@@ -83,7 +83,7 @@ func (executor *Executor) Check(hospital identity.HospitalIndex, action *Action)
 	if err := action.Validate(); err != nil {
 		return err
 	}
-	if !action.isVote() {
+	if !action.IsVote() {
 		_, err := executor.prepareOwnAction(hospital, action)
 		return err
 	}
@@ -99,7 +99,7 @@ func (executor *Executor) executeAction(
 ) (proposalID uint64, entry any, err error) {
 	name := executor.current.Hospitals[hospital].Name
 	switch {
-	case action.isVote() && executor.current.Hospitals[hospital].IsMember:
+	case action.IsVote() && executor.current.Hospitals[hospital].IsMember:
 		return 0, nil, fmt.Errorf("hospital %q is a member, and only hospitals with a validator propose and vote", name)
 	case action.Propose != nil:
 		return executor.openProposal(name, action.Propose)

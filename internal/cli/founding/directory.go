@@ -72,11 +72,13 @@ func completeKeys(directory string, isMember bool) error {
 
 // IsLightGateway reports whether directory was initialized for a member or for a standby gateway.
 func IsLightGateway(directory string) bool {
-	if request, err := LoadRequest(filepath.Join(directory, RequestFileName)); err == nil {
-		return request.Hospital.IsMember
-	}
-	_, err := os.Stat(filepath.Join(directory, StandbyFileName))
-	return err == nil
+	return IsMemberDirectory(directory) || IsStandbyDirectory(directory)
+}
+
+// IsMemberDirectory reports whether directory was initialized for a hospital without a validator.
+func IsMemberDirectory(directory string) bool {
+	request, err := LoadRequest(filepath.Join(directory, RequestFileName))
+	return err == nil && request.Hospital.IsMember
 }
 
 // createConfiguration writes the default configuration, or returns the path of an existing one. An empty listenAddress

@@ -21,14 +21,20 @@ const (
 	stallInterval = 2 * time.Second
 )
 
-// computeCapacity returns how many updates may be in flight.
-func computeCapacity(budgetBytes int64, parameterCount int) int {
+// ResolveMemoryBudget returns budgetBytes or, if that is 0, the default for this machine.
+func ResolveMemoryBudget(budgetBytes int64) int64 {
 	if budgetBytes == 0 {
 		budgetBytes = defaultMemoryBudgetBytes
 		if machineBytes := record.DescribeMachine().MemoryBytes; machineBytes > 0 {
 			budgetBytes = min(budgetBytes, machineBytes*3/4)
 		}
 	}
+	return budgetBytes
+}
+
+// computeCapacity returns how many updates may be in flight.
+func computeCapacity(budgetBytes int64, parameterCount int) int {
+	budgetBytes = ResolveMemoryBudget(budgetBytes)
 	return max(1, int(budgetBytes/budgetDivisor)/(copiesPerUpdate*parameterCount*field.ElementSize))
 }
 

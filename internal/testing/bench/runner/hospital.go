@@ -91,7 +91,7 @@ func newHospitalSite(options HospitalOptions) (*site, error) {
 			Directory: filepath.Join(options.OutputDirectory, record.ContentDirectoryName),
 		}
 	}
-	if !options.IsExternal {
+	if !options.IsExternal && options.DataDirectory != options.PlanDirectory {
 		if site.plan, err = source.install(options.DataDirectory, hospitals); err != nil {
 			return nil, err
 		}

@@ -27,6 +27,8 @@ type RunOptions struct {
 	// WorkDirectory is the parent of the run's own directory. If it is empty, that is the system's temporary one.
 	WorkDirectory      string
 	KeepsWorkDirectory bool
+	// ProcessCount is the number of processes for the workstations. With 0 it follows the limit on open files.
+	ProcessCount int
 	// EnablesPprof gives each validator a pprof address, which is logged.
 	EnablesPprof bool
 	// Configure, if set, changes the configuration of every validator.
@@ -61,17 +63,33 @@ func Run(ctx context.Context, input *scenario.Scenario, options RunOptions) (err
 	if err != nil {
 		return err
 	}
+	if options.ProcessCount == 0 {
+		options.ProcessCount, err = countRunnerProcesses(input)
+		if err != nil {
+			return err
+		}
+	}
+	run := runInThisProcess
+	if options.ProcessCount > 1 {
+		run = runInProcesses
+	}
+	err = run(ctx, local, options)
+	return errors.Join(err, copyLogs(local, logDirectory))
+}
+
+func runInThisProcess(ctx context.Context, local *plan, options RunOptions) error {
+	directory := local.layout.Directory
 	site := &site{
-		Options: options.Options, plan: local, hospitals: input.ListHospitals(),
+		Options: options.Options, plan: local, hospitals: local.scenario.ListHospitals(),
 		store:              &record.ContentStore{Directory: filepath.Join(directory, record.ContentDirectoryName)},
-		workstationLogPath: filepath.Join(logDirectory, workstationLogName),
+		workstationLogPath: filepath.Join(options.OutputDirectory, logDirectoryName, workstationLogName),
 	}
 	var parts []*record.Part
-	err = site.execute(ctx, func(part *record.Part) error {
+	err := site.execute(ctx, func(part *record.Part) error {
 		parts = append(parts, part)
 		return nil
 	})
-	if err = errors.Join(err, copyLogs(local, site.listProcesses(), logDirectory)); err != nil {
+	if err != nil {
 		return err
 	}
 	return local.mergeParts(parts, []*record.ContentStore{site.store}, options.OutputDirectory, options.Summary)
@@ -111,15 +129,19 @@ func (source *plan) mergeParts(
 	return err
 }
 
-func copyLogs(source *plan, processes []int, directory string) error {
-	var problems []error
-	for _, index := range processes {
+func copyLogs(source *plan, directory string) error {
+	paths := map[string]string{workstationLogName: filepath.Join(source.layout.Directory, workstationLogName)}
+	for _, index := range localcluster.ListProcesses(source.genesis, source.scenario.ListHospitals()) {
 		name := fmt.Sprintf("validator-%d.log", index)
 		if hospital, isStandby := localcluster.SplitIndex(index); isStandby {
 			name = fmt.Sprintf("standby-%d.log", hospital)
 		}
-		// A validator that never started has none.
-		if content, err := os.ReadFile(source.layout.GetLogPath(index)); err == nil {
+		paths[name] = source.layout.GetLogPath(index)
+	}
+	var problems []error
+	for name, path := range paths {
+		// A process that never started has none.
+		if content, err := os.ReadFile(path); err == nil {
 			problems = append(problems, os.WriteFile(filepath.Join(directory, name), content, 0o644))
 		}
 	}

@@ -56,7 +56,8 @@ type site struct {
 func (site *site) execute(ctx context.Context, finish func(*record.Part) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	logFile, err := os.Create(site.workstationLogPath)
+	// The processes of one machine share the file, and write nothing before all have started.
+	logFile, err := os.OpenFile(site.workstationLogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_TRUNC, 0o644)
 	if err != nil {
 		return err
 	}
