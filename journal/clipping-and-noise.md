@@ -85,6 +85,9 @@ A common limit gave a tensor with small differences no resolution beside a buffe
 | A frozen tensor | At most the largest reported level | The lowest level, which would stop a tensor that few hospitals train |
 | A fall | At most by half | Any factor: a scalar's difference can be near 0 once, and each doubling back takes a round |
 
+The norm of all values was too much for a large tensor: one step of SGD on `t5-small`'s embedding rounded to nothing. The first level
+now counts at most 4,096 elements, so its resolution no longer falls with the size. ResNet-18 is still not clipped.
+
 An upgrade gives the former level to the first tensor, where it bounds the others, so it does not reopen the wide limits of round 1.
 
 ## Uneven sites

@@ -118,10 +118,11 @@ PyTorch trainers on scikit-learn's digits drove the real encoder and the rule fo
 | The first | 2,400, 10 | 98.0, 98.1 | 17.4, 10.2 | 98.0, 98.0 |
 | MONAI's VQVAE: explained variance, mean of the last 10 rounds | 4, 40 | 97.4, 97.4, 98.5 | Diverged 3 times | 97.6, 96.9, 98.3 |
 | The same | 2,400, 30 | 96.7, 96.6 | Not run | 96.9, 96.4 |
-| Pretrained ResNet-18 | 4, 3 | 93.6, 91.5, 95.2 | 77.0, 76.4, 70.5 | 94.0, 89.0, 93.1 |
-| The same | 4, 7 | 98.7, 98.7, 97.6 | 98.6, 98.5, 97.2 | 99.1, 97.5, 99.4 |
+| Pretrained ResNet-18 | 4, 3 | 93.6, 91.5, 95.2 | 77.0, 76.4, 70.5 | 94.0, 92.5, 89.3 |
+| The same | 4, 7 | 98.7, 98.7, 97.6 | 98.6, 98.5, 97.2 | 99.0, 98.6, 98.4 |
 | The same with numbered tensors | 4, 7 | | Not run | 98.5, 98.7, 98.1 |
 
+Only the two rows of ResNet-18 with names were repeated after the first limits of tensors above 4,096 elements were lowered.
 The VQVAE is up to four rounds behind at first. The differencing error of a whole model fell from 0.9 to 0.83, and that of an unusual
 victim's statistics rose from 0.52 to 0.55.
 

@@ -11,6 +11,9 @@ const (
 	// limitHeadroom is the factor by which all tensors of an update may exceed their levels. A level is a median, so
 	// without it the workstations with the most samples would be clipped (journal/clipping-and-noise.md).
 	limitHeadroom = 2
+	// maxInitialElementCount is the most elements that count in the level of a tensor without reports. The norm of all
+	// values of a large tensor would leave no resolution for a small step.
+	maxInitialElementCount = 4096
 	// statisticsShare is the part of a fixed norm limit that statistics use if they change by Encoding.StatisticsLimit.
 	statisticsShare = 0.5
 	// minReferenceVariance is BatchNorm's usual epsilon. It lets a tensor of zeros grow.
@@ -65,7 +68,9 @@ func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) 
 		if level == 0 && spec.isEncoded() {
 			// Without reports, the only known scale is that of the tensor's values. A frozen tensor never gets a level,
 			// so maxLevel keeps a faulty workstation from changing it by more than the trained ones.
-			level = min(cmp.Or(ComputeNormLevel(spec.computeNorm(globalTensors[index])), UnitNormLevel), maxLevel)
+			elementShare := min(1, maxInitialElementCount/float64(spec.CountElements()))
+			norm := spec.computeNorm(globalTensors[index]) * math.Sqrt(elementShare)
+			level = min(cmp.Or(ComputeNormLevel(norm), UnitNormLevel), maxLevel)
 		}
 		limits[index] = factor * level.getNorm()
 	}

@@ -76,3 +76,16 @@ func TestMedianLevelIsWeightedAndIgnoresUnchangedTensors(t *testing.T) {
 		t.Errorf("levels=%d, expected %d", actual, expected)
 	}
 }
+
+// One step of SGD changes a few rows of a pretrained embedding by 10⁻⁴ of their values.
+func TestFirstLimitResolvesASmallStepOfALargeTensor(t *testing.T) {
+	values := slices.Repeat([]float64{-20, 20}, 2<<20)
+	manifest, global := inferModel(buildFile(nil, newF32("embedding", values...)))
+	for index := range 10_000 {
+		values[index] += 0.002
+	}
+	next, _ := runRound(manifest, global, buildFile(nil, newF32("embedding", values...)), newPlainEncoding(0, 4))
+	if relativeError := computeDistance(readValues(next, "embedding"), values) / 0.2; relativeError > 0.1 {
+		t.Errorf("relativeError=%.2g, expected at most 0.1", relativeError)
+	}
+}

@@ -62,7 +62,8 @@ def compute_noise_variances(difference: Any, trained: Any) -> Any:
 
 def compute_first_limit(values: Any, tensor_count: int) -> Any:
     """Return a tensor's limit in round 1, which follows from its values alone."""
-    return 2 * np.sqrt(tensor_count) * np.exp2(np.ceil(np.log2(np.linalg.norm(values.astype(np.float64)) or 1)))
+    norm = np.linalg.norm(values.astype(np.float64)) * np.sqrt(min(1, 4096 / values.size))
+    return 2 * np.sqrt(tensor_count) * np.exp2(np.ceil(np.log2(norm or 1)))
 
 
 def compute_first_factors(previous: Any, trained: Any, names: list[str]) -> Any:
@@ -104,7 +105,7 @@ def check_round(round_number: int, specs: list[Any]) -> None:
             steps[name] += factor * (trained - previous[name]).ravel()
             variances[name] += factor**2 * compute_noise_variances(trained - previous[name], trained)
 
-    errors = []
+    errors = {}
     for name in names:
         values = previous[name].astype(np.float64).ravel()
         expected = values + steps[name]
@@ -115,9 +116,11 @@ def check_round(round_number: int, specs: list[Any]) -> None:
             limit = compute_first_limit(values, len(names))
             variances[name] += WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
         variances[name] += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
-        errors.append((following[name].ravel() - expected) / np.sqrt(variances[name]))
-        np.testing.assert_array_less(np.abs(errors[-1]), 7, err_msg=name)
-    noise, step = np.concatenate(errors), np.concatenate(list(steps.values()))
+        errors[name] = (following[name].ravel() - expected) / np.sqrt(variances[name])
+        np.testing.assert_array_less(np.abs(errors[name]), 7, err_msg=name)
+    # The floor on variances cuts off one side of their noise.
+    names = [name for name in names if not name.endswith("running_var")]
+    noise, step = (np.concatenate([arrays[name] for name in names]) for arrays in (errors, steps))
     assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
     assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
 
