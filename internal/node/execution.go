@@ -62,6 +62,9 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	if node.roles != nil && state.Result.Outcome == auditlog.OutcomePublished {
 		// The votes of other validators may have ended the round before this one has computed its artifacts.
 		node.finishing = node.roles.aggregator
+		if node.finishing != nil {
+			node.endedSum = node.finishing.GetSentSum()
+		}
 	}
 	node.logDecisions(next)
 	node.openRound(next)

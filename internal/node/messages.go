@@ -208,13 +208,11 @@ func (node *Node) routeValidatorMessage(
 			}
 		})
 	case wire.KindShardSumRequest:
-		return decodeAndHandle(message, func(reference *protocol.ShardSumReference) error {
-			return node.routeToAggregator(key, reference.Round, func(
-				target *aggregator.Aggregator, from identity.ValidatorIndex,
-			) error {
-				target.HandleShardSumRequest(from)
-				return nil
-			})
+		return decodeAndApply(message, func(reference *protocol.ShardSumReference) {
+			node.endedSum.HandleRequest(key, reference.Round)
+			if roles.aggregator != nil {
+				roles.aggregator.GetSentSum().HandleRequest(key, reference.Round)
+			}
 		})
 	case wire.KindShardSumDigest:
 		return decodeAndHandle(message, func(announced *protocol.ShardSumDigest) error {

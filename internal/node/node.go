@@ -92,6 +92,8 @@ type Node struct {
 	roles *roles
 	// finishing is the aggregator of the previous round, while it may still produce that round's artifacts.
 	finishing *aggregator.Aggregator
+	// endedSum is this validator's shard sum of the latest published round, or nil.
+	endedSum *aggregator.SentSum
 	// stored is the round of the stored snapshot, which catchup serves.
 	stored *round.Context
 	// storedHeights holds the heights of the last snapshots, down to which blocks are kept.

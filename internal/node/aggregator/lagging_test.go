@@ -10,6 +10,25 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+func TestValidatorWithoutItsShardsDecodesAfterThePeersHaveEndedTheRound(t *testing.T) {
+	const slow = 3
+	cluster := startSubmitPhase(t, 4, 1)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		kind := envelope.Message.Kind
+		envelope.IsDropped = envelope.To == slow && (kind == wire.KindShardDelivery || kind == wire.KindShardResponse)
+		if envelope.To == slow && kind != wire.KindAcknowledgement && kind != wire.KindShardSum {
+			envelope.Delay = 2500 * time.Millisecond
+		}
+		if kind == wire.KindArtifactRequest {
+			t.Errorf("validator %d requests an artifact", envelope.From)
+		}
+	}
+	cluster.Upload(cluster.Workstations...)
+	cluster.WaitUntil("the slow validator serves the model", func() bool {
+		return !getFirstRoundStatistics(cluster.Validators[slow]).ServedAt.IsZero()
+	})
+}
+
 // Each faulty validator's sum arrives just before the aggregator would count as idle.
 func TestLateSumsDoNotPostponeTheFetchOfTheModel(t *testing.T) {
 	const faultyCount, victim, maxDelay = 8, 8, 3 * time.Second

@@ -58,8 +58,3 @@ func (sent *SentSum) sendCopy(to identity.PublicKey) {
 		sent.host.Send(to, sent.message.WithPriority(wire.PriorityRound))
 	}
 }
-
-// HandleShardSumRequest sends this validator's shard sum to a peer that lacks it. The peer may see the close first.
-func (aggregator *Aggregator) HandleShardSumRequest(from identity.ValidatorIndex) {
-	aggregator.GetSentSum().HandleRequest(aggregator.State.Committee.Keys[from], aggregator.State.Domain.Round)
-}
