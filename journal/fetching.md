@@ -44,3 +44,9 @@ gives 252 s. Spares come only from idle sources, or cheap negative answers would
 Under a flood it is 299 s, from 446, and the target of 270 is missed. The flood's sixteenth costs 13 s. The other 34 s are repairs
 that liars request for honest heads that they did not sign. A source cannot tell those from a victim's, except that a victim names at most
 n−q hospitals. One guest chain for each gateway, instead of two, would save 38 s.
+
+## Consensus retransmissions
+
+A sweep with colluding liars on links from 1 Mbit/s failed 3 of 300 schedules. In one, a leader sent 334 proposals in 50 s without a
+commit, because its queue was longer than the interval of the retransmissions. The transport now keeps two unacknowledged copies of a message at most,
+and all 300 pass. One copy would delay a needed repetition until the next acknowledgement, by up to 500 ms.

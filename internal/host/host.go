@@ -12,6 +12,9 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+// MaxCopyCount keeps retransmissions from filling a link whose queue is longer than their interval.
+const MaxCopyCount = 2
+
 // Host is called only from the event loop, and never calls back before the current event has returned.
 type Host interface {
 	// Now returns the local time, which peers do not trust.
@@ -23,7 +26,8 @@ type Host interface {
 	Go(work func() (completion func()))
 	// Send queues message for another validator and never blocks. Delivery is authenticated and best effort:
 	// a message may be lost, delayed or reordered, so every sender or receiver retries. A message whose kind and
-	// header equal those of one that is still queued for the same peer is dropped.
+	// header equal those of one that is still queued for the same peer is dropped. So is one that equals
+	// MaxCopyCount messages in transit.
 	Send(to identity.PublicKey, message wire.Message)
 	// GetLinkRates returns the current estimate of the wide-area link.
 	GetLinkRates() LinkRates

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -47,14 +48,19 @@ func newSendQueue(maxCount int) *sendQueue {
 	return &sendQueue{nonEmpty: newSignal(), shrunk: newSignal(), maxCount: maxCount}
 }
 
-// push appends message unless an equal one is still queued, then drops the oldest entries beyond the bounds.
+// push appends message unless it repeats others as host.Host.Send states, then drops the oldest entries
+// beyond the bounds.
 func (queue *sendQueue) push(message wire.Message, maxBytes int) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	for _, entry := range queue.entries[max(queue.takenCount-1, 0):] {
-		isPending := entry.isQueued && !entry.isWithdrawn()
-		if isPending && entry.message.Kind == message.Kind && bytes.Equal(entry.message.Header, message.Header) {
-			return
+	copyCount := 0
+	for _, entry := range queue.entries {
+		isEqual := entry.message.Kind == message.Kind && bytes.Equal(entry.message.Header, message.Header)
+		if isEqual && !entry.isWithdrawn() {
+			copyCount++
+			if entry.isQueued || copyCount == host.MaxCopyCount {
+				return
+			}
 		}
 		// A speculative message may never get its turn, and would hold up the connection.
 		if entry.message.GetPriority() == wire.PrioritySpeculative && message.GetPriority() > wire.PrioritySpeculative {

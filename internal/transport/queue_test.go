@@ -97,3 +97,14 @@ func TestQueueTakesHigherPrioritiesFirst(t *testing.T) {
 	queue.rewind()
 	requireHeaders(t, queue, 1, "ab")
 }
+
+func TestQueueKeepsTwoUnacknowledgedCopiesAtMost(t *testing.T) {
+	queue := newSendQueue(10)
+	for index, expected := range []string{"a", "a", ""} {
+		pushHeaders(queue, "a", 100)
+		requireHeaders(t, queue, uint64(index+1), expected)
+	}
+	queue.acknowledge(1)
+	pushHeaders(queue, "a", 100)
+	requireHeaders(t, queue, 3, "a")
+}

@@ -36,6 +36,8 @@ type Endpoint struct {
 
 type peer struct {
 	pacer *pacing.Peer
+	// copyCounts counts the consensus messages in transit, by kind and header.
+	copyCounts map[string]int
 	// connections holds the outgoing ones, by lane.
 	connections [wire.LaneCount]*connection
 }
@@ -54,7 +56,7 @@ func (clock linkClock) Now() time.Time { return time.Unix(0, 0).Add(clock.Elapse
 
 func (endpoint *Endpoint) getPeer(other *Endpoint) *peer {
 	if endpoint.peers[other] == nil {
-		endpoint.peers[other] = &peer{pacer: endpoint.Link.NewPeer(other.IsValidator)}
+		endpoint.peers[other] = &peer{pacer: endpoint.Link.NewPeer(other.IsValidator), copyCounts: map[string]int{}}
 	}
 	return endpoint.peers[other]
 }
@@ -78,8 +80,18 @@ func (endpoint *Endpoint) Send(
 		queued := &transfer{message: message, sizeBytes: max(sizeBytes, 1), latency: latency, deliver: deliver}
 		endpoint.getConnection(to, lane).pushTransfer(queued)
 	default:
+		copyCounts := endpoint.getPeer(to).copyCounts
+		content := string(message.Kind) + string(message.Header)
+		if copyCounts[content] == host.MaxCopyCount {
+			return
+		}
+		copyCounts[content]++
 		endpoint.getPeer(to).pacer.ChargeSent(sizeBytes)
 		route.TransferBytes(sizeBytes, func() {
+			copyCounts[content]--
+			if copyCounts[content] == 0 {
+				delete(copyCounts, content)
+			}
 			to.ingressBytes += sizeBytes
 			to.getPeer(endpoint).pacer.ChargeReceived(sizeBytes)
 			if message.Kind == wire.KindDecline {

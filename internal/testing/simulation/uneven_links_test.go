@@ -48,3 +48,11 @@ func TestEquallySlowLinksCauseNoRepair(t *testing.T) {
 	requireCount(t, result, "repair responses", 0)
 	requireCount(t, result, "artifacts served", 0)
 }
+
+// In this schedule the quorum needs a leader with 1 Mbit/s, whose proposals the coalition has made large.
+func TestRetransmissionsDoNotFillASlowLeadersLink(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.GenerateCoalitionSchedule(251, 7)
+	schedule.DrawLinkRates()
+	runSchedule(t, schedule)
+}
