@@ -29,17 +29,27 @@ type bug struct {
 	name, file, original, replacement string
 	// detectors lists the tests that must each fail, as PACKAGE.TEST.
 	detectors []string
-	// companions are applied too, each to another file, where two guards would each prevent the fault.
+	// companions are applied too, where two guards would each prevent the fault.
 	companions []bug
 }
 
-func (mutation bug) listEdits() []bug { return append([]bug{mutation}, mutation.companions...) }
-
-func (mutation bug) apply(t *testing.T) string {
-	source, err := os.ReadFile(filepath.Join("../..", mutation.file))
-	if err != nil {
-		t.Fatal(err)
+// apply returns the content of each file that the bug changes.
+func (mutation bug) apply(t *testing.T) map[string][]byte {
+	sources := map[string][]byte{}
+	for _, edit := range append([]bug{mutation}, mutation.companions...) {
+		if sources[edit.file] == nil {
+			source, err := os.ReadFile(filepath.Join("../..", edit.file))
+			if err != nil {
+				t.Fatal(err)
+			}
+			sources[edit.file] = source
+		}
+		sources[edit.file] = []byte(edit.replaceOriginal(t, sources[edit.file]))
 	}
+	return sources
+}
+
+func (mutation bug) replaceOriginal(t *testing.T, source []byte) string {
 	// Any white space matches any other, so that wrapping a line does not break a mutation.
 	pattern := whiteSpace.ReplaceAllLiteralString(regexp.QuoteMeta(mutation.original), `\s+`)
 	matches := regexp.MustCompile(pattern).FindAllIndex(source, -1)
@@ -61,8 +71,8 @@ func (mutation bug) writeOverlay(t *testing.T) string {
 		return path
 	}
 	replacements := map[string]string{}
-	for _, edit := range mutation.listEdits() {
-		replacements[filepath.Join("../..", edit.file)] = writeFile(edit.file, []byte(edit.apply(t)))
+	for file, source := range mutation.apply(t) {
+		replacements[filepath.Join("../..", file)] = writeFile(file, source)
 	}
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
 	if err != nil {
@@ -116,11 +126,7 @@ func (runner *testRunner) requireVerdict(t *testing.T, detector, verdict string)
 
 func TestBugsStillApply(t *testing.T) {
 	for _, mutation := range bugs {
-		t.Run(mutation.name, func(t *testing.T) {
-			for _, edit := range mutation.listEdits() {
-				edit.apply(t)
-			}
-		})
+		t.Run(mutation.name, func(t *testing.T) { mutation.apply(t) })
 	}
 }
 

@@ -68,7 +68,7 @@ func (coalition *coalition) startBurst(random *rand.Rand) {
 		// A censor that has nothing else to propose is replaced at once, so it waits for the first of these payloads.
 		coalition.plan.isCensorshipDeferred = true
 	}
-	world.RunAfter(delay, func() {
+	begin := func() {
 		if isLarge && !coalition.hasSentLargeBurst && started.round == uint64(len(world.history.rounds)) {
 			coalition.hasSentLargeBurst = true
 			started.enlargePayloads(random)
@@ -77,7 +77,24 @@ func (coalition *coalition) startBurst(random *rand.Rand) {
 		world.printTrace("coalition: %d payloads of %d bytes each (first author: %d) for round %d, %s, %v apart",
 			count, bodyBytes, started.authors[0].bodyBytes, started.round, started.distribution, started.interval)
 		started.sendNext()
-	})
+	}
+	round := world.history.getCurrentRound()
+	if started.distribution == toVictim && round.roster != nil && round.closedAt == 0 && random.IntN(4) > 0 {
+		coalition.plan.beginAimedBurst = begin
+	} else {
+		world.RunAfter(delay, begin)
+	}
+}
+
+// precedeUpload starts the burst that is aimed at the next upload of site, if any. A real coalition would know the
+// training time from earlier rounds, so here the training lasts until the burst has begun to spread.
+func (coalition *coalition) precedeUpload(uploader *actor, site *validator) {
+	plan := coalition.plan
+	if begin := plan.beginAimedBurst; begin != nil && site == plan.victims[0] {
+		plan.beginAimedBurst = nil
+		uploader.RunAfter(0, begin)
+		uploader.sleep(ledger.DefaultViewTimeout / 2)
+	}
 }
 
 // drawBurstDelay aims at the honest payloads, which come at the start of a phase, at its deadline and after its

@@ -21,6 +21,8 @@ type plan struct {
 	// servesNoPayloads keeps the members from announcing payloads and answering requests for them or for blocks.
 	// withholdsPayloads keeps them from broadcasting their own.
 	servesNoPayloads, withholdsPayloads bool
+	// beginAimedBurst, if not nil, waits for an upload at the first victim.
+	beginAimedBurst func()
 	// victims is the subset of the other validators that a rule may single out. It is not empty.
 	victims []*validator
 	rules   map[wire.Kind]rule
