@@ -15,6 +15,8 @@ import (
 // maxReasonLength bounds the text of a validator that reaches errors and logs.
 const maxReasonLength = 500
 
+var errWithdrawn = errors.New("a gateway of the own hospital has returned")
+
 // attempt is one exchange with one validator, on one connection.
 type attempt struct {
 	client *Client
@@ -51,7 +53,7 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 			return value, err
 		}
 	}
-	ctx = transport.WithLateHeartbeatHandler(ctx, attempt.reportHeartbeat)
+	ctx = transport.WithLateHeartbeatHandler(ctx, attempt.reportSilence)
 	if attempt.connection == nil {
 		opened, err := client.pool.dial(ctx, attempt.target)
 		if errors.Is(err, transport.ErrKeyRejected) {
@@ -70,19 +72,13 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 	return value, err
 }
 
-func (attempt *attempt) reportHeartbeat(isLate bool) {
-	attempt.client.pool.reportEvent(func(now time.Time) {
-		if isLate {
-			attempt.state.RecordLateHeartbeat(now)
-		} else {
-			attempt.state.RecordResumedHeartbeat()
-		}
-	})
+func (attempt *attempt) reportSilence(isSilent bool) {
+	attempt.client.pool.reportEvent(func(now time.Time) { attempt.state.RecordSilence(now, isSilent) })
 }
 
-// reportEnd passes err, the end of the attempt, to the state machine. If that settles the operation, it returns the
-// operation's error. Only one attempt of an operation is final.
-func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool, finalErr error) {
+// reportEnd passes err, the end of the attempt, to the state machine. It reports whether that settles the operation,
+// which only one attempt does.
+func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool) {
 	driver := attempt.driver
 	pool := attempt.client.pool
 	_, isConflict := errors.AsType[*ConflictError](err)
@@ -92,7 +88,7 @@ func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool,
 		if attempt.connection != nil {
 			attempt.connection.Close()
 		}
-		return false, nil
+		return false
 	}
 	if !isVerified {
 		attempt.client.logger.Warn("attempt failed", append(attempt.listLogAttributes(), "error", err)...)
@@ -104,34 +100,29 @@ func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool,
 		if isVerified {
 			attempt.state.Finish(now, failover.VerdictSucceeded)
 			pool.releaseConnection(attempt.target, attempt.connection, attempt.callFailure)
-			finalErr = err
 		} else {
-			finalErr = attempt.recordFailure(now, err)
+			attempt.recordFailure(now, err)
 		}
-		isFinal = !driver.isSettled && (isVerified || finalErr != nil)
+		isFinal = !driver.isSettled && isVerified
 		if isFinal {
 			driver.isSettled = true
 		}
 	})
-	return isFinal, finalErr
+	return isFinal
 }
 
-// recordFailure needs the pool's mutex. It returns an *OutcomeError once enough validators have refused, or else nil.
-func (attempt *attempt) recordFailure(now time.Time, err error) error {
+// recordFailure needs the pool's mutex.
+func (attempt *attempt) recordFailure(now time.Time, err error) {
 	pool := attempt.client.pool
 	attempt.driver.lastFailure = fmt.Errorf("last failure: hospital %q: %w", attempt.target.Hospital, err)
 	refusal := asFinalRefusal(err)
 	if refusal == nil {
 		attempt.state.Finish(now, classifyFailure(err))
 		pool.releaseConnection(attempt.target, attempt.connection, err)
-		return nil
+		return
 	}
 	pool.releaseConnection(attempt.target, attempt.connection, attempt.callFailure)
-	agreed := attempt.state.FinishWithRefusal(now, *refusal)
-	if agreed == nil {
-		return nil
-	}
-	return &OutcomeError{Outcome: finalOutcomes[agreed.Code], Round: attempt.driver.round, Reason: agreed.Reason}
+	attempt.state.FinishWithRefusal(now, *refusal)
 }
 
 func (attempt *attempt) listLogAttributes() []any {
@@ -173,9 +164,4 @@ func (attempt *attempt) callWithBody(
 		return response, &protocol.Refusal{Code: refusal.Code, Reason: reason}
 	}
 	return response, nil
-}
-
-// setStallTimeout starts a further attempt elsewhere unless this one ends within timeout from now.
-func (attempt *attempt) setStallTimeout(timeout time.Duration) {
-	attempt.client.pool.reportEvent(func(now time.Time) { attempt.state.SetStallTimeout(now, timeout) })
 }

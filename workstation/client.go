@@ -53,10 +53,6 @@ type Config struct {
 	WrapRoundTripper func(http.RoundTripper) http.RoundTripper
 	// Logger receives a record for each failed attempt. The default discards them.
 	Logger *slog.Logger
-	// Deprecated: History is ignored.
-	History []byte
-	// Deprecated: SaveHistory is never called.
-	SaveHistory func(history []byte) error
 	// Trust is the latest argument of SaveTrust in an earlier process.
 	Trust []byte
 	// SaveTrust durably stores the verified epochs, the validators' addresses and the last receipt's checkpoint. If
@@ -222,6 +218,7 @@ func (client *Client) enterRound(opening *submission.Opening, response *protocol
 			participation: participation,
 			enrollment:    *response.Enrollment,
 			phase:         response.Phase,
+			cutoffLead:    response.CutoffLead,
 		}
 	}
 	return client.round, nil

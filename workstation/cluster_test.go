@@ -3,6 +3,7 @@ package workstation
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -135,12 +136,20 @@ func (cluster *cluster) connectClient(config Config) *Client {
 }
 
 // listOrder returns the failover order of hospital 0 in round 1.
-func (cluster *cluster) listOrder() (hospitals []string) {
+func (cluster *cluster) listOrder() []string { return cluster.listSpreadOrder(0, 0) }
+
+// listUploadOrder is like listOrder for the uploads of a workstation of hospital 0.
+func (cluster *cluster) listUploadOrder(id int) []string {
+	return cluster.listSpreadOrder(id, failover.UploadSpread)
+}
+
+func (cluster *cluster) listSpreadOrder(id, spread int) (hospitals []string) {
+	position := binary.LittleEndian.Uint16(cluster.Genesis.Membership.Workstations[id].Key[:])
 	hospitals = []string{ledgertest.FormatHospital(0)}
 	topology := failover.Topology{
 		Ledger: cluster.genesis.committee.Ledger, Validators: cluster.genesis.newTrust().GetValidators(),
 	}
-	for _, target := range topology.ListRemoteGateways(1, hospitals[0]) {
+	for _, target := range failover.SpreadOrder(topology.ListRemoteGateways(1, hospitals[0]), spread, position) {
 		hospitals = append(hospitals, target.Hospital)
 	}
 	return hospitals

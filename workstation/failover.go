@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/client/failover"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 const minStallTimeout = failover.MinStallTimeout
@@ -17,8 +18,10 @@ const minStallTimeout = failover.MinStallTimeout
 type operation struct {
 	name  string
 	round uint64
-	// stallTimeout is the time after which a second validator is asked while the first is still working.
-	stallTimeout time.Duration
+	// The next four fields are those of failover.Request.
+	stallTimeout, gracePeriod time.Duration
+	phaseEnd                  time.Time
+	spread                    int
 	// proveRefusal, if not nil, asks a validator that refused for a certified entry that settles the
 	// operation. It returns nil for a proven success, an *OutcomeError, or any other error if nothing is proven.
 	proveRefusal func(ctx context.Context, attempt *attempt) error
@@ -50,7 +53,10 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	driver := &operationDriver{operation: options, client: client, lastFailure: errors.New("no validator has answered")}
 	client.pool.mutex.Lock()
 	defer client.pool.mutex.Unlock()
-	driver.state = client.pool.machine.StartOperation(options.round, options.stallTimeout)
+	driver.state = client.pool.machine.StartOperation(failover.Request{
+		Round: options.round, Timeout: options.stallTimeout, GracePeriod: options.gracePeriod,
+		PhaseEnd: options.phaseEnd, Spread: options.spread,
+	})
 	return driver
 }
 
@@ -73,12 +79,23 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 	defer cancel()
 	run = withProofRequest(run)
 	answers := make(chan answer, 1)
+	cancelers := map[validator]context.CancelFunc{} // A gateway has one open attempt at most.
 	for ctx.Err() == nil {
 		work := driver.advanceState()
+		if refusal := work.refusal; refusal != nil {
+			outcome := finalOutcomes[refusal.Code]
+			return *new(T), &OutcomeError{Outcome: outcome, Round: options.round, Reason: refusal.Reason}
+		}
+		for _, withdrawn := range work.withdrawn {
+			cancelers[withdrawn.Gateway]()
+		}
 		for _, attempt := range work.attempts {
+			ctx, cancel := context.WithCancel(ctx)
+			cancelers[attempt.target] = cancel
 			workers.Go(func() {
+				defer cancel()
 				value, err := runAttempt(ctx, attempt, run)
-				isFinal, err := attempt.reportEnd(ctx, err)
+				isFinal := attempt.reportEnd(ctx, err)
 				if isFinal {
 					answers <- answer{value, err}
 				}
@@ -101,6 +118,8 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 // pendingWork is what an operation must start, and the events after which it must advance again.
 type pendingWork struct {
 	attempts     []*attempt
+	withdrawn    []*failover.Attempt
+	refusal      *protocol.Refusal
 	needsRefresh bool
 	changed      <-chan struct{}
 	timeout      <-chan time.Time
@@ -115,7 +134,10 @@ func (driver *operationDriver) advanceState() pendingWork {
 		return pendingWork{}
 	}
 	output := driver.state.Advance(time.Now())
-	work := pendingWork{changed: pool.changed, needsRefresh: output.NeedsTopologyRefresh && !driver.isRefreshing}
+	work := pendingWork{
+		changed: pool.changed, withdrawn: output.Withdrawn, refusal: output.Refusal,
+		needsRefresh: output.NeedsTopologyRefresh && !driver.isRefreshing,
+	}
 	if work.needsRefresh {
 		driver.isRefreshing = true
 	}
@@ -160,6 +182,6 @@ func runAtValidator[T any](
 	var single *attempt
 	client.pool.reportEvent(func(now time.Time) { single = driver.newAttempt(driver.state.StartAttempt(now, target)) })
 	value, err := runAttempt(ctx, single, run)
-	_, _ = single.reportEnd(ctx, err) // One validator's refusal is never final.
+	single.reportEnd(ctx, err) // One validator's refusal is never final.
 	return value, err
 }

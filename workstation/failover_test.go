@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/ledgertest"
 )
 
 // All durations in this file are on the simulated clock.
@@ -22,7 +22,7 @@ func runSimulated(t *testing.T, name string, test func(t *testing.T)) {
 	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
 }
 
-func TestHospitalSharesAGatewayAfterOneSilenceTimeout(t *testing.T) {
+func TestHospitalSharesItsGatewaysAfterOneSilenceTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
 		faulty      behavior
 		maxDuration time.Duration
@@ -37,10 +37,10 @@ func TestHospitalSharesAGatewayAfterOneSilenceTimeout(t *testing.T) {
 			rounds := cluster.joinRound(1, cluster.newClient(0, Config{}), cluster.newClient(60, Config{}),
 				cluster.newClient(120, Config{}))
 			cluster.setBehavior(test.faulty, order[:19]...)
-			// The next gateway is slower than all later ones.
+			// The next gateways are slower than all later ones.
 			cluster.setBehavior(restrictTo(editResponse(func(*protocol.Response) {
 				time.Sleep(400 * time.Millisecond)
-			}), protocol.GetStatus), order[19])
+			}), protocol.GetStatus), order[19:19+failover.UploadSpread]...)
 			start := time.Now()
 			var submitting sync.WaitGroup
 			for _, round := range rounds {
@@ -48,10 +48,17 @@ func TestHospitalSharesAGatewayAfterOneSilenceTimeout(t *testing.T) {
 			}
 			submitting.Wait()
 			t.Logf("receipts after %v", time.Since(start))
-			if actual := cluster.listReceivers(protocol.FinishUpload); !slices.Equal(actual,
-				slices.Repeat(order[19:20], 3)) || time.Since(start) > test.maxDuration {
-				t.Errorf("uploads went to %v within %v, expected %s within %v",
-					actual, time.Since(start), order[19], test.maxDuration)
+			var expected []string
+			for _, id := range []int{0, 60, 120} {
+				expected = append(expected, slices.DeleteFunc(cluster.listUploadOrder(id), func(hospital string) bool {
+					return slices.Contains(order[:19], hospital)
+				})[0])
+			}
+			slices.Sort(expected)
+			actual := slices.Sorted(slices.Values(cluster.listReceivers(protocol.FinishUpload)))
+			if !slices.Equal(actual, expected) || time.Since(start) > test.maxDuration {
+				t.Errorf("uploads went to %v within %v, expected %v within %v",
+					actual, time.Since(start), expected, test.maxDuration)
 			}
 			cluster.EndRound(auditlog.OutcomePublished)
 			start = time.Now()
@@ -126,21 +133,23 @@ func TestEveryPhaseSurvivesFaultyGateways(t *testing.T) {
 func TestMissedReceiptTimeAddsAnAttempt(t *testing.T) {
 	runSimulated(t, "the second gateway answers", func(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
-		update, order := cluster.prepareUpdate(), cluster.listOrder()
-		cluster.setBehavior(restrictTo(beStalled, protocol.Countersign), order[0])
+		update, order := cluster.prepareUpdate(), cluster.listUploadOrder(0)
+		update.round.uploadEnd.Store(nil) // The deadline is then the grace period.
+		cluster.setBehavior(stateLongTime(beStalled), order[0])
 		start := time.Now()
 		requireValue(update.Submit(t.Context()))
 		if actual := cluster.listReceivers(protocol.FinishUpload); !slices.Equal(actual, order[:2]) ||
-			time.Since(start).Round(time.Second) != ledgertest.ReceiptWithin {
+			time.Since(start).Round(time.Second) != statedTime {
 			t.Errorf("uploads went to %v within %v, expected %v after %v",
-				actual, time.Since(start), order[:2], ledgertest.ReceiptWithin)
+				actual, time.Since(start), order[:2], statedTime)
 		}
 	})
 	runSimulated(t, "the first gateway answers after all", func(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
-		update, order := cluster.prepareUpdate(), cluster.listOrder()
+		update, order := cluster.prepareUpdate(), cluster.listUploadOrder(0)
+		update.round.uploadEnd.Store(nil) // The deadline is then the grace period.
 		cluster.setBehavior(restrictTo(editResponse(func(*protocol.Response) {
-			time.Sleep(2 * ledgertest.ReceiptWithin)
+			time.Sleep(2 * time.Duration(cluster.Genesis.Membership.Settings.GracePeriod))
 		}), protocol.FinishUpload), order[0])
 		cluster.setBehavior(restrictTo(beStalled, protocol.FinishUpload), order[1:]...)
 		requireValue(update.Submit(t.Context()))
@@ -150,7 +159,8 @@ func TestMissedReceiptTimeAddsAnAttempt(t *testing.T) {
 	})
 	runSimulated(t, "a stated time is capped", func(t *testing.T) {
 		cluster := newCluster(t, 7, 1)
-		update, order := cluster.prepareUpdate(), cluster.listOrder()
+		update, order := cluster.prepareUpdate(), cluster.listUploadOrder(0)
+		update.round.uploadEnd.Store(nil) // The deadline is then the grace period.
 		cluster.setBehavior(beDead, order[0])
 		cluster.setBehavior(func(
 			ctx context.Context, request *protocol.Request, serve func() *protocol.Response,

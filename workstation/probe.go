@@ -18,8 +18,6 @@ type probe struct {
 	target validator
 	// connection is an idle one at first, or nil.
 	connection connection
-	// status is zero unless the validator is ready.
-	status protocol.Status
 }
 
 func (probe *probe) checkReadiness() {
@@ -34,7 +32,7 @@ func (probe *probe) checkReadiness() {
 	}
 	pool.reportEvent(func(now time.Time) {
 		pool.releaseConnection(probe.target, probe.connection, err)
-		pool.machine.FinishProbe(now, probe.target, verdict, probe.status)
+		pool.machine.FinishProbe(now, probe.target, verdict)
 	})
 }
 
@@ -68,6 +66,5 @@ func (probe *probe) requestStatus(ctx context.Context) error {
 	if response.Status == nil || !response.Status.IsReady {
 		return errNotReady
 	}
-	probe.status = *response.Status
 	return nil
 }

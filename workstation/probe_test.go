@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
@@ -27,9 +28,10 @@ func TestProbeRedialsAnIdleConnectionAndSkipsAValidatorThatIsNotReady(t *testing
 			cluster.setBehavior(nil, order[2])
 			return beDead(ctx, request, serve)
 		}, order[2])
-		requireValue(update.Submit(t.Context()))
-		if actual := cluster.listReceivers(protocol.FinishUpload); !slices.Equal(actual, order[2:3]) {
-			t.Errorf("uploads went to %v, expected %s", actual, order[2])
+		cluster.EndRound(auditlog.OutcomePublished)
+		requireValue(update.round.WaitForResult(t.Context()))
+		if actual := cluster.listReceivers(protocol.GetResult); !slices.Equal(actual, order[2:3]) {
+			t.Errorf("requests went to %v, expected %s", actual, order[2])
 		}
 	})
 }

@@ -1,12 +1,15 @@
 package workstation
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -19,6 +22,9 @@ type Round struct {
 	participation *submission.Participation
 	enrollment    protocol.Enrollment
 	phase         protocol.Phase
+	cutoffLead    time.Duration
+	// uploadEnd is Roster.Deadline, or nil.
+	uploadEnd atomic.Pointer[time.Time]
 }
 
 // Roster describes the workstations that checked in for a round.
@@ -58,6 +64,15 @@ func (round *Round) GetSchedule() (submitTimeout, roundPeriod time.Duration) {
 	return time.Duration(round.opening.Settings.SubmitTimeout), time.Duration(round.opening.Settings.RoundPeriod)
 }
 
+// GetCutoffLead returns how long before the end of uploads an update should be submitted, so that it can cross the
+// hospital's link in time. The gateway states it, and still accepts later updates.
+func (round *Round) GetCutoffLead() time.Duration {
+	// A faulty gateway must leave time for training.
+	return min(max(0, round.cutoffLead), max(round.GetSchedule())/2)
+}
+
+func (round *Round) getUploadEnd() time.Time { return *cmp.Or(round.uploadEnd.Load(), new(time.Time)) }
+
 // IsPaused reports that the consortium has paused training, so validators refuse check-ins.
 func (round *Round) IsPaused() bool { return round.opening.IsPaused }
 
@@ -75,9 +90,10 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 	if err != nil {
 		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	}
+	timeout := time.Duration(round.opening.Settings.CheckInTimeout)
 	options := operation{
 		name: "check in", round: round.GetNumber(), proveRefusal: round.proveCheckIn,
-		stallTimeout: max(minStallTimeout, time.Duration(round.opening.Settings.CheckInTimeout)/2),
+		stallTimeout: round.client.pool.silenceTimeout, phaseEnd: time.Now().Add(timeout),
 	}
 	_, err = runWithFailover(ctx, round.client, options,
 		func(ctx context.Context, attempt *attempt) (*protocol.Response, error) {
@@ -105,7 +121,10 @@ func (round *Round) GetModel(ctx context.Context) ([]byte, error) {
 	if model := round.getCachedModel(); model != nil {
 		return model, nil
 	}
-	options := operation{name: "get the model", round: round.GetNumber(), stallTimeout: 2 * minStallTimeout}
+	options := operation{
+		name: "get the model", round: round.GetNumber(), stallTimeout: 2 * minStallTimeout,
+		spread: failover.DownloadSpread,
+	}
 	return runWithFailover(ctx, round.client, options, func(ctx context.Context, attempt *attempt) ([]byte, error) {
 		return round.downloadModel(ctx, attempt, round.findBaseModel())
 	})
@@ -151,7 +170,9 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 	if err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(response.Remaining)
+	// A false time must not disable the deadline of the upload at a faulty gateway.
+	deadline := time.Now().Add(min(response.Remaining, max(round.GetSchedule())))
+	round.uploadEnd.Store(&deadline)
 	entry, weight, err := round.participation.VerifyRoster(response)
 	switch {
 	case errors.Is(err, submission.ErrHospitalGuilty):

@@ -12,10 +12,10 @@ import (
 
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 )
 
 // ErrReleased reports a submission of an update after Release.
@@ -34,8 +34,6 @@ type Update struct {
 	// hasCountersigned is false as long as no batch can credit the update.
 	hasCountersigned atomic.Bool
 	receipt          atomic.Pointer[Receipt]
-	// queuedNanoseconds is the time that other hospitals' gateways have taken to answer BeginUpload.
-	queuedNanoseconds atomic.Int64
 
 	mutex      sync.Mutex
 	buffer     *[]int32
@@ -99,9 +97,11 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 	update.userCount++
 	update.mutex.Unlock()
 	defer update.changeState(func() { update.userCount-- })
+	gracePeriod := time.Duration(update.round.opening.Settings.GracePeriod)
 	receipt, err := run(operation{
 		name: "submit the update", round: update.round.GetNumber(), proveRefusal: update.round.proveEnd,
-		stallTimeout: minStallTimeout,
+		stallTimeout: max(gracePeriod, update.round.client.pool.silenceTimeout), gracePeriod: gracePeriod,
+		phaseEnd: update.round.getUploadEnd(), spread: failover.UploadSpread,
 	})
 	if err != nil {
 		return nil, err
@@ -137,15 +137,16 @@ func (update *Update) changeState(change func()) {
 // attemptUpload runs the upload exchange with one gateway.
 func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Receipt, error) {
 	round := update.round.GetNumber()
-	maxWait := submission.GetMaxReceiptWithin(&update.round.opening.Settings, attempt.isAtOwnGateway())
-	attempt.setStallTimeout(maxWait) // Another hospital's gateway may queue the upload.
-	attempt.client.pool.reportEvent(attempt.state.RecordUploadStart)
+	pool := attempt.client.pool
 	response, err := update.beginUpload(ctx, attempt)
 	if err == nil && response.Proof == nil {
-		attempt.setStallTimeout(maxWait)
+		pool.reportEvent(attempt.state.RecordUploadStart)
 		// The stated time counts from the last byte, and is capped so that a faulty gateway cannot hold the update.
+		maxWait := submission.GetMaxReceiptWithin(&update.round.opening.Settings, attempt.isAtOwnGateway())
 		receiptWithin := min(response.ReceiptWithin, maxWait)
-		body := observedBody{update.masked, func() { attempt.setStallTimeout(receiptWithin) }}
+		body := observedBody{update.masked, func() {
+			pool.reportEvent(func(now time.Time) { attempt.state.RecordUploadEnd(now, receiptWithin) })
+		}}
 		response, err = attempt.callWithBody(ctx, protocol.Request{Operation: protocol.FinishUpload, Round: round},
 			update.masked.GetSizeBytes(), body)
 	}
@@ -163,40 +164,31 @@ func (update *Update) countersignBatches(
 	ctx context.Context, attempt *attempt, response *protocol.Response,
 ) (*Receipt, error) {
 	round := update.round
-	err := attempt.waitToCountersign(ctx, failover.Batch{
-		GracePeriod: time.Duration(round.opening.Settings.GracePeriod), UpdateSizeBytes: update.masked.GetSizeBytes(),
-		Members: response.Commitment.Members, Workstation: round.enrollment.ID,
-	})
-	if err != nil {
-		return nil, err
+	var isOpen bool
+	round.client.pool.reportEvent(func(time.Time) { isOpen = attempt.state.Commit() })
+	if !isOpen {
+		return nil, errWithdrawn
 	}
-	var signature identity.Signature
 	for count := 0; response.Proof == nil && response.Commitment != nil && count < maxCountersignCount; count++ {
 		request, err := update.masked.Countersign(response.Commitment)
+		if errors.Is(err, layerproof.ErrMemoryFault) {
+			// The update itself is damaged, so no other gateway could accept it.
+			return nil, newOutcomeError(OutcomeRefused, round.GetNumber(), err)
+		}
 		if err != nil {
 			return nil, err
 		}
-		signature = request.Countersignature.Signature
 		update.hasCountersigned.Store(true)
 		response, err = attempt.call(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 	}
-	if !submission.IsReceiptOf(response, signature) {
-		round.client.pool.reportEvent(func(time.Time) { attempt.state.RecordOtherBatchCredited() })
-	}
 	return round.client.verifyReceipt(response, round.GetNumber())
 }
 
 func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*protocol.Response, error) {
-	if !attempt.isAtOwnGateway() {
-		defer func(startedAt time.Time) { update.queuedNanoseconds.Add(int64(time.Since(startedAt))) }(time.Now())
-	}
-	request := protocol.Request{
-		Operation: protocol.BeginUpload, Round: update.round.GetNumber(),
-		QueuedFor: time.Duration(update.queuedNanoseconds.Load()),
-	}
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: update.round.GetNumber()}
 	// The norm says something about the training data, so only the own hospital learns it, and only if it is needed.
 	if attempt.isAtOwnGateway() && update.round.opening.Settings.NormLimit == 0 {
 		request.NormLevels = update.normLevels

@@ -207,7 +207,7 @@ func (work *participation) waitForRoster(ctx context.Context) error {
 // trainModel returns the trainer's file and notes the sample count that it reports.
 func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 	submitTimeout, roundPeriod := work.round.GetSchedule()
-	deadline := estimateDeadline(time.Now(), submitTimeout, roundPeriod)
+	deadline := estimateDeadline(time.Now(), submitTimeout, roundPeriod).Add(-work.round.GetCutoffLead())
 	task := task{
 		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
 		studyFields: listStudyFields(work.round), uploadDeadline: &work.uploadDeadline,

@@ -146,7 +146,11 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 
 func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status) {
 	previous := node.peers.GetStatus(from)
+	wasConnected := node.peers.IsConnected(from)
 	node.peers.Record(from, status)
+	if !wasConnected {
+		node.sendStatus(from) // The peer is not ready until it knows that it is heard.
+	}
 	if !slices.Contains(node.access.standbyKeys, from) {
 		node.ledger.NotePeer(from, status.Epoch, status.Height)
 	}

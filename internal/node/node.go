@@ -67,6 +67,8 @@ type Config struct {
 	ForbidFirstStart func() error
 	// SetAccess is called on the event loop at the start of each round, and when the access changes within one.
 	SetAccess func(*Access)
+	// ReportReadiness, if not nil, gets the result of IsReady several times a second.
+	ReportReadiness func(isReady bool)
 }
 
 // Node is one validator or standby gateway. All its methods run on the event loop.
@@ -111,17 +113,13 @@ type Node struct {
 	// workstationRefusedAt is when a workstation of the own hospital last found this node not ready.
 	workstationRefusedAt time.Time
 	// deferred holds messages for a later phase, in order of arrival.
-	deferred []deferredMessage
-	// sentStatus is the last heartbeat.
-	sentStatus   peers.Status
-	statusSentAt time.Time
+	deferred   []deferredMessage
+	heartbeats peers.Schedule
 	// announcedHeight is the last height that announceHeight has sent.
 	announcedHeight uint64
 	lag             lag
 	phaseLagSince   time.Time
-	// lastBatchTime outlives the gateway that measured it.
-	lastBatchTime time.Duration
-	normReports   normReports
+	normReports     normReports
 	// participations and failureReports serve only Inspect.
 	participations []Participation
 	failureReports map[uint32]protocol.FailureReport
@@ -239,71 +237,23 @@ func (node *Node) update() {
 	node.answerWaitingSessions()
 	node.sendHeartbeat()
 	node.announceHeight()
+	if node.ReportReadiness != nil {
+		node.ReportReadiness(node.IsReady())
+	}
 	// Ticks and heartbeats fall on multiples of the clock, so that an idle validator wakes once for all its peers.
 	node.requestUpdate(tickInterval - time.Duration(node.Host.Now().UnixNano())%tickInterval)
 }
 
-// isReady reports whether the validator has caught up far enough to serve clients.
-func (node *Node) isReady() bool {
+// hasCaughtUp reports whether the validator has caught up far enough to serve clients.
+func (node *Node) hasCaughtUp() bool {
 	return node.roles != nil && !node.isIsolatedStandby() && !node.isInEndedPhase()
 }
 
-func (node *Node) getPeerStatus() peers.Status {
-	status := peers.Status{
-		Epoch:     node.state.Domain.Epoch,
-		Height:    node.state.Height,
-		Round:     node.state.Domain.Round,
-		Phase:     node.state.Phase,
-		BatchTime: node.lastBatchTime,
-	}
-	// The contact timeout covers a workstation's longest backoff, and its requests up to the check-in.
-	status.HasWaitingWorkstations = node.Host.Now().Sub(node.workstationRefusedAt) < node.peers.GetContactTimeout()
-	roles := node.roles
-	if roles == nil || roles.phase != status.Phase {
-		return status
-	}
-	status.IsDue = roles.timer.IsDue()
-	status.Remaining = roles.timer.GetRemaining()
-	if roles.gateway != nil {
-		status.IsBusy = roles.gateway.IsBusy()
-		// The age of a pending batch is up to a heartbeat old when it is used. By itself it would make every batch of
-		// the same age appear overdue, so it only raises a measured time.
-		if _, pendingTime := roles.gateway.GetBatchTimes(); status.BatchTime > 0 {
-			status.BatchTime = max(status.BatchTime, pendingTime)
-		}
-	}
-	return status
-}
-
-// sendHeartbeat broadcasts the status periodically, and at once when a change could affect a peer's notice.
-func (node *Node) sendHeartbeat() {
-	status := node.getPeerStatus()
-	now := node.Host.Now()
-	interval := node.TimeoutFactor.Scale(peers.IdleInterval)
-	if status.IsBusy || status.IsDue {
-		interval = node.TimeoutFactor.Scale(peers.BusyInterval)
-	}
-	hasBecomeDue := status.IsDue && !node.sentStatus.IsDue
-	hasBecomeIdle := node.sentStatus.IsBusy && !status.IsBusy
-	isUrgent := hasBecomeDue || hasBecomeIdle ||
-		status.HasWaitingWorkstations != node.sentStatus.HasWaitingWorkstations
-	if status.IsBusy && !node.sentStatus.IsBusy {
-		// Peers delay their notices for a busy gateway, so they must learn of new work before the deadline.
-		_, deadline := node.roles.timer.GetWindow()
-		isUrgent = isUrgent || deadline.Sub(now) < node.TimeoutFactor.Scale(peers.IdleInterval)
-	}
-	if isUrgent || !now.Truncate(interval).Equal(node.statusSentAt.Truncate(interval)) {
-		node.sentStatus = status
-		node.statusSentAt = now
-		message := wire.NewMessage(wire.KindPeerStatus, status)
-		host.Broadcast(node.Host, node.access.peerKeys, node.self, message)
-		node.sendToStandbys(message)
-	}
-}
-
-// HandlePeerConnected greets a validator that has just connected.
-func (node *Node) HandlePeerConnected(key identity.PublicKey) {
-	node.Host.Send(key, wire.NewMessage(wire.KindPeerStatus, node.getPeerStatus()))
+// IsReady reports whether workstations can earn credit here. Otherwise the node may still serve what it has, and keeps
+// their requests in case it is their only gateway.
+func (node *Node) IsReady() bool {
+	return node.hasCaughtUp() && node.peers.IsHeardByQuorum(node.state.Committee) &&
+		(node.roles.gateway == nil || !node.roles.gateway.IsRejected())
 }
 
 // loopbackHost delivers a validator's messages to itself, so that no role has a special case for its own index.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -24,6 +25,7 @@ func (session *Session) answerOpening() {
 		return
 	}
 	response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase, Enrollment: session.findEnrollment()}
+	response.CutoffLead = gateway.ComputeCutoffLead(state.Context, node.Host.GetLinkRates().Send, node.peers)
 	session.respondFromWorker(func(checkpoint string) *protocol.Response {
 		// The certifier has parsed the checkpoint, and the client does without a prefix that lies in a gap.
 		head, _ := auditlog.ParseHead(checkpoint)

@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/node/investigator"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // roles is what a validator does in one round besides ordering.
@@ -116,10 +115,6 @@ func (node *Node) enterPhase() {
 	node.normReports.expireLevels(state)
 	roles.timer.GetNormLevels = node.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {
-		var earlierDeliveries map[wire.Digest]custody.Account
-		if roles.custodian != nil {
-			earlierDeliveries = roles.custodian.ListDeliveries(roles.self)
-		}
 		roles.gateway = gateway.New(gateway.Config{
 			Host:              node.Host,
 			Ledger:            node.ledger,
@@ -135,7 +130,6 @@ func (node *Node) enterPhase() {
 			Roster:            state.Roster,
 			Index:             roles.self,
 			Hospital:          roles.self.GetHospital(),
-			EarlierDeliveries: earlierDeliveries,
 		})
 	}
 	node.Host.After(0, node.handleDeferredMessages)
@@ -181,9 +175,6 @@ func (node *Node) updateGateway(canStart bool) {
 	}
 	roles.timer.UpdateDeadline(canStart)
 	roles.gateway.Update()
-	if lastTime, _ := roles.gateway.GetBatchTimes(); lastTime > 0 {
-		node.lastBatchTime = lastTime
-	}
 	if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(node.Host.Now()) {
 		node.requestUpdate(deadline.Sub(node.Host.Now()))
 	}

@@ -84,7 +84,7 @@ func (session *Session) checkReadiness(required readiness) *protocol.Response {
 	switch {
 	case node.conflict != nil && required != needsNothing:
 		return protocol.Refuse(protocol.RefusalUnavailable, "the validator has halted: %s", node.conflict.Reason)
-	case node.isReady(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
+	case node.hasCaughtUp(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
 		return nil
 	}
 	answer := protocol.Refuse(protocol.RefusalUnavailable, "%s", node.describeUnreadiness())
@@ -107,7 +107,7 @@ func (node *Node) describeUnreadiness() string {
 // recordUnreadiness notes a request of an own workstation that finds the node not ready. That workstation may reach no
 // other gateway, so the node's heartbeats then ask the validators to keep check-in open for the grace period.
 func (session *Session) recordUnreadiness() {
-	if node := session.node; !node.isReady() && session.isOwnWorkstation() {
+	if node := session.node; !node.hasCaughtUp() && session.isOwnWorkstation() {
 		node.workstationRefusedAt = node.Host.Now()
 	}
 }

@@ -99,7 +99,7 @@ func (node *Node) sendToStandbys(message wire.Message) {
 func (node *Node) announceHeight() {
 	if node.announcedHeight != node.state.Height {
 		node.announcedHeight = node.state.Height
-		node.sendToStandbys(wire.NewMessage(wire.KindPeerStatus, node.getPeerStatus()))
+		node.sendStatus(node.access.standbyKeys...)
 	}
 }
 

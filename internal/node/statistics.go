@@ -104,18 +104,18 @@ func (node *Node) GetStatus() *protocol.Status {
 	ledgerStatus := node.ledger.GetStatus()
 	_, checkpointSize := node.certifier.GetLatest()
 	status := &protocol.Status{
-		IsReady:         node.isReady(),
-		Time:            node.Host.Now(),
-		Epoch:           state.Domain.Epoch,
-		View:            ledgerStatus.View,
-		Height:          state.Height,
-		Leader:          ledgerStatus.Leader,
-		Quorum:          state.Committee.GetQuorum(),
-		Round:           state.Domain.Round,
-		Phase:           state.Phase,
-		LogSize:         state.Frontier.Size,
-		CheckpointSize:  checkpointSize,
-		MedianBatchTime: node.peers.GetMedianBatchTime(state.Committee, node.getPeerStatus().BatchTime),
+		IsReady:        node.IsReady(),
+		IsIsolated:     node.hasCaughtUp() && !node.IsReady(),
+		Time:           node.Host.Now(),
+		Epoch:          state.Domain.Epoch,
+		View:           ledgerStatus.View,
+		Height:         state.Height,
+		Leader:         ledgerStatus.Leader,
+		Quorum:         state.Committee.GetQuorum(),
+		Round:          state.Domain.Round,
+		Phase:          state.Phase,
+		LogSize:        state.Frontier.Size,
+		CheckpointSize: checkpointSize,
 	}
 	if node.conflict != nil {
 		status.Conflict = node.conflict.Reason
@@ -141,7 +141,6 @@ func (node *Node) GetStatus() *protocol.Status {
 		status.IsStandby = true
 		status.Hospital = node.access.standbyOf.Name
 	}
-	status.HasOpenBatch = node.roles != nil && node.roles.gateway != nil && node.roles.gateway.HasOpenBatch()
 	rates := node.Host.GetLinkRates()
 	status.Link = protocol.LinkStatus{
 		SendBytesPerSecond:    uint64(rates.Send / host.UsableShare),

@@ -67,7 +67,7 @@ func (session *Session) forwardToGateway(workstation uint32, roles *roles) {
 	case protocol.BeginUpload:
 		hospital := roles.self.GetHospital()
 		session.node.normReports.addLevels(session.node.state, hospital, workstation, request.NormLevels)
-		session.member = roles.gateway.BeginUpload(workstation, request.QueuedFor, func(response *protocol.Response) {
+		session.member = roles.gateway.BeginUpload(workstation, func(response *protocol.Response) {
 			if response.Refusal == nil && session.pending == request {
 				session.upload = session.member.GetUpload()
 			}

@@ -91,8 +91,6 @@ type Request struct {
 	HasKeptTensors bool `cbor:",omitempty"`
 	// KnownSize asks GetOpening for the Prefix of that size, with which the client checks that its receipts still hold.
 	KnownSize int64 `cbor:",omitempty"`
-	// QueuedFor is the time that earlier BeginUpload requests for the same update have waited at other hospitals.
-	QueuedFor time.Duration `cbor:",omitempty"`
 	// NormLevels is model.NormReport.Levels. Only BeginUpload at the own hospital has it.
 	NormLevels model.NormLevels `cbor:",omitempty"`
 	// FailureReport has its own round.
@@ -112,6 +110,8 @@ type Response struct {
 	Roster     []byte      `cbor:",omitempty"`
 	Phase      Phase       `cbor:",omitempty"`
 	Enrollment *Enrollment `cbor:",omitempty"`
+	// CutoffLead accompanies Opening. An update should be complete that long before the upload deadline.
+	CutoffLead time.Duration `cbor:",omitempty"`
 	// Remaining is the time until the validator's upload deadline.
 	Remaining time.Duration `cbor:",omitempty"`
 	// ReceiptWithin is the time, from the end of the upload, after which the workstation should try another gateway.

@@ -27,7 +27,9 @@ type Status struct {
 	Hospital string `json:"hospital"`
 	// IsStandby reports that the process is the standby gateway of Hospital.
 	IsStandby bool `json:"standby,omitempty"`
-	// IsReady reports that the validator has caught up and serves clients.
+	// IsIsolated reports a process that has caught up, but whose heartbeats or deliveries no quorum accepts.
+	IsIsolated bool `json:"isolated,omitempty"`
+	// IsReady reports that the process has caught up, and is not isolated.
 	IsReady bool      `json:"ready"`
 	Time    time.Time `json:"time"`
 	Epoch   uint64    `json:"epoch"`
@@ -43,11 +45,6 @@ type Status struct {
 	Peers          []PeerHealth `json:"peers"`
 	// Conflict is empty unless the validator has halted because the ledger has two certified histories.
 	Conflict string `json:"conflict,omitempty"`
-	// MedianBatchTime is the median over all gateways of the time from a batch's commitment to its finalization, or 0
-	// if that is unknown. By it a workstation tells a stalled gateway from a slow ledger.
-	MedianBatchTime time.Duration `json:"median_batch_time_ns"`
-	// HasOpenBatch reports that most uncredited workstations of Hospital wait for this gateway's next batch.
-	HasOpenBatch bool `json:"open_batch,omitempty"`
 	// ConfirmedEpoch is the latest epoch that the validator knows, also while it catches up. It is 0 if the validator
 	// has halted, or if it has been out of contact and still waits for its peers to prove later ones.
 	ConfirmedEpoch uint64 `json:"confirmed_epoch,omitempty"`

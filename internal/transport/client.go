@@ -159,7 +159,7 @@ func (client *Client) readResponse(ctx context.Context) (*protocol.Response, err
 	for {
 		stopLateTimer := startLateTimer(ctx, client.silenceTimeout/LateHeartbeatDivisor+extraDelay)
 		frame, err := client.reader.ReadFrame(FrameLimits{MaxResponseHeaderBytes, int(client.maxBodyBytes.Load())})
-		stopLateTimer(err == nil)
+		stopLateTimer(err == nil && frame.Type == FrameContent)
 		if err != nil {
 			return nil, err
 		}
@@ -175,6 +175,7 @@ func (client *Client) readResponse(ctx context.Context) (*protocol.Response, err
 		if err != nil {
 			return nil, err
 		}
+		reportHeartbeat(ctx, heartbeat)
 		nextDelay := min(max(heartbeat.NextDelay, protocol.HeartbeatInterval), MaxHeartbeatDelay)
 		extraDelay = nextDelay - protocol.HeartbeatInterval
 		client.socket.setTimeouts(client.silenceTimeout+extraDelay, 0)

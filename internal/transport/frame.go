@@ -65,6 +65,8 @@ type Heartbeat struct {
 	_ struct{} `cbor:",toarray"`
 	// NextDelay is the time until the next heartbeat to a client.
 	NextDelay time.Duration
+	// IsUnready tells a client that the gateway is not ready, although it keeps the request.
+	IsUnready bool
 	// ReceivedCount is the number of messages that a validator has read from this connection.
 	ReceivedCount uint64
 	// Grant is nil if it has not changed.

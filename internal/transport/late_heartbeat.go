@@ -12,7 +12,7 @@ type lateHeartbeatKey struct{}
 
 // WithLateHeartbeatHandler returns a context with which Dialer.Dial and the calls of a Client run handle, on a new
 // goroutine, whenever the server's handshake or heartbeat is late. The dial or call continues, and runs handle with
-// isLate false if the server answers after all.
+// isLate false if the server answers after all. It also runs handle for each heartbeat, and one with IsUnready is late.
 func WithLateHeartbeatHandler(ctx context.Context, handle func(isLate bool)) context.Context {
 	return context.WithValue(ctx, lateHeartbeatKey{}, handle)
 }
@@ -34,5 +34,11 @@ func startLateTimer(ctx context.Context, delay time.Duration) (stop func(isAnswe
 			<-handled
 			handle(false)
 		}
+	}
+}
+
+func reportHeartbeat(ctx context.Context, heartbeat *Heartbeat) {
+	if handle, isSet := ctx.Value(lateHeartbeatKey{}).(func(bool)); isSet {
+		handle(heartbeat.IsUnready)
 	}
 }

@@ -175,6 +175,7 @@ func runNode(
 	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
 	nodeConfig.Spool = spool.New(dataDirectory, logger)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
+	nodeConfig.ReportReadiness = clients.ReportReadiness
 	nodeConfig.SetAccess = func(access *node.Access) {
 		acceptor.SetPolicy(newBudgetPolicy(access, nodeConfig.Key.GetPublicKey()))
 		mesh.SetPacingPolicy(newPacingPolicy(access, nodeConfig.Key.GetPublicKey()))

@@ -10,18 +10,19 @@ import (
 type Attempt struct {
 	Gateway   Gateway
 	operation *Operation
-	stallAt   time.Time
-	// isStalled is set once stallAt has passed or batch is overdue. Another attempt then starts beside this one.
-	isStalled bool
+	deadline  time.Time
+	// promisedAt is the time that the gateway has stated for the receipt, or zero.
+	promisedAt time.Time
+	// silentSince is zero while the gateway's heartbeats are punctual and report that a quorum hears it.
+	silentSince time.Time
+	// isStalled lets another attempt start inside the hospital, and isAbandoned also at another hospital. Advance sets
+	// both. The attempt stays open, because it may still succeed.
+	isStalled, isAbandoned bool
+	// isCommitted is set once a withdrawal would waste a wide-area upload or could not revoke a countersignature.
+	isCommitted bool
 	// doublingCount is the number of stalled attempts that were open at the start of this one. Each doubles its
 	// timeouts, because the ledger itself is then likely to be slow.
 	doublingCount int
-	// batch is nil until the gateway has sent a commitment.
-	batch                *committedBatch
-	hedge                localHedge
-	isOtherBatchCredited bool
-	// lateAttempt is the attempt whose late heartbeat has caused this one, or nil.
-	lateAttempt *Attempt
 }
 
 // StartAttempt opens an attempt at gateway. Advance calls it, and so does a driver whose user has chosen the gateway.
@@ -32,10 +33,36 @@ func (operation *Operation) StartAttempt(now time.Time, gateway Gateway) *Attemp
 			attempt.doublingCount++
 		}
 	}
-	attempt.SetStallTimeout(now, operation.stallTimeout)
+	attempt.startDeadline(now)
 	operation.attempts = append(operation.attempts, attempt)
+	operation.hasAttempted = true
 	operation.getCandidate(gateway).state = candidateInUse
 	return attempt
+}
+
+// startDeadline gives the gateway three quarters of the rest of the phase. An honest gateway reports its own failure,
+// so the deadline only has to leave the next one enough time after a liar.
+func (attempt *Attempt) startDeadline(now time.Time) {
+	request := attempt.operation.request
+	timeout := doubleDuration(request.Timeout, attempt.doublingCount)
+	attempt.deadline = now.Add(max(timeout, request.PhaseEnd.Sub(now)/4*3))
+}
+
+// applyRules applies the two rules of failover: silence, and the deadline.
+func (attempt *Attempt) applyRules(now time.Time, output *Output) {
+	isSilent := !attempt.silentSince.IsZero()
+	// A wide-area upload slows the gateway's own dispersal, and lets a faulty validator order a conflicting batch. So
+	// it also waits for the time that the gateway has stated, or for a whole silence timeout.
+	abandonAt := attempt.deadline
+	if attempt.promisedAt.After(abandonAt) {
+		abandonAt = attempt.promisedAt
+	}
+	silenceEnd := attempt.silentSince.Add(attempt.operation.machine.config.SilenceTimeout)
+	if isSilent && silenceEnd.Before(abandonAt) {
+		abandonAt = silenceEnd
+	}
+	attempt.isStalled = isSilent || output.hasPassed(now, attempt.deadline)
+	attempt.isAbandoned = output.hasPassed(now, abandonAt)
 }
 
 // IsAtOwnGateway reports whether the gateway belongs to the workstation's hospital.
@@ -46,29 +73,73 @@ func (attempt *Attempt) IsAtOwnGateway() bool {
 // FollowsStall reports whether a stalled attempt was open at the start of this one.
 func (attempt *Attempt) FollowsStall() bool { return attempt.doublingCount > 0 }
 
-// SetStallTimeout starts another attempt beside this one, unless this one ends within timeout from now.
-func (attempt *Attempt) SetStallTimeout(now time.Time, timeout time.Duration) {
-	attempt.stallAt = now.Add(doubleDuration(timeout, attempt.doublingCount))
+// RecordSilence reports whether the gateway's heartbeat is late or states that no quorum hears the gateway.
+func (attempt *Attempt) RecordSilence(now time.Time, isSilent bool) {
+	switch {
+	case isSilent && attempt.silentSince.IsZero():
+		attempt.silentSince = now
+	case !isSilent && !attempt.silentSince.IsZero():
+		attempt.silentSince = time.Time{}
+		attempt.withdrawSubstitutes(now)
+	}
+}
+
+// RecordUploadStart reports that the gateway has accepted the update.
+func (attempt *Attempt) RecordUploadStart(now time.Time) {
+	attempt.startDeadline(now)
+	attempt.withdrawSubstitutes(now)
+}
+
+// RecordUploadEnd reports the last byte of the update. The gateway has stated that the receipt takes receiptWithin.
+func (attempt *Attempt) RecordUploadEnd(now time.Time, receiptWithin time.Duration) {
+	attempt.promisedAt = now.Add(doubleDuration(receiptWithin, attempt.doublingCount))
+	attempt.isCommitted = !attempt.IsAtOwnGateway()
+}
+
+// Commit precedes each countersignature. It returns false if the attempt is withdrawn.
+func (attempt *Attempt) Commit() bool {
+	attempt.isCommitted = true
+	return attempt.isOpen()
+}
+
+func (attempt *Attempt) isOpen() bool { return slices.Contains(attempt.operation.attempts, attempt) }
+
+// withdrawSubstitutes ends the attempts that have replaced this one, if its gateway is the hospital's own and is back.
+// They would occupy the hospital's link, and their small batches would make the ledger reject its large one.
+func (attempt *Attempt) withdrawSubstitutes(now time.Time) {
+	operation := attempt.operation
+	ownIndex := slices.Index(operation.attempts, attempt)
+	if ownIndex < 0 || !attempt.IsAtOwnGateway() || !now.Before(attempt.deadline) {
+		return
+	}
+	for index, other := range slices.Clone(operation.attempts) {
+		target := operation.getCandidate(other.Gateway)
+		isSubstitute := index > ownIndex || !other.IsAtOwnGateway()
+		// A faulty gateway that returns again and again must not cancel each upload that replaces it.
+		if isSubstitute && !other.isCommitted && !target.hasWithdrawnAttempt {
+			target.hasWithdrawnAttempt = true
+			target.state = candidateUnknown
+			operation.removeAttempt(other)
+			operation.withdrawn = append(operation.withdrawn, other)
+		}
+	}
 }
 
 // Finish reports the end of an attempt that got no final refusal.
 func (attempt *Attempt) Finish(now time.Time, verdict Verdict) {
+	if !attempt.isOpen() {
+		return
+	}
 	machine := attempt.operation.machine
-	machine.recordVerdict(attempt.Gateway, verdict)
 	if verdict != VerdictSucceeded {
+		machine.isBreakerOpen[attempt.Gateway] = verdict == VerdictSilent
 		attempt.recordFailure(now)
 		return
 	}
-	// The attempt stays among the open ones, so that no other one countersigns before the operation is closed.
-	credited := attempt.findCredited()
-	machine.lastServing = credited.Gateway
-	if credited.batch == nil {
-		return
+	for _, open := range attempt.operation.attempts {
+		machine.isBreakerOpen[open.Gateway] = open != attempt && !open.silentSince.IsZero()
 	}
-	machine.creditedRound = attempt.operation.round
-	if credited.IsAtOwnGateway() {
-		machine.ownBatchTime = now.Sub(credited.batch.committedAt)
-	}
+	machine.lastServing = attempt.Gateway
 }
 
 func (operation *Operation) removeAttempt(attempt *Attempt) {
@@ -83,10 +154,10 @@ func (attempt *Attempt) recordFailure(now time.Time) {
 	// The first failure may only be the end of an idle connection, so a probe of a local gateway decides at once. After
 	// a further one the longest backoff applies, which leaves time to select a remote gateway.
 	failed.backoff.retryAt = now
-	if failed.hasFailedAttempt {
+	if failed.failedAttemptCount > 0 {
 		failed.backoff.retryAt = now.Add(operation.machine.addJitter(maxBackoff))
 	}
-	failed.hasFailedAttempt = true
+	failed.failedAttemptCount++
 }
 
 // doubleDuration returns duration times 2^count, or the largest duration if that overflows.

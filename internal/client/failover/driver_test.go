@@ -110,13 +110,17 @@ func (driver *scriptedDriver) runAfter(delay time.Duration, run func()) {
 
 // runOperation runs one operation until it is settled or timeout has passed.
 func (driver *scriptedDriver) runOperation(timeout time.Duration) *trace {
-	operation := driver.machine.StartOperation(1, MinStallTimeout)
+	operation := driver.machine.StartOperation(Request{Round: 1, Timeout: MinStallTimeout})
 	defer operation.Close()
 	result := &trace{}
 	start := driver.now
 	driver.runAfter(timeout, func() {})
 	for !result.isSettled && driver.now.Sub(start) < timeout {
 		output := operation.Advance(driver.now)
+		if output.Refusal != nil {
+			result.isSettled = true
+			break
+		}
 		driver.startWork(output, start, result)
 		next := driver.events[0]
 		if !output.WakeAt.IsZero() && output.WakeAt.Before(next.at) {
@@ -139,7 +143,7 @@ func (driver *scriptedDriver) startWork(output Output, start time.Time, result *
 		result.probes = append(result.probes, index)
 		end := driver.behaviors[index].probe
 		driver.runAfter(end.delay, func() {
-			driver.machine.FinishProbe(driver.now, gateway, end.verdict, protocol.Status{})
+			driver.machine.FinishProbe(driver.now, gateway, end.verdict)
 		})
 	}
 	for _, attempt := range output.Attempts {
@@ -148,11 +152,21 @@ func (driver *scriptedDriver) startWork(output Output, start time.Time, result *
 		end := driver.behaviors[index].attempt
 		driver.runAfter(end.delay, func() {
 			if end.refusal != "" {
-				result.isSettled = attempt.FinishWithRefusal(driver.now, protocol.Refusal{Code: end.refusal}) != nil
+				attempt.FinishWithRefusal(driver.now, protocol.Refusal{Code: end.refusal})
 				return
 			}
 			attempt.Finish(driver.now, end.verdict)
 			result.isSettled = end.verdict == VerdictSucceeded
 		})
 	}
+}
+
+// finishProbes runs the events that have outlived their operation.
+func (driver *scriptedDriver) finishProbes() {
+	for _, event := range driver.events {
+		if event.at.Sub(driver.now) <= silenceTimeout {
+			event.run()
+		}
+	}
+	driver.events = nil
 }

@@ -2,12 +2,13 @@
 // reads no clock: package workstation drives it with sockets, and the simulator in virtual time.
 //
 // A driver starts an Operation and calls Advance, again after each event that it reports to the Machine or to one of
-// the attempts, and at Output.WakeAt. No type is safe for concurrent use. There are four mechanisms:
+// the attempts, and at Output.WakeAt. No type is safe for concurrent use.
+//
+// A workstation leaves a gateway that refuses, is silent, or misses its deadline (attempt.go). To find the next one:
 //
 //   - A hedged probe finds the first ready gateway of the order that the hospital shares (selection.go).
 //   - A circuit breaker keeps later operations from waiting for a gateway that was silent (this file).
 //   - A backoff spaces the retries of the own hospital's gateways, and the probes during an outage (selection.go).
-//   - A hedged attempt repeats a request at the hospital's other gateway (standby.go).
 //
 // journal/failover-state-machine.md has the reason for each rule.
 package failover
@@ -16,13 +17,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"tavora.example/fedledger/internal/protocol"
 )
 
 // Config describes one workstation.
 type Config struct {
 	Hospital string
+	// Position is uniform over the workstations of a hospital, and selects among the gateways of Request.Spread.
+	Position uint16
 	// SilenceTimeout is the time without a heartbeat after which the driver reports VerdictSilent.
 	SilenceTimeout time.Duration
 	// GetTopology returns the gateways that the workstation knows now.
@@ -40,7 +41,8 @@ const (
 	VerdictSucceeded Verdict = iota
 	// VerdictFailed is a failure that needed no timeout, such as a refused connection or a wrong answer.
 	VerdictFailed
-	// VerdictSilent is a timeout. It opens the gateway's circuit breaker, and any other verdict closes it.
+	// VerdictSilent is a timeout. It opens the gateway's circuit breaker, as does any failed probe of an own
+	// gateway.
 	VerdictSilent
 )
 
@@ -53,12 +55,6 @@ type Machine struct {
 	isBreakerOpen map[Gateway]bool
 	// lastServing is the gateway that settled the latest operation.
 	lastServing Gateway
-	// preferencePeriod is the latest round over preferenceRoundCount.
-	preferencePeriod uint64
-	// ownBatchTime is the latest time from commitment to receipt at a gateway of the own hospital.
-	ownBatchTime time.Duration
-	// creditedRound is the latest round in which a countersigned batch has led to a receipt.
-	creditedRound uint64
 }
 
 // NewMachine returns a machine whose circuit breakers are all closed.
@@ -75,24 +71,14 @@ func (machine *Machine) startProbe(now time.Time, gateway Gateway, output *Outpu
 	output.Probes = append(output.Probes, gateway)
 }
 
-// FinishProbe reports the end of an element of Output.Probes. status is zero unless the gateway is ready.
-func (machine *Machine) FinishProbe(now time.Time, gateway Gateway, verdict Verdict, status protocol.Status) {
+// FinishProbe reports the end of an element of Output.Probes.
+func (machine *Machine) FinishProbe(now time.Time, gateway Gateway, verdict Verdict) {
 	duration := now.Sub(machine.probeStarts[gateway])
 	delete(machine.probeStarts, gateway)
-	machine.recordVerdict(gateway, verdict)
+	machine.isBreakerOpen[gateway] = verdict == VerdictSilent || verdict == VerdictFailed && machine.isOwn(gateway)
 	for _, operation := range machine.operations {
 		operation.recordProbe(gateway, verdict, duration)
-		for _, attempt := range operation.attempts {
-			attempt.recordMedian(now, gateway, status.MedianBatchTime)
-			if verdict == VerdictSucceeded {
-				attempt.recordReadyGateway(now, gateway, &status)
-			}
-		}
 	}
-}
-
-func (machine *Machine) recordVerdict(gateway Gateway, verdict Verdict) {
-	machine.isBreakerOpen[gateway] = verdict == VerdictSilent
 }
 
 // NeedsConnection reports whether the driver should keep an idle connection to gateway. Outside a selection, that holds
@@ -102,7 +88,7 @@ func (machine *Machine) NeedsConnection(gateway Gateway) bool {
 		return true
 	}
 	return slices.ContainsFunc(machine.operations, func(operation *Operation) bool {
-		return operation.countMissingAttempts() > 0 && !operation.hasRefused[gateway.Key]
+		return operation.countMissingAttempts(false) > 0 && !operation.hasRefused[gateway.Key]
 	})
 }
 

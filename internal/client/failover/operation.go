@@ -12,19 +12,36 @@ import (
 // driver ends a probe after this time, with VerdictSilent.
 const MinStallTimeout = 30 * time.Second
 
+// Request describes what an operation asks for.
+type Request struct {
+	Round uint64
+	// Timeout is the least time from the start of an attempt to its deadline.
+	Timeout time.Duration
+	// PhaseEnd, if not zero, is when the request would be late.
+	PhaseEnd time.Time
+	// GracePeriod is that of the round, for an upload.
+	GracePeriod time.Duration
+	// Spread, if not 0, is the number of other hospitals' validators that the hospital's workstations use at once.
+	Spread int
+}
+
 // Operation is one request, across all its attempts.
 type Operation struct {
-	machine      *Machine
-	round        uint64
-	stallTimeout time.Duration
-	candidates   map[Gateway]*candidate
+	machine    *Machine
+	request    Request
+	candidates map[Gateway]*candidate
 	// attempts holds the open attempts. One that has stalled stays open, because it may still succeed.
-	attempts   []*Attempt
+	attempts []*Attempt
+	// withdrawn holds the attempts that the next Output cancels.
+	withdrawn  []*Attempt
 	hasRefused map[identity.PublicKey]bool
 	// refusals holds the first final refusal of each validator.
-	refusals         []protocol.Refusal
+	refusals []protocol.Refusal
+	// agreedRefusal is nil while all that have refused may be faulty. It was set at refusedAt.
+	agreedRefusal    *protocol.Refusal
+	refusedAt        time.Time
 	isProofRequested bool
-	hasWithdrawn     bool
+	hasAttempted     bool
 	// isInOutage is set from the time that a selection finds no gateway until a remote one is ready again.
 	isInOutage    bool
 	outageBackoff backoff
@@ -36,6 +53,10 @@ type Output struct {
 	Probes []Gateway
 	// Attempts each get the operation's request, whose end the driver reports with Finish or FinishWithRefusal.
 	Attempts []*Attempt
+	// Withdrawn holds earlier attempts, which the driver cancels.
+	Withdrawn []*Attempt
+	// Refusal, if not nil, settles the operation.
+	Refusal *protocol.Refusal
 	// NeedsTopologyRefresh is set after each backoff while no gateway is usable.
 	NeedsTopologyRefresh bool
 	// WakeAt is the latest time for the next call of Advance. It is zero if only an event can change anything.
@@ -48,13 +69,20 @@ func (output *Output) wakeBy(deadline time.Time) {
 	}
 }
 
-// StartOperation starts a request about round. Another gateway is asked too if an attempt lasts stallTimeout.
-func (machine *Machine) StartOperation(round uint64, stallTimeout time.Duration) *Operation {
+// hasPassed reports whether now has reached deadline, and otherwise wakes the driver then.
+func (output *Output) hasPassed(now, deadline time.Time) bool {
+	if now.Before(deadline) {
+		output.wakeBy(deadline)
+	}
+	return !now.Before(deadline)
+}
+
+// StartOperation starts request.
+func (machine *Machine) StartOperation(request Request) *Operation {
 	operation := &Operation{
-		machine: machine, round: round, stallTimeout: stallTimeout,
+		machine: machine, request: request,
 		candidates: map[Gateway]*candidate{}, hasRefused: map[identity.PublicKey]bool{},
 	}
-	machine.expirePreference(round)
 	machine.operations = append(machine.operations, operation)
 	return operation
 }
@@ -67,26 +95,29 @@ func (operation *Operation) Close() {
 
 // Advance returns the work that is due at now.
 func (operation *Operation) Advance(now time.Time) Output {
-	var output Output
+	output := Output{Withdrawn: operation.withdrawn}
+	operation.withdrawn = nil
 	for _, attempt := range operation.attempts {
-		attempt.isStalled = attempt.isStalled || !now.Before(attempt.stallAt)
-		if !attempt.isStalled {
-			output.wakeBy(attempt.stallAt)
-			attempt.pollMedian(now, &output)
-			attempt.advanceHedge(now, &output)
-		}
+		attempt.applyRules(now, &output)
 	}
-	if operation.countMissingAttempts() > 0 {
+	if operation.agreedRefusal != nil {
+		operation.reportAgreedRefusal(now, &output)
+	} else if operation.countMissingAttempts(true) > 0 {
 		operation.selectGateways(now, &output)
 	}
 	return output
 }
 
-// countMissingAttempts returns the number of attempts that should start now. It may be negative.
-func (operation *Operation) countMissingAttempts() int {
+// countMissingAttempts returns the number of attempts that should start now at local gateways, if isLocal, or else at
+// remote ones. It may be negative. A request that another hospital serves returns to a local gateway that is ready.
+func (operation *Operation) countMissingAttempts(isLocal bool) int {
 	missingCount := operation.computeConcurrency()
 	for _, attempt := range operation.attempts {
-		if !attempt.isStalled {
+		isCounted := !attempt.isAbandoned
+		if isLocal {
+			isCounted = !attempt.isStalled && (attempt.isCommitted || operation.getCandidate(attempt.Gateway).isLocal)
+		}
+		if isCounted {
 			missingCount--
 		}
 	}

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -29,6 +30,13 @@ func NewTopology(ledger wire.Digest, validators []Gateway, hospital string) Topo
 	return topology
 }
 
+// AddStandby makes the element of standbys that belongs to hospital, if there is one, the last local gateway.
+func (topology *Topology) AddStandby(standbys []Gateway, hospital string) {
+	if index := findHospital(standbys, hospital); index >= 0 {
+		topology.LocalGateways = append(topology.LocalGateways, standbys[index])
+	}
+}
+
 func findHospital(gateways []Gateway, hospital string) int {
 	return slices.IndexFunc(gateways, func(gateway Gateway) bool { return gateway.Hospital == hospital })
 }
@@ -52,10 +60,23 @@ func (topology Topology) ListRemoteGateways(round uint64, hospital string) []Gat
 	return order
 }
 
-// listLocalGateways returns LocalGateways, starting with preferred if that is one of them.
-func (topology Topology) listLocalGateways(preferred Gateway) []Gateway {
-	index := max(0, slices.Index(topology.LocalGateways, preferred))
-	return slices.Concat(topology.LocalGateways[index:], topology.LocalGateways[:index])
+// Values of Request.Spread. A slow path, or a gateway that two hospitals share, then leaves no link idle.
+const (
+	// UploadSpread lets f hospitals fit into the two guest chains of each of the other 2f+1 validators.
+	UploadSpread = 3
+	// DownloadSpread uses all validators, because a download needs no chain.
+	DownloadSpread = math.MaxInt
+)
+
+// SpreadOrder deals order into spread lists and joins them, starting with the list of the workstation at position.
+func SpreadOrder(order []Gateway, spread int, position uint16) (dealt []Gateway) {
+	spread = max(1, min(spread, len(order)))
+	for offset := range spread {
+		for index := (int(position) + offset) % spread; index < len(order); index += spread {
+			dealt = append(dealt, order[index])
+		}
+	}
+	return dealt
 }
 
 func (topology Topology) isValidator(gateway Gateway) bool {

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -26,7 +27,8 @@ func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) Pr
 	if operation.hasRefused[attempt.Gateway.Key] {
 		// No other gateway was usable, so only the proof can settle the operation. It may take until the end of the
 		// round, and the search for others continues meanwhile.
-		attempt.SetStallTimeout(now, operation.machine.config.SilenceTimeout)
+		attempt.deadline = now.Add(operation.machine.config.SilenceTimeout)
+		attempt.promisedAt = time.Time{}
 		return ProofAwaited
 	}
 	// One proof of the end of a phase saves asking f others. Only one is requested, so f liars cost one timeout.
@@ -37,9 +39,8 @@ func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) Pr
 	return ProofWithTimeout
 }
 
-// FinishWithRefusal reports an attempt that ended with a final refusal and no proof. It returns the refusal that
-// settles the operation, or nil while all that have refused may be faulty.
-func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusal) *protocol.Refusal {
+// FinishWithRefusal reports an attempt that ended with a final refusal and no proof.
+func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusal) {
 	operation := attempt.operation
 	topology := operation.machine.config.GetTopology()
 	attempt.Finish(now, VerdictFailed)
@@ -47,7 +48,19 @@ func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusa
 		operation.refusals = append(operation.refusals, refusal)
 	}
 	operation.hasRefused[attempt.Gateway.Key] = true
-	return findAgreedRefusal(operation.refusals, identity.GetThreshold(len(topology.Validators)))
+	if operation.agreedRefusal == nil {
+		operation.agreedRefusal = findAgreedRefusal(operation.refusals, identity.GetThreshold(len(topology.Validators)))
+		operation.refusedAt = now
+	}
+}
+
+// reportAgreedRefusal waits for a gateway that got the update in time. It has the grace period to credit it, although
+// all others already refuse it as late.
+func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
+	isHeld := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool { return !open.promisedAt.IsZero() })
+	if !isHeld || output.hasPassed(now, operation.refusedAt.Add(operation.request.GracePeriod)) {
+		output.Refusal = operation.agreedRefusal
+	}
 }
 
 // computeConcurrency returns the number of gateways to ask at once: one for each refusal so far, up to the number of

@@ -30,9 +30,9 @@ func TestRemoteValidatorIsAskedOnlyUntilItRefuses(t *testing.T) {
 
 func TestSearchContinuesWhileAProofIsAwaited(t *testing.T) {
 	driver := newScriptedDriver(4)
-	operation := driver.machine.StartOperation(1, time.Hour)
+	operation := driver.machine.StartOperation(Request{Round: 1, Timeout: time.Hour})
 	refusal := protocol.Refusal{Code: protocol.RefusalLate}
-	_ = operation.StartAttempt(startTime, driver.order[0]).FinishWithRefusal(startTime, refusal)
+	operation.StartAttempt(startTime, driver.order[0]).FinishWithRefusal(startTime, refusal)
 	request := operation.StartAttempt(startTime, driver.order[0]).RequestProof(startTime, refusal)
 	probes := operation.Advance(startTime.Add(silenceTimeout)).Probes
 	if request != ProofAwaited || len(probes) == 0 {

@@ -21,11 +21,12 @@ const (
 // candidateState is what one operation knows about one gateway.
 //
 //	State        Event                                              Next state
-//	unknown      it is the first local gateway, and was not silent  ready
+//	unknown      it is the first local one with a closed breaker    ready
 //	unknown      the hedged probe reaches it                        probing
 //	probing      the probe ends                                     ready or probeFailed
 //	ready        no earlier gateway keeps its turn                  inUse
 //	inUse        the attempt fails or is refused                    attemptFailed
+//	inUse        the attempt is withdrawn                           unknown
 //	both failed  a backoff ends                                     probing
 //	probeFailed  an outage ends                                     unknown
 type candidateState uint8
@@ -40,10 +41,11 @@ const (
 )
 
 type candidate struct {
-	gateway          Gateway
-	state            candidateState
-	isLocal          bool
-	hasFailedAttempt bool
+	gateway             Gateway
+	state               candidateState
+	isLocal             bool
+	hasWithdrawnAttempt bool
+	failedAttemptCount  int
 	// probedAt and probeDuration describe the latest probe.
 	probedAt      time.Time
 	probeDuration time.Duration
@@ -65,11 +67,14 @@ func (operation *Operation) getCandidate(gateway Gateway) *candidate {
 // selectGateways starts the missing attempts, or the probes that they need.
 func (operation *Operation) selectGateways(now time.Time, output *Output) {
 	topology := operation.machine.config.GetTopology()
-	remote := operation.listRemoteCandidates(topology)
+	var remote []*candidate
+	if operation.countMissingAttempts(false) > 0 {
+		remote = operation.listRemoteCandidates(topology)
+	}
 	searched := limitSearch(remote, len(topology.Validators))
 	order := append(operation.updateLocalCandidates(now, topology, output), searched...)
 	operation.startReadyAttempts(now, order, output)
-	if operation.countMissingAttempts() <= 0 {
+	if operation.countMissingAttempts(false) <= 0 {
 		return
 	}
 	operation.startHedgedProbes(now, order, output)
@@ -88,14 +93,24 @@ func (operation *Operation) selectGateways(now time.Time, output *Output) {
 func (operation *Operation) updateLocalCandidates(now time.Time, topology Topology, output *Output) []*candidate {
 	machine := operation.machine
 	var candidates []*candidate
-	for index, gateway := range topology.listLocalGateways(machine.lastServing) {
+	// The usual request needs no probe. All workstations of a hospital that know the same failures meet at one gateway.
+	directIndex := slices.IndexFunc(topology.LocalGateways, func(gateway Gateway) bool {
+		return !operation.hasAttempted && !machine.isBreakerOpen[gateway]
+	})
+	for index, gateway := range topology.LocalGateways {
 		local := operation.getCandidate(gateway)
 		local.isLocal = true
 		switch {
-		case local.state == candidateUnknown && index == 0 && !machine.isBreakerOpen[gateway]:
-			local.state = candidateReady // The usual request needs no probe.
+		case local.state == candidateUnknown && index == directIndex:
+			// The probes of the gateways before it matter only to later operations.
+			local.state = candidateReady
+			return []*candidate{local}
+		case local.state == candidateUnknown:
+			operation.probeCandidate(now, local, output)
 		case !local.hasFailed():
 		case operation.hasRefused[gateway.Key] && !operation.isInOutage:
+		case local.failedAttemptCount > 1 && operation.countMissingAttempts(false) <= 0:
+			// A gateway that passes its probes and fails its attempts is overloaded, and another one serves meanwhile.
 		case now.Before(local.backoff.retryAt):
 			output.wakeBy(local.backoff.retryAt)
 		default:
@@ -109,7 +124,9 @@ func (operation *Operation) updateLocalCandidates(now time.Time, topology Topolo
 
 func (operation *Operation) listRemoteCandidates(topology Topology) []*candidate {
 	var candidates []*candidate
-	for _, gateway := range topology.ListRemoteGateways(operation.round, operation.machine.config.Hospital) {
+	config := &operation.machine.config
+	order := topology.ListRemoteGateways(operation.request.Round, config.Hospital)
+	for _, gateway := range SpreadOrder(order, operation.request.Spread, config.Position) {
 		if !operation.hasRefused[gateway.Key] {
 			candidates = append(candidates, operation.getCandidate(gateway))
 		}
@@ -137,7 +154,7 @@ func limitSearch(remote []*candidate, validatorCount int) []*candidate {
 // startReadyAttempts starts attempts at the first ready candidates, unless an earlier one keeps its turn.
 func (operation *Operation) startReadyAttempts(now time.Time, order []*candidate, output *Output) {
 	for index, ready := range order {
-		if ready.state != candidateReady || operation.countMissingAttempts() <= 0 {
+		if ready.state != candidateReady || operation.countMissingAttempts(ready.isLocal) <= 0 {
 			continue
 		}
 		for _, earlier := range order[:index] {
@@ -151,14 +168,14 @@ func (operation *Operation) startReadyAttempts(now time.Time, order []*candidate
 		}
 		attempt := operation.StartAttempt(now, ready.gateway)
 		output.Attempts = append(output.Attempts, attempt)
-		output.wakeBy(attempt.stallAt)
+		output.wakeBy(attempt.deadline)
 	}
 }
 
 // startHedgedProbes keeps one probe running for each missing attempt, and two more for each probe that is slow or has
 // failed. The probe of a gateway whose circuit breaker is open counts as slow from its start.
 func (operation *Operation) startHedgedProbes(now time.Time, order []*candidate, output *Output) {
-	slotCount := operation.countMissingAttempts()
+	slotCount := operation.countMissingAttempts(false)
 	for _, listed := range order {
 		if slotCount == 0 {
 			return
@@ -180,12 +197,7 @@ func (operation *Operation) startHedgedProbes(now time.Time, order []*candidate,
 
 // isProbeAwaited reports whether a pending probe is younger than timeout. If so, output wakes the driver at its expiry.
 func (candidate *candidate) isProbeAwaited(now time.Time, timeout time.Duration, output *Output) bool {
-	deadline := candidate.probedAt.Add(timeout)
-	if candidate.state != candidateProbing || !now.Before(deadline) {
-		return false
-	}
-	output.wakeBy(deadline)
-	return true
+	return candidate.state == candidateProbing && !output.hasPassed(now, candidate.probedAt.Add(timeout))
 }
 
 func (operation *Operation) probeCandidate(now time.Time, probed *candidate, output *Output) {

@@ -69,6 +69,7 @@ func TestCircuitBreakerOpensAndCloses(t *testing.T) {
 	driver.setBehavior(behavior{success, reply{delay: time.Second * 10}}, 19, 20) // All probes end meanwhile.
 	driver.runOperation(time.Hour)
 	requireAttempts(t, driver.runOperation(time.Hour), "19@150ms")
+	driver.finishProbes()
 	driver.setBehavior(answerProbeAfter(100*time.Millisecond), 0, 1)
 	requireAttempts(t, driver.runOperation(time.Hour), "0@100ms")
 	requireAttempts(t, driver.runOperation(time.Hour), "0@0s")
@@ -83,14 +84,14 @@ func TestOperationsShareAPendingProbe(t *testing.T) {
 	}
 }
 
-func TestSecondLocalGatewayPrecedesOtherHospitalsAndStaysPreferred(t *testing.T) {
+func TestStandbyServesWithoutDelayUntilTheValidatorIsReady(t *testing.T) {
 	driver := newScriptedDriver(4, standby)
 	driver.setBehavior(dead, 0, 1)
-	requireAttempts(t, driver.runOperation(time.Hour), "0@0s 1@30ms")
+	requireAttempts(t, driver.runOperation(time.Hour), "0@0s 1@20ms")
+	requireAttempts(t, driver.runOperation(time.Hour), "1@0s")
 	driver.setBehavior(healthy, 0, 1)
 	requireAttempts(t, driver.runOperation(time.Hour), "1@0s")
-	driver.setBehavior(dead, 1, 2)
-	requireAttempts(t, driver.runOperation(time.Hour), "1@0s 0@30ms")
+	requireAttempts(t, driver.runOperation(time.Hour), "0@0s")
 }
 
 func TestOutageCostsOneSearchAndTwoProbesForEachBackoff(t *testing.T) {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -176,13 +174,4 @@ func GetMaxReceiptWithin(settings *membership.Settings, isOwnGateway bool) time.
 		return uploadPhase + max(minimum, uploadPhase/4)
 	}
 	return max(minimum, uploadPhase/4)
-}
-
-// IsReceiptOf reports whether response holds the contribution entry with signature. It verifies nothing.
-func IsReceiptOf(response *protocol.Response, signature identity.Signature) bool {
-	if response.Proof == nil {
-		return false
-	}
-	entry, err := auditlog.ParseEntry[auditlog.Contribution]([]byte(response.Proof.Entry), auditlog.TypeContribution)
-	return err == nil && entry.Signature == signature
 }

@@ -4,7 +4,6 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // Budgets of one gateway's check-in groups in a round. Those of its batches are settings.
@@ -68,13 +67,21 @@ func (custodian *Custodian) computeUsage(account Account) Usage {
 	return usage
 }
 
-// ListDeliveries returns the account of each delivery of gateway that this validator holds, by subject.
-func (custodian *Custodian) ListDeliveries(gateway identity.GatewayIndex) map[wire.Digest]Account {
-	accounts := map[wire.Digest]Account{}
-	for subject, held := range custodian.holdings {
-		if held.account.Gateway == gateway {
-			accounts[subject] = held.account
+// CountUsedSlots returns how much of each budget is used, as far as this validator knows.
+func (custodian *Custodian) CountUsedSlots() map[Account]int {
+	counts := map[Account]int{}
+	for _, held := range custodian.holdings {
+		if !held.isUnacceptable {
+			counts[held.account]++
 		}
 	}
-	return accounts
+	// A quorum has charged each accepted batch, even if its shard never arrived here.
+	for _, batch := range custodian.State.Batches {
+		if !custodian.IsHeld(batch.Digest) {
+			commitment := batch.GetCommitment()
+			isGuest := commitment.Hospital != commitment.Gateway.GetHospital()
+			counts[Account{Phase: protocol.PhaseSubmit, Gateway: commitment.Gateway, IsGuest: isGuest}]++
+		}
+	}
+	return counts
 }

@@ -38,7 +38,7 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 	case gateway.failureCounts[member.workstation] >= maxFailureCount:
 		return refuseAsUnavailable("workstation %d has failed verification %d times at this gateway",
 			member.workstation, maxFailureCount)
-	case isGuest && !gateway.Peers.HasQuorum(gateway.Round.Committee):
+	case isGuest && !gateway.Peers.IsHeardByQuorum(gateway.Round.Committee):
 		return refuseAsUnavailable("the gateway is not connected to a quorum")
 	case gateway.isAccountBlocked(member.hospital):
 		return gateway.refuseAsBlocked()

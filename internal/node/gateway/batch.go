@@ -43,18 +43,6 @@ func newBatch(gateway *Gateway, sealed *bundle) content {
 
 func getBatch(sealed *bundle) *batch { return sealed.content.(*batch) }
 
-// GetBatchTimes returns the time from commitment to finalization of the latest batch, and the longest time since the
-// commitment of a batch that is not yet finalized. Each is 0 if there is no such batch.
-func (gateway *Gateway) GetBatchTimes() (last, pending time.Duration) {
-	for _, sealed := range gateway.bundles {
-		batch, isBatch := sealed.content.(*batch)
-		if isBatch && sealed.state != bundleSumming && gateway.hasPendingMember(sealed) {
-			pending = max(pending, gateway.Host.Now().Sub(batch.committedAt))
-		}
-	}
-	return gateway.lastBatchTime, pending
-}
-
 func (batch *batch) startPreparation() {
 	gateway := batch.gateway
 	commitment := protocol.BatchCommitment{Gateway: gateway.Index, Hospital: batch.hospital}
@@ -209,10 +197,9 @@ func (batch *batch) rejectCountersignatures(positions []int) {
 }
 
 func (batch *batch) updateCertificate(acknowledgements []protocol.Acknowledgement) {
-	batch.gateway.submitCertificate(batch.bundle, acknowledgements)
+	if len(batch.delivery.payloads) == 0 {
+		batch.gateway.submitCertificate(batch.bundle, acknowledgements)
+	}
 }
 
-func (batch *batch) updateAccepted() (isComplete bool) {
-	batch.gateway.lastBatchTime = batch.gateway.Host.Now().Sub(batch.committedAt)
-	return true
-}
+func (*batch) updateAccepted() (isComplete bool) { return true }

@@ -16,7 +16,7 @@ func (gateway *Gateway) updateBlockage(sealed *bundle) {
 	isParentBlocked := sealed.parent != nil && sealed.parent.state == bundleBlocked
 	isCertifiable := gateway.countPossibleSigners(outgoing) >= committee.GetQuorum() && !isParentBlocked
 	switch {
-	case isCertifiable || !gateway.Peers.HasQuorum(committee):
+	case isCertifiable || !gateway.Peers.IsHeardByQuorum(committee):
 		sealed.clearBlockage()
 	case outgoing.belowQuorumAt.IsZero():
 		outgoing.belowQuorumAt = now
@@ -53,5 +53,14 @@ func (gateway *Gateway) countPossibleSigners(outgoing *delivery) int {
 func (gateway *Gateway) isAccountBlocked(hospital identity.HospitalIndex) bool {
 	return slices.ContainsFunc(gateway.bundles, func(sealed *bundle) bool {
 		return sealed.state == bundleBlocked && gateway.getAccount(sealed.hospital) == gateway.getAccount(hospital)
+	})
+}
+
+// IsRejected reports whether too few validators accept a delivery of the own hospital, whose members then need another
+// gateway.
+func (gateway *Gateway) IsRejected() bool {
+	return slices.ContainsFunc(gateway.bundles, func(sealed *bundle) bool {
+		return !gateway.isGuest(sealed.hospital) && sealed.isDelivered() && !sealed.delivery.belowQuorumAt.IsZero() &&
+			gateway.hasPendingMember(sealed)
 	})
 }

@@ -46,7 +46,11 @@ func (gateway *Gateway) abandonBundle(sealed *bundle, refusal *protocol.Response
 func (gateway *Gateway) submitCertificate(sealed *bundle, acknowledgements []protocol.Acknowledgement) {
 	outgoing := sealed.delivery
 	isGuest := gateway.isGuest(sealed.hospital)
-	if gateway.certificateCount >= maxCertificateCount || isGuest && gateway.guestBytes >= maxGuestBytes {
+	isSpent := gateway.certificateCount >= maxCertificateCount
+	if isGuest {
+		isSpent = gateway.guestCertificateCount >= maxGuestCertificateCount || gateway.guestBytes >= maxGuestBytes
+	}
+	if isSpent {
 		gateway.abandonBundle(sealed, gateway.refuseAsExhausted())
 		return
 	}
@@ -55,10 +59,13 @@ func (gateway *Gateway) submitCertificate(sealed *bundle, acknowledgements []pro
 		return
 	}
 	certificate := outgoing.encodeCertificate(acknowledgements)
-	gateway.certificateCount++
 	if isGuest {
+		gateway.guestCertificateCount++
 		gateway.guestBytes += len(certificate)
+	} else {
+		gateway.certificateCount++
 	}
+	outgoing.submitted = acknowledgements
 	outgoing.payloads = append(outgoing.payloads, gateway.Ledger.Submit(outgoing.payloadKind, certificate))
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -36,17 +35,12 @@ type Config struct {
 	Index identity.GatewayIndex
 	// Hospital is the index of the gateway's own hospital. The workstations of all others are guests.
 	Hospital identity.HospitalIndex
-	// EarlierDeliveries holds, by subject, what is known to have been delivered before a restart. It may be nil: the
-	// gateway then learns from the validators' refusals that a budget is spent.
-	EarlierDeliveries map[wire.Digest]custody.Account
 }
 
 // Ledger orders the gateway's certificates.
 type Ledger interface {
-	// Submit returns the digest of the payload that it makes of body.
+	// Submit signs body as a payload, and repeats it until it is finalized. It returns the payload's digest.
 	Submit(kind protocol.PayloadKind, body []byte) wire.Digest
-	// IsPending reports whether the payload with digest still waits to be finalized.
-	IsPending(digest wire.Digest) bool
 }
 
 // Progress is what the ledger has finalized in the gateway's phase. A *round.State implements it. Stale answers cost
@@ -69,8 +63,10 @@ type Timer interface {
 	GetDueTime() time.Time
 }
 
-// Peers tells which validators are reachable.
+// Peers is what the validators state in their heartbeats. A *peers.Table implements it.
 type Peers interface {
-	IsConnected(validator identity.PublicKey) bool
-	HasQuorum(committee *identity.Committee) bool
+	IsReachable(validator identity.PublicKey) bool
+	IsHeardByQuorum(committee *identity.Committee) bool
+	GetQuorumReceiveRate(committee *identity.Committee) host.Rate
+	CountUsedSlots(committee *identity.Committee, round uint64, phase protocol.Phase, isGuest bool) int
 }

@@ -14,6 +14,8 @@ import (
 
 // delivery sends each validator its part of a bundle and collects the acknowledgements.
 type delivery struct {
+	// submitted holds the acknowledgements of the latest certificate.
+	submitted         []protocol.Acknowledgement
 	subject           wire.Digest
 	probeKind         wire.Kind
 	payloadKind       protocol.PayloadKind
@@ -56,7 +58,9 @@ func (gateway *Gateway) startDelivery(sealed *bundle, outgoing *delivery) {
 	outgoing.startedAt = gateway.Host.Now()
 	sealed.setState(bundleDelivering)
 	sealed.delivery = outgoing
-	gateway.deliveries[outgoing.subject] = gateway.getAccount(sealed.hospital)
+	account := gateway.getAccount(sealed.hospital)
+	gateway.earlierSlotCounts[account] = gateway.countEarlierSlots(account)
+	gateway.deliveries[outgoing.subject] = account
 	gateway.createDisperser(outgoing)
 	outgoing.disperser.Start()
 }
@@ -67,7 +71,7 @@ func (gateway *Gateway) createDisperser(outgoing *delivery) {
 		Host:          gateway.Host,
 		TimeoutFactor: gateway.TimeoutFactor,
 		Committee:     gateway.Round.Committee,
-		IsConnected:   gateway.Peers.IsConnected,
+		IsConnected:   gateway.Peers.IsReachable,
 		FirstIndex:    int(gateway.Hospital),
 		Parts:         outgoing.parts,
 		Probe:         wire.NewMessage(outgoing.probeKind, probe),
@@ -129,7 +133,7 @@ func (gateway *Gateway) updateDelivery(sealed *bundle) {
 		gateway.updateAcceptedDelivery(sealed)
 	case round.VerdictPending:
 		gateway.updateBlockage(sealed)
-		if len(outgoing.payloads) == 0 && !outgoing.isVerifying {
+		if !outgoing.isVerifying {
 			gateway.certifyBundle(sealed)
 		}
 	}

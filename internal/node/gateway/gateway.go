@@ -9,7 +9,6 @@
 package gateway
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -40,32 +39,32 @@ type Gateway struct {
 	histories     []history
 	// deliveries holds the account of each delivered subject.
 	deliveries map[wire.Digest]custody.Account
+	// earlierSlotCounts holds, from the first delivery of an account on, the slots that were used before a restart.
+	earlierSlotCounts map[custody.Account]int
 	// isExhausted marks the budgets that the validators say are spent.
 	isExhausted map[custody.Account]bool
-	// certificateCount and guestBytes are what the gateway has spent of its ledger quota.
-	certificateCount, guestBytes int
+	// The next fields are what the gateway has spent of its ledger quota.
+	certificateCount, guestCertificateCount, guestBytes int
 	// hintedCount is the number of check-ins that were delivered with hints.
 	hintedCount int
-	// lastBatchTime is the time from commitment to finalization of the latest batch, or 0.
-	lastBatchTime time.Duration
-	isClosed      bool
+	isClosed    bool
 }
 
 // New returns the gateway of config.Phase.
 func New(config Config) *Gateway {
 	gateway := &Gateway{
-		Config:        config,
-		createdAt:     config.Host.Now(),
-		newContent:    newGroup,
-		maxBundleSize: protocol.MaxGroupSize,
-		storage:       newUploadStorage(),
-		failureCounts: map[uint32]int{},
-		histories:     make([]history, len(config.Round.Committee.Keys)),
-		deliveries:    map[wire.Digest]custody.Account{},
-		isExhausted:   map[custody.Account]bool{},
+		Config:            config,
+		createdAt:         config.Host.Now(),
+		newContent:        newGroup,
+		maxBundleSize:     protocol.MaxGroupSize,
+		storage:           newUploadStorage(),
+		failureCounts:     map[uint32]int{},
+		histories:         make([]history, len(config.Round.Committee.Keys)),
+		deliveries:        map[wire.Digest]custody.Account{},
+		earlierSlotCounts: map[custody.Account]int{},
+		isExhausted:       map[custody.Account]bool{},
 	}
 	gateway.fetcher = gateway.newFetcher()
-	maps.Copy(gateway.deliveries, config.EarlierDeliveries)
 	if config.Phase == protocol.PhaseSubmit {
 		gateway.newContent = newBatch
 		gateway.maxBundleSize = config.Round.Membership.Settings.MaxBatchSize

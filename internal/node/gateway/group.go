@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -85,8 +84,14 @@ func assembleGroup(
 func (group *group) updateCertificate(acknowledgements []protocol.Acknowledgement) {
 	gateway := group.gateway
 	acceptedCount, undecidedCount := group.countOpenCheckIns(acknowledgements)
+	// A further certificate never waits for a commit, which faulty leaders can delay beyond the grace period.
+	submittedCount, _ := group.countOpenCheckIns(group.delivery.submitted)
+	if acceptedCount <= submittedCount && (undecidedCount > 0 || len(group.delivery.payloads) > 0) {
+		return
+	}
 	if undecidedCount > 0 {
-		if acceptedCount == 0 {
+		// A group has at most three certificates: a partial one, another after the deadline, and the complete one.
+		if count := len(group.delivery.payloads); count > 1 || count == 1 && !gateway.isDue() {
 			return
 		}
 		if group.certifiableAt.IsZero() {
@@ -105,20 +110,12 @@ func (group *group) updateCertificate(acknowledgements []protocol.Acknowledgemen
 // rest on faulty validators that answered first and rejected valid check-ins, or be a faulty validator's copy with its
 // own rejection in it.
 func (group *group) updateAccepted() (isComplete bool) {
-	gateway := group.gateway
-	outgoing := group.delivery
-	acknowledgements, _ := outgoing.listAnswers()
+	acknowledgements, _ := group.delivery.listAnswers()
 	acceptedCount, undecidedCount := group.countOpenCheckIns(acknowledgements)
-	switch {
-	case acceptedCount+undecidedCount == 0:
-		return true
-	case outgoing.isVerifying || slices.ContainsFunc(outgoing.payloads, gateway.Ledger.IsPending):
-	case len(outgoing.payloads) > 1:
-		return true
-	case acceptedCount > 0 && (undecidedCount == 0 || gateway.isDue()):
-		gateway.submitCertificate(group.bundle, acknowledgements)
+	if acceptedCount > 0 && !group.delivery.isVerifying {
+		group.updateCertificate(acknowledgements)
 	}
-	return false
+	return acceptedCount+undecidedCount == 0
 }
 
 // countOpenCheckIns returns how many of the members that are not finalized a quorum of acknowledgements accepts, and

@@ -25,8 +25,7 @@ type Member struct {
 
 	// checkIn is set in PhaseCheckIn.
 	checkIn *checkInRequest
-	// queue is valid in memberQueued. upload is set from memberUploading until memberDropped.
-	queue  queueEntry
+	// upload is set from memberUploading until memberDropped.
 	upload *Upload
 }
 

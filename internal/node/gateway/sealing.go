@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/secagg/field"
 )
 
 // listWaitingHospitals returns the hospitals that have an unsealed member, in order of admission.
@@ -20,11 +18,6 @@ func (gateway *Gateway) listWaitingHospitals() []identity.HospitalIndex {
 		}
 	}
 	return hospitals
-}
-
-func (gateway *Gateway) getPhaseLength() time.Duration {
-	start, deadline := gateway.Timer.GetWindow()
-	return deadline.Sub(start)
 }
 
 func (gateway *Gateway) sealReadyMembers() {
@@ -74,6 +67,7 @@ func (gateway *Gateway) sealMembers(hospital identity.HospitalIndex, members []*
 		member.setState(memberSealed)
 		member.bundle = sealed
 	}
+	gateway.histories[hospital].lastSealedAt = gateway.Host.Now()
 	sealed.content = gateway.newContent(gateway, sealed)
 	gateway.bundles = append(gateway.bundles, sealed)
 	sealed.content.startPreparation()
@@ -108,40 +102,36 @@ func (gateway *Gateway) describeBacklog(hospital identity.HospitalIndex) (ready 
 }
 
 func (gateway *Gateway) getSealingRule(hospital identity.HospitalIndex) sealingRule {
-	lastBatchTime, pendingTime := gateway.GetBatchTimes()
-	return sealingRule{
-		origin:          gateway.createdAt,
-		interval:        gateway.computeSealInterval(hospital),
-		minPause:        gateway.TimeoutFactor.Scale(maxLag),
-		maxSize:         gateway.maxBundleSize,
-		lastBatchTime:   lastBatchTime,
-		isBatchInFlight: pendingTime > 0,
-		isDue:           gateway.isDue() && !gateway.isCollectingCheckIns(hospital),
-		isLastOwnSlot:   !gateway.isGuest(hospital) && gateway.countFreeSlots(hospital) == 1,
-	}
-}
-
-// computeSealInterval returns an interval at which the budget lasts for the whole phase, and a slow link keeps up.
-func (gateway *Gateway) computeSealInterval(hospital identity.HospitalIndex) time.Duration {
+	start, deadline := gateway.Timer.GetWindow()
 	budget := max(1, gateway.getAccount(hospital).GetBudget(&gateway.Round.Membership.Settings))
-	interval := max(minSealInterval, gateway.getPhaseLength()/time.Duration(budget))
+	var batchTime time.Duration
 	if gateway.Phase == protocol.PhaseSubmit {
-		layout := gateway.Round.Layout
-		batchBytes := layout.ShardCount * layout.GetShardLength() * field.ElementSize
-		interval = max(interval, host.ComputeSlowLinkTime(batchBytes))
+		batchTime = computeBatchTime(gateway.Round, gateway.Host.GetLinkRates().Send, gateway.Peers)
 	}
-	return interval
+	last := gateway.findLastBatch(hospital)
+	return sealingRule{
+		origin: gateway.createdAt,
+		// At this interval, the budget lasts for the whole phase and the links keep up.
+		interval:       max(minSealInterval, deadline.Sub(start)/time.Duration(budget), batchTime),
+		minPause:       gateway.TimeoutFactor.Scale(maxLag),
+		maxSize:        gateway.maxBundleSize,
+		batchTime:      batchTime,
+		latestSealTime: deadline.Add(gateway.getGracePeriod() - batchTime),
+		isDispersing:   last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0,
+		isDue:          gateway.isDue() && !gateway.isCollectingCheckIns(hospital),
+		isLastOwnSlot:  !gateway.isGuest(hospital) && gateway.countFreeSlots(hospital) == 1,
+	}
 }
 
 // estimateReceiptDelay returns the longest time from the end of an upload to its receipt that is no fault.
 func (gateway *Gateway) estimateReceiptDelay(hospital identity.HospitalIndex) time.Duration {
 	_, deadline := gateway.Timer.GetWindow()
-	interval := gateway.computeSealInterval(hospital)
+	rule := gateway.getSealingRule(hospital)
 	sealDelay := max(0, deadline.Sub(gateway.Host.Now()))
 	// Another batch may take a slot during this upload, and the last own slot waits for the deadline.
 	if gateway.isGuest(hospital) || gateway.countFreeSlots(hospital) > 2 {
-		sealDelay = min(sealDelay, interval)
+		sealDelay = min(sealDelay, rule.interval)
 	}
-	// One more interval covers the delivery on a slow link.
-	return sealDelay + interval + gateway.TimeoutFactor.Scale(gateway.getGracePeriod())
+	// The batch may follow another one on the link.
+	return sealDelay + 2*rule.batchTime + gateway.TimeoutFactor.Scale(receiptMargin)
 }

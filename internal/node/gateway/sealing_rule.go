@@ -7,6 +7,8 @@ type history struct {
 	// firstRequestAt and lastRequestAt are times of admission, so that a pause after them overlaps the uploads.
 	firstRequestAt, lastRequestAt time.Time
 	arrivalCount                  int
+	// lastSealedAt is zero before the first bundle.
+	lastSealedAt time.Time
 }
 
 func (arrivals *history) recordArrival(requestedAt time.Time) {
@@ -36,36 +38,42 @@ type sealingRule struct {
 	interval time.Duration
 	minPause time.Duration
 	maxSize  int
-	// lastBatchTime is that of the Gateway.
-	lastBatchTime                         time.Duration
-	isDue, isLastOwnSlot, isBatchInFlight bool
+	// batchTime is the result of computeBatchTime, or 0 for check-ins.
+	batchTime time.Duration
+	// latestSealTime is the last at which a batch crosses the link within the grace period.
+	latestSealTime time.Time
+	// isDispersing reports that a quorum has yet to acknowledge the hospital's previous batch.
+	isDue, isLastOwnSlot, isDispersing bool
 }
 
 // computeSealTime returns when to seal the ready members. The zero time means at once, and isScheduled false means
-// not before the deadline.
+// not before the deadline or another event.
 func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, isScheduled bool) {
+	isInTime := waiting.oldestReadyAt.Before(rule.latestSealTime)
 	switch {
 	case rule.isDue || waiting.arrivingCount+waiting.missingCount == 0:
 		return time.Time{}, true
 	case rule.isLastOwnSlot:
-		// This slot credits every workstation that finishes its upload before the deadline.
-		return time.Time{}, false
+		// This slot credits every workstation whose update can still be credited.
+		return rule.latestSealTime, isInTime
 	case waiting.readyCount >= rule.maxSize || waiting.isRebuilding:
 		return time.Time{}, true
+	case rule.isDispersing:
+		// The link is slower than its estimate, and another batch would only queue behind the first.
+		return time.Time{}, false
 	}
 	intervalStart := rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval))
 	sealTime = intervalStart.Add(rule.interval)
 	if waiting.arrivingCount > 0 {
 		// An upload that just misses this bundle would wait a whole interval, and might cost a batch of its own.
 		sealTime = sealTime.Add(stallTimeout)
-	}
-	// On a slow link, an additional batch would still be in flight when the next one is due. Until a batch is
-	// finalized, the speed of the link is unknown.
-	isLinkFast := !rule.isBatchInFlight && 2*rule.lastBatchTime <= rule.interval
-	if waiting.arrivingCount == 0 && isLinkFast {
+	} else {
 		sealTime = getEarlier(sealTime, waiting.lastRequestAt.Add(rule.computePause(waiting)))
 	}
-	return sealTime, true
+	if isInTime {
+		sealTime = getEarlier(sealTime, rule.latestSealTime)
+	}
+	return getLater(sealTime, waiting.lastSealedAt.Add(rule.batchTime)), true
 }
 
 // computePause returns the time without a request after which the missing workstations are presumed to have dropped

@@ -8,8 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -59,6 +63,7 @@ func listTimes(count int, first, gap time.Duration) (times []time.Duration) {
 // emulateSlowLink gives the batches of gateway 0 the times of 40 MB to a quorum and 59 MB to all, at 90 Mbit/s.
 func emulateSlowLink(cluster *nodetest.Cluster) {
 	const quorumTime, totalTime = 3556 * time.Millisecond, 5244 * time.Millisecond
+	cluster.Validators[0].LinkRates.Send = computeRate(totalTime)
 	var idleAt time.Time
 	quorumTimes := map[wire.Digest]time.Time{}
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
@@ -122,8 +127,8 @@ func TestSealingRule(t *testing.T) {
 			times: append(listTimes(38, 0, 0), second), expectedSizes: []int{38, 1}, maxWait: 400 * millisecond,
 		},
 		"stragglers on a slow link": {
-			isLinkSlow: true, times: append(listTimes(37, 0, 0), 6*second, 10*second),
-			expectedSizes: []int{37, 2}, maxWait: 9 * second,
+			isLinkSlow: true, times: append(listTimes(36, 0, 0), 6*second, 9*second, 10*second),
+			expectedSizes: []int{36, 1, 2}, maxWait: 9 * second,
 		},
 		"stragglers during the first batch on a slow link": {
 			isLinkSlow: true, times: append(listTimes(37, 0, 0), second, 2*second),
@@ -203,11 +208,82 @@ func TestStatedReceiptTimeCoversTheWaitForTheLastSlot(t *testing.T) {
 	getStatedTime := func() time.Duration {
 		return cluster.Validators[0].Call(cluster.Workstations[hospitalSize-1].Key, request).ReceiptWithin
 	}
-	if actual := getStatedTime(); actual < 10*time.Second || actual > 25*time.Second {
-		t.Errorf("with all slots free the stated time is %v, expected 10s to 25s", actual)
+	if actual := getStatedTime(); actual < 30*time.Second || actual > 45*time.Second {
+		t.Errorf("with all slots free the stated time is %v, expected 30s to 45s", actual)
 	}
 	runArrivals(cluster, listTimes(cluster.Genesis.Membership.Settings.OwnBatchBudget-2, 0, 0))
-	if actual := getStatedTime(); actual < 45*time.Second {
-		t.Errorf("with 2 slots free the stated time is %v, expected more than the phase of 45s", actual)
+	if actual := getStatedTime(); actual < 70*time.Second {
+		t.Errorf("with 2 slots free the stated time is %v, expected the rest of the phase and 30s", actual)
 	}
+}
+
+// computeRate returns the rate at which the three shards of a batch take batchTime.
+func computeRate(batchTime time.Duration) host.Rate {
+	const shardBytes = field.ElementSize * (nodetest.ParameterCount + 1) / 2
+	return host.Rate(3 * shardBytes / batchTime.Seconds())
+}
+
+func TestSealingFollowsTheOwnUplinkAndTheDownlinksOfAQuorum(t *testing.T) {
+	slow := computeRate(12 * time.Second)
+	for name, test := range map[string]struct {
+		rates         []host.LinkRates
+		expectedSizes []int
+	}{
+		"own uplink":    {[]host.LinkRates{{Send: slow}}, []int{10, 4}},
+		"two downlinks": {[]host.LinkRates{{}, {Receive: slow}, {Receive: slow}}, []int{10, 4}},
+		"one downlink":  {[]host.LinkRates{{}, {Receive: 1}}, []int{3, 5, 6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startHospital(t)
+			for index, rates := range test.rates {
+				cluster.Validators[index].LinkRates = rates
+			}
+			cluster.RunFor(peers.IdleInterval)
+			runArrivals(cluster, listTimes(14, time.Second/2, time.Second))
+			requireBatchSizes(t, cluster, test.expectedSizes...)
+		})
+	}
+}
+
+func TestLastSlotIsUsedInTimeForASlowLink(t *testing.T) {
+	const batchTime, gracePeriod = 20 * time.Second, 10 * time.Second
+	cluster := startHospital(t, func(settings *membership.Settings) { settings.OwnBatchBudget = 2 })
+	cluster.Upload(cluster.Workstations[3:hospitalSize]...)
+	gateway, punctual, late := cluster.Validators[0], cluster.Workstations[0], cluster.Workstations[1]
+	gateway.LinkRates.Send = computeRate(batchTime)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if kind := envelope.Message.Kind; kind == wire.KindShardDelivery || kind == wire.KindShardProbe {
+			envelope.Delay = batchTime * 2 / 3
+		}
+	}
+	lead := gateway.Call(punctual.Key, protocol.Request{Operation: protocol.GetOpening}).CutoffLead
+	if expected := 2*batchTime - gracePeriod; lead.Round(time.Second) != expected {
+		t.Errorf("CutoffLead is %v, expected %v", lead, expected)
+	}
+	punctual.StartUpload(gateway)
+	cluster.RunFor(40 * time.Second)
+	late.StartUpload(gateway)
+	cluster.RunFor(4 * time.Second)
+	if late.Response != nil {
+		t.Errorf("an upload after the cutoff gets %v before the deadline", late.Response.Refusal)
+	}
+	cluster.RequireSuccess(punctual)
+}
+
+func TestGatewayThatLosesItsDiskInMidChainKeepsItsLastSlot(t *testing.T) {
+	cluster := startHospital(t, func(settings *membership.Settings) { settings.OwnBatchBudget = 2 })
+	gateway := cluster.Validators[0]
+	cluster.Upload(cluster.Workstations[:hospitalSize-2]...)
+	gateway.Stop()
+	gateway.Disk = memorystore.New()
+	gateway.Start()
+	cluster.WaitUntil("readiness", func() bool {
+		return gateway.Node.GetStatus().IsReady && gateway.Node.GetStatus().Phase == protocol.PhaseSubmit
+	})
+	stragglers := cluster.Workstations[hospitalSize-2 : hospitalSize]
+	for _, straggler := range stragglers {
+		straggler.StartUpload(gateway)
+		cluster.RunFor(5 * time.Second)
+	}
+	cluster.RequireSuccess(stragglers...)
 }

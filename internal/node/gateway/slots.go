@@ -27,17 +27,29 @@ func (gateway *Gateway) countFreeSlots(hospital identity.HospitalIndex) int {
 			usage.Add(false)
 		}
 	}
-	return usage.CountFreeSlots()
+	return usage.CountFreeSlots() - gateway.countEarlierSlots(account)
+}
+
+// countEarlierSlots returns the slots of account that earlier processes have used. The validators know that, but their
+// count includes the deliveries of this process once it has made any.
+func (gateway *Gateway) countEarlierSlots(account custody.Account) int {
+	if count, isFixed := gateway.earlierSlotCounts[account]; isFixed {
+		return count
+	}
+	return gateway.Peers.CountUsedSlots(gateway.Round.Committee, gateway.Round.Domain.Round, gateway.Phase,
+		account.IsGuest)
 }
 
 // hasSlotFor reports whether a slot is free for hospital after each other waiting guest hospital has taken one.
 func (gateway *Gateway) hasSlotFor(hospital identity.HospitalIndex) bool {
 	count := gateway.countFreeSlots(hospital)
-	if gateway.isGuest(hospital) {
-		for _, other := range gateway.listWaitingHospitals() {
-			if gateway.isGuest(other) && other != hospital {
-				count--
-			}
+	if !gateway.isGuest(hospital) {
+		// A refusal would send the update across the link that the last batch still needs.
+		return count > 0 || gateway.hasBundleInProgress(hospital)
+	}
+	for _, other := range gateway.listWaitingHospitals() {
+		if gateway.isGuest(other) && other != hospital {
+			count--
 		}
 	}
 	return count > 0

@@ -4,35 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
 
-// queueEntry describes a guest that waits for its turn to upload.
-type queueEntry struct {
-	timeout time.Duration
-	// initialBytes is what the gateway had received from the guest's hospital when it admitted the guest.
-	initialBytes int
-}
-
 // BeginUpload admits a workstation that is on the roster and not credited, and returns nil if it refuses it at once.
 // reply gets a refusal or, when the workstation may send its update to Member.GetUpload, ReceiptWithin.
-// queuedFor is how long the workstation says that other gateways have queued this update.
-func (gateway *Gateway) BeginUpload(
-	workstation uint32, queuedFor time.Duration, reply func(*protocol.Response),
-) *Member {
-	member := gateway.admit(workstation, memberQueued, reply)
-	if member != nil && gateway.isGuest(member.hospital) {
-		queuedFor = min(queuedFor, gateway.getPhaseLength())
-		member.queue = queueEntry{
-			timeout:      queueTimeoutGrowth * max(gateway.TimeoutFactor.Scale(responseTimeout), queuedFor),
-			initialBytes: gateway.countReceivedBytes(member.hospital),
-		}
-	}
-	return member
+func (gateway *Gateway) BeginUpload(workstation uint32, reply func(*protocol.Response)) *Member {
+	return gateway.admit(workstation, memberQueued, reply)
 }
 
 // GetUpload returns the receiver of the member's update, or nil while it is queued and after it is dropped.
@@ -59,13 +40,6 @@ func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Respon
 	gateway.RequestUpdate(0)
 }
 
-// HasOpenBatch reports whether most uncredited workstations of the own hospital have an upload here that is not sealed.
-func (gateway *Gateway) HasOpenBatch() bool {
-	_, waiting := gateway.describeBacklog(gateway.Hospital)
-	unsealedCount := waiting.readyCount + waiting.arrivingCount
-	return gateway.Phase == protocol.PhaseSubmit && 2*unsealedCount > gateway.Progress.CountMissing(gateway.Hospital)
-}
-
 func (member *Member) isTransferring(now time.Time) bool {
 	return member.state == memberUploading && !member.upload.isStalled(now)
 }
@@ -81,44 +55,39 @@ func (gateway *Gateway) findGuestUploadRefusal(hospital identity.HospitalIndex) 
 		return refuseAsUnavailable("the gateway serves %d other guest hospitals in this round",
 			round.MaxGuestChainCount)
 	}
-	now := gateway.Host.Now()
-	heldBytes := 0
+	unfinishedCount := 0
 	for _, member := range gateway.members {
-		if !gateway.isGuest(member.hospital) || member.hospital == hospital {
-			continue
+		if member.hospital == hospital && (member.state == memberQueued || member.state == memberUploading) {
+			unfinishedCount++
 		}
-		// One hospital's updates fill a wide-area link for seconds, so a second one is faster at its next gateway.
-		if member.isArriving(now) {
-			return refuseAsUnavailable("the gateway's link is busy with the uploads of another hospital")
-		}
-		// A stalled upload leaves the link free, but holds a buffer or a file.
-		heldBytes += field.ElementSize * gateway.Round.Layout.ParameterCount
 	}
-	if heldBytes >= maxOtherGuestBytes {
-		return refuseAsUnavailable("the gateway holds %d bytes of updates of other hospitals", heldBytes)
+	// The downlink also carries shards, and the other guest hospital. A gateway on a slow link thus takes only the
+	// uploads that it can finish, and the others go to the next one at once.
+	updateBytes := field.ElementSize * gateway.Round.Layout.ParameterCount
+	queueTime := gateway.Host.GetLinkRates().Receive.ComputeTime(unfinishedCount * updateBytes)
+	_, deadline := gateway.Timer.GetWindow()
+	if round.MaxGuestChainCount*queueTime > max(0, deadline.Sub(gateway.Host.Now())) {
+		return refuseAsUnavailable("the hospital's earlier uploads need %v of the gateway's link", queueTime)
 	}
 	return nil
 }
 
-// startQueuedUploads limits the uploads of the own hospital and those of guests separately.
+// startQueuedUploads limits the uploads of each hospital separately.
 func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
-	var ownCount, guestCount int
+	activeCounts := map[identity.HospitalIndex]int{}
 	for _, member := range slices.Clone(gateway.members) {
 		isGuest := gateway.isGuest(member.hospital)
-		switch {
-		case member.state != memberQueued:
-		case !isGuest && ownCount < maxOwnUploadCount, isGuest && guestCount < maxGuestUploadCount:
+		limit := maxOwnUploadCount
+		if isGuest {
+			limit = maxGuestUploadCount
+		}
+		if member.state == memberQueued && activeCounts[member.hospital] < limit {
 			gateway.startUpload(member)
-		case isGuest && gateway.isQueueTooSlow(member, now):
-			refusal := refuseAsUnavailable("the upload has waited %v for the gateway's link", member.queue.timeout)
-			gateway.dropMember(member, refusal)
 		}
-		if isGuest && member.isTransferring(now) {
-			guestCount++
-		}
-		if !isGuest && member.state == memberUploading && member.upload.isLimitedByGateway(now) {
-			ownCount++
+		if isGuest && member.isTransferring(now) ||
+			!isGuest && member.state == memberUploading && member.upload.isLimitedByGateway(now) {
+			activeCounts[member.hospital]++
 		}
 	}
 }
@@ -134,24 +103,4 @@ func (gateway *Gateway) startUpload(member *Member) {
 	}
 	gateway.assignStorage(member)
 	member.respond(&protocol.Response{ReceiptWithin: gateway.estimateReceiptDelay(member.hospital)})
-}
-
-func (gateway *Gateway) isQueueTooSlow(member *Member, now time.Time) bool {
-	waitTime := now.Sub(member.requestedAt)
-	if waitTime <= member.queue.timeout {
-		return false
-	}
-	receivedBytes := gateway.countReceivedBytes(member.hospital) - member.queue.initialBytes
-	return host.ComputeSlowLinkTime(receivedBytes) < minQueueRateFactor*waitTime
-}
-
-// countReceivedBytes returns the size of the complete uploads of hospital, and the progress of its others.
-func (gateway *Gateway) countReceivedBytes(hospital identity.HospitalIndex) int {
-	count := gateway.histories[hospital].arrivalCount * field.ElementSize * gateway.Round.Layout.ParameterCount
-	for _, member := range gateway.members {
-		if member.hospital == hospital && member.state == memberUploading {
-			count += int(member.upload.receivedBytes.Load())
-		}
-	}
-	return count
 }

@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -17,33 +16,26 @@ func useLongPhase(settings *membership.Settings) {
 	settings.SubmitTimeout = membership.Duration(10 * time.Minute)
 }
 
-func TestGuestQueueTimeoutIgnoresThePhaseAndGrowsWithEarlierWaits(t *testing.T) {
-	// Each second 8 uploads stall and the next 8 start, so the guests ahead fill the link for 10 s.
-	const aheadCount, workstationCount = 80, 83
-	cluster := nodetest.NewCluster(t, 4, workstationCount, useLongPhase, func(settings *membership.Settings) {
-		settings.MinSurvivorFraction = 0.01
-	})
-	members := append(slices.Clone(cluster.Workstations[:workstationCount+2]), cluster.Workstations[2*workstationCount],
-		cluster.Workstations[3*workstationCount])
-	cluster.CheckIn(members...)
-	cluster.Mask(members[0])
-	startedAt := cluster.GetTime()
-	queuedFor := append(slices.Repeat([]time.Duration{math.MaxInt64}, aheadCount), 0, math.MinInt64,
-		4500*time.Millisecond)
-	var refusalTimes []time.Duration
-	for index, guest := range members[:workstationCount] {
-		request := protocol.Request{Operation: protocol.BeginUpload, Round: 1, QueuedFor: queuedFor[index]}
-		cluster.Validators[1].Node.OpenSession(guest.Key.GetPublicKey()).HandleRequest(&request,
-			func(response *protocol.Response) {
-				if response.Refusal != nil {
-					refusalTimes = append(refusalTimes, cluster.GetTime().Sub(startedAt).Truncate(time.Second))
-				}
-			})
+func TestGatewayTakesOnlyTheGuestUploadsThatItsLinkCanFinish(t *testing.T) {
+	// An update takes 1 s, and a guest hospital gets half of the 8 s that remain.
+	const workstationCount, expectedRefusalCount = 6, 2
+	cluster := startSubmitPhase(t, workstationCount)
+	gateway := cluster.Validators[2]
+	gateway.LinkRates.Receive = field.ElementSize * nodetest.ParameterCount
+	refusalCounts := make([]int, len(cluster.Validators))
+	for _, workstation := range cluster.Workstations {
+		request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}
+		session := gateway.Node.OpenSession(workstation.Key.GetPublicKey())
+		session.HandleRequest(&request, func(reply *protocol.Response) {
+			if reply.Refusal != nil {
+				refusalCounts[workstation.Home.Index]++
+			}
+		})
 	}
-	cluster.RunFor(15 * time.Second)
-	if expected := []time.Duration{6 * time.Second, 6 * time.Second, 9 * time.Second}; !slices.Equal(refusalTimes,
-		expected) {
-		t.Errorf("guests were refused after %v, expected %v", refusalTimes, expected)
+	// The own hospital is never refused, and a third guest hospital holds no memory.
+	expected := []int{expectedRefusalCount, expectedRefusalCount, 0, workstationCount}
+	if !slices.Equal(refusalCounts, expected) {
+		t.Errorf("the hospitals have %v refusals, expected %v", refusalCounts, expected)
 	}
 }
 

@@ -39,12 +39,12 @@ type Status struct {
 	// HasWaitingWorkstations announces that a workstation of the sender's hospital has recently found the sender not
 	// ready. It applies to the receiver's check-in phase, which the sender may not have reached yet.
 	HasWaitingWorkstations bool
-	// BatchTime is the time from commitment to finalization of the sender's latest batch, in any round, or the age of
-	// a pending one if that is more. It is 0 until the first is finalized.
-	BatchTime time.Duration
+	// ReceiveBytesPerSecond is the rate of the sender's downlink.
+	ReceiveBytesPerSecond uint64
 	// Remaining is the time until the sender's deadline for Phase, or 0 if its timer is not running. If IsDue, it
 	// is the negative time for which the grace period has run, without its pauses.
 	Remaining time.Duration
+	Echo      Echo
 }
 
 // AnnouncesWork reports whether the notices that end phase of round should wait for the sender.
@@ -56,8 +56,6 @@ func (status Status) AnnouncesWork(round uint64, phase protocol.Phase) bool {
 type record struct {
 	status     Status
 	receivedAt time.Time
-	// reconnectedAt is the time of the first heartbeat after the latest disconnection, or zero.
-	reconnectedAt time.Time
 }
 
 // Table holds the latest status of each peer.
@@ -75,12 +73,7 @@ func NewTable(host host.Host, self identity.PublicKey, timeoutFactor host.Timeou
 
 // Record stores a heartbeat from peer.
 func (table *Table) Record(peer identity.PublicKey, status Status) {
-	previous, isKnown := table.records[peer]
-	current := record{status, table.host.Now(), previous.reconnectedAt}
-	if isKnown && !table.IsConnected(peer) {
-		current.reconnectedAt = current.receivedAt
-	}
-	table.records[peer] = current
+	table.records[peer] = record{status, table.host.Now()}
 }
 
 // Forget drops the status of peer.
@@ -135,28 +128,6 @@ func (table *Table) IsConfirmed(committee *identity.Committee, isClaimed func(St
 		}
 	}
 	return count >= committee.GetThreshold()
-}
-
-// GetMedianBatchTime returns the median BatchTime of committee, in which this validator's is ownBatchTime. A validator
-// that states none or is disconnected counts as infinitely slow, and an infinite median is returned as 0. So does one
-// for ContactTimeout after its return, in which the batches that a partition has delayed are finalized.
-// f validators cannot move the median out of the range of the honest ones.
-func (table *Table) GetMedianBatchTime(committee *identity.Committee, ownBatchTime time.Duration) time.Duration {
-	var batchTimes []time.Duration
-	for _, key := range committee.Keys {
-		batchTime := table.records[key].status.BatchTime
-		if key == table.self {
-			batchTime = ownBatchTime
-		}
-		if batchTime > 0 && table.IsConnected(key) &&
-			table.host.Now().Sub(table.records[key].reconnectedAt) >= table.GetContactTimeout() {
-			batchTimes = append(batchTimes, batchTime)
-		}
-	}
-	if slices.Sort(batchTimes); len(batchTimes) > len(committee.Keys)/2 {
-		return batchTimes[len(committee.Keys)/2]
-	}
-	return 0
 }
 
 // FindDeadline returns, on the local clock, the earliest time by which the deadlines of f+1 peers for phase of round

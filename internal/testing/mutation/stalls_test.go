@@ -30,7 +30,7 @@ var stallBugs = []bug{{
 	original: "entry != nil && entry.IsSigned", replacement: "entry != nil",
 	detectors: []string{"node/deadline.TestRepeatedInvalidPayloadsDoNotBlockANotice"},
 }, {
-	name: "restart resets the deadline", file: "node/node.go",
+	name: "restart resets the deadline", file: "node/heartbeat.go",
 	original: "status.Remaining = roles.timer.GetRemaining()", replacement: "",
 	detectors: []string{"node/deadline.TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod"},
 }, {

@@ -63,18 +63,6 @@ func init() {
 			detectors:   []string{"node.TestStandbyThatStallsWithinAPhaseIsIsolated"},
 		},
 		{
-			name: "standby: the first gateway with the receipt is preferred", file: "client/failover/standby.go",
-			original:    "attempt.isOtherBatchCredited = true",
-			replacement: "",
-			detectors:   []string{"client/failover.TestGatewayWhoseBatchIsCreditedBecomesPreferred"},
-		},
-		{
-			name: "standby: workstations stay at the standby", file: "client/failover/standby.go",
-			original:    "machine.lastServing = Gateway{}",
-			replacement: "",
-			detectors:   []string{"testing/simulation.TestWorkstationReturnsToItsValidatorInRoundEight"},
-		},
-		{
 			name: "standby: a late heartbeat is not reported", file: "transport/client.go",
 			original:    "client.silenceTimeout/LateHeartbeatDivisor+extraDelay",
 			replacement: "time.Hour",

@@ -1,10 +1,12 @@
 package nodetest
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
@@ -30,6 +32,8 @@ type Validator struct {
 	WorkingSetBytes int64
 	// ClockOffset is the error of the clock from the next Start on.
 	ClockOffset time.Duration
+	// LinkRates is what the node believes about its link. A rate of 0 is host.InitialRate.
+	LinkRates host.LinkRates
 	// Node is nil while the validator is stopped.
 	Node *node.Node
 	// ExtraWorkTimes lengthens the jobs that the node starts while it handles a message of a kind.
@@ -167,3 +171,8 @@ func (validator *Validator) send(to int, message wire.Message) {
 }
 
 func (process *process) ReadRandom(buffer []byte) { _, _ = process.random.Read(buffer) } // It never fails.
+
+func (process *process) GetLinkRates() host.LinkRates {
+	rates := process.LinkRates
+	return host.LinkRates{Send: cmp.Or(rates.Send, host.InitialRate), Receive: cmp.Or(rates.Receive, host.InitialRate)}
+}

@@ -22,7 +22,7 @@ func (connection *connection) classifyFailure() failover.Verdict {
 
 func (driver *operationDriver) runAttempt(worker *actor, attempt *failover.Attempt) {
 	opened, verdict := driver.workstation.dialGateway(worker, attempt.Gateway)
-	if driver.isSettled {
+	if driver.isSettled || slices.Contains(driver.withdrawn, attempt) {
 		return
 	}
 	defer driver.workstation.wakeOperations()
@@ -31,6 +31,14 @@ func (driver *operationDriver) runAttempt(worker *actor, attempt *failover.Attem
 		return
 	}
 	opened.attempt = attempt
+	wasReady := true
+	opened.onHeartbeat = func(isReady bool) {
+		if isReady != wasReady {
+			wasReady = isReady
+			attempt.RecordSilence(worker.getTrueTime(), !isReady)
+			driver.workstation.wakeOperations()
+		}
+	}
 	driver.connections = append(driver.connections, opened)
 	response := driver.exchange(opened)
 	isProven := false
@@ -48,11 +56,9 @@ func (driver *operationDriver) runAttempt(worker *actor, attempt *failover.Attem
 	case response == nil || response.Refusal == nil || isProven:
 		attempt.Finish(now, failover.VerdictSucceeded)
 		driver.settleOperation(response)
+		driver.caller.interruptWait()
 	case isFinalRefusal(response):
-		agreed := attempt.FinishWithRefusal(now, *response.Refusal)
-		if agreed != nil {
-			driver.settleOperation(&protocol.Response{Refusal: agreed})
-		}
+		attempt.FinishWithRefusal(now, *response.Refusal)
 	default:
 		attempt.Finish(now, opened.classifyFailure())
 	}
@@ -74,50 +80,35 @@ func (driver *operationDriver) requestProof(opened *connection, response *protoc
 	return driver.proveRefusal(opened, response)
 }
 
-// settleOperation cancels the other attempts and resumes the caller.
+// settleOperation cancels the other attempts.
 func (driver *operationDriver) settleOperation(response *protocol.Response) {
 	driver.isSettled = true
 	driver.response = response
 	driver.state.Close()
 	for _, opened := range driver.connections {
-		opened.isCanceled = true
-		opened.interruptWait()
+		opened.cancel()
 	}
 	workstation := driver.workstation
 	isDriver := func(running *operationDriver) bool { return running == driver }
 	workstation.drivers = slices.DeleteFunc(workstation.drivers, isDriver)
-	driver.caller.interruptWait()
 }
 
-// expectReceipt makes the time that a gateway has stated the stall timeout of an upload.
-func (current *participation) expectReceipt(opened *connection, statedTime time.Duration) {
+// recordUpload reports an accepted upload, whose receipt the gateway has promised within statedTime.
+func (current *participation) recordUpload(opened *connection, statedTime time.Duration) {
 	if opened.attempt == nil {
 		return
 	}
 	if !opened.attempt.IsAtOwnGateway() {
 		opened.count("failover: remote uploads")
 	}
-	if opened.schedule.UsesClientTimeouts {
-		maxTime := submission.GetMaxReceiptWithin(&opened.schedule.Settings, opened.attempt.IsAtOwnGateway())
-		opened.attempt.SetStallTimeout(opened.getTrueTime(), min(statedTime, maxTime))
+	maxTime := submission.GetMaxReceiptWithin(&opened.schedule.Settings, opened.attempt.IsAtOwnGateway())
+	if !opened.schedule.UsesClientTimeouts {
+		maxTime = 0
 	}
 	opened.attempt.RecordUploadStart(opened.getTrueTime())
 	current.wakeOperations()
-}
-
-// waitToCountersign waits while a batch at the own gateway is exclusive, and then starts the timeout of commitment.
-func (current *participation) waitToCountersign(opened *connection, commitment *protocol.BatchCommitment) {
-	if opened.attempt == nil {
-		return
+	opened.onBodySent = func() {
+		opened.attempt.RecordUploadEnd(opened.getTrueTime(), min(statedTime, maxTime))
+		current.wakeOperations()
 	}
-	opened.awaitsCountersignTime = true
-	for !opened.isCanceled && opened.attempt.GetCountersignDelay(opened.getTrueTime()) > 0 {
-		opened.sleep(opened.attempt.GetCountersignDelay(opened.getTrueTime()))
-	}
-	opened.awaitsCountersignTime = false
-	opened.attempt.RecordCommitment(opened.getTrueTime(), failover.Batch{
-		GracePeriod: time.Duration(opened.schedule.Settings.GracePeriod), Members: commitment.Members,
-		UpdateSizeBytes: current.update.GetSizeBytes(), Workstation: uint32(current.id),
-	})
-	current.wakeOperations()
 }

@@ -35,9 +35,10 @@ type connection struct {
 	timeout time.Duration
 	// hasTimedOut and isCanceled each make all further calls fail.
 	hasTimedOut, isCanceled bool
-	// attempt is nil outside a workstation's failover.
-	attempt               *failover.Attempt
-	awaitsCountersignTime bool
+	// attempt and the callbacks are nil outside a workstation's failover.
+	attempt     *failover.Attempt
+	onBodySent  func()
+	onHeartbeat func(isReady bool)
 }
 
 // connect returns nil if target is unreachable.
@@ -84,7 +85,12 @@ func (connection *connection) send(request protocol.Request, body []byte, use fu
 		})
 	}
 	latency := connection.drawLatency()
-	connection.transferBytes(home, process.validator, len(body), latency, func() { process.runEvent(handleRequest) })
+	connection.transferBytes(home, process.validator, len(body), latency, func() {
+		if body != nil && connection.onBodySent != nil {
+			connection.onBodySent()
+		}
+		process.runEvent(handleRequest)
+	})
 }
 
 // call is send that waits for the response. A timeout or a broken connection gives protocol.RefusalUnavailable.
@@ -110,10 +116,18 @@ func (connection *connection) call(request protocol.Request, body []byte) *proto
 			connection.hasTimedOut = true
 			return failure
 		case response == nil:
+			if connection.onHeartbeat != nil {
+				connection.onHeartbeat(connection.process.node.IsReady())
+			}
 		case connection.attempt != nil && connection.client.trust.FollowEpochs(response.Epochs) != nil:
 			connection.fail("validator %d sends a workstation invalid epochs", connection.process.index)
 		default:
 			return response
 		}
 	}
+}
+
+func (connection *connection) cancel() {
+	connection.isCanceled = true
+	connection.interruptWait()
 }

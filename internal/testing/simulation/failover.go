@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/client/failover"
@@ -10,6 +11,9 @@ import (
 // operation is a request that any validator can serve.
 type operation struct {
 	round uint64
+	// phaseLength is the time from the start to failover.Request.PhaseEnd.
+	phaseLength time.Duration
+	spread      int
 	// exchange talks to one validator. It returns nil for a dropout, which ends the operation.
 	exchange func(*connection) *protocol.Response
 	// proveRefusal, if not nil, returns the response that the validator proves after a refusal, or else nil.
@@ -25,6 +29,7 @@ type operationDriver struct {
 	state  *failover.Operation
 	// connections holds those of all attempts.
 	connections []*connection
+	withdrawn   []*failover.Attempt
 	isSettled   bool
 	response    *protocol.Response
 }
@@ -54,13 +59,31 @@ func (workstation *workstation) drawStallTimeout(world *world) time.Duration {
 
 // runWithFailover returns the response that settles options, or nil after a dropout.
 func (workstation *workstation) runWithFailover(caller *actor, options operation) *protocol.Response {
+	request := failover.Request{
+		Round: options.round, Timeout: workstation.drawStallTimeout(caller.world), Spread: options.spread,
+		GracePeriod: time.Duration(caller.schedule.Settings.GracePeriod),
+	}
+	if caller.schedule.UsesClientTimeouts && options.phaseLength > 0 {
+		request.Timeout = request.GracePeriod
+		request.PhaseEnd = caller.getTrueTime().Add(options.phaseLength)
+	}
 	driver := &operationDriver{
 		operation: options, workstation: workstation, caller: caller,
-		state: workstation.failover.StartOperation(options.round, workstation.drawStallTimeout(caller.world)),
+		state: workstation.failover.StartOperation(request),
 	}
 	workstation.drivers = append(workstation.drivers, driver)
 	for !driver.isSettled {
 		output := driver.state.Advance(caller.getTrueTime())
+		if output.Refusal != nil {
+			driver.settleOperation(&protocol.Response{Refusal: output.Refusal})
+			break
+		}
+		driver.withdrawn = append(driver.withdrawn, output.Withdrawn...)
+		for _, opened := range driver.connections {
+			if slices.Contains(output.Withdrawn, opened.attempt) {
+				opened.cancel()
+			}
+		}
 		for _, gateway := range output.Probes {
 			caller.startActor(func(prober *actor) { workstation.probeGateway(prober, gateway) })
 		}
@@ -78,8 +101,12 @@ func (workstation *workstation) runWithFailover(caller *actor, options operation
 
 // requestWithFailover runs a single request. The certified result of its round proves a refusal.
 func (workstation *workstation) requestWithFailover(caller *actor, request protocol.Request) *protocol.Response {
+	var phaseLength time.Duration
+	if request.Operation == protocol.SubmitCheckIn {
+		phaseLength = time.Duration(caller.schedule.Settings.CheckInTimeout)
+	}
 	return workstation.runWithFailover(caller, operation{
-		round: request.Round, proveRefusal: proveByResult(request.Round),
+		round: request.Round, phaseLength: phaseLength, proveRefusal: proveByResult(request.Round),
 		exchange: func(opened *connection) *protocol.Response { return opened.call(request, nil) },
 	})
 }
@@ -98,11 +125,6 @@ func proveByResult(round uint64) func(*connection, *protocol.Response) *protocol
 func (workstation *workstation) wakeOperations() {
 	for _, driver := range workstation.drivers {
 		driver.caller.interruptWait()
-		for _, opened := range driver.connections {
-			if opened.awaitsCountersignTime {
-				opened.interruptWait()
-			}
-		}
 	}
 }
 
@@ -133,19 +155,17 @@ func (workstation *workstation) dialGateway(dialer *actor, gateway failover.Gate
 }
 
 func (workstation *workstation) probeGateway(prober *actor, gateway failover.Gateway) {
-	var status protocol.Status
 	opened, verdict := workstation.dialGateway(prober, gateway)
 	if opened != nil {
 		opened.timeout = failover.MinStallTimeout
 		response := opened.call(protocol.Request{Operation: protocol.GetStatus}, nil)
 		opened.close()
 		// A final refusal stands for a key that the handshake rejects. The attempt will count it.
-		if response.Status != nil && response.Status.IsReady {
-			status = *response.Status
-		} else if !isFinalRefusal(response) {
+		isReady := response.Status != nil && response.Status.IsReady
+		if !isReady && !isFinalRefusal(response) {
 			verdict = opened.classifyFailure()
 		}
 	}
-	workstation.failover.FinishProbe(prober.getTrueTime(), gateway, verdict, status)
+	workstation.failover.FinishProbe(prober.getTrueTime(), gateway, verdict)
 	workstation.wakeOperations()
 }

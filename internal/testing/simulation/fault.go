@@ -28,6 +28,10 @@ const (
 	FaultOneWayPartition FaultKind = "one-way partition"
 	// FaultInboundPartition drops only what the others send to the targets.
 	FaultInboundPartition FaultKind = "inbound partition"
+	// FaultIsolation drops the messages between a target machine and its peers, and FaultSendFailure those that it
+	// sends. Its clients still reach it.
+	FaultIsolation   FaultKind = "isolation"
+	FaultSendFailure FaultKind = "send failure"
 	// FaultOneWayLinks cuts a share Rate of the links from and to a target, each direction independently.
 	FaultOneWayLinks FaultKind = "one-way links"
 	// FaultFlappingPartition is a partition whose sides are drawn again every few views.

@@ -58,6 +58,9 @@ func (world *world) applyMessageFaults(from, to *validator, kind wire.Kind) (cop
 	copyCount = 1
 	for _, fault := range world.activeFaults {
 		switch {
+		case fault.Kind == FaultIsolation && (fault.hasTarget(from) || fault.hasTarget(to)),
+			fault.Kind == FaultSendFailure && fault.hasTarget(from):
+			return 0, 0
 		case fault.Kind == FaultSelectiveLoss:
 			if fault.hasTarget(to) && fault.isSelected(int(kind)) {
 				return 0, 0

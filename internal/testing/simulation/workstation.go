@@ -50,6 +50,8 @@ type participation struct {
 	update           *submission.Update
 	plaintext        []int32
 	countersignature *protocol.Countersignature
+	// uploadEnd is the elapsed time at the upload deadline.
+	uploadEnd time.Duration
 	// draftCount counts the commitments that a staggering workstation has received.
 	draftCount int
 	// receipt is the verified log entry of the contribution, or empty.
@@ -167,6 +169,7 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 		return false
 	}
 	requireNoError(err, "verify a roster")
+	current.uploadEnd = actor.Elapsed + response.Remaining
 	values, limit := make([]int32, actor.getUpdateLength()), current.participation.GetCoordinateLimit()
 	for index := range values {
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
@@ -187,6 +190,7 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 func (current *participation) submitUpdate(actor *actor) *protocol.Response {
 	response := current.runWithFailover(actor, operation{
 		round: current.round, exchange: current.uploadUpdate, proveRefusal: proveByResult(current.round),
+		spread: failover.UploadSpread, phaseLength: current.uploadEnd - actor.Elapsed,
 	})
 	if response == nil || response.Refusal != nil {
 		if response != nil && current.receipt != "" && response.Refusal.Code == protocol.RefusalInvalid &&
@@ -221,14 +225,17 @@ func (current *participation) uploadUpdate(opened *connection) *protocol.Respons
 	if response.Refusal != nil || response.Proof != nil {
 		return response
 	}
-	current.expectReceipt(opened, response.ReceiptWithin)
+	current.recordUpload(opened, response.ReceiptWithin)
 	request, body := protocol.Request{Operation: protocol.FinishUpload, Round: current.round}, current.encodeUpdate()
 	if current.fault == workstationDropsInUpload {
 		opened.send(request, body[:len(body)-1], func(*protocol.Response) {})
 		return nil
 	}
 	for response = opened.call(request, body); response.Commitment != nil; response = opened.call(request, nil) {
-		current.waitToCountersign(opened, response.Commitment)
+		isOpen := opened.attempt == nil || opened.attempt.Commit()
+		if !isOpen {
+			return protocol.Refuse(protocol.RefusalUnavailable, "withdrawn")
+		}
 		var err error
 		request, err = current.update.Countersign(response.Commitment)
 		requireNoError(err, "countersign a batch")
@@ -246,10 +253,6 @@ func (current *participation) uploadUpdate(opened *connection) *protocol.Respons
 		case workstationSignsWrongFingerprint:
 			current.forgeFingerprint(&request)
 		}
-	}
-	if signed := request.Countersignature; signed != nil && opened.attempt != nil &&
-		!submission.IsReceiptOf(response, signed.Signature) {
-		opened.attempt.RecordOtherBatchCredited()
 	}
 	return response
 }

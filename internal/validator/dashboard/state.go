@@ -95,6 +95,8 @@ func CheckReadiness(status *protocol.Status) error {
 			count, len(status.Peers), status.Quorum)
 	case status.HasLostLedger:
 		return errors.New("the data directory holds no ledger, and no peer has supplied it yet")
+	case status.IsIsolated:
+		return fmt.Errorf("fewer than %d validators hear this one or accept its deliveries", status.Quorum)
 	case !status.IsReady:
 		return errors.New("the validator is catching up")
 	}

@@ -133,7 +133,9 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 				slices.Contains(longWaitOperations, exchange.operation) {
 				delay = transport.MaxHeartbeatDelay
 			}
-			if err := client.connection.Writer.SendHeartbeat(transport.Heartbeat{NextDelay: delay}); err != nil {
+			heartbeat := transport.Heartbeat{NextDelay: delay, IsUnready: client.server.isUnready()}
+			err := client.connection.Writer.SendHeartbeat(heartbeat)
+			if err != nil {
 				return err
 			}
 			// With a common phase, the heartbeats of all connections cost one wake-up of the process.

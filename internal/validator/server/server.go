@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -73,6 +74,24 @@ type Server struct {
 	// TimeoutFactor multiplies the interval between heartbeats, up to transport.MaxHeartbeatDelay.
 	TimeoutFactor host.TimeoutFactor
 	Timeouts      Timeouts
+
+	// readyUntil is nil before the first ReportReadiness.
+	readyUntil atomic.Pointer[time.Time]
+}
+
+// ReportReadiness sets what the heartbeats state. A positive report expires, so that clients also leave a process whose
+// event loop is blocked.
+func (server *Server) ReportReadiness(isReady bool) {
+	var until time.Time
+	if isReady {
+		until = time.Now().Add(server.TimeoutFactor.Scale(transport.DefaultSilenceTimeout))
+	}
+	server.readyUntil.Store(&until)
+}
+
+func (server *Server) isUnready() bool {
+	until := server.readyUntil.Load()
+	return until != nil && time.Now().After(*until)
 }
 
 var errProtocol = errors.New("protocol error")

@@ -35,7 +35,7 @@ func (watcher *watcher) run(ctx context.Context) {
 	var awaited Position
 	for ctx.Err() == nil {
 		status, err := watcher.FetchStatus(ctx, awaited)
-		isServing := err == nil && status.IsReady
+		isServing := err == nil && (status.IsReady || status.IsIsolated)
 		if watcher.GetPID == nil && ctx.Err() == nil {
 			watcher.recordOutage(!isServing)
 		}

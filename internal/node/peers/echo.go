@@ -1,0 +1,68 @@
+package peers
+
+import (
+	"math"
+	"slices"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// Echo is what the sender of a heartbeat knows about the recipient.
+type Echo struct {
+	_ struct{} `cbor:",toarray"`
+	// IsHeard states that the sender has received a heartbeat of the recipient within ContactTimeout.
+	IsHeard bool
+	// OwnSlotCount and GuestSlotCount are what the recipient's gateway has used of its budgets in Status.Phase.
+	OwnSlotCount, GuestSlotCount int
+}
+
+// IsReachable reports whether peer is this process, or whether messages have recently passed in both directions.
+func (table *Table) IsReachable(peer identity.PublicKey) bool {
+	return peer == table.self || table.records[peer].status.Echo.IsHeard && table.IsConnected(peer)
+}
+
+// IsHeardByQuorum reports whether a quorum of committee is reachable.
+func (table *Table) IsHeardByQuorum(committee *identity.Committee) bool {
+	count := 0
+	for _, key := range committee.Keys {
+		if table.IsReachable(key) {
+			count++
+		}
+	}
+	return count >= committee.GetQuorum()
+}
+
+// GetQuorumReceiveRate returns the rate that the downlinks of a quorum reach. An unknown one counts as unlimited.
+// f validators cannot move the result out of the range of the honest ones.
+func (table *Table) GetQuorumReceiveRate(committee *identity.Committee) host.Rate {
+	var rates []host.Rate
+	for _, key := range committee.Keys {
+		rate := host.Rate(table.records[key].status.ReceiveBytesPerSecond)
+		if rate == 0 {
+			rate = math.MaxInt64
+		}
+		rates = append(rates, rate)
+	}
+	slices.Sort(rates)
+	return rates[len(rates)-committee.GetQuorum()]
+}
+
+// CountUsedSlots returns the largest count of this gateway's used slots that f+1 validators state for phase of round.
+func (table *Table) CountUsedSlots(
+	committee *identity.Committee, round uint64, phase protocol.Phase, isGuest bool,
+) int {
+	counts := make([]int, len(committee.Keys))
+	for index, key := range committee.Keys {
+		switch status := table.records[key].status; {
+		case status.Round != round || status.Phase != phase:
+		case isGuest:
+			counts[index] = status.Echo.GuestSlotCount
+		default:
+			counts[index] = status.Echo.OwnSlotCount
+		}
+	}
+	slices.Sort(counts)
+	return counts[len(counts)-committee.GetThreshold()]
+}

@@ -1,0 +1,32 @@
+package peers
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+)
+
+// Schedule decides when a process sends its heartbeats.
+type Schedule struct {
+	sentStatus Status
+	sentAt     time.Time
+}
+
+// Advance reports whether status must be sent at now: periodically, and at once when a change could affect a peer's
+// notice. deadline is that of the sender's phase.
+func (schedule *Schedule) Advance(now, deadline time.Time, status Status, factor host.TimeoutFactor) bool {
+	sent := schedule.sentStatus
+	interval := factor.Scale(IdleInterval)
+	// Peers delay their notices for a busy gateway, so they must learn of new work before the deadline.
+	hasUrgentWork := status.IsBusy && !sent.IsBusy && deadline.Sub(now) < interval
+	if status.IsBusy || status.IsDue {
+		interval = factor.Scale(BusyInterval)
+	}
+	isUrgent := hasUrgentWork || status.IsDue && !sent.IsDue || sent.IsBusy && !status.IsBusy ||
+		status.HasWaitingWorkstations != sent.HasWaitingWorkstations
+	if !isUrgent && now.Truncate(interval).Equal(schedule.sentAt.Truncate(interval)) {
+		return false
+	}
+	*schedule = Schedule{sentStatus: status, sentAt: now}
+	return true
+}
