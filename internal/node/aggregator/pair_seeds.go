@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -37,42 +36,50 @@ type seedPart struct {
 	offered []byte
 	// digests holds that of offered and those from the f validators before that one, in order of arrival.
 	digests []wire.Digest
-	// seeds is nil until the part is known. Workers read and write it too.
-	seeds atomic.Pointer[[]byte]
+	// seeds is nil until the part is known.
+	seeds []byte
 }
 
 func newSeedCollector(validatorCount int) seedCollector {
 	return seedCollector{parts: make([]seedPart, validatorCount), hasAnnounced: make([]bool, validatorCount)}
 }
 
-// completeParts returns the seeds of count parts from firstIndex on, cyclically, and computes those that are unknown.
-func completeParts(parts []seedPart, unmasking *mask.Unmasking, firstIndex, count int) ([][]byte, error) {
+// listSeeds returns the seeds of count parts from firstIndex on, cyclically, with nil for those that are unknown.
+func (collector *seedCollector) listSeeds(firstIndex, count int) [][]byte {
 	seeds := make([][]byte, count)
-	errs := make([]error, count)
-	parallel.ForEach(count, func(offset int) {
-		index := (firstIndex + offset) % len(parts)
-		if known := parts[index].seeds.Load(); known != nil {
-			seeds[offset] = *known
-			return
+	for offset := range seeds {
+		seeds[offset] = collector.getPart(firstIndex + offset).seeds
+	}
+	return seeds
+}
+
+func (collector *seedCollector) getPart(index int) *seedPart {
+	return &collector.parts[index%len(collector.parts)]
+}
+
+// completeSeeds computes the unknown elements of seeds, which is a result of listSeeds for firstIndex.
+func completeSeeds(seeds [][]byte, unmasking *mask.Unmasking, firstIndex, partCount int) error {
+	errs := make([]error, len(seeds))
+	parallel.ForEach(len(seeds), func(offset int) {
+		if seeds[offset] == nil {
+			seeds[offset], errs[offset] = unmasking.ComputePairSeeds((firstIndex + offset) % partCount)
 		}
-		seeds[offset], errs[offset] = unmasking.ComputePairSeeds(index)
-		parts[index].seeds.Store(&seeds[offset])
 	})
-	return seeds, cmp.Or(errs...)
+	return cmp.Or(errs...)
 }
 
 // announcePairSeeds computes and broadcasts this validator's f+1 parts.
 func (aggregator *Aggregator) announcePairSeeds(secrets []escrow.Scalar) {
 	closure := aggregator.closure
 	committee := aggregator.State.Committee
-	parts := aggregator.pairSeeds.parts
+	self := int(aggregator.Self)
+	seeds := aggregator.pairSeeds.listSeeds(self, committee.GetThreshold())
 	startedAt := aggregator.Host.Now()
 	aggregator.runWork(func() func() {
-		unmasking, err := closure.Roster.Graph.NewUnmasking(closure.IsCredited, secrets, len(parts))
-		if err != nil {
-			return func() { aggregator.logUnmaskingError(err) }
+		unmasking, err := closure.Roster.Graph.NewUnmasking(closure.IsCredited, secrets, len(committee.Keys))
+		if err == nil {
+			err = completeSeeds(seeds, unmasking, self, len(committee.Keys))
 		}
-		seeds, err := completeParts(parts, unmasking, int(aggregator.Self), committee.GetThreshold())
 		if err != nil {
 			return func() { aggregator.logUnmaskingError(err) }
 		}
@@ -84,6 +91,9 @@ func (aggregator *Aggregator) announcePairSeeds(secrets []escrow.Scalar) {
 		return func() {
 			aggregator.seed = roundSeed
 			aggregator.pairSeeds.unmasking = unmasking
+			for offset, computed := range seeds {
+				aggregator.pairSeeds.getPart(self + offset).seeds = computed
+			}
 			if !slices.Contains(closure.IsCredited, false) || len(announcement.Seeds) > protocol.MaxPairSeedBytes {
 				return
 			}
@@ -127,13 +137,15 @@ func (aggregator *Aggregator) HandlePairSeeds(from identity.ValidatorIndex, anno
 	collector.parts[from].offered = announcement.Seeds
 	digests := append([]wire.Digest{wire.HashBytes(announcement.Seeds)}, announcement.NextDigests...)
 	for offset, digest := range digests {
-		part := &collector.parts[(int(from)+offset)%len(collector.parts)]
+		part := collector.getPart(int(from) + offset)
 		part.digests = append(part.digests, digest)
 		isContested := slices.ContainsFunc(part.digests, func(other wire.Digest) bool { return other != digest })
-		if len(part.digests) == threshold && !isContested {
-			part.seeds.CompareAndSwap(nil, &part.offered)
+		if len(part.digests) == threshold && !isContested && part.seeds == nil {
+			part.seeds = part.offered
 		}
 	}
-	aggregator.updatePairSeeds()
+	if collector.unmasking != nil {
+		aggregator.RequestUpdate(0)
+	}
 	return nil
 }

@@ -44,8 +44,8 @@ func TestPairSeedsAreAcceptedOnlyWithEqualDigestsOfAllTheirValidators(t *testing
 					t.Fatal(err)
 				}
 			}
-			accepted := aggregator.pairSeeds.parts[partIndex].seeds.Load()
-			if (accepted != nil) != test.isAccepted || accepted != nil && !bytes.Equal(*accepted, seeds) {
+			accepted := aggregator.pairSeeds.parts[partIndex].seeds
+			if (accepted != nil) != test.isAccepted || accepted != nil && !bytes.Equal(accepted, seeds) {
 				t.Errorf("the part has seeds %x, expected isAccepted=%t", accepted, test.isAccepted)
 			}
 		})

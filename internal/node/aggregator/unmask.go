@@ -87,9 +87,9 @@ func (aggregator *Aggregator) logUnmaskingError(err error) {
 }
 
 func (aggregator *Aggregator) deriveMasks(unmasking *mask.Unmasking) {
-	parts := aggregator.pairSeeds.parts
+	pairSeeds := aggregator.pairSeeds.listSeeds(0, len(aggregator.pairSeeds.parts))
 	aggregator.runWork(func() func() {
-		pairSeeds, err := completeParts(parts, unmasking, 0, len(parts))
+		err := completeSeeds(pairSeeds, unmasking, 0, len(pairSeeds))
 		if err != nil {
 			return func() { aggregator.logUnmaskingError(err) }
 		}
