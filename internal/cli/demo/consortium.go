@@ -87,6 +87,8 @@ type task struct {
 	maxSampleCount                uint32
 	checkInTimeout, submitTimeout time.Duration
 	timeoutFactor                 host.TimeoutFactor
+	// metrics is the setting of that name.
+	metrics string
 }
 
 // runConsortium founds a consortium, starts its validators and calls run, whose context also ends if a validator
@@ -150,6 +152,7 @@ func runConsortium(
 func describeConsortium(options Options, task task, addresses []string) localcluster.Consortium {
 	settings := membership.GetDefaultSettings()
 	settings.RoundPeriod = 0
+	settings.Metrics = task.metrics
 	settings.CheckInTimeout, settings.SubmitTimeout = membership.Duration(task.checkInTimeout),
 		membership.Duration(task.submitTimeout)
 	settings.GracePeriod = membership.Duration(task.timeoutFactor.Scale(time.Duration(settings.GracePeriod)))

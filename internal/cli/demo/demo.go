@@ -41,7 +41,9 @@ func Run(ctx context.Context, options Options, output, progressOutput io.Writer)
 	progress := newProgress(progressOutput)
 	defer progress.clearLine()
 	progress.startStep("founding the consortium and starting its validators", 0)
-	task := task{manifest, initialModel, synthetic.SampleCount, checkInTimeout, submitTimeout, timeoutFactor}
+	task := task{
+		manifest, initialModel, synthetic.SampleCount, checkInTimeout, submitTimeout, timeoutFactor, synthetic.Metrics,
+	}
 	return runConsortium(ctx, options, task, output, func(ctx context.Context, layout localcluster.Layout) error {
 		fleet, err := newFleet(options, layout, submitTimeout, progress)
 		if err != nil {

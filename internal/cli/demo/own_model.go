@@ -49,7 +49,7 @@ func RunOwnModel(ctx context.Context, options Options, own OwnModel, output io.W
 	}
 	fmt.Fprintf(output, "%d hospitals with one validator each, %d workstations, %d parameters.\n",
 		options.ValidatorCount, options.WorkstationCount, own.Manifest.CountParameters())
-	task := task{own.Manifest, own.Model, membership.MaxSampleCount, own.Timeout, own.Timeout, 1}
+	task := task{own.Manifest, own.Model, membership.MaxSampleCount, own.Timeout, own.Timeout, 1, ""}
 	return runConsortium(ctx, options, task, output, func(ctx context.Context, layout localcluster.Layout) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)

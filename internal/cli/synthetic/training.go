@@ -9,27 +9,35 @@ import (
 	"sync/atomic"
 
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/parallel"
 )
 
 const (
+	// Metrics is the setting that declares what TrainLocal reports. Guessing has an accuracy of 0.5.
+	Metrics = "accuracy:0.5:1"
+
 	epochsPerRound   = 3
 	heldOutScanCount = 12_000 // the standard error of an accuracy is under 0.5 points
 )
 
 // TrainLocal trains global for one round on the scans of one workstation, on one core, and returns the trained file.
-// The scans depend only on hospital and workstation; seed selects their order.
+// That reports the accuracy of global on the same scans. They depend only on hospital and workstation; seed selects
+// their order.
 func TrainLocal(global []byte, hospital, workstation int, seed uint64) ([]byte, error) {
 	network, err := decodeNetwork(global)
 	if err != nil {
 		return nil, err
 	}
 	scans := generateTrainingScans(hospital, workstation)
+	accuracy := float64(network.countCorrectDiagnoses(scans)) / float64(len(scans))
 	random := newRandom(shuffleStream, seed, uint64(hospital), uint64(workstation))
 	for range epochsPerRound {
 		network.trainEpoch(scans, random)
 	}
-	return network.encode(), nil
+	trained := requireValue(safetensors.Parse(network.encode()))
+	trained.Metadata = map[string]string{model.MetricKeyPrefix + "accuracy": fmt.Sprint(accuracy)}
+	return safetensors.Encode(trained)
 }
 
 // TrainAlone returns the model of a hospital that trains without the consortium for roundCount rounds, on one core.
@@ -61,13 +69,18 @@ func MeasureAccuracy(file []byte, hospitalCount int) (float64, error) {
 	parallel.ForEach(hospitalCount, func(hospital int) {
 		scans := newHospitalProfile(hospital).generateScans(newRandom(heldOutStream, uint64(hospital)),
 			scansPerHospital)
-		for index := range scans {
-			if logOdds, _ := network.predictScan(&scans[index]); (logOdds > 0) == (scans[index].label == 1) {
-				correctCount.Add(1)
-			}
-		}
+		correctCount.Add(int64(network.countCorrectDiagnoses(scans)))
 	})
 	return float64(correctCount.Load()) / float64(scansPerHospital*hospitalCount), nil
+}
+
+func (network *network) countCorrectDiagnoses(scans []scan) (count int) {
+	for index := range scans {
+		if logOdds, _ := network.predictScan(&scans[index]); (logOdds > 0) == (scans[index].label == 1) {
+			count++
+		}
+	}
+	return count
 }
 
 // AverageModels is plain federated averaging, without quantization. All workstations have SampleCount scans, so the
