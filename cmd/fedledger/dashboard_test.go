@@ -148,6 +148,43 @@ func (cluster *dashboardCluster) requireCreditOfStatement() {
 	}
 }
 
+// submitGarbage hides large values in the two mask layers of round, which follow the update in its buffer.
+func (cluster *dashboardCluster) submitGarbage(round *workstation.Round) {
+	_, err := round.WaitForRoster(cluster.ctx)
+	requireNoError(cluster.t, err)
+	var layers []int32
+	update, err := round.MaskEncoded(func(encoded []int32) { layers = encoded[len(encoded):cap(encoded)] })
+	requireNoError(cluster.t, err)
+	defer update.Release()
+	for index := range layers {
+		layers[index] = 1 << 29
+	}
+	_, err = update.Submit(cluster.ctx)
+	requireNoError(cluster.t, err)
+}
+
+func (cluster *dashboardCluster) requireVerdictShown() {
+	guiltyName := localcluster.GetHospitalName(4)
+	cluster.applyChange("settings", "mask_layer_count=2", "investigation_interval=1")
+	rounds := cluster.sendCheckIns(1, 2, 3, 4, 5, 6)
+	cluster.submitGarbage(rounds[5])
+	cluster.submitUpdates(rounds[:5])
+	cluster.waitForText("#findings li:only-child", fmt.Sprintf("GuiltyRound %d%s", rounds[0].GetNumber(), guiltyName))
+	cluster.applyChange("resume-hospital", guiltyName)
+}
+
+func (cluster *dashboardCluster) requireStandbyStatesShown() {
+	cluster.waitForText("#standby", "readyIt has served no workstation")
+	cluster.GetProcess(0).Kill()
+	rounds := cluster.sendCheckIns(1, 2, 3, 4, 5, 6)
+	cluster.submitUpdates(rounds)
+	requireNoError(cluster.t, cluster.StartValidator(0))
+	cluster.waitForText("#readiness", "Standby serving")
+	cluster.waitForText("#standby", fmt.Sprint("2 of this hospital's workstations in round ", rounds[0].GetNumber()))
+	cluster.GetProcess(localcluster.GetStandbyIndex(0)).Kill()
+	cluster.waitForText("#readiness", "Standby down")
+}
+
 func TestDashboardShowsEachStateOfARunningLedger(t *testing.T) {
 	t.Parallel()
 	cluster := startDashboardCluster(t)
@@ -169,6 +206,8 @@ func TestDashboardShowsEachStateOfARunningLedger(t *testing.T) {
 	cluster.waitForText("#last-result", "published: 6 credited")
 	cluster.waitForText("#own-credit", "5 of 5 possible")
 	cluster.requireCreditOfStatement()
+	cluster.requireStandbyStatesShown()
+	cluster.requireVerdictShown()
 
 	cluster.applyChange("suspend-hospital", localcluster.GetHospitalName(0))
 	cluster.waitForText("#own-workstations", "suspended")
@@ -183,6 +222,7 @@ func TestDashboardShowsEachStateOfARunningLedger(t *testing.T) {
 	cluster.waitForText("#problem", "Suspended")
 	cluster.requireCreditOfStatement()
 	cluster.GetProcess(3).Kill()
+	cluster.waitForText("#problem", "Quorum at risk: one more failure stalls the ledger")
 	cluster.GetProcess(4).Kill()
 	cluster.waitForText("#readiness", "Ledger stalled")
 }

@@ -28,6 +28,23 @@ groups:
           summary: The hospital's standby gateway is down or behind, so it cannot take over from this validator.
           fix: On its machine, read 'journalctl -u fedledger-gateway', then run 'fedledger doctor'.
 
+      - alert: FedledgerStandbyServing
+        expr: fedledger_standby_serving == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Workstations keep failing over to the standby gateway, although this validator runs.
+          fix: Check that they reach the validator's address, and run 'fedledger doctor'.
+
+      # The disk and the CPU are graded once in a round, so 15 minutes take two slow rounds at the default period.
+      - alert: FedledgerCreditAtRisk
+        expr: fedledger_credit_at_risk == 1 and ignoring (resource) fedledger_paused == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.resource }} of this machine can cost its hospital credit.
+          fix: Run 'fedledger doctor', which states the measurement, its limit and the remedy.
+
       - alert: FedledgerHistoryConflict
         expr: fedledger_history_conflict == 1
         labels: {severity: critical}

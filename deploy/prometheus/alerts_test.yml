@@ -23,6 +23,12 @@ tests:
       - {series: 'fedledger_committee_validators{instance="no-quorum"}', values: 60x40}
       - {series: 'fedledger_standby_up{instance="healthy"}', values: 1x40}
       - {series: 'fedledger_standby_up{instance="no-standby"}', values: 0x40}
+      - {series: 'fedledger_standby_serving{instance="healthy"}', values: 0x20 1x19}
+      - {series: 'fedledger_standby_serving{instance="failing-over"}', values: 1x40}
+      - {series: 'fedledger_credit_at_risk{instance="healthy", resource="disk sync"}', values: 0x30 1x9}
+      - {series: 'fedledger_credit_at_risk{instance="paused", resource="uplink"}', values: 1x40}
+      - {series: 'fedledger_credit_at_risk{instance="slow-link", resource="uplink"}', values: 1x40}
+      - {series: 'fedledger_paused{instance="slow-link"}', values: 0x40}
       - {series: 'fedledger_ready{instance="healthy"}', values: 1x40}
       - {series: 'fedledger_ready{instance="no-quorum"}', values: 0x40}
       - {series: 'fedledger_ready{instance="not-ready"}', values: 0x40}
@@ -115,6 +121,8 @@ tests:
           - {labels: '{alertname="FedledgerValidatorRestarting", instance="crashing"}', value: 1}
           - {labels: '{alertname="FedledgerValidatorRestarting", instance="crashing-between-scrapes"}', value: 1}
           - {labels: '{alertname="FedledgerStandbyDown", instance="no-standby"}', value: 1}
+          - {labels: '{alertname="FedledgerStandbyServing", instance="failing-over"}', value: 1}
+          - {labels: '{alertname="FedledgerCreditAtRisk", instance="slow-link"}', value: 1}
           - {labels: '{alertname="FedledgerHistoryConflict", instance="halted"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumLost", instance="no-quorum"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumAtRisk", instance="at-risk"}', value: 1}

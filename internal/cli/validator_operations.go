@@ -51,9 +51,14 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 	for _, peer := range status.Peers {
 		fmt.Fprintf(table, "%s\t%t\t%d\t%d\n", peer.Hospital, peer.IsConnected, peer.Round, peer.Height)
 	}
-	fmt.Fprintln(table, "\nround\toutcome\teligible\tchecked in\tcredited")
+	fmt.Fprintln(table, "\nround\toutcome\teligible\tchecked in\tcredited\tlongest wait")
 	for _, round := range status.Rounds[max(0, len(status.Rounds)-statusRoundCount):] {
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\n",
-			round.Round, cmp.Or(round.Outcome, "-"), round.EligibleCount, round.RosterCount, round.CreditedCount)
+		longestWait := "-"
+		if len(round.Waits) > 0 {
+			wait := round.Waits[0]
+			longestWait = fmt.Sprintf("%.1f s for %q: %s", wait.Duration.Seconds(), wait.Hospital, wait.Step)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%s\n", round.Round, cmp.Or(round.Outcome, "-"),
+			round.EligibleCount, round.RosterCount, round.CreditedCount, longestWait)
 	}
 }

@@ -71,6 +71,9 @@ type Status struct {
 	// ViewChangeCount counts the views that ended by timeout since the process started.
 	ViewChangeCount uint64
 	PendingCount    int
+	// SyncCount and TotalSyncTime cover the disk syncs since the process started.
+	SyncCount     int
+	TotalSyncTime time.Duration
 }
 
 // Ledger is one validator's replica of the ledger. All methods run on the event loop, and Start precedes the others.
@@ -193,6 +196,8 @@ func (ledger *Ledger) GetStatus() Status {
 		Height:          instance.chain.executed.Height,
 		Leader:          instance.replica.GetLeader(),
 		ViewChangeCount: ledger.earlierViewChangeCount + instance.replica.GetViewChangeCount(),
+		SyncCount:       ledger.writer.syncCount,
+		TotalSyncTime:   ledger.writer.totalSyncTime,
 	}
 	for range instance.pool.IteratePending() {
 		status.PendingCount++

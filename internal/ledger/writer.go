@@ -22,6 +22,9 @@ type writer struct {
 	// lastSyncTime is the duration of the last sync that wrote a batch, which ended at measuredAt.
 	lastSyncTime time.Duration
 	measuredAt   time.Time
+	// syncCount and totalSyncTime cover all such syncs.
+	syncCount     int
+	totalSyncTime time.Duration
 }
 
 // getBatch returns the batch of the next sync, which starts with the next runAfterSync.
@@ -66,6 +69,8 @@ func (writer *writer) finishSync(hasWritten bool) {
 	if hasWritten {
 		writer.lastSyncTime = now.Sub(writer.startedAt)
 		writer.measuredAt = now
+		writer.syncCount++
+		writer.totalSyncTime += writer.lastSyncTime
 	}
 	writer.isSyncing = false
 	writer.callbacks = nil

@@ -55,7 +55,7 @@ func (node *Node) updateAccess() {
 	isSameRound := previous != nil && previous.context == context
 	access.admitsDeparted = len(context.Snapshot.Departed) > 0 &&
 		(!isSameRound || node.isEpochUnproven() ||
-			node.Host.Now().Sub(node.getCurrentRecord().OpenedAt) < departureTimeout)
+			node.Host.Now().Sub(node.openedAt) < departureTimeout)
 	if isSameRound && previous.MaxBodyBytes == access.MaxBodyBytes &&
 		previous.bootstrapPriority == access.bootstrapPriority && previous.admitsDeparted == access.admitsDeparted {
 		return

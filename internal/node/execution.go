@@ -43,7 +43,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	}
 	node.Logger.Debug("block executed", "height", state.Height, "round", state.Domain.Round, "phase", state.Phase,
 		"has_result", next != nil)
-	node.recordProgress()
+	node.recorder.RecordBlock()
 	node.recordActionOutcomes()
 	node.requestUpdate(0)
 	if next == nil {
@@ -55,10 +55,9 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	if state.IsMigrating() {
 		return node.endMigratedRound(next)
 	}
-	node.recordParticipation()
 	node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
 		"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
-		"reason", state.Result.AbortReason)
+		"reason", state.Result.AbortReason, "waits", node.recorder.GetCurrentRound().Waits)
 	if node.roles != nil && state.Result.Outcome == auditlog.OutcomePublished {
 		// The votes of other validators may have ended the round before this one has computed its artifacts.
 		node.finishing = node.roles.aggregator
@@ -129,10 +128,8 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 		node.roles.abandonAggregation()
 	}
 	node.certifier.JumpToSnapshot(verifier)
-	node.stored = nil                  // No stored blocks lead from it to snapshot.
-	skipped := node.getCurrentRecord() // That round never ends here, so it has no statistics.
+	node.stored = nil // No stored blocks lead from it to snapshot.
 	node.openRound(snapshot)
-	node.statistics = slices.DeleteFunc(node.statistics, func(record *roundRecord) bool { return record == skipped })
 	node.ledger.Start(node.state.Committee, snapshot.Height, snapshot.Anchor)
 }
 
@@ -140,6 +137,7 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 func (node *Node) openRound(snapshot *round.Snapshot) {
 	state, entry := round.Open(snapshot)
 	node.state = state
+	node.openedAt = node.Host.Now()
 	node.log.Append(snapshot.Frontier, [][]byte{entry})
 	node.updateAccess()
 	var epochIndex int64
@@ -147,7 +145,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 		epochIndex = snapshot.Frontier.Size - 1
 	}
 	node.certifier.SignHead(&snapshot.Certifier, &state.Frontier, epochIndex)
-	node.beginStatistics()
+	node.recorder.OpenRound(state)
 	if node.roles != nil {
 		node.roles.closeRound()
 		node.startRoles()

@@ -72,7 +72,7 @@ func (node *Node) updateIdleRound() (canStartTimer bool) {
 	isPeerBusy := node.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase)
 	isCheckInPending := isPeerBusy || roles.gateway.IsBusy() ||
 		len(node.ledger.ListPending(protocol.PayloadCheckIns)) > 0
-	if !isCheckInPending && node.Host.Now().Sub(node.getCurrentRecord().OpenedAt) >= state.Governance.GetIdleTimeout() {
+	if !isCheckInPending && node.Host.Now().Sub(node.openedAt) >= state.Governance.GetIdleTimeout() {
 		roles.timer.SubmitIdleNotice()
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -26,11 +27,15 @@ type Inspection struct {
 	// NormLimit is that of the round in progress.
 	NormLimit  float64
 	Evaluation protocol.EvaluationSummary
+	// Models holds the retained models, of which the last is that of the round in progress.
+	Models []protocol.RetainedModel
+	// Members describes the gateways of the hospitals without a validator.
+	Members []protocol.PeerHealth
 	// GuiltyHospitals lists the verdicts that the round in progress has logged, which are for the previous round.
 	GuiltyHospitals []string
 	// EndedRounds holds the latest rounds whose end this process has executed, oldest first.
-	EndedRounds  []Participation
-	CurrentRound Participation
+	EndedRounds  []statistics.Participation
+	CurrentRound statistics.Participation
 	// FailureReports holds the latest report of each of this hospital's workstations, by ID.
 	FailureReports map[uint32]protocol.FailureReport
 	OpenProposals  []governance.Proposal
@@ -44,14 +49,21 @@ func (node *Node) Inspect() *Inspection {
 		Membership: state.Membership,
 		Log:        node.log,
 		Epochs:     node.certifier.ListEpochs(membership.FirstEpoch),
+		Models:     state.Models,
 		NormLimit:  state.GetNormLimit(),
 		Evaluation: state.Snapshot.Evaluation,
 
 		GuiltyHospitals: slices.Clone(state.ListGuiltyHospitals()),
-		EndedRounds:     slices.Clone(node.participations),
-		CurrentRound:    newParticipation(state),
+		EndedRounds:     node.recorder.ListParticipations(),
+		CurrentRound:    statistics.NewParticipation(state),
 		FailureReports:  maps.Clone(node.failureReports),
 		OpenProposals:   slices.Clone(state.Governance.ListOpenProposals()),
+	}
+	for _, member := range state.Membership.Hospitals[len(state.Committee.Keys):] {
+		inspection.Members = append(inspection.Members, protocol.PeerHealth{
+			Hospital: member.Name, IsConnected: node.peers.IsConnected(member.Key),
+			Round: node.peers.GetStatus(member.Key).Round,
+		})
 	}
 	inspection.Checkpoint, _ = node.certifier.GetLatest()
 	roles := node.roles

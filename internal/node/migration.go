@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
@@ -20,9 +18,7 @@ func (node *Node) submitUpgrade() {
 
 // endMigratedRound opens the round after one of an earlier version, and returns the committee if that starts an epoch.
 func (node *Node) endMigratedRound(next *round.Snapshot) *identity.Committee {
-	ended := node.getCurrentRecord()
 	node.openRound(next)
-	node.statistics = slices.DeleteFunc(node.statistics, func(record *roundRecord) bool { return record == ended })
 	if !node.state.IsMigrating() {
 		node.Logger.Info("the ledger is upgraded", "protocol", wire.Version, "round", next.Domain.Round)
 	}

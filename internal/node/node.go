@@ -22,6 +22,7 @@ import (
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -65,6 +66,8 @@ type Config struct {
 	IsFirstStartForbidden bool
 	// ForbidFirstStart, if not nil, is called once on the event loop when the ledger has a block.
 	ForbidFirstStart func() error
+	// ReadCPUTimes, if not nil, is called on the event loop at the start and the end of each round.
+	ReadCPUTimes func() statistics.CPUTimes
 	// SetAccess is called on the event loop at the start of each round, and when the access changes within one.
 	SetAccess func(*Access)
 	// ReportReadiness, if not nil, gets the result of IsReady several times a second.
@@ -90,6 +93,8 @@ type Node struct {
 	conflict *auditlog.Conflict
 
 	state *round.State
+	// openedAt is when this process opened the round of state.
+	openedAt time.Time
 	// roles is nil while the validator catches up, and outside the committee.
 	roles *roles
 	// finishing is the aggregator of the previous round, while it may still produce that round's artifacts.
@@ -100,7 +105,7 @@ type Node struct {
 	stored *round.Context
 	// storedHeights holds the heights of the last snapshots, down to which blocks are kept.
 	storedHeights []uint64
-	statistics    []*roundRecord
+	recorder      *statistics.Recorder
 
 	// submitted is the position of the latest governance submission.
 	submitted submissionPosition
@@ -120,8 +125,7 @@ type Node struct {
 	lag             lag
 	phaseLagSince   time.Time
 	normReports     normReports
-	// participations and failureReports serve only Inspect.
-	participations []Participation
+	// failureReports serves only Inspect.
 	failureReports map[uint32]protocol.FailureReport
 	// updateAt is when the scheduled update runs. It is zero during an update.
 	updateAt     time.Time
@@ -167,6 +171,9 @@ func (node *Node) Start() error {
 		GetHospitals: func() []membership.Hospital { return node.state.Membership.Hospitals },
 		OnFork:       node.haltOnFork,
 		OnValidated:  node.handleValidPayload,
+	})
+	node.recorder = statistics.NewRecorder(statistics.Config{
+		Host: node.Host, Peers: node.peers, GetLedgerStatus: node.ledger.GetStatus, ReadCPUTimes: node.ReadCPUTimes,
 	})
 	node.catchup = catchup.New(catchup.Config{
 		Host: scaledHost, Self: node.self, Logger: node.Logger,

@@ -98,11 +98,9 @@ func (session *Session) answerResult() {
 		return
 	}
 	// Every workstation asks for the result of the last round, so that one is found without reading the round.
-	for _, record := range node.statistics {
-		if record.Round == roundNumber && record.result != nil {
-			session.respondWithProof(record.resultIndex, protocol.Response{})
-			return
-		}
+	if index, isFound := node.recorder.FindResultIndex(roundNumber); isFound {
+		session.respondWithProof(index, protocol.Response{})
+		return
 	}
 	session.respondFromEndedRound(func(
 		start int64, entries [][]byte, _ *auditlog.RoundResult, checkpoint string,

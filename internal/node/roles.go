@@ -85,7 +85,7 @@ func (node *Node) startRoles() {
 			Artifacts:     node.artifacts,
 			State:         state,
 			Logger:        node.Logger,
-			Statistics:    &node.getCurrentRecord().RoundStatistics,
+			Statistics:    node.recorder.GetCurrentRound(),
 			Self:          identity.ValidatorIndex(self),
 			RequestUpdate: node.requestUpdate,
 			TimeoutFactor: node.TimeoutFactor,

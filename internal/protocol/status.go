@@ -64,6 +64,10 @@ type LinkStatus struct {
 	// IsSendMeasured and IsReceiveMeasured are false while a rate is assumed or configured.
 	IsSendMeasured    bool `json:"send_measured"`
 	IsReceiveMeasured bool `json:"receive_measured"`
+	// RequiredSendBytesPerSecond disperses a batch within grace_period. RequiredReceiveBytesPerSecond brings the
+	// shards and sums of a round's close before the next check-in phase ends.
+	RequiredSendBytesPerSecond    uint64 `json:"required_send_bytes_s"`
+	RequiredReceiveBytesPerSecond uint64 `json:"required_receive_bytes_s"`
 }
 
 // PeerHealth describes one validator of the committee, in index order and the local one included.
@@ -126,4 +130,37 @@ type RoundStatistics struct {
 	OrderedBytes         int64  `json:"ordered_bytes"`
 	RecoveryMessageCount int    `json:"recovery_message_count"`
 	ViewChangeCount      uint64 `json:"view_change_count"`
+
+	// Waits has the longest first, and at most one for each step.
+	Waits []Wait `json:"waits,omitempty"`
+	// SyncTime is the mean duration of the ledger's disk syncs.
+	SyncTime time.Duration `json:"sync_ns"`
+	// StealRatio is the share of the demanded CPU time that the hypervisor withheld. It is set at the round's end.
+	StealRatio float64 `json:"steal_ratio,omitempty"`
 }
+
+// Wait is the time for which a round waited for one hospital.
+type Wait struct {
+	Step     Step          `json:"step"`
+	Hospital string        `json:"hospital"`
+	Duration time.Duration `json:"duration_ns"`
+}
+
+// Step says what a round waited for.
+type Step string
+
+// Values of Step.
+const (
+	// StepCheckIn, StepUpload and StepResultVote name the slowest hospital, with its time after the median one.
+	StepCheckIn    Step = "check_in"
+	StepUpload     Step = "upload"
+	StepResultVote Step = "result_vote"
+	// StepAbsence and StepDropout name the one with the most missing workstations, with the wait for the deadline.
+	StepAbsence Step = "absence"
+	StepDropout Step = "dropout"
+	// StepLeader names a leader that was replaced, with the time without a block.
+	StepLeader Step = "leader"
+)
+
+// Steps lists all values of Step.
+var Steps = []Step{StepCheckIn, StepUpload, StepResultVote, StepAbsence, StepDropout, StepLeader}

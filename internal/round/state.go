@@ -206,6 +206,12 @@ func (state *State) IsNobodyMissing() bool {
 	return len(state.CheckIns) > 0
 }
 
+// HasResultVote reports whether the result vote of validator is ordered.
+func (state *State) HasResultVote(validator identity.ValidatorIndex) bool {
+	_, hasVoted := state.resultVotes[validator]
+	return hasVoted
+}
+
 // CountRecoveryMessages returns the number of ordered recovery messages.
 func (state *State) CountRecoveryMessages() int {
 	count := 0

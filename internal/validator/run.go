@@ -173,6 +173,7 @@ func runNode(
 		nodeConfig.Host = options.WrapHost(loop)
 	}
 	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
+	nodeConfig.ReadCPUTimes = readCPUTimes
 	nodeConfig.Spool = spool.New(dataDirectory, logger)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness

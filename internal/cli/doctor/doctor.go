@@ -70,6 +70,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	}
 	if local.status != nil {
 		findings = append(findings, checkDashboard(ctx, settings.DashboardAddress, nodeConfig.Key.GetPublicKey()))
+		findings = append(findings, checkResources(local.status)...)
 	}
 	probes := probeHospitals(ctx, nodeConfig.Key, local.hospitals)
 	if local.status != nil {

@@ -115,6 +115,7 @@ func TestHealthyValidatorPassesDespiteOneWrongPeerClock(t *testing.T) {
 		doctor.Finding{Check: "configuration", Severity: "ok"},
 		doctor.Finding{Check: "key permissions", Severity: "ok"},
 		doctor.Finding{Check: "validator", Severity: "ok"},
+		doctor.Finding{Check: "uplink", Severity: "ok", Detail: "1000.0 Mbit/s assumed"},
 		doctor.Finding{Check: "dashboard", Severity: "ok", Detail: "answers"},
 		doctor.Finding{Check: "peers", Severity: "ok", Detail: "4 of 4"},
 		doctor.Finding{Check: "clock", Severity: "ok", Detail: "+0.000 s"})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/validator/dashboard"
 )
 
 const (
@@ -16,8 +17,6 @@ const (
 	minAvailableBytes = 1 << 30
 	// The audit log grows by about 4 GB a month at 2,400 workstations.
 	lowAvailableBytes = 10 << 30
-	// Every vote waits for a sync.
-	slowSyncDuration = 250 * time.Millisecond
 )
 
 // checkKeyPermissions requires that only their owner can use keyDirectory and its files.
@@ -98,7 +97,7 @@ func gradeWrite(directory string, duration time.Duration, err error) Finding {
 		}
 	}
 	finding := newSuccess("disk write", "a synced write in %s took %v", directory, duration.Round(100*time.Microsecond))
-	if duration > slowSyncDuration {
+	if duration > dashboard.MaxSyncTime {
 		finding.Severity = SeverityWarning
 		finding.Fix = "Move data_directory to a local SSD that no other heavy writer uses: every vote waits for a sync."
 	}

@@ -80,6 +80,19 @@ func checkLocalValidator(directory string, local localValidator) Finding {
 	}
 }
 
+// checkResources reports what the running process has measured of its link, disk and CPU.
+func checkResources(status *protocol.Status) (findings []Finding) {
+	for _, resource := range dashboard.AssessResources(status) {
+		finding := newSuccess(resource.Name, "%s", resource.Detail)
+		if resource.IsAtRisk {
+			finding.Severity = SeverityWarning
+			finding.Fix = resource.Fix
+		}
+		findings = append(findings, finding)
+	}
+	return findings
+}
+
 // checkDashboard requires that the running validator with key is the one that answers at address.
 func checkDashboard(ctx context.Context, address string, key identity.PublicKey) Finding {
 	const check = "dashboard"

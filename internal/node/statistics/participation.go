@@ -1,4 +1,4 @@
-package node
+package statistics
 
 import (
 	"slices"
@@ -35,6 +35,8 @@ type Participation struct {
 	IsIdle bool
 	// States is indexed by workstation ID.
 	States []WorkstationState
+	// StandbyCreditCounts counts, by the name of its hospital, the workstations that a standby gateway got credited.
+	StandbyCreditCounts map[string]int
 }
 
 // GetState returns the state of workstation, which may have been enrolled after the round.
@@ -45,7 +47,8 @@ func (participation *Participation) GetState(workstation int) WorkstationState {
 	return participation.States[workstation]
 }
 
-func newParticipation(state *round.State) Participation {
+// NewParticipation describes the round of state so far.
+func NewParticipation(state *round.State) Participation {
 	members := state.Membership
 	isSuspended := map[string]bool{}
 	for _, hospital := range members.Hospitals {
@@ -70,11 +73,23 @@ func newParticipation(state *round.State) Participation {
 		}
 	}
 	hasEndedForChange := state.Result != nil && state.Result.AbortReason == round.ErrEndedForChange.Error()
-	return Participation{Round: state.Domain.Round, IsIdle: members.IsPaused || hasEndedForChange, States: states}
+	return Participation{
+		Round: state.Domain.Round, IsIdle: members.IsPaused || hasEndedForChange, States: states,
+		StandbyCreditCounts: countStandbyCredits(state),
+	}
 }
 
-// recordParticipation runs when the round has its result.
-func (node *Node) recordParticipation() {
-	node.participations = append(node.participations, newParticipation(node.state))
-	node.participations = node.participations[max(0, len(node.participations)-HistoryRoundCount):]
+func countStandbyCredits(state *round.State) map[string]int {
+	counts := map[string]int{}
+	for _, batch := range state.Batches {
+		if commitment := batch.GetCommitment(); commitment.Gateway.IsStandby() {
+			counts[state.Membership.Hospitals[commitment.Hospital].Name] += len(commitment.Members)
+		}
+	}
+	return counts
+}
+
+// ListParticipations returns the latest rounds whose end this process has executed, oldest first.
+func (recorder *Recorder) ListParticipations() []Participation {
+	return slices.Clone(recorder.participations)
 }

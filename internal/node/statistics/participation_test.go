@@ -1,4 +1,4 @@
-package node_test
+package statistics_test
 
 import (
 	"maps"
@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
-func waitForParticipation(cluster *nodetest.Cluster, round int) node.Participation {
+func waitForParticipation(cluster *nodetest.Cluster, round int) statistics.Participation {
 	validator := cluster.Validators[0]
 	cluster.WaitUntil("the round ends", func() bool { return len(validator.Node.Inspect().EndedRounds) >= round })
 	return validator.Node.Inspect().EndedRounds[round-1]
@@ -25,7 +25,7 @@ func TestInspectionDistinguishesDropoutFromAbsence(t *testing.T) {
 	cluster.Mask(cluster.Workstations[2:]...)
 	cluster.Upload(cluster.Workstations[2:]...)
 	actual := waitForParticipation(cluster, 1)
-	expected := []node.WorkstationState{node.StateAbsent, node.StateOnRoster, node.StateCredited}
+	expected := []statistics.WorkstationState{statistics.StateAbsent, statistics.StateOnRoster, statistics.StateCredited}
 	if actual.IsIdle || !slices.Equal(actual.States[:3], expected) {
 		t.Errorf("round 1 is %+v, expected states that start with %v", actual, expected)
 	}
@@ -37,7 +37,7 @@ func TestCheckInWithoutRosterIsNoDropout(t *testing.T) {
 	cluster.Workstations[0].Prepare(cluster.Validators[0])
 	cluster.Workstations[0].StartCheckIn(cluster.Validators[0])
 	actual := waitForParticipation(cluster, 1)
-	expected := []node.WorkstationState{node.StateCheckedIn, node.StateAbsent}
+	expected := []statistics.WorkstationState{statistics.StateCheckedIn, statistics.StateAbsent}
 	if actual.IsIdle || !slices.Equal(actual.States[:2], expected) {
 		t.Errorf("round 1 is %+v, expected states that start with %v", actual, expected)
 	}
@@ -52,7 +52,7 @@ func TestInspectionShowsIdleRoundAndSuspension(t *testing.T) {
 		t.Errorf("round 1 is %+v, expected an idle round", ended)
 	}
 	actual := cluster.Validators[0].Node.Inspect().CurrentRound.States[1:3]
-	if expected := []node.WorkstationState{node.StateSuspended, node.StateAbsent}; !slices.Equal(actual, expected) {
+	if expected := []statistics.WorkstationState{statistics.StateSuspended, statistics.StateAbsent}; !slices.Equal(actual, expected) {
 		t.Errorf("states are %v, expected %v", actual, expected)
 	}
 }

@@ -35,7 +35,7 @@ func TestDashboardInBrowser(t *testing.T) {
 		"#last-result":             "Round 2 aborted",
 		"#readiness":               "Round aborted",
 		"#identity":                markupName,
-		"#committee-size":          "19 more may fail",
+		"#committee-size":          "18 more may fail",
 		"#quorum-meter":            "quorum 40",
 		"#unhealthy-peers":         "Disconnected: " + markupName + ". Lagging: hospital-7.",
 		"#time-plot":               "Round 2: check_in 1 min 0 s, submit 8 min 50 s, recovery 10.0 s",

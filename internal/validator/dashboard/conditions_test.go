@@ -7,7 +7,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
 )
 
@@ -23,6 +24,39 @@ var conditionTests = map[string]struct {
 			}
 		},
 		map[string]string{"#readiness.critical": "Ledger stalled", "#problem": "4 of 7 validators are connected"},
+	},
+	"one validator is silent and one lags": {
+		func(ledger *testLedger) {
+			ledger.endRound(auditlog.OutcomePublished, 0)
+			ledger.status.Peers[5].IsConnected = false
+			ledger.status.Peers[6].Round = 0
+		},
+		map[string]string{"#readiness.warning": "Quorum at risk", "#committee-size": "one more failure stalls"},
+	},
+	"the link, the disk and the CPU are slow": {
+		(*testLedger).endSlowRound,
+		map[string]string{
+			"#readiness.warning":           "Credit at risk",
+			"#uplink":                      "credit at risk25.0 Mbit/s measured, expected at least 52.0",
+			"#downlink":                    "ok1000.0 Mbit/s assumed",
+			"#disk-sync":                   "credit at risk300.0 ms",
+			"#CPU-steal":                   "credit at risk35%",
+			"#last-wait":                   "Waited 9.0 s for " + markupName + ": slow uploads.",
+			"#rounds":                      "slow uploads",
+			"#waits tbody tr:nth-child(2)": "hospital-2absent workstations2.0 s",
+		},
+	},
+	"workstations of other hospitals drop out": {
+		func(ledger *testLedger) {
+			ledger.uncreditedStates = map[int]statistics.WorkstationState{6: statistics.StateAbsent}
+			ledger.endRound(auditlog.OutcomePublished, 0, 1, 2)
+			ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+			ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3, 4)
+		},
+		map[string]string{
+			"#repeated-dropouts tbody tr:first-child":             "workstation-5hospital-53 of 33",
+			"#repeated-dropouts tbody tr:nth-child(2):last-child": "workstation-4hospital-42 of 32",
+		},
 	},
 	"nobody checks in": {
 		func(ledger *testLedger) { ledger.status.Time = startTime.Add(time.Minute) },
@@ -70,7 +104,7 @@ var conditionTests = map[string]struct {
 	"others are missing": {
 		func(ledger *testLedger) {
 			ledger.members.Hospitals[6].IsSuspended = true
-			ledger.uncreditedStates = map[int]node.WorkstationState{5: node.StateAbsent, 6: node.StateSuspended}
+			ledger.uncreditedStates = map[int]statistics.WorkstationState{5: statistics.StateAbsent, 6: statistics.StateSuspended}
 			ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 		},
 		map[string]string{
@@ -88,6 +122,35 @@ var conditionTests = map[string]struct {
 		},
 		map[string]string{"#missing-note": "3 dropped out. Names are known only for"},
 	},
+}
+
+func (ledger *testLedger) endSlowRound() {
+	ledger.endRound(auditlog.OutcomePublished, 0)
+	ledger.status.Link = protocol.LinkStatus{
+		SendBytesPerSecond: 25e6 / 8, RequiredSendBytesPerSecond: 52e6 / 8, IsSendMeasured: true,
+		ReceiveBytesPerSecond: 1e9 / 8, RequiredReceiveBytesPerSecond: 18e6 / 8,
+	}
+	record := &ledger.status.Rounds[0]
+	record.SyncTime = 300 * time.Millisecond
+	record.StealRatio = 0.35
+	record.Waits = []protocol.Wait{
+		{Step: protocol.StepUpload, Hospital: markupName, Duration: 9 * time.Second},
+		{Step: protocol.StepAbsence, Hospital: "hospital-2", Duration: 2 * time.Second},
+	}
+}
+
+func TestMetricsNameTheCauseOfASlowRound(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	ledger.endSlowRound()
+	ledger.requireMetrics(t,
+		`fedledger_last_round_wait_seconds{hospital="hospital-2",step="absence"} 2`,
+		`fedledger_last_round_wait_seconds{hospital="",step="leader"} 0`,
+		`fedledger_link_bytes_per_second{direction="send"} 3.125e+06`,
+		"fedledger_last_round_sync_seconds 0.3",
+		"fedledger_last_round_cpu_steal_ratio 0.35",
+		`fedledger_credit_at_risk{resource="uplink"} 1`,
+		`fedledger_credit_at_risk{resource="downlink"} 0`,
+	)
 }
 
 func (ledger *testLedger) endPausedRounds() {

@@ -4,6 +4,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // evaluationState is what the page needs, besides the rounds' results, to plot the metrics.
@@ -12,12 +13,33 @@ type evaluationState struct {
 	// Summary is absent before the first evaluation.
 	Summary        protocol.EvaluationSummary `json:"summary,omitzero"`
 	HasLastingDrop bool                       `json:"lasting_drop"`
+	// BestValue is the first metric of the summary's best model, which may be older than the plotted rounds.
+	BestValue float64 `json:"best_value"`
+}
+
+// modelReplacement is a rollback to the model of RestoredRound, or a proposed model.
+type modelReplacement struct {
+	IsRollback    bool   `json:"rollback"`
+	RestoredRound uint64 `json:"restored_round"`
+}
+
+// newModelReplacement describes a change to the model with digest. The target of a rollback stays among models.
+func newModelReplacement(models []protocol.RetainedModel, digest wire.Digest) *modelReplacement {
+	for _, retained := range models {
+		if retained.IsRestored && retained.Digest == digest {
+			return &modelReplacement{IsRollback: true, RestoredRound: retained.Round}
+		}
+	}
+	return &modelReplacement{}
 }
 
 func newEvaluationState(inspection *node.Inspection) evaluationState {
 	summary := inspection.Evaluation
 	state := evaluationState{MetricNames: []string{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}
-	for _, metric := range inspection.Membership.Settings.ListMetrics() {
+	for index, metric := range inspection.Membership.Settings.ListMetrics() {
+		if index == 0 {
+			state.BestValue = metric.ComputeValue(summary.BestScore)
+		}
 		state.MetricNames = append(state.MetricNames, metric.Name)
 	}
 	return state

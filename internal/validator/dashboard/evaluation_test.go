@@ -11,7 +11,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// newEvaluatedLedger has its best model in round 2, then a lasting drop, and then one round without an evaluation.
+// newEvaluatedLedger has its best model in round 2, then a lasting drop, and then one round without an evaluation,
+// which ends with a rollback.
 func newEvaluatedLedger(t *testing.T) *testLedger {
 	ledger := newTestLedger(t, 4)
 	ledger.members.Settings.Metrics = "accuracy:0:1,loss:3:0"
@@ -24,6 +25,9 @@ func newEvaluatedLedger(t *testing.T) *testLedger {
 		ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	}
 	ledger.evaluation = nil
+	ledger.models = []protocol.RetainedModel{
+		{Round: 2, Digest: wire.Digest{1}, IsRestored: true}, {Round: 7, Digest: wire.Digest{1}},
+	}
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	return ledger
 }
@@ -41,10 +45,12 @@ func TestEvaluationsInBrowser(t *testing.T) {
 	ctx := browser.Start(t)
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(newEvaluatedLedger(t).server.URL)))
 	for selector, expected := range map[string]string{
-		"#evaluation-note":      "Lasting drop: for 3 evaluations, accuracy",
-		"#metric-0 circle.best": "Model of round 2: 0.9 ± 0.031",
-		"#metric-0 circle.drop": "Model of round 3: 0.5 ± 0.031",
-		"#metric-1":             "Too few reports",
+		"#evaluation-note":                    "Best accuracy: 0.9 ± 0.031, model of round 2. Lasting drop: for 3 evaluations",
+		"#metric-0 .replacement:only-of-type": "Round 7 ended with a rollback to the model of round 2",
+		"#rounds tbody tr":                    "rollback",
+		"#metric-0 circle.best":               "Model of round 2: 0.9 ± 0.031",
+		"#metric-0 circle.drop":               "Model of round 3: 0.5 ± 0.031",
+		"#metric-1":                           "Too few reports",
 	} {
 		browser.WaitForText(ctx, t, selector, expected)
 	}

@@ -17,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
 )
@@ -50,14 +51,17 @@ type testLedger struct {
 	evaluationSummary protocol.EvaluationSummary
 	// abortReason and uncreditedStates apply to the next rounds. By default, a workstation without credit is a dropout.
 	abortReason      string
-	uncreditedStates map[int]node.WorkstationState
-	endedRounds      []node.Participation
+	uncreditedStates map[int]statistics.WorkstationState
+	endedRounds      []statistics.Participation
 	reports          map[uint32]protocol.FailureReport
 	proposals        []governance.Proposal
+	memberGateways   []protocol.PeerHealth
+	// models ends with that of the next round to open. Every result has the zero digest.
+	models []protocol.RetainedModel
 }
 
 func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
-	ledger := &testLedger{log: logstore.New(memorystore.New())}
+	ledger := &testLedger{log: logstore.New(memorystore.New()), models: make([]protocol.RetainedModel, 1)}
 	ledger.members.Settings = membership.GetDefaultSettings()
 	ledger.status = protocol.Status{
 		Hospital: "hospital-0",
@@ -107,9 +111,10 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
 		NormLimit: 0.5, GuiltyHospitals: ledger.guiltyHospitals, Evaluation: ledger.evaluationSummary,
 		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,
-		CurrentRound: node.Participation{
+		Models: ledger.models, Members: ledger.memberGateways,
+		CurrentRound: statistics.Participation{
 			Round:  status.Round,
-			States: slices.Repeat([]node.WorkstationState{node.StateAbsent}, len(ledger.members.Workstations)),
+			States: slices.Repeat([]statistics.WorkstationState{statistics.StateAbsent}, len(ledger.members.Workstations)),
 		},
 	})
 }
@@ -138,7 +143,9 @@ func (ledger *testLedger) openRound() {
 	for index := range status.Peers {
 		status.Peers[index].Round = status.Round
 	}
-	ledger.appendEntries(auditlog.RoundOpen{Header: ledger.newHeader(auditlog.TypeRoundOpen)})
+	ledger.appendEntries(auditlog.RoundOpen{
+		Header: ledger.newHeader(auditlog.TypeRoundOpen), ModelDigest: ledger.models[len(ledger.models)-1].Digest,
+	})
 }
 
 // endRound credits the workstations at indexes. Its phases take 60, 530 and 10 seconds.
@@ -149,15 +156,15 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 	round.RosterAt, round.ClosedAt, round.EndedAt = round.OpenedAt.Add(time.Minute),
 		round.OpenedAt.Add(590*time.Second), round.OpenedAt.Add(10*time.Minute)
 	round.CheckInDueAt, round.Outcome = round.RosterAt, outcome
-	states := make([]node.WorkstationState, len(ledger.members.Workstations))
+	states := make([]statistics.WorkstationState, len(ledger.members.Workstations))
 	for index := range states {
-		states[index] = cmp.Or(ledger.uncreditedStates[index], node.StateOnRoster)
+		states[index] = cmp.Or(ledger.uncreditedStates[index], statistics.StateOnRoster)
 	}
 	ledger.endedRounds = append(ledger.endedRounds,
-		node.Participation{Round: round.Round, IsIdle: ledger.members.IsPaused, States: states})
+		statistics.Participation{Round: round.Round, IsIdle: ledger.members.IsPaused, States: states})
 	var entries []any
 	for _, index := range indexes {
-		states[index] = node.StateCredited
+		states[index] = statistics.StateCredited
 		workstation := ledger.members.Workstations[index]
 		entries = append(entries, auditlog.Contribution{
 			Header:      ledger.newHeader(auditlog.TypeContribution),

@@ -11,12 +11,14 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
 	// historyRoundCount is the number of ended rounds that credits cover.
-	historyRoundCount = node.HistoryRoundCount
+	historyRoundCount = statistics.HistoryRoundCount
 	// maxEntriesPerRequest bounds the work of a request that finds the cache empty. Later requests extend the period.
 	maxEntriesPerRequest = 100_000
 )
@@ -33,10 +35,13 @@ type roundResult struct {
 	NormBudget        uint64    `json:"norm_budget"`
 	IsSkipped         bool      `json:"skipped"`
 	IsInvestigated    bool      `json:"investigated"`
-	// IsIdle is that of node.Participation.
+	// IsIdle is that of statistics.Participation.
 	IsIdle bool `json:"idle"`
 
-	Evaluation *auditlog.Evaluation `json:"evaluation,omitempty"`
+	ModelDigest wire.Digest          `json:"model_digest"`
+	Evaluation  *auditlog.Evaluation `json:"evaluation,omitempty"`
+	// Replacement is nil unless a proposal has replaced that model at the round's end.
+	Replacement *modelReplacement `json:"replacement,omitempty"`
 }
 
 // hospitalCredit counts a hospital's contributions and samples by the outcome of their rounds, as a statement does.
@@ -81,6 +86,7 @@ type recentRounds struct {
 }
 
 type roundSummary struct {
+	openingModel      wire.Digest
 	result            roundResult
 	creditsByHospital map[string]roundCredit
 	// findings holds those that the round has logged, in order.
@@ -112,8 +118,15 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 	for _, summary := range summaries {
 		findings = append(findings, summary.findings...)
 	}
-	for _, summary := range slices.Backward(summaries) {
+	for index, summary := range slices.Backward(summaries) {
 		result := summary.result
+		nextModel := inspection.Models[len(inspection.Models)-1].Digest
+		if index > 0 {
+			nextModel = summaries[index-1].openingModel
+		}
+		if nextModel != result.ModelDigest {
+			result.Replacement = newModelReplacement(inspection.Models, nextModel)
+		}
 		participation := findParticipation(inspection, result.Round)
 		result.IsIdle = participation != nil && participation.IsIdle ||
 			result.AbortReason == round.ErrEndedForChange.Error()
@@ -152,10 +165,14 @@ func summarizeRound(entries [][]byte) *roundSummary {
 		var fields struct {
 			Round                   uint64
 			Type, Hospital, Verdict string
-			SampleCount             uint64 `json:"sample_count"`
+			SampleCount             uint64      `json:"sample_count"`
+			ModelDigest             wire.Digest `json:"model_digest"`
 		}
 		if json.Unmarshal(entry, &fields) != nil {
 			return nil
+		}
+		if fields.Type == auditlog.TypeRoundOpen {
+			summary.openingModel = fields.ModelDigest
 		}
 		if fields.Type == auditlog.TypeContribution {
 			credit := summary.creditsByHospital[fields.Hospital]

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
@@ -26,7 +27,7 @@ func TestPastRoundsAndCommitteeChangeInBrowser(t *testing.T) {
 		"#rounds tbody tr:nth-child(1)": "published401 min 0 s8 min 50 s10.0 s30%",
 		"#rounds tbody tr:nth-child(2)": "a healthy workstation (" + ledger.abortReason,
 	})
-	requireSuccess(t, chromedp.Do(ctx, chromedp.Focus(chromedp.CSS("#round-2")), chromedp.KeyEvent("\t\r")))
+	requireSuccess(t, chromedp.Do(ctx, chromedp.Focus(chromedp.CSS("#round-2")), chromedp.KeyEvent(kb.ArrowDown)))
 	browser.WaitForText(ctx, t, "#missing", "dropped out workstation-3")
 
 	ledger.changeStatus(func(status *protocol.Status) { status.IsReady = false })
@@ -56,7 +57,7 @@ func TestPastRoundsAndCommitteeChangeInBrowser(t *testing.T) {
 		"#committee-size":          "of 5 connected · 1 more may fail",
 		"#credits .own":            "hospital-0 this hospital",
 		"#credits li:nth-child(5)": "University Hospital Hamburg South",
-		"#credits li:nth-child(6)": "hospital-3 former member",
+		"#credits li:nth-child(6)": "hospital-3 removed",
 	})
 	for _, widthPixels := range []int64{1280, 360} {
 		requireSuccess(t, chromedp.Do(ctx, chromedp.EmulateViewport(widthPixels, 800)))

@@ -55,6 +55,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink := metricSink(metrics)
 	sink.addLedgerMetrics(collector.inspection.Status)
+	sink.addResourceMetrics(collector.inspection.Status)
 	sink.addRoundMetrics(collector.inspection)
 	sink.addLastRoundMetrics(collector.inspection.Status.Rounds)
 	sink.addNormMetrics(collector.inspection, collector.recent.Results)
@@ -114,10 +115,6 @@ func (sink metricSink) addLedgerMetrics(status *protocol.Status) {
 		}
 	}
 	sink.addGauge("standby", "1 if this process is a standby gateway.", convertBool(status.IsStandby))
-	if standby := status.FindStandby(status.Hospital); standby != nil {
-		sink.addGauge("standby_up", "1 if the hospital's standby gateway is connected and at most one round behind.",
-			convertBool(standby.IsConnected && standby.Round+1 >= status.Round))
-	}
 	sink.addGauge("protocol_version", "The protocol version of this validator.", wire.Version)
 	sink.addGauge("epoch", "Number of the current validator set.", float64(status.Epoch))
 	sink.addGauge("view", "Current consensus view.", float64(status.View))
@@ -151,10 +148,10 @@ func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
 
 // addLastRoundMetrics adds nothing before this process has executed the end of a round.
 func (sink metricSink) addLastRoundMetrics(rounds []protocol.RoundStatistics) {
-	if len(rounds) < 2 || rounds[len(rounds)-2].Outcome == "" {
+	last := findLastRound(rounds)
+	if last == nil {
 		return
 	}
-	last := rounds[len(rounds)-2]
 	sink.addGauge("last_round_published", "1 if the last round was published, 0 if it aborted or failed.",
 		convertBool(last.Outcome == auditlog.OutcomePublished))
 	sink.addGauge("last_round_failed", "1 if the last round could not finish, otherwise 0.",
@@ -167,6 +164,19 @@ func (sink metricSink) addLastRoundMetrics(rounds []protocol.RoundStatistics) {
 		float64(last.RosterCount-last.CreditedCount))
 	sink.addGauge("last_round_view_changes", "Views of the last round that ended by timeout.",
 		float64(last.ViewChangeCount))
+	sink.addGauge("last_round_sync_seconds", "Mean duration of the ledger's disk syncs in the last round.",
+		last.SyncTime.Seconds())
+	sink.addGauge("last_round_cpu_steal_ratio", "Share of the demanded CPU time that the hypervisor withheld in it.",
+		last.StealRatio)
+	waitsByStep := map[protocol.Step]protocol.Wait{}
+	for _, wait := range last.Waits {
+		waitsByStep[wait.Step] = wait
+	}
+	for _, step := range protocol.Steps {
+		wait := waitsByStep[step]
+		sink.addMetric(prometheus.GaugeValue, "last_round_wait_seconds", "Time for which it waited for one hospital.",
+			wait.Duration.Seconds(), prometheus.Labels{"step": string(step), "hospital": wait.Hospital})
+	}
 	if timings := listTimings(rounds); len(timings) > 0 && timings[len(timings)-1].Round == last.Round {
 		timing := timings[len(timings)-1]
 		for phase, seconds := range map[protocol.Phase]float64{

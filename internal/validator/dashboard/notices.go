@@ -46,7 +46,10 @@ func listNotices(inspection *node.Inspection, results []roundResult, own ownHosp
 	// The rounds of a validator that is not ready are outdated, so they support no other statement.
 	if len(notices) == 0 {
 		notices.addRounds(inspection, results)
+		notices.addQuorum(inspection.Status)
 		notices.addOwnHospital(inspection, own)
+		notices.addResources(inspection.Status)
+		notices.addStandby(own.Standby)
 	}
 	severities := []string{severityCritical, severityWarning, severityInfo}
 	slices.SortStableFunc(notices, func(left, right notice) int {
@@ -67,6 +70,49 @@ func (notices *noticeList) addReadiness(status *protocol.Status) {
 			"%v. Nothing is finalized, unless the others still reach each other. Run 'fedledger doctor'.", err)
 	default:
 		notices.addNotice(severityWarning, "Catching up", "%v, so this page may be behind the ledger.", err)
+	}
+}
+
+// countTolerableFailures returns how many more validators may fail, or a negative number without a quorum. One that is
+// two rounds behind cannot vote, while the previous round is normal in a heartbeat.
+func countTolerableFailures(status *protocol.Status) int {
+	count := -status.Quorum
+	for _, peer := range status.Peers {
+		if peer.IsConnected && peer.Round+1 >= status.Round {
+			count++
+		}
+	}
+	return count
+}
+
+func (notices *noticeList) addQuorum(status *protocol.Status) {
+	const fix = "Contact the hospitals that are disconnected or lagging."
+	switch count := countTolerableFailures(status); {
+	case count <= 0:
+		notices.addNotice(severityWarning, "Quorum at risk", "one more failure stalls the ledger. %s", fix)
+	case 2*count < len(status.Peers)-status.Quorum:
+		notices.addNotice(severityWarning, "Quorum at risk", "%d more failures stall the ledger. %s", count+1, fix)
+	}
+}
+
+func (notices *noticeList) addResources(status *protocol.Status) {
+	for _, resource := range AssessResources(status) {
+		if resource.IsAtRisk {
+			notices.addNotice(severityWarning, "Credit at risk", "%s %s. %s",
+				resource.Name, resource.Detail, resource.Fix)
+		}
+	}
+}
+
+func (notices *noticeList) addStandby(standby *ownStandby) {
+	switch {
+	case standby == nil:
+	case !standby.IsUp:
+		notices.addNotice(severityWarning, "Standby down",
+			"it cannot take over from this validator. Run 'fedledger doctor' on its machine.")
+	case standby.IsServing:
+		notices.addNotice(severityWarning, "Standby serving",
+			"workstations failed over to it in round %d. Check that they reach this validator.", standby.ServedRound)
 	}
 }
 

@@ -9,13 +9,15 @@ import (
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
 
 // ownHospital describes the credit and the pending approvals of the validator's hospital. Idle rounds do not count.
 type ownHospital struct {
-	IsSuspended bool `json:"suspended"`
-	RoundCount  int  `json:"round_count"`
+	IsSuspended bool        `json:"suspended"`
+	Standby     *ownStandby `json:"standby"`
+	RoundCount  int         `json:"round_count"`
 	// CountsByState counts each workstation once in each of those rounds.
 	CountsByState map[string]int `json:"counts"`
 	// Workstations has those that lose the most first, and no revoked ones.
@@ -56,8 +58,9 @@ func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
 	if index < 0 {
 		return own
 	}
+	own.Standby = summarizeStandby(inspection)
 	own.IsSuspended = members.Hospitals[index].IsSuspended
-	rounds := slices.DeleteFunc(slices.Clone(inspection.EndedRounds), func(ended node.Participation) bool {
+	rounds := slices.DeleteFunc(slices.Clone(inspection.EndedRounds), func(ended statistics.Participation) bool {
 		return ended.IsIdle
 	})
 	own.RoundCount = len(rounds)
@@ -70,7 +73,7 @@ func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
 			own.Workstations = append(own.Workstations, summarizeWorkstation(inspection, rounds, id))
 		}
 		for _, ended := range rounds {
-			if state := ended.GetState(id); state != node.StateNotEnrolled {
+			if state := ended.GetState(id); state != statistics.StateNotEnrolled {
 				own.CountsByState[stateNames[state]]++
 			}
 		}
@@ -91,7 +94,7 @@ func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
 	return own
 }
 
-func summarizeWorkstation(inspection *node.Inspection, rounds []node.Participation, id int) ownWorkstation {
+func summarizeWorkstation(inspection *node.Inspection, rounds []statistics.Participation, id int) ownWorkstation {
 	current := &inspection.CurrentRound
 	report := inspection.FailureReports[uint32(id)]
 	summary := ownWorkstation{
@@ -99,7 +102,7 @@ func summarizeWorkstation(inspection *node.Inspection, rounds []node.Participati
 	}
 	for _, ended := range rounds {
 		state := ended.GetState(id)
-		if state == node.StateCredited || state == node.StateNotEnrolled {
+		if state == statistics.StateCredited || state == statistics.StateNotEnrolled {
 			summary.ConsecutiveLostCount = 0
 			continue
 		}
@@ -122,6 +125,12 @@ func summarizeWorkstation(inspection *node.Inspection, rounds []node.Participati
 
 func (sink metricSink) addOwnHospitalMetrics(own ownHospital) {
 	sink.addGauge("own_suspended", "1 if this hospital is suspended.", convertBool(own.IsSuspended))
+	if own.Standby != nil {
+		sink.addGauge("standby_up", "1 if the hospital's standby gateway is connected and at most one round behind.",
+			convertBool(own.Standby.IsUp))
+		sink.addGauge("standby_serving", "1 if it has earned credit in this round or the last.",
+			convertBool(own.Standby.IsServing))
+	}
 	sink.addGauge("proposals_awaiting_approval", "Open proposals that lack a quorum and this hospital's approval.",
 		float64(len(own.Proposals)))
 	for _, state := range stateNames {

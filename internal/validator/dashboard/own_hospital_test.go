@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -66,7 +66,7 @@ func TestMetricsOfOwnHospital(t *testing.T) {
 	// The report of round 3 does not explain a later interruption.
 	ledger.members.IsPaused = false
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3, 4)
-	ledger.uncreditedStates = map[int]node.WorkstationState{0: node.StateAbsent}
+	ledger.uncreditedStates = map[int]statistics.WorkstationState{0: statistics.StateAbsent}
 	ledger.endRound(auditlog.OutcomePublished, 1, 2, 3, 4)
 	ledger.members.Hospitals[0].IsSuspended = true
 	ledger.requireMetrics(t, "fedledger_own_suspended 1",

@@ -5,15 +5,16 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
 )
 
 // stateNames names the final states of enrolled workstations, for the page and for metric labels.
-var stateNames = map[node.WorkstationState]string{
-	node.StateSuspended: "suspended",
-	node.StateAbsent:    "absent",
-	node.StateCheckedIn: "no_roster",
-	node.StateOnRoster:  "dropout",
-	node.StateCredited:  "credited",
+var stateNames = map[statistics.WorkstationState]string{
+	statistics.StateSuspended: "suspended",
+	statistics.StateAbsent:    "absent",
+	statistics.StateCheckedIn: "no_roster",
+	statistics.StateOnRoster:  "dropout",
+	statistics.StateCredited:  "credited",
 }
 
 // missingWorkstations names those that an ended round lacked.
@@ -32,9 +33,48 @@ type missingOfHospital struct {
 	NamesByState  map[string][]string `json:"names"`
 }
 
+// maxRepeatedDropoutCount bounds the result of listRepeatedDropouts.
+const maxRepeatedDropoutCount = 100
+
+// repeatedDropout is a workstation of any hospital that has dropped out of at least two recent rounds.
+type repeatedDropout struct {
+	Workstation  string `json:"workstation"`
+	Hospital     string `json:"hospital"`
+	DropoutCount int    `json:"dropout_count"`
+	// RosterCount counts the rounds for which it was on the roster.
+	RosterCount int    `json:"roster_count"`
+	LastRound   uint64 `json:"last_round"`
+}
+
+// listRepeatedDropouts returns those with the most dropouts first, and no revoked ones.
+func listRepeatedDropouts(inspection *node.Inspection) []repeatedDropout {
+	dropouts := []repeatedDropout{}
+	for id, workstation := range inspection.Membership.Workstations {
+		dropout := repeatedDropout{Workstation: workstation.Name, Hospital: workstation.Hospital}
+		for index := range inspection.EndedRounds {
+			ended := &inspection.EndedRounds[index]
+			state := ended.GetState(id)
+			if state >= statistics.StateOnRoster {
+				dropout.RosterCount++
+			}
+			if state == statistics.StateOnRoster {
+				dropout.DropoutCount++
+				dropout.LastRound = ended.Round
+			}
+		}
+		if dropout.DropoutCount > 1 && !workstation.IsRevoked {
+			dropouts = append(dropouts, dropout)
+		}
+	}
+	slices.SortFunc(dropouts, func(left, right repeatedDropout) int {
+		return cmp.Or(cmp.Compare(right.DropoutCount, left.DropoutCount), cmp.Compare(right.LastRound, left.LastRound))
+	})
+	return dropouts[:min(len(dropouts), maxRepeatedDropoutCount)]
+}
+
 // findParticipation returns nil unless this process has executed the end of round.
-func findParticipation(inspection *node.Inspection, round uint64) *node.Participation {
-	index := slices.IndexFunc(inspection.EndedRounds, func(ended node.Participation) bool {
+func findParticipation(inspection *node.Inspection, round uint64) *statistics.Participation {
+	index := slices.IndexFunc(inspection.EndedRounds, func(ended statistics.Participation) bool {
 		return ended.Round == round
 	})
 	if index < 0 {
@@ -53,7 +93,7 @@ func listMissing(inspection *node.Inspection, round uint64) missingWorkstations 
 	hospitalsByName := map[string]*missingOfHospital{}
 	for id, workstation := range inspection.Membership.Workstations {
 		state := participation.GetState(id)
-		if state == node.StateNotEnrolled {
+		if state == statistics.StateNotEnrolled {
 			continue
 		}
 		hospital := hospitalsByName[workstation.Hospital]
@@ -62,7 +102,7 @@ func listMissing(inspection *node.Inspection, round uint64) missingWorkstations 
 			hospitalsByName[workstation.Hospital] = hospital
 		}
 		hospital.EnrolledCount++
-		if state == node.StateCredited || state == node.StateCheckedIn {
+		if state == statistics.StateCredited || state == statistics.StateCheckedIn {
 			continue
 		}
 		if hospital.MissingCount == 0 {

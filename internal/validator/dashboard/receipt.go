@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
 )
 
 // outcomeHeader describes the round of a receipt, whose own format has no field for that.
@@ -79,12 +80,12 @@ func describeOutcome(summary *roundSummary) string {
 	return fmt.Sprintf("The round %s, so it did not change the model.", summary.result.Outcome)
 }
 
-var stateDescriptions = map[node.WorkstationState]string{
-	node.StateNotEnrolled: "it was not enrolled then",
-	node.StateSuspended:   "its hospital was suspended",
-	node.StateAbsent:      "it was absent, with no finalized check-in",
-	node.StateCheckedIn:   "it checked in, but the round ended before the uploads",
-	node.StateOnRoster:    "it checked in and then dropped out",
+var stateDescriptions = map[statistics.WorkstationState]string{
+	statistics.StateNotEnrolled: "it was not enrolled then",
+	statistics.StateSuspended:   "its hospital was suspended",
+	statistics.StateAbsent:      "it was absent, with no finalized check-in",
+	statistics.StateCheckedIn:   "it checked in, but the round ended before the uploads",
+	statistics.StateOnRoster:    "it checked in and then dropped out",
 }
 
 func describeMissingCredit(inspection *node.Inspection, result *roundResult, id int) string {

@@ -10,7 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/testing/browser"
 )
 
@@ -33,7 +33,7 @@ func TestReceiptLookupInBrowser(t *testing.T) {
 	}
 	ledger.endRound(auditlog.OutcomePublished, 0)
 	ledger.endedRounds = nil
-	ledger.uncreditedStates = map[int]node.WorkstationState{2: node.StateAbsent}
+	ledger.uncreditedStates = map[int]statistics.WorkstationState{2: statistics.StateAbsent}
 	ledger.endRound(auditlog.OutcomePublished, 0, 3, 5)
 	ledger.endRound(auditlog.OutcomeAborted, 0)
 	// A lookup of "slow" gets no response until the page cancels it.

@@ -28,7 +28,12 @@ type state struct {
 	Own                ownHospital     `json:"own"`
 	SuspendedHospitals []string        `json:"suspended_hospitals"`
 	// Missing describes the round in the query, or by default the latest that was not idle.
-	Missing missingWorkstations `json:"missing"`
+	Missing          missingWorkstations   `json:"missing"`
+	RepeatedDropouts []repeatedDropout     `json:"repeated_dropouts"`
+	Resources        []Resource            `json:"resources"`
+	Members          []protocol.PeerHealth `json:"members"`
+	// TolerableFailureCount is the number of validators that may still fail.
+	TolerableFailureCount int `json:"tolerable_failure_count"`
 }
 
 // roundTiming holds the wall time of each phase of an ended round, waits for deadlines included.
@@ -57,6 +62,10 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		body.recentRounds = handler.history.summarize(inspection)
 		body.Notices = listNotices(inspection, body.Results, body.Own)
 		body.Missing = listMissing(inspection, selectRound(request.URL.Query().Get("round"), body.Results))
+		body.RepeatedDropouts = listRepeatedDropouts(inspection)
+		body.Resources = AssessResources(status)
+		body.Members = append([]protocol.PeerHealth{}, inspection.Members...)
+		body.TolerableFailureCount = countTolerableFailures(status)
 		return newJSONResponse(body)
 	})
 }

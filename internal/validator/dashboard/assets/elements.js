@@ -21,8 +21,11 @@ export function setContent(id, ...children) {
 
 /** Fills the table with id, which stays empty without items. Each of columns is [heading, getCell, className]. */
 export function setTable(id, items, columns) {
-  const createRow = (item) => createElement("tr", {},
-    ...columns.map(([, getCell, className = ""]) => createElement("td", { className }, ...[getCell(item) ?? ""].flat())));
+  const createRow = (item) => createElement("tr", {}, ...columns.map(([heading, getCell, className = ""]) => {
+    const cell = createElement("td", { className }, ...[getCell(item) ?? ""].flat());
+    cell.dataset.heading = heading;
+    return cell;
+  }));
   const headings = columns.map(([heading, , className = ""]) => createElement("th", { scope: "col", className }, heading));
   const parts = [createElement("thead", {}, createElement("tr", {}, ...headings)), createElement("tbody", {}, ...items.map(createRow))];
   setContent(id, ...(items.length > 0 ? parts : []));

@@ -23,7 +23,16 @@ const formatValue = (value) => String(Number(value.toPrecision(4)));
 export const formatMetric = ({ value, noise }) =>
   formatValue(Number(value)) + (Number(noise) ? ` ± ${Number(Number(noise).toPrecision(2))}` : "");
 
-function drawCurve(id, points) {
+/** Returns a sentence if a proposal has replaced the model at the end of the round of result. */
+export function describeReplacement({ round, replacement }) {
+  if (!replacement) return undefined;
+  return replacement.rollback
+    ? `Round ${round} ended with a rollback to the model of round ${replacement.restored_round}.`
+    : `Round ${round} ended with a new model.`;
+}
+
+/** Draws points, and a vertical line for each of replacedResults. */
+function drawCurve(id, points, replacedResults) {
   const { width, height } = getElement(id).getBoundingClientRect();
   if (points.length === 0) {
     setContent(id, createShape("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, "Too few reports"));
@@ -33,8 +42,9 @@ function drawCurve(id, points) {
   const step = chooseTickStep(Math.max(...values) - Math.min(...values) || 1);
   const firstTick = Math.floor(Math.min(...values) / step);
   const tickCount = Math.max(1, Math.ceil(Math.max(...values) / step) - firstTick);
-  const firstRound = points[0].round;
-  const lastRound = Math.max(firstRound + 1, points.at(-1).round);
+  const rounds = [...points, ...replacedResults].map(({ round }) => round);
+  const firstRound = Math.min(...rounds);
+  const lastRound = Math.max(firstRound + 1, ...rounds);
   const roundWidth = Math.max(1, width - margin.left - margin.right) / (lastRound - firstRound);
   const getX = (round) => margin.left + (round - firstRound) * roundWidth;
   const plotHeight = height - margin.top - margin.bottom;
@@ -50,6 +60,14 @@ function drawCurve(id, points) {
   for (let round = lastRound; round >= firstRound; round -= Math.ceil(minLabelWidthPixels / roundWidth)) {
     shapes.push(createShape("text", { x: getX(round), y: height - 4, "text-anchor": "middle" }, round));
   }
+  for (const result of replacedResults) {
+    const x = getX(result.round);
+    const y = margin.top + plotHeight;
+    const label = x > width / 2 ? { x: x - 5, "text-anchor": "end" } : { x: x + 5 };
+    shapes.push(createShape("g", { class: "replacement" }, createShape("title", {}, describeReplacement(result)),
+      createShape("line", { x1: x, x2: x, y1: margin.top, y2: y }),
+      createShape("text", { ...label, y: y - 5 }, result.replacement.rollback ? "rollback" : "new model")));
+  }
   const coordinates = points.map(({ round, value }) => `${getX(round)},${getY(value)}`);
   shapes.push(createShape("polyline", { points: coordinates.join(" ") }));
   for (const { round, value, text, className } of points) {
@@ -60,18 +78,21 @@ function drawCurve(id, points) {
   setContent(id, ...shapes);
 }
 
-function describeSummary({ metric_names: names, summary, lasting_drop: hasLastingDrop }) {
+function describeSummary(state) {
+  const { metric_names: [name], summary, best_value: bestValue, lasting_drop: hasLastingDrop } = state.evaluation;
   if (!summary) return "";
-  if (!hasLastingDrop) return `Best ${names[0]}: model of round ${summary.best_round}`;
-  return `Lasting drop: for ${summary.drop_round_count} evaluations, ${names[0]} has been well short of that of ` +
-    `round ${summary.best_round}`;
+  const value = listPoints(state, name).find((point) => point.className === "best")?.text ?? formatValue(bestValue);
+  const best = `Best ${name}: ${value}, model of round ${summary.best_round}.`;
+  return hasLastingDrop ? `${best} Lasting drop: for ${summary.drop_round_count} evaluations, ${name} has been well short of it.` : best;
 }
 
 export function renderEvaluation(state) {
   const names = state.evaluation.metric_names;
   getElement("evaluation").hidden = names.length === 0;
   getElement("evaluation-note").className = state.evaluation.lasting_drop ? "drop" : "muted";
-  setContent("evaluation-note", describeSummary(state.evaluation));
+  setContent("evaluation-note", describeSummary(state));
+  const replacedResults = state.results.filter((result) => result.replacement);
+  setContent("replacements", ...replacedResults.slice(-1).map((result) => `${describeReplacement(result)} The best model is chosen from then on.`));
   const plots = getElement("metric-plots");
   if (plots.dataset.names !== names.join()) {
     plots.dataset.names = names.join();
@@ -79,5 +100,5 @@ export function renderEvaluation(state) {
       createElement("figcaption", {}, name),
       createShape("svg", { id: `metric-${index}`, class: "plot", role: "img", "aria-label": `${name} by round` }))));
   }
-  names.forEach((name, index) => drawCurve(`metric-${index}`, listPoints(state, name)));
+  names.forEach((name, index) => drawCurve(`metric-${index}`, listPoints(state, name), replacedResults));
 }

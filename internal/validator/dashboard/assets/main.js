@@ -3,16 +3,17 @@
 import { getElement } from "./elements.js";
 import { renderEvaluation } from "./evaluation.js";
 import { renderFindings, renderNorms } from "./investigations.js";
-import { renderOwnHospital, renderProposals } from "./own_hospital.js";
+import { renderOwnHospital, renderProposals, renderResources } from "./own_hospital.js";
 import { renderCredits, renderHeader, renderNotices, renderPlots, renderRound, renderValidators } from "./panels.js";
 import { clearReceipt, lookUpReceipt } from "./receipt.js";
 import { LatestRequest } from "./request.js";
-import { renderMissing, renderPastRounds } from "./rounds.js";
+import { renderMissing, renderPastRounds, renderRepeatedDropouts } from "./rounds.js";
+import { renderWaits } from "./waits.js";
 
 const pollIntervalMillis = 1000;
 const renderers = [
   renderHeader, renderRound, renderValidators, renderProposals, renderOwnHospital, renderMissing, renderPastRounds,
-  renderPlots, renderNorms, renderFindings, renderEvaluation, renderCredits,
+  renderResources, renderRepeatedDropouts, renderWaits, renderPlots, renderNorms, renderFindings, renderEvaluation, renderCredits,
 ];
 
 const stateRequest = new LatestRequest();
@@ -64,7 +65,20 @@ function selectRound(event) {
   pollState();
 }
 
+function moveSelection(event) {
+  const buttons = [...event.currentTarget.querySelectorAll("button")];
+  const index = buttons.indexOf(event.target);
+  const button = buttons[{ ArrowUp: index - 1, ArrowDown: index + 1, Home: 0, End: buttons.length - 1 }[event.key]];
+  if (!button) return;
+  event.preventDefault();
+  button.focus();
+  selectedRound = button.dataset.round;
+  pollState();
+}
+
 document.addEventListener("click", selectRound);
+getElement("rounds").addEventListener("keydown", moveSelection);
+getElement("credit-filter").addEventListener("input", pollState);
 document.addEventListener("visibilitychange", pollState);
 getElement("receipt-form").addEventListener("submit", lookUpReceipt);
 getElement("receipt-form").addEventListener("input", clearReceipt);

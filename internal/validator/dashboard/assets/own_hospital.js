@@ -1,4 +1,4 @@
-// Renders the credit that this hospital loses, and the proposals that await its approval.
+// Renders the credit that this hospital loses, what endangers it, and the proposals that await its approval.
 
 import { createElement, createFigure, createTag, formatCount, formatTime, getElement, setContent, setTable } from "./elements.js";
 import { lossLabels } from "./rounds.js";
@@ -35,11 +35,28 @@ export function renderOwnHospital({ own, status, paused: isPaused }) {
   const createProgressTag = ({ current_state: state }) =>
     state === "dropout" && status.phase === "recovery" ? createTag("warning", lossLabels.dropout) : createTag(...progressTags[isPaused ? "paused" : state]);
   setTable("own-workstations", own.workstations, [
-    ["Workstation", (workstation) => createElement("bdi", {}, workstation.name), "nowrap"],
+    ["Workstation", (workstation) => createElement("bdi", {}, workstation.name), "name"],
     ["This round", createProgressTag],
     ["Lost", (workstation) => workstation.lost_count, "number"],
     ["Latest loss", (workstation) => describeLoss(workstation, status.standby), "text"],
   ]);
+}
+
+/** Returns the arguments of createTag and a description. */
+function describeStandby(standby) {
+  if (!standby) return [["idle", "none"], "No standby gateway is enrolled"];
+  const service = standby.served_round
+    ? `It served ${standby.served_count} of this hospital's workstations in round ${standby.served_round}`
+    : "It has served no workstation in the rounds that this validator followed";
+  return [!standby.up ? ["critical", "down"] : standby.serving ? ["warning", "serving"] : ["done", "ready"], service];
+}
+
+export function renderResources({ resources, own }) {
+  const createItem = (name, tag, detail) => createElement("div", { id: name.replace(" ", "-") },
+    createElement("dt", {}, `${name} `, createTag(...tag)), createElement("dd", {}, detail));
+  setContent("resources",
+    ...resources.map(({ name, detail, at_risk: isAtRisk }) => createItem(name, isAtRisk ? ["warning", "credit at risk"] : ["done", "ok"], detail)),
+    createItem("standby", ...describeStandby(own.standby)));
 }
 
 export function renderProposals({ own, status }) {
@@ -47,7 +64,7 @@ export function renderProposals({ own, status }) {
   setTable("proposals", own.proposals, [
     ["ID", (proposal) => proposal.id],
     ["Change", (proposal) => proposal.change, "text"],
-    ["Proposer", (proposal) => createElement("bdi", {}, proposal.proposer)],
+    ["Proposer", (proposal) => createElement("bdi", {}, proposal.proposer), "name"],
     ["Approvals", (proposal) => `${proposal.approval_count} of ${status.quorum}`, "nowrap"],
     ["Expires (UTC)", (proposal) => formatTime(proposal.expires_at), "nowrap"],
   ]);

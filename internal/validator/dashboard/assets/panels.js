@@ -64,13 +64,12 @@ export function renderRound({ status, deadline, paused, results }) {
     createRoundButton("last-abort", unpublished.at(-1).round), "."]));
 }
 
-export function renderValidators({ status }) {
+export function renderValidators({ status, members, tolerable_failure_count: tolerableCount }) {
   const listPeers = (state) => status.peers.filter((peer) => classifyPeer(peer, status) === state);
   const connectedCount = status.peers.length - listPeers("disconnected").length;
-  const spareCount = connectedCount - status.quorum;
   setContent("connected-count", connectedCount);
   setContent("committee-size", `of ${status.peers.length} connected · ` +
-    (spareCount < 0 ? `${-spareCount} short of the quorum` : spareCount === 0 ? "one more failure stalls the ledger" : `${spareCount} more may fail`));
+    (tolerableCount < 0 ? `${-tolerableCount} short of the quorum` : tolerableCount === 0 ? "one more failure stalls the ledger" : `${tolerableCount} more may fail`));
   setContent("quorum-note", `view ${formatCount(status.view)} · leader `, createElement("bdi", {}, status.peers[status.leader]?.hospital ?? "unknown"));
   const threshold = createElement("span", { className: "threshold" }, `quorum ${status.quorum}`);
   threshold.style.left = `${100 * status.quorum / status.peers.length}%`;
@@ -79,6 +78,9 @@ export function renderValidators({ status }) {
   const problems = [["disconnected", "Disconnected"], ["lagging", "Lagging"]].filter(([state]) => listPeers(state).length > 0)
     .map(([state, label]) => `${label}: ${listPeers(state).map((peer) => peer.hospital).join(", ")}.`);
   setContent("unhealthy-peers", problems.join(" ") || "All validators are connected and current.");
+  const disconnectedNames = members.filter((member) => !member.connected).map((member) => member.hospital);
+  setContent("members", members.length === 0 ? "" : `${members.length - disconnectedNames.length} of ${members.length} member gateways are connected.`,
+    disconnectedNames.length === 0 ? "" : ` Disconnected: ${disconnectedNames.join(", ")}.`);
 }
 
 export function renderPlots({ status, timings, results }) {
@@ -100,7 +102,9 @@ export function renderPlots({ status, timings, results }) {
 }
 
 export function renderCredits(pageState) {
-  const { status, results, credits } = pageState;
+  const { status, members, results, credits } = pageState;
+  const peersByName = new Map([...status.peers, ...members].map((peer) => [peer.hospital, peer]));
+  const filter = getElement("credit-filter").value.trim().toLowerCase();
   const [first, last] = [results[0], results.at(-1)];
   setContent("credit-period", first
     ? `Samples in rounds ${first.round} to ${last.round}, closed ${formatTime(first.time)} to ${formatTime(last.time)} UTC`
@@ -109,12 +113,12 @@ export function renderCredits(pageState) {
   const maximum = Math.max(...credits.map((credit) => credit.published_samples + countUnpublished(credit)));
   const formatCredit = (credit) => formatCount(credit.published_samples) + (countUnpublished(credit) ? ` + ${formatCount(countUnpublished(credit))}` : "");
   getElement("credits").style.setProperty("--count-width", `${Math.max(...credits.map((credit) => formatCredit(credit).length))}ch`);
-  setContent("credits", ...credits.map((credit, index) => {
+  setContent("credits", ...credits.filter((credit) => credit.hospital.toLowerCase().includes(filter)).map((credit) => {
     const { hospital, published_samples: publishedCount, aborted_samples: abortedCount, failed_samples: failedCount } = credit;
-    const state = index < status.peers.length ? classifyPeer(status.peers[index], status) : "former";
+    const state = peersByName.has(hospital) ? classifyPeer(peersByName.get(hospital), status) : "former";
     const name = createHospitalName(hospital, pageState);
-    if (state === "former") name.append(" ", createTag("former", "former member"));
-    return createElement("li", { className: hospital === status.hospital ? "own" : "", title: `${hospital} (${state} validator): ${publishedCount} samples in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
+    if (state === "former") name.append(" ", createTag("former", "removed"));
+    return createElement("li", { className: hospital === status.hospital ? "own" : "", title: `${hospital} (${state}): ${publishedCount} samples in published rounds, ${abortedCount} in aborted rounds, ${failedCount} in failed rounds` },
       createElement("span", { className: `marker ${state}` }), name,
       createBar(["published", publishedCount / maximum], ["aborted", abortedCount / maximum], ["failed", failedCount / maximum]),
       createElement("span", { className: "count" }, formatCredit(credit)));

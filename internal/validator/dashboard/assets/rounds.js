@@ -1,10 +1,11 @@
-// Renders the table of past rounds, and the workstations that the selected round lacked.
+// Renders the table of past rounds, and the workstations that they lacked.
 
 import {
   createElement, createFigure, createHospitalName, createTag, formatCount, formatDuration, formatTime, getElement,
   setContent, setTable,
 } from "./elements.js";
-import { formatMetric } from "./evaluation.js";
+import { describeReplacement, formatMetric } from "./evaluation.js";
+import { describeLongestWait } from "./waits.js";
 
 export const lossLabels = {
   dropout: "dropped out", absent: "absent", suspended: "suspended",
@@ -33,7 +34,16 @@ function describeResult({ idle: isIdle, abort_reason: abortReason, evaluation })
   return `Model of round ${evaluation.model_round}: ${values.join(", ")}`;
 }
 
-export function renderPastRounds({ results, timings, missing }) {
+export function renderPastRounds(state) {
+  const { results, timings, missing } = state;
+  const createSelector = ({ round }) => {
+    const button = createRoundButton("round", round, round === missing.round);
+    // The table is one stop of the Tab key, and the arrow keys move within it.
+    button.tabIndex = round === (missing.round || results.at(-1).round) ? 0 : -1;
+    return button;
+  };
+  const listDetails = (result) => [[describeResult(result)], [describeReplacement(result)], describeLongestWait(state, result.round)]
+    .filter((parts) => parts[0]).map((parts) => createElement("div", {}, ...parts));
   const formatPhase = (phase) => (result) => {
     const timing = timings.find((candidate) => candidate.round === result.round);
     return timing && formatDuration(timing[`${phase}_s`]);
@@ -41,7 +51,7 @@ export function renderPastRounds({ results, timings, missing }) {
   const formatNorm = ({ aggregate_norm: norm, norm_budget: budget }) =>
     budget ? `${formatCount(Number((100 * norm / budget).toPrecision(3)))}%` : "";
   setTable("rounds", results.toReversed(), [
-    ["Round", (result) => createRoundButton("round", result.round, result.round === missing.round)],
+    ["Round", createSelector],
     ["Closed (UTC)", (result) => formatTime(result.time), "nowrap"],
     ["Outcome", (result) => createTag(getOutcome(result), getOutcome(result))],
     ["Credited", (result) => formatCount(result.contribution_count), "number"],
@@ -50,7 +60,7 @@ export function renderPastRounds({ results, timings, missing }) {
     ["Submit", formatPhase("submit"), "number"],
     ["Recovery", formatPhase("recovery"), "number"],
     ["Norm", formatNorm, "number"],
-    ["Details", describeResult, "text"],
+    ["Details", listDetails, "text"],
   ]);
 }
 
@@ -79,8 +89,19 @@ export function renderMissing(state) {
   setContent("missing-note", ...summarizeMissing(missing, results.find((result) => result.round === missing.round)));
   getElement("follow-latest").hidden = missing.round === (results.findLast((result) => !result.idle)?.round ?? 0);
   setTable("missing", missing.hospitals, [
-    ["Hospital", (hospital) => createHospitalName(hospital.hospital, state)],
+    ["Hospital", (hospital) => createHospitalName(hospital.hospital, state), "name"],
     ["Missing", (hospital) => `${hospital.missing_count} of ${hospital.enrolled_count}`, "number"],
     ["Workstations", listNames, "text"],
+  ]);
+}
+
+export function renderRepeatedDropouts(state) {
+  const { repeated_dropouts: dropouts, own } = state;
+  setContent("dropouts-note", `${dropouts.length ? "the most frequent" : "none"} at any hospital, in the last ${own.round_count} rounds`);
+  setTable("repeated-dropouts", dropouts, [
+    ["Workstation", (dropout) => createElement("bdi", {}, dropout.workstation), "name"],
+    ["Hospital", (dropout) => createHospitalName(dropout.hospital, state), "text"],
+    ["Dropped out", (dropout) => `${dropout.dropout_count} of ${dropout.roster_count}`, "number"],
+    ["Last round", (dropout) => dropout.last_round, "number"],
   ]);
 }

@@ -1,0 +1,30 @@
+package statistics
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+// DescribeLink returns rates as nominal ones, beside those that the round of context requires.
+func DescribeLink(rates host.LinkRates, context *round.Context) protocol.LinkStatus {
+	computeRate := func(shardCount int, duration time.Duration) uint64 {
+		sizeBytes := shardCount * field.ElementSize * context.Layout.GetShardLength()
+		return uint64(float64(sizeBytes) / duration.Seconds() / host.UsableShare)
+	}
+	settings := &context.Membership.Settings
+	gracePeriod := time.Duration(settings.GracePeriod)
+	closeShardCount := len(context.Membership.Hospitals) + context.Committee.GetThreshold()
+	return protocol.LinkStatus{
+		SendBytesPerSecond:    uint64(rates.Send / host.UsableShare),
+		ReceiveBytesPerSecond: uint64(rates.Receive / host.UsableShare),
+		IsSendMeasured:        rates.IsSendMeasured,
+		IsReceiveMeasured:     rates.IsReceiveMeasured,
+
+		RequiredSendBytesPerSecond:    computeRate(len(context.Committee.Keys)-1, gracePeriod),
+		RequiredReceiveBytesPerSecond: computeRate(closeShardCount, gracePeriod+time.Duration(settings.CheckInTimeout)),
+	}
+}

@@ -1,0 +1,200 @@
+// Package statistics records how the latest rounds went at one validator, for operators and benchmarks. No decision of
+// the protocol depends on it.
+package statistics
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+// retainedRecordCount is the number of rounds in a status.
+const retainedRecordCount = 32
+
+// Config holds the dependencies of a Recorder.
+type Config struct {
+	Host            host.Host
+	Peers           *peers.Table
+	GetLedgerStatus func() ledger.Status
+	// ReadCPUTimes may be nil.
+	ReadCPUTimes func() CPUTimes
+}
+
+// CPUTimes holds sums over all cores of the machine, since its boot.
+type CPUTimes struct {
+	// StealSeconds is the time in which cores with work waited for the hypervisor.
+	BusySeconds, StealSeconds float64
+}
+
+// Recorder holds the records of the latest rounds. All its methods run on the event loop, after OpenRound.
+type Recorder struct {
+	config Config
+	// state is the round in progress, whose record is the last.
+	state          *round.State
+	records        []*record
+	participations []Participation
+	phase          *phaseProgress
+	blockWait      blockWait
+}
+
+type record struct {
+	protocol.RoundStatistics
+	// firstLedgerStatus and firstCPUTimes hold the counters at the opening.
+	firstLedgerStatus ledger.Status
+	firstCPUTimes     CPUTimes
+	// result is nil until the round ends. resultIndex is its index in the log.
+	result      *auditlog.RoundResult
+	resultIndex int64
+}
+
+// NewRecorder returns a recorder without a round.
+func NewRecorder(config Config) *Recorder {
+	if config.ReadCPUTimes == nil {
+		config.ReadCPUTimes = func() CPUTimes { return CPUTimes{} }
+	}
+	return &Recorder{config: config}
+}
+
+func (recorder *Recorder) getCurrentRecord() *record {
+	return recorder.records[len(recorder.records)-1]
+}
+
+// GetCurrentRound returns the statistics of the round in progress, to which its aggregator adds its times.
+func (recorder *Recorder) GetCurrentRound() *protocol.RoundStatistics {
+	return &recorder.getCurrentRecord().RoundStatistics
+}
+
+// ListRounds returns the value of protocol.Status.Rounds. The caller owns it.
+func (recorder *Recorder) ListRounds() []protocol.RoundStatistics {
+	rounds := make([]protocol.RoundStatistics, len(recorder.records))
+	for index, record := range recorder.records {
+		rounds[index] = record.RoundStatistics
+		rounds[index].Waits = slices.Clone(record.Waits)
+	}
+	return rounds
+}
+
+// FindResultIndex returns the log index of the result of a recorded round.
+func (recorder *Recorder) FindResultIndex(roundNumber uint64) (index int64, isFound bool) {
+	for _, record := range recorder.records {
+		if record.Round == roundNumber && record.result != nil {
+			return record.resultIndex, true
+		}
+	}
+	return 0, false
+}
+
+// OpenRound starts the record of state. It drops that of a round that a snapshot or an upgrade has ended.
+func (recorder *Recorder) OpenRound(state *round.State) {
+	opened := &record{firstCPUTimes: recorder.config.ReadCPUTimes()}
+	opened.Round = state.Domain.Round
+	opened.OpenedAt = recorder.config.Host.Now()
+	for _, count := range state.Directory.GetEligibleCounts() {
+		opened.EligibleCount += count
+	}
+	// The first round opens before the ledger starts, when all its counters are 0.
+	if recorder.state != nil {
+		opened.firstLedgerStatus = recorder.config.GetLedgerStatus()
+	}
+	records := slices.DeleteFunc(recorder.records, func(earlier *record) bool { return earlier.result == nil })
+	recorder.records = appendBounded(records, opened, retainedRecordCount)
+	recorder.state = state
+	recorder.phase = newPhaseProgress(state)
+}
+
+// RecordBlock notes what the last executed block has changed.
+func (recorder *Recorder) RecordBlock() {
+	record := recorder.getCurrentRecord()
+	state := recorder.state
+	now := recorder.config.Host.Now()
+	record.updateCounts(state, now)
+	ledgerStatus := recorder.config.GetLedgerStatus()
+	record.updateLedgerCounters(ledgerStatus)
+	recorder.recordWaits(ledgerStatus, now)
+	if state.Result != nil && !state.IsMigrating() {
+		record.setResult(state, recorder.config.ReadCPUTimes(), now)
+		recorder.participations = appendBounded(recorder.participations, NewParticipation(state), HistoryRoundCount)
+	}
+	if count := len(recorder.records); state.Investigation != nil && !state.Investigation.IsOpen() && count > 1 {
+		previous := recorder.records[count-2]
+		if previous.Round+1 == record.Round && previous.InvestigatedAt.IsZero() {
+			previous.InvestigatedAt = now
+			previous.RecoveryMessageCount += state.Investigation.CountReleases()
+		}
+	}
+}
+
+// RecordTimer notes the events of phase that are not on the ledger. dueAt is when its deadline passed, or zero.
+func (recorder *Recorder) RecordTimer(phase protocol.Phase, dueAt time.Time) {
+	record := recorder.getCurrentRecord()
+	setOnce(&record.CheckInDueAt, dueAt, phase == protocol.PhaseCheckIn)
+	setOnce(&record.SubmitDueAt, dueAt, phase == protocol.PhaseSubmit)
+	recorder.watchPendingPayloads()
+	if !dueAt.IsZero() {
+		recorder.watchBusyGateways()
+	}
+}
+
+// RecordServedResults notes the ended rounds for which isServed has become true.
+func (recorder *Recorder) RecordServedResults(isServed func(result *auditlog.RoundResult, logIndex int64) bool) {
+	for _, record := range recorder.records {
+		if record.result != nil && record.ServedAt.IsZero() && isServed(record.result, record.resultIndex) {
+			record.ServedAt = recorder.config.Host.Now()
+		}
+	}
+}
+
+func (record *record) updateCounts(state *round.State, now time.Time) {
+	if len(state.CheckIns) > record.RosterCount {
+		record.RosterCount = len(state.CheckIns)
+		record.LastCheckInAt = now
+	}
+	if state.Roster != nil {
+		record.RosterCount = len(state.Roster.Members) // A verdict may have removed check-ins.
+	}
+	if state.CountCredits() > record.CreditedCount {
+		record.CreditedCount = state.CountCredits()
+		record.LastCreditAt = now
+	}
+	setOnce(&record.RosterAt, now, state.Roster != nil)
+	setOnce(&record.ClosedAt, now, state.Phase == protocol.PhaseRecovery || state.Result != nil)
+	record.BatchCount = len(state.Batches)
+	record.OrderedBytes = state.OrderedBytes
+	record.RecoveryMessageCount = state.CountRecoveryMessages()
+}
+
+func (record *record) updateLedgerCounters(status ledger.Status) {
+	first := record.firstLedgerStatus
+	record.ViewChangeCount = status.ViewChangeCount - first.ViewChangeCount
+	syncCount := max(1, status.SyncCount-first.SyncCount)
+	record.SyncTime = (status.TotalSyncTime - first.TotalSyncTime) / time.Duration(syncCount)
+}
+
+func (record *record) setResult(state *round.State, cpuTimes CPUTimes, now time.Time) {
+	record.result = state.Result
+	record.resultIndex = state.ResultIndex
+	record.Outcome = state.Result.Outcome
+	record.EndedAt = now
+	record.IsInvestigated = state.Result.IsInvestigated
+	if stealSeconds := cpuTimes.StealSeconds - record.firstCPUTimes.StealSeconds; stealSeconds > 0 {
+		busySeconds := max(0, cpuTimes.BusySeconds-record.firstCPUTimes.BusySeconds)
+		record.StealRatio = stealSeconds / (stealSeconds + busySeconds)
+	}
+}
+
+func setOnce(target *time.Time, value time.Time, isReached bool) {
+	if isReached && target.IsZero() {
+		*target = value
+	}
+}
+
+// appendBounded returns the last maxCount of items and added.
+func appendBounded[T any](items []T, added T, maxCount int) []T {
+	return append(items[max(0, len(items)+1-maxCount):], added)
+}

@@ -1,0 +1,150 @@
+package statistics
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+// minWaitDuration omits the waits of a healthy round, in which some hospital is always one block behind the others.
+const minWaitDuration = 250 * time.Millisecond
+
+// phaseProgress follows each hospital through one phase. Its slices are indexed by hospital.
+type phaseProgress struct {
+	phase protocol.Phase
+	// missingCounts holds the check-ins, updates or result votes that the ledger lacks.
+	missingCounts []int
+	// activeAt is when that count last fell, or when the hospital last announced work after the deadline.
+	activeAt []time.Time
+}
+
+// blockWait describes the payloads that wait for the next block. since is zero if none does.
+type blockWait struct {
+	since time.Time
+	// ledgerStatus is from that time.
+	ledgerStatus ledger.Status
+}
+
+func newPhaseProgress(state *round.State) *phaseProgress {
+	hospitalCount := len(state.Membership.Hospitals)
+	progress := &phaseProgress{state.Phase, make([]int, hospitalCount), make([]time.Time, hospitalCount)}
+	progress.updateCounts(state, time.Time{})
+	return progress
+}
+
+func (progress *phaseProgress) updateCounts(state *round.State, now time.Time) {
+	for index, previousCount := range progress.missingCounts {
+		progress.missingCounts[index] = countMissing(state, identity.HospitalIndex(index))
+		if progress.missingCounts[index] < previousCount {
+			progress.activeAt[index] = now
+		}
+	}
+}
+
+func countMissing(state *round.State, hospital identity.HospitalIndex) int {
+	switch {
+	case state.Phase != protocol.PhaseRecovery:
+		return state.CountMissing(hospital)
+	case state.Committee.HasValidator(hospital) && !state.HasResultVote(hospital.GetValidator()):
+		return 1
+	}
+	return 0
+}
+
+// watchBusyGateways notes those for which the grace period runs, since their work may never reach the ledger.
+func (recorder *Recorder) watchBusyGateways() {
+	state := recorder.state
+	now := recorder.config.Host.Now()
+	for index, missingCount := range recorder.phase.missingCounts {
+		hospital := &state.Membership.Hospitals[index]
+		gateways := []identity.PublicKey{hospital.Key, hospital.Standby.Key}
+		if missingCount > 0 && recorder.config.Peers.IsAnyBusy(gateways, state.Domain.Round, state.Phase) {
+			recorder.phase.activeAt[index] = now
+		}
+	}
+}
+
+// watchPendingPayloads starts the wait for a block. No leader is to blame for the time without a quorum.
+func (recorder *Recorder) watchPendingPayloads() {
+	if !recorder.config.Peers.HasQuorum(recorder.state.Committee) {
+		recorder.blockWait = blockWait{}
+	} else if recorder.blockWait.since.IsZero() {
+		if status := recorder.config.GetLedgerStatus(); status.PendingCount > 0 {
+			recorder.blockWait = blockWait{recorder.config.Host.Now(), status}
+		}
+	}
+}
+
+// recordWaits adds the waits that the last block has ended.
+func (recorder *Recorder) recordWaits(ledgerStatus ledger.Status, now time.Time) {
+	state := recorder.state
+	ended := recorder.blockWait
+	recorder.blockWait = blockWait{}
+	if !ended.since.IsZero() && ledgerStatus.Leader != ended.ledgerStatus.Leader {
+		recorder.addWait(protocol.StepLeader, ended.ledgerStatus.Leader, now.Sub(ended.since))
+	}
+	if state.Phase == recorder.phase.phase {
+		recorder.phase.updateCounts(state, now)
+	}
+	if state.Phase != recorder.phase.phase || state.Result != nil {
+		recorder.addPhaseWaits(now)
+		recorder.phase = newPhaseProgress(state)
+	}
+}
+
+// addPhaseWaits divides the end of the phase in two: from the median hospital's last activity to that of the slowest,
+// and from there to the deadline, which only missing workstations make the others wait for.
+func (recorder *Recorder) addPhaseWaits(now time.Time) {
+	progress := recorder.phase
+	record := recorder.getCurrentRecord()
+	times := slices.DeleteFunc(slices.Clone(progress.activeAt), time.Time.IsZero)
+	if len(times) == 0 {
+		return
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	medianAt := times[(len(times)-1)/2]
+	lastAt := times[len(times)-1]
+	slowest := slices.IndexFunc(progress.activeAt, lastAt.Equal)
+	var missingStep protocol.Step
+	var dueAt time.Time
+	switch {
+	case progress.phase == protocol.PhaseCheckIn:
+		recorder.addWait(protocol.StepCheckIn, slowest, lastAt.Sub(medianAt))
+		missingStep = protocol.StepAbsence
+		dueAt = record.CheckInDueAt
+	case progress.phase == protocol.PhaseRecovery:
+		recorder.addWait(protocol.StepResultVote, slowest, lastAt.Sub(medianAt))
+	case recorder.state.Membership.Settings.RoundPeriod == 0:
+		recorder.addWait(protocol.StepUpload, slowest, lastAt.Sub(medianAt))
+		missingStep = protocol.StepDropout
+		dueAt = record.SubmitDueAt
+	default:
+		// With a round_period, uploads stay open until the deadline however fast everybody is.
+		overrun := lastAt.Sub(cmp.Or(record.SubmitDueAt, now))
+		recorder.addWait(protocol.StepUpload, slowest, min(overrun, lastAt.Sub(medianAt)))
+	}
+	if maxMissingCount := slices.Max(progress.missingCounts); maxMissingCount > 0 && !dueAt.IsZero() {
+		recorder.addWait(missingStep, slices.Index(progress.missingCounts, maxMissingCount), dueAt.Sub(lastAt))
+	}
+}
+
+// addWait keeps the longest wait of each step.
+func (recorder *Recorder) addWait(step protocol.Step, hospitalIndex int, duration time.Duration) {
+	record := recorder.getCurrentRecord()
+	isSameStep := func(wait protocol.Wait) bool { return wait.Step == step }
+	index := slices.IndexFunc(record.Waits, isSameStep)
+	if duration < minWaitDuration || index >= 0 && duration < record.Waits[index].Duration {
+		return
+	}
+	name := recorder.state.Membership.Hospitals[hospitalIndex].Name
+	record.Waits = append(slices.DeleteFunc(record.Waits, isSameStep),
+		protocol.Wait{Step: step, Hospital: name, Duration: duration})
+	slices.SortStableFunc(record.Waits, func(left, right protocol.Wait) int {
+		return cmp.Compare(right.Duration, left.Duration)
+	})
+}

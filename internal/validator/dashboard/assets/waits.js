@@ -1,0 +1,33 @@
+// Renders the hospitals and steps that rounds waited for.
+
+import { createElement, createHospitalName, formatDuration, setContent, setTable } from "./elements.js";
+
+const stepLabels = {
+  check_in: "slow check-ins", absence: "absent workstations", upload: "slow uploads", dropout: "dropouts",
+  result_vote: "slow result vote", leader: "replaced as leader",
+};
+
+/** Returns the waits of round, the longest first, or undefined unless this validator has followed all of it. */
+function findWaits({ status, timings }, round) {
+  if (!timings.some((timing) => timing.round === round)) return undefined;
+  return status.rounds.find((record) => record.round === round).waits ?? [];
+}
+
+export function describeLongestWait(state, round) {
+  const wait = findWaits(state, round)?.[0];
+  if (!wait) return [];
+  return [`Waited ${formatDuration(wait.duration_ns / 1e9)} for `, createElement("bdi", {}, wait.hospital), `: ${stepLabels[wait.step]}.`];
+}
+
+export function renderWaits(state) {
+  const { round } = state.missing;
+  const waits = findWaits(state, round);
+  setContent("last-wait", ...describeLongestWait(state, state.results.at(-1)?.round));
+  setContent("waits-title", round ? `Waits in round ${round}` : "Waits");
+  setContent("waits-note", !waits ? "known for the last 31 rounds that this validator followed" : waits.length ? "" : "none of 0.25 s or more");
+  setTable("waits", waits ?? [], [
+    ["Hospital", (wait) => createHospitalName(wait.hospital, state), "name"],
+    ["Step", (wait) => stepLabels[wait.step]],
+    ["Waited", (wait) => formatDuration(wait.duration_ns / 1e9), "number"],
+  ]);
+}
