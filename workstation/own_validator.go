@@ -36,9 +36,10 @@ func (log *diagnosisLog) recordIfNew(text string) bool {
 	return true
 }
 
-// findOwnValidator returns the latest known validator of the client's hospital. If there is none, only Hospital is set.
+// findOwnValidator returns the latest known validator of the client's hospital, or a member's gateway. If there is
+// none, only Hospital is set.
 func (client *Client) findOwnValidator() (own validator, isKnown bool) {
-	validators := client.trust.GetValidators()
+	validators := slices.Concat(client.trust.GetValidators(), client.trust.GetStandbys())
 	index := slices.IndexFunc(validators, func(listed validator) bool { return listed.Hospital == client.hospital })
 	if index < 0 {
 		return validator{Hospital: client.hospital}, false

@@ -177,11 +177,15 @@ func writeMembers(
 	auditors []membership.Auditor, settings *membership.Settings,
 ) {
 	totalQuota := sumSampleQuotas(hospitals)
-	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples\tvalidator")
+	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples")
 	for _, hospital := range hospitals {
-		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d\t%t\n",
+		var role string
+		if hospital.IsMember {
+			role = "\tmember"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d%s\n",
 			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key.FormatWithChecksum(), hospital.Address,
-			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name], !hospital.IsMember)
+			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name], role)
 	}
 	if len(auditors) > 0 {
 		fmt.Fprintln(table, "\nauditor\tkey\treads")

@@ -21,7 +21,7 @@ const (
 	DefaultSilenceTimeout = 3 * time.Second
 	// MaxHeartbeatDelay is the longest delay that a heartbeat may announce.
 	MaxHeartbeatDelay = 2 * time.Second
-	// MaxRequestHeaderBytes holds a check-in with ciphertexts for membership.MaxHospitals validators.
+	// MaxRequestHeaderBytes holds a check-in with ciphertexts for membership.MaxValidators validators.
 	MaxRequestHeaderBytes = 256 << 10
 	// MaxResponseHeaderBytes holds 16 MiB of entries, or an opening or a roster, with the proofs of epochs.
 	MaxResponseHeaderBytes = 32 << 20

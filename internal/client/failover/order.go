@@ -18,7 +18,8 @@ type Topology struct {
 	// Validators is the current committee. Only the refusal of one of these keys counts toward a final answer.
 	Validators []Gateway
 	// LocalGateways precede all others, and may be the only ones that a firewall admits. They need not be validators.
-	LocalGateways []Gateway
+	LocalGateways   []Gateway
+	hasLightGateway bool
 }
 
 // NewTopology returns a topology whose only local gateway is the validator of hospital, if there is one.
@@ -30,10 +31,13 @@ func NewTopology(ledger wire.Digest, validators []Gateway, hospital string) Topo
 	return topology
 }
 
-// AddStandby makes the element of standbys that belongs to hospital, if there is one, the last local gateway.
+// AddStandby makes the elements of standbys that belong to hospital the last local gateways.
 func (topology *Topology) AddStandby(standbys []Gateway, hospital string) {
-	if index := findHospital(standbys, hospital); index >= 0 {
-		topology.LocalGateways = append(topology.LocalGateways, standbys[index])
+	for _, gateway := range standbys {
+		if gateway.Hospital == hospital {
+			topology.LocalGateways = append(topology.LocalGateways, gateway)
+			topology.hasLightGateway = true
+		}
 	}
 }
 
@@ -45,6 +49,9 @@ func findHospital(gateways []Gateway, hospital string) int {
 // hospital share in round. The orders of all hospitals form a Latin square: no two have the same validator at the same
 // index, which halves the collisions at a gateway (journal/failover-throughput.md).
 func (topology Topology) ListRemoteGateways(round uint64, hospital string) []Gateway {
+	if findHospital(topology.Validators, hospital) < 0 && topology.hasLightGateway {
+		return nil // No other gateway serves the workstations of a member.
+	}
 	domain := wire.Domain{Ledger: topology.Ledger, Round: round}
 	random := rand.New(rand.NewChaCha8(domain.Hash("failover-order")))
 	cycle := slices.Clone(topology.Validators)

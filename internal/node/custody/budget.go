@@ -4,6 +4,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 )
 
 // Budgets of one gateway's check-in groups in a round. Those of its batches are settings.
@@ -23,18 +24,19 @@ type Account struct {
 }
 
 // GetBudget returns how many deliveries of the account a validator acknowledges.
-func (account Account) GetBudget(settings *membership.Settings) int {
+func (account Account) GetBudget(context *round.Context) int {
+	settings := &context.Membership.Settings
 	switch {
-	case account.Gateway.IsStandby() && account.IsGuest:
-		return 0 // The close bound counts one chain for each standby.
+	case context.Committee.IsLightGateway(account.Gateway) && account.IsGuest:
+		return 0 // The close bound counts one chain for each light gateway.
 	case account.Phase == protocol.PhaseCheckIn && account.IsGuest:
 		return GuestGroupBudget
 	case account.Phase == protocol.PhaseCheckIn:
-		return OwnGroupBudget
+		return membership.ScaleBudget(context.Membership.Hospitals, OwnGroupBudget)
 	case account.IsGuest:
 		return settings.GuestBatchBudget
 	default:
-		return settings.OwnBatchBudget
+		return membership.ScaleBudget(context.Membership.Hospitals, settings.OwnBatchBudget)
 	}
 }
 
@@ -58,7 +60,7 @@ func (usage *Usage) CountFreeSlots() int {
 }
 
 func (custodian *Custodian) computeUsage(account Account) Usage {
-	usage := Usage{Budget: account.GetBudget(&custodian.State.Membership.Settings)}
+	usage := Usage{Budget: account.GetBudget(custodian.State.Context)}
 	for _, held := range custodian.holdings {
 		if held.account == account {
 			usage.Add(held.isUnacceptable)

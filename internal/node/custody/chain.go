@@ -22,6 +22,7 @@ func (custodian *Custodian) updateBatches() {
 	custodian.liveBatches = slices.DeleteFunc(custodian.liveBatches, func(held *holding) bool {
 		return held.isReleased || custodian.holdings[held.subject] != held
 	})
+	custodian.limitMemberShards()
 }
 
 func (custodian *Custodian) updateBatch(held *holding) {
@@ -32,8 +33,10 @@ func (custodian *Custodian) updateBatch(held *holding) {
 	switch {
 	case held.isUnacceptable || status == round.BatchSuperseded:
 		held.releaseShard()
+	case held.unverified == nil && status == round.BatchHead:
+		custodian.restoreShard(held)
 	case held.unverified == nil:
-	case status != round.BatchHead && held.unverified.Manifest.Layers != nil && held.unverified.evidence == nil:
+	case status != round.BatchHead && held.lacksEvidence():
 		// A restarted gateway has no evidence of its finalized head, so the shard waits until this validator executes
 		// that.
 	case status == round.BatchHead || !held.commitment.HasParent():
@@ -41,7 +44,13 @@ func (custodian *Custodian) updateBatch(held *holding) {
 		custodian.verifyShard(held, nil)
 	case parentShard != nil:
 		custodian.verifyShard(held, parentShard)
+	default:
+		custodian.restoreShard(parent)
 	}
+}
+
+func (held *holding) lacksEvidence() bool {
+	return held.unverified.Manifest.Layers != nil && held.unverified.evidence == nil
 }
 
 // releaseShard frees the shard, unless a worker has it.
@@ -49,8 +58,12 @@ func (held *holding) releaseShard() {
 	held.isReleased = held.unverified != nil || held.stored != nil
 	held.unverified = nil
 	if held.stored != nil {
-		withoutShard := *held.stored
-		withoutShard.shard = nil
-		held.stored = &withoutShard
+		held.setShard(nil)
 	}
+}
+
+func (held *holding) setShard(shard []byte) {
+	replacement := *held.stored
+	replacement.shard = shard
+	held.stored = &replacement
 }

@@ -59,6 +59,7 @@ type holding struct {
 	unverified *record
 	// isUnacceptable is set once the ledger cannot accept the batch, and isReleased once its shard is freed.
 	isUnacceptable, isReleased bool
+	spill                      spillState
 }
 
 // New returns the custodian of config.State, with what an earlier process stored for that round.

@@ -3,6 +3,7 @@ package custody
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -22,6 +23,8 @@ const (
 	// BlobDirectory holds the secret shares and the shards of rounds in progress.
 	BlobDirectory  = "custody-v1"
 	blobNameFormat = "%d-%s"
+	// spillSuffix marks a blob that holds only a second copy of one shard.
+	spillSuffix = "-spill"
 )
 
 // record is what a validator stores before it acknowledges a delivery. It is immutable.
@@ -57,9 +60,13 @@ func writeSegment(blobs store.Store, round uint64, records []*record) (name stri
 	}
 	encoded := wire.Encode(records)
 	parts = append(parts, binary.LittleEndian.AppendUint32(encoded, uint32(len(encoded))))
-	name = BlobDirectory + "/" + fmt.Sprintf(blobNameFormat, round, records[0].Subject)
+	name = formatBlobName(round, records[0].Subject)
 	blobs.WriteBlob(name, parts...)
 	return name
+}
+
+func formatBlobName(round uint64, subject wire.Digest) string {
+	return BlobDirectory + "/" + fmt.Sprintf(blobNameFormat, round, subject)
 }
 
 // listSegments returns the names of the segments of the rounds that isSelected.
@@ -77,6 +84,9 @@ func listSegments(blobs store.Store, isSelected func(round uint64) bool) []strin
 // visitRecords visits the stored records of round, without those of a segment that fails its checksum.
 func visitRecords(blobs store.Store, round uint64, visit func(*record)) {
 	for _, name := range listSegments(blobs, func(other uint64) bool { return other == round }) {
+		if strings.HasSuffix(name, spillSuffix) {
+			continue
+		}
 		data, isFound := blobs.ReadBlob(name)
 		if !isFound {
 			continue

@@ -44,6 +44,7 @@ func (custodian *Custodian) HandleShard(
 		held.unverified = &record{Manifest: manifest, Proof: delivery.Proof, shard: shard, evidence: delivery.Evidence}
 		custodian.liveBatches = append(custodian.liveBatches, held)
 		custodian.updateBatch(held)
+		custodian.limitMemberShards()
 	}
 	return nil
 }

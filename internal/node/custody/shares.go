@@ -31,6 +31,11 @@ func (custodian *Custodian) HandleCheckIns(from identity.GatewayIndex, delivery 
 	if err := round.CheckGroupShape(state.Committee, group); err != nil {
 		return err
 	}
+	sender := &state.Membership.Hospitals[from.GetHospital()]
+	if sender.IsMember && len(group.CheckIns) > sender.Quota {
+		return fmt.Errorf("group has %d check-ins, expected at most the member's quota of %d",
+			len(group.CheckIns), sender.Quota)
+	}
 	account := Account{
 		Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsGuest: group.Hospital != group.Gateway.GetHospital(),
 	}

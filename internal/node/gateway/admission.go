@@ -33,6 +33,9 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 	case gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0:
 		return protocol.Refuse(protocol.RefusalInvalid,
 			"workstation %d cannot take part: training is paused or its hospital is suspended", member.workstation)
+	case isGuest && !gateway.Round.Committee.HasValidator(member.hospital):
+		// Any number of members may be faulty, and could take all guest slots from the validators' hospitals.
+		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")
 	case gateway.isDue() && gateway.Phase == protocol.PhaseSubmit:
 		return gateway.refuseAsLate()
 	case gateway.failureCounts[member.workstation] >= maxFailureCount:

@@ -103,7 +103,7 @@ func (gateway *Gateway) describeBacklog(hospital identity.HospitalIndex) (ready 
 
 func (gateway *Gateway) getSealingRule(hospital identity.HospitalIndex) sealingRule {
 	start, deadline := gateway.Timer.GetWindow()
-	budget := max(1, gateway.getAccount(hospital).GetBudget(&gateway.Round.Membership.Settings))
+	budget := max(1, gateway.getAccount(hospital).GetBudget(gateway.Round))
 	var batchTime time.Duration
 	if gateway.Phase == protocol.PhaseSubmit {
 		batchTime = computeBatchTime(gateway.Round, gateway.Host.GetLinkRates().Send, gateway.Peers)

@@ -16,7 +16,7 @@ func (gateway *Gateway) countFreeSlots(hospital identity.HospitalIndex) int {
 	if gateway.isExhausted[account] {
 		return 0
 	}
-	usage := custody.Usage{Budget: account.GetBudget(&gateway.Round.Membership.Settings)}
+	usage := custody.Usage{Budget: account.GetBudget(gateway.Round)}
 	for subject, charged := range gateway.deliveries {
 		if charged == account {
 			usage.Add(gateway.Progress.GetVerdict(subject) == round.VerdictRejected)

@@ -40,7 +40,7 @@ func init() {
 		},
 		{
 			name: "standby: a standby has guests", file: "node/custody/budget.go",
-			original:    "account.Gateway.IsStandby() && account.IsGuest",
+			original:    "context.Committee.IsLightGateway(account.Gateway) && account.IsGuest",
 			replacement: "false",
 			detectors:   []string{"node.TestValidatorsStoreNothingForAGuestOfAStandby"},
 		},

@@ -73,6 +73,15 @@ func NewCluster(
 func NewClusterOfSize(
 	test testing.TB, hospitalCount, workstationCount, parameterCount int, adjustments ...func(*membership.Settings),
 ) *Cluster {
+	return NewClusterWithMembers(test, hospitalCount, 0, workstationCount, parameterCount, adjustments...)
+}
+
+// NewClusterWithMembers is NewClusterOfSize with memberCount further hospitals, whose elements of Validators have no
+// node. The test acts as their gateways.
+func NewClusterWithMembers(
+	test testing.TB, validatorCount, memberCount, workstationCount, parameterCount int,
+	adjustments ...func(*membership.Settings),
+) *Cluster {
 	manifest, initialModel := model.NewFlatModel(parameterCount)
 	cluster := &Cluster{
 		scriptedBatches: map[uint64][]protocol.BatchManifest{},
@@ -87,7 +96,7 @@ func NewClusterOfSize(
 	for _, adjust := range adjustments {
 		adjust(&members.Settings)
 	}
-	for index := range hospitalCount {
+	for index := range validatorCount + memberCount {
 		name := fmt.Sprint("hospital-", index)
 		validator := &Validator{
 			Index:    index,
@@ -104,6 +113,10 @@ func NewClusterOfSize(
 			ShareKey: validator.ShareKey.GetPublicKey(),
 			Quota:    workstationCount,
 		})
+		if index >= validatorCount {
+			members.Hospitals[index].IsMember = true
+			members.Hospitals[index].ShareKey = escrow.PublicShareKey{}
+		}
 		for range workstationCount {
 			id := uint32(len(cluster.Workstations))
 			workstation := &Workstation{
@@ -127,7 +140,7 @@ func NewClusterOfSize(
 	}}
 	cluster.RequireNoError(cluster.Genesis.Validate())
 	cluster.Committee = cluster.Genesis.GetCommittee()
-	for _, validator := range cluster.Validators {
+	for _, validator := range cluster.Validators[:validatorCount] {
 		validator.Start()
 	}
 	cluster.WaitForAll("a checkpoint and readiness", func(validator *Validator) bool {
@@ -177,6 +190,10 @@ func (cluster *Cluster) Inject(from, to int, message wire.Message) {
 
 func (cluster *Cluster) transmit(envelope Envelope) {
 	cluster.RunAfter(envelope.Delay, func() {
+		key := cluster.Validators[envelope.To].Key.GetPublicKey()
+		if membership.FindLightGateway(cluster.Genesis.Membership.Hospitals, key) >= 0 && !envelope.IsDropped {
+			cluster.Delivered = append(cluster.Delivered, envelope)
+		}
 		if receiver := cluster.Validators[envelope.To].Node; receiver != nil && !envelope.IsDropped {
 			cluster.Delivered = append(cluster.Delivered, envelope)
 			validator := cluster.Validators[envelope.To]

@@ -79,6 +79,7 @@ func Prepare(
 		}
 		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{
 			Address: dialAddress, WorkstationCount: input.Hospitals[index], Configure: configureProcess,
+			IsMember: input.IsLightGateway(index),
 		})
 	}
 	layout := localcluster.Layout{Directory: directory}

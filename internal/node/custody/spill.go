@@ -1,0 +1,100 @@
+package custody
+
+import (
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+// All members share this memory for the shards of batches that are not yet ordered. Beyond it each has one shard, for
+// the head of its chain.
+const (
+	memberPoolShardCount = 256
+	memberPoolBytes      = 256 << 20
+)
+
+// spillState says where the shard of a stored batch is.
+type spillState uint8
+
+const (
+	spillNone spillState = iota
+	// spillBusy lasts while a worker writes or reads the shard's own blob.
+	spillBusy
+	spillDone
+)
+
+// limitMemberShards moves shards out of memory, oldest first, while the members exceed their pool. Members that never
+// order their batches could otherwise each hold a whole budget of shards.
+func (custodian *Custodian) limitMemberShards() {
+	state := custodian.State
+	memberCount := len(state.Membership.Hospitals) - len(state.Committee.Keys)
+	shardBytes := field.ElementSize * state.Layout.GetShardLength()
+	limit := memberCount + min(memberPoolShardCount, memberPoolBytes/shardBytes)
+	if len(custodian.liveBatches) <= limit {
+		return
+	}
+	var resident []*holding
+	isAwaited := map[*holding]bool{}
+	for _, held := range custodian.liveBatches {
+		isLive := !held.isReleased && custodian.holdings[held.subject] == held
+		if isLive && held.spill == spillNone && !state.Committee.HasValidator(held.account.Gateway.GetHospital()) {
+			resident = append(resident, held)
+		}
+		if held.unverified != nil {
+			isAwaited[custodian.holdings[held.commitment.Parent]] = true
+		}
+	}
+	excessCount := len(resident) - limit
+	for _, held := range resident {
+		parent := custodian.holdings[held.commitment.Parent]
+		switch {
+		case excessCount <= 0:
+			return
+		case held.unverified != nil && (parent == nil || held.lacksEvidence()):
+			// Nothing was acknowledged, and an honest gateway's probe finds the shard missing.
+			held.unverified = nil
+			delete(custodian.holdings, held.subject)
+			excessCount--
+		case held.stored != nil && !isAwaited[held] &&
+			round.GetBatchStatus(state, held.subject, held.commitment) == round.BatchPending:
+			custodian.spillShard(held)
+			excessCount--
+		}
+	}
+}
+
+// spillShard writes the shard again, because reading it from its segment would load all others of that segment too.
+func (custodian *Custodian) spillShard(held *holding) {
+	held.spill = spillBusy
+	shard := held.stored.shard
+	name := formatBlobName(custodian.State.Domain.Round, held.subject) + spillSuffix
+	custodian.Host.Go(func() func() {
+		custodian.Store.WriteBlob(name, shard)
+		return func() {
+			held.spill = spillDone
+			held.setShard(nil)
+			custodian.updateBatches()
+		}
+	})
+}
+
+// restoreShard starts reading the shard of held, which may be nil, if it is spilled.
+func (custodian *Custodian) restoreShard(held *holding) {
+	if held == nil || held.spill != spillDone || held.isReleased || custodian.isClosed {
+		return
+	}
+	held.spill = spillBusy
+	name := formatBlobName(custodian.State.Domain.Round, held.subject) + spillSuffix
+	custodian.Host.Go(func() func() {
+		shard, isFound := custodian.Store.ReadBlob(name)
+		return func() {
+			held.spill = spillNone
+			if !isFound {
+				delete(custodian.holdings, held.subject) // The shard is then repaired like any that is missing.
+			} else if !held.isReleased {
+				held.setShard(shard)
+			}
+			custodian.updateBatches()
+			custodian.OnStored()
+		}
+	})
+}
