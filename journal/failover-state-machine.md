@@ -85,3 +85,31 @@ Generated schedules keep their stall timeouts of 1 or 3 s, so that gateways race
 a refusal needs f+1 validators or the round's result. Workstations that are promised a credit still reach only their own
 gateway, since a failover could hide its faults. `Schedule.UsesClientTimeouts` lifts both. 665 schedules without it and 300
 with it found no violation. The simulated client opens a connection for each probe and attempt, so connection reuse is tested only in `workstation`.
+
+## Two rules instead of six detectors
+
+On 60 machines, a hospital with 25 Mbit/s among faster ones lost all its credit. Its batch needed 15 s, three times the
+median, so its workstations called it overdue and pushed 760 MB through the same link. Every detector that compares a
+gateway with the others has that fault, because an honest slow link and a liar look alike to a workstation.
+
+The median batch time, staggered uploads, exclusive batches, the standby's hedge, the return in every 8th round and the
+timeout of the guest queue are deleted. What replaces them:
+
+- **The gateway judges itself.** Each heartbeat between validators echoes whether the recipient is heard. Without q such
+  echoes, or with a batch that too few accept, the gateway's heartbeats to workstations say so, which counts as silence. That
+  covers isolation and a gateway that cannot send. The echo also has the gateway's used slots, of which it believes the
+  count that f+1 state, so a restart forgets nothing.
+- **One deadline** at three quarters of the remaining phase covers a liar. The price is that a gateway that lies in its
+  heartbeats delays its own hospital that long, instead of about 10 s.
+- **Three gateways for a hospital without its own.** One slow path or one shared gateway then leaves no link idle. Three is
+  the most for which f hospitals fit into two guest chains at each of 2f+1 validators.
+
+The design asked for progress that f+1 validators confirm to the workstation. Workstations may reach only their own
+hospital, so they take that from the gateway, and the deadline bounds a false claim.
+
+What failed: returning to an own gateway whenever it passes a probe. Under an overload that delays heartbeats, a minute
+took 44 dials against the limit of 41. After two failed attempts, an own gateway is now probed only while no other serves.
+
+Tests whose expectations follow the new rules: a workstation is back at its validator right after a 3 s outage (4 standby
+batches instead of 7), uses the standby only in the 4 of 6 rounds in which the validator lies, and a straggler that finds
+the link idle gets its own batch. The receipt counts of those tests are unchanged.

@@ -56,7 +56,7 @@ func TestTrainerThatReturnsAfterTheRosterGetsTheNextRound(t *testing.T) {
 				t.Errorf("round=%d, error=%v, expected a task after round 3", round, err)
 			}
 		})
-		cluster.waitForLog(0, `operation="check in" round=3`)
+		synctest.Wait() // The check-in of round 3 now waits for the validator.
 		cluster.startValidator(0)
 		trainer.Wait()
 	})

@@ -10,6 +10,14 @@ func init() {
 		original: "topology.isValidator(attempt.Gateway) && ", replacement: "",
 		detectors: []string{"client/failover.TestOneHospitalCannotMakeARefusalFinal"},
 	}, {
+		name: "isolated gateway is ready", file: "node/node.go",
+		original: " && node.peers.IsHeardByQuorum(node.state.Committee)", replacement: "",
+		detectors: []string{"testing/simulation.TestWorkstationsEarnWhileEitherOwnGatewayWorks"},
+	}, {
+		name: "restarted gateway forgets its used slots", file: "node/gateway/slots.go",
+		original: " - gateway.countEarlierSlots(account)", replacement: "",
+		detectors: []string{"node/gateway.TestGatewayThatLosesItsDiskInMidChainKeepsItsLastSlot"},
+	}, {
 		name: "validator that is not ready is used", file: "../workstation/probe.go",
 		original: "return errNotReady", replacement: "return nil",
 		detectors: []string{"../workstation.TestProbeRedialsAnIdleConnectionAndSkipsAValidatorThatIsNotReady"},

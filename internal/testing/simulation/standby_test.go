@@ -31,7 +31,7 @@ func newStandbySchedule(seed, roundCount uint64) (*simulation.Schedule, *simulat
 	return schedule, hospital
 }
 
-func TestWorkstationReturnsToItsValidatorInRoundEight(t *testing.T) {
+func TestWorkstationReturnsToItsValidatorAfterItsOutage(t *testing.T) {
 	const roundCount = 10
 	schedule, hospital := newStandbySchedule(1, roundCount)
 	hospital.WorkstationCount = 1
@@ -41,7 +41,7 @@ func TestWorkstationReturnsToItsValidatorInRoundEight(t *testing.T) {
 	}}
 	result := runSchedule(t, schedule)
 	requireCount(t, result, "receipts", 4*roundCount)
-	requireCount(t, result, "standby batches", 7)
+	requireCount(t, result, "standby batches", 4) // The outage covers four of these short rounds.
 }
 
 func TestStandbyServesFiftyFirewalledRoundsAcrossAChangeOfValidators(t *testing.T) {
@@ -88,15 +88,15 @@ func TestValidatorAndStandbyFailInEachPhase(t *testing.T) {
 	}
 }
 
-func TestStandbyReplacesALyingValidatorOnce(t *testing.T) {
-	// This validator disperses a wrong batch in rounds 1, 3, 4 and 6, and the standby stays preferred until round 8.
+func TestStandbyReplacesAValidatorInEachRoundInWhichItLies(t *testing.T) {
+	// This validator disperses a wrong batch in rounds 1, 3, 4 and 6.
 	const roundCount = 6
 	schedule, hospital := newStandbySchedule(1, roundCount)
 	hospital.WorkstationCount = 1
 	hospital.Behaviors = []scenario.ValidatorFaultKind{scenario.CorruptData}
 	result := runSchedule(t, schedule)
 	requireCount(t, result, "receipts", 4*roundCount)
-	requireCount(t, result, "standby batches", roundCount)
+	requireCount(t, result, "standby batches", 4)
 }
 
 func TestLyingStandbysOfAllHospitalsCostNoCredit(t *testing.T) {
