@@ -71,7 +71,7 @@ func (update *Update) Submit(ctx context.Context) (*Receipt, error) {
 // *OutcomeError; Submit and Client.GetReceipt give the outcome.
 func (update *Update) SubmitTo(ctx context.Context, hospital string) (*Receipt, error) {
 	client := update.round.client
-	validators := client.trust.GetValidators()
+	validators := slices.Concat(client.trust.GetValidators(), client.trust.GetStandbys())
 	index := slices.IndexFunc(validators, func(candidate validator) bool { return candidate.Hospital == hospital })
 	if index < 0 {
 		return nil, fmt.Errorf("hospital %q has no validator on the ledger", hospital)

@@ -13,7 +13,6 @@ const (
 	MinValidators = 4
 	// MaxValidators gives a quorum of 99. Package note opens at most 100 signature lines.
 	MaxValidators = 148
-	MaxHospitals  = MaxValidators
 	// MaxTotalHospitals counts the members too.
 	MaxTotalHospitals = int(identity.FirstStandby)
 	// MaxTotalQuota bounds the sum of the quotas, and so the roster. Two shares for each workstation fit one payload.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,8 @@ func (node *Node) recordActionOutcomes() {
 		return
 	}
 	for task := range node.iterateOperatorTasks {
-		outcome, isFound := node.state.Governance.FindOutcome(node.roles.self.GetHospital(), task.nonce)
+		hospital := cmp.Or(task.member, new(node.roles.self.GetHospital()))
+		outcome, isFound := node.state.Governance.FindOutcome(*hospital, task.nonce)
 		if isFound && task.outcome == nil {
 			task.outcome = &outcome
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -12,6 +13,8 @@ import (
 // operatorTask is the state of an operator's request that waits for a model or for the ledger.
 type operatorTask struct {
 	nonce wire.Digest
+	// member is nil unless the task is the action of that hospital.
+	member *identity.HospitalIndex
 	// model is the change whose file must be held and checked first, or nil.
 	model *governance.Change
 	// uploadedFile is the file of model until it is stored, if the operator sent it.
@@ -73,6 +76,9 @@ func (session *Session) answerGovernance() {
 			return
 		}
 		hospital = state.Membership.Hospitals[self].Name
+	}
+	if member, isMember := session.findMember(); isMember {
+		hospital = state.Membership.Hospitals[member].Name
 	}
 	overview := state.Governance.GetOverview(hospital, session.pending.Proposal)
 	overview.Epoch = state.Domain.Epoch

@@ -17,6 +17,8 @@ const (
 	roleWorkstation
 	// roleOperator is the validator's own key.
 	roleOperator
+	// roleHospital is that key, or the key of a hospital without a validator.
+	roleHospital
 )
 
 // readiness says how far the validator must have caught up to serve an operation.
@@ -53,16 +55,19 @@ var routes = map[protocol.Operation]route{
 	protocol.ListModels:       {roleMember, needsRoles, (*Session).answerModelList},
 	protocol.GetStatus:        {roleMember, needsNothing, (*Session).answerStatus},
 	protocol.ReportFailure:    {roleWorkstation, needsLedger, (*Session).recordFailureReport},
-	protocol.GetGovernance:    {roleOperator, needsLedger, (*Session).answerGovernance},
+	protocol.GetGovernance:    {roleHospital, needsLedger, (*Session).answerGovernance},
 	protocol.SubmitAction:     {roleOperator, needsLedger, (*Session).advanceOperatorTask},
 	protocol.BeginModelUpload: {roleOperator, needsLedger, (*Session).advanceOperatorTask},
 	protocol.GetProposedModel: {roleOperator, needsLedger, (*Session).advanceOperatorTask},
+
+	protocol.SubmitMemberAction: {roleHospital, needsRoles, (*Session).advanceMemberAction},
 }
 
 // checkCaller returns a refusal unless the session's key has role now. A key may lose it while its request waits.
 func (session *Session) checkCaller(role callerRole) *protocol.Response {
 	node := session.node
 	_, isWorkstation := node.state.Directory.FindWorkstation(session.key)
+	_, isMember := session.findMember()
 	switch {
 	case !node.access.IsClient(session.key):
 		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not enrolled", session.key)
@@ -71,7 +76,7 @@ func (session *Session) checkCaller(role callerRole) *protocol.Response {
 			"'fedledger governance propose add-auditor --models' grants more", session.key)
 	case role == roleWorkstation && !isWorkstation:
 		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
-	case role == roleOperator && session.key != node.self:
+	case (role == roleOperator || role == roleHospital && !isMember) && session.key != node.self:
 		operation := session.pending.Operation
 		return protocol.Refuse(protocol.RefusalInvalid, "operation %d needs the validator's own key", operation)
 	}

@@ -62,6 +62,9 @@ const (
 	ListModels
 	// ReportFailure carries FailureReport to the workstation's own validator. The response is empty.
 	ReportFailure
+	// SubmitMemberAction carries the governance Payload of a member, and its nonce as Digest. It waits until the ledger
+	// has executed it: Outcome.
+	SubmitMemberAction
 )
 
 // MaxEntriesPerResponse bounds the answer to GetEntries.
@@ -82,6 +85,7 @@ type Request struct {
 	Ciphertexts      [][]byte           `cbor:",omitempty"`
 	Countersignature *Countersignature  `cbor:",omitempty"`
 	Action           *governance.Action `cbor:",omitempty"`
+	Payload          *Payload           `cbor:",omitempty"`
 	Proposal         uint64             `cbor:",omitempty"`
 	// IsRoundEnded asks GetOpening for a round before the latest.
 	IsRoundEnded bool `cbor:",omitempty"`

@@ -15,7 +15,7 @@ var (
 	countersignLimits = wire.Limits{MaxBytes: scalarLimits.MaxBytes + layerproof.EvidenceSizeBytes, MaxItemCount: 16}
 	// MemberRequestLimits holds each request of a key other than the validator's own. The largest is a check-in with
 	// one ciphertext for each validator.
-	MemberRequestLimits = wire.Limits{MaxBytes: 32 << 10, MaxItemCount: 32 + membership.MaxHospitals}
+	MemberRequestLimits = wire.Limits{MaxBytes: 32 << 10, MaxItemCount: 32 + membership.MaxValidators}
 	// OperatorRequestLimits holds any request. The largest proposes a manifest of governance.MaxManifestBytes whose
 	// tensors all have the highest rank.
 	OperatorRequestLimits = wire.Limits{MaxBytes: 256 << 10, MaxItemCount: 112 << 10}
@@ -47,6 +47,8 @@ var requestTypes = map[Operation]requestType{
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	ReportFailure:    {scalarLimits, func(r *Request) []any { return []any{&r.FailureReport} }},
 	ListModels:       {scalarLimits, listNoArguments},
+
+	SubmitMemberAction: {MemberRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }

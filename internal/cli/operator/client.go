@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
@@ -29,6 +30,8 @@ type Client struct {
 	key      *identity.PrivateKey
 	address  string
 	endpoint *apiclient.Endpoint
+	// member is nil unless the hospital has a gateway in place of a validator.
+	member *memberClient
 }
 
 // NewClient returns a client of the validator in directory. An empty address selects its listen_address.
@@ -49,7 +52,15 @@ func NewClient(directory, address string) (*Client, error) {
 	// The default timeout is short so that a workstation fails over early. An operator has no other validator to ask.
 	dialer := transport.Dialer{Key: key, SilenceTimeout: transport.StallTimeout}
 	endpoint := apiclient.NewEndpoint(dialer, address, key.GetPublicKey())
-	return &Client{key: key, address: address, endpoint: endpoint}, nil
+	client := &Client{key: key, address: address, endpoint: endpoint}
+	if founding.IsMemberDirectory(directory) {
+		genesis, err := founding.ExportGenesis(directory)
+		if err != nil {
+			return nil, err
+		}
+		client.member = &memberClient{key: key, gateway: apiclient.New(genesis, dialer, address, key.GetPublicKey())}
+	}
+	return client, nil
 }
 
 // FormatValidator returns the client's validator as KEY@HOST:PORT.
@@ -58,10 +69,24 @@ func (client *Client) FormatValidator() string {
 }
 
 // Close closes the connection.
-func (client *Client) Close() { client.endpoint.Close() }
+func (client *Client) Close() {
+	client.endpoint.Close()
+	if client.member != nil {
+		client.member.gateway.Close()
+	}
+}
 
 // call sends request with body, which may be nil. A refusal is returned as a *protocol.Refusal.
 func (client *Client) call(ctx context.Context, request protocol.Request, body []byte) (*protocol.Response, error) {
+	switch {
+	case client.member == nil, request.Operation == protocol.GetStatus:
+	case request.Operation == protocol.GetGovernance:
+		return client.member.getOverview(ctx, request.Proposal)
+	case request.Operation == protocol.SubmitAction && !request.Action.IsVote():
+		return client.member.submitAction(ctx, request.Action)
+	default:
+		return nil, errors.New("this hospital is a member, and only hospitals with a validator propose and vote")
+	}
 	err := client.endpoint.Connect(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the hospital's validator at %s: %w", client.address, err)

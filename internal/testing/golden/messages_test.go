@@ -169,6 +169,8 @@ var operations = map[string]protocol.Operation{
 	"GetProposedModel": protocol.GetProposedModel,
 	"ListModels":       protocol.ListModels,
 	"ReportFailure":    protocol.ReportFailure,
+
+	"SubmitMemberAction": protocol.SubmitMemberAction,
 }
 
 func addRequests(t *testing.T, vectors golden.Vectors) {

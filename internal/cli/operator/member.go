@@ -1,0 +1,188 @@
+package operator
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/apiclient"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// maxWorkstationsPerRequest keeps a member's action within protocol.MemberRequestLimits.
+	maxWorkstationsPerRequest = 128
+	// retryDelay precedes asking more than f+1 validators, and asking again if they disagree.
+	retryDelay = time.Second
+)
+
+var errNoAgreement = errors.New("too few validators give the same answer")
+
+// memberClient makes the governance requests of a hospital without a validator. It believes what f+1 validators answer.
+type memberClient struct {
+	key *identity.PrivateKey
+	// gateway is the member's own, which proves who the validators are.
+	gateway *apiclient.Client
+}
+
+// askValidators returns the response that f+1 validators give to request. It asks all at once if isBroadcast.
+func (client *memberClient) askValidators(
+	ctx context.Context, request protocol.Request, isBroadcast bool,
+) (*protocol.Response, error) {
+	validators := client.gateway.GetTrust().GetValidators()
+	threshold := identity.GetThreshold(len(validators))
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan validatorAnswer, len(validators))
+	for rank, index := range rand.Perm(len(validators)) {
+		var delay time.Duration
+		if rank >= threshold && !isBroadcast {
+			delay = retryDelay
+		}
+		calls.Go(func() { answers <- client.askValidator(ctx, validators[index], request, delay) })
+	}
+	counts := map[wire.Digest]int{}
+	lastErr := errors.New("the ledger has changed between their answers")
+	// f validators may never answer, so the wait ends after all others.
+	var timeout <-chan time.Time
+	for answerCount := range len(validators) {
+		if answerCount == len(validators)-threshold+1 {
+			timeout = time.After(retryDelay)
+		}
+		select {
+		case answer := <-answers:
+			if answer.err != nil {
+				lastErr = answer.err
+				continue
+			}
+			digest := wire.HashBytes(wire.Encode(answer.response))
+			counts[digest]++
+			if counts[digest] == threshold {
+				return answer.response, nil
+			}
+		case <-timeout:
+			cancel()
+		}
+	}
+	return nil, fmt.Errorf("%w, expected %d: %v", errNoAgreement, threshold, lastErr.Error())
+}
+
+type validatorAnswer struct {
+	response *protocol.Response
+	err      error
+}
+
+func (client *memberClient) askValidator(
+	ctx context.Context, validator auditlog.EpochValidator, request protocol.Request, delay time.Duration,
+) (answer validatorAnswer) {
+	answer.err = waitForDelay(ctx, delay)
+	if answer.err == nil {
+		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: client.key}, validator.Address, validator.Key)
+		defer endpoint.Close()
+		answer.response, answer.err = endpoint.Call(ctx, request, nil)
+	}
+	return answer
+}
+
+func waitForDelay(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// repeatUntilAgreed repeats ask while the validators disagree or are unavailable.
+func repeatUntilAgreed(ctx context.Context, ask func() (*protocol.Response, error)) (*protocol.Response, error) {
+	for delay := retryDelay / 4; ; delay = min(2*delay, 8*retryDelay) {
+		response, err := ask()
+		if !errors.Is(err, errNoAgreement) {
+			return response, err
+		}
+		if cause := waitForDelay(ctx, delay); cause != nil {
+			return nil, fmt.Errorf("%w: %w", cause, err)
+		}
+	}
+}
+
+func (client *memberClient) getOverview(ctx context.Context, proposalID uint64) (*protocol.Response, error) {
+	return repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
+		_, err := client.gateway.GetOpening(ctx, 0)
+		if err != nil {
+			return nil, fmt.Errorf("ask the hospital's gateway for the validators: %w", err)
+		}
+		request := protocol.Request{Operation: protocol.GetGovernance, Proposal: proposalID}
+		return client.askValidators(ctx, request, false)
+	})
+}
+
+// submitAction returns the response to the last part of action, or to the first that the ledger refuses.
+func (client *memberClient) submitAction(
+	ctx context.Context, action *governance.Action,
+) (response *protocol.Response, err error) {
+	for index, part := range splitAction(action) {
+		// An attempt is void once its round has ended, and repeating one that succeeded changes nothing.
+		response, err = repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
+			return client.orderAction(ctx, part)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%w; 'fedledger hospital workstations' shows what the ledger has executed", err)
+		}
+		if response.Outcome.Refusal == "" {
+			continue
+		}
+		if index > 0 {
+			response.Outcome.Refusal += fmt.Sprintf(" (after %d workstations)", index*maxWorkstationsPerRequest)
+		}
+		break
+	}
+	return response, nil
+}
+
+func splitAction(action *governance.Action) (parts []governance.Action) {
+	for enrollments := range slices.Chunk(action.Enroll, maxWorkstationsPerRequest) {
+		parts = append(parts, governance.Action{Enroll: enrollments})
+	}
+	for names := range slices.Chunk(action.Revoke, maxWorkstationsPerRequest) {
+		parts = append(parts, governance.Action{Revoke: names})
+	}
+	if parts == nil {
+		return []governance.Action{*action}
+	}
+	return parts
+}
+
+func (client *memberClient) orderAction(ctx context.Context, action governance.Action) (*protocol.Response, error) {
+	response, err := client.getOverview(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	overview := response.Overview
+	author := membership.FindLightGateway(overview.Hospitals, client.key.GetPublicKey())
+	if author < 0 {
+		return nil, fmt.Errorf("key %v is not that of a member", client.key.GetPublicKey())
+	}
+	submission := governance.Submission{Index: overview.ActionCount, Action: action}
+	_, _ = cryptorand.Read(submission.Nonce[:]) // It never fails.
+	payload := &protocol.Payload{
+		Epoch: overview.Epoch, Round: overview.Round, Author: identity.ValidatorIndex(author),
+		Kind: protocol.PayloadGovernance, Body: wire.Encode(submission),
+	}
+	ledger := client.gateway.GetTrust().GetVerifier().GetCommittee().Ledger
+	payload.Signature = client.key.Sign(payload.ComputeDigest(ledger))
+	request := protocol.Request{Operation: protocol.SubmitMemberAction, Payload: payload, Digest: &submission.Nonce}
+	return client.askValidators(ctx, request, true)
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// findMember returns the member hospital whose own key is that of the session.
+func (session *Session) findMember() (hospital identity.HospitalIndex, isFound bool) {
+	state := session.node.state
+	gateway, isGateway := state.FindGateway(session.key)
+	return gateway.GetHospital(), isGateway && state.Committee.IsLightGateway(gateway) && !gateway.IsStandby()
+}
+
+// advanceMemberAction passes a member's signed action to the ledger, and answers with its outcome.
+func (session *Session) advanceMemberAction() {
+	node := session.node
+	request := session.pending
+	payload := request.Payload
+	hospital, isMember := session.findMember()
+	if !isMember || payload == nil || request.Digest == nil || payload.Kind != protocol.PayloadGovernance {
+		session.refuse(protocol.RefusalInvalid, "the request needs a member's key, its signed action and the nonce")
+		return
+	}
+	if payload.Round > node.state.Domain.Round {
+		return
+	}
+	if request.task == nil {
+		request.task = &operatorTask{nonce: *request.Digest, member: &hospital}
+		// The ledger applies the member's quota, as if its gateway had sent the payload. It drops an invalid one.
+		message := consensus.NewMessage(ledger.KindPayloads, payload.Epoch, []*protocol.Payload{payload})
+		node.HandleMessage(session.key, message)
+		node.recordActionOutcomes()
+	}
+	switch {
+	case request.task.outcome != nil:
+		session.respond(&protocol.Response{Outcome: request.task.outcome})
+	case !node.ledger.IsPending(payload.ComputeDigest(node.state.Domain.Ledger)):
+		session.refuse(protocol.RefusalUnavailable, "round %d has not executed the action, which is outdated or "+
+			"exceeds the hospital's actions for a round", payload.Round)
+	}
+}
