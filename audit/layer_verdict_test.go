@@ -8,12 +8,45 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
+
+func fetchLog(source *nodetest.Validator) []byte {
+	request := protocol.Request{Operation: protocol.GetEntries, End: math.MaxInt64}
+	return joinLines(source.Call(source.Key, request).Entries)
+}
+
+// The new record of the workstation is logged between its contribution and the verdict.
+func TestVerdictIsValidAfterTheGuiltyHospitalChangesItsWorkstation(t *testing.T) {
+	t.Parallel()
+	newKey := identity.NewKeyFromSeed([32]byte{1}).GetPublicKey()
+	for name, action := range map[string]*governance.Action{
+		"revoked": {Revoke: []string{"workstation-3"}},
+		"new key": {Enroll: []governance.Enrollment{{Name: "workstation-3", Key: newKey, MaxSampleCount: 1}}},
+	} {
+		cluster := nodetest.NewCluster(t, 4, 1, nodetest.InvestigateEveryRound)
+		cluster.CheckIn(cluster.Workstations...)
+		cluster.Mask(cluster.Workstations[:3]...)
+		cluster.Workstations[3].MaskGarbage(0, 1)
+		cluster.Validators[3].SubmitAction(action)
+		cluster.Upload(cluster.Workstations...)
+		cluster.WaitForInvestigation(1)
+		log := fetchLog(cluster.Validators[0])
+		if !regexp.MustCompile(`(?s)"type":"workstation".*"type":"verdict"`).Match(log) {
+			t.Fatalf("%s: the log has no verdict after a workstation entry", name)
+		}
+		err := applyRules(&Genesis{parsed: cluster.Genesis}, log)
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
 
 // The forgeries pass only through the rules, as for a log that a faulty quorum has signed.
 func TestVerdictNeedsAFalseCommitmentThatTheWorkstationSigned(t *testing.T) {
@@ -31,9 +64,7 @@ func TestVerdictNeedsAFalseCommitmentThatTheWorkstationSigned(t *testing.T) {
 		evidence = nodetest.ListEntries[auditlog.Evidence](cluster.Validators[0], auditlog.TypeEvidence)
 	}
 	cluster.RunRound(cluster.Workstations[:3]...)
-	source := cluster.Validators[0]
-	request := protocol.Request{Operation: protocol.GetEntries, End: math.MaxInt64}
-	log := joinLines(source.Call(source.Key, request).Entries)
+	log := fetchLog(cluster.Validators[0])
 	genesis := &Genesis{parsed: cluster.Genesis}
 	requireSuccess(t, applyRules(genesis, log))
 

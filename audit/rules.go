@@ -218,15 +218,17 @@ func (state *ledgerState) checkPosition(header auditlog.Header) error {
 }
 
 func (state *ledgerState) enrollWorkstation(record *auditlog.Workstation) error {
-	id := uint32(len(state.workstations))
-	if previous := state.workstations[record.Workstation]; previous != nil {
-		if previous.Hospital != record.Hospital {
-			return fmt.Errorf("workstation %q moves from hospital %q to %q",
-				record.Workstation, previous.Hospital, record.Hospital)
-		}
-		id = previous.id
+	previous := state.workstations[record.Workstation]
+	switch {
+	case previous == nil:
+		state.workstations[record.Workstation] = &enrollment{id: uint32(len(state.workstations)), Workstation: *record}
+	case previous.Hospital != record.Hospital:
+		return fmt.Errorf("workstation %q moves from hospital %q to %q",
+			record.Workstation, previous.Hospital, record.Hospital)
+	default:
+		// The last credit stays, because a verdict on it may follow in the next round.
+		previous.Workstation = *record
 	}
-	state.workstations[record.Workstation] = &enrollment{id: id, Workstation: *record}
 	return nil
 }
 
