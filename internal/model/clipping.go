@@ -33,7 +33,9 @@ func (update *update) clipTensors() {
 	}
 	squaredNorms := make([]float64, len(update.tensors)+1)
 	for index, tensor := range update.tensors {
-		squaredNorms[getGroupIndex(index)] += tensor.squaredNorm / (tensor.limit * tensor.limit)
+		if tensor.isEncoded() { // Any other tensor may have the limit 0.
+			squaredNorms[getGroupIndex(index)] += tensor.squaredNorm / (tensor.limit * tensor.limit)
+		}
 	}
 	updateLength := update.manifest.GetUpdateLength(update.encoding.Metrics)
 	maxNorm := update.encoding.getMaxRelativeNorm(update.weight, updateLength)

@@ -33,7 +33,7 @@ func TestLimitFollowsTheTensorsLevelOrElseItsValues(t *testing.T) {
 
 func TestOnlyTheLargestTensorIsClippedUnlessTheLimitIsFixed(t *testing.T) {
 	buildModel := func(a, b float64) []byte {
-		return buildFile(nil, newF32("a", a), newF32("b", b), newF32("c", 0), newF32("d", 0))
+		return buildFile(nil, newF32("a", a), newF32("b", b), newF32("c", 0), newF32("d", 0), newCounter("kept", 0))
 	}
 	manifest, global := inferModel(buildModel(0, 0))
 	const limit = limitHeadroom * 2
