@@ -119,11 +119,16 @@ func TestCatchingUpDoesNotOverloadTheDownlink(t *testing.T) {
 
 func TestFaultyClaimantsCannotLengthenTheFetchTimeout(t *testing.T) {
 	const threshold = 3
-	var window fetchWindow
+	window := fetchWindow{requestedBytes: 1 << 20}
+	expected := window.getTimeout(time.Second)
 	for _, claimant := range slices.Repeat([]*peer{{}, {}, nil}, 10) {
 		window.recordTimeout(claimant, threshold)
 	}
-	if timeout := window.getTimeout(time.Second); timeout != time.Second {
-		t.Errorf("the timeout is %v after timeouts of two claimants, expected 1s", timeout)
+	if timeout := window.getTimeout(time.Second); timeout != expected {
+		t.Errorf("the timeout is %v after timeouts of two claimants, expected %v", timeout, expected)
+	}
+	window.recordTimeout(&peer{}, threshold)
+	if timeout := window.getTimeout(time.Second); timeout <= expected {
+		t.Errorf("the timeout is %v after timeouts of three sources, expected more than %v", timeout, expected)
 	}
 }

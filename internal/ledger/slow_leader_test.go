@@ -91,6 +91,7 @@ func TestFaultyVotersCannotDeposeHonestLeadersWithoutEnd(t *testing.T) {
 			firstCount := cluster.countTerms(order[0], time.Second, duration)
 			// Once a slow term is forgotten, one more leader is replaced, and the faulty ones may follow it.
 			laterCount := cluster.countTerms(order[0], time.Second, duration)
+			t.Logf("firstCount=%d, laterCount=%d", firstCount, laterCount)
 			if firstCount == 0 || firstCount > 2*validatorCount || laterCount > faultyCount+1 {
 				t.Errorf("%d terms end in the first %v and %d in the next, expected 1 to %d and at most %d",
 					firstCount, duration, laterCount, 2*validatorCount, faultyCount+1)

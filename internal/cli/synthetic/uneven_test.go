@@ -45,8 +45,10 @@ func averageByWeight(models []trainedModel) []byte {
 func TestUnevenSitesNeedAtMostFifteenPercentMoreRounds(t *testing.T) {
 	plain, encoded := newFederation(), newFederation()
 	roundCount := 7
+	maxClippedShare := 0.02
 	if *isFullCount {
 		roundCount = 20
+		maxClippedShare = 0.05 // The measured share is 0.033 (journal/clipping-and-noise.md).
 	}
 	plain.workstationCount = 40
 	encoded.workstationCount = 40
@@ -79,7 +81,7 @@ func TestUnevenSitesNeedAtMostFifteenPercentMoreRounds(t *testing.T) {
 	expected := requireValue(MeasureAccuracy(plain.global, plain.hospitalCount))
 	actual := requireValue(MeasureAccuracy(encoded.global, plain.hospitalCount))
 	t.Logf("accuracy=%.3f, plain accuracy=%.3f, clippedShare=%.3f", actual, expected, clippedShare)
-	if actual < expected || clippedShare > 0.05 {
-		t.Error("expected at least the plain accuracy, and at most 5% of the weight clipped")
+	if actual < expected || clippedShare > maxClippedShare {
+		t.Errorf("expected at least the plain accuracy, and a clippedShare of at most %g", maxClippedShare)
 	}
 }

@@ -94,6 +94,7 @@ func TestQuotaIsPerSenderAndYieldsToBlocks(t *testing.T) {
 func TestPoolIsBoundedAndDrains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pool := NewPool(0, 1)
+		heldBytes := map[account]int{}
 		for identifier := range rapid.IntRange(0, 100).Draw(t, "payloadCount") {
 			bodyBytes := rapid.SampledFrom([]int{0, 300, 1 << 20, len(largestBody)}).Draw(t, "bodyBytes")
 			payload := protocol.Payload{
@@ -101,14 +102,15 @@ func TestPoolIsBoundedAndDrains(t *testing.T) {
 				Author: identity.ValidatorIndex(rapid.Uint16Range(0, 3).Draw(t, "author")),
 				Body:   largestBody[:bodyBytes],
 			}
-			addValid(pool, identifier, payload, rapid.IntRange(1, 3).Draw(t, "sender"))
-		}
-		heldBytes := 0
-		for entry := range pool.IteratePending() {
-			heldBytes += len(entry.Payload.Body)
-		}
-		if heldBytes > 3*2*(QuotaBodyBytes+len(largestBody)) {
-			t.Fatalf("3 senders with 2 accounts each made the pool hold %d bytes", heldBytes)
+			sender := rapid.IntRange(1, 3).Draw(t, "sender")
+			charged := account{sender: sender, isRelayed: sender != int(payload.Author)}
+			_, isHeld := addValid(pool, identifier, payload, sender)
+			if isHeld != (heldBytes[charged] < QuotaBodyBytes) {
+				t.Fatalf("isHeld=%t with %d bytes of %+v in the pool", isHeld, heldBytes[charged], charged)
+			}
+			if isHeld {
+				heldBytes[charged] += bodyBytes
+			}
 		}
 		for height := uint64(1); pool.FindOldest(nil) != nil; height++ {
 			references, blockBytes := pool.SelectReferences(nil), 0

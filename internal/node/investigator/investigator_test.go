@@ -268,3 +268,16 @@ func TestCheckInNeedsOnePolynomialForEachLayerAndTheSeed(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundWithOnlyGuiltyCheckInsIsAborted(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 4, 1, nodetest.InvestigateEveryRound)
+	runGarbageRound(cluster, 0, 1)
+	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted, "hospital-3")
+	cluster.CheckIn(cluster.Workstations[3])
+	cluster.WaitForAll("round 3", func(validator *nodetest.Validator) bool {
+		return validator.Node.GetStatus().Round == 3
+	})
+	cluster.RunFor(time.Second)
+	cluster.RunRound(cluster.Workstations[:3]...)
+}

@@ -194,6 +194,21 @@ func TestFlippedBitGivesNoEvidence(t *testing.T) {
 	}
 }
 
+func TestFlippedBitInASketchGivesNoCommitment(t *testing.T) {
+	for flippedIndex := -1; flippedIndex < 4; flippedIndex++ {
+		sketches := []normproof.Sketch{{10}, {20}, {70}, {40}}
+		var expected error
+		if flippedIndex >= 0 {
+			sketches[flippedIndex][5] ^= 1
+			expected = ErrMemoryFault
+		}
+		_, _, err := commitLayers(testChallenge, deriveSecrets(0), sketches)
+		if !errors.Is(err, expected) {
+			t.Errorf("flippedIndex=%d: error is %v, expected %v", flippedIndex, err, expected)
+		}
+	}
+}
+
 func TestFalseInputsConvictNobody(t *testing.T) {
 	for name, alter := range map[string]func(*OpenedLayer){
 		"mask key":       func(opened *OpenedLayer) { opened.MaskKey[1]++ },

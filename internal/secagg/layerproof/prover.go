@@ -69,25 +69,35 @@ func (prover *Prover) CreateEvidence(challenge wire.Digest, masked []uint32) (*E
 	projection := projection{prover.member.Layout, challenge}
 	sketches := projection.computeSketches(projection.listRows(prover.layers[0]), projection.listRows(prover.layers[1]),
 		projection.listRows(masked), projection.listRows(masked, prover.layers[:]...))
-	evidence := &Evidence{Statement: Statement{MemberDigest: prover.member.ComputeDigest()}, MaskedSketch: sketches[2]}
-	maskSketch := evidence.MaskedSketch.Subtract(sketches[3])
-	var openings []normproof.Opening
-	for layer := range prover.layers {
-		opening := newOpening(challenge, layer, &prover.secrets, sketches[layer])
-		// The second computation takes the layer's sketch from the three others, so no single fault affects both.
-		repeated := newOpening(challenge, layer, &prover.secrets, maskSketch.Subtract(sketches[1-layer]))
-		evidence.Statement.Commitments[layer] = opening.ComputeCommitment()
-		if evidence.Statement.Commitments[layer] != repeated.ComputeCommitment() {
-			return nil, fmt.Errorf("%w: two computations of commitment %d differ", ErrMemoryFault, layer)
-		}
-		openings = append(openings, opening)
+	openings, commitments, err := commitLayers(challenge, &prover.secrets, sketches)
+	if err != nil {
+		return nil, err
 	}
 	// The inputs are checked after their use, so that the check covers a bit that flipped at any time before it.
 	if err := prover.checkInputs(masked); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMemoryFault, err)
 	}
+	evidence := &Evidence{Statement: Statement{prover.member.ComputeDigest(), commitments}, MaskedSketch: sketches[2]}
 	evidence.Proof = normproof.CreateProof(evidence.buildStatement(challenge, prover.member.Budget), openings)
 	return evidence, nil
+}
+
+// commitLayers computes each commitment twice. sketches are those of the two layers, the masked update and the update.
+func commitLayers(
+	challenge wire.Digest, secrets *escrow.Secrets, sketches []normproof.Sketch,
+) (openings []normproof.Opening, commitments [escrow.MaxMaskLayerCount]normproof.Commitment, err error) {
+	maskSketch := sketches[2].Subtract(sketches[3])
+	for layer := range commitments {
+		opening := newOpening(challenge, layer, secrets, sketches[layer])
+		// The second computation takes the layer's sketch from the three others, so no single fault affects both.
+		repeated := newOpening(challenge, layer, secrets, maskSketch.Subtract(sketches[1-layer]))
+		commitments[layer] = opening.ComputeCommitment()
+		if commitments[layer] != repeated.ComputeCommitment() {
+			return nil, commitments, fmt.Errorf("%w: two computations of commitment %d differ", ErrMemoryFault, layer)
+		}
+		openings = append(openings, opening)
+	}
+	return openings, commitments, nil
 }
 
 func (prover *Prover) checkInputs(masked []uint32) error {
