@@ -1,5 +1,6 @@
 """Trains the examples on a running consortium, from a copy outside the checkout."""
 
+import itertools
 import json
 import math
 import os
@@ -36,8 +37,9 @@ def train_example(name: str, round_count: int, command: list[str]) -> Any:
     flags = ["--model", "model", "--rounds", str(round_count), "--output", output_path, "--directory", "consortium"]
     subprocess.run(["fedledger", "demo", *flags, "--", "sh", "-c", CAPTURE_SCRIPT, "sh", *command], check=True)
     manifest = json.loads(subprocess.check_output(["fedledger", "model", "inspect", "--json", "model"]))
+    possible_levels = np.zeros((1, sum(spec["rule"] == "averaged" for spec in manifest["tensors"])))
     for round_number in range(1, round_count + 1):
-        check_round(round_number, manifest["tensors"])
+        possible_levels = check_round(round_number, manifest["tensors"], possible_levels)
     evaluation = json.loads(subprocess.check_output(["python", "evaluate.py", output_path]))
     print(evaluation)
     return evaluation
@@ -60,16 +62,29 @@ def compute_noise_variances(difference: Any, trained: Any) -> Any:
     return variances * (1 - tails - bounds * np.sqrt(2 / np.pi) * np.exp(-(bounds**2) / 2) + tails * bounds**2)
 
 
-def compute_first_limit(values: Any, tensor_count: int) -> Any:
-    """Return a tensor's limit in round 1, which follows from its values alone."""
-    norm = np.linalg.norm(values.astype(np.float64)) * np.sqrt(min(1, 4096 / values.size))
-    return 2 * np.sqrt(tensor_count) * np.exp2(np.ceil(np.log2(norm or 1)))
+def round_up_norms(norms: Any) -> Any:
+    """Return the next power of two of each norm, and 0 for 0."""
+    return np.exp2(np.ceil(np.log2(np.maximum(norms, 2.0**-40)))) * (norms > 0)
 
 
-def compute_first_factors(previous: Any, trained: Any, names: list[str]) -> Any:
-    """Return the clipping factor of each tensor in round 1."""
-    limits = [compute_first_limit(previous[name], len(names)) for name in names]
-    norms = np.array([np.linalg.norm(trained[name].astype(np.float64) - previous[name]) for name in names]) / limits
+def compute_limits(tensors: list[Any], levels: Any) -> Any:
+    """Return the limit of each tensor. For the level 0, it follows from the tensor's values."""
+    norms = [np.linalg.norm(values.astype(np.float64)) * np.sqrt(min(1, 4096 / values.size)) or 1 for values in tensors]
+    default_levels = np.minimum(round_up_norms(np.array(norms)), levels.max() or np.inf)
+    return 2 * np.sqrt(len(tensors)) * np.where(levels > 0, levels, default_levels)
+
+
+def adapt_level(level: float, reports: Any) -> float:
+    """Return a tensor's next level, given the reports of a quorum with f = 1."""
+    reports = np.sort(reports[reports > 0])
+    if len(reports) < 2:
+        return level
+    target = np.clip(level or 1, *sorted([reports[1], reports[-2]]))
+    return float(np.clip(target, level / 2, level * 2) if level else target)
+
+
+def compute_factors(norms: Any) -> Any:
+    """Return the clipping factor of each tensor, given the norm of its differences divided by its limit."""
     low, high = 0.0, 1.0
     for _ in range(60):
         middle = (low + high) / 2
@@ -77,8 +92,18 @@ def compute_first_factors(previous: Any, trained: Any, names: list[str]) -> Any:
     return low / np.maximum(norms, low)
 
 
-def check_round(round_number: int, specs: list[Any]) -> None:
-    """Require that the next model is the mean of the clipped updates, with the documented noise."""
+def matches_clipping(factors: Any, relative_norms: Any) -> bool:
+    # An update that its noise takes beyond the budget is scaled down with that noise, most in a small model.
+    scalings = factors / compute_factors(relative_norms)
+    return bool(0.5 < scalings[0] < 1 + 1e-6 and np.allclose(scalings, scalings[0], rtol=1e-6))
+
+
+def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> Any:
+    """Require that the next model is the mean of the clipped updates, with the documented limits and noise.
+
+    The levels depend on which quorum reports first, so possible_levels has one row for each outcome. The result is
+    possible_levels of the next round.
+    """
     paths = [f"trained-{round_number}-{index}" for index in range(WORKSTATION_COUNT)]
     counts = [int(safetensors.safe_open(path, "numpy").metadata()["fedledger.sample_count"]) for path in paths]
     assert len(set(counts)) == WORKSTATION_COUNT, "the split must be uneven"
@@ -88,17 +113,30 @@ def check_round(round_number: int, specs: list[Any]) -> None:
         if spec["rule"] == "kept":
             np.testing.assert_array_equal(following[spec["name"]], previous[spec["name"]], strict=True)
 
+    updates = [safetensors.numpy.load_file(path) for path in paths]
+    records = [
+        json.loads(Path(f"consortium/workstations/{index}/rounds/{round_number:09}.json").read_text())
+        for index in range(WORKSTATION_COUNT)
+    ]
+    all_factors = np.array(
+        [[record["clipping"].get("tensor_factors", {}).get(name, 1) for name in names] for record in records]
+    )
+    tensors = [previous[name] for name in names]
+    norms = np.array(
+        [[np.linalg.norm(update[name].astype(np.float64) - previous[name]) for name in names] for update in updates]
+    )
+    possible_levels = [
+        levels
+        for levels in possible_levels
+        if math.isclose(records[0]["result"].get("norm_limit", 0), 2 * np.sqrt(len(names)) * levels.max(), rel_tol=1e-6)
+        and all(map(matches_clipping, all_factors, norms / compute_limits(tensors, levels)))
+    ]
+    assert possible_levels, f"no documented levels give the limit and the clipping factors of round {round_number}"
+    limits = np.max([compute_limits(tensors, levels) for levels in possible_levels], axis=0)
+
     steps: dict[str, Any] = dict.fromkeys(names, 0.0)
     variances: dict[str, Any] = dict.fromkeys(names, 0.0)
-    for index, path in enumerate(paths):
-        update = safetensors.numpy.load_file(path)
-        record = json.loads(Path(f"consortium/workstations/{index}/rounds/{round_number:09}.json").read_text())
-        factors = np.array([record["clipping"].get("tensor_factors", {}).get(name, 1) for name in names])
-        if round_number == 1:
-            # An update that its noise takes beyond the budget is scaled down with that noise, most in a small model.
-            scalings = factors / compute_first_factors(previous, update, names)
-            assert 0.5 < scalings[0] < 1 + 1e-6
-            np.testing.assert_allclose(scalings, scalings[0], rtol=1e-6)
+    for index, (update, factors) in enumerate(zip(updates, all_factors, strict=True)):
         print(f"round {round_number}, {counts[index]} samples: smallest clipping factor {factors.min():.2g}")
         for name, factor in zip(names, factors * counts[index] / sum(counts), strict=True):
             trained = update[name].astype(np.float64)
@@ -106,15 +144,13 @@ def check_round(round_number: int, specs: list[Any]) -> None:
             variances[name] += factor**2 * compute_noise_variances(trained - previous[name], trained)
 
     errors = {}
-    for name in names:
+    for name, limit in zip(names, limits, strict=True):
         values = previous[name].astype(np.float64).ravel()
         expected = values + steps[name]
         if name.endswith("running_var"):
             expected = np.maximum(expected, values / 4)
         # Rounding to integers and to the dtype exceeds the noise in a tensor that has hardly changed.
-        if round_number == 1:
-            limit = compute_first_limit(values, len(names))
-            variances[name] += WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
+        variances[name] += WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
         variances[name] += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
         errors[name] = (following[name].ravel() - expected) / np.sqrt(variances[name])
         np.testing.assert_array_less(np.abs(errors[name]), 7, err_msg=name)
@@ -123,6 +159,12 @@ def check_round(round_number: int, specs: list[Any]) -> None:
     noise, step = (np.concatenate([arrays[name] for name in names]) for arrays in (errors, steps))
     assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
     assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
+    next_levels = [
+        list(map(adapt_level, levels, np.transpose(reports)))
+        for levels in possible_levels
+        for reports in itertools.combinations(round_up_norms(norms), WORKSTATION_COUNT - 1)
+    ]
+    return np.unique(next_levels, axis=0)
 
 
 def test_flower_client_matches_central_training() -> None:
