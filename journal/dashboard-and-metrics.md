@@ -71,3 +71,44 @@ contributions while pay is by samples: a hospital with 6 samples had a bar three
 
 Now any uncaught exception fails any browser test, and a failed panel raises a notice and leaves the others. One test
 walks validator processes through the ledger's states, and compares the page with an auditor's statement.
+
+## Naming the hospital that a round waited for
+
+One upload beside a validator made a round of 11 s take 43 s, and no log, metric or `doctor` check said where or why.
+
+| Option | Verdict |
+|---|---|
+| Each gateway states its own times in its heartbeat | Not built. The slow hospital would be its own witness |
+| The hospital of the last finalized batch | Not built. It misses the worst case, a gateway that holds the grace period and never gets its batch certified. With a `round_period` it also blames slow trainers for whom nobody waited |
+| One culprit for each round | Not built. Of 2,400 workstations one is nearly always absent, and that wait of 30 s would hide a slow link's 10 s |
+| **For each step, the last active hospital against the median one, and separately the wait for missing workstations** | Chosen. It uses only blocks and existing heartbeats |
+
+The first threshold, 1 s, hid the replacement of a dead leader, which takes 0.5 s. It is 0.25 s.
+
+The uplink's limit is the condition of the credit promise: a batch within `grace_period`. The downlink's is derived on
+paper. The limits of 250 ms for a sync and 20% of steal are judgments, and no run has exceeded them. Steal is divided by
+the demanded CPU time, because a share of wall time would vanish in a round that is mostly idle.
+
+One run of 7 validators in network namespaces, with 2,500,000 parameters and CUBIC, on a busy machine:
+
+| Link | `doctor`: uplink, downlink | Its verdict | Wait in another validator's record |
+|---|---|---|---|
+| 12 Mbit/s | 13.7, 11.3 | Warning: the uplink needs 17.8 | `upload`, 13.2 and 12.5 s in two rounds |
+| 100 | 91, 103 | ok | None |
+| 1,000 | 1,001; assumed | ok | None |
+
+## Phones, keyboards and 600 hospitals
+
+With a name of 49 characters, the tables with the reasons scrolled sideways at every width from 320 to 1,280 pixels, and
+the receipt field was 149 presses of Tab away. Names now wrap, rows wrap on narrow screens, the table of rounds is one
+Tab stop with arrow keys, and the page's first link leads to the field. Container style queries fitted each table
+exactly, but one media query does nearly as well and needs no recent browser.
+
+With test data for 600 hospitals, 24,000 workstations and 28 rounds, `/api/state` has 312 KB and takes 17 ms (60
+hospitals: 79 KB, 3 ms), and Chromium renders it in about 100 ms. That check found that members counted toward the
+quorum in a status.
+
+The demo's metric makes its update ten times as long. With 10 validators, 400 workstations and 4 rounds, the demo took
+61 core-seconds instead of 54 (one run each, with other changes between them). The reported accuracy was 0.676 where the
+held-out one was 0.671. A range of 0.5 to 1 was wrong: clamping turned 0.507 into 0.533. Evaluating all scans also
+lengthened the training run from which the demo derives its deadline, so a workstation evaluates a fifth.

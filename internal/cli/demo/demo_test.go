@@ -3,6 +3,7 @@ package demo_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
@@ -12,7 +13,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/testing/browser"
 	"tavora.example/fedledger/internal/testing/clitest"
 )
 
@@ -70,6 +74,26 @@ func TestDemoAcceptsAServerOptimizer(t *testing.T) {
 	if err != nil || !regexp.MustCompile(`(?m)^ +1 .* not compared: fedavgm`).Match(output) {
 		t.Errorf("error is %v, expected a round that is not compared with the mean:\n%s", err, output)
 	}
+}
+
+func TestDemoDashboardDrawsTheAccuracyCurve(t *testing.T) {
+	t.Parallel()
+	ctx := browser.Start(t)
+	command := newDemoCommand(t, t.TempDir(), "--validators", "4", "--workstations", "20", "--rounds", "1000")
+	stdout, err := command.StdoutPipe()
+	if err := errors.Join(err, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = errors.Join(command.Process.Signal(os.Interrupt), command.Wait()) }()
+	var url string
+	for scanner := bufio.NewScanner(stdout); url == "" && scanner.Scan(); {
+		_, url, _ = strings.Cut(scanner.Text(), "Dashboard of hospital-0: ")
+	}
+	if err := chromedp.Do(ctx, chromedp.Navigate(url)); err != nil {
+		t.Fatal(err)
+	}
+	browser.WaitForText(ctx, t, "#metric-0 circle:nth-of-type(2)", "Model of round")
+	browser.WaitForText(ctx, t, "#evaluation-note", "Best accuracy: 0.")
 }
 
 func TestInterruptStopsAllValidators(t *testing.T) {

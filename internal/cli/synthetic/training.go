@@ -14,23 +14,24 @@ import (
 )
 
 const (
-	// Metrics is the setting that declares what TrainLocal reports. Guessing has an accuracy of 0.5.
-	Metrics = "accuracy:0.5:1"
+	// Metrics is the setting that declares what TrainLocal reports.
+	Metrics = "accuracy:0:1"
 
-	epochsPerRound   = 3
-	heldOutScanCount = 12_000 // the standard error of an accuracy is under 0.5 points
+	epochsPerRound     = 3
+	evaluatedScanCount = 250
+	heldOutScanCount   = 12_000 // the standard error of an accuracy is under 0.5 points
 )
 
 // TrainLocal trains global for one round on the scans of one workstation, on one core, and returns the trained file.
-// That reports the accuracy of global on the same scans. They depend only on hospital and workstation; seed selects
-// their order.
+// That reports the accuracy of global on some of those scans. They depend only on hospital and workstation; seed
+// selects their order.
 func TrainLocal(global []byte, hospital, workstation int, seed uint64) ([]byte, error) {
 	network, err := decodeNetwork(global)
 	if err != nil {
 		return nil, err
 	}
 	scans := generateTrainingScans(hospital, workstation)
-	accuracy := float64(network.countCorrectDiagnoses(scans)) / float64(len(scans))
+	accuracy := float64(network.countCorrectDiagnoses(scans[:evaluatedScanCount])) / evaluatedScanCount
 	random := newRandom(shuffleStream, seed, uint64(hospital), uint64(workstation))
 	for range epochsPerRound {
 		network.trainEpoch(scans, random)

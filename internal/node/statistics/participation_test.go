@@ -25,7 +25,9 @@ func TestInspectionDistinguishesDropoutFromAbsence(t *testing.T) {
 	cluster.Mask(cluster.Workstations[2:]...)
 	cluster.Upload(cluster.Workstations[2:]...)
 	actual := waitForParticipation(cluster, 1)
-	expected := []statistics.WorkstationState{statistics.StateAbsent, statistics.StateOnRoster, statistics.StateCredited}
+	expected := []statistics.WorkstationState{
+		statistics.StateAbsent, statistics.StateOnRoster, statistics.StateCredited,
+	}
 	if actual.IsIdle || !slices.Equal(actual.States[:3], expected) {
 		t.Errorf("round 1 is %+v, expected states that start with %v", actual, expected)
 	}
@@ -52,7 +54,8 @@ func TestInspectionShowsIdleRoundAndSuspension(t *testing.T) {
 		t.Errorf("round 1 is %+v, expected an idle round", ended)
 	}
 	actual := cluster.Validators[0].Node.Inspect().CurrentRound.States[1:3]
-	if expected := []statistics.WorkstationState{statistics.StateSuspended, statistics.StateAbsent}; !slices.Equal(actual, expected) {
+	expected := []statistics.WorkstationState{statistics.StateSuspended, statistics.StateAbsent}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("states are %v, expected %v", actual, expected)
 	}
 }

@@ -104,7 +104,9 @@ var conditionTests = map[string]struct {
 	"others are missing": {
 		func(ledger *testLedger) {
 			ledger.members.Hospitals[6].IsSuspended = true
-			ledger.uncreditedStates = map[int]statistics.WorkstationState{5: statistics.StateAbsent, 6: statistics.StateSuspended}
+			ledger.uncreditedStates = map[int]statistics.WorkstationState{
+				5: statistics.StateAbsent, 6: statistics.StateSuspended,
+			}
 			ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 		},
 		map[string]string{

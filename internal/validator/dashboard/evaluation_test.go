@@ -45,7 +45,8 @@ func TestEvaluationsInBrowser(t *testing.T) {
 	ctx := browser.Start(t)
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(newEvaluatedLedger(t).server.URL)))
 	for selector, expected := range map[string]string{
-		"#evaluation-note":                    "Best accuracy: 0.9 ± 0.031, model of round 2. Lasting drop: for 3 evaluations",
+		"#evaluation-note":                    "Best accuracy: 0.9 ± 0.031, model of round 2.",
+		"#evaluation-note.drop":               "Lasting drop: for 3 evaluations, accuracy",
 		"#metric-0 .replacement:only-of-type": "Round 7 ended with a rollback to the model of round 2",
 		"#rounds tbody tr":                    "rollback",
 		"#metric-0 circle.best":               "Model of round 2: 0.9 ± 0.031",

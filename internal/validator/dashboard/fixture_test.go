@@ -113,8 +113,9 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,
 		Models: ledger.models, Members: ledger.memberGateways,
 		CurrentRound: statistics.Participation{
-			Round:  status.Round,
-			States: slices.Repeat([]statistics.WorkstationState{statistics.StateAbsent}, len(ledger.members.Workstations)),
+			Round: status.Round,
+			States: slices.Repeat([]statistics.WorkstationState{statistics.StateAbsent},
+				len(ledger.members.Workstations)),
 		},
 	})
 }

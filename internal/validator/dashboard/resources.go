@@ -50,7 +50,7 @@ func AssessResources(status *protocol.Status) []Resource {
 		Detail: fmt.Sprintf("%.0f%% in round %d, expected at most %.0f%%",
 			100*last.StealRatio, last.Round, 100*maxStealRatio),
 		IsAtRisk: last.StealRatio > maxStealRatio,
-		Fix:      "The hypervisor withholds the cores, so batches may miss the deadline. Reserve cores for this machine.",
+		Fix:      "The hypervisor withholds cores, so batches may miss the deadline. Get dedicated cores.",
 	})
 }
 

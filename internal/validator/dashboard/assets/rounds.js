@@ -5,7 +5,7 @@ import {
   setContent, setTable,
 } from "./elements.js";
 import { describeReplacement, formatMetric } from "./evaluation.js";
-import { describeLongestWait } from "./waits.js";
+import { describeWaits } from "./waits.js";
 
 export const lossLabels = {
   dropout: "dropped out", absent: "absent", suspended: "suspended",
@@ -42,8 +42,8 @@ export function renderPastRounds(state) {
     button.tabIndex = round === (missing.round || results.at(-1).round) ? 0 : -1;
     return button;
   };
-  const listDetails = (result) => [[describeResult(result)], [describeReplacement(result)], describeLongestWait(state, result.round)]
-    .filter((parts) => parts[0]).map((parts) => createElement("div", {}, ...parts));
+  const listDetails = (result) => [describeResult(result), describeReplacement(result)].filter(Boolean)
+    .map((text) => createElement("div", {}, text)).concat(describeWaits(state, result.round, 1));
   const formatPhase = (phase) => (result) => {
     const timing = timings.find((candidate) => candidate.round === result.round);
     return timing && formatDuration(timing[`${phase}_s`]);

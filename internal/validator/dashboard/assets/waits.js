@@ -13,16 +13,17 @@ function findWaits({ status, timings }, round) {
   return status.rounds.find((record) => record.round === round).waits ?? [];
 }
 
-export function describeLongestWait(state, round) {
-  const wait = findWaits(state, round)?.[0];
-  if (!wait) return [];
-  return [`Waited ${formatDuration(wait.duration_ns / 1e9)} for `, createElement("bdi", {}, wait.hospital), `: ${stepLabels[wait.step]}.`];
+/** Returns a line for each of the maxCount longest waits of round. */
+export function describeWaits(state, round, maxCount) {
+  return (findWaits(state, round) ?? []).slice(0, maxCount).map((wait) => createElement("div", {},
+    `Waited ${formatDuration(wait.duration_ns / 1e9)} for `, createElement("bdi", {}, wait.hospital), `: ${stepLabels[wait.step]}.`));
 }
 
 export function renderWaits(state) {
   const { round } = state.missing;
   const waits = findWaits(state, round);
-  setContent("last-wait", ...describeLongestWait(state, state.results.at(-1)?.round));
+  // Some workstation is absent from most rounds, and that wait would hide the one for a slow hospital.
+  setContent("last-wait", ...describeWaits(state, state.results.at(-1)?.round, 2));
   setContent("waits-title", round ? `Waits in round ${round}` : "Waits");
   setContent("waits-note", !waits ? "known for the last 31 rounds that this validator followed" : waits.length ? "" : "none of 0.25 s or more");
   setTable("waits", waits ?? [], [
