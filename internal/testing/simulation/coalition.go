@@ -24,6 +24,8 @@ type coalition struct {
 	samples map[wire.Kind]wire.Message
 	// heartbeats holds the last true heartbeat of each member.
 	heartbeats map[*validator]wire.Message
+	// announcementTimes holds when each honest validator last sent an inventory of payloads.
+	announcementTimes map[*validator]time.Duration
 	// payloadCount and payloadBytes cover all payloads that the coalition has signed.
 	payloadCount, payloadBytes int
 	// hasSentLargeBurst limits a run to one, which takes each validator tens of megabytes.
@@ -38,7 +40,7 @@ func (world *world) startCoalition() {
 	world.coalition = &coalition{
 		world: world, random: rand.New(rand.NewPCG(world.schedule.Seed, stream)), members: members, plan: &plan{},
 		falsifier: byzantine.Falsifier{}, samples: map[wire.Kind]wire.Message{},
-		heartbeats: map[*validator]wire.Message{},
+		heartbeats: map[*validator]wire.Message{}, announcementTimes: map[*validator]time.Duration{},
 	}
 }
 

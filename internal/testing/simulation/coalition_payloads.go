@@ -65,8 +65,6 @@ func (coalition *coalition) startBurst(random *rand.Rand) {
 	delay := world.drawBurstDelay(random)
 	if started.interval > 0 {
 		delay = 0
-		// A censor that has nothing else to propose is replaced at once, so it waits for the first of these payloads.
-		coalition.plan.isCensorshipDeferred = true
 	}
 	begin := func() {
 		if isLarge && !coalition.hasSentLargeBurst && started.round == uint64(len(world.history.rounds)) {
@@ -86,15 +84,20 @@ func (coalition *coalition) startBurst(random *rand.Rand) {
 	}
 }
 
-// precedeUpload starts the burst that is aimed at the next upload of site, if any. A real coalition would know the
-// training time from earlier rounds, so here the training lasts until the burst has begun to spread.
-func (coalition *coalition) precedeUpload(uploader *actor, site *validator) {
+// precedeCertificate starts the burst that is aimed at the next batch of site, if any. A real coalition would predict
+// that batch from earlier rounds. Here its countersignature waits instead, until site announces the burst to its peers.
+func (coalition *coalition) precedeCertificate(signer *actor, site *validator) {
 	plan := coalition.plan
-	if begin := plan.beginAimedBurst; begin != nil && site == plan.victims[0] {
-		plan.beginAimedBurst = nil
-		uploader.RunAfter(0, begin)
-		uploader.sleep(ledger.DefaultViewTimeout / 2)
+	if plan.beginAimedBurst == nil || site != plan.victims[0] {
+		return
 	}
+	signer.RunAfter(0, plan.beginAimedBurst)
+	plan.beginAimedBurst = nil
+	earliest := signer.Elapsed + ledger.DefaultViewTimeout/2
+	for coalition.announcementTimes[site] < earliest && signer.Elapsed < earliest+ledger.DefaultViewTimeout {
+		signer.sleep(signer.schedule.MaxLatency / 2)
+	}
+	signer.sleep(signer.schedule.MaxLatency / 2)
 }
 
 // drawBurstDelay aims at the honest payloads, which come at the start of a phase, at its deadline and after its

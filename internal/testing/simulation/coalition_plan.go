@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -21,7 +22,7 @@ type plan struct {
 	// servesNoPayloads keeps the members from announcing payloads and answering requests for them or for blocks.
 	// withholdsPayloads keeps them from broadcasting their own.
 	servesNoPayloads, withholdsPayloads bool
-	// beginAimedBurst, if not nil, waits for an upload at the first victim.
+	// beginAimedBurst, if not nil, waits for a batch of the first victim.
 	beginAimedBurst func()
 	// victims is the subset of the other validators that a rule may single out. It is not empty.
 	victims []*validator
@@ -56,14 +57,19 @@ func (coalition *coalition) enterPhase() {
 	if coalition.plan.victims == nil || random.IntN(3) > 0 {
 		coalition.startPlan(random)
 	}
-	if random.Float64() < coalition.plan.intensity {
+	// A burst may spend the quotas of its round, so a second one in that round would be void.
+	round := uint64(len(history.rounds))
+	roundRandom := rand.New(rand.NewPCG(coalition.world.schedule.Seed, uint64(newMilestone(round, 0))))
+	burstPhase := drawElement(roundRandom, protocol.PhaseCheckIn, protocol.PhaseCheckIn,
+		protocol.PhaseSubmit, protocol.PhaseSubmit, protocol.PhaseRecovery)
+	if history.milestone == newMilestone(round, burstPhase) && random.Float64() < 2*coalition.plan.intensity {
 		coalition.startBurst(random)
 	}
 }
 
 func (coalition *coalition) startPlan(random *rand.Rand) {
 	others := coalition.drawOthers(random)
-	intensity := drawElement(random, 0.05, 0.05, 0.4, 0.9)
+	intensity := drawElement(random, 0.05, 0.05, 0.4, 0.9, 0.9)
 	started := &plan{
 		intensity:         intensity,
 		victims:           others[:drawElement(random, 1, 1+random.IntN(len(others)))],
@@ -74,6 +80,8 @@ func (coalition *coalition) startPlan(random *rand.Rand) {
 		servesNoPayloads:  random.Float64() < intensity,
 		withholdsPayloads: random.Float64() < intensity/3,
 	}
+	// A censor that has nothing else to propose is replaced at once, so most wait for a burst.
+	started.isCensorshipDeferred = random.IntN(5) > 0
 	coalition.plan = started
 	// Most lies in signed messages get their sender banned, which ends the other tactics.
 	kindRate := drawElement(random, 0.1, 0.3, 1)

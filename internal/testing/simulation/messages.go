@@ -94,6 +94,8 @@ func (process *process) checkMessage(message wire.Message) {
 				process.checkPayload(&payload)
 			}
 		}
+	case ledger.KindInventory:
+		process.world.coalition.announcementTimes[process.validator] = process.world.Elapsed
 	case wire.KindCheckpointSignature:
 		process.checkCheckpointSignature(decode[checkpoint.Signature](message.Header))
 	case wire.KindAcknowledgement:

@@ -236,6 +236,9 @@ func (current *participation) uploadUpdate(opened *connection) *protocol.Respons
 		if !isOpen {
 			return protocol.Refuse(protocol.RefusalUnavailable, "withdrawn")
 		}
+		if current.isLive() {
+			opened.coalition.precedeCertificate(opened.actor, current.home)
+		}
 		var err error
 		request, err = current.update.Countersign(response.Commitment)
 		requireNoError(err, "countersign a batch")

@@ -90,7 +90,6 @@ func (current *participation) corruptShares(world *world, opening *submission.Op
 }
 
 func (current *participation) misbehaveAtUpload(actor *actor) {
-	actor.coalition.precedeUpload(actor, current.home)
 	switch previous := current.previous; {
 	case current.fault == workstationIsLate:
 		actor.sleep(time.Duration(actor.schedule.Settings.SubmitTimeout) - drawDuration(actor.random, time.Millisecond,
