@@ -70,6 +70,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Workstation failover](workstation-failover.md) | The selection of a gateway, by [failover-state-machine.md](failover-state-machine.md); needing f+1 refusals behind a firewall, by [firewalled-workstations.md](firewalled-workstations.md) |
 | [Failover as a state machine](failover-state-machine.md) | |
 | [The standby gateway](standby-gateway.md) | |
+| [The light gateway](light-gateway.md) | |
 | [Failover and takeover on 60 machines](takeover-at-scale.md) | |
 | [Failover at full size is bound by one link](failover-throughput.md) | The wait for silent validators, by [failover-state-machine.md](failover-state-machine.md); the pause for guests, by [sealing-rule.md](sealing-rule.md) |
 | [When a countersigned batch is overdue](overdue-batches.md) | |

@@ -8,7 +8,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/validator"
 	"tavora.example/fedledger/internal/validator/heap"
@@ -25,7 +25,7 @@ func newValidatorCommand() *cobra.Command {
 	)
 }
 
-// newRunCommand names role only in its help. The ledger decides by the key which role the process has.
+// newRunCommand names role only in its help. The directory decides which role the process has.
 func newRunCommand(role string) *cobra.Command {
 	var options validator.Options
 	command := &cobra.Command{
@@ -34,6 +34,7 @@ func newRunCommand(role string) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			heap.Manage()
+			options.IsLightGateway = founding.IsLightGateway(options.Directory)
 			err := validator.Run(command.Context(), options)
 			if errors.Is(err, store.ErrCorrupt) && command.Context().Err() == nil {
 				command.PrintErrf("restarting to refill the records from peers, after %v\n", err)

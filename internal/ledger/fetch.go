@@ -51,7 +51,7 @@ func (timer *fetchTimer) isDue(item Locator, now time.Time, initialDelay, retryI
 func (instance *instance) fetchMissing() {
 	now, timeout := instance.host.Now(), instance.getBaseTimeout()
 	initialDelay := timeout / 4
-	if instance.isFarBehind() || instance.isStandby() {
+	if instance.isFarBehind() {
 		initialDelay = 0
 	}
 	instance.fetchBlocks(now, initialDelay, timeout/2)
@@ -96,9 +96,6 @@ func (instance *instance) getProposer() *peer {
 // If isCertified, the signers of the highest certificate take turns. A claim of height adds only the claimant's own
 // turn, so false claims cannot displace an honest source.
 func (instance *instance) selectSource(timer *fetchTimer, height uint64, isCertified bool) *peer {
-	if local := instance.findLocalSource(height); local != nil && timer.attemptCount == 1 {
-		return local
-	}
 	// The proposer gets every second retry, so that withholding signers do not cost an honest leader its term.
 	proposer := instance.getProposer()
 	if isCertified && timer.attemptCount > 1 && proposer != nil && proposer != timer.source {
@@ -114,7 +111,7 @@ func (instance *instance) selectSource(timer *fetchTimer, height uint64, isCerti
 	now := instance.host.Now()
 	return instance.ledger.peers.takeNext(func(peer *peer) bool {
 		isHolder := peer.hasExecuted(committee.Epoch, height) || isCertified && (asksAll || isSigner[peer.key])
-		// The fault limit does not cover standbys, so none of them gets a turn.
+		// The fault limit does not cover light gateways, so none of them gets a turn.
 		return isHolder && peer.isAlive(now) && !instance.isLightGateway(instance.findAuthor(peer.key))
 	})
 }

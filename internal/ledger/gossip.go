@@ -37,7 +37,7 @@ type gossip struct {
 }
 
 func (instance *instance) submitPayload(kind protocol.PayloadKind, body []byte) wire.Digest {
-	author := instance.findAuthor(instance.ledger.self)
+	author := instance.self
 	if author < 0 {
 		return wire.Digest{}
 	}

@@ -181,9 +181,6 @@ func (instance *instance) sendMessages(messages []consensus.Outgoing) {
 }
 
 func (instance *instance) updateReadiness() {
-	if !instance.ledger.isReady && instance.isStandby() {
-		instance.ledger.isReady = instance.hasStandbyCaughtUp()
-	}
 	if instance.ledger.isReady || !instance.replica.IsRecovered() {
 		return
 	}

@@ -54,7 +54,7 @@ type Config struct {
 	Application Application
 	Logger      *slog.Logger
 	Options     Options
-	// GetHospitals returns the hospitals of the executed round, with their standbys. By default there is no standby.
+	// GetHospitals returns the hospitals of the executed round, with their light gateways. By default there is none.
 	GetHospitals func() []membership.Hospital
 	// OnFork receives a verified commit proof that contradicts the executed chain. The owner must then stop passing on
 	// the ledger's messages. The default panics with a *store.Failure.
@@ -136,15 +136,14 @@ func (ledger *Ledger) NotePeer(from identity.PublicKey, epoch, height uint64) {
 	peer := ledger.peers.notePeer(ledger.self, from, ledger.config.Host.Now())
 	peer.recordClaim(epoch, height)
 	instance := ledger.instance
-	isStartingStandby := !ledger.isReady && instance.isStandby()
-	if isStartingStandby || peer.hasExecuted(instance.committee.Epoch, instance.chain.getDecidedHeight()+1) {
+	if peer.hasExecuted(instance.committee.Epoch, instance.chain.getDecidedHeight()+1) {
 		instance.advance()
 	}
 }
 
 // Submit signs a payload for the current round, broadcasts it, and retries until it is finalized or its round ends.
 // It is idempotent and keeps body. If the epoch ends first, the payload is signed again and gets a new digest.
-// Without the key of a validator or a standby, Submit does nothing and returns the zero digest.
+// Without the key of a validator, Submit does nothing and returns the zero digest.
 func (ledger *Ledger) Submit(kind protocol.PayloadKind, body []byte) wire.Digest {
 	return ledger.instance.submitPayload(kind, body)
 }
@@ -184,7 +183,7 @@ func (ledger *Ledger) IsPending(digest wire.Digest) bool {
 }
 
 // IsReady reports whether the restart rule is complete and the highest commit that it proved is executed.
-// A standby needs only to have caught up. Once true, it stays true.
+// Once true, it stays true.
 func (ledger *Ledger) IsReady() bool { return ledger.isReady }
 
 // GetStatus returns the validator's progress.

@@ -142,12 +142,10 @@ func (instance *instance) handleTick(dueAt time.Time) {
 	pacemaker.localDelay.addSample(now.Sub(dueAt), now)
 	instance.submitAccusations(now)
 	instance.queueDeferredSignatures(now.Add(-instance.getBaseTimeout()))
-	if pacemaker.hasWork || instance.isStandby() {
-		instance.announceStalePayloads(now)
-	}
 	if !pacemaker.hasWork {
 		return
 	}
+	instance.announceStalePayloads(now)
 	// Retransmissions start after half a timeout without a step, and slow down as the wait goes on.
 	lastActivity := getLater(pacemaker.retransmittedAt, pacemaker.stepSince)
 	if now.Sub(lastActivity) >= min(max(instance.getBaseTimeout()/2, lastActivity.Sub(pacemaker.stepSince)/2),

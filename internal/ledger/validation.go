@@ -47,10 +47,6 @@ func (instance *instance) handlePayloads(sender int, payloads *[]protocol.Payloa
 	if err := checkListLength(len(*payloads)); err != nil {
 		return err
 	}
-	if instance.isStandby() {
-		// A standby keeps only what blocks require. It could otherwise be made to spend its quota on relaying.
-		sender = mempool.NoSender
-	}
 	for _, payload := range *payloads { // Each entry has its own copy, so it does not keep the whole list alive.
 		if err := instance.checkPayload(&payload); err != nil {
 			return err

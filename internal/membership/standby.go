@@ -10,9 +10,9 @@ import (
 // Standby is a hospital's second gateway. It has no vote and no share key. The zero value means that there is none.
 type Standby struct {
 	Key identity.PublicKey `json:"key"`
-	// Address is the host and port at which validators dial the standby.
+	// Address is the host and port at which its workstations dial the standby.
 	Address string `json:"address"`
-	// LocalAddress, if not empty, replaces Address for the hospital's workstations and validator.
+	// LocalAddress, if not empty, replaces Address for the hospital's workstations.
 	LocalAddress string `json:"local_address,omitempty"`
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
@@ -21,15 +22,15 @@ const (
 
 // Access says who may connect during one round. It is immutable.
 type Access struct {
-	// Peers holds the address of each other validator and, for a validator, of each standby gateway.
+	// Peers holds the address of each other validator and, for a validator, "" for each light gateway.
 	Peers map[identity.PublicKey]string
 	// MaxBodyBytes bounds the body of a peer's message.
 	MaxBodyBytes int
 
-	// peerKeys lists the validators in Peers, and standbyKeys the standbys.
-	peerKeys, standbyKeys []identity.PublicKey
-	// standbyOf is nil unless this node is a standby.
-	standbyOf *membership.Hospital
+	// peerKeys lists the validators in Peers, and lightKeys the light gateways.
+	peerKeys, lightKeys []identity.PublicKey
+	// isLight reports that this process is a light gateway.
+	isLight bool
 
 	self    identity.PublicKey
 	context *round.Context
@@ -49,8 +50,10 @@ func (node *Node) updateAccess() {
 	maxSnapshotBytes := minBodyBytes + memberBytes*len(context.Membership.Workstations)
 	access := &Access{MaxBodyBytes: max(maxSnapshotBytes, maxArtifactBytes), self: node.self, context: context}
 	if node.BootstrapPeer != nil && !node.ledger.IsReady() {
-		// If both the ledger and the configuration have an address for the bootstrap peer, either may be outdated.
-		access.bootstrapPriority = 1 + int(node.Host.Now().Unix()/bootstrapPeriodSeconds%2)
+		access.bootstrapPriority = 1
+		if IsBootstrapAddressPreferred(node.Host.Now()) {
+			access.bootstrapPriority = 2
+		}
 	}
 	isSameRound := previous != nil && previous.context == context
 	access.admitsDeparted = len(context.Snapshot.Departed) > 0 &&
@@ -70,7 +73,7 @@ func (node *Node) updateAccess() {
 			access.addPeer(validator.Key, validator.Address)
 		}
 	}
-	for _, hospital := range context.Membership.Hospitals {
+	for _, hospital := range membership.ListValidators(context.Membership.Hospitals) {
 		access.addPeer(hospital.Key, hospital.Address)
 	}
 	for _, departed := range context.Snapshot.Departed {
@@ -81,10 +84,42 @@ func (node *Node) updateAccess() {
 	if access.bootstrapPriority == 1 {
 		access.addPeer(node.BootstrapPeer.Key, node.BootstrapPeer.Address)
 	}
-	access.addStandbys()
+	access.addLightGateways()
 	node.access = access
-	node.forgetRevokedStandbys(previous)
+	node.forgetRemovedGateways(previous)
 	node.SetAccess(access)
+}
+
+// IsBootstrapAddressPreferred alternates between the configured address of the bootstrap peer and that on the ledger,
+// because either may be outdated.
+func IsBootstrapAddressPreferred(now time.Time) bool { return now.Unix()/bootstrapPeriodSeconds%2 == 1 }
+
+// NewLightAccess returns the access of the light gateway with key self. The first address of each validator applies.
+func NewLightAccess(self identity.PublicKey, context *round.Context, validators []auditlog.EpochValidator) *Access {
+	access := &Access{
+		Peers: map[identity.PublicKey]string{}, MaxBodyBytes: max(minBodyBytes, context.MaxArtifactBytes),
+		isLight: true, self: self, context: context,
+	}
+	for _, validator := range validators {
+		access.addPeer(validator.Key, validator.Address)
+	}
+	return access
+}
+
+// addLightGateways gives them no address, because they dial the validators.
+func (access *Access) addLightGateways() {
+	for _, key := range membership.ListLightGateways(access.context.Membership.Hospitals) {
+		if _, isListed := access.Peers[key]; !isListed && key != access.self {
+			access.Peers[key] = ""
+			access.lightKeys = append(access.lightKeys, key)
+		}
+	}
+}
+
+// IsLightPeer reports whether key is that of a light gateway in Peers.
+func (access *Access) IsLightPeer(key identity.PublicKey) bool {
+	address, isPeer := access.Peers[key]
+	return isPeer && address == ""
 }
 
 func (access *Access) addPeer(key identity.PublicKey, address string) {
@@ -94,11 +129,11 @@ func (access *Access) addPeer(key identity.PublicKey, address string) {
 	}
 }
 
-// IsClient reports whether key is that of an enrolled workstation, an auditor or a gateway. A standby admits no
+// IsClient reports whether key is that of an enrolled workstation, an auditor or a gateway. A light gateway admits no
 // other hospital.
 func (access *Access) IsClient(key identity.PublicKey) bool {
 	if hospital := access.GetHospital(key); hospital != "" {
-		return access.standbyOf == nil || hospital == access.standbyOf.Name
+		return !access.isLight || hospital == access.GetHospital(access.self)
 	}
 	return key == access.self ||
 		slices.ContainsFunc(access.context.Membership.Auditors,

@@ -1,6 +1,10 @@
 package node
 
-import "tavora.example/fedledger/internal/protocol"
+import (
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
+)
 
 // prepareArtifactReply sizes the response to the pending GetArtifact, and returns the function that sends it.
 func (session *Session) prepareArtifactReply() (sendArtifact func(data []byte)) {
@@ -16,13 +20,18 @@ func (session *Session) prepareArtifactReply() (sendArtifact func(data []byte)) 
 	session.expectBulkResponse(max(request.responseSize.Bytes, manifest.GetAveragedSize()))
 	return func(data []byte) {
 		request.isAnswering = true
-		node.Host.Go(func() func() {
-			averaged, err := manifest.ExtractAveraged(data)
-			response := &protocol.Response{Body: averaged}
-			if err != nil {
-				response = protocol.Refuse(protocol.RefusalUnavailable, "model %v: %v", request.Digest, err)
-			}
-			return func() { reply(response) }
-		})
+		ReplyWithAveragedTensors(node.Host, &manifest, data, reply)
 	}
+}
+
+// ReplyWithAveragedTensors extracts the averaged tensors of file outside the event loop.
+func ReplyWithAveragedTensors(local host.Host, manifest *model.Manifest, file []byte, reply func(*protocol.Response)) {
+	local.Go(func() func() {
+		averaged, err := manifest.ExtractAveraged(file)
+		response := &protocol.Response{Body: averaged}
+		if err != nil {
+			response = protocol.Refuse(protocol.RefusalUnavailable, "the round's model: %v", err)
+		}
+		return func() { reply(response) }
+	})
 }

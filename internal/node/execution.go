@@ -74,7 +74,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 }
 
 func (node *Node) handleValidPayload(payload *protocol.Payload) {
-	if payload.Kind == protocol.PayloadRecovery && node.roles != nil && node.roles.aggregator != nil {
+	if payload.Kind == protocol.PayloadRecovery && node.roles != nil {
 		node.roles.aggregator.HandlePendingRecovery(payload)
 	}
 }
@@ -87,9 +87,9 @@ func (node *Node) signEntries(entryCount int, batches []*round.Batch) {
 	for _, batch := range batches {
 		commitment := batch.GetCommitment()
 		contributionCount += len(commitment.Members)
-		// Standbys get every signature anyway.
+		// A light gateway gets its receipts from any validator, after the next broadcast.
 		key := state.GetGatewayKey(commitment.Gateway)
-		if !commitment.Gateway.IsStandby() && !slices.Contains(gateways, key) {
+		if !state.Committee.IsLightGateway(commitment.Gateway) && !slices.Contains(gateways, key) {
 			gateways = append(gateways, key)
 		}
 	}
@@ -125,7 +125,7 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 	}
 	node.Logger.Info("joining from a snapshot", "from_round", node.state.Domain.Round, "round", snapshot.Domain.Round)
 	if node.roles != nil {
-		node.roles.abandonAggregation()
+		node.roles.aggregator.Abandon()
 	}
 	node.certifier.JumpToSnapshot(verifier)
 	node.stored = nil // No stored blocks lead from it to snapshot.

@@ -89,9 +89,6 @@ func (node *Node) isEpochUnproven() bool {
 // No other proposal costs it disk space or raises its message limit.
 func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 	state := node.state
-	if node.isStandby() {
-		return node.listStandbyArtifacts(), state.MaxArtifactBytes
-	}
 	addModel := func(change *governance.Change) {
 		digests = append(digests, change.Model)
 		maxSizeBytes = max(maxSizeBytes, change.Manifest.GetFileSize())

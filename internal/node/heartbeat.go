@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -38,8 +37,9 @@ func (node *Node) sendHeartbeat() {
 	}
 	isDue := node.heartbeats.Advance(node.Host.Now(), deadline, status, node.TimeoutFactor)
 	if isDue {
-		node.sendStatus(slices.Concat(node.access.peerKeys, node.access.standbyKeys)...)
+		node.sendStatus(node.access.peerKeys...)
 	}
+	node.sendLightHeartbeats(status)
 }
 
 // sendStatus sends each of recipients a heartbeat with its own echo.
@@ -58,8 +58,12 @@ func (node *Node) sendStatus(recipients ...identity.PublicKey) {
 			status.Echo.GuestSlotCount = slotCounts[account]
 		}
 		node.Host.Send(key, wire.NewMessage(wire.KindPeerStatus, status))
+		node.sendEvents(key, node.peers.GetStatus(key))
 	}
 }
 
 // HandlePeerConnected greets a peer that has just connected.
-func (node *Node) HandlePeerConnected(key identity.PublicKey) { node.sendStatus(key) }
+func (node *Node) HandlePeerConnected(key identity.PublicKey) {
+	node.sendStatus(key)
+	node.sendEvents(key, peers.Status{}) // A light gateway may have restarted since its last heartbeat.
+}

@@ -8,10 +8,16 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
+
+// LogReader is the part of a logstore.Log that monitoring reads.
+type LogReader interface {
+	ListRound(round uint64) (start int64, entries [][]byte)
+	Prove(index int64, checkpoint string) (*auditlog.Proof, error)
+	CountMissing() int64
+}
 
 // Inspection is what the dashboard and the metrics read. It is safe to use outside the event loop.
 type Inspection struct {
@@ -20,7 +26,7 @@ type Inspection struct {
 	Membership *membership.Membership
 	// Deadline is the local deadline of the phase. It is zero while no timer runs.
 	Deadline time.Time
-	Log      *logstore.Log
+	Log      LogReader
 	// Checkpoint covers the first Status.CheckpointSize entries, and Epochs proves its validators from the genesis on.
 	Checkpoint string
 	Epochs     []auditlog.Proof

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -26,6 +27,8 @@ func listMessageTypes() wire.MessageTypes {
 	// epochs holds the proofs of all epochs.
 	epochs := wire.Limits{MaxBytes: 32 << 20, MaxItemCount: 64 << 10}
 
+	// events holds those of a hospital with 10,000 workstations.
+	events := wire.Limits{MaxBytes: 4 << 20, MaxItemCount: 256 << 10}
 	const shard, artifact = wire.BodyShard, wire.BodyArtifact
 	types := wire.MessageTypes{
 		wire.KindPeerStatus:          {Decode: wire.DecodeAs[peers.Status], Limits: scalar},
@@ -37,6 +40,7 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindShardProbe:          {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardSumDigest:      {Decode: wire.DecodeAs[protocol.ShardSumDigest], Limits: scalar},
 		wire.KindPairSeeds:           {Decode: wire.DecodeAs[protocol.PairSeeds], Limits: pairSeeds},
+		wire.KindEvents:              {Decode: wire.DecodeAs[round.EventReport], Limits: events},
 		wire.KindDecline:             {Decode: wire.DecodeAs[wire.Kind], Limits: scalar},
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
 
@@ -52,6 +56,10 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindSnapshot: {
 			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: artifact, IsSolicited: true,
 		},
+		wire.KindQueryAnswer: {Decode: wire.DecodeAs[protocol.QueryAnswer], Limits: epochs, IsSolicited: true},
+		wire.KindArtifactAnswer: {
+			Decode: wire.DecodeAs[protocol.QueryAnswer], Limits: scalar, Body: artifact, IsSolicited: true,
+		},
 		wire.KindArtifact: {Decode: wire.DecodeAs[wire.Digest], Limits: scalar, Body: artifact, IsSolicited: true},
 	}
 	// Sums and artifacts give the own workstations their model, which a slow link must not delay for the next round.
@@ -62,6 +70,7 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindShardResponse:   wire.PriorityRound,
 		wire.KindShardSum:        wire.PriorityUrgent,
 		wire.KindArtifact:        wire.PriorityUrgent,
+		wire.KindQueryAnswer:     wire.PriorityUrgent,
 		wire.KindPairSeeds:       wire.PriorityRound,
 	} {
 		messageType := types[kind]
@@ -77,6 +86,8 @@ func listMessageTypes() wire.MessageTypes {
 	addFetchRequest(wire.KindHistoryRequest, wire.KindHistory, wire.DecodeAs[catchup.HistoryRequest])
 	addFetchRequest(wire.KindSnapshotRequest, wire.KindSnapshot, wire.DecodeAs[catchup.SnapshotRequest])
 	addFetchRequest(wire.KindArtifactRequest, wire.KindArtifact, wire.DecodeAs[wire.Digest])
+	addFetchRequest(wire.KindQuery, wire.KindQueryAnswer, wire.DecodeAs[protocol.Query])
+	addFetchRequest(wire.KindArtifactQuery, wire.KindArtifactAnswer, wire.DecodeAs[protocol.Query])
 	maps.Copy(types, ledger.ListMessageTypes())
 	return types
 }

@@ -31,7 +31,7 @@ func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
 	if !isKnownSender || node.isKindBlocked(message.Kind) {
 		return
 	}
-	if !node.isKindAllowed(from, message.Kind) {
+	if node.access.IsLightPeer(from) && !slices.Contains(kindsFromLightGateway, message.Kind) {
 		return
 	}
 	// The transport has decoded a peer's message already, so this decodes only the validator's messages to itself.
@@ -103,6 +103,10 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 		return nil // It is for the network.
 	case wire.KindPeerStatus:
 		return decodeAndApply(message, func(status *peers.Status) { node.recordPeerStatus(from, *status) })
+	case wire.KindQuery, wire.KindArtifactQuery:
+		return decodeAndHandle(message, func(query *protocol.Query) error {
+			return node.queries.handleQuery(from, message, query)
+		})
 	case wire.KindCheckpointSignature:
 		return decodeAndApply(message, func(signature *checkpoint.Signature) {
 			node.certifier.HandleSignature(from, signature)
@@ -151,7 +155,7 @@ func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status)
 	if !wasConnected {
 		node.sendStatus(from) // The peer is not ready until it knows that it is heard.
 	}
-	if !slices.Contains(node.access.standbyKeys, from) {
+	if !node.access.IsLightPeer(from) {
 		node.ledger.NotePeer(from, status.Epoch, status.Height)
 	}
 	if status.IsDue != previous.IsDue || status.IsBusy != previous.IsBusy {

@@ -11,9 +11,6 @@ import (
 
 // storeManifest makes the current manifest an artifact, so that a retained model keeps its rules after a change.
 func (node *Node) storeManifest() {
-	if node.isStandby() {
-		return
-	}
 	encoding := wire.Encode(&node.state.Membership.Manifest)
 	if digest := wire.HashBytes(encoding); !node.artifacts.Has(digest) {
 		node.artifacts.Write(digest, encoding, func() {})

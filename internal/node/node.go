@@ -74,7 +74,18 @@ type Config struct {
 	ReportReadiness func(isReady bool)
 }
 
-// Node is one validator or standby gateway. All its methods run on the event loop.
+// Core is the logic of one process: a Node, or a light gateway.
+type Core interface {
+	Start() error
+	HandleMessage(from identity.PublicKey, message wire.Message)
+	HandlePeerConnected(key identity.PublicKey)
+	HandlePeerVersion(key identity.PublicKey, version int)
+	IsReady() bool
+	GetStatus() *protocol.Status
+	Inspect() *Inspection
+}
+
+// Node is one validator. All its methods run on the event loop.
 type Node struct {
 	Config
 	self      identity.PublicKey
@@ -118,18 +129,15 @@ type Node struct {
 	// workstationRefusedAt is when a workstation of the own hospital last found this node not ready.
 	workstationRefusedAt time.Time
 	// deferred holds messages for a later phase, in order of arrival.
-	deferred   []deferredMessage
-	heartbeats peers.Schedule
-	// announcedHeight is the last height that announceHeight has sent.
-	announcedHeight uint64
-	lag             lag
+	deferred        []deferredMessage
+	heartbeats      peers.Schedule
+	lightHeartbeats lightSchedule
+	queries         queryServer
 	phaseLagSince   time.Time
 	normReports     normReports
 	// failureReports serves only Inspect.
-	failureReports map[uint32]protocol.FailureReport
-	// updateAt is when the scheduled update runs. It is zero during an update.
-	updateAt     time.Time
-	cancelUpdate func()
+	failureReports FailureReports
+	updates        *host.Debouncer
 }
 
 // New returns a node that does nothing before Start.
@@ -137,6 +145,9 @@ func New(config Config) *Node {
 	node := &Node{Config: config, self: config.Key.GetPublicKey(), founders: config.Genesis.GetCommittee()}
 	node.peerVersions = map[identity.PublicKey]peerVersion{node.self: {version: wire.Version}}
 	node.Host = loopbackHost{Host: config.Host, node: node}
+	node.updates = host.NewDebouncer(node.Host, node.update)
+	node.queries = queryServer{node: node, handleRequest: (*Session).HandleRequest, sessions: map[queryID]*Session{}}
+	node.failureReports = FailureReports{}
 	node.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return node
 }
@@ -149,13 +160,12 @@ func (node *Node) Start() error {
 	node.peers = peers.NewTable(node.Host, node.self, node.TimeoutFactor)
 	scaledHost := node.TimeoutFactor.WrapHost(node.Host)
 	node.certifier = checkpoint.New(checkpoint.Config{
-		Host:           scaledHost,
-		Store:          node.Store,
-		Log:            node.log,
-		Key:            node.Key,
-		OnCertified:    func() { node.requestUpdate(0) },
-		SendToStandbys: node.sendToStandbys,
-		OnEpochProven:  node.saveEpochs,
+		Host:          scaledHost,
+		Store:         node.Store,
+		Log:           node.log,
+		Key:           node.Key,
+		OnCertified:   func() { node.requestUpdate(0) },
+		OnEpochProven: node.saveEpochs,
 	})
 	err := node.loadTrust()
 	if err != nil {
@@ -180,7 +190,6 @@ func (node *Node) Start() error {
 		Peers: node.peers, Log: node.log, Certifier: node.certifier, IsStateStale: node.isStateStale,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
-		GetOwnValidator: node.getOwnValidator,
 		GetStored:       func() *round.Context { return node.stored },
 		InstallSnapshot: node.installSnapshot, Halt: node.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})
@@ -205,23 +214,12 @@ func (node *Node) Start() error {
 
 // requestUpdate makes update run within delay. Events only record what happened and request an update, so all
 // decisions are made in one place and a burst of events costs one pass.
-func (node *Node) requestUpdate(delay time.Duration) {
-	at := node.Host.Now().Add(delay)
-	if !node.updateAt.IsZero() {
-		if !at.Before(node.updateAt) {
-			return
-		}
-		node.cancelUpdate()
-	}
-	node.updateAt = at
-	node.cancelUpdate = node.Host.After(delay, node.update)
-}
+func (node *Node) requestUpdate(delay time.Duration) { node.updates.Request(delay) }
 
 func (node *Node) update() {
-	node.updateAt = time.Time{}
 	node.storeSnapshot()
 	node.updateRoles()
-	node.updateLag()
+	node.updatePhaseLag()
 	node.updateLostLedger()
 	node.updateShareKeys()
 	node.updateAccess()
@@ -243,7 +241,6 @@ func (node *Node) update() {
 	node.updateStatistics()
 	node.answerWaitingSessions()
 	node.sendHeartbeat()
-	node.announceHeight()
 	if node.ReportReadiness != nil {
 		node.ReportReadiness(node.IsReady())
 	}
@@ -253,7 +250,7 @@ func (node *Node) update() {
 
 // hasCaughtUp reports whether the validator has caught up far enough to serve clients.
 func (node *Node) hasCaughtUp() bool {
-	return node.roles != nil && !node.isIsolatedStandby() && !node.isInEndedPhase()
+	return node.roles != nil && !node.isInEndedPhase()
 }
 
 // IsReady reports whether workstations can earn credit here. Otherwise the node may still serve what it has, and keeps

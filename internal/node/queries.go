@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 )
 
 func (session *Session) answerOpening() {
@@ -24,7 +26,8 @@ func (session *Session) answerOpening() {
 		})
 		return
 	}
-	response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase, Enrollment: session.findEnrollment()}
+	response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase}
+	response.Enrollment = FindEnrollment(state.Context, session.key)
 	response.CutoffLead = gateway.ComputeCutoffLead(state.Context, node.Host.GetLinkRates().Send, node.peers)
 	session.respondFromWorker(func(checkpoint string) *protocol.Response {
 		// The certifier has parsed the checkpoint, and the client does without a prefix that lies in a gap.
@@ -60,13 +63,13 @@ func (session *Session) answerStatus() {
 	}
 }
 
-func (session *Session) findEnrollment() *protocol.Enrollment {
-	state := session.node.state
-	id, isFound := state.Directory.FindWorkstation(session.key)
+// FindEnrollment returns nil unless key is that of a workstation in the round of context.
+func FindEnrollment(context *round.Context, key identity.PublicKey) *protocol.Enrollment {
+	id, isFound := context.Directory.FindWorkstation(key)
 	if !isFound {
 		return nil
 	}
-	workstation := &state.Membership.Workstations[id]
+	workstation := &context.Membership.Workstations[id]
 	return &protocol.Enrollment{
 		ID: id, Name: workstation.Name, Hospital: workstation.Hospital, MaxSampleCount: workstation.MaxSampleCount,
 	}
@@ -78,7 +81,7 @@ func (session *Session) answerRoster() {
 	switch roundNumber := session.pending.Round; {
 	case roundNumber < state.Domain.Round:
 		refuse := func(_ int64, _ [][]byte, result *auditlog.RoundResult, _ string) *protocol.Response {
-			return refuseAfterResult(result)
+			return gateway.RefuseAfterResult(result)
 		}
 		session.respondFromEndedRound(refuse)
 	case roundNumber == state.Domain.Round && state.Roster != nil:

@@ -13,8 +13,7 @@ import (
 
 // roles is what a validator does in one round besides ordering.
 type roles struct {
-	self identity.GatewayIndex
-	// custodian, aggregator and investigator are nil in a standby.
+	self         identity.GatewayIndex
 	custodian    *custody.Custodian
 	aggregator   *aggregator.Aggregator
 	investigator *investigator.Investigator
@@ -33,28 +32,16 @@ func (roles *roles) close() {
 
 func (roles *roles) closeRound() {
 	roles.close()
-	if roles.custodian != nil {
-		roles.custodian.Close()
-		roles.investigator.Close()
-	}
+	roles.custodian.Close()
+	roles.investigator.Close()
 }
 
-func (roles *roles) abandonAggregation() {
-	if roles.aggregator != nil {
-		roles.aggregator.Abandon()
-	}
-}
-
-// startRoles takes up the roles of the current round, if this node is one of its validators or standbys.
+// startRoles takes up the roles of the current round, if this node is one of its validators.
 func (node *Node) startRoles() {
 	node.roles = nil
 	state := node.state
 	self, isMember := state.FindGateway(node.self)
-	if !isMember {
-		return
-	}
-	if self.IsStandby() {
-		node.roles = &roles{self: self}
+	if !isMember || state.Committee.IsLightGateway(self) {
 		return
 	}
 	if state.IsMigrating() {
@@ -126,7 +113,7 @@ func (node *Node) enterPhase() {
 			Round:             state.Context,
 			Phase:             state.Phase,
 			Spool:             node.Spool,
-			UpdateMemoryBytes: computeUpdateMemoryBytes(state.Context, node.WorkingSetBytes),
+			UpdateMemoryBytes: ComputeUpdateMemoryBytes(state.Context, node.WorkingSetBytes),
 			Roster:            state.Roster,
 			Index:             roles.self,
 			Hospital:          roles.self.GetHospital(),
@@ -142,12 +129,6 @@ func (node *Node) updateRoles() {
 	node.enterPhase()
 	roles, state := node.roles, node.state
 	if roles == nil {
-		return
-	}
-	if node.isStandby() {
-		if roles.gateway != nil {
-			node.updateGateway(len(state.CheckIns) > 0)
-		}
 		return
 	}
 	roles.custodian.Update()

@@ -15,6 +15,7 @@ const (
 	// roleModelReader is a member, except for an auditor that may read only the log.
 	roleModelReader
 	roleWorkstation
+	roleLightGateway
 	// roleOperator is the validator's own key.
 	roleOperator
 	// roleHospital is that key, or the key of a hospital without a validator.
@@ -53,6 +54,8 @@ var routes = map[protocol.Operation]route{
 	protocol.GetCheckpoint:    {roleMember, needsRoles, (*Session).answerCheckpoint},
 	protocol.GetEntries:       {roleMember, needsRoles, (*Session).answerEntries},
 	protocol.ListModels:       {roleMember, needsRoles, (*Session).answerModelList},
+	protocol.GetProofs:        {roleLightGateway, needsRoles, (*Session).answerProofs},
+	protocol.GetHead:          {roleLightGateway, needsRoles, (*Session).answerHead},
 	protocol.GetStatus:        {roleMember, needsNothing, (*Session).answerStatus},
 	protocol.ReportFailure:    {roleWorkstation, needsLedger, (*Session).recordFailureReport},
 	protocol.GetGovernance:    {roleHospital, needsLedger, (*Session).answerGovernance},
@@ -76,6 +79,8 @@ func (session *Session) checkCaller(role callerRole) *protocol.Response {
 			"'fedledger governance propose add-auditor --models' grants more", session.key)
 	case role == roleWorkstation && !isWorkstation:
 		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
+	case role == roleLightGateway && !node.access.IsLightPeer(session.key):
+		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a light gateway", session.key)
 	case (role == roleOperator || role == roleHospital && !isMember) && session.key != node.self:
 		operation := session.pending.Operation
 		return protocol.Refuse(protocol.RefusalInvalid, "operation %d needs the validator's own key", operation)
@@ -100,10 +105,7 @@ func (session *Session) checkReadiness(required readiness) *protocol.Response {
 }
 
 func (node *Node) describeUnreadiness() string {
-	switch {
-	case node.isIsolatedStandby():
-		return "the standby gateway cannot follow the ledger"
-	case node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0:
+	if node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0 {
 		return fmt.Sprintf("the validator is not in the committee of epoch %d", node.state.Domain.Epoch)
 	}
 	return "the validator is catching up"
@@ -118,6 +120,6 @@ func (session *Session) recordUnreadiness() {
 }
 
 func (session *Session) isOwnWorkstation() bool {
-	enrollment := session.findEnrollment()
+	enrollment := FindEnrollment(session.node.state.Context, session.key)
 	return enrollment != nil && enrollment.Hospital == session.node.access.GetHospital(session.node.self)
 }

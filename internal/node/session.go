@@ -20,11 +20,8 @@ type Session struct {
 	node *Node
 	key  identity.PublicKey
 	// pending is nil while no request waits.
-	pending *pendingRequest
-	// member is the client's check-in or update at gateway.
-	gateway *gateway.Gateway
-	member  *gateway.Member
-	upload  *gateway.Upload
+	pending    *pendingRequest
+	connection gateway.Connection
 	// modelUpload is set from BeginModelUpload until the next request.
 	modelUpload *ModelUpload
 	isClosed    bool
@@ -57,7 +54,6 @@ func (session *Session) HandleRequest(request *protocol.Request, reply func(*pro
 		return
 	}
 	session.pending = &pendingRequest{Request: request, reply: reply, logSize: session.node.state.Frontier.Size}
-	session.upload = nil
 	session.takeModelUpload()
 	session.recordUnreadiness()
 	session.pending.route = routes[session.pending.Operation]
@@ -68,22 +64,13 @@ func (session *Session) HandleRequest(request *protocol.Request, reply func(*pro
 }
 
 // GetUpload returns the receiver of the masked update after an accepted BeginUpload, and otherwise nil.
-func (session *Session) GetUpload() *gateway.Upload { return session.upload }
+func (session *Session) GetUpload() *gateway.Upload { return session.connection.GetUpload() }
 
 // Close abandons the pending request and whatever the gateway has not yet delivered.
 func (session *Session) Close() {
 	session.isClosed = true
 	session.pending = nil
-	session.upload = nil
-	session.withdrawMember()
-}
-
-func (session *Session) withdrawMember() {
-	if session.member != nil {
-		session.gateway.Withdraw(session.member)
-	}
-	session.gateway = nil
-	session.member = nil
+	session.connection.Close()
 }
 
 func (node *Node) answerWaitingSessions() {

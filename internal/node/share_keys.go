@@ -38,7 +38,7 @@ func (node *Node) findShareKeyIndex(publicKey escrow.PublicShareKey) int {
 // uses it. No earlier round needs those, because shares are stored decrypted.
 func (node *Node) updateShareKeys() {
 	state, rotation := node.state, &node.rotation
-	if node.roles == nil || node.isStandby() || node.ShareKeyStore == nil || rotation.isBusy {
+	if node.roles == nil || node.ShareKeyStore == nil || rotation.isBusy {
 		return
 	}
 	hospital := &state.Membership.Hospitals[node.roles.self]

@@ -14,7 +14,7 @@ func (node *Node) updateStatistics() {
 	}
 	node.recorder.RecordServedResults(func(result *auditlog.RoundResult, logIndex int64) bool {
 		hasArtifacts := result.Outcome != auditlog.OutcomePublished ||
-			(node.isStandby() || node.artifacts.Has(result.AggregateDigest)) && node.artifacts.Has(result.ModelDigest)
+			node.artifacts.Has(result.AggregateDigest) && node.artifacts.Has(result.ModelDigest)
 		return hasArtifacts && node.isCertified(logIndex)
 	})
 }
@@ -57,10 +57,6 @@ func (node *Node) GetStatus() *protocol.Status {
 			ProtocolVersion: node.peerVersions[hospital.Key].version,
 			Standby:         node.getStandbyHealth(&hospital),
 		})
-	}
-	if node.isStandby() {
-		status.IsStandby = true
-		status.Hospital = node.access.standbyOf.Name
 	}
 	status.Link = statistics.DescribeLink(node.Host.GetLinkRates(), state.Context)
 	status.HasLostLedger = node.hasLostLedger

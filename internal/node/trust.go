@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/safety"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -21,19 +22,28 @@ type TrustStore interface {
 	SaveConflict(conflict *auditlog.Conflict) error
 }
 
+// LoadVerifier returns the verifier of the latest epoch that genesis or trusted proves.
+func LoadVerifier(genesis *membership.Genesis, trusted []auditlog.Proof) (*auditlog.Verifier, error) {
+	verifier, err := auditlog.NewGenesisVerifier(genesis)
+	if err != nil {
+		return nil, err
+	}
+	verifier, err = verifier.Extend(trusted)
+	if err != nil {
+		return nil, fmt.Errorf("the trust file contradicts the genesis file: %w", err)
+	}
+	return verifier, nil
+}
+
 // loadTrust accepts the latest epoch that the genesis file, the trust store or the store proves.
 func (node *Node) loadTrust() error {
 	proofs, err := node.TrustStore.LoadEpochs()
 	if err != nil {
 		return err
 	}
-	verifier, err := auditlog.NewGenesisVerifier(node.Genesis)
+	verifier, err := LoadVerifier(node.Genesis, proofs)
 	if err != nil {
 		return err
-	}
-	verifier, err = verifier.Extend(proofs)
-	if err != nil {
-		return fmt.Errorf("the trust file contradicts the genesis file: %w", err)
 	}
 	err = node.certifier.Start(verifier)
 	if err != nil {
@@ -65,7 +75,7 @@ func (node *Node) haltOnConflict(conflict *auditlog.Conflict) {
 	node.conflict = conflict
 	node.logConflict()
 	if node.roles != nil {
-		node.roles.abandonAggregation()
+		node.roles.aggregator.Abandon()
 		node.roles.closeRound()
 		node.roles = nil
 	}

@@ -16,8 +16,8 @@ func getVectorBytes(context *round.Context) int64 {
 	return field.ElementSize * int64(context.Layout.ParameterCount)
 }
 
-// computeUpdateMemoryBytes returns what the rest of a round leaves of workingSetBytes for the gateway's updates.
-func computeUpdateMemoryBytes(context *round.Context, workingSetBytes int64) int64 {
+// ComputeUpdateMemoryBytes returns what the rest of a round leaves of workingSetBytes for the gateway's updates.
+func ComputeUpdateMemoryBytes(context *round.Context, workingSetBytes int64) int64 {
 	return max(0, workingSetBytes-estimateRoundBytes(context))
 }
 
@@ -28,5 +28,5 @@ func (access *Access) EstimateWorkingSetBytes(targetBytes int64) int64 {
 	if self, isGateway := context.FindGateway(access.self); isGateway {
 		updateBytes = int64(context.Directory.GetEligibleCounts()[self.GetHospital()]) * getVectorBytes(context)
 	}
-	return estimateRoundBytes(context) + min(updateBytes, computeUpdateMemoryBytes(context, targetBytes))
+	return estimateRoundBytes(context) + min(updateBytes, ComputeUpdateMemoryBytes(context, targetBytes))
 }

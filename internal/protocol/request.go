@@ -65,6 +65,10 @@ const (
 	// SubmitMemberAction carries the governance Payload of a member, and its nonce as Digest. It waits until the ledger
 	// has executed it: Outcome.
 	SubmitMemberAction
+	// GetProofs gives a light gateway Checkpoint, and the Proofs of the entries from Start to End without it.
+	GetProofs
+	// GetHead gives a light gateway the Head of its chain, which it expects to have Digest.
+	GetHead
 )
 
 // MaxEntriesPerResponse bounds the answer to GetEntries.
@@ -127,6 +131,8 @@ type Response struct {
 	Overview      *governance.Overview `cbor:",omitempty"`
 	Outcome       *governance.Outcome  `cbor:",omitempty"`
 	Models        []ListedModel        `cbor:",omitempty"`
+	Proofs        []auditlog.Proof     `cbor:",omitempty"`
+	Head          *BatchCertificate    `cbor:",omitempty"`
 	// Body travels after the header, as the frame's raw bytes.
 	Body []byte `cbor:"-"`
 	// ScannedBytes is the size of the log entries that were searched for the answer. The client is charged for them.

@@ -39,7 +39,9 @@ var requestTypes = map[Operation]requestType{
 	GetResult:        {scalarLimits, listRound},
 	GetArtifact:      {scalarLimits, func(r *Request) []any { return []any{&r.Digest, &r.HasKeptTensors} }},
 	GetCheckpoint:    {scalarLimits, listNoArguments},
-	GetEntries:       {scalarLimits, func(r *Request) []any { return []any{&r.Start, &r.End} }},
+	GetEntries:       {scalarLimits, listRange},
+	GetProofs:        {scalarLimits, listRange},
+	GetHead:          {scalarLimits, func(r *Request) []any { return []any{&r.Digest} }},
 	GetStatus:        {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Phase} }},
 	GetGovernance:    {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	SubmitAction:     {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
@@ -52,6 +54,8 @@ var requestTypes = map[Operation]requestType{
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }
+
+func listRange(request *Request) []any { return []any{&request.Start, &request.End} }
 
 func listCheckIn(request *Request) []any {
 	return []any{&request.Round, &request.CheckIn, &request.Ciphertexts}

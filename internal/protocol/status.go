@@ -1,6 +1,8 @@
 package protocol
 
-import "time"
+import (
+	"time"
+)
 
 // Phase is the stage of a round on the ledger.
 type Phase uint8
@@ -25,6 +27,8 @@ func (phase Phase) MarshalText() ([]byte, error) { return []byte(phase.String())
 // Status is one validator's own view of the ledger, for operators and benchmarks.
 type Status struct {
 	Hospital string `json:"hospital"`
+	// IsLightGateway reports a standby or the gateway of a member. It has no view, height, leader or log.
+	IsLightGateway bool `json:"light_gateway,omitempty"`
 	// IsStandby reports that the process is the standby gateway of Hospital.
 	IsStandby bool `json:"standby,omitempty"`
 	// IsIsolated reports a process that has caught up, but whose heartbeats or deliveries no quorum accepts.

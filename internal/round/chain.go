@@ -81,7 +81,7 @@ func (state *State) decideBatch(batch *Batch) {
 	case GetBatchStatus(state, batch.Digest, commitment) == BatchUnacceptable,
 		state.hasCreditedMember(commitment),
 		state.exceedsGuestChains(commitment):
-		state.verdicts[batch.Digest] = VerdictRejected
+		state.setBatchVerdict(batch, VerdictRejected)
 	case commitment.Parent != getHeadDigest(state, commitment):
 		// The batch waits for its parent, so that a leader gains nothing by ordering the two in reverse.
 		state.earlyBatches[commitment.Parent] = append(state.earlyBatches[commitment.Parent], batch)
@@ -100,7 +100,7 @@ func (state *State) extendChain(batch *Batch) {
 	commitment := batch.GetCommitment()
 	parent := commitment.Parent
 	state.headsByChain[chainID{commitment.Gateway, commitment.Hospital}] = batch
-	state.verdicts[batch.Digest] = VerdictAccepted
+	state.setBatchVerdict(batch, VerdictAccepted)
 	state.Batches = append(state.Batches, batch)
 	state.Heads = slices.DeleteFunc(state.Heads, func(head *Batch) bool { return head.Digest == parent })
 	state.Heads = append(state.Heads, batch)

@@ -35,15 +35,17 @@ func (roster *Roster) FindPosition(workstation uint32) (position int, isFound bo
 // admitCheckIns admits each check-in that a quorum accepted. A workstation's first admitted check-in stands.
 func (state *State) admitCheckIns(certificate *protocol.CheckInCertificate) {
 	group := &certificate.Group
-	state.verdicts[group.ComputeDigest(state.Domain)] = VerdictAccepted
+	var admitted []*protocol.CheckIn
 	for position := range group.CheckIns {
 		checkIn := &group.CheckIns[position]
 		if state.CheckIns[checkIn.Workstation] == nil &&
 			protocol.CountAcceptances(certificate.Acknowledgements, position) >= state.Committee.GetQuorum() {
 			state.CheckIns[checkIn.Workstation] = checkIn
 			state.completedCounts[group.Hospital]++
+			admitted = append(admitted, checkIn)
 		}
 	}
+	state.acceptGroup(group, admitted)
 }
 
 // sealRoster ends the check-in phase. A roster that could not be unmasked even with no dropout aborts the round.

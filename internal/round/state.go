@@ -77,6 +77,7 @@ type State struct {
 	resultVotes     map[identity.ValidatorIndex]protocol.Result
 	normLevels      map[identity.ValidatorIndex]model.NormLevels
 	equivocators    map[identity.ValidatorIndex]bool
+	events          eventLog
 	newEntries      [][]byte
 	// nextSubject is set by the result of an investigated round.
 	nextSubject *investigation.Subject
@@ -141,6 +142,7 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 		state.Investigation = investigation.New(snapshot.Investigation, members, state.Committee, state.appendEntry)
 	}
 	state.enterPhase(protocol.PhaseCheckIn)
+	state.events = newEventLog(state.Context)
 	if migration.IsLegacyVersion(snapshot.Version) {
 		return state, state.openLegacyRound()
 	}
@@ -228,6 +230,7 @@ func (state *State) GetTime() time.Time { return time.UnixMilli(state.UnixMillis
 
 func (state *State) enterPhase(phase protocol.Phase) {
 	state.Phase = phase
+	state.events.addPhase(phase)
 	state.noticeTimes = map[protocol.PayloadKind]map[identity.ValidatorIndex]int64{}
 	state.completedCounts = make([]int, len(state.Membership.Hospitals))
 }

@@ -14,7 +14,7 @@ func newPacingPolicy(access *node.Access, self identity.PublicKey) transport.Pac
 	policy := transport.PacingPolicy{IsStandby: map[identity.PublicKey]bool{}, IsLocal: map[identity.PublicKey]bool{}}
 	ownHospital := access.GetHospital(self)
 	for key := range access.Peers {
-		policy.IsStandby[key] = access.IsStandbyPeer(key)
+		policy.IsStandby[key] = access.IsLightPeer(key)
 		policy.IsLocal[key] = ownHospital != "" && access.GetHospital(key) == ownHospital
 	}
 	return policy

@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -17,24 +16,23 @@ import (
 // MessageHandler applies a peer's message on the event loop.
 type MessageHandler func(from identity.PublicKey, message wire.Message)
 
-// connectMesh returns the mesh through which loop sends. The handlers run on loop.
+// connectMesh returns the mesh through which loop sends. It completes config with handlers that run on loop.
 func (loop *eventLoop) connectMesh(
-	key *identity.PrivateKey, logger *slog.Logger, timeoutFactor host.TimeoutFactor, limits pacing.Limits,
+	config transport.MeshConfig,
 	handleMessage MessageHandler, handleConnected func(identity.PublicKey), handleVersion func(identity.PublicKey, int),
 ) (*transport.Mesh, error) {
-	mesh, err := transport.NewMesh(transport.MeshConfig{
-		Key: key, Logger: logger, TimeoutFactor: timeoutFactor, MessageTypes: node.MessageTypes, Limits: limits,
-		HandleMessage: func(from identity.PublicKey, message wire.Message, release func()) {
-			loop.postFrom(from, eventClass(message.Kind.GetLane()), func() {
-				handleMessage(from, message)
-				release()
-			})
-		},
-		HandleConnected: func(key identity.PublicKey) { loop.post(classUrgent, func() { handleConnected(key) }) },
-		HandleVersion: func(key identity.PublicKey, version int) {
-			loop.post(classUrgent, func() { handleVersion(key, version) })
-		},
-	})
+	config.MessageTypes = node.MessageTypes
+	config.HandleMessage = func(from identity.PublicKey, message wire.Message, release func()) {
+		loop.postFrom(from, eventClass(message.Kind.GetLane()), func() {
+			handleMessage(from, message)
+			release()
+		})
+	}
+	config.HandleConnected = func(key identity.PublicKey) { loop.post(classUrgent, func() { handleConnected(key) }) }
+	config.HandleVersion = func(key identity.PublicKey, version int) {
+		loop.post(classUrgent, func() { handleVersion(key, version) })
+	}
+	mesh, err := transport.NewMesh(config)
 	if err == nil {
 		loop.send = mesh.Send
 		loop.mesh = mesh
@@ -58,7 +56,7 @@ func RunPeer(ctx context.Context, options PeerOptions) error {
 	loop := newEventLoop(ctx)
 	defer loop.stop(nil)
 	var handleMessage MessageHandler // Only the loop uses it.
-	mesh, err := loop.connectMesh(options.Key, options.Logger, 1, pacing.Limits{},
+	mesh, err := loop.connectMesh(transport.MeshConfig{Key: options.Key, Logger: options.Logger, TimeoutFactor: 1},
 		func(from identity.PublicKey, message wire.Message) { handleMessage(from, message) },
 		func(identity.PublicKey) {}, func(identity.PublicKey, int) {})
 	if err != nil {

@@ -1,4 +1,5 @@
-// Package validator runs one validator: it owns the goroutines, sockets, disk and clock around package node.
+// Package validator runs one validator or light gateway: it owns the goroutines, sockets, disk and clock around
+// package node or package light.
 package validator
 
 import (
@@ -16,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/light"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
@@ -36,6 +38,8 @@ const maxWorkingSetBytes = 1_000_000_000
 type Options struct {
 	// Directory holds config.toml and keys/.
 	Directory string
+	// IsLightGateway runs a standby or the gateway of a member instead.
+	IsLightGateway bool
 	// Logger replaces the default, which writes to standard error at the configured level.
 	Logger *slog.Logger
 	// Listener replaces the socket at listen_address. Run closes it.
@@ -139,8 +143,12 @@ func runNode(
 ) error {
 	loop, logger := newEventLoop(ctx), nodeConfig.Logger
 	defer loop.stop(nil)
-	var core *node.Node // Only the loop uses it.
-	mesh, err := loop.connectMesh(nodeConfig.Key, logger, settings.TimeoutFactor, newLinkLimits(settings),
+	var core node.Core // Only the loop uses it.
+	meshConfig := transport.MeshConfig{
+		Key: nodeConfig.Key, Logger: logger, TimeoutFactor: settings.TimeoutFactor, Limits: newLinkLimits(settings),
+		IsDialOnly: options.IsLightGateway,
+	}
+	mesh, err := loop.connectMesh(meshConfig,
 		func(from identity.PublicKey, message wire.Message) {
 			if observer, isObserver := nodeConfig.Host.(MessageObserver); isObserver {
 				observer.ObserveMessage(message)
@@ -156,9 +164,7 @@ func runNode(
 	clients := &server.Server{
 		Post: func(account any, event func()) { loop.postFrom(account, classClient, event) },
 		OpenSession: func(key identity.PublicKey, reserve protocol.MemoryReserver) server.Session {
-			opened := core.OpenSession(key)
-			opened.ReserveMemory = reserve
-			return session{opened}
+			return openSession(core, key, reserve)
 		},
 		GetEgressBytes: mesh.GetEgressBytes,
 		Timeouts:       server.GetDefaultTimeouts(),
@@ -184,7 +190,11 @@ func runNode(
 		heap.Reserve(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes))
 	}
 	loop.post(classUrgent, func() {
-		core = node.New(nodeConfig)
+		if options.IsLightGateway {
+			core = light.New(nodeConfig)
+		} else {
+			core = node.New(nodeConfig)
+		}
 		if err := core.Start(); err != nil {
 			loop.stop(fmt.Errorf("start validator: %w", err))
 			return
@@ -192,8 +202,10 @@ func runNode(
 		logger.Info("validator started", "listen_address", options.Listener.Addr().String(),
 			"key", nodeConfig.Key.GetPublicKey(), "ledger", nodeConfig.Genesis.ComputeLedgerID())
 		loop.runGuarded(func() { heap.ReleaseWhenIdle(loop.ctx) })
-		scrubber := &scrubber{loop: loop, core: core, disk: disk, dataDirectory: dataDirectory, logger: logger}
-		loop.runGuarded(func() { scrubber.scrubPeriodically(time.Duration(settings.ScrubInterval)) })
+		if full, hasLog := core.(*node.Node); hasLog {
+			scrubber := &scrubber{loop: loop, core: full, disk: disk, dataDirectory: dataDirectory, logger: logger}
+			loop.runGuarded(func() { scrubber.scrubPeriodically(time.Duration(settings.ScrubInterval)) })
+		}
 		loop.runGuarded(func() { loop.stop(acceptor.Serve(loop.ctx, options.Listener)) })
 	})
 	loop.start()
@@ -224,18 +236,5 @@ func runNode(
 		return cause
 	}
 	logger.Info("validator stopped")
-	return nil
-}
-
-// session adapts a node's session to package server.
-type session struct{ *node.Session }
-
-func (session session) GetUpload() server.Upload {
-	if upload := session.Session.GetUpload(); upload != nil {
-		return upload
-	}
-	if upload := session.GetModelUpload(); upload != nil {
-		return upload
-	}
 	return nil
 }

@@ -37,6 +37,9 @@ const (
 	// KindDecline has a Kind of LaneBulk as its header. The network of its recipient cancels all messages of that kind
 	// that it has not finished sending to the sender.
 	KindDecline
+	KindEvents
+	KindQuery
+	KindArtifactQuery
 )
 
 // Kinds on LanePayload.
@@ -57,6 +60,8 @@ const (
 	KindStripe
 	KindHistory
 	KindPairSeeds
+	KindQueryAnswer
+	KindArtifactAnswer
 )
 
 // GetLane returns the lane that carries messages of kind.

@@ -22,7 +22,6 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	if len(missing) == 0 {
 		service.artifacts.Update()
 		clear(service.artifactAttemptCounts)
-		service.local = localFetch{}
 		return
 	}
 	// An artifact that no peer has can stay missing for good. Each pass over all peers therefore moves it behind the
@@ -36,14 +35,6 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	now := service.Host.Now()
 	if countPasses(digest) > 0 && now.Before(service.artifactRetryAt) {
 		return
-	}
-	// A source is kept until it fails. Without the wait for a quorum, standbys that start together would all keep the
-	// validator that connected first.
-	if service.isStandby() {
-		isPending := service.requestLocally(digest, sizeBytes)
-		if isPending || !service.Peers.HasQuorum(state.Committee) {
-			return
-		}
 	}
 	var items []transfer.Item
 	for _, other := range missing {
@@ -77,9 +68,6 @@ func (service *Service) HandleArtifactRequest(from identity.PublicKey, message w
 func (service *Service) HandleArtifact(from identity.PublicKey, digest wire.Digest, body []byte) {
 	if digests, _ := service.ListArtifacts(); service.Artifacts.Has(digest) || !slices.Contains(digests, digest) {
 		return
-	}
-	if len(body) == 0 {
-		service.scheduleLocalRetry(from, digest)
 	}
 	service.checkAnswer(&service.artifacts, from, digest, func() (func(), error) {
 		if len(body) == 0 {

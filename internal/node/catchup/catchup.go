@@ -43,8 +43,6 @@ type Config struct {
 	GetStored func() *round.Context
 	// ListSources returns the validators that may be asked.
 	ListSources func() []identity.PublicKey
-	// GetOwnValidator returns the validator of this node's hospital, which is Self unless this is a standby.
-	GetOwnValidator func() identity.PublicKey
 	// ListArtifacts returns the digests of the artifacts to hold, most urgent first, and a bound on their sizes.
 	ListArtifacts func() (digests []wire.Digest, maxSizeBytes int)
 	// InstallSnapshot replaces the state with a verified later one. verifier has reached its epoch.
@@ -68,7 +66,6 @@ type Service struct {
 	// artifactAttemptCounts counts the requests for each missing artifact.
 	artifactAttemptCounts map[wire.Digest]int
 	artifactRetryAt       time.Time
-	local                 localFetch
 	isWriting             map[wire.Digest]bool
 	served                map[servedKey]*servedRequest
 

@@ -5,10 +5,64 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/artifact"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/testing/memorystore"
+	"tavora.example/fedledger/internal/testing/virtualtime"
+	"tavora.example/fedledger/internal/wire"
 )
 
+const remoteIndex = 5
+
+// artifactFixture is the host of a Service that lacks one model.
+type artifactFixture struct {
+	virtualtime.Host
+	service *Service
+	keys    []identity.PublicKey
+	model   []byte
+	elapsed time.Duration
+}
+
+func (fixture *artifactFixture) Now() time.Time { return time.Unix(0, 0).Add(fixture.elapsed) }
+
+func (*artifactFixture) ReadRandom([]byte) {}
+
+func (*artifactFixture) Send(identity.PublicKey, wire.Message) {}
+
+func (*artifactFixture) Go(work func() func()) { work()() }
+
+func newArtifactFixture() *artifactFixture {
+	fixture := &artifactFixture{model: []byte{1}}
+	for index := range byte(7) {
+		fixture.keys = append(fixture.keys, identity.PublicKey{index, 1})
+	}
+	self := identity.PublicKey{remoteIndex}
+	state := &round.State{Context: &round.Context{Committee: &identity.Committee{Keys: fixture.keys}}}
+	fixture.service = &Service{
+		Config: Config{
+			Host: fixture, Self: self, Peers: peers.NewTable(fixture, self, 1),
+			Artifacts:     artifact.NewCache(fixture, memorystore.New()),
+			GetState:      func() *round.State { return state },
+			ListSources:   func() []identity.PublicKey { return fixture.keys },
+			ListArtifacts: func() ([]wire.Digest, int) { return []wire.Digest{wire.HashBytes(fixture.model)}, 20e6 },
+			RequestUpdate: func(time.Duration) {},
+		},
+		artifactAttemptCounts: map[wire.Digest]int{},
+		isWriting:             map[wire.Digest]bool{},
+	}
+	fixture.service.artifacts = fixture.service.newFetcher(wire.KindArtifact)
+	return fixture
+}
+
+func (fixture *artifactFixture) sendAnswer(index int, body []byte) {
+	fixture.service.HandleArtifact(fixture.keys[index], wire.HashBytes(fixture.model), body)
+}
+
 func TestRejectedAnswersAreLoggedOnceAMinute(t *testing.T) {
-	fixture := newStandbyFixture()
+	fixture := newArtifactFixture()
 	var output strings.Builder
 	fixture.service.Logger = slog.New(slog.NewTextHandler(&output, nil))
 	fixture.sendAnswer(remoteIndex, nil) // A peer may lack an artifact.

@@ -34,8 +34,6 @@ type Config struct {
 	Store store.Store
 	Log   *logstore.Log
 	Key   *identity.PrivateKey
-	// SendToStandbys, if not nil, gets each new signature, so that a standby gateway has a checkpoint without delay.
-	SendToStandbys func(wire.Message)
 	// OnCertified is called on the event loop when the latest checkpoint has changed.
 	OnCertified func()
 	// OnEpochProven is called on the event loop when ListEpochs has grown, before anything depends on the new epoch.
@@ -162,9 +160,6 @@ func (certifier *Certifier) addHead(
 		// This signature counts nowhere, and serves only to ask for the checkpoint in a retry.
 		certifier.verifyIfCertifiable(frontier.Size)
 		return nil
-	}
-	if certifier.SendToStandbys != nil {
-		certifier.SendToStandbys(wire.NewMessage(wire.KindCheckpointSignature, entry.signature))
 	}
 	return entry
 }

@@ -3,7 +3,6 @@ package deadline
 import (
 	"time"
 
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -50,15 +49,15 @@ func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 	return isBusy && usedGrace < gracePeriod
 }
 
-// isCheckInOpenElsewhere reports whether a validator with a missing workstation has yet to state that its deadline has
+// isCheckInOpenElsewhere reports whether a gateway with a missing workstation has yet to state that its deadline has
 // passed. A check-in takes no time to arrive, so the heartbeat that announces a punctual one may still be in transit.
 func (timer *Timer) isCheckInOpenElsewhere() bool {
 	state := timer.state
-	for index, key := range state.Committee.Keys {
+	for _, key := range state.ListGatewayKeys() {
 		status := timer.peers.GetStatus(key)
 		isOpen := status.Round == state.Domain.Round && status.Phase == protocol.PhaseCheckIn && !status.IsDue
-		hospital := identity.ValidatorIndex(index).GetHospital()
-		if isOpen && timer.peers.IsConnected(key) && state.CountMissing(hospital) > 0 {
+		gateway, _ := state.FindGateway(key)
+		if isOpen && timer.peers.IsConnected(key) && state.CountMissing(gateway.GetHospital()) > 0 {
 			return true
 		}
 	}

@@ -21,7 +21,8 @@ func (gateway *Gateway) updateChains() {
 	var heads []*round.Batch
 	for _, hospital := range gateway.listWaitingHospitals() {
 		head := gateway.Progress.GetHead(gateway.Index, hospital)
-		if head != nil && gateway.findLastBatch(hospital) == nil {
+		// A light gateway has to fetch the certificate first.
+		if head != nil && head.Certificate != nil && gateway.findLastBatch(hospital) == nil {
 			heads = append(heads, head)
 		}
 	}
@@ -95,6 +96,7 @@ func (gateway *Gateway) newFetcher() *repair.Fetcher {
 		Host:          gateway.Host,
 		Round:         gateway.Round,
 		TimeoutFactor: gateway.TimeoutFactor,
+		FirstIndex:    int(gateway.Hospital),
 		RunWork:       gateway.runWork,
 		UseShards:     gateway.restoreHead,
 	})

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/normproof"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -44,7 +43,7 @@ func TestFalseEvidenceCostsOnlyItsAuthorTheCredit(t *testing.T) {
 		cluster.CheckIn(cluster.Workstations...)
 		faulty.MaskGarbage()
 		cluster.Mask(cluster.Workstations[1:]...)
-		faulty.SendUpdate(faulty.Home, func(session *node.Session, response *protocol.Response) {
+		faulty.SendUpdate(faulty.Home, func(session nodetest.Session, response *protocol.Response) {
 			request, err := faulty.Update.Countersign(response.Commitment)
 			cluster.RequireNoError(err)
 			alter(faulty, &request)

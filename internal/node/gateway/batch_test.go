@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
@@ -14,8 +13,8 @@ import (
 // startDelayedUpload answers the draft with each index after getDelay, or never if that is negative.
 func startDelayedUpload(cluster *nodetest.Cluster, member *nodetest.Workstation, getDelay func(int) time.Duration) {
 	draftCount := 0
-	var answer func(*node.Session, *protocol.Response)
-	answer = func(session *node.Session, response *protocol.Response) {
+	var answer func(nodetest.Session, *protocol.Response)
+	answer = func(session nodetest.Session, response *protocol.Response) {
 		if response.Commitment == nil {
 			member.Response = response
 			return

@@ -43,12 +43,14 @@ type Ledger interface {
 	Submit(kind protocol.PayloadKind, body []byte) wire.Digest
 }
 
-// Progress is what the ledger has finalized in the gateway's phase. A *round.State implements it. Stale answers cost
-// time, never a wrong credit.
+// Progress is what the ledger has finalized in the gateway's phase. A *round.State and a *round.HospitalView implement
+// it. Stale answers cost time, never a wrong credit.
 type Progress interface {
 	round.ChainView
 	// HasCompleted reports whether workstation is admitted (PhaseCheckIn) or credited (PhaseSubmit).
 	HasCompleted(phase protocol.Phase, workstation uint32) bool
+	// GetCheckInDigest returns the digest of the check-in of workstation, which must be admitted.
+	GetCheckInDigest(workstation uint32) wire.Digest
 	// CountExpected returns how many workstations of hospital the phase started with.
 	CountExpected(hospital identity.HospitalIndex) int
 	// CountMissing returns how many of those have not completed it.

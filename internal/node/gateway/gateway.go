@@ -59,7 +59,7 @@ func New(config Config) *Gateway {
 		maxBundleSize:     protocol.MaxGroupSize,
 		storage:           newUploadStorage(),
 		failureCounts:     map[uint32]int{},
-		histories:         make([]history, len(config.Round.Committee.Keys)),
+		histories:         make([]history, len(config.Round.Membership.Hospitals)),
 		deliveries:        map[wire.Digest]custody.Account{},
 		earlierSlotCounts: map[custody.Account]int{},
 		isExhausted:       map[custody.Account]bool{},

@@ -11,7 +11,6 @@ import (
 
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -190,8 +189,8 @@ func TestLargeBatchBudgetCannotSpendTheLedgerQuota(t *testing.T) {
 func TestMemberThatLeavesEachDraftIsRefused(t *testing.T) {
 	cluster := startSubmitPhase(t, 2)
 	faulty, honest, draftCount := cluster.Workstations[0], cluster.Workstations[1], 0
-	var leaveDraft func(*node.Session, *protocol.Response)
-	leaveDraft = func(session *node.Session, response *protocol.Response) {
+	var leaveDraft func(nodetest.Session, *protocol.Response)
+	leaveDraft = func(session nodetest.Session, response *protocol.Response) {
 		if session.Close(); response.Commitment != nil {
 			draftCount++
 			faulty.SendUpdate(faulty.Home, leaveDraft)
@@ -207,10 +206,10 @@ func TestMemberThatLeavesEachDraftIsRefused(t *testing.T) {
 func TestSilentMemberAndWrongFingerprintAreRemoved(t *testing.T) {
 	cluster := startSubmitPhase(t, 3)
 	silent, forger, credited := cluster.Workstations[0], cluster.Workstations[1], cluster.Workstations[2:]
-	silent.SendUpdate(silent.Home, func(*node.Session, *protocol.Response) {})
+	silent.SendUpdate(silent.Home, func(nodetest.Session, *protocol.Response) {})
 	var refusal *protocol.Refusal
-	var forge func(*node.Session, *protocol.Response)
-	forge = func(session *node.Session, response *protocol.Response) {
+	var forge func(nodetest.Session, *protocol.Response)
+	forge = func(session nodetest.Session, response *protocol.Response) {
 		if refusal = response.Refusal; response.Commitment == nil {
 			return
 		}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/memoryspool"
@@ -40,7 +39,7 @@ func startSpooling(t *testing.T) (*nodetest.Cluster, *memoryspool.Spool, []*node
 	return cluster, spool, cluster.Workstations[:spooledHospitalSize]
 }
 
-func openUploadSession(cluster *nodetest.Cluster, workstation *nodetest.Workstation) *node.Session {
+func openUploadSession(cluster *nodetest.Cluster, workstation *nodetest.Workstation) nodetest.Session {
 	session := cluster.Validators[0].Node.OpenSession(workstation.Key.GetPublicKey())
 	session.HandleRequest(&protocol.Request{Operation: protocol.BeginUpload, Round: 1}, func(*protocol.Response) {})
 	cluster.WaitUntil("an accepted upload", func() bool { return session.GetUpload() != nil })
@@ -104,7 +103,7 @@ func TestSpooledMemberWithAWrongFingerprintIsBlamedAndSubtracted(t *testing.T) {
 	cluster, _, own := startSpooling(t)
 	startUploads(cluster, own[1:]...)
 	var answer *protocol.Response
-	own[0].SendUpdate(own[0].Home, func(session *node.Session, response *protocol.Response) {
+	own[0].SendUpdate(own[0].Home, func(session nodetest.Session, response *protocol.Response) {
 		clear(own[0].Update.GetVector())
 		request, err := own[0].Update.Countersign(response.Commitment)
 		cluster.RequireNoError(err)

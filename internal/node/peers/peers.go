@@ -27,8 +27,9 @@ const (
 
 // Status is the header of wire.KindPeerStatus.
 type Status struct {
-	_      struct{} `cbor:",toarray"`
-	Epoch  uint64
+	_     struct{} `cbor:",toarray"`
+	Epoch uint64
+	// Height counts the executed blocks or, for a light gateway, the events of Round that it has applied.
 	Height uint64
 	Round  uint64
 	Phase  protocol.Phase

@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/store"
@@ -64,7 +65,7 @@ func (recording *recording) newCluster(t *testing.T, disks [][]int) *nodetest.Cl
 }
 
 func readLog(validator *nodetest.Validator) [][]byte {
-	return validator.Node.Inspect().Log.ReadEntries(0, math.MaxInt64)
+	return validator.Node.Inspect().Log.(*logstore.Log).ReadEntries(0, math.MaxInt64)
 }
 
 func waitUntilCurrent(cluster *nodetest.Cluster, validators ...*nodetest.Validator) {
@@ -72,7 +73,8 @@ func waitUntilCurrent(cluster *nodetest.Cluster, validators ...*nodetest.Validat
 		return !slices.ContainsFunc(validators, func(validator *nodetest.Validator) bool {
 			inspection := validator.Node.Inspect()
 			status := inspection.Status
-			return !status.IsReady || min(status.CheckpointSize, inspection.Log.GetCompleteSize()) < status.LogSize
+			return !status.IsReady || min(status.CheckpointSize,
+				inspection.Log.(*logstore.Log).GetCompleteSize()) < status.LogSize
 		})
 	})
 }

@@ -101,6 +101,11 @@ var messageKinds = map[string]wire.Kind{
 	"Entries":             wire.KindEntries,
 	"Artifact":            wire.KindArtifact,
 	"Stripe":              wire.KindStripe,
+	"Events":              wire.KindEvents,
+	"Query":               wire.KindQuery,
+	"QueryAnswer":         wire.KindQueryAnswer,
+	"ArtifactQuery":       wire.KindArtifactQuery,
+	"ArtifactAnswer":      wire.KindArtifactAnswer,
 	"History":             wire.KindHistory,
 }
 
@@ -171,6 +176,8 @@ var operations = map[string]protocol.Operation{
 	"ReportFailure":    protocol.ReportFailure,
 
 	"SubmitMemberAction": protocol.SubmitMemberAction,
+	"GetProofs":          protocol.GetProofs,
+	"GetHead":            protocol.GetHead,
 }
 
 func addRequests(t *testing.T, vectors golden.Vectors) {

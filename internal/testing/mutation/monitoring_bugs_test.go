@@ -3,7 +3,7 @@ package mutation
 func init() {
 	bugs = append(bugs, bug{
 		name: "another hospital may report failures", file: "node/failure_reports.go",
-		original: " || state.Membership.Hospitals[self].Name != hospital", replacement: "",
+		original: "!session.isOwnWorkstation()", replacement: "false",
 		detectors: []string{"node.TestValidatorKeepsOnlyLatestValidReportOfOwnWorkstation"},
 	}, bug{
 		name: "the message of a trainer reaches the dashboard", file: "agent/failure_report.go",

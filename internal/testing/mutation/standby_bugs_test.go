@@ -21,7 +21,7 @@ func init() {
 			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
 		},
 		{
-			name: "standby: a replaced standby signs for the next round", file: "ledger/standby.go",
+			name: "standby: a replaced standby signs for the next round", file: "ledger/light_gateway.go",
 			original:    "entry.Payload.Round > instance.round",
 			replacement: "false",
 			detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
@@ -33,7 +33,7 @@ func init() {
 			detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
 		},
 		{
-			name: "standby: an evicted payload is validated without end", file: "ledger/standby.go",
+			name: "standby: an evicted payload is validated without end", file: "ledger/light_gateway.go",
 			original:    "case !instance.isHeld(entry):",
 			replacement: "case !instance.isHeld(entry): queue.addEntry(entry)",
 			detectors:   []string{"ledger.TestEvictedPayloadOfALaterRoundLeavesTheValidationQueues"},
@@ -51,16 +51,22 @@ func init() {
 			detectors:   []string{"node.TestStandbyHeartbeatCountsAsWorkInProgress"},
 		},
 		{
-			name: "standby: a stalled standby keeps its workstations", file: "node/node.go",
-			original:    "node.updateLag()",
-			replacement: "",
-			detectors:   []string{"testing/simulation.TestLyingStandbysOfAllHospitalsCostNoCredit"},
+			name: "standby: a stalled standby keeps its workstations", file: "light/light.go",
+			original:    "light.follower.hasLagged(light.peers.GetContactTimeout())",
+			replacement: "false",
+			detectors:   []string{"light.TestGatewayThatMissesEventsIsNotReady"},
 		},
 		{
-			name: "standby: a stalled standby is ready until the phase ends", file: "node/lag.go",
-			original:    "node.updateHeightLag()",
-			replacement: "",
-			detectors:   []string{"node.TestStandbyThatStallsWithinAPhaseIsIsolated"},
+			name: "standby: f validators state an event", file: "light/follower.go",
+			original:    "counts[digest] == committee.GetThreshold()",
+			replacement: "counts[digest] == committee.GetThreshold()-1",
+			detectors:   []string{"light.TestFaultyValidatorsCannotMisleadTheGateway"},
+		},
+		{
+			name: "standby: a returning gateway asks for no later epoch", file: "light/trust.go",
+			original:    "isUnanimous || hasWaited ||",
+			replacement: "isUnanimous || hasWaited || true ||",
+			detectors:   []string{"light.TestReturningGatewayWaitsForLaterEpochs"},
 		},
 		{
 			name: "standby: a late heartbeat is not reported", file: "transport/client.go",

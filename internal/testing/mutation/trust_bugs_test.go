@@ -10,7 +10,7 @@ func init() {
 		},
 	}, bug{
 		name: "a wiped validator forgets its epochs", file: "node/trust.go",
-		original: "verifier.Extend(proofs)", replacement: "verifier.Extend(nil)",
+		original: "verifier.Extend(trusted)", replacement: "verifier.Extend(nil)",
 		detectors: []string{"node/catchup.TestEndedEpochCannotReplaceTheLog"},
 	}, bug{
 		name: "a wiped validator votes in an ended epoch", file: "node/trust.go",

@@ -191,11 +191,12 @@ func (cluster *Cluster) Inject(from, to int, message wire.Message) {
 func (cluster *Cluster) transmit(envelope Envelope) {
 	cluster.RunAfter(envelope.Delay, func() {
 		key := cluster.Validators[envelope.To].Key.GetPublicKey()
-		if membership.FindLightGateway(cluster.Genesis.Membership.Hospitals, key) >= 0 && !envelope.IsDropped {
+		receiver := cluster.Validators[envelope.To].Core
+		isMember := membership.FindLightGateway(cluster.Genesis.Membership.Hospitals, key) >= 0
+		if (receiver != nil || isMember) && !envelope.IsDropped {
 			cluster.Delivered = append(cluster.Delivered, envelope)
 		}
-		if receiver := cluster.Validators[envelope.To].Node; receiver != nil && !envelope.IsDropped {
-			cluster.Delivered = append(cluster.Delivered, envelope)
+		if receiver != nil && !envelope.IsDropped {
 			validator := cluster.Validators[envelope.To]
 			validator.extraWorkTime = validator.ExtraWorkTimes[envelope.Message.Kind]
 			receiver.HandleMessage(cluster.Validators[envelope.From].Key.GetPublicKey(), envelope.Message)

@@ -10,6 +10,8 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/light"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
@@ -36,6 +38,8 @@ type Validator struct {
 	LinkRates host.LinkRates
 	// Node is nil while the validator is stopped.
 	Node *node.Node
+	// Core is Node, or the light gateway of a member after its Start.
+	Core node.Core
 	// ExtraWorkTimes lengthens the jobs that the node starts while it handles a message of a kind.
 	ExtraWorkTimes map[wire.Kind]time.Duration
 	// ExtraTimerWorkTime lengthens the jobs that its timers start, as its periodic update does.
@@ -59,7 +63,7 @@ func (validator *Validator) Start() {
 		DrawWorkDelay:       func() time.Duration { return jobDuration + validator.extraWorkTime },
 		DrawCompletionDelay: func() time.Duration { return 0 },
 	}
-	started.node = node.New(node.Config{
+	config := node.Config{
 		Host:         started,
 		Store:        validator.Disk,
 		Key:          validator.Key,
@@ -71,13 +75,23 @@ func (validator *Validator) Start() {
 
 		Spool:           validator.Spool,
 		WorkingSetBytes: validator.WorkingSetBytes,
-	})
-	validator.Node = started.node
+	}
+	if membership.FindLightGateway(cluster.Genesis.Membership.Hospitals, validator.Key.GetPublicKey()) >= 0 {
+		config.InitialModel = nil
+		started.node = light.New(config)
+	} else {
+		validator.Node = node.New(config)
+		started.node = validator.Node
+	}
+	validator.Core = started.node
 	cluster.RequireNoError(started.node.Start())
 }
 
 // Stop ends the node. Disk keeps all its writes.
-func (validator *Validator) Stop() { validator.Node = nil }
+func (validator *Validator) Stop() {
+	validator.Node = nil
+	validator.Core = nil
+}
 
 // BroadcastPayload signs a payload with the validator's key and sends it to all others, without involving its node.
 func (validator *Validator) BroadcastPayload(round uint64, kind protocol.PayloadKind, body any) {
@@ -124,7 +138,7 @@ func (validator *Validator) Acknowledge(
 // Call sends request with key on a new session, and waits for the response.
 func (validator *Validator) Call(key *identity.PrivateKey, request protocol.Request) (response *protocol.Response) {
 	validator.cluster.test.Helper()
-	session := validator.Node.OpenSession(key.GetPublicKey())
+	session := OpenSession(validator.Core, key.GetPublicKey())
 	defer session.Close()
 	session.HandleRequest(&request, func(received *protocol.Response) { response = received })
 	validator.cluster.WaitUntil("a response", func() bool { return response != nil })
@@ -135,13 +149,13 @@ func (validator *Validator) Call(key *identity.PrivateKey, request protocol.Requ
 type process struct {
 	virtualtime.Host
 	*Validator
-	node   *node.Node
+	node   node.Core
 	random *rand.ChaCha8
 }
 
 // runEvent drops the events of a node that has stopped.
 func (process *process) runEvent(handle func()) {
-	if process.Node == process.node {
+	if process.Core == process.node {
 		handle()
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 )
@@ -73,7 +72,8 @@ func (workstation *Workstation) SetDeal(commitments []byte, ciphertexts [][]byte
 func (workstation *Workstation) StartCheckIn(gateway *Validator) {
 	request := workstation.CheckIn
 	workstation.Response = nil
-	gateway.Node.OpenSession(workstation.Key.GetPublicKey()).HandleRequest(&request, func(response *protocol.Response) {
+	session := OpenSession(gateway.Core, workstation.Key.GetPublicKey())
+	session.HandleRequest(&request, func(response *protocol.Response) {
 		workstation.Response = response
 	})
 }
@@ -105,10 +105,10 @@ func (workstation *Workstation) Mask(response *protocol.Response) error {
 }
 
 // SendUpdate uploads Update to gateway on a new session. reply gets the first commitment or the final answer.
-func (workstation *Workstation) SendUpdate(gateway *Validator, reply func(*node.Session, *protocol.Response)) {
-	session, cluster := gateway.Node.OpenSession(workstation.Key.GetPublicKey()), workstation.cluster
+func (workstation *Workstation) SendUpdate(gateway *Validator, reply func(Session, *protocol.Response)) {
+	session, cluster := OpenSession(gateway.Core, workstation.Key.GetPublicKey()), workstation.cluster
 	workstation.send(session, protocol.Request{Operation: protocol.BeginUpload}, func(
-		_ *node.Session, response *protocol.Response,
+		_ Session, response *protocol.Response,
 	) {
 		if session.GetUpload() == nil {
 			reply(session, response)
@@ -121,7 +121,7 @@ func (workstation *Workstation) SendUpdate(gateway *Validator, reply func(*node.
 }
 
 func (workstation *Workstation) send(
-	session *node.Session, request protocol.Request, reply func(*node.Session, *protocol.Response),
+	session Session, request protocol.Request, reply func(Session, *protocol.Response),
 ) {
 	request.Round = workstation.GetRound()
 	request.NormLevels = workstation.NormLevels
@@ -136,7 +136,7 @@ func (workstation *Workstation) StartUpload(gateway *Validator) {
 	workstation.SendUpdate(gateway, workstation.countersign)
 }
 
-func (workstation *Workstation) countersign(session *node.Session, response *protocol.Response) {
+func (workstation *Workstation) countersign(session Session, response *protocol.Response) {
 	if response.Commitment == nil {
 		workstation.Response = response
 		return

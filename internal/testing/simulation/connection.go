@@ -8,8 +8,8 @@ import (
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
 // heartbeatTimeout is how long a client takes to notice that its validator is dead, paused or cut off.
@@ -30,7 +30,7 @@ type connection struct {
 	*actor
 	client  *client
 	process *process
-	session *node.Session
+	session nodetest.Session
 	// timeout bounds each call.
 	timeout time.Duration
 	// hasTimedOut and isCanceled each make all further calls fail.
@@ -47,7 +47,7 @@ func (actor *actor) connect(client *client, target *validator, timeout time.Dura
 	if !opened.isAlive() {
 		return nil
 	}
-	opened.session = target.running.node.OpenSession(client.key.GetPublicKey())
+	opened.session = nodetest.OpenSession(target.running.node, client.key.GetPublicKey())
 	return opened
 }
 

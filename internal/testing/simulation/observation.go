@@ -54,6 +54,9 @@ func (validator *validator) getDurableDisk() *memorystore.Store {
 // checkLog compares the node's new log entries with the history, and notes its progress.
 func (process *process) checkLog() {
 	world, status := process.world, process.node.GetStatus()
+	if status.IsLightGateway {
+		return
+	}
 	if process.checkedLogSize < status.LogSize {
 		log := logstore.New(process.disk)
 		for index := process.checkedLogSize; index < status.LogSize; index++ {

@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/light"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/byzantine"
@@ -56,7 +57,7 @@ type validator struct {
 type process struct {
 	virtualtime.Host
 	*validator
-	node   *node.Node
+	node   node.Core
 	access *node.Access
 	// heldEvents holds the events that became due during a pause.
 	heldEvents []func()
@@ -111,12 +112,20 @@ func (validator *validator) start() {
 		world.schedule.BodyScale > 0 {
 		config.InitialModel = world.initialModel
 	}
-	started.node, validator.running = node.New(config), started
+	started.node = validator.newCore(config)
+	validator.running = started
 	started.runEvent(func() {
 		world.recordEvent("validator %d starts", validator.index)
 		requireNoError(started.node.Start(), "start a validator")
 		started.connectPeers()
 	})
+}
+
+func (validator *validator) newCore(config node.Config) node.Core {
+	if validator.site != nil {
+		return light.New(config)
+	}
+	return node.New(config)
 }
 
 func (validator *validator) addBehaviors(inner host.Host) host.Host {

@@ -10,7 +10,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -139,7 +138,7 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 }
 
 // loadSummaries returns the summaries from lastRound backwards, up to a gap in the log or either limit.
-func (history *history) loadSummaries(log *logstore.Log, lastRound uint64) (summaries []*roundSummary) {
+func (history *history) loadSummaries(log node.LogReader, lastRound uint64) (summaries []*roundSummary) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	retained, readCount := map[uint64]*roundSummary{}, 0

@@ -113,6 +113,10 @@ func findReceipt(inspection *node.Inspection, round uint64, query string) http.H
 		return newTextResponse(http.StatusConflict, "round %d has not opened: this validator is in round %d",
 			round, status.Round)
 	}
+	if status.IsLightGateway {
+		return newTextResponse(http.StatusConflict, "a light gateway has no log; the receipt is in the directory of "+
+			"%q, and on the dashboard of each validator", name)
+	}
 	start, entries := inspection.Log.ListRound(round)
 	offset := auditlog.FindContribution(entries, name)
 	summary := summarizeRound(entries)

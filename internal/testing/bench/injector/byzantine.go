@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/identity"
@@ -60,6 +61,7 @@ func RunByzantineValidator(ctx context.Context, layout localcluster.Layout, inde
 	}()
 	err = validator.Run(ctx, validator.Options{
 		Directory: directory, Listener: adversary.WrapListener(listener), WrapHost: adversary.WrapHost,
+		IsLightGateway: founding.IsLightGateway(directory),
 	})
 	return errors.Join(err, context.Cause(ctx))
 }

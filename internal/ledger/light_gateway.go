@@ -32,10 +32,6 @@ func (instance *instance) getAuthorKey(author int) identity.PublicKey {
 	return instance.committee.Keys[author]
 }
 
-func (instance *instance) isStandby() bool {
-	return instance.self < 0 && instance.findAuthor(instance.ledger.self) >= 0
-}
-
 // isAuthorKeyUnknown reports that entry cannot be validated before its round has opened here. An honest leader proposes
 // it only after that, so a validator that lags merely votes later.
 func (instance *instance) isAuthorKeyUnknown(entry *mempool.Entry) bool {
@@ -60,38 +56,7 @@ func (instance *instance) resumeEarlyEntries() {
 	queue.earlyEntries = waiting
 }
 
-// hasStandbyCaughtUp reports that a quorum is heard from, of which only faulty validators claim to be far ahead.
-func (instance *instance) hasStandbyCaughtUp() bool {
-	var aliveCount, aheadCount int
-	for _, key := range instance.committee.Keys {
-		validator := instance.ledger.peers.byKey[key]
-		if !validator.isAlive(instance.host.Now()) {
-			continue
-		}
-		aliveCount++
-		if validator.hasExecuted(instance.committee.Epoch, instance.chain.executed.Height+pipelineDepth) {
-			aheadCount++
-		}
-	}
-	return aliveCount >= instance.committee.GetQuorum() && aheadCount < instance.committee.GetThreshold()
-}
-
-// findLocalSource returns a standby's own validator if that claims to have executed height, and otherwise nil. Its
-// answers use none of the hospital's wide-area link.
-func (instance *instance) findLocalSource(height uint64) *peer {
-	author := instance.findAuthor(instance.ledger.self)
-	if author < 0 || instance.self >= 0 ||
-		!instance.committee.HasValidator(identity.GatewayIndex(author).GetHospital()) {
-		return nil
-	}
-	local := instance.ledger.peers.byKey[instance.committee.Keys[identity.GatewayIndex(author).GetHospital()]]
-	if local == nil || !local.hasExecuted(instance.committee.Epoch, height) {
-		return nil
-	}
-	return local
-}
-
-// ForgetPeer drops what is known about a revoked standby, so that a hospital cannot fill the memory with new keys.
+// ForgetPeer drops what is known about a removed gateway, so that a hospital cannot fill the memory with new keys.
 func (ledger *Ledger) ForgetPeer(key identity.PublicKey) {
 	delete(ledger.peers.byKey, key)
 	ledger.peers.order = slices.DeleteFunc(ledger.peers.order, func(known *peer) bool { return known.key == key })

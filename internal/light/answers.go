@@ -1,0 +1,224 @@
+package light
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+// Each function here copies only the verified fields of a validator's answer.
+
+func (session *Session) answerOpening() *protocol.Response {
+	light := session.light
+	request := session.pending
+	view := light.roles.view
+	if request.IsRoundEnded {
+		return session.proveEndedRound(light.reader.readEndedOpening)
+	}
+	// The validators disconnect a revoked gateway, which must not offer its last round for ever.
+	if !light.peers.HasQuorum(view.Committee) {
+		return session.addEpochs(*protocol.Refuse(protocol.RefusalUnavailable, "the gateway hears no quorum"))
+	}
+	// The client's prefix is fetched while the process still enters the round, which saves a round trip.
+	latestRound := max(view.Domain.Round, light.claimedRound)
+	if latestRound < request.Round {
+		return nil
+	}
+	fetched := light.reader.readOpening(latestRound, request.KnownSize)
+	if fetched == nil || fetched.value.(*submission.Opening).Domain != view.Domain {
+		return nil
+	}
+	response := protocol.Response{
+		Opening: fetched.Opening, Proof: fetched.Proof, Prefix: fetched.Prefix, Phase: view.Phase,
+		Enrollment: node.FindEnrollment(view.Context, session.key),
+		CutoffLead: gateway.ComputeCutoffLead(view.Context, light.Host.GetLinkRates().Send, light.peers),
+	}
+	return session.addEpochs(response)
+}
+
+func (session *Session) answerRoster() *protocol.Response {
+	light := session.light
+	view := light.roles.view
+	switch roundNumber := session.pending.Round; {
+	case roundNumber < view.Domain.Round:
+		return session.refuseEndedRound()
+	case roundNumber > view.Domain.Round || view.Phase == protocol.PhaseCheckIn:
+		return nil
+	}
+	fetched := light.reader.readRoster(view.Opening)
+	timer := light.roles.timer
+	// A guessed deadline could end the workstation's training too early.
+	if fetched == nil || view.Phase == protocol.PhaseSubmit && (timer == nil || !timer.isStarted()) {
+		return nil
+	}
+	response := protocol.Response{Roster: fetched.Roster, Proof: fetched.Proof}
+	if timer != nil {
+		response.Remaining = max(0, timer.deadline.Sub(light.Host.Now()))
+	}
+	return session.addEpochs(response)
+}
+
+func (session *Session) answerResult() *protocol.Response {
+	return session.proveEndedRound(session.light.reader.readResult)
+}
+
+func refuseRoundZero() *protocol.Response {
+	return protocol.Refuse(protocol.RefusalInvalid, "round is 0, expected 1 or more")
+}
+
+// proveEndedRound answers with the proof that read returns, once the requested round has ended.
+func (session *Session) proveEndedRound(read func(roundNumber uint64) *answer) *protocol.Response {
+	light := session.light
+	roundNumber := session.pending.Round
+	if roundNumber == 0 {
+		return refuseRoundZero()
+	}
+	if roundNumber >= max(light.context.Domain.Round, light.claimedRound) {
+		return nil
+	}
+	// The client's next request must find the round ended here too, so only the fetch starts early.
+	fetched := read(roundNumber)
+	if fetched == nil || roundNumber >= light.context.Domain.Round {
+		return nil
+	}
+	return session.addEpochs(protocol.Response{Proof: fetched.Proof})
+}
+
+func (session *Session) refuseEndedRound() *protocol.Response {
+	if session.pending.Round == 0 {
+		return refuseRoundZero()
+	}
+	fetched := session.light.reader.readResult(session.pending.Round)
+	if fetched == nil {
+		return nil
+	}
+	return session.addEpochs(*gateway.RefuseAfterResult(fetched.value.(*auditlog.RoundResult)))
+}
+
+func (session *Session) answerSubmission() *protocol.Response {
+	roles := session.light.roles
+	view := roles.view
+	request := session.pending
+	workstation, isWorkstation := view.Directory.FindWorkstation(session.key)
+	if !isWorkstation {
+		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
+	}
+	step, response := gateway.SelectStep(view.Domain, view.Phase, view, workstation, request.Request)
+	switch {
+	case step == gateway.StepProveCredit:
+		return session.proveCredit(view.FindCredit(workstation), workstation)
+	case step == gateway.StepSearchEndedRound:
+		return session.searchEndedRound(workstation)
+	case step == gateway.StepForward && !request.isForwarded && roles.gateway != nil:
+		request.isForwarded = true
+		session.connection.Forward(roles.gateway, workstation, request.Request, session.newReply())
+	}
+	return response
+}
+
+func (session *Session) proveCredit(credit *round.Decision, workstation uint32) *protocol.Response {
+	fetched := session.light.reader.readReceipts(credit)
+	if fetched == nil {
+		return nil
+	}
+	receipt := fetched.value.([]auditlog.Proof)[slices.Index(credit.Credited, workstation)]
+	return session.addEpochs(protocol.Response{Proof: &receipt})
+}
+
+// searchEndedRound has a validator search its log only if the events of the round do not give the answer.
+func (session *Session) searchEndedRound(workstation uint32) *protocol.Response {
+	request := session.pending
+	ended := session.light.endedView
+	isKnown := ended != nil && ended.Domain.Round == request.Round
+	switch {
+	case request.Operation == protocol.SubmitCheckIn || request.Round == 0:
+		return session.refuseEndedRound()
+	case isKnown && ended.FindCredit(workstation) != nil:
+		return session.proveCredit(ended.FindCredit(workstation), workstation)
+	case isKnown && ended.Phase == protocol.PhaseRecovery && request.Operation != protocol.GetReceipt:
+		return session.refuseEndedRound()
+	}
+	fetched := session.light.reader.readEndedReceipt(request.Round, session.key)
+	if fetched == nil {
+		return nil
+	}
+	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Proof: fetched.Proof})
+}
+
+func (session *Session) answerFromValidator() *protocol.Response {
+	fetched := session.light.reader.readCurrent(*session.pending.Request)
+	if fetched == nil {
+		return nil
+	}
+	return session.addEpochs(protocol.Response{
+		Refusal: fetched.Refusal, Checkpoint: fetched.Checkpoint, Entries: fetched.Entries, Models: fetched.Models,
+	})
+}
+
+func (session *Session) answerArtifact() *protocol.Response {
+	light := session.light
+	request := session.pending
+	switch {
+	case light.context.Membership.IsLogOnlyAuditor(session.key):
+		return protocol.Refuse(protocol.RefusalInvalid, "the auditor with key %v may read only the log", session.key)
+	case request.Digest == nil:
+		return protocol.Refuse(protocol.RefusalInvalid, "the request has no digest")
+	}
+	if refusal := light.models.fetchArtifact(*request.Digest); refusal != nil {
+		return &protocol.Response{Refusal: refusal}
+	}
+	if light.models.Has(*request.Digest) {
+		session.sendArtifact()
+	}
+	return nil
+}
+
+func (session *Session) sendArtifact() {
+	light := session.light
+	request := session.pending
+	opening := light.roles.view.Opening
+	reply := session.newReply()
+	isPartial := request.HasKeptTensors && *request.Digest == opening.Model
+	request.isAnswering = true
+	build := func() {
+		light.models.Read(*request.Digest, func(data []byte) {
+			switch {
+			case data == nil:
+				request.isAnswering = false // The disk has lost it, so it is fetched again.
+			case isPartial:
+				node.ReplyWithAveragedTensors(light.Host, &opening.Manifest, data, reply)
+			default:
+				reply(&protocol.Response{Body: data})
+			}
+		})
+	}
+	if isPartial && session.ReserveMemory != nil {
+		session.ReserveMemory(protocol.ResponseSize{Bytes: opening.Manifest.GetAveragedSize(), IsBulk: true}, build)
+	} else {
+		build()
+	}
+}
+
+func (session *Session) answerStatus() *protocol.Response {
+	request := session.pending
+	roundNumber, phase := session.light.getPosition()
+	if request.Round == 0 || roundNumber > request.Round || roundNumber == request.Round && phase >= request.Phase {
+		return &protocol.Response{Status: session.light.GetStatus()}
+	}
+	return nil
+}
+
+func (session *Session) recordFailureReport() *protocol.Response {
+	light := session.light
+	workstation, isWorkstation := light.context.Directory.FindWorkstation(session.key)
+	if !isWorkstation {
+		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
+	}
+	report := session.pending.FailureReport
+	return light.history.failureReports.AddReport(light.context.Domain.Round, workstation, report)
+}

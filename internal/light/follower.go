@@ -1,0 +1,97 @@
+package light
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// follower finds what f+1 validators of the latest epoch, and so at least one honest one, state about the ledger.
+type follower struct {
+	host  host.Host
+	peers *peers.Table
+	trust *trust
+	// reports holds only the latest report of each validator, which bounds the memory that a faulty one can fill.
+	reports map[identity.PublicKey]*report
+	// lagStart is since when f+1 validators have been beyond the phase of the process, or zero.
+	lagStart time.Time
+}
+
+type report struct {
+	*round.EventReport
+	// digests holds the hash of each event that has been compared, by its index in the round.
+	digests map[uint64]wire.Digest
+}
+
+func newFollower(local host.Host, table *peers.Table, trust *trust) *follower {
+	return &follower{host: local, peers: table, trust: trust, reports: map[identity.PublicKey]*report{}}
+}
+
+// recordReport ignores a report that a later one has overtaken.
+func (follower *follower) recordReport(from identity.PublicKey, received *round.EventReport) {
+	getEnd := func(events *round.EventReport) uint64 { return events.Start + uint64(len(events.Events)) }
+	last := follower.reports[from]
+	if last == nil || cmp.Or(cmp.Compare(received.Round, last.Round), cmp.Compare(getEnd(received),
+		getEnd(last.EventReport))) >= 0 {
+		follower.reports[from] = &report{received, map[uint64]wire.Digest{}}
+	}
+}
+
+// findEvent returns the confirmed event at index in the round with roundNumber, or nil.
+func (follower *follower) findEvent(roundNumber, index uint64) *round.Event {
+	committee := follower.trust.verifier.GetCommittee()
+	counts := map[wire.Digest]int{}
+	for _, key := range committee.Keys {
+		stated := follower.reports[key]
+		if stated == nil || stated.Round != roundNumber || index < stated.Start ||
+			index-stated.Start >= uint64(len(stated.Events)) {
+			continue
+		}
+		event := &stated.Events[index-stated.Start]
+		digest, isHashed := stated.digests[index]
+		if !isHashed {
+			digest = wire.HashBytes(wire.Encode(event))
+			stated.digests[index] = digest
+		}
+		counts[digest]++
+		if counts[digest] == committee.GetThreshold() {
+			return event
+		}
+	}
+	return nil
+}
+
+// getClaimedRound returns the latest round that an honest validator is known to have reached.
+func (follower *follower) getClaimedRound() uint64 {
+	committee := follower.trust.verifier.GetCommittee()
+	rounds := make([]uint64, len(committee.Keys))
+	for index, key := range committee.Keys {
+		rounds[index] = follower.peers.GetStatus(key).Round
+	}
+	slices.Sort(rounds)
+	return rounds[len(rounds)-committee.GetThreshold()]
+}
+
+func (follower *follower) updateLag(roundNumber uint64, phase protocol.Phase) {
+	isAhead := func(status peers.Status) bool {
+		return status.Round > roundNumber || status.Round == roundNumber && status.Phase > phase
+	}
+	switch {
+	case !follower.peers.IsConfirmed(follower.trust.verifier.GetCommittee(), isAhead):
+		follower.lagStart = time.Time{}
+	case follower.lagStart.IsZero():
+		follower.lagStart = follower.host.Now()
+	}
+}
+
+// hasLagged reports whether the phase of the process ended more than timeout ago.
+func (follower *follower) hasLagged(timeout time.Duration) bool {
+	return !follower.lagStart.IsZero() && follower.host.Now().Sub(follower.lagStart) > timeout
+}

@@ -1,0 +1,198 @@
+// Package light is the whole logic of a light gateway: the process of a member hospital, or a hospital's standby.
+//
+// It runs package gateway as a validator does, but executes no block and stores no log. It takes openings, rosters,
+// receipts and results from one validator, under a certified checkpoint (reader.go), and its hospital's admissions and
+// verdicts and the deadlines from f+1 validators that agree (follower.go, timer.go). Like package node, it runs on one
+// event loop and is given its clock, workers, network and store.
+package light
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// tickInterval is the period of retries and timeouts.
+const tickInterval = 250 * time.Millisecond
+
+// Node is one light gateway. All its methods run on the event loop.
+type Node struct {
+	node.Config
+	self     identity.PublicKey
+	peers    *peers.Table
+	trust    *trust
+	follower *follower
+	reader   *reader
+	models   *modelCache
+	updates  *host.Debouncer
+	history  history
+	// context is that of the latest known round, or of the genesis file. It says who may connect.
+	context *round.Context
+	// claimedRound is the latest round that f+1 validators had reached at the last update.
+	claimedRound uint64
+	// roles is nil until the validators have confirmed a round to this process.
+	roles *roles
+	// endedView is that of the round that the process followed before the current one, or nil.
+	endedView *round.HospitalView
+
+	access     *node.Access
+	validators []auditlog.EpochValidator
+	heartbeats peers.Schedule
+	waiting    []*Session
+	// workstationRefusedAt is when a workstation last found this process not ready.
+	workstationRefusedAt time.Time
+}
+
+// New returns a light gateway that does nothing before Start. It ignores the share keys and ledger options of config.
+func New(config node.Config) *Node {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	light := &Node{Config: config, self: config.Key.GetPublicKey(), history: newHistory()}
+	light.peers = peers.NewTable(config.Host, light.self, config.TimeoutFactor)
+	light.updates = host.NewDebouncer(config.Host, light.update)
+	return light
+}
+
+// Start restores the trusted epochs and the last round's enrollment, and dials the validators.
+func (light *Node) Start() error {
+	saved, err := loadRound(light.Store, light.Genesis)
+	if err != nil {
+		return err
+	}
+	light.context = saved.context
+	light.trust, err = loadTrust(&light.Config, light.peers, saved.savedAt)
+	if err != nil {
+		return err
+	}
+	light.follower = newFollower(light.Host, light.peers, light.trust)
+	light.reader = newReader(light, wire.KindQuery)
+	light.models = newModelCache(light)
+	light.InitialModel = nil
+	light.updateAccess()
+	light.updates.Request(0)
+	return nil
+}
+
+// update makes all decisions. Events only record what has happened, and request it.
+func (light *Node) update() {
+	light.trust.update(light.validators)
+	light.updateRound()
+	light.updateAccess()
+	if light.roles != nil {
+		light.roles.update()
+		light.models.fetchModel(light.roles.view.Opening)
+		light.history.update(light)
+	}
+	for _, session := range slices.Clone(light.waiting) {
+		session.advance()
+	}
+	light.waiting = slices.DeleteFunc(light.waiting, func(session *Session) bool { return session.pending == nil })
+	light.reader.update()
+	light.models.reader.update()
+	light.sendHeartbeats()
+	if light.ReportReadiness != nil {
+		light.ReportReadiness(light.IsReady())
+	}
+	light.updates.Request(tickInterval - time.Duration(light.Host.Now().UnixNano())%tickInterval)
+}
+
+// getPosition returns the round and the phase that the process has reached, or zeros.
+func (light *Node) getPosition() (uint64, protocol.Phase) {
+	if light.roles == nil {
+		return 0, 0
+	}
+	return light.roles.view.Domain.Round, light.roles.view.Phase
+}
+
+func (light *Node) updateRound() {
+	roundNumber, _ := light.getPosition()
+	light.claimedRound = light.follower.getClaimedRound()
+	if light.claimedRound > roundNumber {
+		if fetched := light.reader.readOpening(light.claimedRound, 0); fetched != nil {
+			light.enterRound(fetched.value.(*submission.Opening), fetched.Proof)
+		}
+	}
+	if light.roles != nil {
+		light.roles.applyEvents()
+	}
+	light.follower.updateLag(light.getPosition())
+}
+
+// enterRound starts the round of opening once its first event is confirmed.
+func (light *Node) enterRound(opening *submission.Opening, proof *auditlog.Proof) {
+	index := membership.FindLightGateway(opening.Hospitals, light.self)
+	first := light.follower.findEvent(opening.Domain.Round, 0)
+	if index < 0 || first == nil || first.Enrollment == nil || !light.trust.isConfirmed() {
+		return
+	}
+	if light.roles != nil {
+		light.roles.closeGateway()
+		light.endedView = light.roles.view
+	}
+	self := identity.GatewayIndex(index)
+	view := round.NewHospitalView(&opening.Opening, self.GetHospital(), first.Enrollment)
+	light.roles = &roles{light: light, self: self, view: view, eventCount: 1}
+	light.context = view.Context
+	light.access = nil
+	light.history.beginRound(light.Host.Now(), view, light.endedView)
+	light.history.log.addEntry(view.Domain.Round, proof)
+	light.models.Retain([]wire.Digest{opening.Model})
+	saveRound(light.Store, light.Host.Now(), &opening.Opening, first.Enrollment)
+	light.Logger.Info("round opened", "round", view.Domain.Round, "epoch", view.Domain.Epoch)
+}
+
+// updateAccess passes a changed access to SetAccess.
+func (light *Node) updateAccess() {
+	var validators []auditlog.EpochValidator
+	if light.context.Domain.Epoch < light.trust.verifier.GetEpoch() {
+		_, proven := light.trust.verifier.GetEpochStart()
+		validators = slices.Clone(proven)
+	} else {
+		for _, hospital := range membership.ListValidators(light.context.Membership.Hospitals) {
+			validators = append(validators,
+				auditlog.EpochValidator{Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key})
+		}
+	}
+	if bootstrap := light.BootstrapPeer; bootstrap != nil && light.roles == nil {
+		position := len(validators)
+		if node.IsBootstrapAddressPreferred(light.Host.Now()) {
+			position = 0
+		}
+		validators = slices.Insert(validators, position, *bootstrap)
+	}
+	if light.access == nil || !slices.Equal(validators, light.validators) {
+		light.validators = validators
+		light.access = node.NewLightAccess(light.self, light.context, validators)
+		light.SetAccess(light.access)
+	}
+}
+
+// describeUnreadiness returns why the process must send its clients elsewhere, or "".
+func (light *Node) describeUnreadiness() string {
+	switch {
+	case light.trust.conflict != nil:
+		return "the gateway has halted: " + light.trust.conflict.Reason
+	case light.roles == nil || !light.trust.isConfirmed():
+		return "the gateway has yet to hear from the validators"
+	case light.follower.hasLagged(light.peers.GetContactTimeout()):
+		return "the gateway cannot follow the ledger"
+	}
+	return ""
+}
+
+// IsReady reports whether workstations can earn credit here.
+func (light *Node) IsReady() bool {
+	return light.describeUnreadiness() == "" && light.peers.IsHeardByQuorum(light.context.Committee) &&
+		(light.roles.gateway == nil || !light.roles.gateway.IsRejected())
+}

@@ -1,0 +1,128 @@
+package light
+
+import (
+	"fmt"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// HandleMessage applies a message from the validator with key from.
+func (light *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
+	if _, isPeer := light.access.Peers[from]; !isPeer {
+		return
+	}
+	_, err := node.MessageTypes.DecodeMessage(&message)
+	if err == nil {
+		err = light.routeMessage(from, message)
+	}
+	if err != nil {
+		light.Logger.Debug("invalid message", "from", from, "kind", message.Kind, "error", err)
+	}
+}
+
+// getHeader returns the header of a message that has passed DecodeMessage.
+func getHeader[T any](message wire.Message) *T {
+	header, _ := wire.DecodeHeader[T](message)
+	return header
+}
+
+func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) error {
+	switch message.Kind {
+	case wire.KindDecline: // It is for the network.
+	case wire.KindPeerStatus:
+		light.recordPeerStatus(from, *getHeader[peers.Status](message))
+	case wire.KindEvents:
+		light.follower.recordReport(from, getHeader[round.EventReport](message))
+		light.updates.Request(0)
+	case wire.KindQueryAnswer:
+		light.trust.handleAnswer(from, getHeader[protocol.QueryAnswer](message))
+		light.reader.handleAnswer(from, getHeader[protocol.QueryAnswer](message), nil)
+	case wire.KindArtifactAnswer:
+		light.models.reader.handleAnswer(from, getHeader[protocol.QueryAnswer](message), message.Body)
+	default:
+		return light.routeToGateway(from, message)
+	}
+	return nil
+}
+
+func (light *Node) routeToGateway(from identity.PublicKey, message wire.Message) error {
+	roles := light.roles
+	index := light.context.Committee.FindIndex(from)
+	if roles == nil || roles.gateway == nil || index < 0 {
+		return nil
+	}
+	validator := identity.ValidatorIndex(index)
+	switch message.Kind {
+	case wire.KindAcknowledgement:
+		return roles.gateway.HandleReply(validator, getHeader[protocol.DeliveryReply](message))
+	case wire.KindShardResponse:
+		roles.gateway.HandleShardResponse(validator, getHeader[protocol.ShardReference](message), message.Body)
+	case ledger.KindPayloadRequest:
+		roles.outbox.handleRequest(from, getHeader[consensus.Envelope[[]ledger.Locator]](message).Value)
+	default:
+		return fmt.Errorf("message kind %d is not for a light gateway", message.Kind)
+	}
+	return nil
+}
+
+func (light *Node) recordPeerStatus(from identity.PublicKey, status peers.Status) {
+	previous := light.peers.GetStatus(from)
+	wasConnected := light.peers.IsConnected(from)
+	light.peers.Record(from, status)
+	if !wasConnected {
+		light.sendStatus(from, light.getPeerStatus())
+	}
+	if !wasConnected || status.Round != previous.Round || status.Echo.IsHeard != previous.Echo.IsHeard ||
+		status.IsDue != previous.IsDue || (status.Remaining > 0) != (previous.Remaining > 0) {
+		light.updates.Request(0)
+	}
+}
+
+// HandlePeerConnected greets a validator that has just been connected.
+func (light *Node) HandlePeerConnected(key identity.PublicKey) {
+	light.sendStatus(key, light.getPeerStatus())
+}
+
+// HandlePeerVersion records the protocol version with which a validator has answered a dial.
+func (light *Node) HandlePeerVersion(key identity.PublicKey, version int) {
+	light.history.peerVersions[key] = version
+}
+
+func (light *Node) getPeerStatus() peers.Status {
+	status := peers.Status{Epoch: light.trust.verifier.GetEpoch()}
+	status.Round, status.Phase = light.getPosition()
+	status.HasWaitingWorkstations = light.Host.Now().Sub(light.workstationRefusedAt) < light.peers.GetContactTimeout()
+	if roles := light.roles; roles != nil {
+		status.Height = roles.eventCount
+		status.IsBusy = roles.gateway != nil && roles.gateway.IsBusy()
+		status.IsDue = roles.gateway != nil && !roles.timer.dueAt.IsZero()
+	}
+	return status
+}
+
+func (light *Node) sendHeartbeats() {
+	var deadline time.Time
+	status := light.getPeerStatus()
+	if status.IsBusy {
+		_, deadline = light.roles.timer.GetWindow()
+	}
+	isDue := light.heartbeats.Advance(light.Host.Now(), deadline, status, light.TimeoutFactor)
+	if isDue {
+		for _, validator := range light.validators {
+			light.sendStatus(validator.Key, status)
+		}
+	}
+}
+
+func (light *Node) sendStatus(to identity.PublicKey, status peers.Status) {
+	status.Echo.IsHeard = light.peers.IsConnected(to)
+	light.Host.Send(to, wire.NewMessage(wire.KindPeerStatus, status))
+}

@@ -1,0 +1,202 @@
+package light
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// retention is how long the reader keeps an answer that nobody reads, so that a hospital's workstations share it.
+const retention = time.Minute
+
+// errUnproven is the verdict on an answer that has no proof. The reader accepts it once f+1 validators have sent it.
+var errUnproven = errors.New("the answer has no proof")
+
+// query describes one read.
+type query struct {
+	protocol.Query
+	// sizeBytes bounds the answer. With 0 it is defaultAnswerBytes.
+	sizeBytes int
+	// verify runs outside the event loop, and returns answer.value.
+	verify func(*submission.Trust, *protocol.Response) (any, error)
+	// isSingleUse is for an answer that is large, changes or is verified only by the client. The same query then goes
+	// to another validator the next time.
+	isSingleUse bool
+}
+
+// answer is a response that has passed query.verify. It is immutable.
+type answer struct {
+	protocol.Response
+	value any
+}
+
+// reader fetches the answers to the queries of one kind. Its callers repeat a read at each update for as long as they
+// need it, and a fetch that nobody repeats is canceled.
+type reader struct {
+	light   *Node
+	kind    wire.Kind
+	fetcher *transfer.Fetcher
+	// lookups is by protocol.QueryAnswer.Query. needed lists those that were read in this update.
+	lookups map[wire.Digest]*lookup
+	needed  []*lookup
+	sources sourceOrder
+}
+
+type lookup struct {
+	query
+	id      wire.Digest
+	message wire.Message
+	answer  *answer
+	// startedAt is when the fetch began, and readAt is the time of the last read.
+	startedAt, readAt time.Time
+	// isChecking marks the validators whose answer a worker has.
+	isChecking map[identity.PublicKey]bool
+	// votes holds the hash of each validator's unproven answer.
+	votes map[identity.PublicKey]wire.Digest
+	// useCount counts the single-use answers so far.
+	useCount int
+}
+
+func newReader(light *Node, kind wire.Kind) *reader {
+	answerKind := node.MessageTypes[kind].AnswerKind
+	inbox := transfer.Inbox{Host: light.Host, TimeoutFactor: light.TimeoutFactor, Kind: answerKind}
+	return &reader{
+		light: light, kind: kind, fetcher: transfer.NewFetcher(inbox), lookups: map[wire.Digest]*lookup{},
+		sources: sourceOrder{light: light, prefersOwnValidator: kind == wire.KindArtifactQuery},
+	}
+}
+
+// read returns the answer to asked, or nil while it is fetched. The known epoch is part of a query, so no answer
+// outlives the epoch of its signers.
+func (reader *reader) read(asked query) *answer {
+	now := reader.light.Host.Now()
+	asked.Client = cmp.Or(asked.Client, reader.light.self)
+	asked.Request.KnownEpoch = reader.light.trust.verifier.GetEpoch()
+	message := wire.NewMessage(reader.kind, asked.Query)
+	id := wire.HashBytes(message.Header)
+	found := reader.lookups[id]
+	if found == nil {
+		found = &lookup{
+			query: asked, id: id, message: message,
+			isChecking: map[identity.PublicKey]bool{}, votes: map[identity.PublicKey]wire.Digest{},
+		}
+		reader.lookups[id] = found
+	}
+	found.readAt = now
+	if found.answer == nil && found.startedAt.IsZero() {
+		found.startedAt = now
+		reader.light.updates.Request(0)
+	}
+	if !slices.Contains(reader.needed, found) {
+		reader.needed = append(reader.needed, found)
+	}
+	return found.answer
+}
+
+// update follows the reads of one update of the process.
+func (reader *reader) update() {
+	var items []transfer.Item
+	for _, needed := range reader.needed {
+		if needed.answer == nil {
+			items = append(items, reader.newItem(needed))
+		}
+	}
+	reader.fetcher.Update(items...)
+	now := reader.light.Host.Now()
+	for id, held := range reader.lookups {
+		if held.isSingleUse && held.answer != nil {
+			held.answer = nil
+			held.useCount++
+		}
+		if !slices.Contains(reader.needed, held) {
+			held.startedAt = time.Time{}
+		}
+		if now.Sub(held.readAt) > retention {
+			delete(reader.lookups, id)
+		}
+	}
+	reader.needed = nil
+}
+
+func (reader *reader) newItem(needed *lookup) transfer.Item {
+	sources := reader.sources.listSources()
+	if len(sources) > 0 {
+		offset := needed.useCount % len(sources)
+		sources = slices.Concat(sources[offset:], sources[:offset])
+	}
+	sources = slices.DeleteFunc(sources, func(key identity.PublicKey) bool {
+		return needed.votes[key] != wire.Digest{}
+	})
+	if len(sources) == 0 {
+		clear(needed.votes) // The true answer has changed during the vote.
+	}
+	return transfer.Item{
+		ID: needed.id, Request: needed.message, SizeBytes: cmp.Or(needed.sizeBytes, defaultAnswerBytes),
+		NeededCount: 1, ReceivedCount: min(1, len(needed.isChecking)), Sources: sources,
+	}
+}
+
+// handleAnswer verifies an answer that the fetcher has asked for.
+func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.QueryAnswer, body []byte) {
+	light := reader.light
+	wasAwaited := reader.fetcher.HandleAnswer(from, received.Query)
+	asked := reader.lookups[received.Query]
+	if !wasAwaited || asked == nil {
+		return
+	}
+	asked.isChecking[from] = true
+	verifier := light.trust.verifier
+	checked := &answer{Response: received.Response}
+	checked.Body = body
+	light.Host.Go(func() func() {
+		verified := submission.NewTrustFromVerifier(verifier, nil)
+		err := verified.FollowEpochs(checked.Epochs)
+		checked.Epochs = nil
+		if err == nil {
+			checked.value, err = asked.verify(verified, &checked.Response)
+		}
+		return func() {
+			delete(asked.isChecking, from)
+			light.trust.followEpochs(verified.GetVerifier().ListEpochProofs(verifier.GetEpoch()))
+			reader.applyVerdict(asked, from, checked, err)
+			light.updates.Request(0)
+		}
+	})
+}
+
+func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, checked *answer, verdict error) {
+	light := reader.light
+	switch {
+	case errors.Is(verdict, errUnproven):
+		matchCount := asked.addVote(from, wire.HashBytes(wire.Encode(checked.Response)))
+		if matchCount < light.context.Committee.GetThreshold() {
+			return
+		}
+	case verdict != nil:
+		light.Logger.Debug("rejected an answer", "from", from, "refusal", checked.Refusal, "cause", verdict)
+		return
+	case light.Host.Now().Sub(asked.startedAt) >= light.TimeoutFactor.Scale(transfer.StallTimeout):
+		reader.sources.promoteSource(from)
+	}
+	asked.answer = checked
+	asked.startedAt = time.Time{}
+	clear(asked.votes)
+}
+
+func (lookup *lookup) addVote(from identity.PublicKey, vote wire.Digest) (matchCount int) {
+	lookup.votes[from] = vote
+	for _, other := range lookup.votes {
+		if other == vote {
+			matchCount++
+		}
+	}
+	return matchCount
+}

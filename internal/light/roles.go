@@ -1,0 +1,109 @@
+package light
+
+import (
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+// roles is what the process does in one round.
+type roles struct {
+	light *Node
+	self  identity.GatewayIndex
+	// view has applied the first eventCount events.
+	view       *round.HospitalView
+	eventCount uint64
+	// timer, outbox and gateway serve view.Phase. They are nil in PhaseRecovery, and until the roster has arrived.
+	timer   *timer
+	outbox  *outbox
+	gateway *gateway.Gateway
+}
+
+func (roles *roles) applyEvents() {
+	view := roles.view
+	for {
+		event := roles.light.follower.findEvent(view.Domain.Round, roles.eventCount)
+		if event == nil {
+			break
+		}
+		view.ApplyEvent(*event)
+		roles.eventCount++
+	}
+	if roles.gateway != nil && roles.timer.phase != view.Phase {
+		roles.closeGateway()
+	}
+}
+
+func (roles *roles) closeGateway() {
+	if roles.gateway != nil {
+		roles.gateway.Close()
+	}
+	roles.timer = nil
+	roles.outbox = nil
+	roles.gateway = nil
+}
+
+func (roles *roles) update() {
+	view := roles.view
+	if view.Phase == protocol.PhaseSubmit && view.Roster == nil {
+		fetched := roles.light.reader.readRoster(view.Opening)
+		if fetched == nil {
+			return
+		}
+		view.SetRoster(fetched.value.(*round.Roster))
+	}
+	if view.Phase == protocol.PhaseRecovery {
+		return
+	}
+	if roles.gateway == nil {
+		roles.openGateway()
+	}
+	roles.completeHead()
+	roles.timer.update()
+	roles.gateway.Update()
+	roles.outbox.update()
+	_, deadline := roles.timer.GetWindow()
+	if remaining := deadline.Sub(roles.light.Host.Now()); remaining > 0 {
+		roles.light.updates.Request(remaining)
+	}
+}
+
+func (roles *roles) openGateway() {
+	light := roles.light
+	view := roles.view
+	roles.timer = &timer{host: light.Host, peers: light.peers, context: view.Context, phase: view.Phase}
+	roles.outbox = &outbox{config: &light.Config, view: view, self: roles.self}
+	roles.gateway = gateway.New(gateway.Config{
+		Host:              light.Host,
+		Ledger:            roles.outbox,
+		Progress:          view,
+		Timer:             roles.timer,
+		Peers:             light.peers,
+		RequestUpdate:     light.updates.Request,
+		TimeoutFactor:     light.TimeoutFactor,
+		Spool:             light.Spool,
+		UpdateMemoryBytes: node.ComputeUpdateMemoryBytes(view.Context, light.WorkingSetBytes),
+		Round:             view.Context,
+		Phase:             view.Phase,
+		Roster:            view.Roster,
+		Index:             roles.self,
+		Hospital:          view.Hospital,
+	})
+}
+
+// completeHead gives the head of the own chain its certificate. That of an earlier process comes from a validator.
+func (roles *roles) completeHead() {
+	head := roles.view.GetHead(roles.self, roles.view.Hospital)
+	if head == nil || head.Certificate != nil {
+		return
+	}
+	head.Certificate = roles.outbox.findBatch(head.Digest)
+	if head.Certificate != nil {
+		return
+	}
+	if fetched := roles.light.reader.readHead(roles.view.Domain, head.Digest); fetched != nil {
+		head.Certificate = fetched.Head
+	}
+}

@@ -1,0 +1,29 @@
+package light
+
+import (
+	"maps"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/node/logstore"
+	"tavora.example/fedledger/internal/node/statistics"
+)
+
+// roundLog implements node.LogReader with only the opening and the result of each of the latest rounds.
+type roundLog map[uint64][][]byte
+
+func (log roundLog) addEntry(roundNumber uint64, proof *auditlog.Proof) {
+	log[roundNumber] = append(slices.Clip(log[roundNumber]), []byte(proof.Entry))
+	maps.DeleteFunc(log, func(held uint64, _ [][]byte) bool { return held+statistics.HistoryRoundCount < roundNumber })
+}
+
+// ListRound implements node.LogReader.
+func (log roundLog) ListRound(roundNumber uint64) (start int64, entries [][]byte) {
+	return 0, log[roundNumber]
+}
+
+// Prove implements node.LogReader.
+func (roundLog) Prove(int64, string) (*auditlog.Proof, error) { return nil, logstore.ErrAbsent }
+
+// CountMissing implements node.LogReader. A light gateway fetches no log.
+func (roundLog) CountMissing() int64 { return 0 }

@@ -1,0 +1,50 @@
+package light
+
+import (
+	"fmt"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
+)
+
+var savedRoundKey = store.NewKey("light/v1/round")
+
+// roundRecord tells a restarted process the validators' addresses and the keys of its own workstations. Without it the
+// process starts from the genesis file.
+type roundRecord struct {
+	UnixMillis int64
+	Opening    *protocol.Opening
+	Enrollment *round.Enrollment
+}
+
+type savedRound struct {
+	context *round.Context
+	savedAt time.Time
+}
+
+func saveRound(records store.Store, now time.Time, opening *protocol.Opening, enrollment *round.Enrollment) {
+	records.Write(new(store.Batch).Set(savedRoundKey, wire.Encode(roundRecord{now.UnixMilli(), opening, enrollment})))
+}
+
+func loadRound(records store.Store, genesis *membership.Genesis) (*savedRound, error) {
+	data, isFound := records.Get(savedRoundKey)
+	if !isFound {
+		snapshot, _ := round.NewGenesisSnapshot(genesis)
+		state, _ := round.Open(snapshot)
+		return &savedRound{state.Context, time.UnixMilli(genesis.FoundedUnixMillis)}, nil
+	}
+	record, err := wire.Decode[roundRecord](data)
+	if err != nil {
+		return nil, fmt.Errorf("read the stored round: %w", err)
+	}
+	if expected := genesis.ComputeLedgerID(); record.Opening.Domain.Ledger != expected {
+		return nil, fmt.Errorf("the data directory belongs to ledger %v, expected %v from the genesis file",
+			record.Opening.Domain.Ledger, expected)
+	}
+	view := round.NewHospitalView(record.Opening, 0, record.Enrollment)
+	return &savedRound{view.Context, time.UnixMilli(record.UnixMillis)}, nil
+}

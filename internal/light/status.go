@@ -1,0 +1,149 @@
+package light
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+// retainedRoundCount is the number of rounds in a status.
+const retainedRoundCount = 32
+
+// history holds what only operators and benchmarks read.
+type history struct {
+	// rounds holds the latest rounds that the process has followed. Their counts are those of the own hospital.
+	rounds         []protocol.RoundStatistics
+	participations []statistics.Participation
+	log            roundLog
+	failureReports node.FailureReports
+	peerVersions   map[identity.PublicKey]int
+}
+
+func newHistory() history {
+	return history{log: roundLog{}, failureReports: node.FailureReports{}, peerVersions: map[identity.PublicKey]int{}}
+}
+
+// beginRound starts the record of view. ended is the view of the previous record, or nil.
+func (history *history) beginRound(now time.Time, view, ended *round.HospitalView) {
+	if ended != nil {
+		last := &history.rounds[len(history.rounds)-1]
+		last.ClosedAt = cmp.Or(last.ClosedAt, now)
+		last.EndedAt = now
+		kept := history.participations[max(0, len(history.participations)+1-statistics.HistoryRoundCount):]
+		history.participations = append(kept, newParticipation(ended))
+	}
+	history.rounds = append(history.rounds[max(0, len(history.rounds)+1-retainedRoundCount):], protocol.RoundStatistics{
+		Round: view.Domain.Round, OpenedAt: now, EligibleCount: view.CountExpected(view.Hospital),
+	})
+}
+
+func (history *history) update(light *Node) {
+	now := light.Host.Now()
+	view := light.roles.view
+	current := &history.rounds[len(history.rounds)-1]
+	if view.Phase != protocol.PhaseCheckIn {
+		current.RosterAt = cmp.Or(current.RosterAt, now)
+		current.RosterCount = view.CountExpected(view.Hospital)
+		current.CreditedCount = current.RosterCount - view.CountMissing(view.Hospital)
+	}
+	if view.Phase == protocol.PhaseRecovery {
+		current.ClosedAt = cmp.Or(current.ClosedAt, now)
+	}
+	for index := range len(history.rounds) - 1 {
+		ended := &history.rounds[index]
+		if ended.Outcome == "" {
+			if fetched := light.reader.readResult(ended.Round); fetched != nil {
+				ended.Outcome = fetched.value.(*auditlog.RoundResult).Outcome
+				history.log.addEntry(ended.Round, fetched.Proof)
+			}
+		}
+		if ended.Outcome != "" && light.models.Has(view.Opening.Model) {
+			ended.ServedAt = cmp.Or(ended.ServedAt, now)
+		}
+	}
+}
+
+func newParticipation(view *round.HospitalView) statistics.Participation {
+	states := make([]statistics.WorkstationState, len(view.Membership.Workstations))
+	for id := range uint32(len(states)) {
+		isAdmitted := view.HasCompleted(protocol.PhaseCheckIn, id)
+		switch {
+		case view.FindCredit(id) != nil:
+			states[id] = statistics.StateCredited
+		case isAdmitted && view.Phase != protocol.PhaseCheckIn:
+			states[id] = statistics.StateOnRoster
+		case isAdmitted:
+			states[id] = statistics.StateCheckedIn
+		case view.Directory.GetEligibleHospital(id) >= 0:
+			states[id] = statistics.StateAbsent
+		case view.Membership.Hospitals[view.Hospital].IsSuspended && view.Membership.Workstations[id].Name != "":
+			states[id] = statistics.StateSuspended
+		}
+	}
+	return statistics.Participation{Round: view.Domain.Round, IsIdle: view.Membership.IsPaused, States: states}
+}
+
+// GetStatus returns the gateway's view of the ledger. The caller owns the result.
+func (light *Node) GetStatus() *protocol.Status {
+	context := light.context
+	status := &protocol.Status{
+		IsLightGateway: true,
+		IsReady:        light.IsReady(),
+		IsIsolated:     light.describeUnreadiness() == "" && !light.IsReady(),
+		Time:           light.Host.Now(),
+		Epoch:          context.Domain.Epoch,
+		Leader:         -1,
+		Quorum:         context.Committee.GetQuorum(),
+		Rounds:         slices.Clone(light.history.rounds),
+		Link:           statistics.DescribeLink(light.Host.GetLinkRates(), context),
+	}
+	status.Link.RequiredReceiveBytesPerSecond = 0 // A light gateway receives no shards and no sums.
+	status.Round, status.Phase = light.getPosition()
+	if self, isEnrolled := context.FindGateway(light.self); isEnrolled {
+		status.Hospital = context.Membership.Hospitals[self.GetHospital()].Name
+		status.IsStandby = self.IsStandby()
+	}
+	if light.trust.conflict != nil {
+		status.Conflict = light.trust.conflict.Reason
+	} else if light.trust.isConfirmed() {
+		status.ConfirmedEpoch = light.trust.verifier.GetEpoch()
+	}
+	for _, hospital := range membership.ListValidators(context.Membership.Hospitals) {
+		peer := light.peers.GetStatus(hospital.Key)
+		status.Peers = append(status.Peers, protocol.PeerHealth{
+			Hospital: hospital.Name, IsConnected: light.peers.IsConnected(hospital.Key),
+			Round: peer.Round, Height: peer.Height, ProtocolVersion: light.history.peerVersions[hospital.Key],
+		})
+	}
+	return status
+}
+
+// Inspect returns the gateway's current state.
+func (light *Node) Inspect() *node.Inspection {
+	inspection := &node.Inspection{
+		Status: light.GetStatus(), Membership: light.context.Membership,
+		Log:            maps.Clone(light.history.log),
+		EndedRounds:    slices.Clone(light.history.participations),
+		FailureReports: maps.Clone(light.history.failureReports),
+	}
+	if roles := light.roles; roles == nil {
+		inspection.Status.Rounds = []protocol.RoundStatistics{{}} // Monitoring describes the last one.
+	} else {
+		inspection.CurrentRound = newParticipation(roles.view)
+		inspection.Models = []protocol.RetainedModel{{Digest: roles.view.Opening.Model}}
+		inspection.Evaluation = roles.view.Opening.Evaluation
+		if roles.timer != nil {
+			inspection.Deadline = roles.timer.deadline
+		}
+	}
+	return inspection
+}

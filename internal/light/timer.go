@@ -1,0 +1,64 @@
+package light
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+// timer implements gateway.Timer from the validators' heartbeats.
+type timer struct {
+	host    host.Host
+	peers   *peers.Table
+	context *round.Context
+	phase   protocol.Phase
+	// start and deadline are zero until f+1 validators have stated a deadline.
+	start, deadline  time.Time
+	updatedAt, dueAt time.Time
+}
+
+func (timer *timer) update() {
+	now := timer.host.Now()
+	elapsed := now.Sub(timer.updatedAt)
+	timer.updatedAt = now
+	deadline, isFound := timer.peers.FindDeadline(timer.context.Committee, timer.context.Domain.Round, timer.phase)
+	switch {
+	case !timer.dueAt.IsZero():
+	case isFound:
+		timer.deadline = deadline
+		if timer.start.IsZero() {
+			timer.start = deadline.Add(-max(deadline.Sub(now), timer.getTimeout()))
+		}
+		if !deadline.After(now) {
+			timer.dueAt = deadline
+		}
+	case timer.isStarted():
+		// The validators' timers pause without a quorum.
+		timer.start = timer.start.Add(elapsed)
+		timer.deadline = timer.deadline.Add(elapsed)
+	}
+}
+
+func (timer *timer) isStarted() bool { return !timer.start.IsZero() }
+
+func (timer *timer) getTimeout() time.Duration {
+	if timer.phase == protocol.PhaseCheckIn {
+		return time.Duration(timer.context.Membership.Settings.CheckInTimeout)
+	}
+	return time.Duration(timer.context.Membership.Settings.SubmitTimeout)
+}
+
+// GetWindow implements gateway.Timer. Before the validators' timers start, it assumes that they start now.
+func (timer *timer) GetWindow() (start, deadline time.Time) {
+	if timer.isStarted() {
+		return timer.start, timer.deadline
+	}
+	now := timer.host.Now()
+	return now, now.Add(timer.getTimeout())
+}
+
+// GetDueTime implements gateway.Timer.
+func (timer *timer) GetDueTime() time.Time { return timer.dueAt }

@@ -1,0 +1,139 @@
+package light
+
+import (
+	"errors"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// trust holds the epochs that the process has verified. After auditlog.TrustPeriod without a quorum, the keys of its
+// latest epoch may all be faulty, so it gives every validator the time to prove a later one before it serves.
+type trust struct {
+	config   *node.Config
+	peers    *peers.Table
+	verifier *auditlog.Verifier
+	// conflict is nil unless two different ends of one epoch are certified.
+	conflict *auditlog.Conflict
+	// confirmedAt is when the epoch was last known to be current. waitStart is zero unless the wait is in progress.
+	confirmedAt, waitStart time.Time
+	// polls describes the requests to the validators that claim a later epoch.
+	polls map[identity.PublicKey]poll
+}
+
+type poll struct {
+	query    wire.Digest
+	dueAt    time.Time
+	interval time.Duration
+}
+
+func loadTrust(config *node.Config, table *peers.Table, confirmedAt time.Time) (*trust, error) {
+	proofs, err := config.TrustStore.LoadEpochs()
+	if err != nil {
+		return nil, err
+	}
+	verifier, err := node.LoadVerifier(config.Genesis, proofs)
+	if err != nil {
+		return nil, err
+	}
+	conflict, err := config.TrustStore.LoadConflict()
+	return &trust{
+		config: config, peers: table, verifier: verifier, conflict: conflict, confirmedAt: confirmedAt,
+		polls: map[identity.PublicKey]poll{},
+	}, err
+}
+
+func (trust *trust) isConfirmed() bool {
+	return trust.config.Host.Now().Sub(trust.confirmedAt).Abs() < auditlog.TrustPeriod
+}
+
+func (trust *trust) update(validators []auditlog.EpochValidator) {
+	now := trust.config.Host.Now()
+	connectedCount := 0
+	isLaterEpochClaimed := false
+	for _, validator := range validators {
+		if !trust.peers.IsConnectedAt(validator.Key, now) {
+			continue
+		}
+		connectedCount++
+		if trust.peers.GetStatus(validator.Key).Epoch > trust.verifier.GetEpoch() {
+			isLaterEpochClaimed = true
+			trust.pollValidator(validator.Key)
+		}
+	}
+	// A wait that started with the process could end before the network is up.
+	if trust.isConfirmed() || connectedCount == 0 {
+		trust.waitStart = time.Time{}
+	} else if trust.waitStart.IsZero() {
+		trust.waitStart = now
+	}
+	isUnanimous := connectedCount == len(validators) && !isLaterEpochClaimed
+	hasWaited := !trust.waitStart.IsZero() && now.Sub(trust.waitStart) >= trust.peers.GetContactTimeout()
+	if isUnanimous || hasWaited || trust.isConfirmed() && trust.peers.HasQuorum(trust.verifier.GetCommittee()) {
+		trust.confirmedAt = now.Round(0) // The wall clock also counts the time for which the machine is suspended.
+	}
+}
+
+// pollValidator asks each claimant separately, so that faulty ones cannot delay an honest one. Its interval doubles,
+// so that a false claim costs little.
+func (trust *trust) pollValidator(key identity.PublicKey) {
+	now := trust.config.Host.Now()
+	last := trust.polls[key]
+	if now.Before(last.dueAt) {
+		return
+	}
+	request := protocol.Request{Operation: protocol.GetCheckpoint, KnownEpoch: trust.verifier.GetEpoch()}
+	query := wire.NewMessage(wire.KindQuery, protocol.Query{Client: trust.config.Key.GetPublicKey(), Request: request})
+	interval := min(max(transfer.StallTimeout, 2*last.interval), auditlog.TrustPeriod)
+	trust.polls[key] = poll{query: wire.HashBytes(query.Header), dueAt: now.Add(interval), interval: interval}
+	trust.config.Host.Send(key, query)
+}
+
+// handleAnswer follows the epochs of an answer to a poll, and ignores any other answer.
+func (trust *trust) handleAnswer(from identity.PublicKey, answer *protocol.QueryAnswer) {
+	pending := trust.polls[from]
+	if pending.query == (wire.Digest{}) || pending.query != answer.Query {
+		return
+	}
+	pending.query = wire.Digest{}
+	trust.polls[from] = pending
+	trust.followEpochs(answer.Response.Epochs)
+}
+
+// followEpochs accepts proofs if they are valid.
+func (trust *trust) followEpochs(proofs []auditlog.Proof) {
+	extended, err := trust.verifier.Extend(proofs)
+	if branch, isBranch := errors.AsType[*auditlog.BranchError](err); isBranch && trust.conflict == nil {
+		trust.conflict = &auditlog.Conflict{
+			Reason: branch.Error(), OwnEpochs: trust.verifier.Rewind(branch.Epoch).ListEpochProofs(0),
+			OwnCheckpoint: branch.Known.GetCheckpoint(), OtherCheckpoint: branch.Other.GetCheckpoint(),
+			OtherEpochs: append(trust.verifier.Rewind(branch.Epoch-1).ListEpochProofs(0), branch.Other),
+		}
+		trust.config.Logger.Error("the ledger has two certified histories, so this gateway has stopped; "+
+			"run 'fedledger doctor'", "reason", trust.conflict.Reason)
+		requireSaved(trust.config.TrustStore.SaveConflict(trust.conflict))
+	}
+	if err != nil || extended == trust.verifier {
+		return
+	}
+	requireSaved(trust.config.TrustStore.SaveEpochs(extended.ListEpochProofs(0)))
+	trust.verifier = extended
+	trust.waitStart = time.Time{}
+	// An outstanding answer stays expected, because it may prove another branch.
+	for key, last := range trust.polls {
+		trust.polls[key] = poll{query: last.query}
+	}
+}
+
+func requireSaved(err error) {
+	if err != nil {
+		panic(&store.Failure{Operation: "write the trust file", Cause: err})
+	}
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// kindsFromLightGateway lists what a light gateway may send. It can therefore neither vote nor supply data.
+var kindsFromLightGateway = []wire.Kind{
+	wire.KindPeerStatus, wire.KindQuery, wire.KindArtifactQuery, ledger.KindPayloads, ledger.KindInventory,
+	wire.KindCheckInDelivery, wire.KindCheckInProbe, wire.KindShardDelivery, wire.KindShardProbe,
+	wire.KindShardRequest,
+}
+
+// lightSchedule decides which light gateways get a heartbeat. Each gets one in every peers.IdleInterval, when the phase
+// or its timer changes state, and when its own hospital has a new event. Other blocks cost it nothing.
+type lightSchedule struct {
+	position lightPosition
+	height   uint64
+	// eventCounts holds, for each gateway, the number of events at its last heartbeat.
+	eventCounts map[identity.PublicKey]int
+}
+
+type lightPosition struct {
+	intervalStart    int64
+	round            uint64
+	phase            protocol.Phase
+	isRunning, isDue bool
+}
+
+// selectRecipients returns those of keys that must be sent status now.
+func (schedule *lightSchedule) selectRecipients(
+	keys []identity.PublicKey, state *round.State, status peers.Status, intervalStart time.Time,
+) (recipients []identity.PublicKey) {
+	position := lightPosition{intervalStart.UnixNano(), status.Round, status.Phase, status.Remaining > 0, status.IsDue}
+	if position != schedule.position {
+		schedule.eventCounts = map[identity.PublicKey]int{}
+	} else if schedule.height == state.Height {
+		return nil
+	}
+	schedule.position = position
+	schedule.height = state.Height
+	for _, key := range keys {
+		gateway, _ := state.FindGateway(key)
+		if count := len(state.ListEvents(gateway.GetHospital())); count != schedule.eventCounts[key] {
+			schedule.eventCounts[key] = count
+			recipients = append(recipients, key)
+		}
+	}
+	return recipients
+}
+
+func (node *Node) sendLightHeartbeats(status peers.Status) {
+	now := node.Host.Now()
+	intervalStart := now.Truncate(node.TimeoutFactor.Scale(peers.IdleInterval))
+	recipients := node.lightHeartbeats.selectRecipients(node.access.lightKeys, node.state, status, intervalStart)
+	// A light gateway dials and greets first, so nothing is queued for one that is down.
+	node.sendStatus(slices.DeleteFunc(recipients, func(key identity.PublicKey) bool {
+		return !node.peers.IsConnectedAt(key, now)
+	})...)
+}
+
+// sendEvents sends the light gateway with key the events that it lacks according to its heartbeat, status.
+func (node *Node) sendEvents(key identity.PublicKey, status peers.Status) {
+	state := node.state
+	// The blocks of an earlier protocol version make no events.
+	if !node.access.IsLightPeer(key) || status.Round > state.Domain.Round || state.IsMigrating() {
+		return
+	}
+	gateway, _ := state.FindGateway(key)
+	events := state.ListEvents(gateway.GetHospital())
+	report := round.EventReport{Round: state.Domain.Round}
+	if status.Round == report.Round {
+		report.Start = status.Height
+	}
+	if report.Start < uint64(len(events)) {
+		report.Events = events[report.Start:]
+		node.Host.Send(key, wire.NewMessage(wire.KindEvents, report))
+	}
+}
+
+// forgetRemovedGateways bounds the memory that a hospital can fill by enrolling a new key in each round.
+func (node *Node) forgetRemovedGateways(previous *Access) {
+	if previous == nil {
+		return
+	}
+	for _, key := range previous.lightKeys {
+		if _, isPeer := node.access.Peers[key]; !isPeer {
+			node.peers.Forget(key)
+			node.ledger.ForgetPeer(key)
+			node.queries.forgetGateway(key)
+		}
+	}
+}
+
+// getStandbyHealth returns nil if hospital has no standby, or if this node has no connection to standbys.
+func (node *Node) getStandbyHealth(hospital *membership.Hospital) *protocol.StandbyHealth {
+	key := hospital.Standby.Key
+	if !node.access.IsLightPeer(key) {
+		return nil
+	}
+	return &protocol.StandbyHealth{IsConnected: node.peers.IsConnected(key), Round: node.peers.GetStatus(key).Round}
+}

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// queryOperations lists the operations of each kind of protocol.Query. None changes any state.
+var queryOperations = map[wire.Kind][]protocol.Operation{
+	wire.KindArtifactQuery: {protocol.GetArtifact},
+	wire.KindQuery: {
+		protocol.GetOpening, protocol.GetRoster, protocol.GetReceipt, protocol.GetResult, protocol.GetCheckpoint,
+		protocol.GetEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead,
+	},
+}
+
+// queryServer answers the queries of light gateways through the sessions that also serve clients.
+type queryServer struct {
+	node *Node
+	// handleRequest is Session.HandleRequest. A direct call would make the initialization of routes cyclic.
+	handleRequest func(*Session, *protocol.Request, func(*protocol.Response))
+	// sessions holds those with a pending request.
+	sessions map[queryID]*Session
+	// bulkBuilds holds the responses that read much of the log, in order of arrival. Only the first is being built, so
+	// all light gateways together get one core and the memory of one such response.
+	bulkBuilds []func()
+}
+
+type queryID struct {
+	gateway identity.PublicKey
+	kind    wire.Kind
+}
+
+func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Message, query *protocol.Query) error {
+	node := server.node
+	hospital := node.access.GetHospital(from)
+	if !node.access.IsLightPeer(from) || node.access.GetHospital(query.Client) != hospital ||
+		!slices.Contains(queryOperations[message.Kind], query.Request.Operation) {
+		return fmt.Errorf("query has operation %d for key %v, expected a read by a light gateway for hospital %q",
+			query.Request.Operation, query.Client, hospital)
+	}
+	id := queryID{from, message.Kind}
+	if earlier := server.sessions[id]; earlier != nil {
+		// A worker cannot be canceled, so replacing its query would let one gateway start any number of them.
+		if earlier.pending.isAnswering {
+			return nil
+		}
+		earlier.Close()
+	}
+	session := node.OpenSession(query.Client)
+	server.sessions[id] = session
+	isBulk := false
+	session.ReserveMemory = func(size protocol.ResponseSize, build func()) {
+		// All downloads of an artifact share one copy.
+		isBulk = size.IsBulk && message.Kind == wire.KindQuery
+		if isBulk {
+			server.queueBulkBuild(build)
+		} else {
+			build()
+		}
+	}
+	request := query.Request
+	request.HasKeptTensors = false
+	server.handleRequest(session, &request, func(response *protocol.Response) {
+		delete(server.sessions, id)
+		answer := protocol.QueryAnswer{Query: wire.HashBytes(message.Header), Response: *response}
+		node.Host.Send(from, wire.NewMessage(MessageTypes[message.Kind].AnswerKind, answer).WithBody(response.Body))
+		if isBulk {
+			server.finishBulkBuild()
+		}
+	})
+	return nil
+}
+
+func (server *queryServer) queueBulkBuild(build func()) {
+	server.bulkBuilds = append(server.bulkBuilds, build)
+	if len(server.bulkBuilds) == 1 {
+		build()
+	}
+}
+
+func (server *queryServer) finishBulkBuild() {
+	server.bulkBuilds = slices.Delete(server.bulkBuilds, 0, 1)
+	if len(server.bulkBuilds) > 0 {
+		server.bulkBuilds[0]()
+	}
+}
+
+// forgetGateway ends the queries of a gateway that has lost its access. One that a worker answers ends by itself.
+func (server *queryServer) forgetGateway(key identity.PublicKey) {
+	for kind := range queryOperations {
+		if session := server.sessions[queryID{key, kind}]; session != nil && !session.pending.isAnswering {
+			session.Close()
+			delete(server.sessions, queryID{key, kind})
+		}
+	}
+}
+
+func (session *Session) answerProofs() {
+	node := session.node
+	request := session.pending
+	maxCount := int64(membership.MaxBatchSize)
+	if request.Start < 0 || request.Start >= request.End || request.End-request.Start > maxCount {
+		session.refuse(protocol.RefusalInvalid, "start is %d and end is %d, expected a range of 1 to %d entries",
+			request.Start, request.End, maxCount)
+		return
+	}
+	if !node.isCertified(request.End - 1) {
+		return
+	}
+	session.respondFromWorker(func(checkpoint string) *protocol.Response {
+		response := &protocol.Response{Checkpoint: checkpoint}
+		for index := request.Start; index < request.End; index++ {
+			single := node.addProof(protocol.Response{}, index, checkpoint)
+			if single.Refusal != nil {
+				return single
+			}
+			single.Proof.Text = strings.TrimSuffix(single.Proof.Text, checkpoint)
+			response.Proofs = append(response.Proofs, *single.Proof)
+		}
+		return response
+	})
+}
+
+func (session *Session) answerHead() {
+	state := session.node.state
+	gateway, _ := state.FindGateway(session.key) // The route admits only light gateways.
+	if head := state.GetHead(gateway, gateway.GetHospital()); head != nil {
+		session.respond(&protocol.Response{Head: head.Certificate})
+	} else {
+		session.refuse(protocol.RefusalUnavailable, "gateway %d has no batch in round %d", gateway, state.Domain.Round)
+	}
+}

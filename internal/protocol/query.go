@@ -1,0 +1,23 @@
+package protocol
+
+import (
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Query is the header of wire.KindQuery and wire.KindArtifactQuery: a read that a light gateway asks of a validator
+// over its peer connection. It replaces the sender's earlier query of the same kind.
+type Query struct {
+	_ struct{} `cbor:",toarray"`
+	// Client is the key of the gateway, or of the workstation of its hospital whose receipt it needs.
+	Client  identity.PublicKey
+	Request Request
+}
+
+// QueryAnswer is the header of wire.KindQueryAnswer and wire.KindArtifactAnswer, whose body is that of Response.
+type QueryAnswer struct {
+	_ struct{} `cbor:",toarray"`
+	// Query is the wire.HashBytes of the query's header.
+	Query    wire.Digest
+	Response Response
+}

@@ -1,0 +1,133 @@
+package round
+
+import (
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Event is one step of a round that concerns one hospital. Execution gives every honest validator the same sequence,
+// so a light gateway accepts each event that f+1 validators state at the same index.
+type Event struct {
+	// Enrollment is set in the first event of a round.
+	Enrollment *Enrollment `cbor:",omitempty"`
+	// Phase is set if the round enters it.
+	Phase protocol.Phase `cbor:",omitempty"`
+	// Decision is set for a verdict on one of the hospital's groups or batches, through any gateway.
+	Decision *Decision `cbor:",omitempty"`
+}
+
+// Enrollment is what a hospital's gateway needs of a round besides the opening.
+type Enrollment struct {
+	_ struct{} `cbor:",toarray"`
+	// IDs is increasing, and parallel to Workstations.
+	IDs              []uint32
+	Workstations     []membership.Workstation
+	Auditors         []membership.Auditor
+	MaxArtifactBytes int
+}
+
+// Decision is a verdict with its effects.
+type Decision struct {
+	_          struct{} `cbor:",toarray"`
+	Subject    wire.Digest
+	Verdict    Verdict
+	Gateway    identity.GatewayIndex
+	Admissions []Admission
+	// The workstations in Credited have consecutive log entries from FirstCreditIndex on.
+	Credited         []uint32
+	FirstCreditIndex int64
+}
+
+// Admission describes an admitted check-in.
+type Admission struct {
+	_                        struct{} `cbor:",toarray"`
+	Workstation, SampleCount uint32
+	Digest                   wire.Digest
+}
+
+// EventReport is the header of wire.KindEvents. It holds the recipient's events of Round from index Start on.
+type EventReport struct {
+	_      struct{} `cbor:",toarray"`
+	Round  uint64
+	Start  uint64
+	Events []Event
+}
+
+// eventLog holds the events of each hospital that has a light gateway.
+type eventLog map[identity.HospitalIndex][]Event
+
+func newEventLog(context *Context) eventLog {
+	log := eventLog{}
+	members := context.Membership
+	enrollments := map[string]*Enrollment{}
+	for index := range identity.HospitalIndex(len(members.Hospitals)) {
+		if hospital := &members.Hospitals[index]; hospital.IsMember || hospital.Standby.IsEnrolled() {
+			enrollment := &Enrollment{Auditors: members.Auditors, MaxArtifactBytes: context.MaxArtifactBytes}
+			enrollments[hospital.Name] = enrollment
+			log[index] = []Event{{Enrollment: enrollment}}
+		}
+	}
+	for id, workstation := range members.Workstations {
+		if enrollment := enrollments[workstation.Hospital]; enrollment != nil && !workstation.IsRevoked {
+			enrollment.IDs = append(enrollment.IDs, uint32(id))
+			enrollment.Workstations = append(enrollment.Workstations, workstation)
+		}
+	}
+	return log
+}
+
+func (log eventLog) addPhase(phase protocol.Phase) {
+	for hospital, events := range log {
+		log[hospital] = append(events, Event{Phase: phase})
+	}
+}
+
+func (log eventLog) addDecision(hospital identity.HospitalIndex, decision *Decision) {
+	if events := log[hospital]; events != nil {
+		log[hospital] = append(events, Event{Decision: decision})
+	}
+}
+
+// ListEvents returns the events of hospital, or nil if it has no light gateway. The caller must not modify them.
+func (state *State) ListEvents(hospital identity.HospitalIndex) []Event {
+	return state.events[hospital]
+}
+
+// acceptGroup records the verdict on group, of which admitted are the newly admitted check-ins.
+func (state *State) acceptGroup(group *protocol.CheckInGroup, admitted []*protocol.CheckIn) {
+	decision := &Decision{Subject: group.ComputeDigest(state.Domain), Verdict: VerdictAccepted, Gateway: group.Gateway}
+	// Any validator can order copies of a certificate, so one without an effect must not add an event.
+	hasEffect := state.verdicts[decision.Subject] != VerdictAccepted || len(admitted) > 0
+	state.verdicts[decision.Subject] = VerdictAccepted
+	if !hasEffect || state.events[group.Hospital] == nil {
+		return
+	}
+	for _, checkIn := range admitted {
+		decision.Admissions = append(decision.Admissions, Admission{
+			Workstation: checkIn.Workstation, SampleCount: checkIn.SampleCount,
+			Digest: checkIn.ComputeDigest(state.Domain),
+		})
+	}
+	state.events.addDecision(group.Hospital, decision)
+}
+
+// setBatchVerdict precedes the log entries of an accepted batch.
+func (state *State) setBatchVerdict(batch *Batch, verdict Verdict) {
+	state.verdicts[batch.Digest] = verdict
+	commitment := batch.GetCommitment()
+	decision := &Decision{Subject: batch.Digest, Verdict: verdict, Gateway: commitment.Gateway}
+	if verdict == VerdictAccepted {
+		decision.FirstCreditIndex = state.Frontier.Size
+		for _, member := range commitment.Members {
+			decision.Credited = append(decision.Credited, member.Workstation)
+		}
+	}
+	state.events.addDecision(commitment.Hospital, decision)
+}
+
+// GetCheckInDigest returns the digest of the check-in of workstation, which must be admitted.
+func (state *State) GetCheckInDigest(workstation uint32) wire.Digest {
+	return state.CheckIns[workstation].ComputeDigest(state.Domain)
+}
