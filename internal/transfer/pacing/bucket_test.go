@@ -67,7 +67,7 @@ func TestConsensusMessagesTakeTheirRateUpToAHalf(t *testing.T) {
 			for delay := time.Duration(0); delay < 15*time.Second; delay += 10 * time.Millisecond {
 				network.RunAfter(delay, func() {
 					sizeBytes := int(consensusShare * 90 * mbit / 100)
-					from.Send(to, wire.Message{Kind: wire.KindPeerStatus}, sizeBytes, latency, func() {})
+					from.Send(to, network.newMessage(wire.KindPeerStatus, 0), sizeBytes, latency, func() {})
 				})
 			}
 			network.requireShare(t, selected, network.peers, expected)
