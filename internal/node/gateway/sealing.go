@@ -108,14 +108,19 @@ func (gateway *Gateway) getSealingRule(hospital identity.HospitalIndex) sealingR
 	if gateway.Phase == protocol.PhaseSubmit {
 		batchTime = computeBatchTime(gateway.Round, gateway.Host.GetLinkRates().Send, gateway.Peers)
 	}
+	// At this interval, the budget lasts for the whole phase.
+	baseInterval := max(minSealInterval, deadline.Sub(start)/time.Duration(budget))
+	committee := gateway.Round.Committee
 	last := gateway.findLastBatch(hospital)
 	return sealingRule{
 		origin: gateway.createdAt,
-		// At this interval, the budget lasts for the whole phase and the links keep up.
-		interval:       max(minSealInterval, deadline.Sub(start)/time.Duration(budget), batchTime),
+		// A multiple keeps the gateways in step, whatever the error of their rates. Rounding down only cancels some
+		// shards that the next batch supersedes.
+		interval:       max(baseInterval, batchTime.Round(baseInterval)),
 		minPause:       gateway.TimeoutFactor.Scale(maxLag),
 		maxSize:        gateway.maxBundleSize,
 		batchTime:      batchTime,
+		quorumTime:     batchTime * time.Duration(committee.GetQuorum()) / time.Duration(len(committee.Keys)),
 		latestSealTime: deadline.Add(gateway.getGracePeriod() - batchTime),
 		isDispersing:   last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0,
 		isDue:          gateway.isDue() && !gateway.isCollectingCheckIns(hospital),
