@@ -15,8 +15,8 @@ import (
 const attackRound = 2
 
 // submitGarbage uploads random 30-bit values. The library refuses those, so they replace zeros after its check, and
-// before the upload masks them. Two mask layers follow the update in the same buffer. Values there are part of the
-// masks, which gives a valid proof and two false commitments.
+// before the upload masks them. Two mask layers follow the update in the same buffer. Each claims half of the
+// garbage, which gives a valid proof and two false commitments.
 func (member *member) submitGarbage(ctx context.Context) (*workstation.Receipt, error) {
 	_, err := member.round.WaitForRoster(ctx)
 	if err != nil {
@@ -28,11 +28,12 @@ func (member *member) submitGarbage(ctx context.Context) (*workstation.Receipt, 
 		return nil, err
 	}
 	defer update.Release()
-	if cap(buffer) > len(buffer) {
-		buffer = buffer[len(buffer):cap(buffer)]
-	}
 	for index := range buffer {
-		buffer[index] = int32(rand.Uint32() >> 2)
+		half := int32(rand.Uint32() >> 3)
+		buffer[index] = 2 * half
+		for layer := range slices.Chunk(buffer[len(buffer):cap(buffer)], len(buffer)) {
+			layer[index] = half
+		}
 	}
 	return update.Submit(ctx)
 }

@@ -58,7 +58,7 @@ func newUpdate(participation *Participation, encoded []int32) (*Update, error) {
 	}
 	member := roster.content.NewLayerMember(graph, roster.position, opening.GetLayout(), roster.budget)
 	var err error
-	update.prover, err = layerproof.NewProver(member, participation.secrets, buffer[len(encoded):])
+	update.prover, err = layerproof.NewProver(member, participation.secrets, encoded, buffer[len(encoded):])
 	update.addMasks = update.prover.AddTo
 	return update, err
 }

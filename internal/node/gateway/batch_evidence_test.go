@@ -26,7 +26,9 @@ func proveZeroSketch(member *nodetest.Workstation, request *protocol.Request) {
 
 func TestFalseEvidenceCostsOnlyItsAuthorTheCredit(t *testing.T) {
 	for name, alter := range map[string]func(*nodetest.Workstation, *protocol.Request){
-		"invalid proof":        func(*nodetest.Workstation, *protocol.Request) {},
+		"invalid proof": func(_ *nodetest.Workstation, request *protocol.Request) {
+			request.Evidence.Proof[40]++
+		},
 		"no evidence":          func(_ *nodetest.Workstation, request *protocol.Request) { request.Evidence = nil },
 		"unsigned commitments": proveZeroSketch,
 		"other masked sketch": func(member *nodetest.Workstation, request *protocol.Request) {
@@ -41,7 +43,7 @@ func TestFalseEvidenceCostsOnlyItsAuthorTheCredit(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 4, 2, nodetest.InvestigateEveryRound)
 		faulty := cluster.Workstations[0]
 		cluster.CheckIn(cluster.Workstations...)
-		faulty.MaskGarbage()
+		faulty.MaskGarbage(0)
 		cluster.Mask(cluster.Workstations[1:]...)
 		faulty.SendUpdate(faulty.Home, func(session nodetest.Session, response *protocol.Response) {
 			request, err := faulty.Update.Countersign(response.Commitment)

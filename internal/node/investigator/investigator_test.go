@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -280,4 +281,34 @@ func TestRoundWithOnlyGuiltyCheckInsIsAborted(t *testing.T) {
 	})
 	cluster.RunFor(time.Second)
 	cluster.RunRound(cluster.Workstations[:3]...)
+}
+
+// An update is masked during its upload, so its buffer may wait in memory for the whole submit phase.
+func TestBitThatFlipsBeforeTheUploadConvictsNobody(t *testing.T) {
+	t.Parallel()
+	for vectorIndex := range 3 {
+		cluster := nodetest.NewCluster(t, 4, 2, nodetest.InvestigateEveryRound)
+		cluster.CheckIn(cluster.Workstations...)
+		victim := cluster.Workstations[0]
+		_, _, err := victim.Participation.VerifyRoster(victim.FetchRoster(victim.Home))
+		cluster.RequireNoError(err)
+		length := victim.Opening.GetUpdateLength()
+		buffer := make([]int32, victim.Participation.GetBufferLength())
+		victim.Update, err = victim.Participation.Mask(buffer[:length])
+		cluster.RequireNoError(err)
+		buffer[vectorIndex*length] ^= 1
+		victim.SendUpdate(victim.Home, func(session nodetest.Session, response *protocol.Response) {
+			var request protocol.Request
+			request, err = victim.Update.Countersign(response.Commitment)
+			if err == nil {
+				session.HandleRequest(&request, func(*protocol.Response) {})
+			}
+		})
+		cluster.Mask(cluster.Workstations[1:]...)
+		cluster.Upload(cluster.Workstations[1:]...)
+		requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted)
+		if !errors.Is(err, layerproof.ErrMemoryFault) {
+			t.Errorf("vectorIndex=%d: error is %v, expected %v", vectorIndex, err, layerproof.ErrMemoryFault)
+		}
+	}
 }

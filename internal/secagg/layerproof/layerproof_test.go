@@ -38,7 +38,7 @@ func commitSecret(position int, secret escrow.Secret) escrow.Point {
 }
 
 // newProver returns the prover at position of a roster with one member in each hospital of layout.
-func newProver(layout dispersal.Layout, position int) *Prover {
+func newProver(layout dispersal.Layout, position int, update []uint32) *Prover {
 	var members []mask.Member
 	var secondKeys []escrow.Point
 	for index := range layout.ShardCount {
@@ -51,7 +51,8 @@ func newProver(layout dispersal.Layout, position int) *Prover {
 	graph := mask.NewGraph(wire.Domain{Round: 1}, wire.Digest{2}, wire.Digest{3}, members, 60)
 	graph.AddSecondLayer(secondKeys)
 	member := &Member{graph.GetNeighborhood(position), commitSecret(position, escrow.SelfMaskSeed), layout, testBudget}
-	return requireValue(NewProver(member, deriveSecrets(position), make([]uint32, 2*layout.ParameterCount)))
+	signed := field.AsVector[int32](field.AsBytes(update))
+	return requireValue(NewProver(member, deriveSecrets(position), signed, make([]uint32, 2*layout.ParameterCount)))
 }
 
 // fixture is a batch of two members. The last row of its layout is padded.
@@ -69,9 +70,9 @@ func newFixture(alter func(prover *Prover, update []uint32)) *fixture {
 	created := &fixture{Batch: Batch{Challenge: testChallenge}, evidence: &BatchEvidence{}}
 	created.sum = make([]uint32, layout.ParameterCount)
 	for position := range 2 {
-		prover := newProver(layout, position)
 		update := make([]uint32, layout.ParameterCount)
 		update[len(update)-1] = testBudget
+		prover := newProver(layout, position, update)
 		if position == 0 && alter != nil {
 			alter(prover, update)
 		}
@@ -105,9 +106,10 @@ func judgeLayer(opened *OpenedLayer) (bool, error) {
 
 func TestOnlyTheFalsifiedLayerOfTheFaultyMemberDiffers(t *testing.T) {
 	for _, falseLayers := range [][]int{nil, {0}, {1}, {0, 1}} {
-		batch := newFixture(func(prover *Prover, _ []uint32) {
+		batch := newFixture(func(prover *Prover, update []uint32) {
 			for _, layer := range falseLayers {
 				prover.layers[layer][7] = 1 << 29
+				update[7] += 1 << 29
 			}
 		})
 		for index := range 7 {
@@ -138,7 +140,10 @@ func TestGarbageWithoutAFalseCommitmentIsRefused(t *testing.T) {
 			batch.evidence.RowSketches = batch.SketchRows(batch.sum, nil)
 		}},
 		{"norm proof of the member at index 0", func(batch *fixture) {
-			*batch = *newFixture(func(_ *Prover, update []uint32) { update[0] = 6 * testBudget })
+			*batch = *newFixture(func(prover *Prover, update []uint32) {
+				update[0] = 6 * testBudget
+				*prover = *newProver(prover.member.Layout, 0, update)
+			})
 		}},
 		{"norm proof of the member at index 0", func(batch *fixture) {
 			// The member masks and proves for a graph without its last neighbor.
@@ -285,8 +290,8 @@ func TestGoldenVectors(t *testing.T) {
 // BenchmarkFullSize has 60 hospitals, 5,000,000 parameters and batches of 40.
 func BenchmarkFullSize(b *testing.B) {
 	layout := dispersal.NewLayout(5_000_000, 60)
-	prover := newProver(layout, 0)
 	masked := make([]uint32, layout.ParameterCount)
+	prover := newProver(layout, 0, masked)
 	prover.AddTo(masked, 0)
 	own := requireValue(prover.CreateEvidence(testChallenge, masked))
 	b.Run("create evidence", func(b *testing.B) {

@@ -27,13 +27,14 @@ type Prover struct {
 	secrets escrow.Secrets
 	masks   [escrow.MaxMaskLayerCount]*prg.MaskSet
 	layers  [escrow.MaxMaskLayerCount][]uint32
-	// checksum covers the unmasked elements that AddTo has received.
+	// checksum covers the update as NewProver received it.
 	checksum uint32
 }
 
-// NewProver takes ownership of storage, which has one vector of the member's length for each layer.
-func NewProver(member *Member, secrets *escrow.Secrets, storage []uint32) (*Prover, error) {
-	prover := &Prover{member: member, secrets: *secrets}
+// NewProver returns the prover of update, which is not masked yet. It takes ownership of storage, which has one vector
+// of that length for each layer.
+func NewProver(member *Member, secrets *escrow.Secrets, update []int32, storage []uint32) (*Prover, error) {
+	prover := &Prover{member: member, secrets: *secrets, checksum: crc32.Checksum(field.AsBytes(update), checksumTable)}
 	clear(storage)
 	copy(prover.layers[:], slices.Collect(slices.Chunk(storage, member.Layout.ParameterCount)))
 	for layer := range prover.masks {
@@ -48,9 +49,10 @@ func NewProver(member *Member, secrets *escrow.Secrets, storage []uint32) (*Prov
 
 // AddTo masks the next chunk of the update, which starts at offset, as prg.MaskSet.AddTo does.
 func (prover *Prover) AddTo(chunk []uint32, offset int) {
-	prover.checksum = crc32.Update(prover.checksum, checksumTable, field.AsBytes(chunk))
 	for layer, masks := range prover.masks {
 		layerChunk := prover.layers[layer][offset:][:len(chunk)]
+		// A bit that has flipped since NewProver must stay out of chunk, or checkInputs would take it for a mask.
+		field.SubtractVector(chunk, layerChunk)
 		masks.AddTo(layerChunk, offset)
 		field.AddVector(chunk, layerChunk)
 	}
@@ -108,6 +110,7 @@ func (prover *Prover) checkInputs(masked []uint32) error {
 		for _, layer := range prover.layers {
 			field.SubtractVector(tile, layer[start:][:len(tile)])
 		}
+		field.LiftSigned(field.AsVector[int32](field.AsBytes(tile)), tile)
 		checksum = crc32.Update(checksum, checksumTable, field.AsBytes(tile))
 	}
 	if checksum != prover.checksum {

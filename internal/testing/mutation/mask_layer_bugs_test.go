@@ -78,4 +78,9 @@ var maskLayerBugs = []bug{{
 	original:    "checksum != prover.checksum",
 	replacement: "false",
 	detectors:   []string{"secagg/layerproof.TestFlippedBitGivesNoEvidence"},
+}, {
+	name: "layers: bit that flips before the upload counts as a mask", file: "secagg/layerproof/prover.go",
+	original:    "field.SubtractVector(chunk, layerChunk)",
+	replacement: "",
+	detectors:   []string{"node/investigator.TestBitThatFlipsBeforeTheUploadConvictsNobody"},
 }}

@@ -13,7 +13,7 @@ func InvestigateEveryRound(settings *membership.Settings) {
 }
 
 // MaskGarbage waits for the roster, and masks an update that fails the norm test. It hides the garbage in the
-// commitments of falseLayers, or without those in none.
+// commitments of falseLayers, which is empty exactly if the round has one mask layer.
 func (workstation *Workstation) MaskGarbage(falseLayers ...int) {
 	cluster := workstation.cluster
 	_, _, err := workstation.Participation.VerifyRoster(workstation.FetchRoster(workstation.Home))
@@ -26,6 +26,7 @@ func (workstation *Workstation) MaskGarbage(falseLayers ...int) {
 		buffer[0] = field.Modulus / 2
 	}
 	for _, layer := range falseLayers {
+		buffer[layer] = field.Modulus / 2
 		buffer[(1+layer)*cluster.parameterCount+layer] = field.Modulus / 2
 	}
 }

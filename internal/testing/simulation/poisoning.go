@@ -15,7 +15,7 @@ const garbageValue = 1<<30 - 1<<27
 // poisoning is the oversized update of one round.
 type poisoning struct {
 	source *workstation
-	// falseLayers lists the mask layers whose commitments hide the excess.
+	// falseLayers lists the mask layers whose commitments hide the excess. It is nil if the proof is invalid.
 	falseLayers []int
 }
 
@@ -34,11 +34,20 @@ func (current *participation) addGarbage(world *world, buffer []int32) {
 		round.poisoning.falseLayers = drawElement(world.random, nil, []int{0}, []int{1}, []int{0, 1})
 	}
 	falseLayers := round.poisoning.falseLayers
-	if falseLayers == nil {
-		buffer[0] += garbageValue
+	if falseLayers == nil && round.opening.MaskLayerCount > 1 {
+		falseLayers = []int{0} // This passes the workstation's own check, and corruptProof follows.
 	}
+	buffer[0] += garbageValue
 	for _, layer := range falseLayers {
 		buffer[(1+layer)*len(current.plaintext)] = garbageValue / int32(len(falseLayers))
+	}
+}
+
+// corruptProof invalidates the proof in request if its author is a source without falseLayers.
+func (current *participation) corruptProof(world *world, request *protocol.Request) {
+	plan := world.history.rounds[current.round-1].poisoning
+	if request.Evidence != nil && plan != nil && plan.source == current.workstation && plan.falseLayers == nil {
+		request.Evidence.Proof[len(request.Evidence.Proof)/2]++
 	}
 }
 
@@ -53,7 +62,7 @@ func (history *history) checkPoisoning() {
 	if plan != nil && plan.falseLayers == nil && round.opening.MaskLayerCount > 1 {
 		world.count("garbage with an invalid proof")
 		if round.credits[plan.source] {
-			world.fail("the garbage of %s is credited without a false commitment", plan.source.name)
+			world.fail("the garbage of %s is credited with an invalid proof", plan.source.name)
 		}
 	}
 }

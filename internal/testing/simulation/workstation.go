@@ -242,6 +242,7 @@ func (current *participation) uploadUpdate(opened *connection) *protocol.Respons
 		var err error
 		request, err = current.update.Countersign(response.Commitment)
 		requireNoError(err, "countersign a batch")
+		current.corruptProof(opened.world, &request)
 		current.countersignature = request.Countersignature
 		switch current.fault {
 		case workstationDropsBeforeCountersign:

@@ -8,8 +8,8 @@ import (
 )
 
 // maskGarbage returns an update far above its norm budget. The library refuses such values, so they replace zeros after
-// its check, and before the upload masks them. Two mask layers follow the update in the same buffer. Values there count
-// as masks, which gives a valid proof and a false commitment, whereas values in the update give an invalid proof.
+// its check, and before the upload masks them. Two mask layers follow the update in the same buffer. A copy there makes
+// the garbage count as a mask, which gives a valid proof and a false commitment. Odd hospitals send an invalid proof.
 func (current *turn) maskGarbage() (*workstation.Update, error) {
 	var encoded []int32
 	update, err := current.round.MaskEncoded(func(buffer []int32) { encoded = buffer })
@@ -18,13 +18,15 @@ func (current *turn) maskGarbage() (*workstation.Update, error) {
 	}
 	current.fleet.Scenario.FillGarbage(encoded, current.number, current.Index, 0)
 	layers := field.AsVector[uint32](field.AsBytes(encoded[len(encoded):cap(encoded)]))
-	if len(layers) == 0 || current.Hospital%2 == 1 {
+	if len(layers) == 0 {
 		return update, nil
+	}
+	if current.Hospital%2 == 1 {
+		current.interceptor.setTampering(&tampering{round: uint64(current.number), fault: current.fault})
 	}
 	layer := rand.IntN(2)
 	hiding := layers[layer*len(encoded):][:len(encoded)]
 	field.ReduceSigned(hiding, encoded)
-	clear(encoded)
 	if current.Hospital%4 == 0 {
 		// The other commitment hides one unit of the first coordinate.
 		layers[(1-layer)*len(encoded)] = 1

@@ -108,6 +108,10 @@ func (stream *interceptedStream) writeHeader(data []byte) error {
 		forged.Signature, request.Countersignature = stream.tampering.wrongKey.Sign(*request.Digest), &forged
 		frame.Header = wire.Encode(request)
 	}
+	if stream.tampering.fault == scenario.GarbageUpdate && request.Evidence != nil {
+		request.Evidence.Proof[len(request.Evidence.Proof)/2]++
+		frame.Header = wire.Encode(request)
+	}
 	writer := transport.NewFrameWriter(stream.ReadWriteCloser)
 	return errors.Join(writer.WriteFrame(frame), writer.Flush())
 }
