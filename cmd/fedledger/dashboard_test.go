@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"tavora.example/fedledger/audit"
 	"tavora.example/fedledger/internal/cli"
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/browser"
 	"tavora.example/fedledger/workstation"
@@ -30,17 +32,22 @@ type dashboardCluster struct {
 	layout        localcluster.Layout
 	clients       []*workstation.Client
 	proposalCount int
+	// addresses holds those of the dashboards of hospital 0's validator and standby.
+	addresses []string
 }
 
 func startDashboardCluster(t *testing.T) *dashboardCluster {
 	cluster := &dashboardCluster{t: t, ctx: browser.Start(t)}
-	ports, err := localcluster.ReservePorts(1)
+	ports, err := localcluster.ReservePorts(2)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
 	cluster.Cluster, cluster.layout, _ = startStandbyCluster(t, func(consortium *localcluster.Consortium) {
 		consortium.MaxSampleCount = slices.Max(dashboardSampleCounts)
 		consortium.Hospitals[0].WorkstationCount = 3
 		consortium.Hospitals[0].DashboardAddress = ports.Addresses[0]
+		consortium.Hospitals[0].ConfigureStandby = func(settings *config.Config) {
+			settings.DashboardAddress = ports.Addresses[1]
+		}
 		// A phase ends when the test has made all workstations act, however slow the browser is.
 		consortium.Settings.CheckInTimeout = membership.Duration(10 * time.Minute)
 		consortium.Settings.SubmitTimeout = membership.Duration(10 * time.Minute)
@@ -55,8 +62,13 @@ func startDashboardCluster(t *testing.T) *dashboardCluster {
 		t.Cleanup(client.Close)
 		cluster.clients = append(cluster.clients, client)
 	}
-	requireNoError(t, chromedp.Do(cluster.ctx, chromedp.Navigate("http://"+ports.Addresses[0])))
+	cluster.addresses = ports.Addresses
+	cluster.openPage(cluster.addresses[0])
 	return cluster
+}
+
+func (cluster *dashboardCluster) openPage(address string) {
+	requireNoError(cluster.t, chromedp.Do(cluster.ctx, chromedp.Navigate("http://"+address)))
 }
 
 func (cluster *dashboardCluster) runCommand(hospitalIndex int, arguments ...string) {
@@ -173,6 +185,20 @@ func (cluster *dashboardCluster) requireVerdictShown() {
 	cluster.applyChange("resume-hospital", guiltyName)
 }
 
+// requirePageOfStandby requires that a light gateway states nothing that only a validator knows.
+func (cluster *dashboardCluster) requirePageOfStandby() {
+	cluster.openPage(cluster.addresses[1])
+	cluster.waitForText("#rounds", "published")
+	cluster.waitForText("#own-credit", "possible credits")
+	text := browser.Evaluate[string](cluster.ctx, cluster.t, "document.body.innerText")
+	for _, unknown := range []string{"Credit per hospital", "verdict", "leader", "steal", "No standby", "sent shares"} {
+		if strings.Contains(text, unknown) {
+			cluster.t.Errorf("the standby's page shows %q", unknown)
+		}
+	}
+	cluster.openPage(cluster.addresses[0])
+}
+
 func (cluster *dashboardCluster) requireStandbyStatesShown() {
 	cluster.waitForText("#standby", "readyIt has served no workstation")
 	cluster.GetProcess(0).Kill()
@@ -181,6 +207,7 @@ func (cluster *dashboardCluster) requireStandbyStatesShown() {
 	requireNoError(cluster.t, cluster.StartValidator(0))
 	cluster.waitForText("#readiness", "Standby serving")
 	cluster.waitForText("#standby", fmt.Sprint("2 of this hospital's workstations in round ", rounds[0].GetNumber()))
+	cluster.requirePageOfStandby()
 	cluster.GetProcess(localcluster.GetStandbyIndex(0)).Kill()
 	cluster.waitForText("#readiness", "Standby down")
 }

@@ -58,6 +58,16 @@ var conditionTests = map[string]struct {
 			"#repeated-dropouts tbody tr:nth-child(2):last-child": "workstation-4hospital-42 of 32",
 		},
 	},
+	"a light gateway has no model and no workstation on the roster": {
+		func(ledger *testLedger) {
+			ledger.endRound(auditlog.OutcomePublished, 0)
+			ledger.models = nil
+			ledger.status.IsLightGateway = true
+			ledger.status.Phase = protocol.PhaseSubmit
+			ledger.status.Time = ledger.status.Time.Add(time.Minute)
+		},
+		map[string]string{"#readiness.connected": "Ready"},
+	},
 	"nobody checks in": {
 		func(ledger *testLedger) { ledger.status.Time = startTime.Add(time.Minute) },
 		map[string]string{"#readiness.critical": "No check-ins"},

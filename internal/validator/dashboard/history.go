@@ -119,9 +119,11 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 	}
 	for index, summary := range slices.Backward(summaries) {
 		result := summary.result
-		nextModel := inspection.Models[len(inspection.Models)-1].Digest
+		nextModel := result.ModelDigest
 		if index > 0 {
 			nextModel = summaries[index-1].openingModel
+		} else if len(inspection.Models) > 0 {
+			nextModel = inspection.Models[len(inspection.Models)-1].Digest
 		}
 		if nextModel != result.ModelDigest {
 			result.Replacement = newModelReplacement(inspection.Models, nextModel)

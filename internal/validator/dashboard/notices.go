@@ -131,7 +131,8 @@ func (notices *noticeList) addRounds(inspection *node.Inspection, results []roun
 	settings := &inspection.Membership.Settings
 	round := status.Rounds[len(status.Rounds)-1]
 	switch age := status.Time.Sub(round.OpenedAt); {
-	case round.RosterCount == 0 && age > time.Duration(settings.CheckInTimeout+settings.GracePeriod):
+	case status.Phase == protocol.PhaseCheckIn && round.RosterCount == 0 &&
+		age > time.Duration(settings.CheckInTimeout+settings.GracePeriod):
 		notices.addNotice(severityCritical, "No check-ins",
 			"no workstation has checked in for round %d, which waits until one does.", status.Round)
 	case age > computeRoundSchedule(settings):

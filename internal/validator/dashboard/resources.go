@@ -34,6 +34,9 @@ func AssessResources(status *protocol.Status) []Resource {
 		assessLink("downlink", link.ReceiveBytesPerSecond, link.RequiredReceiveBytesPerSecond, link.IsReceiveMeasured,
 			"A round's shards may still fill the link when the next check-in ends."),
 	}
+	if status.IsLightGateway {
+		return resources[:1] // It receives no shards, syncs no blocks and does not measure steal.
+	}
 	last := findLastRound(status.Rounds)
 	if last == nil {
 		return resources
@@ -69,9 +72,9 @@ func assessLink(name string, bytesPerSecond, requiredBytesPerSecond uint64, isMe
 	}
 }
 
-// findLastRound returns nil before this process has executed the end of a round.
+// findLastRound returns nil unless this process knows the outcome of the previous round.
 func findLastRound(rounds []protocol.RoundStatistics) *protocol.RoundStatistics {
-	if len(rounds) < 2 {
+	if len(rounds) < 2 || rounds[len(rounds)-2].Outcome == "" {
 		return nil
 	}
 	return &rounds[len(rounds)-2]

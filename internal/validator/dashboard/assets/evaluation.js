@@ -28,7 +28,7 @@ export function describeReplacement({ round, replacement }) {
   if (!replacement) return undefined;
   return replacement.rollback
     ? `Round ${round} ended with a rollback to the model of round ${replacement.restored_round}.`
-    : `Round ${round} ended with a new model.`;
+    : `Round ${round} ended with a replacement of the model.`;
 }
 
 /** Draws points, and a vertical line for each of replacedResults. */
@@ -66,7 +66,7 @@ function drawCurve(id, points, replacedResults) {
     const label = x > width / 2 ? { x: x - 5, "text-anchor": "end" } : { x: x + 5 };
     shapes.push(createShape("g", { class: "replacement" }, createShape("title", {}, describeReplacement(result)),
       createShape("line", { x1: x, x2: x, y1: margin.top, y2: y }),
-      createShape("text", { ...label, y: y - 5 }, result.replacement.rollback ? "rollback" : "new model")));
+      createShape("text", { ...label, y: y - 5 }, result.replacement.rollback ? "rollback" : "replaced")));
   }
   const coordinates = points.map(({ round, value }) => `${getX(round)},${getY(value)}`);
   shapes.push(createShape("polyline", { points: coordinates.join(" ") }));

@@ -51,12 +51,12 @@ function describeStandby(standby) {
   return [!standby.up ? ["critical", "down"] : standby.serving ? ["warning", "serving"] : ["done", "ready"], service];
 }
 
-export function renderResources({ resources, own }) {
+export function renderResources({ resources, own, status }) {
   const createItem = (name, tag, detail) => createElement("div", { id: name.replace(" ", "-") },
     createElement("dt", {}, `${name} `, createTag(...tag)), createElement("dd", {}, detail));
   setContent("resources",
     ...resources.map(({ name, detail, at_risk: isAtRisk }) => createItem(name, isAtRisk ? ["warning", "credit at risk"] : ["done", "ok"], detail)),
-    createItem("standby", ...describeStandby(own.standby)));
+    status.light_gateway ? "" : createItem("standby", ...describeStandby(own.standby)));
 }
 
 export function renderProposals({ own, status }) {

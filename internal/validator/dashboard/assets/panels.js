@@ -16,7 +16,8 @@ export function renderHeader({ consortium, status, notices, version }) {
   document.title = `${status.hospital || "Not a member"} · fedledger`;
   setContent("identity", createElement("bdi", {}, consortium), " · ",
     createElement("b", {}, createElement("bdi", {}, status.hospital || "not a member")), status.standby ? " (standby gateway)" : "");
-  setContent("ledger", `Epoch ${status.epoch} · height ${formatCount(status.height)} · ${formatCount(status.checkpoint_size)} certified log entries`);
+  document.body.classList.toggle("light-gateway", Boolean(status.light_gateway));
+  setContent("ledger", status.light_gateway ? `Epoch ${status.epoch}` : `Epoch ${status.epoch} · height ${formatCount(status.height)} · ${formatCount(status.checkpoint_size)} certified log entries`);
   setContent("version", `fedledger ${version}`);
   renderNotices(notices);
 }
@@ -32,6 +33,7 @@ export function renderNotices(notices) {
 export function renderRound({ status, deadline, paused, results }) {
   const round = status.rounds.at(-1);
   const notes = [`open for ${formatDuration(getSecondsBetween(round.opened_at, status.time))}`];
+  if (status.light_gateway) notes.push("counts of this hospital");
   if (paused) notes.push("training is paused");
   if (deadline) {
     const remainingSeconds = getSecondsBetween(status.time, deadline);
@@ -50,7 +52,7 @@ export function renderRound({ status, deadline, paused, results }) {
     return createElement("li", { className, ariaCurrent: index === activeIndex ? "step" : null },
       createElement("div", { className: "heading" }, createElement("b", {}, label),
         createElement("span", {}, start ? formatDuration(getSecondsBetween(start, end ?? status.time)) : "")),
-      createElement("p", { className: "figure" }, createElement("strong", {}, formatCount(count)), " ",
+      createElement("p", { className: label === "Recovery" ? "figure validator-only" : "figure" }, createElement("strong", {}, formatCount(count)), " ",
         createElement("span", { className: "muted" }, `of ${formatCount(total)} ${noun}`)),
       createBar(["", count / total]));
   }));

@@ -85,7 +85,7 @@ function listNames({ names: namesByState, missing_count: missingCount, enrolled_
 
 export function renderMissing(state) {
   const { missing, results } = state;
-  setContent("missing-title", missing.round ? `Missing in round ${missing.round}` : "Missing");
+  setContent("missing-title", missing.round ? `Missing ${state.status.light_gateway ? "at this hospital " : ""}in round ${missing.round}` : "Missing");
   setContent("missing-note", ...summarizeMissing(missing, results.find((result) => result.round === missing.round)));
   getElement("follow-latest").hidden = missing.round === (results.findLast((result) => !result.idle)?.round ?? 0);
   setTable("missing", missing.hospitals, [
@@ -97,7 +97,7 @@ export function renderMissing(state) {
 
 export function renderRepeatedDropouts(state) {
   const { repeated_dropouts: dropouts, own } = state;
-  setContent("dropouts-note", `${dropouts.length ? "the most frequent" : "none"} at any hospital, in the last ${own.round_count} rounds`);
+  setContent("dropouts-note", `${dropouts.length ? "the most frequent" : "none"} at ${state.status.light_gateway ? "this" : "any"} hospital, in the last ${own.round_count} rounds`);
   setTable("repeated-dropouts", dropouts, [
     ["Workstation", (dropout) => createElement("bdi", {}, dropout.workstation), "name"],
     ["Hospital", (dropout) => createHospitalName(dropout.hospital, state), "text"],
