@@ -1,8 +1,6 @@
 package host
 
-import (
-	"time"
-)
+import "time"
 
 // Debouncer runs one function on the event loop at the earliest of the requested times, so that a burst of events
 // costs one run.

@@ -20,8 +20,8 @@ func (gateway *Gateway) admit(workstation uint32, state memberState, reply func(
 		return nil
 	}
 	replaced := refuseAsUnavailable("a newer request of workstation %d replaced this one", workstation)
-	gateway.dropWorkstation(workstation, replaced)
-	gateway.members = append(gateway.members, member)
+	gateway.members.dropWorkstation(workstation, replaced)
+	gateway.members.admitted = append(gateway.members.admitted, member)
 	gateway.RequestUpdate(0)
 	return member
 }
@@ -38,14 +38,14 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")
 	case gateway.isDue() && gateway.Phase == protocol.PhaseSubmit:
 		return gateway.refuseAsLate()
-	case gateway.failureCounts[member.workstation] >= maxFailureCount:
+	case gateway.members.failureCounts[member.workstation] >= maxFailureCount:
 		return refuseAsUnavailable("workstation %d has failed verification %d times at this gateway",
 			member.workstation, maxFailureCount)
 	case isGuest && !gateway.Peers.IsHeardByQuorum(gateway.Round.Committee):
 		return refuseAsUnavailable("the gateway is not connected to a quorum")
-	case gateway.isAccountBlocked(member.hospital):
+	case gateway.bundles.isAccountBlocked(member.hospital):
 		return gateway.refuseAsBlocked()
-	case !gateway.hasSlotFor(member.hospital):
+	case !gateway.slots.hasSlotFor(member.hospital):
 		return gateway.refuseAsExhausted()
 	case isGuest && member.state == memberQueued:
 		return gateway.findGuestUploadRefusal(member.hospital)
@@ -55,19 +55,4 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 
 func refuseAsUnavailable(format string, arguments ...any) *protocol.Response {
 	return protocol.Refuse(protocol.RefusalUnavailable, format, arguments...)
-}
-
-func (gateway *Gateway) refuseAsLate() *protocol.Response {
-	return protocol.Refuse(protocol.RefusalLate, "the %s deadline of round %d has passed",
-		gateway.Phase, gateway.Round.Domain.Round)
-}
-
-func (gateway *Gateway) refuseAsExhausted() *protocol.Response {
-	return refuseAsUnavailable("the gateway has spent its %s budget for round %d",
-		gateway.Phase, gateway.Round.Domain.Round)
-}
-
-func (gateway *Gateway) refuseAsBlocked() *protocol.Response {
-	return refuseAsUnavailable("fewer than %d connected validators accept the gateway's delivery",
-		gateway.Round.Committee.GetQuorum())
 }

@@ -12,7 +12,7 @@ import (
 // batch is a bundle of masked updates. The ledger credits all of its members or none.
 type batch struct {
 	*bundle
-	gateway *Gateway
+	sealer *sealer
 	// commitment and sum, the cumulative one, are set from bundleCountersigning on, and digest from bundleDelivering
 	// on.
 	commitment *protocol.BatchCommitment
@@ -31,21 +31,21 @@ type batch struct {
 	firstSignedAt time.Time
 }
 
-func newBatch(gateway *Gateway, sealed *bundle) content {
+func newBatch(sealer *sealer, sealed *bundle) content {
 	sealed.state = bundleSumming
-	if last := gateway.findLastBatch(sealed.hospital); last != nil {
+	if last := sealer.bundles.findLastBatch(sealed.hospital); last != nil {
 		sealed.parent = last.bundle
 	}
 	countersignatures := make([]*protocol.Countersignature, len(sealed.members))
 	evidence := make([]*layerproof.Evidence, len(sealed.members))
-	return &batch{bundle: sealed, gateway: gateway, countersignatures: countersignatures, evidence: evidence}
+	return &batch{bundle: sealed, sealer: sealer, countersignatures: countersignatures, evidence: evidence}
 }
 
 func getBatch(sealed *bundle) *batch { return sealed.content.(*batch) }
 
 func (batch *batch) startPreparation() {
-	gateway := batch.gateway
-	commitment := protocol.BatchCommitment{Gateway: gateway.Index, Hospital: batch.hospital}
+	sealer := batch.sealer
+	commitment := protocol.BatchCommitment{Gateway: sealer.Index, Hospital: batch.hospital}
 	var parentSum []uint32
 	if batch.parent != nil {
 		commitment.Parent = getBatch(batch.parent).digest
@@ -60,13 +60,13 @@ func (batch *batch) startPreparation() {
 		commitment.Members = append(commitment.Members, entry)
 	}
 	// The worker reads the running sum, so later updates start another.
-	delete(gateway.storage.openSums, batch.hospital)
-	gateway.runWork(func() func() {
-		sum, err := sumUpdates(gateway.Round.Layout, parentSum, updates)
+	delete(sealer.storage.openSums, batch.hospital)
+	sealer.runWork(func() func() {
+		sum, err := sumUpdates(sealer.Round.Layout, parentSum, updates)
 		if err != nil {
 			return func() { batch.handleSpoolFailure(err) }
 		}
-		encoded := newDraft(gateway.Round, commitment, sum)
+		encoded := newDraft(sealer.Round, commitment, sum)
 		encoded.updates = updates
 		encoded.parentSum = parentSum
 		return func() {
@@ -74,7 +74,7 @@ func (batch *batch) startPreparation() {
 			batch.draft = encoded
 			batch.commitment = encoded.commitment
 			batch.sum = encoded.sum
-			batch.committedAt = gateway.Host.Now()
+			batch.committedAt = sealer.Host.Now()
 			batch.progressAt = batch.committedAt
 		}
 	})
@@ -110,33 +110,33 @@ func (batch *batch) updatePreparation() {
 	if batch.state != bundleCountersigning {
 		return
 	}
-	gateway := batch.gateway
+	sealer := batch.sealer
 	expiresAt := batch.computeExpiry()
 	batch.blameUnresponsiveMembers(expiresAt)
 	switch {
 	case batch.hasUnusableMember():
-		gateway.endBundle(batch.bundle)
+		sealer.bundles.endBundle(batch.bundle)
 	case slices.Contains(batch.countersignatures, nil):
 		for position, member := range batch.members {
 			if batch.countersignatures[position] == nil {
 				member.respond(&protocol.Response{Commitment: batch.commitment})
 			}
 		}
-		gateway.RequestUpdate(expiresAt.Sub(gateway.Host.Now()))
+		sealer.RequestUpdate(expiresAt.Sub(sealer.Host.Now()))
 	default:
 		batch.startAssembly()
 	}
 }
 
 func (batch *batch) blameUnresponsiveMembers(expiresAt time.Time) {
-	isExpired := !batch.gateway.Host.Now().Before(expiresAt)
+	isExpired := !batch.sealer.Host.Now().Before(expiresAt)
 	for position, member := range batch.members {
 		// A member that disconnects is charged one failure, like one that times out, so it cannot rebuild batches
 		// without limit.
 		if batch.countersignatures[position] == nil && (isExpired || member.state == memberDropped) {
 			timeout := expiresAt.Sub(batch.committedAt).Round(time.Millisecond)
 			refusal := refuseAsUnavailable("no countersignature arrived within %v", timeout)
-			batch.gateway.blameMember(batch.bundle, member, refusal)
+			batch.sealer.members.blameMember(batch.bundle, member, refusal)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func (batch *batch) blameUnresponsiveMembers(expiresAt time.Time) {
 func (batch *batch) hasUnusableMember() bool {
 	for position, member := range batch.members {
 		isSigned := batch.countersignatures[position] != nil
-		if member.state == memberDropped && (!isSigned || batch.gateway.isFinalized(member)) {
+		if member.state == memberDropped && (!isSigned || batch.sealer.isFinalized(member)) {
 			return true
 		}
 	}
@@ -153,7 +153,7 @@ func (batch *batch) hasUnusableMember() bool {
 }
 
 func (batch *batch) startAssembly() {
-	gateway := batch.gateway
+	sealer := batch.sealer
 	encoded := batch.draft
 	batch.setState(bundleAssembling)
 	batch.draft = nil
@@ -161,11 +161,11 @@ func (batch *batch) startAssembly() {
 	for _, countersignature := range batch.countersignatures {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}
-	gateway.runWork(func() func() {
-		encoded.setCumulativeFingerprint(gateway.Round, manifest)
-		evidence, positions, err := encoded.collectEvidence(gateway.Round, gateway.Roster, manifest, batch.evidence)
+	sealer.runWork(func() func() {
+		encoded.setCumulativeFingerprint(sealer.Round, manifest)
+		evidence, positions, err := encoded.collectEvidence(sealer.Round, sealer.Roster, manifest, batch.evidence)
 		if err == nil && len(positions) == 0 {
-			positions, err = encoded.findInvalidMembers(gateway.Round, gateway.Roster, manifest)
+			positions, err = encoded.findInvalidMembers(sealer.Round, sealer.Roster, manifest)
 		}
 		if err != nil {
 			return func() { batch.handleSpoolFailure(err) }
@@ -173,32 +173,32 @@ func (batch *batch) startAssembly() {
 		if len(positions) > 0 {
 			return func() { batch.rejectCountersignatures(positions) }
 		}
-		outgoing := encoded.assembleDelivery(gateway.Round, manifest, evidence)
+		outgoing := encoded.assembleDelivery(sealer.Round, manifest, evidence)
 		return func() {
 			batch.digest = outgoing.subject
 			batch.uploads = nil
-			gateway.startDelivery(batch.bundle, outgoing)
+			sealer.deliverer.startDelivery(batch.bundle, outgoing)
 		}
 	})
 }
 
 // handleSpoolFailure makes the members upload again, here or elsewhere, and charges none of them a failure.
 func (batch *batch) handleSpoolFailure(cause error) {
-	batch.gateway.dropMembers(batch.bundle, refuseAsSpoolFailure(cause))
-	batch.gateway.endBundle(batch.bundle)
+	batch.sealer.members.dropMembers(batch.bundle, refuseAsSpoolFailure(cause))
+	batch.sealer.bundles.endBundle(batch.bundle)
 }
 
 func (batch *batch) rejectCountersignatures(positions []int) {
 	refusal := protocol.Refuse(protocol.RefusalInvalid, "the countersignature or its fingerprint is wrong")
 	for _, position := range positions {
-		batch.gateway.blameMember(batch.bundle, batch.members[position], refusal)
+		batch.sealer.members.blameMember(batch.bundle, batch.members[position], refusal)
 	}
-	batch.gateway.endBundle(batch.bundle)
+	batch.sealer.bundles.endBundle(batch.bundle)
 }
 
 func (batch *batch) updateCertificate(acknowledgements []protocol.Acknowledgement) {
 	if len(batch.delivery.payloads) == 0 {
-		batch.gateway.submitCertificate(batch.bundle, acknowledgements)
+		batch.sealer.certifier.submitCertificate(batch.bundle, acknowledgements)
 	}
 }
 

@@ -13,16 +13,16 @@ import (
 // extend and that this process did not make.
 func (gateway *Gateway) updateChains() {
 	// A parent precedes its children, so one pass discards all of its descendants.
-	for _, sealed := range slices.Clone(gateway.bundles) {
+	for _, sealed := range slices.Clone(gateway.bundles.live) {
 		if sealed.isDelivered() || sealed.state == bundleCountersigning {
 			getBatch(sealed).endIfObsolete()
 		}
 	}
 	var heads []*round.Batch
-	for _, hospital := range gateway.listWaitingHospitals() {
+	for _, hospital := range gateway.members.listWaitingHospitals() {
 		head := gateway.Progress.GetHead(gateway.Index, hospital)
 		// A light gateway has to fetch the certificate first.
-		if head != nil && head.Certificate != nil && gateway.findLastBatch(hospital) == nil {
+		if head != nil && head.Certificate != nil && gateway.bundles.findLastBatch(hospital) == nil {
 			heads = append(heads, head)
 		}
 	}
@@ -30,48 +30,19 @@ func (gateway *Gateway) updateChains() {
 }
 
 func (batch *batch) endIfObsolete() {
-	gateway := batch.gateway
-	status := round.GetBatchStatus(gateway.Progress, batch.digest, batch.commitment)
+	sealer := batch.sealer
+	status := round.GetBatchStatus(sealer.Progress, batch.digest, batch.commitment)
 	isParentDiscarded := batch.parent != nil && batch.parent.state == bundleEnded
 	switch {
 	case status == round.BatchSuperseded:
-		gateway.endBundle(batch.bundle)
+		sealer.bundles.endBundle(batch.bundle)
 	case status == round.BatchUnacceptable, status == round.BatchPending && isParentDiscarded:
-		if gateway.Progress.GetVerdict(batch.digest) == round.VerdictPending {
+		if sealer.Progress.GetVerdict(batch.digest) == round.VerdictPending {
 			// The validators return the slot without a verdict.
-			delete(gateway.deliveries, batch.digest)
+			delete(sealer.slots.deliveries, batch.digest)
 		}
-		gateway.endBundle(batch.bundle)
+		sealer.bundles.endBundle(batch.bundle)
 	}
-}
-
-// findLastBatch returns the batch that the next one of hospital will extend, or nil.
-func (gateway *Gateway) findLastBatch(hospital identity.HospitalIndex) *batch {
-	for _, sealed := range slices.Backward(gateway.bundles) {
-		last, isBatch := sealed.content.(*batch)
-		if isBatch && sealed.hospital == hospital {
-			return last
-		}
-	}
-	return nil
-}
-
-// isParentUnknown reports whether the next bundle of hospital must wait for the digest or the sum of its parent. It
-// need not wait for the parent's finalization, which a leader could delay past the grace period.
-func (gateway *Gateway) isParentUnknown(hospital identity.HospitalIndex) bool {
-	if last := gateway.findLastBatch(hospital); last != nil {
-		return !last.isDelivered()
-	}
-	return gateway.Progress.GetHead(gateway.Index, hospital) != nil
-}
-
-// mayBeExtended reports whether sealed is a batch whose sum and shards a later one may need.
-func (gateway *Gateway) mayBeExtended(sealed *bundle) bool {
-	return gateway.Phase == protocol.PhaseSubmit && gateway.Progress.CountMissing(sealed.hospital) > 0
-}
-
-func (gateway *Gateway) hasChild(sealed *bundle) bool {
-	return slices.ContainsFunc(gateway.bundles, func(other *bundle) bool { return other.parent == sealed })
 }
 
 // hasChainFor reports whether the guest hospital can have a chain besides those that other guests have or will start.
@@ -87,8 +58,8 @@ func (gateway *Gateway) hasChainFor(hospital identity.HospitalIndex) bool {
 }
 
 func (gateway *Gateway) isChainInUse(hospital identity.HospitalIndex) bool {
-	return gateway.Progress.GetHead(gateway.Index, hospital) != nil || gateway.findLastBatch(hospital) != nil ||
-		slices.ContainsFunc(gateway.members, func(member *Member) bool { return member.hospital == hospital })
+	return gateway.Progress.GetHead(gateway.Index, hospital) != nil || gateway.bundles.findLastBatch(hospital) != nil ||
+		slices.ContainsFunc(gateway.members.admitted, func(member *Member) bool { return member.hospital == hospital })
 }
 
 func (gateway *Gateway) newFetcher() *repair.Fetcher {
@@ -115,15 +86,16 @@ func (gateway *Gateway) restoreHead(head *round.Batch, shards [][]uint32) (compl
 	outgoing := encoded.assembleDelivery(gateway.Round, &head.Certificate.Manifest, nil)
 	hospital := int(head.GetCommitment().Hospital)
 	return func() {
-		if gateway.findLastBatch(identity.HospitalIndex(hospital)) != nil {
+		if gateway.bundles.findLastBatch(identity.HospitalIndex(hospital)) != nil {
 			return // A later head was restored first.
 		}
-		gateway.createDisperser(outgoing)
+		gateway.deliverer.createDisperser(outgoing)
 		outgoing.finalizedAt = gateway.Host.Now()
 		sealed := &bundle{state: bundleFinalized, hospital: identity.HospitalIndex(hospital), delivery: outgoing}
 		sealed.content = &batch{
-			bundle: sealed, gateway: gateway, commitment: head.GetCommitment(), digest: head.Digest, sum: encoded.sum,
+			bundle: sealed, sealer: gateway.sealer, commitment: head.GetCommitment(),
+			digest: head.Digest, sum: encoded.sum,
 		}
-		gateway.bundles = append(gateway.bundles, sealed)
+		gateway.bundles.live = append(gateway.bundles.live, sealed)
 	}
 }

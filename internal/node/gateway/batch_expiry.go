@@ -4,20 +4,20 @@ import "time"
 
 // computeExpiry returns when the batch drops the members that have not countersigned.
 func (batch *batch) computeExpiry() time.Time {
-	gateway := batch.gateway
-	minTimeout := gateway.TimeoutFactor.Scale(maxLag + gateway.Round.GetEvidenceTime())
-	timeout := gateway.TimeoutFactor.Scale(responseTimeout + gateway.Round.GetEvidenceTime())
+	sealer := batch.sealer
+	minTimeout := sealer.TimeoutFactor.Scale(maxLag + sealer.Round.GetEvidenceTime())
+	timeout := sealer.TimeoutFactor.Scale(responseTimeout + sealer.Round.GetEvidenceTime())
 	if batch.isDelayedByFailedMembers() {
 		timeout = minTimeout
 	}
 	expiresAt := batch.progressAt.Add(timeout)
-	if !gateway.isDue() || batch.firstSignedAt.IsZero() {
+	if !sealer.isDue() || batch.firstSignedAt.IsZero() {
 		return expiresAt
 	}
 	// Each faulty member can invalidate one more draft after the deadline. So the drafts share the first half of the
 	// grace period: each gets half of what remains of it, and further countersignatures do not extend that.
-	dueAt := gateway.Timer.GetDueTime()
-	budgetEnd := dueAt.Add(gateway.getGracePeriod() / 2)
+	dueAt := sealer.Timer.GetDueTime()
+	budgetEnd := dueAt.Add(sealer.getGracePeriod() / 2)
 	start := getLater(dueAt, batch.firstSignedAt)
 	return getEarlier(expiresAt, start.Add(max(minTimeout, budgetEnd.Sub(start)/2)))
 }
@@ -26,7 +26,7 @@ func (batch *batch) computeExpiry() time.Time {
 func (batch *batch) isDelayedByFailedMembers() bool {
 	isAnyWaiting := false
 	for position, member := range batch.members {
-		if batch.gateway.failureCounts[member.workstation] == 0 {
+		if batch.sealer.members.failureCounts[member.workstation] == 0 {
 			if batch.countersignatures[position] == nil {
 				return false
 			}

@@ -3,27 +3,25 @@ package gateway
 import (
 	"slices"
 	"time"
-
-	"tavora.example/fedledger/internal/identity"
 )
 
 // updateBlockage refuses the members of sealed if, for responseTimeout, a quorum is connected but too few of it may
 // still acknowledge. The delivery goes on, so it is credited after all if the absent validators return first.
-func (gateway *Gateway) updateBlockage(sealed *bundle) {
+func (deliverer *deliverer) updateBlockage(sealed *bundle) {
 	outgoing := sealed.delivery
-	committee := gateway.Round.Committee
-	now := gateway.Host.Now()
+	committee := deliverer.Round.Committee
+	now := deliverer.Host.Now()
 	isParentBlocked := sealed.parent != nil && sealed.parent.state == bundleBlocked
-	isCertifiable := gateway.countPossibleSigners(outgoing) >= committee.GetQuorum() && !isParentBlocked
+	isCertifiable := deliverer.countPossibleSigners(outgoing) >= committee.GetQuorum() && !isParentBlocked
 	switch {
-	case isCertifiable || !gateway.Peers.IsHeardByQuorum(committee):
+	case isCertifiable || !deliverer.Peers.IsHeardByQuorum(committee):
 		sealed.clearBlockage()
 	case outgoing.belowQuorumAt.IsZero():
 		outgoing.belowQuorumAt = now
 	case sealed.state != bundleBlocked &&
-		now.Sub(outgoing.belowQuorumAt) > gateway.TimeoutFactor.Scale(responseTimeout):
+		now.Sub(outgoing.belowQuorumAt) > deliverer.TimeoutFactor.Scale(responseTimeout):
 		sealed.setState(bundleBlocked)
-		gateway.dropMembers(sealed, gateway.refuseAsBlocked())
+		deliverer.members.dropMembers(sealed, deliverer.refuseAsBlocked())
 	}
 }
 
@@ -35,7 +33,7 @@ func (sealed *bundle) clearBlockage() {
 }
 
 // countPossibleSigners returns how many validators have acknowledged outgoing or are still expected to.
-func (gateway *Gateway) countPossibleSigners(outgoing *delivery) int {
+func (deliverer *deliverer) countPossibleSigners(outgoing *delivery) int {
 	count := 0
 	for index, target := range outgoing.recipients {
 		isPossible := !target.isForged
@@ -49,17 +47,10 @@ func (gateway *Gateway) countPossibleSigners(outgoing *delivery) int {
 	return count
 }
 
-// isAccountBlocked reports whether another bundle of hospital would probably spend a slot in vain.
-func (gateway *Gateway) isAccountBlocked(hospital identity.HospitalIndex) bool {
-	return slices.ContainsFunc(gateway.bundles, func(sealed *bundle) bool {
-		return sealed.state == bundleBlocked && gateway.getAccount(sealed.hospital) == gateway.getAccount(hospital)
-	})
-}
-
 // IsRejected reports whether too few validators accept a delivery of the own hospital, whose members then need another
 // gateway.
 func (gateway *Gateway) IsRejected() bool {
-	return slices.ContainsFunc(gateway.bundles, func(sealed *bundle) bool {
+	return slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
 		return !gateway.isGuest(sealed.hospital) && sealed.isDelivered() && !sealed.delivery.belowQuorumAt.IsZero() &&
 			gateway.hasPendingMember(sealed)
 	})

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -22,7 +20,7 @@ type bundle struct {
 
 // content is the behavior in which a group and a batch differ.
 type content interface {
-	// startPreparation begins the work that leads to Gateway.startDelivery or Gateway.endBundle.
+	// startPreparation begins the work that leads to deliverer.startDelivery or bundleList.endBundle.
 	startPreparation()
 	// updatePreparation advances that work.
 	updatePreparation()
@@ -36,17 +34,6 @@ func (sealed *bundle) isDelivered() bool {
 	return sealed.state == bundleDelivering || sealed.state == bundleBlocked || sealed.state == bundleFinalized
 }
 
-// hasPendingMember is false once the members of sealed are finalized, through this gateway or another.
-func (gateway *Gateway) hasPendingMember(sealed *bundle) bool {
-	return slices.ContainsFunc(sealed.members, func(member *Member) bool { return !gateway.isFinalized(member) })
-}
-
-func (gateway *Gateway) dropMembers(sealed *bundle, refusal *protocol.Response) {
-	for _, member := range sealed.members {
-		gateway.dropMember(member, refusal)
-	}
-}
-
 // releaseMembers makes the members of sealed that are not dropped ready again.
 func (sealed *bundle) releaseMembers() {
 	for _, member := range sealed.members {
@@ -56,13 +43,4 @@ func (sealed *bundle) releaseMembers() {
 		}
 	}
 	sealed.members = nil
-}
-
-// endBundle discards sealed. Its remaining members wait to be sealed again.
-func (gateway *Gateway) endBundle(sealed *bundle) {
-	sealed.setState(bundleEnded)
-	sealed.parent = nil
-	sealed.releaseMembers()
-	gateway.bundles = slices.DeleteFunc(gateway.bundles, func(other *bundle) bool { return other == sealed })
-	gateway.RequestUpdate(0)
 }

@@ -7,6 +7,16 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
+// certifier turns acknowledgements into certificates, within the ledger quota.
+type certifier struct {
+	*environment
+	members *memberList
+	bundles *bundleList
+	slots   *slotBudget
+	// The next fields are what the gateway has spent of that quota.
+	certificateCount, guestCertificateCount, guestBytes int
+}
+
 // listAnswers returns the acknowledgements that are not known to be forged, and the reasons of the refusals.
 func (outgoing *delivery) listAnswers() (acknowledgements []protocol.Acknowledgement, refusals []string) {
 	for _, target := range outgoing.recipients {
@@ -20,53 +30,53 @@ func (outgoing *delivery) listAnswers() (acknowledgements []protocol.Acknowledge
 }
 
 // certifyBundle submits the certificate once a quorum's acknowledgements verify, and gives up if none can be had.
-func (gateway *Gateway) certifyBundle(sealed *bundle) {
+func (certifier *certifier) certifyBundle(sealed *bundle) {
 	outgoing := sealed.delivery
-	quorum := gateway.Round.Committee.GetQuorum()
+	quorum := certifier.Round.Committee.GetQuorum()
 	acknowledgements, refusals := outgoing.listAnswers()
 	isRefused := len(outgoing.recipients)-len(refusals) < quorum
 	switch {
-	case isRefused && gateway.Host.Now().Sub(outgoing.startedAt) > gateway.TimeoutFactor.Scale(responseTimeout):
+	case isRefused && certifier.Host.Now().Sub(outgoing.startedAt) > certifier.TimeoutFactor.Scale(responseTimeout):
 		refusal := refuseAsUnavailable("%d validators refused the gateway's delivery: %s", len(refusals), refusals[0])
-		gateway.abandonBundle(sealed, refusal)
+		certifier.abandonBundle(sealed, refusal)
 	case len(acknowledgements) >= quorum:
 		sealed.content.updateCertificate(acknowledgements)
 	}
 }
 
 // abandonBundle refuses the members of sealed, and all later ones of its budget.
-func (gateway *Gateway) abandonBundle(sealed *bundle, refusal *protocol.Response) {
-	gateway.isExhausted[gateway.getAccount(sealed.hospital)] = true
-	gateway.dropMembers(sealed, refusal)
-	gateway.endBundle(sealed)
+func (certifier *certifier) abandonBundle(sealed *bundle, refusal *protocol.Response) {
+	certifier.slots.isExhausted[certifier.getAccount(sealed.hospital)] = true
+	certifier.members.dropMembers(sealed, refusal)
+	certifier.bundles.endBundle(sealed)
 }
 
 // submitCertificate submits acknowledgements if all are verified, and otherwise starts their verification.
 // It abandons sealed if the ledger quota is spent.
-func (gateway *Gateway) submitCertificate(sealed *bundle, acknowledgements []protocol.Acknowledgement) {
+func (certifier *certifier) submitCertificate(sealed *bundle, acknowledgements []protocol.Acknowledgement) {
 	outgoing := sealed.delivery
-	isGuest := gateway.isGuest(sealed.hospital)
-	isSpent := gateway.certificateCount >= maxCertificateCount
+	isGuest := certifier.isGuest(sealed.hospital)
+	isSpent := certifier.certificateCount >= maxCertificateCount
 	if isGuest {
-		isSpent = gateway.guestCertificateCount >= maxGuestCertificateCount || gateway.guestBytes >= maxGuestBytes
+		isSpent = certifier.guestCertificateCount >= maxGuestCertificateCount || certifier.guestBytes >= maxGuestBytes
 	}
 	if isSpent {
-		gateway.abandonBundle(sealed, gateway.refuseAsExhausted())
+		certifier.abandonBundle(sealed, certifier.refuseAsExhausted())
 		return
 	}
 	if indexes := outgoing.listUnverified(); len(indexes) > 0 {
-		gateway.startVerification(outgoing, indexes)
+		certifier.startVerification(outgoing, indexes)
 		return
 	}
 	certificate := outgoing.encodeCertificate(acknowledgements)
 	if isGuest {
-		gateway.guestCertificateCount++
-		gateway.guestBytes += len(certificate)
+		certifier.guestCertificateCount++
+		certifier.guestBytes += len(certificate)
 	} else {
-		gateway.certificateCount++
+		certifier.certificateCount++
 	}
 	outgoing.submitted = acknowledgements
-	outgoing.payloads = append(outgoing.payloads, gateway.Ledger.Submit(outgoing.payloadKind, certificate))
+	outgoing.payloads = append(outgoing.payloads, certifier.Ledger.Submit(outgoing.payloadKind, certificate))
 }
 
 // listUnverified returns the indexes of the validators whose acknowledgement has not been checked.
@@ -81,19 +91,19 @@ func (outgoing *delivery) listUnverified() []int {
 }
 
 // startVerification checks the acknowledgements of the validators with indexes, all at once.
-func (gateway *Gateway) startVerification(outgoing *delivery, indexes []int) {
-	domain := gateway.Round.Domain
+func (certifier *certifier) startVerification(outgoing *delivery, indexes []int) {
+	domain := certifier.Round.Domain
 	var claims []identity.Claim
 	for _, index := range indexes {
 		acknowledgement := outgoing.recipients[index].acknowledgement
 		claims = append(claims, identity.Claim{
-			Key:       gateway.Round.Committee.Keys[index],
+			Key:       certifier.Round.Committee.Keys[index],
 			Digest:    protocol.ComputeAcknowledgementDigest(domain, outgoing.subject, acknowledgement.Accepted),
 			Signature: acknowledgement.Attestation.Signature,
 		})
 	}
 	outgoing.isVerifying = true
-	gateway.runWork(func() func() {
+	certifier.runWork(func() func() {
 		invalid := identity.FindInvalidClaims(claims)
 		return func() {
 			outgoing.isVerifying = false

@@ -38,35 +38,13 @@ func (gateway *Gateway) AddCheckIn(
 		err := member.checkIn.verify(gateway.Round, member.hospital)
 		return func() {
 			if err != nil {
-				gateway.dropMember(member, protocol.Refuse(protocol.RefusalInvalid, "%v", err))
+				gateway.members.dropMember(member, protocol.Refuse(protocol.RefusalInvalid, "%v", err))
 			} else if member.state == memberVerifying {
-				gateway.markReady(member)
+				gateway.members.markReady(member)
 			}
 		}
 	})
 	return member
-}
-
-// isCollectingCheckIns reports, after the deadline, whether the next group of hospital waits for more members. Sealing
-// each member as it becomes ready would exhaust the budget.
-func (gateway *Gateway) isCollectingCheckIns(hospital identity.HospitalIndex) bool {
-	dueTime := gateway.Timer.GetDueTime()
-	var oldest *Member
-	for _, member := range gateway.members {
-		switch {
-		case member.checkIn == nil || member.hospital != hospital || member.state == memberSealed:
-		case member.state == memberVerifying && !member.requestedAt.After(dueTime):
-			return true
-		case oldest == nil:
-			oldest = member
-		}
-	}
-	if oldest == nil || !oldest.requestedAt.After(dueTime) {
-		return false
-	}
-	// The wait doubles from group to group, so that a few groups span the grace period.
-	delay := max(gateway.TimeoutFactor.Scale(maxLag), oldest.requestedAt.Sub(dueTime))
-	return gateway.Host.Now().Sub(oldest.requestedAt) < delay
 }
 
 // verify checks all that does not need a validator's share key.

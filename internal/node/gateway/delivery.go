@@ -54,25 +54,32 @@ func (outgoing *delivery) isAcknowledgedByAll() bool {
 	})
 }
 
-func (gateway *Gateway) startDelivery(sealed *bundle, outgoing *delivery) {
-	outgoing.startedAt = gateway.Host.Now()
+// deliverer takes each bundle from its first part to the ledger's verdict.
+type deliverer struct {
+	*environment
+	members   *memberList
+	bundles   *bundleList
+	slots     *slotBudget
+	certifier *certifier
+}
+
+func (deliverer *deliverer) startDelivery(sealed *bundle, outgoing *delivery) {
+	outgoing.startedAt = deliverer.Host.Now()
 	sealed.setState(bundleDelivering)
 	sealed.delivery = outgoing
-	account := gateway.getAccount(sealed.hospital)
-	gateway.earlierSlotCounts[account] = gateway.countEarlierSlots(account)
-	gateway.deliveries[outgoing.subject] = account
-	gateway.createDisperser(outgoing)
+	deliverer.slots.chargeDelivery(sealed.hospital, outgoing.subject)
+	deliverer.createDisperser(outgoing)
 	outgoing.disperser.Start()
 }
 
-func (gateway *Gateway) createDisperser(outgoing *delivery) {
-	probe := protocol.DeliveryProbe{Round: gateway.Round.Domain.Round, Subject: outgoing.subject}
+func (deliverer *deliverer) createDisperser(outgoing *delivery) {
+	probe := protocol.DeliveryProbe{Round: deliverer.Round.Domain.Round, Subject: outgoing.subject}
 	outgoing.disperser = transfer.NewDisperser(transfer.Dispersal{
-		Host:          gateway.Host,
-		TimeoutFactor: gateway.TimeoutFactor,
-		Committee:     gateway.Round.Committee,
-		IsConnected:   gateway.Peers.IsReachable,
-		FirstIndex:    int(gateway.Hospital),
+		Host:          deliverer.Host,
+		TimeoutFactor: deliverer.TimeoutFactor,
+		Committee:     deliverer.Round.Committee,
+		IsConnected:   deliverer.Peers.IsReachable,
+		FirstIndex:    int(deliverer.Hospital),
 		Parts:         outgoing.parts,
 		Probe:         wire.NewMessage(outgoing.probeKind, probe),
 	})
@@ -81,7 +88,7 @@ func (gateway *Gateway) createDisperser(outgoing *delivery) {
 
 // HandleReply records the answer of validator from to a delivery or a probe.
 func (gateway *Gateway) HandleReply(from identity.ValidatorIndex, reply *protocol.DeliveryReply) error {
-	sealed := gateway.findUnacknowledged(reply.Subject, from)
+	sealed := gateway.bundles.findUnacknowledged(reply.Subject, from)
 	if sealed == nil {
 		return nil
 	}
@@ -93,7 +100,7 @@ func (gateway *Gateway) HandleReply(from identity.ValidatorIndex, reply *protoco
 		}
 		sealed.delivery.disperser.HandleAcknowledgement(int(from))
 		*sender = recipient{acknowledgement: reply.Acknowledgement}
-		gateway.updateDelivery(sealed)
+		gateway.deliverer.updateDelivery(sealed)
 	case reply.IsMissing:
 		sealed.delivery.disperser.HandleMissing(int(from))
 	default:
@@ -111,77 +118,70 @@ func checkAcknowledgementShape(from identity.ValidatorIndex, acknowledgement *pr
 	return nil
 }
 
-// findUnacknowledged returns a bundle of subject that validator has not acknowledged, or nil. There may be several,
-// because a repeated group has the same subject.
-func (gateway *Gateway) findUnacknowledged(subject wire.Digest, validator identity.ValidatorIndex) *bundle {
-	for _, sealed := range gateway.bundles {
-		if sealed.isDelivered() && sealed.delivery.subject == subject &&
-			sealed.delivery.recipients[validator].acknowledgement == nil {
-			return sealed
-		}
-	}
-	return nil
-}
-
-func (gateway *Gateway) updateDelivery(sealed *bundle) {
+func (deliverer *deliverer) updateDelivery(sealed *bundle) {
 	outgoing := sealed.delivery
-	switch gateway.Progress.GetVerdict(outgoing.subject) {
+	switch deliverer.Progress.GetVerdict(outgoing.subject) {
 	case round.VerdictRejected:
 		outgoing.disperser.Cancel()
-		gateway.endBundle(sealed)
+		deliverer.bundles.endBundle(sealed)
 	case round.VerdictAccepted:
-		gateway.updateAcceptedDelivery(sealed)
+		deliverer.updateAcceptedDelivery(sealed)
 	case round.VerdictPending:
-		gateway.updateBlockage(sealed)
+		deliverer.updateBlockage(sealed)
 		if !outgoing.isVerifying {
-			gateway.certifyBundle(sealed)
+			deliverer.certifier.certifyBundle(sealed)
 		}
 	}
-	if sealed.state != bundleEnded && gateway.isOffered(sealed) {
+	if sealed.state != bundleEnded && deliverer.isOffered(sealed) {
 		outgoing.disperser.Update()
 	}
 }
 
-func (gateway *Gateway) updateAcceptedDelivery(sealed *bundle) {
+func (deliverer *deliverer) updateAcceptedDelivery(sealed *bundle) {
 	if sealed.state != bundleFinalized {
 		sealed.clearBlockage()
 		isComplete := sealed.content.updateAccepted()
 		if !isComplete {
 			return
 		}
-		gateway.finalizeBundle(sealed)
+		deliverer.finalizeBundle(sealed)
 	}
-	if !gateway.isOffered(sealed) && !gateway.mayBeExtended(sealed) {
-		gateway.endBundle(sealed)
+	if !deliverer.isOffered(sealed) && !deliverer.mayBeExtended(sealed) {
+		deliverer.bundles.endBundle(sealed)
 	}
 }
 
 // isOffered reports whether validators that lack their part of sealed are still sent it. After the finalization that
 // lasts for the grace period, and resumes when they need the part to acknowledge a child.
-func (gateway *Gateway) isOffered(sealed *bundle) bool {
+func (deliverer *deliverer) isOffered(sealed *bundle) bool {
 	if sealed.state != bundleFinalized {
 		return true
 	}
-	age := gateway.Host.Now().Sub(sealed.delivery.finalizedAt)
-	isRecent := age <= gateway.TimeoutFactor.Scale(gateway.getGracePeriod())
-	return !sealed.delivery.isAcknowledgedByAll() && (isRecent || gateway.hasChild(sealed))
+	age := deliverer.Host.Now().Sub(sealed.delivery.finalizedAt)
+	isRecent := age <= deliverer.TimeoutFactor.Scale(deliverer.getGracePeriod())
+	return !sealed.delivery.isAcknowledgedByAll() && (isRecent || deliverer.bundles.hasChild(sealed))
 }
 
-func (gateway *Gateway) finalizeBundle(sealed *bundle) {
+func (deliverer *deliverer) finalizeBundle(sealed *bundle) {
 	sealed.setState(bundleFinalized)
 	if sealed.parent != nil && sealed.parent.delivery != nil {
 		// Only the head of a chain is summed, and a validator verifies a finalized batch without its parent.
 		sealed.parent.delivery.disperser.Cancel()
 	}
 	sealed.parent = nil
-	sealed.delivery.finalizedAt = gateway.Host.Now()
-	quorum := gateway.Round.Committee.GetQuorum()
+	sealed.delivery.finalizedAt = deliverer.Host.Now()
+	quorum := deliverer.Round.Committee.GetQuorum()
 	for _, member := range sealed.members {
 		// Only a group can be accepted without one of its members.
-		if !gateway.isFinalized(member) {
+		if !deliverer.isFinalized(member) {
 			refusal := refuseAsUnavailable("fewer than %d validators accepted the shares", quorum)
-			gateway.blameMember(sealed, member, refusal)
+			deliverer.members.blameMember(sealed, member, refusal)
 		}
 	}
 	sealed.releaseMembers()
+}
+
+// mayBeExtended reports whether sealed is a batch whose sum and shards a later one may need.
+func (deliverer *deliverer) mayBeExtended(sealed *bundle) bool {
+	return deliverer.Phase == protocol.PhaseSubmit && deliverer.Progress.CountMissing(sealed.hospital) > 0
 }

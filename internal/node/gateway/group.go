@@ -15,33 +15,33 @@ import (
 // group is a bundle of check-ins. Validators accept or reject each of them separately.
 type group struct {
 	*bundle
-	gateway *Gateway
+	sealer *sealer
 	// certifiableAt is when a quorum had first accepted one check-in while another was undecided, or zero.
 	certifiableAt time.Time
 }
 
-func newGroup(gateway *Gateway, sealed *bundle) content {
+func newGroup(sealer *sealer, sealed *bundle) content {
 	sealed.state = bundleAssembling
-	return &group{bundle: sealed, gateway: gateway}
+	return &group{bundle: sealed, sealer: sealer}
 }
 
 func (group *group) startPreparation() {
-	gateway := group.gateway
-	header := protocol.CheckInGroup{Gateway: gateway.Index, Hospital: group.hospital}
+	sealer := group.sealer
+	header := protocol.CheckInGroup{Gateway: sealer.Index, Hospital: group.hospital}
 	var requests []*checkInRequest
 	for _, member := range group.members {
 		header.CheckIns = append(header.CheckIns, *member.checkIn.signed)
 		requests = append(requests, member.checkIn)
 	}
-	hintBytesPerCheckIn := len(gateway.Round.Committee.Keys) * len(header.CheckIns[0].Commitments)
+	hintBytesPerCheckIn := len(sealer.Round.Committee.Keys) * len(header.CheckIns[0].Commitments)
 	// Without hints a check-in costs each validator twice the time (journal/share-escrow.md). They stop once they would
 	// have held a slow link for responseTimeout.
 	maxHintedCount := int(responseTimeout / host.ComputeSlowLinkTime(hintBytesPerCheckIn))
-	hintedCount := min(len(requests), maxHintedCount-gateway.hintedCount)
-	gateway.hintedCount += hintedCount
-	gateway.runWork(func() func() {
-		outgoing := assembleGroup(gateway.Round, header, requests, hintedCount)
-		return func() { gateway.startDelivery(group.bundle, outgoing) }
+	hintedCount := min(len(requests), maxHintedCount-sealer.hintedCount)
+	sealer.hintedCount += hintedCount
+	sealer.runWork(func() func() {
+		outgoing := assembleGroup(sealer.Round, header, requests, hintedCount)
+		return func() { sealer.deliverer.startDelivery(group.bundle, outgoing) }
 	})
 }
 
@@ -82,7 +82,7 @@ func assembleGroup(
 // updateCertificate waits a short time for undecided check-ins. Faulty validators may acknowledge a group and reject
 // its check-ins, and a workstation may have sent valid shares to some validators only.
 func (group *group) updateCertificate(acknowledgements []protocol.Acknowledgement) {
-	gateway := group.gateway
+	sealer := group.sealer
 	acceptedCount, undecidedCount := group.countOpenCheckIns(acknowledgements)
 	// A further certificate never waits for a commit, which faulty leaders can delay beyond the grace period.
 	submittedCount, _ := group.countOpenCheckIns(group.delivery.submitted)
@@ -91,19 +91,19 @@ func (group *group) updateCertificate(acknowledgements []protocol.Acknowledgemen
 	}
 	if undecidedCount > 0 {
 		// A group has at most three certificates: a partial one, another after the deadline, and the complete one.
-		if count := len(group.delivery.payloads); count > 1 || count == 1 && !gateway.isDue() {
+		if count := len(group.delivery.payloads); count > 1 || count == 1 && !sealer.isDue() {
 			return
 		}
 		if group.certifiableAt.IsZero() {
-			group.certifiableAt = gateway.Host.Now()
+			group.certifiableAt = sealer.Host.Now()
 		}
-		remaining := gateway.TimeoutFactor.Scale(maxLag) - gateway.Host.Now().Sub(group.certifiableAt)
+		remaining := sealer.TimeoutFactor.Scale(maxLag) - sealer.Host.Now().Sub(group.certifiableAt)
 		if remaining > 0 {
-			gateway.RequestUpdate(remaining)
+			sealer.RequestUpdate(remaining)
 			return
 		}
 	}
-	gateway.submitCertificate(group.bundle, acknowledgements)
+	sealer.certifier.submitCertificate(group.bundle, acknowledgements)
 }
 
 // updateAccepted submits one more certificate for the check-ins that the finalized one left undecided. That one may
@@ -121,12 +121,12 @@ func (group *group) updateAccepted() (isComplete bool) {
 // countOpenCheckIns returns how many of the members that are not finalized a quorum of acknowledgements accepts, and
 // how many the missing acknowledgements may still decide.
 func (group *group) countOpenCheckIns(acknowledgements []protocol.Acknowledgement) (acceptedCount, undecidedCount int) {
-	quorum := group.gateway.Round.Committee.GetQuorum()
+	quorum := group.sealer.Round.Committee.GetQuorum()
 	missingCount := len(group.delivery.recipients) - len(acknowledgements)
 	for position, member := range group.members {
 		count := protocol.CountAcceptances(acknowledgements, position)
 		switch {
-		case group.gateway.isFinalized(member):
+		case group.sealer.isFinalized(member):
 		case count >= quorum:
 			acceptedCount++
 		case count+missingCount >= quorum:

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -36,7 +35,7 @@ func (gateway *Gateway) Withdraw(member *Member) {
 		// A check-in needs nothing more from its workstation, which may have failed over because validators are busy.
 		return
 	}
-	gateway.dropMember(member, refuseAsUnavailable("the connection was closed"))
+	gateway.members.dropMember(member, refuseAsUnavailable("the connection was closed"))
 	gateway.RequestUpdate(0)
 }
 
@@ -47,16 +46,6 @@ func (member *Member) respond(response *protocol.Response) {
 	}
 }
 
-func (gateway *Gateway) isFinalized(member *Member) bool {
-	return gateway.Progress.HasCompleted(gateway.Phase, member.workstation)
-}
-
-func (gateway *Gateway) markReady(member *Member) {
-	member.setState(memberReady)
-	member.readyAt = gateway.Host.Now()
-	gateway.histories[member.hospital].recordArrival(member.requestedAt)
-}
-
 func (member *Member) markDropped(refusal *protocol.Response) {
 	member.setState(memberDropped)
 	member.refusal = refusal
@@ -64,35 +53,5 @@ func (member *Member) markDropped(refusal *protocol.Response) {
 	if member.upload != nil {
 		member.upload.release()
 		member.upload = nil
-	}
-}
-
-// dropMember answers the pending request of member, and each later one, with refusal.
-func (gateway *Gateway) dropMember(member *Member, refusal *protocol.Response) {
-	if member.state == memberDropped {
-		return
-	}
-	member.markDropped(refusal)
-	gateway.members = slices.DeleteFunc(gateway.members, func(other *Member) bool { return other == member })
-	member.respond(refusal)
-}
-
-func (gateway *Gateway) dropWorkstation(workstation uint32, refusal *protocol.Response) {
-	index := slices.IndexFunc(gateway.members, func(member *Member) bool { return member.workstation == workstation })
-	if index >= 0 {
-		gateway.dropMember(gateway.members[index], refusal)
-	}
-}
-
-// blameMember drops a member that has invalidated sealed, and charges its workstation one failure.
-func (gateway *Gateway) blameMember(sealed *bundle, member *Member, refusal *protocol.Response) {
-	gateway.failureCounts[member.workstation]++
-	for _, other := range sealed.members {
-		other.isRebuilding = true
-	}
-	gateway.dropMember(member, refusal)
-	if gateway.failureCounts[member.workstation] >= maxFailureCount {
-		// The workstation may have been admitted again before this failure was counted.
-		gateway.dropWorkstation(member.workstation, refusal)
 	}
 }

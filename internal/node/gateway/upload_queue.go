@@ -28,14 +28,14 @@ func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Respon
 	member.reply = reply
 	switch {
 	case member.state == memberUploading && member.upload.refusal != nil:
-		gateway.dropMember(member, member.upload.refusal)
+		gateway.members.dropMember(member, member.upload.refusal)
 	case member.state != memberUploading || member.upload.update == nil:
-		gateway.dropMember(member,
+		gateway.members.dropMember(member,
 			protocol.Refuse(protocol.RefusalInvalid,
 				"FinishUpload must follow BeginUpload once, with the whole update"))
 	default:
-		gateway.addToRunningSum(member)
-		gateway.markReady(member)
+		gateway.storage.addToRunningSum(member)
+		gateway.members.markReady(member)
 	}
 	gateway.RequestUpdate(0)
 }
@@ -56,7 +56,7 @@ func (gateway *Gateway) findGuestUploadRefusal(hospital identity.HospitalIndex) 
 			round.MaxGuestChainCount)
 	}
 	unfinishedCount := 0
-	for _, member := range gateway.members {
+	for _, member := range gateway.members.admitted {
 		if member.hospital == hospital && (member.state == memberQueued || member.state == memberUploading) {
 			unfinishedCount++
 		}
@@ -76,7 +76,7 @@ func (gateway *Gateway) findGuestUploadRefusal(hospital identity.HospitalIndex) 
 func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
 	activeCounts := map[identity.HospitalIndex]int{}
-	for _, member := range slices.Clone(gateway.members) {
+	for _, member := range slices.Clone(gateway.members.admitted) {
 		isGuest := gateway.isGuest(member.hospital)
 		limit := maxOwnUploadCount
 		if isGuest {
@@ -101,6 +101,6 @@ func (gateway *Gateway) startUpload(member *Member) {
 		startedAt:      gateway.Host.Now(),
 		observedAt:     gateway.Host.Now(),
 	}
-	gateway.assignStorage(member)
-	member.respond(&protocol.Response{ReceiptWithin: gateway.estimateReceiptDelay(member.hospital)})
+	gateway.storage.assignStorage(member)
+	member.respond(&protocol.Response{ReceiptWithin: gateway.sealer.estimateReceiptDelay(member.hospital)})
 }

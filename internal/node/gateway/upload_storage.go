@@ -25,6 +25,9 @@ type SpoolFile = interface {
 
 // uploadStorage tracks the memory and the files of a phase's uploads.
 type uploadStorage struct {
+	*environment
+	members *memberList
+	bundles *bundleList
 	// uploads holds those whose memory or file is in use.
 	uploads []*Upload
 	// openSums holds, by hospital, the running sum that the next spooled update joins.
@@ -33,47 +36,50 @@ type uploadStorage struct {
 	hasJoinedSum map[uint32]bool
 }
 
-func newUploadStorage() uploadStorage {
-	return uploadStorage{openSums: map[identity.HospitalIndex]*runningSum{}, hasJoinedSum: map[uint32]bool{}}
+func (storage *uploadStorage) releaseAll() {
+	for _, upload := range storage.uploads {
+		storage.deleteFile(upload)
+	}
+	storage.uploads = nil
+	clear(storage.openSums)
 }
 
 // assignStorage gives the upload of member a spool file unless it fits in memory. So no upload waits for the memory
 // that a stalled one holds.
-func (gateway *Gateway) assignStorage(member *Member) {
-	if gateway.Spool == nil {
+func (storage *uploadStorage) assignStorage(member *Member) {
+	if storage.Spool == nil {
 		return
 	}
 	// A guest leaves room for the own hospital's updates, in memory and on the disk.
 	var reservedCount int64
-	if gateway.isGuest(member.hospital) {
-		reservedCount = int64(gateway.Progress.CountMissing(gateway.Hospital))
+	if storage.isGuest(member.hospital) {
+		reservedCount = int64(storage.Progress.CountMissing(storage.Hospital))
 	}
-	updateBytes := int64(field.ElementSize * gateway.Round.Layout.ParameterCount)
-	capacity := gateway.UpdateMemoryBytes / updateBytes
+	updateBytes := int64(field.ElementSize * storage.Round.Layout.ParameterCount)
+	capacity := storage.UpdateMemoryBytes / updateBytes
 	freeCount := capacity - reservedCount
-	for _, upload := range gateway.storage.uploads {
+	for _, upload := range storage.uploads {
 		if upload.file == nil {
 			freeCount--
 		}
 	}
 	if freeCount <= 0 {
 		reservedBytes := max(0, reservedCount-capacity) * updateBytes
-		member.upload.file = gateway.Spool.NewFile(minFreeDiskBytes + gateway.computeBlobBytes() + reservedBytes)
+		member.upload.file = storage.Spool.NewFile(minFreeDiskBytes + storage.computeBlobBytes() + reservedBytes)
 	}
-	gateway.storage.uploads = append(gateway.storage.uploads, member.upload)
+	storage.uploads = append(storage.uploads, member.upload)
 }
 
 // computeBlobBytes returns the size of one shard for each chain that the validators' gateways may have, and of the
 // round's aggregate, model and optimizer state.
-func (gateway *Gateway) computeBlobBytes() int64 {
-	layout := gateway.Round.Layout
+func (storage *uploadStorage) computeBlobBytes() int64 {
+	layout := storage.Round.Layout
 	chainCount := layout.ShardCount * (1 + round.MaxGuestChainCount)
 	return field.ElementSize * int64(chainCount*layout.GetShardLength()+3*layout.ParameterCount)
 }
 
 // addToRunningSum starts to add the update of member, if it is spooled, while its file is still in the page cache.
-func (gateway *Gateway) addToRunningSum(member *Member) {
-	storage := &gateway.storage
+func (storage *uploadStorage) addToRunningSum(member *Member) {
 	update := member.upload.update
 	// A running sum keeps the files of dropped members, so a workstation that repeats its upload could fill the disk.
 	if update.file == nil || storage.hasJoinedSum[member.workstation] {
@@ -81,24 +87,23 @@ func (gateway *Gateway) addToRunningSum(member *Member) {
 	}
 	storage.hasJoinedSum[member.workstation] = true
 	if storage.openSums[member.hospital] == nil {
-		storage.openSums[member.hospital] = newRunningSum(gateway.Round.Layout.ParameterCount)
+		storage.openSums[member.hospital] = newRunningSum(storage.Round.Layout.ParameterCount)
 	}
 	storage.openSums[member.hospital].includeUpdate(update)
-	gateway.Host.Go(func() func() {
+	storage.Host.Go(func() func() {
 		_ = update.finishAddition() // sumUpdates gets the same error.
 		return nil
 	})
 }
 
 // releaseUnusedStorage frees the memory and the files of the uploads that no member, batch or connection needs.
-func (gateway *Gateway) releaseUnusedStorage() {
-	storage := &gateway.storage
+func (storage *uploadStorage) releaseUnusedStorage() {
 	if !slices.ContainsFunc(storage.uploads, func(upload *Upload) bool { return upload.isReleased.Load() }) {
 		return
 	}
 	isNeeded := map[*Upload]bool{}
 	isSumNeeded := map[*runningSum]bool{}
-	for _, upload := range gateway.listSummableUploads() {
+	for _, upload := range storage.listSummableUploads() {
 		isNeeded[upload] = true
 		isSumNeeded[upload.update.runningSum] = upload.update.runningSum != nil
 	}
@@ -110,28 +115,28 @@ func (gateway *Gateway) releaseUnusedStorage() {
 			return false
 		}
 		upload.update = nil // An idle session may still point to upload.
-		gateway.deleteFile(upload)
+		storage.deleteFile(upload)
 		return true
 	})
 }
 
 // listSummableUploads returns the complete uploads that a worker reads or may yet read.
-func (gateway *Gateway) listSummableUploads() (uploads []*Upload) {
-	for _, member := range gateway.members {
+func (storage *uploadStorage) listSummableUploads() (uploads []*Upload) {
+	for _, member := range storage.members.admitted {
 		if member.state == memberReady || member.state == memberSealed {
 			uploads = append(uploads, member.upload)
 		}
 	}
-	for _, sealed := range gateway.bundles {
+	for _, sealed := range storage.bundles.live {
 		uploads = append(uploads, getBatch(sealed).uploads...)
 	}
 	return uploads
 }
 
 // deleteFile uses a worker, because the kernel takes milliseconds to free the pages of a large file.
-func (gateway *Gateway) deleteFile(upload *Upload) {
+func (storage *uploadStorage) deleteFile(upload *Upload) {
 	if upload.file != nil {
-		gateway.Host.Go(func() func() {
+		storage.Host.Go(func() func() {
 			_ = upload.file.Close() // Its content is not needed.
 			return nil
 		})

@@ -37,7 +37,7 @@ var chainBugs = []bug{{
 	detectors: []string{"node/custody.TestChildWaitsForItsParentOrItsOwnFinalization"},
 }, {
 	name: "chain parent is not offered again", file: "node/gateway/delivery.go",
-	original: " || gateway.hasChild(sealed)", replacement: "",
+	original: " || deliverer.bundles.hasChild(sealed)", replacement: "",
 	detectors: []string{"node/gateway.TestValidatorThatLacksTheParentGetsItForTheChild"},
 }, {
 	name: "chain repair has no backoff", file: "transfer/fetcher.go",
@@ -49,7 +49,7 @@ var chainBugs = []bug{{
 	detectors: []string{"node/aggregator.TestAnnouncedSumsThatAreWithheldAreReplacedBeforeTheTimeout"},
 }, {
 	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",
-	original:    "gateway.certificateCount >= maxCertificateCount",
+	original:    "certifier.certificateCount >= maxCertificateCount",
 	replacement: "false",
 	detectors:   []string{"node/gateway.TestLargeBatchBudgetCannotSpendTheLedgerQuota"},
 }}

@@ -12,7 +12,7 @@ var checkInBugs = []bug{{
 	detectors: []string{"node/gateway.TestFaultyGatewayCannotHoldCheckInOpenWithGroups"},
 }, {
 	name: "check-ins after the deadline are sealed singly", file: "node/gateway/sealing.go",
-	original: " && !gateway.isCollectingCheckIns(hospital)", replacement: "",
+	original: " && !sealer.members.isCollectingCheckIns(hospital)", replacement: "",
 	detectors: []string{"node/gateway.TestCheckInsAroundTheDeadlineDoNotExhaustTheBudget"},
 }, {
 	name: "disconnection drops a check-in", file: "node/gateway/member.go",

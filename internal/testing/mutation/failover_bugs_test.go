@@ -15,7 +15,7 @@ func init() {
 		detectors: []string{"testing/simulation.TestWorkstationsEarnWhileEitherOwnGatewayWorks"},
 	}, {
 		name: "restarted gateway forgets its used slots", file: "node/gateway/slots.go",
-		original: " - gateway.countEarlierSlots(account)", replacement: "",
+		original: " - budget.countEarlierSlots(account)", replacement: "",
 		detectors: []string{"node/gateway.TestGatewayThatLosesItsDiskInMidChainKeepsItsLastSlot"},
 	}, {
 		name: "validator that is not ready is used", file: "../workstation/probe.go",

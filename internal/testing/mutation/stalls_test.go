@@ -54,6 +54,6 @@ var stallBugs = []bug{{
 	detectors: []string{"node/deadline.TestSlowLinksDoNotFailARound"},
 }, {
 	name: "drafts outlast the grace period", file: "node/gateway/batch_expiry.go",
-	original: "if !gateway.isDue() ||", replacement: "if true ||",
+	original: "if !sealer.isDue() ||", replacement: "if true ||",
 	detectors: []string{"node/gateway.TestStaggeredCountersignaturesCostNoCredit"},
 }}

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/custody"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// environment is what all parts of one Gateway share.
+type environment struct {
+	Config
+	isClosed bool
+}
+
+func (environment *environment) isDue() bool { return !environment.Timer.GetDueTime().IsZero() }
+
+func (environment *environment) getGracePeriod() time.Duration {
+	return time.Duration(environment.Round.Membership.Settings.GracePeriod)
+}
+
+func (environment *environment) isGuest(hospital identity.HospitalIndex) bool {
+	return hospital != environment.Hospital
+}
+
+// runWork is Host.Go for work whose completion is void after Close.
+func (environment *environment) runWork(work func() (completion func())) {
+	environment.Host.Go(func() func() {
+		completion := work()
+		return func() {
+			if !environment.isClosed {
+				completion()
+				environment.RequestUpdate(0)
+			}
+		}
+	})
+}
+
+func (environment *environment) getAccount(hospital identity.HospitalIndex) custody.Account {
+	return custody.Account{Phase: environment.Phase, Gateway: environment.Index, IsGuest: environment.isGuest(hospital)}
+}
+
+func (environment *environment) isFinalized(member *Member) bool {
+	return environment.Progress.HasCompleted(environment.Phase, member.workstation)
+}
+
+func (environment *environment) refuseAsLate() *protocol.Response {
+	return protocol.Refuse(protocol.RefusalLate, "the %s deadline of round %d has passed",
+		environment.Phase, environment.Round.Domain.Round)
+}
+
+func (environment *environment) refuseAsExhausted() *protocol.Response {
+	return refuseAsUnavailable("the gateway has spent its %s budget for round %d",
+		environment.Phase, environment.Round.Domain.Round)
+}
+
+func (environment *environment) refuseAsBlocked() *protocol.Response {
+	return refuseAsUnavailable("fewer than %d connected validators accept the gateway's delivery",
+		environment.Round.Committee.GetQuorum())
+}
+
+// hasPendingMember is false once the members of sealed are finalized, through this gateway or another.
+func (environment *environment) hasPendingMember(sealed *bundle) bool {
+	return slices.ContainsFunc(sealed.members, func(member *Member) bool { return !environment.isFinalized(member) })
+}
