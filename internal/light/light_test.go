@@ -303,3 +303,20 @@ func TestPaddedCheckpointIsNotCopiedIntoEachReceipt(t *testing.T) {
 		t.Errorf("the receipt has %d bytes, expected it without the padding", sizeBytes)
 	}
 }
+
+func TestReceiptDoesNotWaitForADeferredCheckpoint(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	fixture.CheckIn(fixture.Workstations...)
+	fixture.Mask(fixture.Workstations...)
+	validator := fixture.Validators[0].Node
+	for _, workstation := range fixture.own {
+		logSize := validator.GetStatus().LogSize
+		workstation.StartUpload(fixture.member)
+		fixture.WaitUntil("the credit", func() bool { return validator.GetStatus().LogSize > logSize })
+		// The event, the query and its answer take one delay each, and validators differ by another.
+		fixture.RunFor(6 * nodetest.Latency)
+		if workstation.Response == nil {
+			t.Fatalf("workstation %d has no receipt six message delays after its credit", workstation.ID)
+		}
+	}
+}

@@ -84,16 +84,18 @@ func (node *Node) signEntries(entryCount int, batches []*round.Batch) {
 	state := node.state
 	var gateways []identity.PublicKey
 	contributionCount := 0
+	hasLightGateway := false
 	for _, batch := range batches {
 		commitment := batch.GetCommitment()
 		contributionCount += len(commitment.Members)
-		// A light gateway gets its receipts from any validator, after the next broadcast.
+		hasLightGateway = hasLightGateway || state.Committee.IsLightGateway(commitment.Gateway)
 		key := state.GetGatewayKey(commitment.Gateway)
-		if !state.Committee.IsLightGateway(commitment.Gateway) && !slices.Contains(gateways, key) {
+		if !slices.Contains(gateways, key) {
 			gateways = append(gateways, key)
 		}
 	}
-	if contributionCount == entryCount {
+	// A light gateway may ask any validator for its receipts.
+	if contributionCount == entryCount && !hasLightGateway {
 		node.certifier.SignHeadForGateways(state.Committee, &state.Frontier, gateways)
 	} else {
 		node.certifier.SignHead(state.Committee, &state.Frontier, 0)
