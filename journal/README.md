@@ -149,4 +149,5 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [The time of the tests](test-time.md) | The order of the race detector's runs, by [tests-in-virtual-time.md](tests-in-virtual-time.md) |
 | [Tests that failed by chance](tests-in-virtual-time.md) | |
 | [The cost of a million schedules](simulator-cost.md) | |
+| [Liars that coordinate](coalition.md) | |
 | [Schedules and scenarios on the final protocol](final-check.md) | |

@@ -54,3 +54,18 @@ func TestFaultsOfTheLeaderDelayTheFirstCommit(t *testing.T) {
 		})
 	}
 }
+
+// runCoalitionSeeds replays schedules that a random search has found to fail with a bug of package mutation. If a
+// change of the product's timing makes them miss it, search again with that bug applied.
+func runCoalitionSeeds(t *testing.T, validatorCount int, seeds ...uint64) {
+	t.Parallel()
+	for _, seed := range seeds {
+		runSchedule(t, simulation.GenerateCoalitionSchedule(seed, validatorCount))
+	}
+}
+
+func TestCoalitionWithFalseHeights(t *testing.T) { runCoalitionSeeds(t, 10, 215, 273) }
+
+func TestCoalitionWithACensorAndLaggingVoters(t *testing.T) { runCoalitionSeeds(t, 10, 803) }
+
+func TestCoalitionWithPayloadsForOneVictim(t *testing.T) { runCoalitionSeeds(t, 16, 185, 232) }
