@@ -84,16 +84,20 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	// At this interval, the budget lasts for the whole phase.
 	baseInterval := max(minSealInterval, deadline.Sub(start)/time.Duration(budget))
 	committee := sealer.Round.Committee
+	minGap := batchTime
+	// While certificates keep up, a gateway stays in step with the others, whatever the error of its measured rate. The
+	// next batch supersedes the shards that are left over.
+	if batchTime*time.Duration(committee.GetQuorum()) < baseInterval*time.Duration(len(committee.Keys)) {
+		minGap = min(batchTime, baseInterval)
+	}
 	last := sealer.bundles.findLastBatch(hospital)
 	return sealingRule{
-		origin: sealer.createdAt,
-		// A multiple keeps the gateways in step, whatever the error of their rates. Rounding down only cancels some
-		// shards that the next batch supersedes.
-		interval:       max(baseInterval, batchTime.Round(baseInterval)),
+		origin:         sealer.createdAt,
+		interval:       max(baseInterval, minGap),
 		minPause:       sealer.TimeoutFactor.Scale(maxLag),
 		maxSize:        sealer.maxBundleSize,
 		batchTime:      batchTime,
-		quorumTime:     batchTime * time.Duration(committee.GetQuorum()) / time.Duration(len(committee.Keys)),
+		minGap:         minGap,
 		latestSealTime: deadline.Add(sealer.getGracePeriod() - batchTime),
 		isDispersing:   last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0,
 		isDue:          sealer.isDue() && !sealer.members.isCollectingCheckIns(hospital),

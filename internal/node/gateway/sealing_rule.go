@@ -38,8 +38,8 @@ type sealingRule struct {
 	interval time.Duration
 	minPause time.Duration
 	maxSize  int
-	// batchTime is the result of computeBatchTime, or 0 for check-ins. A certificate takes quorumTime of it.
-	batchTime, quorumTime time.Duration
+	// batchTime is the result of computeBatchTime, or 0 for check-ins. minGap separates two bundles.
+	batchTime, minGap time.Duration
 	// latestSealTime is the last at which a batch crosses the link within the grace period.
 	latestSealTime time.Time
 	// isDispersing reports that a quorum has yet to acknowledge the hospital's previous batch.
@@ -73,7 +73,7 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 	if isInTime {
 		sealTime = getEarlier(sealTime, rule.latestSealTime)
 	}
-	return getLater(sealTime, waiting.lastSealedAt.Add(rule.quorumTime)), true
+	return getLater(sealTime, waiting.lastSealedAt.Add(rule.minGap)), true
 }
 
 // computePause returns the time without a request after which the missing workstations are presumed to have dropped
