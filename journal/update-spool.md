@@ -58,3 +58,22 @@ pages took 37% of a machine's time in the validator. Three runs on 7 machines wi
 We kept one write for each core, and an upload now also counts while it waits for the spool, so slow links still block nobody.
 With both, 13 hospitals of 400 had their last receipts after 10.6 to 13.4 s, and commitments within 0.3 s.
 Direct writes ran at 1.0 to 1.8 GB/s and the running sum would have to read them back, so they were not built.
+
+## Direct I/O
+
+The page cache cost 44 of a spooled update's 85 core-ms, nearly all for fresh pages. The spool now writes and reads its chunks
+with `O_DIRECT`, and a chunk has 512 KiB instead of 64. With `dd`, writing and reading 20 MB directly took 14, 9 and 6 core-ms
+in transfers of 256 KiB, 512 KiB and 1 MiB. A stalled upload holds one chunk, so 400 of them hold 210 MB at 512 KiB.
+
+This change alone, on 4 machines of 8 cores without a rate limit or dropouts, MTU 60,000, one run each:
+
+| Size | `round_s` before | After | Validator's core-seconds before | After |
+|---|---|---|---|---|
+| 4 hospitals of 400, two rounds | 11.1, 12.2 | 9.8, 10.7 | 43.4, 43.1 | 26.8, 27.6 |
+| 4 of 40 with 100,000,000 parameters | 48.0 | 36.6 | 146 | 100 |
+
+In a profile of the first, an update costs 57 core-ms: 17 for socket reads, 10 for AES-GCM, 5 for TLS's copy, 10 for the
+spool's write and checksum, 8 for reading it back and adding it, and 7 for the hash and range check.
+
+The price is that each spooled update now crosses the disk twice, even where memory is free. These disks wrote 1.6 GB/s
+and read 2.5 GB/s; at 500 MB/s, a burst of 400 updates would take about 29 s by calculation.

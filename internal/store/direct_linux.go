@@ -10,11 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// directChunkBytes is the size of one direct write, and directAlignment that of its address.
-	directChunkBytes = 2 << 20
-	directAlignment  = 4096
-)
+// directChunkBytes is the size of one direct write of a blob.
+const directChunkBytes = 2 << 20
 
 var directBuffers = sync.Pool{New: func() any {
 	memory := make([]byte, directChunkBytes+directAlignment)
@@ -26,10 +23,10 @@ var directBuffers = sync.Pool{New: func() any {
 // A large blob is rarely read again, and filling fresh cache pages costs more than the disk (journal/storage.md).
 // It writes nothing on a file system without direct I/O.
 func writeDirect(file vfs.File, source io.Reader, sizeBytes int64) (offset int64, err error) {
-	if sizeBytes < directChunkBytes || setStatusFlags(file, unix.O_DIRECT) != nil {
+	if sizeBytes < directChunkBytes || setDirect(file.Fd(), true) != nil {
 		return 0, nil
 	}
-	defer func() { err = errors.Join(err, setStatusFlags(file, 0)) }()
+	defer func() { err = errors.Join(err, setDirect(file.Fd(), false)) }()
 	buffer := directBuffers.Get().(*[directChunkBytes]byte)
 	defer directBuffers.Put(buffer)
 	for ; offset+directChunkBytes <= sizeBytes; offset += directChunkBytes {
@@ -43,7 +40,11 @@ func writeDirect(file vfs.File, source io.Reader, sizeBytes int64) (offset int64
 	return offset, nil
 }
 
-func setStatusFlags(file vfs.File, flags int) error {
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
+func setDirect(descriptor uintptr, isDirect bool) error {
+	flags := 0
+	if isDirect {
+		flags = unix.O_DIRECT
+	}
+	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, flags)
 	return err
 }

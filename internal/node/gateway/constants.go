@@ -25,7 +25,7 @@ const (
 	maxFailureCount = 3
 	// uploadChunkLength is in elements. A chunk is checked and hashed while it is still in the cache.
 	// It is also all the memory that a spooled upload holds.
-	uploadChunkLength = 16 << 10
+	uploadChunkLength = 128 << 10
 	// minFreeDiskBytes is what the spool leaves the store for records.
 	minFreeDiskBytes = 256 << 20
 

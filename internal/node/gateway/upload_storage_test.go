@@ -17,7 +17,7 @@ import (
 
 const (
 	// spooledParameterCount ends in a partial chunk.
-	spooledParameterCount = 100_003
+	spooledParameterCount = 300_007
 	spooledUpdateBytes    = field.ElementSize * spooledParameterCount
 	spooledHospitalSize   = 8
 	residentUpdateCount   = 2

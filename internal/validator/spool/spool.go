@@ -58,8 +58,10 @@ type lazyFile struct {
 
 	// creation sets handle or err.
 	creation sync.Once
-	handle   *os.File
+	handle   *store.UnlinkedFile
 	err      error
+	// sizeBytes belongs to the one goroutine that writes.
+	sizeBytes int64
 }
 
 func (file *lazyFile) createOnce() error {
@@ -97,7 +99,9 @@ func (file *lazyFile) Write(content []byte) (count int, err error) {
 		return 0, fmt.Errorf("data_directory has %d bytes available, expected at least %d",
 			availableBytes, requiredBytes)
 	}
-	return file.handle.Write(content)
+	count, err = file.handle.WriteAt(content, file.sizeBytes)
+	file.sizeBytes += int64(count)
+	return count, err
 }
 
 func (file *lazyFile) ReadAt(buffer []byte, offset int64) (int, error) {
