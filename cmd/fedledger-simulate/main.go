@@ -26,6 +26,7 @@ type options struct {
 	workerCount          int
 	isTraced, hasStalls  bool
 	hasStandbys          bool
+	hasMembers           bool
 	isShort              bool
 	hasGrowth            bool
 	hasCoalition         bool
@@ -65,10 +66,11 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.isTraced, "trace", false, "print the schedule and every event, for one seed and one size")
 	flags.BoolVar(&selected.hasStalls, "stalls", false, "draw schedules whose faulty hospitals hold phases open")
 	flags.BoolVar(&selected.hasStandbys, "standbys", false, "draw schedules with standby gateways")
+	flags.BoolVar(&selected.hasMembers, "members", false, "draw schedules with hospitals that have no validator")
 	flags.BoolVar(&selected.hasGrowth, "growth", false, "draw schedules that add hospitals and forge with old keys")
 	flags.BoolVar(&selected.isShort, "short", false, "draw schedules of one round without a change of validators")
 	flags.BoolVar(&selected.hasCoalition, "coalition", false, "draw schedules whose faulty validators collude")
-	command.MarkFlagsMutuallyExclusive("stalls", "standbys", "growth", "short", "coalition")
+	command.MarkFlagsMutuallyExclusive("stalls", "standbys", "members", "growth", "short", "coalition")
 	flags.BoolVar(&selected.hasInvestigations, "investigations", false, "investigate every round, not one in 16")
 	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
@@ -104,6 +106,8 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 		generate = simulation.GenerateGrowthSchedule
 	case selected.hasStalls:
 		generate = simulation.GenerateStallSchedule
+	case selected.hasMembers:
+		generate = simulation.GenerateMemberSchedule
 	case selected.hasStandbys:
 		generate = simulation.GenerateStandbySchedule
 	}

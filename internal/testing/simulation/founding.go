@@ -49,6 +49,7 @@ func (world *world) foundConsortium() {
 			members.Workstations = append(members.Workstations, world.addWorkstation(added))
 		}
 	}
+	world.addMembers(&members)
 	world.initialModel, world.genesis = initialModel, &membership.Genesis{Charter: membership.Charter{
 		Version:           membership.GenesisVersion,
 		Name:              "simulation",
@@ -63,7 +64,7 @@ func (world *world) foundConsortium() {
 	requireNoError(world.genesis.Validate(), "validate the genesis file")
 	world.history = newHistory(world)
 	permanent := slices.DeleteFunc(slices.Clone(world.workstations), func(workstation *workstation) bool {
-		return !schedule.isPermanent(workstation.home.index)
+		return !schedule.isPermanent(workstation.home.index) || workstation.home.isMember()
 	})
 	drawElement(world.random, permanent...).isAlwaysLive = true
 }

@@ -27,7 +27,8 @@ func (world *world) recordDisturbance(fault *Fault) {
 	disturbsTargets := true
 	if fault.Kind == FaultPartition || fault.Kind == FaultOneWayPartition || fault.Kind == FaultInboundPartition {
 		// The larger side stays connected.
-		disturbsTargets = 2*len(fault.Targets) <= len(world.validators)
+		others := slices.DeleteFunc(slices.Clone(world.validators), fault.hasTarget)
+		disturbsTargets = 2*len(others) >= len(world.validators)
 	}
 	for _, machine := range world.listMachines() {
 		isDisturbed := fault.hasTarget(machine) == disturbsTargets ||

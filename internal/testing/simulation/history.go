@@ -219,7 +219,8 @@ func (history *history) checkAbortRule(round *roundHistory) {
 	var honestWeights []uint32
 	for workstation := range round.credits {
 		hospitals[workstation.home.name] = true
-		if workstation.home.hospital.isHonest() {
+		// More than f hospitals may have a faulty gateway, but the workstations of members keep their updates secret.
+		if workstation.home.hospital.isHonest() || workstation.home.isMember() {
 			honestWeights = append(honestWeights, min(workstation.sampleCount, round.roster.WeightCap))
 		}
 	}

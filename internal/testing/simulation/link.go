@@ -18,7 +18,7 @@ func (validator *validator) getEndpoint() *ratednet.Endpoint {
 	}
 	world := validator.world
 	site := ratednet.NewSite(validator.hospital.LinkBytesPerSecond)
-	if validator.site != nil {
+	if validator.getSite() != validator {
 		site = validator.site.getEndpoint().Site
 	}
 	validator.endpoint = ratednet.NewEndpoint(ratednet.Config{

@@ -90,7 +90,7 @@ func (process *process) checkMessage(message wire.Message) {
 		process.checkTimeout(decode[consensus.Envelope[consensus.Timeout]](message.Header))
 	case ledger.KindPayloads:
 		for _, payload := range decode[consensus.Envelope[[]protocol.Payload]](message.Header).Value {
-			if !payload.Author.GetGateway().IsStandby() && process.isSigner(payload.Epoch, payload.Author) {
+			if process.isSigner(payload.Epoch, payload.Author) {
 				process.checkPayload(&payload)
 			}
 		}
@@ -106,7 +106,7 @@ func (process *process) checkMessage(message wire.Message) {
 }
 
 func (process *process) isSigner(epoch uint64, signer identity.ValidatorIndex) bool {
-	return process.world.history.getCommittee(epoch).Keys[signer] == process.key.GetPublicKey()
+	return process.world.history.getCommittee(epoch).FindIndex(process.key.GetPublicKey()) == int(signer)
 }
 
 func (process *process) requireSyncedBlob(statement string, isMatch func(blob []byte) bool) {

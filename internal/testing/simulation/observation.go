@@ -99,7 +99,7 @@ func (validator *validator) checkStoreSize() {
 	bytesPerBlock := 512 + 2*validatorCount*len(identity.Signature{})
 	// Metrics enlarge the aggregate, and the shards of each workstation's batches.
 	metricBytes := 4 * (world.getUpdateLength() - world.schedule.ParameterCount) * (1 + len(world.workstations))
-	bytesPerRound := blocksPerValidator*validatorCount*bytesPerBlock + metricBytes
+	bytesPerRound := blocksPerValidator*(validatorCount+len(world.schedule.Members))*bytesPerBlock + metricBytes
 	limit := min(len(world.history.rounds), retainedRoundCount)*bytesPerRound + len(world.history.entries)*bytesPerEntry
 	// A payload of the coalition may be stored for two blocks, and cause those and an empty one.
 	limit += 2*world.coalition.getLedgerBytes() + 3*world.coalition.payloadCount*bytesPerBlock

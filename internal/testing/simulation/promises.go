@@ -60,6 +60,7 @@ func (world *world) computeBounds() bounds {
 	validatorCount := world.history.getCurrentRound().hospitalCount
 	threshold := identity.GetFaultLimit(validatorCount) + 1
 	headCount := (validatorCount - identity.GetQuorum(validatorCount)) * (2 + round.MaxGuestChainCount)
+	headCount += len(schedule.Members)
 	modelBytes := field.ElementSize * world.getUpdateLength() * max(1, schedule.BodyScale)
 	computeTransferTime := func(sizeBytes int) time.Duration {
 		if rate := schedule.getSlowestLink(); rate > 0 {
@@ -204,6 +205,9 @@ func (world *world) checkCredits(round *roundHistory) {
 			continue
 		}
 		world.count("promised credits")
+		if workstation.home.isMember() {
+			world.count("promised credits of members")
+		}
 		if !round.credits[workstation] {
 			world.fail("the live %s of the healthy %s has no credit in round %d",
 				workstation.name, workstation.home.name, round.opening.Round)

@@ -18,7 +18,9 @@ const maxClockSkew = 2 * time.Second
 type Schedule struct {
 	Seed uint64
 	// Hospitals holds the founders, then the validators that Changes add.
-	Hospitals      []Hospital
+	Hospitals []Hospital
+	// Members describes the gateway of each hospital without a validator as if it were one.
+	Members        []Hospital
 	RoundCount     uint64
 	ParameterCount int
 	Settings       membership.Settings
@@ -47,6 +49,8 @@ type Hospital struct {
 	IsDown, IsTwin bool
 	// IsColluding makes the validator a member of the coalition, which alters its messages by a shared plan.
 	IsColluding bool
+	// IsFlooding makes a member exceed its quota of actions.
+	IsFlooding bool
 	// ForgesHistories makes the validator serve snapshots and checkpoints that the keys of ended epochs sign.
 	ForgesHistories bool
 	// Behaviors are active for the whole run.
@@ -77,7 +81,7 @@ type Hospital struct {
 // isHonest reports whether the validator signs only what one instance of the product signs.
 func (hospital *Hospital) isHonest() bool {
 	return !hospital.IsTwin && !hospital.ProposesStaleParent && len(hospital.Behaviors) == 0 &&
-		hospital.Stall == "" && !hospital.IsColluding
+		hospital.Stall == "" && !hospital.IsColluding && !hospital.IsFlooding
 }
 
 // isCorrect reports whether the validator does not count toward f.

@@ -132,6 +132,9 @@ func (validator *validator) addBehaviors(inner host.Host) host.Host {
 	if validator.hospital.IsColluding {
 		inner = colludingHost{inner, validator}
 	}
+	if validator.hospital.IsFlooding {
+		inner = &floodingHost{inner, validator, map[identity.PublicKey]int{}}
+	}
 	if validator.hospital.ProposesStaleParent {
 		inner = staleProposer{inner, validator}
 	}
