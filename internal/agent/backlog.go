@@ -16,6 +16,8 @@ const (
 	receiptTimeout = 2 * time.Second
 	// backlogTimeout is the longest that one record of the backlog delays the others.
 	backlogTimeout = 20 * time.Second
+	// archiveInterval is the time between two moves of old records to the archive.
+	archiveInterval = time.Hour
 )
 
 // backlog holds the rounds whose records are incomplete. They are completed in the background, so that no old record
@@ -50,8 +52,17 @@ func (pending *backlog) listRounds() []uint64 {
 }
 
 // runBacklog completes records until ctx ends or the disk fails. Once finished is closed, it tries each once more.
+// It also archives old records, because no other goroutine rewrites those.
 func (agent *agent) runBacklog(ctx context.Context, finished <-chan struct{}) error {
+	var archivedAt time.Time
 	for {
+		if time.Since(archivedAt) >= archiveInterval {
+			archivedAt = time.Now()
+			err := agent.Directory.archiveRecords(ctx, agent.backlog.listRounds())
+			if err != nil {
+				agent.logger.Warn("cannot archive old records, which keep their files", "error", err)
+			}
+		}
 		select {
 		case <-agent.backlog.added:
 		case <-time.After(refusalRetryDelay):

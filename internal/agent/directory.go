@@ -26,7 +26,7 @@ const configVersion = 1
 //	config.toml, identity.key, genesis.json
 //	trust.json         the verified epochs, the validators' addresses and the checkpoint of the last receipt
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
-//	rounds/ROUND.json  a Record, with the receipt
+//	rounds/ROUND.json  a Record, with the receipt; old ones are the lines of rounds/archive.jsonl
 //	rounds/*.epochs    the epoch proofs that the receipts of one epoch share
 //	trainer/           mode 0700: what the trainer keeps between rounds
 //	exchange/          mode 0700: the trainer's socket or files, deleted when the agent starts and stops

@@ -72,11 +72,19 @@ func (directory Directory) copyDamagedRecord(round uint64) error {
 	return durable.ReplaceFile(path+".damaged", content, 0o600)
 }
 
-// LoadRecord reads the record of round. The error wraps fs.ErrNotExist if there is none. A damaged one has
+// LoadRecord reads the record of a recent round. The error wraps fs.ErrNotExist if there is none. A damaged one has
 // an unknown outcome and no result, like one that a restart has interrupted.
 func (directory Directory) LoadRecord(round uint64) (*Record, error) {
+	return directory.loadRecord(round, nil)
+}
+
+// loadRecord also searches archive, unless that is nil.
+func (directory Directory) loadRecord(round uint64, archive *archiveReader) (*Record, error) {
 	path := directory.getRecordPath(round)
 	content, err := os.ReadFile(path)
+	if archive != nil && errors.Is(err, fs.ErrNotExist) {
+		content, err = archive.readLine(round)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -98,18 +106,15 @@ func (directory Directory) LoadRecord(round uint64) (*Record, error) {
 // the last maxCount of them if that is not 0. It ends after an error. It is safe to call while an agent runs.
 func (directory Directory) IterateRecords(maxCount uint64) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
-		firstRound, last, err := directory.findRecordRange()
+		firstRound, last, archive, err := directory.findRecordRange(maxCount)
 		if err != nil {
 			yield(nil, err)
 		}
 		if last == nil {
 			return
 		}
-		if maxCount != 0 && maxCount <= last.Round-firstRound {
-			firstRound = last.Round - maxCount + 1
-		}
 		for round := firstRound; round < last.Round; round++ {
-			record, err := directory.LoadRecord(round)
+			record, err := directory.loadRecord(round, archive)
 			if errors.Is(err, fs.ErrNotExist) {
 				record, err = &Record{
 					Version: recordVersion, LedgerID: last.LedgerID, Round: round,
@@ -124,7 +129,7 @@ func (directory Directory) IterateRecords(maxCount uint64) iter.Seq2[*Record, er
 	}
 }
 
-// listRecordRounds returns the rounds that have a record, in ascending order.
+// listRecordRounds returns the rounds that have a record file, in ascending order.
 func (directory Directory) listRecordRounds() ([]uint64, error) {
 	entries, err := os.ReadDir(directory.getRoundsPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -140,12 +145,27 @@ func (directory Directory) listRecordRounds() ([]uint64, error) {
 	return rounds, nil
 }
 
-// findRecordRange returns the first round that has a record, and the last record, which is nil if there is none.
-func (directory Directory) findRecordRange() (firstRound uint64, last *Record, err error) {
+// findRecordRange returns the first round of IterateRecords, and the last record, which is nil if there is none.
+// archive is nil if the range is too recent for it.
+func (directory Directory) findRecordRange(
+	maxCount uint64,
+) (firstRound uint64, last *Record, archive *archiveReader, err error) {
 	rounds, err := directory.listRecordRounds()
 	if len(rounds) == 0 {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
-	last, err = directory.LoadRecord(rounds[len(rounds)-1])
-	return rounds[0], last, err
+	lastRound := rounds[len(rounds)-1]
+	if maxCount != 0 && maxCount <= lastRound {
+		firstRound = lastRound - maxCount + 1
+	}
+	oldestRound := rounds[0]
+	if firstRound < rounds[max(len(rounds)-keptRecordCount, 0)] {
+		archive = &archiveReader{path: directory.getArchivePath(), locations: map[uint64]lineLocation{}}
+		oldestRound, err = archive.findFirstRound(oldestRound)
+		if err != nil {
+			return 0, nil, nil, err
+		}
+	}
+	last, err = directory.LoadRecord(lastRound)
+	return max(firstRound, oldestRound), last, archive, err
 }
