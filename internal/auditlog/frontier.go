@@ -26,7 +26,11 @@ func (frontier *Frontier) Append(entry []byte) { frontier.AppendAndListHashes(en
 // AppendAndListHashes adds entry to the log and returns the roots of the subtrees that it completes, leaf first.
 // They have consecutive storage indexes from tlog.StoredHashIndex(0, previous size).
 func (frontier *Frontier) AppendAndListHashes(entry []byte) []tlog.Hash {
-	hash := tlog.RecordHash(entry)
+	return frontier.AppendHash(tlog.RecordHash(entry))
+}
+
+// AppendHash is AppendAndListHashes for the entry whose leaf is hash.
+func (frontier *Frontier) AppendHash(hash tlog.Hash) []tlog.Hash {
 	completed := []tlog.Hash{hash}
 	remaining := frontier.Hashes
 	for range bits.TrailingZeros64(^uint64(frontier.Size)) {

@@ -16,3 +16,15 @@ func FindContribution(entries [][]byte, workstation string) int {
 		return err == nil && contribution.Workstation == workstation
 	})
 }
+
+// ParseOpenedRound returns the round that entry opens. The search for the type avoids parsing most entries.
+func ParseOpenedRound(entry []byte) (round uint64, isOpening bool) {
+	if !bytes.Contains(entry, []byte(TypeRoundOpen)) {
+		return 0, false
+	}
+	header, err := ParseEntry[Header](entry, TypeRoundOpen)
+	if err != nil {
+		return 0, false
+	}
+	return header.Round, true
+}

@@ -14,10 +14,11 @@ import (
 
 func newValidatorBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup FILE",
+		Use:   "backup PATH",
 		Short: "Check the ledger, the log and the models, and write them with the identity key to a new archive",
 		Long: `Write the identity key, the configuration, the genesis file, the ledger, the log and the retained
 models to a new archive. The validator may be running. Data that is damaged or incomplete is refused.
+With --incremental, PATH is a directory whose archives share the segments of the log, so only new ones are copied.
 Whoever can read the archive can act as the hospital. It is encrypted for each --recipient and for the key
 in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 		Args: cobra.ExactArgs(1),
@@ -29,7 +30,10 @@ in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 		"also encrypt for this `PUBLIC_KEY` of 'fedledger encryption init' or age-keygen; repeatable")
 	allowsPlaintext := command.Flags().Bool("plaintext", false,
 		"without a key to encrypt for, write the archive and the identity key in it unencrypted")
+	isIncremental := command.Flags().Bool("incremental", false, "add an archive to the directory PATH")
+	keptCount := command.Flags().Int("keep", 7, "with --incremental, keep the `COUNT` archives with the most entries")
 	command.MarkFlagsMutuallyExclusive("recipient", "plaintext")
+	command.MarkFlagsMutuallyExclusive("incremental", "include-data")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
 		keyring, err := encryption.LoadKeyring()
 		if err != nil {
@@ -50,11 +54,21 @@ in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 		if keyring.IsMixed() {
 			command.PrintErrln("note: a classic key also opens this backup, so it is not post-quantum secure")
 		}
-		contents, err := operator.WriteBackup(command.Context(), *directory, arguments[0], *includesData, keyring)
+		var contents operator.BackupContents
+		switch path := arguments[0]; {
+		case *isIncremental:
+			contents, err = operator.WriteIncrementalBackup(command.Context(), *directory, path, *keptCount, keyring)
+		case command.Flags().Changed("keep"):
+			err = errors.New("--keep needs --incremental")
+		default:
+			contents, err = operator.WriteBackup(command.Context(), *directory, path, *includesData, keyring)
+		}
 		if err != nil {
 			return nil, err
 		}
-		return &report{contents, func(output io.Writer) { fmt.Fprintf(output, "saved %v\n", contents) }}, nil
+		return &report{contents, func(output io.Writer) {
+			fmt.Fprintf(output, "saved %v, in %s\n", contents, contents.Path)
+		}}, nil
 	})
 }
 
@@ -72,6 +86,11 @@ func newValidatorRestoreCommand() *cobra.Command {
 		}
 		return &report{contents, func(output io.Writer) {
 			fmt.Fprintf(output, "restored %v\n", contents)
+			if contents.LostSegmentCount > 0 {
+				fmt.Fprintf(output, "warning: %d segments of the log are absent or damaged, so peers must "+
+					"supply them. An incremental archive needs the directory segments beside it.\n",
+					contents.LostSegmentCount)
+			}
 			if contents.Round == 0 {
 				fmt.Fprintln(output, "The validator waits until a peer supplies the ledger.")
 			} else {

@@ -75,7 +75,7 @@ func FuzzHandleMessage(f *testing.F) {
 		wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}),
 		wire.NewMessage(wire.KindSnapshot, catchup.SnapshotHeader{}),
 		wire.NewMessage(wire.KindEntriesRequest, catchup.EntriesRequest{Start: 1, TreeSize: 1 << 62}),
-		wire.NewMessage(wire.KindEntries, logstore.Segment{Start: -1}),
+		wire.NewMessage(wire.KindEntries, logstore.Excerpt{Start: -1}),
 		wire.NewMessage(wire.KindArtifactRequest, cluster.Genesis.Model), wire.NewMessage(wire.KindArtifact, batch),
 	} {
 		add(seed)

@@ -22,7 +22,7 @@ func listMessageTypes() wire.MessageTypes {
 	// group and batch hold 1,024 members, with the most validators and two mask layers.
 	group := wire.Limits{MaxBytes: 8 << 20, MaxItemCount: 10 << 10}
 	batch := wire.Limits{MaxBytes: 13 << 20, MaxItemCount: 12 << 10}
-	segment := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}
+	excerpt := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}
 	pairSeeds := wire.Limits{MaxBytes: protocol.MaxPairSeedBytes + 2<<10, MaxItemCount: 64}
 	// epochs holds the proofs of all epochs.
 	epochs := wire.Limits{MaxBytes: 32 << 20, MaxItemCount: 64 << 10}
@@ -48,7 +48,7 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},
 		wire.KindStripe:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: shard},
 
-		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Segment], Limits: segment, IsSolicited: true},
+		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Excerpt], Limits: excerpt, IsSolicited: true},
 		wire.KindHistory: {Decode: wire.DecodeAs[catchup.History], Limits: epochs, IsSolicited: true},
 		wire.KindShardResponse: {
 			Decode: wire.DecodeAs[protocol.ShardReference], Limits: scalar, Body: shard, IsSolicited: true,

@@ -134,7 +134,7 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 			node.catchup.HandleEntriesRequest(from, message, request)
 		})
 	case wire.KindEntries:
-		return decodeAndApply(message, func(segment *logstore.Segment) { node.catchup.HandleEntries(from, segment) })
+		return decodeAndApply(message, func(excerpt *logstore.Excerpt) { node.catchup.HandleEntries(from, excerpt) })
 	case wire.KindArtifactRequest:
 		return decodeAndApply(message, func(digest *wire.Digest) {
 			node.catchup.HandleArtifactRequest(from, message, *digest)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -37,7 +38,8 @@ const (
 )
 
 // Disk is the Store of a running validator. Its directory holds the files FORMAT and BATCH_COUNT, a Pebble database in
-// records/ and one file for each blob in blobs/. After its first Failure, every method panics with that Failure.
+// records/, and a file for each blob in blobs/ and each segment in segments/. After its first Failure, every method
+// panics with that Failure.
 type Disk struct {
 	*failureLatch
 	files     vfs.FS
@@ -56,6 +58,10 @@ type Disk struct {
 	blobWriters chan struct{}
 	// renameMutex keeps the deletion of a corrupt blob from removing its replacement.
 	renameMutex sync.Mutex
+
+	// segmentFiles reads segmentDirectory. It differs from files in a View, which pins no segment.
+	segmentFiles     vfs.FS
+	segmentDirectory string
 }
 
 // Open opens or creates the store in directory. It fails if another process has it open, and with
@@ -67,6 +73,7 @@ func newDisk(files vfs.FS, directory string) *Disk {
 		failureLatch: newFailureLatch(), files: files, directory: directory,
 		blobDirectory: files.PathJoin(directory, blobDirectoryName),
 		blobWriters:   make(chan struct{}, maxBlobWriterCount),
+		segmentFiles:  files, segmentDirectory: files.PathJoin(directory, SegmentDirectoryName),
 	}
 }
 
@@ -94,7 +101,7 @@ func openDisk(files vfs.FS, directory string) (*Disk, error) {
 
 func (disk *Disk) newPebbleOptions() *pebble.Options {
 	return &pebble.Options{
-		FS:           disk.files,
+		FS:           stepwiseFiles{disk.files},
 		CacheSize:    cacheSizeBytes,
 		MemTableSize: memTableSizeBytes,
 		MaxOpenFiles: descriptors.GetShares().RecordFiles,
@@ -217,6 +224,16 @@ func (disk *Disk) Write(batch *Batch) { disk.write(batch, pebble.NoSync) }
 
 // WriteSynced implements Store.
 func (disk *Disk) WriteSynced(batch *Batch) { disk.write(batch, pebble.Sync) }
+
+// CompactRange implements Store.
+func (disk *Disk) CompactRange(start, end []byte) {
+	failure := disk.runGuarded("compact records", func() error {
+		return disk.database.Compact(context.Background(), start, end, false)
+	})
+	if failure != nil {
+		panic(failure)
+	}
+}
 
 func (disk *Disk) write(batch *Batch, options *pebble.WriteOptions) {
 	if failure := disk.runGuarded("write records", func() error {

@@ -1,4 +1,5 @@
-// Package store holds a validator's durable state: ordered records for small values and blobs for large ones.
+// Package store holds a validator's durable state: ordered records for small values, blobs for large ones, and the
+// immutable segments of the log.
 package store
 
 import (
@@ -17,6 +18,8 @@ type Store interface {
 	Write(batch *Batch)
 	// WriteSynced applies batch atomically. On return it and all earlier batches survive a power loss.
 	WriteSynced(batch *Batch)
+	// CompactRange frees the space of the deleted records in [start, end).
+	CompactRange(start, end []byte)
 
 	// WriteBlob stores the concatenation of parts as name, a relative slash-separated path. On return it
 	// survives a power loss. A crash before that leaves the previous blob or none.
@@ -28,6 +31,15 @@ type Store interface {
 	ListBlobs(directory string) []string
 	// DeleteBlob removes name if it exists. A crash may undo it.
 	DeleteBlob(name string)
+
+	// WriteSegment is WriteBlob for a segment of the log, which has its own checksums.
+	WriteSegment(name string, content []byte)
+	// ReadSegment fills buffer from offset on, as far as name exists and is readable.
+	ReadSegment(name string, buffer []byte, offset int64) (byteCount int)
+	// ListSegments returns the sorted names of the segments.
+	ListSegments() []string
+	// DeleteSegment removes name if it exists. A crash may undo it.
+	DeleteSegment(name string)
 }
 
 // Failure is the panic value of a Store whose disk is full, failed or corrupt.

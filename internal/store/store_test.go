@@ -178,6 +178,27 @@ func TestBlobsSurviveCrash(t *testing.T) {
 	})
 }
 
+func TestSegmentsSurviveCrash(t *testing.T) {
+	runOnBothStores(t, func(t *testing.T, newStore func(store.TestingT) *crashableStore) {
+		subject := newStore(t)
+		defer subject.close()
+		for _, name := range []string{"second", "first", "deleted"} {
+			subject.WriteSegment(name, []byte("the "+name))
+			subject.crash(0)
+		}
+		subject.DeleteSegment("deleted")
+		buffer := make([]byte, 20)
+		for name, expected := range map[string]string{"first": "first", "second": "second", "deleted": ""} {
+			if actual := buffer[:subject.ReadSegment(name, buffer, 4)]; string(actual) != expected {
+				t.Errorf("segment %q has %q from offset 4, expected %q", name, actual, expected)
+			}
+		}
+		if actual := fmt.Sprint(subject.ListSegments()); actual != "[first second]" {
+			t.Errorf("ListSegments returns %s, expected first and second", actual)
+		}
+	})
+}
+
 func TestMemoryCloneAndCrashAreIndependent(t *testing.T) {
 	original := memorystore.New()
 	original.WriteSynced(new(store.Batch).Set([]byte("a"), []byte("1")))

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -34,7 +32,6 @@ type View struct {
 	pinned *pinnedFiles
 	// minBatchCount is the content of the file batchCountFileName.
 	minBatchCount uint64
-	readerOptions sstable.ReaderOptions
 }
 
 // OpenView opens the store in directory. An absent directory is an empty store. It returns ErrCorrupt only if the
@@ -71,6 +68,8 @@ func openViewOnce(files vfs.FS, directory string) (*View, error) {
 		return nil, err
 	}
 	disk := newDisk(pinned, pinnedRoot)
+	disk.segmentFiles = files
+	disk.segmentDirectory = files.PathJoin(directory, SegmentDirectoryName)
 	options := disk.newPebbleOptions()
 	// Without a table or a write-ahead log there are no records, and Pebble creates an empty database in memory.
 	options.ReadOnly = slices.ContainsFunc(pinned.names, func(name string) bool {
@@ -81,11 +80,7 @@ func openViewOnce(files vfs.FS, directory string) (*View, error) {
 		pinned.close()
 		return nil, classifyReadError(err)
 	}
-	options.EnsureDefaults()
-	return &View{
-		Store: disk, disk: disk, pinned: pinned,
-		minBatchCount: minBatchCount, readerOptions: options.MakeReaderOptions(),
-	}, nil
+	return &View{Store: disk, disk: disk, pinned: pinned, minBatchCount: minBatchCount}, nil
 }
 
 // classifyReadError wraps ErrCorrupt unless the operating system refused a read, which a refill would not cure.
@@ -142,15 +137,7 @@ func (view *View) VerifyTables(yield func() error) error {
 }
 
 func (view *View) verifyTable(name string) error {
-	file, err := view.pinned.Open(pinnedRoot + name) // The view closes it.
-	if err != nil {
-		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return err
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, view.readerOptions)
+	reader, err := openTable(view.pinned, pinnedRoot+name)
 	if err != nil {
 		return err
 	}
@@ -158,7 +145,7 @@ func (view *View) verifyTable(name string) error {
 }
 
 // CopyFiles passes visit each file of a copy of the store, by its slash-separated path in the store. It omits the
-// blobs of excludedBlobDirectory.
+// segments, and the blobs of excludedBlobDirectory.
 func (view *View) CopyFiles(excludedBlobDirectory string, visit func(name string, content io.Reader) error) error {
 	for _, name := range slices.Sorted(slices.Values(view.pinned.names)) {
 		if strings.HasPrefix(name, blobDirectoryName+"/"+url.PathEscape(excludedBlobDirectory+"/")) {

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,4 +98,30 @@ func TestViewSeesTheLastUnsyncedWriteOfAnIdleStore(t *testing.T) {
 		}
 	}
 	t.Fatal("no view has the record")
+}
+
+func TestOnlyReplacedTablesLeaveTheQuarantine(t *testing.T) {
+	directory := t.TempDir()
+	disk, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, keys := range [][]string{{"a", "b"}, {"c", "d"}} {
+		for _, key := range keys {
+			err = errors.Join(err, disk.database.Set([]byte(key), []byte("value "+key), nil))
+		}
+		err = errors.Join(err, disk.database.Flush())
+	}
+	closeTestDisk(t, disk)
+	path, quarantineError := Quarantine(directory)
+	before, _ := filepath.Glob(filepath.Join(path, "*.sst"))
+	if err := errors.Join(err, quarantineError); err != nil || len(before) != 3 {
+		t.Fatalf("the tables are %q with error %v, expected one of batch markers and two others", before, err)
+	}
+	DeleteReplacedTables(directory, func(key, value []byte) bool {
+		return string(key) < "d" && string(value) == "value "+string(key)
+	})
+	if after, _ := filepath.Glob(filepath.Join(path, "*.sst")); !slices.Equal(after, []string{before[0], before[2]}) {
+		t.Errorf("of the tables %q, %q remain, expected all but the second", before, after)
+	}
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/validator/integrity"
@@ -14,6 +17,9 @@ import (
 
 // scrubPauseFactor is the ratio of each pause to the step before it, so a scrub uses a tenth of one core at most.
 const scrubPauseFactor = 9
+
+// quarantinePollInterval is less than the time in which a refill fetches one segment.
+const quarantinePollInterval = 200 * time.Millisecond
 
 // scrubber reads the whole data directory in the background, and has the node refill what is damaged. It reads through
 // a store.View, which bypasses the running store's caches and includes the files that only a restart would read.
@@ -27,6 +33,7 @@ type scrubber struct {
 
 // scrubPeriodically scrubs at once, and again interval after the end of each scrub, until the loop stops.
 func (scrubber *scrubber) scrubPeriodically(interval time.Duration) {
+	scrubber.loop.runGuarded(scrubber.freeQuarantinedSpace)
 	for ctx := scrubber.loop.ctx; ctx.Err() == nil; sleepUnlessDone(ctx, interval) {
 		switch err := scrubber.scrubOnce(ctx); {
 		case errors.Is(err, store.ErrCorrupt):
@@ -41,18 +48,65 @@ func (scrubber *scrubber) scrubPeriodically(interval time.Duration) {
 }
 
 func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
+	scrubber.waitForMigration(ctx)
+	stepStartedAt := time.Now()
+	yield := func() error {
+		sleepUnlessDone(ctx, scrubPauseFactor*time.Since(stepStartedAt))
+		stepStartedAt = time.Now()
+		return ctx.Err()
+	}
+	err := scrubber.scrubView(yield)
+	if err != nil {
+		return err
+	}
+	for _, start := range scrubber.core.GetLog().ListSegments() {
+		scrubber.core.RepairSegment(start)
+		err := yield()
+		if err != nil {
+			return err
+		}
+	}
+	scrubber.logger.Debug("scrub finished", "log_size", scrubber.core.GetLog().GetSize())
+	return nil
+}
+
+// freeQuarantinedSpace deletes the log's entries from corrupt records while the refill replaces them. Records that were
+// not yet migrated hold the whole log, for which the disk may have no room twice.
+func (scrubber *scrubber) freeQuarantinedSpace() {
+	if names, _ := fs.Glob(os.DirFS(scrubber.dataDirectory), store.QuarantinePrefix+"*"); len(names) == 0 {
+		return
+	}
+	ctx := scrubber.loop.ctx
+	log := scrubber.core.GetLog()
+	for checkedSize := int64(0); ctx.Err() == nil; sleepUnlessDone(ctx, quarantinePollInterval) {
+		size := log.GetCompleteSize()
+		if size >= checkedSize+segment.EntryCount || size > checkedSize && log.CountMissing() > 0 {
+			checkedSize = size
+			isReplaced := log.NewReplacementCheck()
+			store.DeleteReplacedTables(scrubber.dataDirectory, func(key, value []byte) bool {
+				return ctx.Err() == nil && isReplaced(key, value)
+			})
+		}
+	}
+}
+
+// waitForMigration waits while old entries move to segments. A view would keep the space of their records in use.
+func (scrubber *scrubber) waitForMigration(ctx context.Context) {
+	for log := scrubber.core.GetLog(); ctx.Err() == nil; sleepUnlessDone(ctx, time.Second) {
+		if _, isPending := log.FindUnsealed(log.GetSize() - segment.EntryCount); !isPending {
+			return
+		}
+	}
+}
+
+func (scrubber *scrubber) scrubView(yield func() error) error {
 	scrubber.disk.SaveBatchCount()
 	view, err := store.OpenView(scrubber.dataDirectory)
 	if err != nil {
 		return err
 	}
 	defer view.Close()
-	stepStartedAt := time.Now()
-	report, err := integrity.Check(view, func() error {
-		sleepUnlessDone(ctx, scrubPauseFactor*time.Since(stepStartedAt))
-		stepStartedAt = time.Now()
-		return ctx.Err()
-	})
+	report, err := integrity.Check(view, yield)
 	if err != nil {
 		return err
 	}
@@ -62,13 +116,15 @@ func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
 			scrubber.logger.Warn("log entries are damaged; fetching them from peers", "count", count, "start", start)
 		}
 	}
+	for _, start := range report.DamagedSegmentStarts {
+		scrubber.core.RepairSegment(start)
+	}
 	for _, name := range report.DamagedBlobs {
 		if _, isIntact := scrubber.disk.ReadBlob(name); !isIntact {
 			scrubber.logger.Warn("deleted a blob that fails its checksum", "name", name)
 		}
 	}
 	scrubber.loop.post(classClient, scrubber.core.RefetchLostArtifacts)
-	scrubber.logger.Debug("scrub finished", "log_size", report.LogSize)
 	return nil
 }
 

@@ -61,6 +61,9 @@ func gradeData(report *integrity.Report) (findings []Finding) {
 	}
 	if findings == nil {
 		addFinding(SeverityOK, "", "all records and blobs are intact, with %d log entries", report.LogSize)
+		if count := report.UnreadSegmentCount; count > 0 {
+			findings[0].Detail += fmt.Sprintf("; %d older segments exist, which 'validator verify' reads", count)
+		}
 	}
 	return findings
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"archive/zip"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,10 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/node"
@@ -28,8 +31,9 @@ import (
 // A backup is a ZIP archive with backupFormat as its comment. It holds no share key and no secret share, so that an
 // old backup opens no recorded ciphertext; the restored validator announces a new share key.
 const (
-	backupFormat = "fedledger-backup v1"
-	dataPrefix   = "data/"
+	backupFormat  = "fedledger-backup v1"
+	dataPrefix    = "data/"
+	segmentPrefix = dataPrefix + store.SegmentDirectoryName + "/"
 )
 
 // listFiles returns the path of each file outside the data directory, by its name in a backup.
@@ -55,10 +59,14 @@ const incompleteDataTimeout = 10 * time.Second
 
 var errIncompleteData = errors.New("the data is incomplete")
 
-// BackupContents describes the ledger in a backup. Both fields are 0 if it holds none.
+// BackupContents describes the ledger in a backup. Round and EntryCount are 0 if it holds none.
 type BackupContents struct {
 	Round      uint64 `json:"round"`
 	EntryCount int64  `json:"entries"`
+	// Path is that of a new archive.
+	Path string `json:"path,omitempty"`
+	// LostSegmentCount counts the segments that a restore has found absent or damaged.
+	LostSegmentCount int `json:"lost_segments,omitempty"`
 }
 
 func (contents BackupContents) String() string {
@@ -85,65 +93,130 @@ func readBackupContents(records store.Store) (contents BackupContents, err error
 func WriteBackup(
 	ctx context.Context, directory, backupPath string, includesData bool, keyring *encryption.Keyring,
 ) (BackupContents, error) {
-	var contents BackupContents
+	source, err := openBackupSource(ctx, directory, includesData, keyring)
+	if err != nil {
+		return BackupContents{}, err
+	}
+	defer source.close()
+	err = source.writeArchive(backupPath, func(archive *zip.Writer) error { return source.addSegments(ctx, archive) })
+	return source.contents, err
+}
+
+// backupSource is a validator's directory at one time.
+type backupSource struct {
+	key     identity.PublicKey
+	paths   map[string]string
+	keyring *encryption.Keyring
+	// view is nil if the backup omits the data.
+	view     *store.View
+	contents BackupContents
+}
+
+func openBackupSource(
+	ctx context.Context, directory string, includesData bool, keyring *encryption.Keyring,
+) (*backupSource, error) {
 	configuration, err := config.Load(directory)
 	if err != nil {
-		return contents, err
+		return nil, err
 	}
-	if _, err := keyfile.LoadIdentity(config.GetKeyDirectory(directory)); err != nil {
-		return contents, err
+	key, err := keyfile.LoadIdentity(config.GetKeyDirectory(directory))
+	if err != nil {
+		return nil, err
 	}
-	paths := listFiles(directory, configuration)
+	source := &backupSource{key: key.GetPublicKey(), paths: listFiles(directory, configuration), keyring: keyring}
 	for _, name := range optionalFileNames {
 		if _, err := os.Stat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
-			paths[name] = filepath.Join(directory, name)
+			source.paths[name] = filepath.Join(directory, name)
 		}
 	}
-	writeArchive := func(output io.Writer) error {
+	if !includesData {
+		return source, nil
+	}
+	dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
+	err = source.openData(ctx, dataDirectory)
+	if err != nil {
+		source.close()
+		return nil, fmt.Errorf("back up %s ('fedledger doctor' names the fix): %w", dataDirectory, err)
+	}
+	return source, nil
+}
+
+func (source *backupSource) openData(ctx context.Context, dataDirectory string) (err error) {
+	source.view, err = openCompleteView(ctx, dataDirectory)
+	// The timeout starts now, because one check of a large store takes longer than that.
+	deadline := time.Now().Add(incompleteDataTimeout)
+	for errors.Is(err, errIncompleteData) && time.Now().Before(deadline) {
+		source.view, err = openCompleteView(ctx, dataDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	source.contents, err = readBackupContents(source.view)
+	return err
+}
+
+func (source *backupSource) close() {
+	if source.view != nil {
+		source.view.Close()
+	}
+}
+
+// writeArchive omits the store, and does not call addSegments, if the store holds no ledger.
+func (source *backupSource) writeArchive(backupPath string, addSegments func(*zip.Writer) error) error {
+	writeFiles := func(output io.Writer) error {
 		archive := zip.NewWriter(output)
-		for _, name := range slices.Sorted(maps.Keys(paths)) {
-			if err := addFile(archive, name, paths[name], keyring); err != nil {
+		for _, name := range slices.Sorted(maps.Keys(source.paths)) {
+			if err := addFile(archive, name, source.paths[name], source.keyring); err != nil {
 				return err
 			}
 		}
-		if includesData {
-			dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
-			contents, err = addData(ctx, archive, dataDirectory)
+		if source.contents.Round > 0 {
+			err := source.view.CopyFiles(custody.BlobDirectory, func(name string, content io.Reader) error {
+				return addContent(archive, dataPrefix+name, content)
+			})
+			if err == nil {
+				err = addSegments(archive)
+			}
 			if err != nil {
-				return fmt.Errorf("back up %s ('fedledger doctor' names the fix): %w", dataDirectory, err)
+				return err
 			}
 		}
 		return errors.Join(archive.SetComment(backupFormat), archive.Close())
 	}
-	err = durable.CreateDirectory(filepath.Dir(backupPath), 0o700)
+	err := durable.CreateDirectory(filepath.Dir(backupPath), 0o700)
 	if err != nil {
-		return contents, err
+		return err
 	}
-	err = durable.CreateSecretOutputFile(backupPath, func(output io.Writer) error {
-		return keyring.Encrypt(output, writeArchive)
+	source.contents.Path = backupPath
+	return durable.CreateSecretOutputFile(backupPath, func(output io.Writer) error {
+		return source.keyring.Encrypt(output, writeFiles)
 	})
-	return contents, err
 }
 
-// addData adds the store in dataDirectory as it is at one time, unless it holds no ledger.
-func addData(ctx context.Context, archive *zip.Writer, dataDirectory string) (BackupContents, error) {
-	view, err := openCompleteView(ctx, dataDirectory)
-	// The timeout starts now, because one check of a large store takes longer than that.
-	deadline := time.Now().Add(incompleteDataTimeout)
-	for errors.Is(err, errIncompleteData) && time.Now().Before(deadline) {
-		view, err = openCompleteView(ctx, dataDirectory)
+func (source *backupSource) addSegments(ctx context.Context, archive *zip.Writer) (err error) {
+	defer store.RecoverFailure(&err)
+	log := logstore.New(source.view)
+	for _, start := range log.ListSegments() {
+		content, err := readIntactSegment(ctx, log, start)
+		if err == nil {
+			err = addContent(archive, segmentPrefix+segment.FormatName(start), content)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readIntactSegment(ctx context.Context, log *logstore.Log, start int64) (*bytes.Reader, error) {
+	content, err := segment.ReadFile(log.GetSegmentFile(start), start)
+	if err == nil {
+		_, err = log.OpenSegmentCopy(start, bytes.NewReader(content))
 	}
 	if err != nil {
-		return BackupContents{}, err
+		return nil, fmt.Errorf("%s: %w; the validator repairs it after a restart", segment.FormatName(start), err)
 	}
-	defer view.Close()
-	contents, err := readBackupContents(view)
-	if contents.Round == 0 {
-		return contents, err
-	}
-	return contents, view.CopyFiles(custody.BlobDirectory, func(name string, content io.Reader) error {
-		return addContent(archive, dataPrefix+name, content)
-	})
+	return bytes.NewReader(content), ctx.Err()
 }
 
 // openCurrentView gives a running validator the time to sync its latest writes, such as a checkpoint.
@@ -159,12 +232,11 @@ func openCompleteView(ctx context.Context, dataDirectory string) (*store.View, e
 		return nil, err
 	}
 	report, err := integrity.Check(view, ctx.Err)
+	if err == nil {
+		err = describeDamage(report)
+	}
 	switch {
 	case err != nil:
-	case report.DamagedEntryCount > 0 || len(report.DamagedBlobs) > 0:
-		err = fmt.Errorf("%d log entries and %d blobs are damaged", report.DamagedEntryCount, len(report.DamagedBlobs))
-	case report.MissingEntryCount > 0:
-		err = fmt.Errorf("%w: %d log entries are missing", errIncompleteData, report.MissingEntryCount)
 	case report.Snapshot != nil && report.Snapshot.Height > 0 &&
 		slices.Contains(report.MissingArtifacts, report.Snapshot.Model):
 		err = fmt.Errorf("%w: the current model %v is missing", errIncompleteData, report.Snapshot.Model)

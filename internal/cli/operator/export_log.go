@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"path/filepath"
-	"strings"
 
 	"tavora.example/fedledger/audit"
 	"tavora.example/fedledger/internal/auditlog"
@@ -34,7 +32,12 @@ func ExportLog(ctx context.Context, directory, outputDirectory string) (*LogExpo
 		return nil, err
 	}
 	dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
-	export, err := exportStoredLog(ctx, dataDirectory, outputDirectory)
+	view, err := openCurrentView(dataDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", dataDirectory, err)
+	}
+	defer view.Close()
+	export, err := exportStoredLog(ctx, view, outputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("export the log in %s: %w", dataDirectory, err)
 	}
@@ -47,27 +50,17 @@ func ExportBackupLog(ctx context.Context, backupPath, outputDirectory string) (*
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = archive.Close() }()
+	defer archive.close()
 	parentDirectory := filepath.Join(outputDirectory, "..")
 	if err := durable.CreateDirectory(parentDirectory, 0o755); err != nil {
 		return nil, err
 	}
-	dataDirectory, err := os.MkdirTemp(parentDirectory, ".fedledger-export-*")
+	view, closeView, err := archive.openView(parentDirectory)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", backupPath, err)
 	}
-	defer func() { _ = os.RemoveAll(dataDirectory) }()
-	for _, file := range archive.File {
-		name, isData := strings.CutPrefix(file.Name, dataPrefix)
-		if !isData || store.IsBlobFile(name) {
-			continue
-		}
-		err := extractFile(archive.Reader, file.Name, dataDirectory, filepath.Join(dataDirectory, name))
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", backupPath, err)
-		}
-	}
-	export, err := exportStoredLog(ctx, dataDirectory, outputDirectory)
+	defer closeView()
+	export, err := exportStoredLog(ctx, view, outputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("export the log in %s: %w", backupPath, err)
 	}
@@ -75,12 +68,7 @@ func ExportBackupLog(ctx context.Context, backupPath, outputDirectory string) (*
 }
 
 // exportStoredLog does not require an intact store, because the checkpoint's root shows whether the log is intact.
-func exportStoredLog(ctx context.Context, dataDirectory, outputDirectory string) (_ *LogExport, err error) {
-	view, err := openCurrentView(dataDirectory)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
+func exportStoredLog(ctx context.Context, view *store.View, outputDirectory string) (_ *LogExport, err error) {
 	defer store.RecoverFailure(&err)
 	certifier := checkpoint.New(checkpoint.Config{Store: view})
 	text, size := certifier.GetLatest()

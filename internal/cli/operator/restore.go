@@ -23,7 +23,11 @@ import (
 // backupArchive is an open backup. An encrypted one is decrypted as it is read, without a temporary file.
 type backupArchive struct {
 	*zip.Reader
-	io.Closer
+	file      *os.File
+	plaintext *io.SectionReader
+	keyring   *encryption.Keyring
+	// segments holds the segments of the log by name.
+	segments map[string]io.ReaderAt
 }
 
 func openBackup(backupPath string) (*backupArchive, error) {
@@ -31,31 +35,37 @@ func openBackup(backupPath string) (*backupArchive, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open backup %s: %w", backupPath, err)
 	}
-	archive, err := readArchive(file)
+	archive := &backupArchive{file: file}
+	err = archive.loadDirectory()
 	if err != nil {
-		_ = file.Close()
+		archive.close()
 		return nil, err
-	}
-	return &backupArchive{archive, file}, nil
-}
-
-func readArchive(file *os.File) (*zip.Reader, error) {
-	keyring, err := encryption.LoadKeyring()
-	if err != nil {
-		return nil, err
-	}
-	plaintext, err := keyring.Decrypt(file)
-	if err != nil {
-		return nil, err
-	}
-	archive, err := zip.NewReader(plaintext, plaintext.Size())
-	if err != nil {
-		return nil, fmt.Errorf("open backup %s: %w", file.Name(), err)
-	}
-	if archive.Comment != backupFormat {
-		return nil, fmt.Errorf("%s has format %.40q, expected %q", file.Name(), archive.Comment, backupFormat)
 	}
 	return archive, nil
+}
+
+func (archive *backupArchive) close() { _ = archive.file.Close() }
+
+func (archive *backupArchive) loadDirectory() (err error) {
+	archive.keyring, err = encryption.LoadKeyring()
+	if err != nil {
+		return err
+	}
+	archive.plaintext, err = archive.keyring.Decrypt(archive.file)
+	if err != nil {
+		return err
+	}
+	archive.Reader, err = zip.NewReader(archive.plaintext, archive.plaintext.Size())
+	if err == nil {
+		err = archive.loadSegmentList()
+	}
+	if err != nil {
+		return fmt.Errorf("open backup %s: %w", archive.file.Name(), err)
+	}
+	if archive.Comment != backupFormat {
+		return fmt.Errorf("%s has format %.40q, expected %q", archive.file.Name(), archive.Comment, backupFormat)
+	}
+	return nil
 }
 
 // RestoreBackup puts the files of backupPath where the backup's configuration names them, relative to directory.
@@ -66,8 +76,12 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	if err != nil {
 		return BackupContents{}, err
 	}
-	defer func() { _ = archive.Close() }()
-	paths, err := planRestore(archive.Reader, directory)
+	defer archive.close()
+	paths, dataDirectory, err := planRestore(archive.Reader, directory)
+	if err != nil {
+		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
+	}
+	lostSegmentCount, err := archive.restoreSegments(directory, dataDirectory)
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 	}
@@ -82,7 +96,9 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	if !hasData {
 		return BackupContents{}, nil
 	}
-	return readRestoredContents(directory)
+	contents, err := readRestoredContents(directory)
+	contents.LostSegmentCount = lostSegmentCount
+	return contents, err
 }
 
 func readRestoredContents(directory string) (BackupContents, error) {
@@ -98,7 +114,8 @@ func readRestoredContents(directory string) (BackupContents, error) {
 	return readBackupContents(view)
 }
 
-// extractFile creates path, for the owner of directory, from the file name in archive.
+// extractFile creates path, for the owner of directory, from the file name in archive,
+// and the data directory. It leaves out the segments.
 func extractFile(archive *zip.Reader, name, directory, path string) error {
 	if !fs.ValidPath(name) {
 		return fmt.Errorf("file name %q leaves the archive's root", name)
@@ -120,28 +137,28 @@ func extractFile(archive *zip.Reader, name, directory, path string) error {
 }
 
 // planRestore checks every checksum and destination, and returns the paths to create by their names in archive.
-func planRestore(archive *zip.Reader, directory string) (map[string]string, error) {
+func planRestore(archive *zip.Reader, directory string) (map[string]string, string, error) {
 	configuration := config.GetDefault()
 	content, err := fs.ReadFile(archive, config.FileName)
 	if err == nil {
 		err = config.DecodeFile(config.FileName, content, &configuration)
 	}
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	paths := listFiles(directory, configuration)
 	dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
 	for name, path := range paths {
 		saved, err := fs.ReadFile(archive, name)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
+			return nil, "", fmt.Errorf("%s: %w", name, err)
 		}
 		if existing, err := encryption.ReadFile(path); err == nil && bytes.Equal(existing, saved) {
 			delete(paths, name)
 		} else if err == nil {
-			return nil, fmt.Errorf("%s exists and differs from the backup; restore into a new directory", path)
+			return nil, "", fmt.Errorf("%s exists and differs from the backup; restore into a new directory", path)
 		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return nil, "", err
 		}
 	}
 	for _, name := range optionalFileNames {
@@ -149,7 +166,7 @@ func planRestore(archive *zip.Reader, directory string) (map[string]string, erro
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
+			return nil, "", fmt.Errorf("%s: %w", name, err)
 		}
 		if _, err := os.Stat(filepath.Join(directory, name)); err != nil {
 			paths[name] = filepath.Join(directory, name)
@@ -158,19 +175,19 @@ func planRestore(archive *zip.Reader, directory string) (map[string]string, erro
 	existingData, _ := os.ReadDir(dataDirectory)
 	for _, file := range archive.File {
 		name, isData := strings.CutPrefix(file.Name, dataPrefix)
-		if !isData {
+		if !isData || strings.HasPrefix(file.Name, segmentPrefix) {
 			continue
 		}
 		if len(existingData) > 0 {
-			return nil, fmt.Errorf("the data directory %s is not empty; move it aside first", dataDirectory)
+			return nil, "", fmt.Errorf("the data directory %s is not empty; move it aside first", dataDirectory)
 		}
 		// Reader.Open refuses a name that leaves the archive's root.
 		if err := copyFromArchive(io.Discard, archive, file.Name); err != nil {
-			return nil, fmt.Errorf("%s: %w", file.Name, err)
+			return nil, "", fmt.Errorf("%s: %w", file.Name, err)
 		}
 		paths[file.Name] = filepath.Join(dataDirectory, name)
 	}
-	return paths, nil
+	return paths, dataDirectory, nil
 }
 
 func copyFromArchive(destination io.Writer, archive *zip.Reader, name string) error {

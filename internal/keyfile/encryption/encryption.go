@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 
 	"filippo.io/age"
 
@@ -74,6 +76,16 @@ func (keyring *Keyring) AddRecipient(text string) error {
 
 // HasRecipients reports whether Encrypt encrypts.
 func (keyring *Keyring) HasRecipients() bool { return len(keyring.recipients) > 0 }
+
+// FormatRecipients returns the sorted public keys for which Encrypt encrypts.
+func (keyring *Keyring) FormatRecipients() string {
+	var keys []string
+	for _, recipient := range keyring.recipients {
+		keys = append(keys, fmt.Sprint(recipient))
+	}
+	slices.Sort(keys)
+	return strings.Join(keys, " ")
+}
 
 // IsMixed reports whether a classic recipient cancels the protection of a post-quantum one.
 func (keyring *Keyring) IsMixed() bool {

@@ -63,6 +63,8 @@ type Service struct {
 	isSnapshotNeeded bool
 	// backfillHead is the head that the outstanding request for entries names.
 	backfillHead auditlog.Head
+	// isSealing is set while a worker seals or repairs a segment.
+	isSealing bool
 	// artifactAttemptCounts counts the requests for each missing artifact.
 	artifactAttemptCounts map[wire.Digest]int
 	artifactRetryAt       time.Time
@@ -130,6 +132,7 @@ func (service *Service) Update(computedDigests []wire.Digest) {
 	service.isSnapshotNeeded = len(snapshotItems) > 0
 	service.snapshots.Update(snapshotItems...)
 	service.entries.Update(service.listEntryItems()...)
+	service.updateSegments()
 	service.fetchArtifact(computedDigests)
 }
 

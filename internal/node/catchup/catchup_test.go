@@ -61,9 +61,9 @@ func TestCatchUpWithLyingAndStallingPeers(t *testing.T) {
 		"stalls": func(envelope *nodetest.Envelope) { envelope.IsDropped = true },
 		"alters the content": func(envelope *nodetest.Envelope) {
 			if envelope.Message.Kind == wire.KindEntries {
-				segment := nodetest.Decode[logstore.Segment](envelope.Message.Header)
-				segment.Entries[0][len(segment.Entries[0])/2] ^= 1
-				envelope.Message = wire.NewMessage(wire.KindEntries, segment)
+				excerpt := nodetest.Decode[logstore.Excerpt](envelope.Message.Header)
+				excerpt.Entries[0][len(excerpt.Entries[0])/2] ^= 1
+				envelope.Message = wire.NewMessage(wire.KindEntries, excerpt)
 			} else if body := bytes.Clone(envelope.Message.Body); len(body) > 0 {
 				body[len(body)/2] ^= 1
 				envelope.Message.Body = body
@@ -71,9 +71,9 @@ func TestCatchUpWithLyingAndStallingPeers(t *testing.T) {
 		},
 		"truncates": func(envelope *nodetest.Envelope) {
 			if envelope.Message.Kind == wire.KindEntries {
-				segment := nodetest.Decode[logstore.Segment](envelope.Message.Header)
-				segment.Entries = segment.Entries[:len(segment.Entries)-1]
-				envelope.Message = wire.NewMessage(wire.KindEntries, segment)
+				excerpt := nodetest.Decode[logstore.Excerpt](envelope.Message.Header)
+				excerpt.Entries = excerpt.Entries[:len(excerpt.Entries)-1]
+				envelope.Message = wire.NewMessage(wire.KindEntries, excerpt)
 			}
 			envelope.Message.Body = nil
 		},
@@ -138,7 +138,7 @@ func TestStreamOfInvalidSnapshotsDoesNotKeepTheTurn(t *testing.T) {
 	}
 }
 
-func TestSingleEntriesOfAFaultyValidatorDoNotDisplaceSegments(t *testing.T) {
+func TestSingleEntriesOfAFaultyValidatorDoNotDisplaceExcerpts(t *testing.T) {
 	const faultyIndex = 0
 	cluster, lagging, results := newLaggingCluster(t)
 	entries, servedCount := readLog(cluster.Validators[faultyIndex]), 0
@@ -162,16 +162,16 @@ func TestSingleEntriesOfAFaultyValidatorDoNotDisplaceSegments(t *testing.T) {
 		request := nodetest.Decode[catchup.EntriesRequest](envelope.Message.Header)
 		proof, err := tlog.ProveTree(request.TreeSize, request.Start+1, reader)
 		cluster.RequireNoError(err)
-		segment := logstore.Segment{Start: request.Start, Entries: entries[request.Start:][:1]}
+		excerpt := logstore.Excerpt{Start: request.Start, Entries: entries[request.Start:][:1]}
 		for _, hash := range proof {
-			segment.Proof = append(segment.Proof, wire.Digest(hash))
+			excerpt.Proof = append(excerpt.Proof, wire.Digest(hash))
 		}
-		cluster.Inject(faultyIndex, lagging.Index, wire.NewMessage(wire.KindEntries, segment))
+		cluster.Inject(faultyIndex, lagging.Index, wire.NewMessage(wire.KindEntries, excerpt))
 		envelope.IsDropped, servedCount = envelope.To == faultyIndex, servedCount+1
 	}
 	lagging.Start()
 	if requireCaughtUp(t, cluster, lagging, results); servedCount == 0 || servedCount > 4 {
-		t.Fatalf("a gap of one segment took %d requests, expected 1 to 4", servedCount)
+		t.Fatalf("a gap of one excerpt took %d requests, expected 1 to 4", servedCount)
 	}
 }
 

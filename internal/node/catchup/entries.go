@@ -8,10 +8,10 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// segmentSizeBytes is the size that a request for entries is timed for.
-const segmentSizeBytes = 2 << 20
+// excerptSizeBytes is the size that a request for entries is timed for.
+const excerptSizeBytes = 2 << 20
 
-// EntriesRequest is the header of wire.KindEntriesRequest. The header of wire.KindEntries is a logstore.Segment.
+// EntriesRequest is the header of wire.KindEntriesRequest. The header of wire.KindEntries is a logstore.Excerpt.
 type EntriesRequest struct{ Start, TreeSize int64 }
 
 // listEntryItems lists what closes the gap that a snapshot left in the log.
@@ -26,31 +26,33 @@ func (service *Service) listEntryItems() []transfer.Item {
 			Size: state.Snapshot.Frontier.Size, Root: state.Snapshot.Frontier.GetRoot(),
 		}
 	}
+	start = service.Log.FindBackfillStart(service.backfillHead.Size)
 	request := wire.NewMessage(wire.KindEntriesRequest, EntriesRequest{start, service.backfillHead.Size})
-	return []transfer.Item{service.newItem(&service.entries, start, request, segmentSizeBytes, service.isCurrent)}
+	return []transfer.Item{service.newItem(&service.entries, start, request, excerptSizeBytes, service.isCurrent)}
 }
 
-// HandleEntriesRequest serves a segment of the log.
+// HandleEntriesRequest serves an excerpt of the log.
 func (service *Service) HandleEntriesRequest(from identity.PublicKey, message wire.Message, request *EntriesRequest) {
 	service.serveFromWorker(from, message, func() *wire.Message {
-		segment, err := service.Log.ReadSegment(request.Start, request.TreeSize)
+		excerpt, err := service.Log.ReadExcerpt(request.Start, request.TreeSize)
 		if err != nil {
 			return nil
 		}
-		return new(wire.NewMessage(wire.KindEntries, segment))
+		return new(wire.NewMessage(wire.KindEntries, excerpt))
 	})
 }
 
-// HandleEntries stores a segment that is consistent with the local state.
-func (service *Service) HandleEntries(from identity.PublicKey, segment *logstore.Segment) {
-	// A segment may overlap the stored entries, or a faulty validator could invalidate each honest answer by sending
+// HandleEntries stores an excerpt that is consistent with the local state.
+func (service *Service) HandleEntries(from identity.PublicKey, excerpt *logstore.Excerpt) {
+	// An excerpt may overlap the stored entries, or a faulty validator could invalidate each honest answer by sending
 	// its first entry.
-	head, size := service.backfillHead, service.Log.GetCompleteSize()
-	if segment.Start > size || segment.Start+int64(len(segment.Entries)) <= size || size >= head.Size {
+	head := service.backfillHead
+	size := service.Log.FindBackfillStart(head.Size)
+	if excerpt.Start > size || excerpt.Start+int64(len(excerpt.Entries)) <= size || size >= head.Size {
 		return
 	}
 	service.checkAnswer(&service.entries, from, size, func() (func(), error) {
-		err := service.Log.Backfill(segment, head)
+		err := service.Log.Backfill(excerpt, head)
 		if err != nil {
 			return nil, err
 		}

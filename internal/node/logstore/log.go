@@ -3,25 +3,30 @@
 // A validator that joins from a snapshot lacks the entries before it. The log then has a gap, the entries after the
 // gap are provable all the same, and Backfill closes the gap from peers. All methods are safe for concurrent use.
 //
-// Tables, with big-endian numbers:
+// New entries are records, until Seal moves them to a segment. Of a segment, the records keep only the rounds and the
+// hashes from its root upwards. Tables, with big-endian numbers:
 //
 //	logstore/v1/entry/INDEX  the entry
 //	logstore/v1/hash/INDEX   the hash at a tlog storage index
 //	logstore/v1/round/ROUND  the index of the round's round_open entry, in CBOR
 //	logstore/v1/ranges/      the ranges of stored entries, in CBOR
+//	logstore/v1/sealed/      those of them that are in segments
 package logstore
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -31,6 +36,7 @@ const (
 	hashTable   = "logstore/v1/hash"
 	roundTable  = "logstore/v1/round"
 	rangesTable = "logstore/v1/ranges"
+	sealedTable = "logstore/v1/sealed"
 )
 
 var (
@@ -43,18 +49,30 @@ var (
 // Log is the audit log of one validator.
 type Log struct {
 	store store.Store
+	// segmentMutex serializes all changes except Append, which the event loop calls. It is locked before writeMutex.
+	segmentMutex sync.Mutex
 	// writeMutex keeps the stored ranges in the order of the batches that change them.
-	writeMutex sync.Mutex
-	ranges     atomic.Pointer[rangeSet]
+	writeMutex                   sync.Mutex
+	ranges, sealed, unregistered atomic.Pointer[rangeSet]
+	// pending holds the fetched beginning of the segment at the first gap.
+	pending atomic.Pointer[fetchedRun]
+	// damagedSegment holds the start of a segment in which a read has failed.
+	damagedSegment atomic.Pointer[int64]
 }
 
-// New returns the log in records. It reads one record.
+// New returns the log in records. It reads two records.
 func New(records store.Store) *Log {
 	log := &Log{store: records}
 	ranges, _ := readRecord[rangeSet](records, store.NewKey(rangesTable))
 	log.ranges.Store(&ranges)
+	sealed, _ := readRecord[rangeSet](records, store.NewKey(sealedTable))
+	log.sealed.Store(&sealed)
 	return log
 }
+
+func newEntryKey(index int64) []byte { return store.NewKey(entryTable, uint64(index)) }
+
+func newHashKey(hashIndex int64) []byte { return store.NewKey(hashTable, uint64(hashIndex)) }
 
 func readRecord[T any](records store.Store, key []byte) (value T, isFound bool) {
 	data, isFound := records.Get(key)
@@ -73,39 +91,39 @@ func (log *Log) Append(frontier auditlog.Frontier, entries [][]byte) {
 	if len(entries) == 0 {
 		return
 	}
-	start := frontier.Size
-	batch := new(store.Batch)
-	// The frontier holds every hash that a proof of a later entry needs from a gap before it.
-	for position, hashIndex := range auditlog.ListFrontierIndexes(start) {
-		batch.Set(store.NewKey(hashTable, uint64(hashIndex)), bytes.Clone(frontier.Hashes[position][:]))
-	}
-	for _, entry := range entries {
-		index := frontier.Size
-		batch.Set(store.NewKey(entryTable, uint64(index)), entry)
-		for level, hash := range frontier.AppendAndListHashes(entry) {
-			batch.Set(store.NewKey(hashTable, uint64(tlog.StoredHashIndex(level, index>>level))), hash[:])
-		}
-		if round, isOpening := parseRoundOpen(entry); isOpening {
-			batch.Set(store.NewKey(roundTable, round), wire.Encode(index))
-		}
-	}
+	batch := newEntryBatch(frontier, entries)
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
-	ranges := log.ranges.Load().add(start, frontier.Size)
+	log.writeRanges(batch, log.ranges.Load().add(frontier.Size, frontier.Size+int64(len(entries))))
+}
+
+// writeRanges writes batch together with ranges. The caller holds writeMutex.
+func (log *Log) writeRanges(batch *store.Batch, ranges rangeSet) {
 	log.store.Write(batch.Set(store.NewKey(rangesTable), wire.Encode(ranges)))
 	log.ranges.Store(&ranges)
 }
 
-// parseRoundOpen returns the round that entry opens. The search for the type avoids parsing most entries.
-func parseRoundOpen(entry []byte) (round uint64, isOpening bool) {
-	if !bytes.Contains(entry, []byte(auditlog.TypeRoundOpen)) {
-		return 0, false
+func newEntryBatch(frontier auditlog.Frontier, entries [][]byte) *store.Batch {
+	batch := new(store.Batch)
+	addFrontier(batch, frontier)
+	for _, entry := range entries {
+		index := frontier.Size
+		batch.Set(newEntryKey(index), entry)
+		for level, hash := range frontier.AppendAndListHashes(entry) {
+			batch.Set(newHashKey(tlog.StoredHashIndex(level, index>>level)), hash[:])
+		}
+		if round, isOpening := auditlog.ParseOpenedRound(entry); isOpening {
+			batch.Set(store.NewKey(roundTable, round), wire.Encode(index))
+		}
 	}
-	header, err := auditlog.ParseEntry[auditlog.Header](entry, auditlog.TypeRoundOpen)
-	if err != nil {
-		return 0, false
+	return batch
+}
+
+// addFrontier stores every hash that a proof of an entry after frontier needs from a gap before it.
+func addFrontier(batch *store.Batch, frontier auditlog.Frontier) {
+	for position, hashIndex := range auditlog.ListFrontierIndexes(frontier.Size) {
+		batch.Set(newHashKey(hashIndex), bytes.Clone(frontier.Hashes[position][:]))
 	}
-	return header.Round, true
 }
 
 // GetCompleteSize returns the number of entries before the first gap.
@@ -113,24 +131,35 @@ func (log *Log) GetCompleteSize() int64 { return log.ranges.Load().findEnd(0) }
 
 // ReadEntries returns the entries in [start, end) up to the first that is absent.
 func (log *Log) ReadEntries(start, end int64) [][]byte {
-	return log.readWhile(start, end, func(int, []byte) bool { return true })
+	return log.readWhile(start, end, func([]byte) bool { return true })
 }
 
 // readWhile is ReadEntries that also stops before the first entry that isIncluded refuses.
-func (log *Log) readWhile(start, end int64, isIncluded func(position int, entry []byte) bool) [][]byte {
-	if end = min(end, log.ranges.Load().findEnd(start)); start >= end {
-		return nil
-	}
-	var entries [][]byte
-	getKey := func(index int64) []byte { return store.NewKey(entryTable, uint64(index)) }
-	log.store.Scan(getKey(start), getKey(end), func(key, entry []byte) bool {
-		// After a lost record, each later entry would otherwise be returned under a wrong index.
-		if !bytes.Equal(key, getKey(start+int64(len(entries)))) || !isIncluded(len(entries), entry) {
+func (log *Log) readWhile(start, end int64, isIncluded func(entry []byte) bool) (entries [][]byte) {
+	end = min(end, log.ranges.Load().findEnd(start))
+	index := start
+	addEntry := func(entry []byte) bool {
+		if index >= end || !isIncluded(entry) {
+			end = index
 			return false
 		}
 		entries = append(entries, entry)
+		index++
 		return true
-	})
+	}
+	for previous := int64(-1); previous < index && index < end; {
+		previous = index
+		// The records come first, because Seal may delete them at any time.
+		log.store.Scan(newEntryKey(index), newEntryKey(end), func(key, entry []byte) bool {
+			// After a lost record, each later entry would otherwise be returned under a wrong index.
+			return bytes.Equal(key, newEntryKey(index)) && addEntry(entry)
+		})
+		if index < end && log.IsSealed(index) {
+			for _, entry := range log.readSealedEntries(index) {
+				addEntry(entry)
+			}
+		}
+	}
 	return entries
 }
 
@@ -141,9 +170,9 @@ func (log *Log) ListRound(round uint64) (start int64, entries [][]byte) {
 	if !isFound {
 		return 0, nil
 	}
-	return start, log.readWhile(start, math.MaxInt64, func(_ int, entry []byte) bool {
+	return start, log.readWhile(start, math.MaxInt64, func(entry []byte) bool {
 		// A round opens a second time after an upgrade, and the table may name either entry.
-		opened, isOpening := parseRoundOpen(entry)
+		opened, isOpening := auditlog.ParseOpenedRound(entry)
 		return !isOpening || opened == round
 	})
 }
@@ -158,9 +187,13 @@ func (log *Log) Prove(index int64, checkpoint string) (*auditlog.Proof, error) {
 	if index < 0 || index >= head.Size {
 		return nil, fmt.Errorf("entry index is %d, expected 0 to %d under the checkpoint", index, head.Size-1)
 	}
-	entry, isFound := log.store.Get(store.NewKey(entryTable, uint64(index)))
+	entry, isFound := log.store.Get(newEntryKey(index))
 	if !isFound {
-		return nil, fmt.Errorf("entry %d: %w", index, ErrAbsent)
+		entries := log.ReadEntries(index, index+1)
+		if len(entries) == 0 {
+			return nil, fmt.Errorf("entry %d: %w", index, ErrAbsent)
+		}
+		entry = entries[0]
 	}
 	path, err := tlog.ProveRecord(head.Size, index, tlog.HashReaderFunc(log.readHashes))
 	if err != nil {
@@ -175,13 +208,31 @@ func (log *Log) Prove(index int64, checkpoint string) (*auditlog.Proof, error) {
 
 func (log *Log) readHashes(indexes []int64) ([]tlog.Hash, error) {
 	hashes := make([]tlog.Hash, len(indexes))
+	// sealedIndexes holds the indexes to read from each segment, by its start.
+	sealedIndexes := map[int64][]int64{}
 	for position, index := range indexes {
-		data, isFound := log.store.Get(store.NewKey(hashTable, uint64(index)))
-		if !isFound {
+		if data, isFound := log.store.Get(newHashKey(index)); isFound {
+			err := wire.CopyExact(hashes[position][:], data)
+			if err != nil {
+				return nil, fmt.Errorf("%w: hash %d: %w", ErrCorrupt, index, err)
+			}
+			continue
+		}
+		start := segment.FindCompletingEntry(index) / segment.EntryCount * segment.EntryCount
+		if !log.IsSealed(start) || index >= getRootIndex(start) {
 			return nil, fmt.Errorf("hash %d: %w", index, ErrAbsent)
 		}
-		if err := wire.CopyExact(hashes[position][:], data); err != nil {
-			return nil, fmt.Errorf("%w: hash %d: %w", ErrCorrupt, index, err)
+		sealedIndexes[start] = append(sealedIndexes[start], index)
+	}
+	for _, start := range slices.Sorted(maps.Keys(sealedIndexes)) {
+		sealedHashes, err := log.readSealedHashes(start, sealedIndexes[start])
+		if err != nil {
+			return nil, err
+		}
+		for position, index := range indexes {
+			if sealedPosition := slices.Index(sealedIndexes[start], index); sealedPosition >= 0 {
+				hashes[position] = sealedHashes[sealedPosition]
+			}
 		}
 	}
 	return hashes, nil

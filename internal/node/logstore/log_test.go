@@ -29,7 +29,7 @@ type history struct {
 func newHistory(size, paddingBytes int) history {
 	made := history{frontiers: []auditlog.Frontier{{}}}
 	for index := range size {
-		// The name has the text by which parseRoundOpen selects the entries to parse.
+		// The name has the text by which ParseOpenedRound selects the entries to parse.
 		entry := auditlog.Contribution{
 			Workstation: auditlog.TypeRoundOpen + strings.Repeat("x", paddingBytes), SampleCount: uint32(index),
 		}
@@ -99,8 +99,8 @@ func TestAnyPatternOfGapsIsProvableAndBackfilled(t *testing.T) {
 				break
 			}
 			treeSize := rapid.IntRange(start+1, size).Draw(t, "treeSize")
-			segment, err := peer.ReadSegment(int64(start), int64(treeSize))
-			if err := errors.Join(err, log.Backfill(segment, all.getHead(treeSize))); err != nil {
+			excerpt, err := peer.ReadExcerpt(int64(start), int64(treeSize))
+			if err := errors.Join(err, log.Backfill(excerpt, all.getHead(treeSize))); err != nil {
 				t.Fatal(err)
 			}
 			copy(isStored[start:treeSize], slices.Repeat([]bool{true}, treeSize-start))
@@ -113,35 +113,35 @@ func TestAnyPatternOfGapsIsProvableAndBackfilled(t *testing.T) {
 	})
 }
 
-func TestBackfillRefusesFalseSegments(t *testing.T) {
+func TestBackfillRefusesFalseExcerpts(t *testing.T) {
 	const size = 60
 	all := newHistory(size, 60_000)
 	peer := all.appendRange(New(memorystore.New()), 0, size)
-	for name, falsify := range map[string]func(*Segment){
-		"changed entry":   func(segment *Segment) { segment.Entries[3] = []byte("{}") },
-		"omitted entry":   func(segment *Segment) { segment.Entries = segment.Entries[1:] },
-		"too many":        func(segment *Segment) { segment.Entries = slices.Repeat(segment.Entries, 3) },
-		"no entries":      func(segment *Segment) { segment.Entries = nil },
-		"no proof":        func(segment *Segment) { segment.Proof = nil },
-		"earlier start":   func(segment *Segment) { segment.Start-- },
-		"start after gap": func(segment *Segment) { segment.Start++ },
-		"negative start":  func(segment *Segment) { segment.Start = -1 },
+	for name, falsify := range map[string]func(*Excerpt){
+		"changed entry":   func(excerpt *Excerpt) { excerpt.Entries[3] = []byte("{}") },
+		"omitted entry":   func(excerpt *Excerpt) { excerpt.Entries = excerpt.Entries[1:] },
+		"too many":        func(excerpt *Excerpt) { excerpt.Entries = slices.Repeat(excerpt.Entries, 3) },
+		"no entries":      func(excerpt *Excerpt) { excerpt.Entries = nil },
+		"no proof":        func(excerpt *Excerpt) { excerpt.Proof = nil },
+		"earlier start":   func(excerpt *Excerpt) { excerpt.Start-- },
+		"start after gap": func(excerpt *Excerpt) { excerpt.Start++ },
+		"negative start":  func(excerpt *Excerpt) { excerpt.Start = -1 },
 	} {
 		log := all.appendRange(New(memorystore.New()), 0, 3)
-		segment, err := peer.ReadSegment(3, size)
-		if err != nil || len(segment.Entries) != 35 {
-			t.Fatalf("ReadSegment failed with %v or does not have the 35 entries that reach 2 MiB", err)
+		excerpt, err := peer.ReadExcerpt(3, size)
+		if err != nil || len(excerpt.Entries) != 35 {
+			t.Fatalf("ReadExcerpt failed with %v or does not have the 35 entries that reach 2 MiB", err)
 		}
-		falsify(segment)
-		if err := log.Backfill(segment, all.getHead(size)); !errors.Is(err, ErrInvalidSegment) ||
+		falsify(excerpt)
+		if err := log.Backfill(excerpt, all.getHead(size)); !errors.Is(err, ErrInvalidExcerpt) ||
 			log.GetCompleteSize() != 3 {
-			t.Errorf("%s: error is %v and complete size %d, expected ErrInvalidSegment and 3",
+			t.Errorf("%s: error is %v and complete size %d, expected ErrInvalidExcerpt and 3",
 				name, err, log.GetCompleteSize())
 		}
 	}
 	for _, request := range [][2]int64{{-1, 5}, {5, 5}, {0, size + 1}, {size, size + 1}, {0, math.MaxInt64}} {
-		if _, err := peer.ReadSegment(request[0], request[1]); err == nil {
-			t.Errorf("ReadSegment(%d, %d) succeeded", request[0], request[1])
+		if _, err := peer.ReadExcerpt(request[0], request[1]); err == nil {
+			t.Errorf("ReadExcerpt(%d, %d) succeeded", request[0], request[1])
 		}
 	}
 }
@@ -157,8 +157,8 @@ func TestBackfillDuringAppend(t *testing.T) {
 		}
 	})
 	for index := range joinSize {
-		segment, err := peer.ReadSegment(int64(index), int64(index+1))
-		if err := errors.Join(err, log.Backfill(segment, all.getHead(index+1))); err != nil {
+		excerpt, err := peer.ReadExcerpt(int64(index), int64(index+1))
+		if err := errors.Join(err, log.Backfill(excerpt, all.getHead(index+1))); err != nil {
 			t.Error(err)
 		}
 	}

@@ -1,6 +1,9 @@
 package logstore
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // indexRange is the entries in [Start, End).
 type indexRange struct {
@@ -37,15 +40,25 @@ func (ranges rangeSet) findEnd(start int64) int64 {
 	return start
 }
 
-// remove returns ranges without index.
-func (ranges rangeSet) remove(index int64) rangeSet {
+// findStart returns the first stored index from start on, or math.MaxInt64.
+func (ranges rangeSet) findStart(start int64) int64 {
+	for _, existing := range ranges {
+		if start < existing.End {
+			return max(start, existing.Start)
+		}
+	}
+	return math.MaxInt64
+}
+
+// remove returns ranges without [start, end).
+func (ranges rangeSet) remove(start, end int64) rangeSet {
 	var remaining rangeSet
 	for _, existing := range ranges {
-		if existing.Start < index {
-			remaining = append(remaining, indexRange{Start: existing.Start, End: min(existing.End, index)})
+		if existing.Start < start {
+			remaining = append(remaining, indexRange{Start: existing.Start, End: min(existing.End, start)})
 		}
-		if existing.End > index+1 {
-			remaining = append(remaining, indexRange{Start: max(existing.Start, index+1), End: existing.End})
+		if existing.End > end {
+			remaining = append(remaining, indexRange{Start: max(existing.Start, end), End: existing.End})
 		}
 	}
 	return remaining

@@ -10,7 +10,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/store"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // GetSize returns the index after the last stored entry.
@@ -32,19 +31,19 @@ func (log *Log) CountMissing() (missingCount int64) {
 	return missingCount
 }
 
-// FindDamaged returns the indexes in [start, end) that are in no gap, but whose entry, hashes or round index are
-// absent or inconsistent. If no index of a log is damaged, its stored hashes are those of its entries.
+// FindDamaged returns the indexes in [start, end) that are in no gap or segment, but whose entry, hashes or round
+// index are absent or inconsistent. Without any, the hashes in the records are those of their entries.
 func (log *Log) FindDamaged(start, end int64) (damaged []int64) {
 	ranges := *log.ranges.Load()
 	entries := log.readTable(entryTable, start, end)
 	hashes := log.readTable(hashTable, tlog.StoredHashIndex(0, start), tlog.StoredHashIndex(0, end))
 	for _, hashIndex := range auditlog.ListFrontierIndexes(start) {
-		hashes[hashIndex], _ = log.store.Get(store.NewKey(hashTable, uint64(hashIndex)))
+		hashes[hashIndex], _ = log.store.Get(newHashKey(hashIndex))
 	}
 	for index := start; index < end; index++ {
 		entry, isFound := entries[index]
 		isIntact := isFound && hasConsistentHashes(index, entry, hashes) && log.hasRoundIndex(index, entry)
-		if !isIntact && ranges.findEnd(index) > index {
+		if !isIntact && ranges.findEnd(index) > index && !log.IsSealed(index) {
 			damaged = append(damaged, index)
 		}
 	}
@@ -77,7 +76,7 @@ func hasConsistentHashes(index int64, entry []byte, hashes map[int64][]byte) boo
 }
 
 func (log *Log) hasRoundIndex(index int64, entry []byte) bool {
-	round, isOpening := parseRoundOpen(entry)
+	round, isOpening := auditlog.ParseOpenedRound(entry)
 	if !isOpening {
 		return true
 	}
@@ -87,6 +86,12 @@ func (log *Log) hasRoundIndex(index int64, entry []byte) bool {
 
 // DiscardDamaged turns the damaged entries in [start, end) into gaps, which Backfill closes, and returns their count.
 func (log *Log) DiscardDamaged(start, end int64) int {
+	log.segmentMutex.Lock()
+	defer log.segmentMutex.Unlock()
+	return log.discardDamaged(start, end)
+}
+
+func (log *Log) discardDamaged(start, end int64) int {
 	damaged := log.FindDamaged(start, end)
 	if len(damaged) == 0 {
 		return 0
@@ -95,10 +100,9 @@ func (log *Log) DiscardDamaged(start, end int64) int {
 	defer log.writeMutex.Unlock()
 	ranges := *log.ranges.Load()
 	for _, index := range damaged {
-		ranges = ranges.remove(index)
+		ranges = ranges.remove(index, index+1)
 	}
-	log.store.Write(new(store.Batch).Set(store.NewKey(rangesTable), wire.Encode(ranges)))
-	log.ranges.Store(&ranges)
+	log.writeRanges(new(store.Batch), ranges)
 	return len(damaged)
 }
 

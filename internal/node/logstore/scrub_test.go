@@ -42,8 +42,8 @@ func TestEachDamagedRecordIsFoundAndRefilled(t *testing.T) {
 				t.Fatalf("damage to record %q is not found", key)
 			}
 			log := New(records)
-			segment, err := peer.ReadSegment(log.GetCompleteSize(), size)
-			err = errors.Join(err, log.Backfill(segment, all.getHead(size)), log.VerifyRoot(all.getHead(size)))
+			excerpt, err := peer.ReadExcerpt(log.GetCompleteSize(), size)
+			err = errors.Join(err, log.Backfill(excerpt, all.getHead(size)), log.VerifyRoot(all.getHead(size)))
 			if actual, _ := records.Get(key); err != nil || !bytes.Equal(actual, value) || log.CountMissing() > 0 {
 				t.Fatalf("record %q is not refilled: %v", key, err)
 			}

@@ -62,7 +62,7 @@ var purePackages = regexp.MustCompile(
 	`^(bytes|cmp|errors|iter|maps|math|math/big|math/bits|regexp|slices|sort|strconv|strings|unicode(/.*)?|` +
 		`encoding(/.*)?|container/.*|hash/crc32|reflect|unsafe|weak|sync/atomic|simd/archsimd|` +
 		`crypto/(aes|cipher|ecdh|hpke|sha256|sha3|sha512|subtle)|` +
-		`github.com/(fxamacker/cbor/v2|` +
+		`github.com/(fxamacker/cbor/v2|klauspost/compress/zstd|` +
 		`oasisprotocol/curve25519-voi/(primitives/ed25519(/extra/cache)?|curve(/scalar)?)|x448/float16)|` +
 		`filippo.io/edwards25519(/field)?|` +
 		`golang.org/x/mod/sumdb/(note|tlog)|lukechampine.com/blake3)$`)

@@ -24,6 +24,8 @@ type Store struct {
 	blobs            map[string][]byte
 	// deletedBlobs holds the blobs deleted since the last WriteBlob. A crash restores them.
 	deletedBlobs map[string][]byte
+	// segments and deletedSegments are like blobs and deletedBlobs.
+	segments, deletedSegments map[string][]byte
 }
 
 // New returns an empty store.
@@ -32,6 +34,7 @@ func New() *Store {
 	records := btreemap.New[string, []byte](treeDegree, strings.Compare)
 	return &Store{
 		current: records, durable: records.Clone(), blobs: map[string][]byte{}, deletedBlobs: map[string][]byte{},
+		segments: map[string][]byte{}, deletedSegments: map[string][]byte{},
 	}
 }
 
@@ -133,6 +136,8 @@ func (memory *Store) CrashKeeping(keptBatchCount int) {
 		applyOperations(memory.durable, operations)
 	}
 	memory.current, memory.unsyncedBatches = memory.durable.Clone(), nil
+	maps.Copy(memory.segments, memory.deletedSegments)
+	clear(memory.deletedSegments)
 	maps.Copy(memory.blobs, memory.deletedBlobs)
 	clear(memory.deletedBlobs)
 }
@@ -154,6 +159,8 @@ func (memory *Store) Clone() *Store {
 		unsyncedBatches: slices.Clone(memory.unsyncedBatches),
 		blobs:           maps.Clone(memory.blobs),
 		deletedBlobs:    maps.Clone(memory.deletedBlobs),
+		segments:        maps.Clone(memory.segments),
+		deletedSegments: maps.Clone(memory.deletedSegments),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/artifact"
@@ -30,13 +31,18 @@ type Report struct {
 	DamagedEntryCount int
 	// DamagedStepStarts holds the first index of each run of StepEntryCount entries with a damaged one.
 	DamagedStepStarts []int64
+	// DamagedSegmentStarts holds the first index of each segment that is absent or is known to be damaged.
+	DamagedSegmentStarts []int64
+	// UnreadSegmentCount counts the segments that exist, but were not read.
+	UnreadSegmentCount int
 	// DamagedBlobs names the blobs that fail their checksums.
 	DamagedBlobs []string
 	// MissingArtifacts lists the retained models and aggregates that have no intact blob.
 	MissingArtifacts []wire.Digest
 }
 
-// Check reads all records and blobs of view. It calls yield after each step, and stops at its first error.
+// Check reads all records and blobs of view, and the latest segment. Of the other segments it checks only that they
+// exist, so that its time does not grow with the log. It calls yield after each step, and stops at its first error.
 // Records that cannot be repaired in place give store.ErrCorrupt or store.ErrRolledBack.
 func Check(view *store.View, yield func() error) (_ *Report, err error) {
 	defer store.RecoverFailure(&err)
@@ -90,7 +96,11 @@ func (report *Report) checkLog(view *store.View, yield func() error) error {
 	log := logstore.New(view)
 	report.LogSize = log.GetSize()
 	report.MissingEntryCount = log.CountMissing()
+	report.checkSegments(log, view.ListSegments())
 	for start := int64(0); start < report.LogSize; start += StepEntryCount {
+		if log.IsSealed(start) {
+			continue
+		}
 		if damaged := log.FindDamaged(start, start+StepEntryCount); len(damaged) > 0 {
 			report.DamagedEntryCount += len(damaged)
 			report.DamagedStepStarts = append(report.DamagedStepStarts, start)
@@ -109,6 +119,20 @@ func (report *Report) checkLog(view *store.View, yield func() error) error {
 		return err
 	}
 	return log.VerifyRoot(head)
+}
+
+func (report *Report) checkSegments(log *logstore.Log, fileNames []string) {
+	starts := log.ListSegments()
+	for position, start := range starts {
+		_, isPresent := slices.BinarySearch(fileNames, segment.FormatName(start))
+		switch {
+		case isPresent && position < len(starts)-1:
+			report.UnreadSegmentCount++
+		case log.VerifySegment(start) != nil:
+			report.DamagedEntryCount += segment.EntryCount
+			report.DamagedSegmentStarts = append(report.DamagedSegmentStarts, start)
+		}
+	}
 }
 
 func (report *Report) checkBlobs(view *store.View, yield func() error) error {

@@ -1,0 +1,136 @@
+package operator
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tavora.example/fedledger/internal/auditlog/segment"
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/store"
+)
+
+// loadSegmentList finds the segments in the archive, or beside it.
+func (archive *backupArchive) loadSegmentList() error {
+	archive.segments = map[string]io.ReaderAt{}
+	for _, file := range archive.File {
+		if name, isSegment := strings.CutPrefix(file.Name, segmentPrefix); isSegment && file.Method == zip.Store {
+			offset, err := file.DataOffset()
+			if err != nil {
+				return err
+			}
+			archive.segments[name] = io.NewSectionReader(archive.plaintext, offset, int64(file.CompressedSize64))
+		}
+	}
+	list, err := fs.ReadFile(archive, segmentListName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var copyNames map[string]string
+	err = json.Unmarshal(list, &copyNames)
+	for name, copyName := range copyNames {
+		if _, isValid := segment.ParseName(name); !isValid || !filepath.IsLocal(copyName) {
+			return fmt.Errorf("%s maps %q to %q, expected names of segments", segmentListName, name, copyName)
+		}
+		path := filepath.Join(filepath.Dir(archive.file.Name()), store.SegmentDirectoryName, copyName)
+		archive.segments[name] = segmentCopy{archive, path}
+	}
+	return err
+}
+
+// segmentCopy reads a segment of an incremental backup without holding a descriptor.
+type segmentCopy struct {
+	archive *backupArchive
+	path    string
+}
+
+// ReadAt implements io.ReaderAt.
+func (source segmentCopy) ReadAt(buffer []byte, offset int64) (int, error) {
+	file, err := os.Open(source.path)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }()
+	plaintext, err := source.archive.keyring.Decrypt(file)
+	if err != nil {
+		return 0, err
+	}
+	return plaintext.ReadAt(buffer, offset)
+}
+
+// restoreSegments omits and counts the segments that are absent or damaged. Peers can supply those, so they must not
+// keep the key and the rest of the ledger from being restored.
+func (archive *backupArchive) restoreSegments(directory, dataDirectory string) (lostCount int, err error) {
+	for _, name := range slices.Sorted(maps.Keys(archive.segments)) {
+		start, _ := segment.ParseName(name)
+		content, err := segment.ReadFile(archive.segments[name], start)
+		if errors.Is(err, fs.ErrPermission) {
+			return 0, err
+		} else if err != nil {
+			lostCount++
+			continue
+		}
+		path := filepath.Join(dataDirectory, store.SegmentDirectoryName, segment.FormatName(start))
+		err = durable.CreateSubdirectory(directory, filepath.Dir(path), 0o700)
+		if err == nil {
+			err = durable.ReplaceFile(path, content, 0o600)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return lostCount, nil
+}
+
+// openView extracts the records into a new subdirectory of parentDirectory, which closeView deletes. The view has no
+// blobs, and reads the segments from the backup.
+func (archive *backupArchive) openView(parentDirectory string) (view *store.View, closeView func(), err error) {
+	dataDirectory, err := os.MkdirTemp(parentDirectory, ".fedledger-records-*")
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, file := range archive.File {
+		name, isData := strings.CutPrefix(file.Name, dataPrefix)
+		if err == nil && isData && !store.IsBlobFile(name) && !strings.HasPrefix(file.Name, segmentPrefix) {
+			err = extractFile(archive.Reader, file.Name, dataDirectory, filepath.Join(dataDirectory, name))
+		}
+	}
+	if err == nil {
+		view, err = store.OpenView(dataDirectory)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(dataDirectory))
+	}
+	view.Store = backupStore{view.Store, archive.segments}
+	return view, func() {
+		view.Close()
+		_ = os.RemoveAll(dataDirectory)
+	}, nil
+}
+
+// backupStore is a Store for reading whose segments are those of a backup.
+type backupStore struct {
+	store.Store
+	segments map[string]io.ReaderAt
+}
+
+// ListSegments implements store.Store.
+func (backup backupStore) ListSegments() []string { return slices.Sorted(maps.Keys(backup.segments)) }
+
+// ReadSegment implements store.Store.
+func (backup backupStore) ReadSegment(name string, buffer []byte, offset int64) (byteCount int) {
+	if file := backup.segments[name]; file != nil {
+		byteCount, _ = file.ReadAt(buffer, offset) // The caller takes a short read as damage.
+	}
+	return byteCount
+}

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+)
+
+// SegmentDirectoryName is the subdirectory of a store that holds the segments of the log. It is apart from the
+// records, so that Quarantine keeps them, and apart from the blobs, which a View holds open.
+const SegmentDirectoryName = "segments"
+
+func (disk *Disk) getSegmentPath(name string) string {
+	return disk.segmentFiles.PathJoin(disk.segmentDirectory, name)
+}
+
+// WriteSegment implements Store.
+func (disk *Disk) WriteSegment(name string, content []byte) {
+	disk.requireHealthy()
+	// A killed process may have created the directory without syncing its parent.
+	err := errors.Join(disk.files.MkdirAll(disk.segmentDirectory, 0o700), disk.syncDirectory(disk.directory))
+	disk.requireSuccess("create "+disk.segmentDirectory, err)
+	disk.requireSuccess("write segment "+name, disk.replaceFile(disk.getSegmentPath(name), content))
+}
+
+// ReadSegment implements Store.
+func (disk *Disk) ReadSegment(name string, buffer []byte, offset int64) (byteCount int) {
+	file, err := disk.segmentFiles.Open(disk.getSegmentPath(name))
+	if err == nil {
+		byteCount, err = file.ReadAt(buffer, offset)
+		_ = file.Close() // It was only read.
+	}
+	// An unreadable sector is damage that a new file repairs. As a Failure it would stop each restart at the scrub.
+	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+		disk.requireSuccess("read segment "+name, ignoreAbsence(err))
+	}
+	return byteCount
+}
+
+// ListSegments implements Store.
+func (disk *Disk) ListSegments() []string {
+	names, err := disk.segmentFiles.List(disk.segmentDirectory)
+	disk.requireSuccess("list segments", ignoreAbsence(err))
+	slices.Sort(names)
+	return names
+}
+
+// DeleteSegment implements Store.
+func (disk *Disk) DeleteSegment(name string) {
+	disk.requireHealthy()
+	disk.requireSuccess("delete segment "+name, ignoreAbsence(disk.files.Remove(disk.getSegmentPath(name))))
+}
