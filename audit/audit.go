@@ -2,12 +2,13 @@
 // that the genesis file or the copy proves.
 //
 // Sync fills a directory from the validators. Verify, ComputeStatement and ProveCredit need no network and no key.
-// Each of them checks the whole directory, on all cores and in memory that does not grow with the log.
+// Verify checks the whole directory, on all cores. The state at the end of each verified segment is kept in the user's
+// cache directory, so the other operations check only what is new, and read only what they need of the rest.
 //
 //	checkpoint     a signed note by a quorum of validators
-//	entries.jsonl  exactly the entries that it covers, one a line
+//	segments/      the entries that it covers, compressed in files of 65,536, with the index segments.jsonl
+//	entries.jsonl  the remaining ones, one a line
 //	epochs.jsonl   for each change of validators, the previous quorum's proof of it; absent until the first change
-//	segments/      older entries that Compress has moved out of entries.jsonl, with the index segments.jsonl
 //
 // SubmitCheckpoint and Genesis.RequireWitnesses expose a rewrite of the log even by a quorum of validators.
 package audit

@@ -14,7 +14,16 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
-func TestMain(m *testing.M) { clitest.RunMain(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv(clitest.CommandVariable) != "" {
+		clitest.RunMain(m)
+	}
+	// Parallel tests cannot set their own cache directory.
+	cacheDirectory := requireValue(os.MkdirTemp("", "audit-cache-*"))
+	defer func() { _ = os.RemoveAll(cacheDirectory) }()
+	_ = os.Setenv("XDG_CACHE_HOME", cacheDirectory)
+	m.Run()
+}
 
 func requireValue[T any](value T, err error) T {
 	if err != nil {

@@ -1,26 +1,22 @@
 package audit
 
 import (
-	"bufio"
-	"compress/gzip"
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
-	"strings"
-
-	"golang.org/x/mod/sumdb/tlog"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/durable"
 )
 
-// Compress moves the entries of entries.jsonl to a gzip file in the subdirectory segments, after it has checked them
-// against the checkpoint. It returns the paths of the new files. An interruption at any point leaves a valid directory.
-//
-// Sync, Compress and SubmitCheckpoint also work while segments are archived elsewhere. The other operations read all.
+// Compress moves each whole segment's entries from entries.jsonl to a file in the subdirectory segments, as Sync does.
+// It returns the paths of the new files. An interruption at any point leaves a valid directory.
 func Compress(ctx context.Context, genesis *Genesis, directory string) (paths []string, err error) {
 	local, err := openDirectory(genesis, directory, durable.ExclusiveLock)
 	if err != nil {
@@ -30,73 +26,111 @@ func Compress(ctx context.Context, genesis *Genesis, directory string) (paths []
 	if err := local.requireCheckpoint(); err != nil {
 		return nil, err
 	}
-	if err := local.sealEntries(ctx); err != nil {
+	return local.sealEntries(ctx)
+}
+
+// sealEntries is the last use of directory. Readers ignore the new segments and the remainder until the index names
+// them, which it does only once the entries have given the checkpoint's root.
+func (directory *logDirectory) sealEntries(ctx context.Context) (paths []string, err error) {
+	if directory.head.Size < segment.ComputeEnd(directory.getSegmentedSize()) {
+		return nil, nil
+	}
+	writer, err := directory.writeSegments(ctx)
+	if err != nil {
 		return nil, err
 	}
-	for _, sealed := range local.segments {
-		if path := local.getPath(sealed.name); !strings.HasSuffix(path, compressedSuffix) {
-			if err := compressFile(ctx, path); err != nil {
-				return nil, err
-			}
-			paths = append(paths, path+compressedSuffix)
-		}
+	remainderName := formatRemainderName(writer.frontier.Size)
+	err = writer.writeRemainderAndIndex(remainderName)
+	if err != nil {
+		return nil, err
 	}
-	return paths, nil
+	return writer.paths, durable.RenameFile(directory.getPath(remainderName), directory.getPath(entriesFileName))
 }
 
-// sealEntries turns entries.jsonl into a segment by one atomic rename, and then indexes all segments.
-func (directory *logDirectory) sealEntries(ctx context.Context) error {
-	records := directory.segmentRecords
-	start := directory.getSegmentedSize()
-	var ends []int64
-	for _, unindexed := range directory.segments[len(records):] {
-		ends = append(ends, unindexed.end)
+func (directory *logDirectory) writeSegments(ctx context.Context) (*segmentWriter, error) {
+	writer := &segmentWriter{directory: directory, records: slices.Clone(directory.segmentRecords)}
+	tree := newSampledTree(directory.findFrontier(directory.head.Size), nil)
+	reader, err := directory.openEntries(ctx, tree.Size, 0)
+	if err != nil {
+		return nil, err
 	}
-	if start < directory.head.Size {
-		ends = append(ends, directory.head.Size)
-	}
-	err := directory.scanTree(ctx, func(frontier *auditlog.Frontier, _ []tlog.Hash) {
-		if slices.Contains(ends, frontier.Size) {
-			records = append(records, segmentRecord(frontier.Clone()))
+	defer reader.close()
+	for _, unindexed := range directory.segments[len(writer.records):] {
+		err := tree.readEntries(reader, unindexed.end)
+		if err != nil {
+			return nil, err
 		}
+		writer.records = append(writer.records, segmentRecord(tree.Frontier))
+	}
+	writer.frontier = tree.Frontier
+	for reader.index < directory.head.Size {
+		entry, err := reader.readEntry()
+		if err == nil {
+			err = writer.appendEntry(entry)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	frontier := writer.frontier
+	for _, entry := range writer.remainder {
+		frontier.Append(entry)
+	}
+	return writer, cmp.Or(reader.checkEnd(&frontier), reader.requireCompleteSync())
+}
+
+// finishSealing completes a sealEntries that was interrupted after its index, and deletes any other's remainder.
+func (directory *logDirectory) finishSealing() (err error) {
+	names, _ := fs.Glob(os.DirFS(directory.path), remainderPrefix+"*") // The pattern is valid.
+	for _, name := range names {
+		if name == directory.entriesName {
+			err = errors.Join(err, durable.RenameFile(directory.getPath(name), directory.getPath(entriesFileName)))
+		} else {
+			err = errors.Join(err, durable.RemoveFile(directory.getPath(name)))
+		}
+	}
+	directory.entriesName = entriesFileName
+	return err
+}
+
+// segmentWriter writes consecutive entries to segments.
+type segmentWriter struct {
+	directory *logDirectory
+	records   []segmentRecord
+	paths     []string
+	// remainder holds the entries after frontier, which is at the end of the last segment.
+	frontier  auditlog.Frontier
+	remainder [][]byte
+}
+
+func (writer *segmentWriter) appendEntry(entry []byte) error {
+	writer.remainder = append(writer.remainder, bytes.Clone(entry))
+	start := writer.frontier.Size
+	if start+int64(len(writer.remainder)) < segment.ComputeEnd(start) {
+		return nil
+	}
+	content, end, err := segment.Encode(writer.frontier, func(tileStart, tileEnd int64) ([][]byte, error) {
+		return writer.remainder[tileStart-start : tileEnd-start], nil
 	})
 	if err != nil {
 		return err
 	}
-	if start < directory.head.Size {
-		err := durable.CreateSubdirectory(directory.path, directory.getPath(segmentDirectoryName), 0o755)
-		if err != nil {
-			return err
-		}
-		path := directory.getPath(formatSegmentName(start, directory.head.Size))
-		if err := durable.RenameFile(directory.getPath(entriesFileName), path); err != nil {
-			return err
-		}
-		directory.appendSegment(directory.head.Size)
-	}
-	return directory.writeFile(segmentIndexFileName, formatLines(records))
-}
-
-// compressFile replaces the file at path by its gzip file.
-func compressFile(ctx context.Context, path string) error {
-	// Readers ignore the gzip file while the plain one exists, so it may be the rest of an interrupted call.
-	if err := os.Remove(path + compressedSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	err := durable.CreateFile(path+compressedSuffix, 0o644, func(output io.Writer) error {
-		input, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		// Closing the input ends the copy.
-		defer context.AfterFunc(ctx, func() { _ = input.Close() })()
-		buffer := bufio.NewWriterSize(output, bufferSizeBytes)
-		compressor := gzip.NewWriter(buffer)
-		_, err = io.Copy(compressor, input)
-		return errors.Join(context.Cause(ctx), err, compressor.Close(), buffer.Flush(), input.Close())
-	})
+	path := writer.directory.getPath(formatSegmentName(start))
+	writer.frontier = end
+	writer.remainder = nil
+	writer.records = append(writer.records, segmentRecord(end))
+	writer.paths = append(writer.paths, path)
+	err = durable.CreateSubdirectory(writer.directory.path, filepath.Dir(path), 0o755)
 	if err != nil {
 		return err
 	}
-	return durable.RemoveFile(path)
+	return durable.ReplaceFile(path, content, 0o644)
+}
+
+func (writer *segmentWriter) writeRemainderAndIndex(remainderName string) error {
+	err := writer.directory.writeFile(remainderName, bytes.Join(append(writer.remainder, nil), []byte("\n")))
+	if err != nil || len(writer.records) == 0 {
+		return err
+	}
+	return writer.directory.writeFile(segmentIndexFileName, formatLines(writer.records))
 }

@@ -1,11 +1,8 @@
 package audit
 
 import (
-	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"os"
 	"path/filepath"
@@ -17,7 +14,7 @@ import (
 type Copy struct {
 	// Checkpoint is the signed note.
 	Checkpoint string
-	// EpochProofs and Entries hold the lines of epochs.jsonl and entries.jsonl, without line ends.
+	// EpochProofs and Entries hold the lines of epochs.jsonl and of the whole log, without line ends.
 	EpochProofs [][]byte
 	Entries     iter.Seq2[[]byte, error]
 }
@@ -30,16 +27,16 @@ func WriteCopy(directory string, content Copy) error {
 	if err := durable.CreateDirectory(directory, 0o755); err != nil {
 		return err
 	}
-	err := durable.CreateFile(filepath.Join(directory, entriesFileName), 0o644, func(file io.Writer) error {
-		writer := bufio.NewWriterSize(file, bufferSizeBytes)
-		for entry, err := range content.Entries {
-			_, _ = writer.Write(entry) // WriteByte repeats its error.
-			if err := errors.Join(err, writer.WriteByte('\n')); err != nil {
-				return err
-			}
+	writer := &segmentWriter{directory: &logDirectory{path: directory}}
+	for entry, err := range content.Entries {
+		if err == nil {
+			err = writer.appendEntry(entry)
 		}
-		return writer.Flush()
-	})
+		if err != nil {
+			return err
+		}
+	}
+	err := writer.writeRemainderAndIndex(entriesFileName)
 	if err == nil && len(content.EpochProofs) > 0 {
 		lines := append(bytes.Join(content.EpochProofs, []byte("\n")), '\n')
 		err = durable.ReplaceFile(filepath.Join(directory, epochsFileName), lines, 0o644)

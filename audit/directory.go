@@ -39,9 +39,11 @@ type logDirectory struct {
 	// trusted has followed epochs and those of the genesis file.
 	trusted   *auditlog.Verifier
 	hasMarker bool
-	// segmentRecords is parallel to segments, and shorter after an interrupted Compress.
-	segments       []segment
+	// segmentRecords is parallel to segments, and shorter after an interrupted Compress of format 2.
+	segments       []entryFile
 	segmentRecords []segmentRecord
+	// entriesName is entriesFileName, or the remainder that an interrupted sealEntries has not renamed.
+	entriesName string
 }
 
 // openDirectory takes a lock of lockMode, which close releases.
@@ -56,6 +58,9 @@ func openDirectory(genesis *Genesis, path string, lockMode durable.LockMode) (*l
 	err = directory.loadCheckpoint()
 	if err == nil {
 		err = directory.loadSegments()
+	}
+	if err == nil && lockMode == durable.ExclusiveLock {
+		err = directory.finishSealing()
 	}
 	if err != nil {
 		directory.close()

@@ -25,9 +25,16 @@ type syncer struct {
 	tailOffset int64
 }
 
-// scanEntries checks the local entries against the local checkpoint.
+// scanEntries checks the local entries against the local checkpoint, from the first segment that a reference ends in.
 func (syncer *syncer) scanEntries(ctx context.Context) error {
-	syncer.tree = newSampledTree(syncer.getArchivedFrontier(), syncer.references)
+	start := syncer.head.Size
+	for _, reference := range syncer.references {
+		if reference.head.Size > 0 {
+			start = min(start, reference.head.Size)
+		}
+	}
+	start = max(start, syncer.getArchivedFrontier().Size)
+	syncer.tree = newSampledTree(syncer.findFrontier(start), syncer.references)
 	reader, err := syncer.openEntries(ctx, syncer.tree.Size, 0)
 	if err != nil {
 		return err
@@ -150,4 +157,16 @@ func (syncer *syncer) commitCheckpoint(source *source, epochs []auditlog.Proof) 
 		return err
 	}
 	return durable.RemoveFile(syncer.getPath(markerFileName))
+}
+
+// sealCommittedEntries follows commitCheckpoint.
+func (syncer *syncer) sealCommittedEntries(ctx context.Context, source *source) error {
+	syncer.head = source.head
+	syncer.hasMarker = false
+	// Windows does not replace an open file.
+	err := syncer.file.Close()
+	if err == nil {
+		_, err = syncer.sealEntries(ctx)
+	}
+	return err
 }

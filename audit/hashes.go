@@ -8,54 +8,93 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/auditlog/segment"
+	"tavora.example/fedledger/internal/wire"
 )
 
-// scanTree checks the entries after the archived segments against the checkpoint. After each entry it passes visit the
-// tree so far, and the hashes that the entry completes.
-func (directory *logDirectory) scanTree(
-	ctx context.Context, visit func(frontier *auditlog.Frontier, completed []tlog.Hash),
-) error {
-	frontier := directory.getArchivedFrontier()
-	reader, err := directory.openEntries(ctx, frontier.Size, 0)
+// hashReader reads the tree's hashes from the files that complete them. They are unverified, so its user must check
+// each proof against the checkpoint.
+type hashReader struct {
+	ctx       context.Context
+	directory *logDirectory
+}
+
+// ReadHashes implements tlog.HashReader.
+func (source hashReader) ReadHashes(hashIndexes []int64) (hashes []tlog.Hash, err error) {
+	found := map[int64]tlog.Hash{}
+	// unread holds the other indexes, by the first entry of their file.
+	unread := map[int64][]int64{}
+	for _, hashIndex := range hashIndexes {
+		entryIndex := segment.FindCompletingEntry(hashIndex)
+		// The index of segments has all that a later entry's proof needs from an archived segment.
+		frontier := source.directory.findFrontier(entryIndex)
+		holder := source.directory.findEntryFile(entryIndex)
+		after := source.directory.findFrontier(holder.end)
+		if position := slices.Index(auditlog.ListFrontierIndexes(after.Size), hashIndex); position >= 0 {
+			found[hashIndex] = tlog.Hash(after.Hashes[position])
+		} else {
+			unread[frontier.Size] = append(unread[frontier.Size], hashIndex)
+		}
+	}
+	for start, unreadIndexes := range unread {
+		err := source.readFile(start, unreadIndexes, found)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, hashIndex := range hashIndexes {
+		hashes = append(hashes, found[hashIndex])
+	}
+	return hashes, nil
+}
+
+// readFile adds hashIndexes to found. Only a segment stores hashes, so any other file is hashed from its start.
+func (source hashReader) readFile(start int64, hashIndexes []int64, found map[int64]tlog.Hash) error {
+	reader, err := source.directory.openEntries(source.ctx, start, 0)
 	if err != nil {
 		return err
 	}
 	defer reader.close()
-	for frontier.Size < directory.head.Size {
-		line, err := reader.readEntry()
-		if err != nil {
-			return err
+	if reader.segment != nil {
+		hashes, err := reader.segment.ReadHashes(hashIndexes)
+		for position, hash := range hashes {
+			found[hashIndexes[position]] = hash
 		}
-		visit(&frontier, frontier.AppendAndListHashes(line))
+		return reader.classifyReadError(err)
 	}
-	if err := reader.checkEnd(&frontier); err != nil {
-		return err
+	frontier := source.directory.findFrontier(start)
+	var completed []tlog.Hash
+	for _, hashIndex := range slices.Sorted(slices.Values(hashIndexes)) {
+		entryIndex := segment.FindCompletingEntry(hashIndex)
+		for frontier.Size <= entryIndex {
+			line, err := reader.readEntry()
+			if err != nil {
+				return err
+			}
+			completed = frontier.AppendAndListHashes(line)
+		}
+		found[hashIndex] = completed[hashIndex-tlog.StoredHashIndex(0, entryIndex)]
 	}
-	return reader.requireCompleteSync()
+	return nil
 }
 
-// newHashReader returns a reader of the tree's hashes. The directory stores none, so each call reads the entries.
-func (directory *logDirectory) newHashReader(ctx context.Context) tlog.HashReaderFunc {
-	return func(indexes []int64) ([]tlog.Hash, error) {
-		hashes := make([]tlog.Hash, len(indexes))
-		recordHashes := func(firstIndex int64, consecutive ...tlog.Hash) {
-			for position, index := range indexes {
-				if offset := index - firstIndex; offset >= 0 && offset < int64(len(consecutive)) {
-					hashes[position] = consecutive[offset]
-				}
-			}
-		}
-		archived := directory.getArchivedFrontier()
-		for position, index := range auditlog.ListFrontierIndexes(archived.Size) {
-			recordHashes(index, tlog.Hash(archived.Hashes[position]))
-		}
-		err := directory.scanTree(ctx, func(frontier *auditlog.Frontier, completed []tlog.Hash) {
-			recordHashes(tlog.StoredHashIndex(0, frontier.Size-1), completed...)
-		})
-		if err == nil && slices.Contains(hashes, tlog.Hash{}) {
-			err = fmt.Errorf("%w: the proof needs segments of the first %d entries, which are archived",
-				ErrIncomplete, archived.Size)
-		}
-		return hashes, err
+// provePrefix returns the root of the first size entries, and its consistency proof under the checkpoint.
+func (directory *logDirectory) provePrefix(ctx context.Context, size int64) (wire.Digest, tlog.TreeProof, error) {
+	head := directory.head
+	if size == head.Size {
+		return head.Root, nil, nil
 	}
+	root, err := tlog.TreeHash(size, hashReader{ctx, directory})
+	if err != nil {
+		return wire.Digest{}, nil, err
+	}
+	proof, err := tlog.ProveTree(head.Size, size, hashReader{ctx, directory})
+	if err == nil && tlog.CheckTree(proof, head.Size, tlog.Hash(head.Root), size, root) != nil {
+		err = newPrefixError(size)
+	}
+	return wire.Digest(root), proof, err
+}
+
+func newPrefixError(size int64) error {
+	return fmt.Errorf("%w: the first %d entries do not lead to the checkpoint's root", ErrTampered, size)
 }

@@ -45,7 +45,11 @@ func ProveCredit(
 		return nil, errors.New("round is 0, expected 1 or more")
 	}
 	proof := &CreditProof{Round: round, Workstation: workstation}
-	if err := replayDirectory(ctx, genesis, directory, proof.visitEntry, func(replay *replay) error {
+	if err := replayDirectory(ctx, genesis, directory, nil, func(replay *replay) error {
+		err := replay.visitRound(ctx, round, proof.visitEntry)
+		if err != nil {
+			return err
+		}
 		return proof.addEvidence(ctx, replay)
 	}); err != nil {
 		return nil, err
@@ -80,12 +84,15 @@ func (proof *CreditProof) addEvidence(ctx context.Context, replay *replay) error
 		return fmt.Errorf("%w: the log ends in round %d, before the result of round %d",
 			ErrIncomplete, replay.state.domain.Round, proof.Round)
 	}
-	path, err := tlog.ProveRecord(replay.head.Size, proof.Index, replay.newHashReader(ctx))
+	path, err := tlog.ProveRecord(replay.head.Size, proof.Index, hashReader{ctx, replay.logDirectory})
 	if err != nil {
 		return err
 	}
 	proof.Hospital, proof.Checkpoint = enrollment.Hospital, newCheckpoint(replay.head)
 	proof.Proof = auditlog.NewProof([]byte(proof.Entry), proof.Index, path, replay.checkpoint).Text
+	if _, _, err := convertProof(proof.ProvenEntry).VerifyInclusion(); err != nil {
+		return fmt.Errorf("%w: %w", ErrTampered, err)
+	}
 	for _, epoch := range replay.epochs {
 		proof.Epochs = append(proof.Epochs, ProvenEntry{Entry: epoch.Entry, Proof: epoch.Text})
 	}

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/auditlog/segment"
 )
 
 const bufferSizeBytes = 1 << 20
@@ -22,10 +23,12 @@ const bufferSizeBytes = 1 << 20
 type entryReader struct {
 	ctx       context.Context
 	directory *logDirectory
-	segment   segment
-	file      *os.File
-	buffer    *bufio.Reader
-	// index is that of the next entry in the log, and offset is its position in the content of segment.
+	current   entryFile
+	// segment is nil unless current is a segment of format 3.
+	segment *segment.Reader
+	file    *os.File
+	buffer  *bufio.Reader
+	// index is that of the next entry in the log, and offset is its position in the content of current.
 	index, offset int64
 }
 
@@ -44,16 +47,17 @@ func (directory *logDirectory) openEntries(ctx context.Context, index, offset in
 func (reader *entryReader) close() { _ = reader.file.Close() }
 
 func (reader *entryReader) openSegment(offset int64) (err error) {
-	reader.segment = reader.directory.findSegment(reader.index)
+	reader.current = reader.directory.findEntryFile(reader.index)
 	reader.offset = offset
-	path := reader.directory.getPath(reader.segment.name)
-	if reader.segment.isArchived {
+	reader.segment = nil
+	path := reader.directory.getPath(reader.current.name)
+	if reader.current.isArchived {
 		return fmt.Errorf("%w: %s is absent; restore it from the archive, or link to it", ErrIncomplete, path)
 	}
 	reader.file, err = os.Open(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && reader.index == reader.directory.head.Size:
-		// Compress has moved all entries to segments.
+		// Compress of format 2 has moved all entries to segments.
 		reader.buffer.Reset(bytes.NewReader(nil))
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
@@ -62,23 +66,27 @@ func (reader *entryReader) openSegment(offset int64) (err error) {
 		return err
 	}
 	var content io.Reader = io.NewSectionReader(reader.file, offset, math.MaxInt64-offset)
-	if strings.HasSuffix(path, compressedSuffix) {
+	switch {
+	case strings.HasSuffix(path, gzipSuffix):
 		content, err = gzip.NewReader(bufio.NewReaderSize(content, bufferSizeBytes))
-		if err != nil {
-			return reader.classifyReadError(err)
-		}
+	case strings.HasSuffix(path, segment.Suffix):
+		reader.segment, err = segment.Open(reader.file, reader.current.start)
+		content = reader.segment.OpenLines()
+	}
+	if err != nil {
+		return reader.classifyReadError(err)
 	}
 	reader.buffer.Reset(content)
 	return nil
 }
 
-// classifyReadError turns the end of a file and invalid gzip data into verdicts. A failed read is no verdict.
+// classifyReadError turns the end of a file and invalid compressed data into verdicts. A failed read is no verdict.
 func (reader *entryReader) classifyReadError(err error) error {
 	_, isSystemError := errors.AsType[*fs.PathError](err)
-	switch current := reader.segment; {
+	switch current := reader.current; {
 	case err == nil || isSystemError:
 		return err
-	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, segment.ErrTruncated):
 		return fmt.Errorf("%w: %s has %d entries, but the checkpoint covers %d", ErrIncomplete,
 			current.name, reader.index-current.start, min(current.end, reader.directory.head.Size)-current.start)
 	default:
@@ -97,7 +105,7 @@ func (reader *entryReader) hasMoreData() (bool, error) {
 
 // advanceSegment opens the next file once all entries of the current one are read.
 func (reader *entryReader) advanceSegment() error {
-	if reader.index < reader.segment.end {
+	if reader.index < reader.current.end {
 		return nil
 	}
 	hasMoreData, err := reader.hasMoreData()
@@ -106,7 +114,7 @@ func (reader *entryReader) advanceSegment() error {
 	}
 	if hasMoreData {
 		return fmt.Errorf("%w: %s has more than the %d entries that its name states",
-			ErrTampered, reader.segment.name, reader.segment.end-reader.segment.start)
+			ErrTampered, reader.current.name, reader.current.end-reader.current.start)
 	}
 	reader.close()
 	return reader.openSegment(0)

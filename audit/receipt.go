@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -61,34 +62,49 @@ func VerifyReceiptInLog(
 	if err != nil {
 		return nil, err
 	}
-	isContradicted := false
-	compareEntry := func(replay *replay, entry entry, line []byte) {
-		size := replay.tree.Size
-		isContradicted = isContradicted || size == report.Index+1 && string(line) != receipt.Entry ||
-			size == report.Checkpoint.Size && formatRoot(replay.tree.GetRoot()) != report.Checkpoint.Root
-		if result, isResult := entry.body.(*auditlog.RoundResult); isResult && result.Round == receipt.Round {
-			report.Outcome = result.Outcome
-		}
-	}
-	err = replayDirectory(ctx, genesis, directory, compareEntry, func(replay *replay) error {
-		switch err := verifyQuorum(receipt, replay.trusted, report.Epoch); {
-		case err != nil:
+	err = replayDirectory(ctx, genesis, directory, nil, func(replay *replay) error {
+		err := verifyQuorum(receipt, replay.trusted, report.Epoch)
+		if err != nil {
 			return err
-		case isContradicted:
-			return fmt.Errorf("%w: a quorum of epoch %d signed the receipt, but the log, signed in epoch %d, differs "+
-				"from the receipt's in its first %d entries",
-				ErrFork, report.Epoch, replay.head.Epoch, report.Checkpoint.Size)
-		case replay.head.Size < report.Checkpoint.Size:
-			return fmt.Errorf("%w: the receipt's checkpoint has %d entries, but this copy has %d; sync it. "+
-				"If the validators have no more, they have lost entries",
-				ErrIncomplete, report.Checkpoint.Size, replay.head.Size)
 		}
-		return nil
+		return report.compareWithLog(ctx, replay, receipt.Entry)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// compareWithLog sets Outcome, and requires that the verified log extends that of the receipt.
+func (report *ReceiptReport) compareWithLog(ctx context.Context, verified *replay, receiptEntry string) error {
+	head := verified.head
+	end := min(report.Index+1, head.Size)
+	if results := verified.history.Results; report.Round-1 < uint64(len(results)) {
+		end = max(end, results[report.Round-1].Index+1)
+	}
+	isContradicted := false
+	err := verified.visitEntries(ctx, report.Index, end, func(replay *replay, entry entry, line []byte) {
+		isContradicted = isContradicted || replay.tree.Size == report.Index+1 && string(line) != receiptEntry
+		if result, isResult := entry.body.(*auditlog.RoundResult); isResult && result.Round == report.Round {
+			report.Outcome = result.Outcome
+		}
+	})
+	if err == nil && report.Checkpoint.Size <= head.Size {
+		var root wire.Digest
+		root, _, err = verified.provePrefix(ctx, report.Checkpoint.Size)
+		isContradicted = isContradicted || formatRoot(root) != report.Checkpoint.Root
+	}
+	switch {
+	case err != nil:
+		return err
+	case isContradicted:
+		return fmt.Errorf("%w: a quorum of epoch %d signed the receipt, but the log, signed in epoch %d, differs "+
+			"from the receipt's in its first %d entries", ErrFork, report.Epoch, head.Epoch, report.Checkpoint.Size)
+	case head.Size < report.Checkpoint.Size:
+		return fmt.Errorf("%w: the receipt's checkpoint has %d entries, but this copy has %d; sync it. "+
+			"If the validators have no more, they have lost entries", ErrIncomplete, report.Checkpoint.Size, head.Size)
+	}
+	return nil
 }
 
 func convertProof(proven ProvenEntry) auditlog.Proof {

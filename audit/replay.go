@@ -27,14 +27,20 @@ const (
 // the next window and applies the rules to it in order.
 type replay struct {
 	*logDirectory
-	state *ledgerState
-	tree  *sampledTree
-	// epochEndCount counts the elements of epochEnds that the log has reached.
-	epochEndCount int
+	state   *ledgerState
+	tree    *sampledTree
+	history logHistory
 	// roundEpoch is the epoch of the latest round_open entry.
 	roundEpoch uint64
-	// firstUnwitnessedResult is nil without a witness policy.
-	firstUnwitnessedResult *auditlog.RoundResult
+	// saveHistory caches the history as of the last cached state.
+	saveHistory func()
+}
+
+func newReplay(directory *logDirectory) *replay {
+	return &replay{
+		logDirectory: directory, state: newLedgerState(directory.genesis), saveHistory: func() {},
+		tree: newSampledTree(auditlog.Frontier{}, directory.genesis.witnessed.heads),
+	}
 }
 
 // signedContribution is a contribution with the key and the domain that the log gives for it.
@@ -48,7 +54,8 @@ type signedContribution struct {
 // visitor sees each entry after the rules were applied to it. What it collects is unverified until the replay succeeds.
 type visitor func(replay *replay, entry entry, line []byte)
 
-// replayDirectory verifies the directory at path, and then calls finish while it still holds the lock.
+// replayDirectory verifies the directory at path, and then calls finish while it still holds the lock. If visit is nil,
+// it skips the segments that this user has verified before.
 func replayDirectory(
 	ctx context.Context, genesis *Genesis, path string, visit visitor, finish func(*replay) error,
 ) error {
@@ -60,18 +67,22 @@ func replayDirectory(
 	if err := directory.requireCheckpoint(); err != nil {
 		return err
 	}
-	reader, err := directory.openEntries(ctx, 0, 0)
+	replay := newReplay(directory)
+	if visit == nil {
+		replay.skipVerifiedPrefix()
+	}
+	reader, err := directory.openEntries(ctx, replay.tree.Size, 0)
 	if err != nil {
 		return err
 	}
 	defer reader.close()
-	replay := &replay{logDirectory: directory, state: newLedgerState(genesis)}
-	replay.tree = newSampledTree(auditlog.Frontier{}, genesis.witnessed.heads)
+	// The verified prefix also counts after an interruption or a later fault.
+	defer func() { replay.saveHistory() }()
 	if err := replay.checkEntries(reader, visit); err != nil {
 		return err
 	}
 	err = cmp.Or(reader.checkEnd(&replay.tree.Frontier), replay.checkProtocol(), replay.checkSigningEpoch(),
-		reader.requireCompleteSync(), replay.checkWitnesses())
+		reader.requireCompleteSync(), replay.sampleSkippedHeads(ctx), replay.checkWitnesses())
 	if err != nil {
 		return err
 	}
@@ -82,23 +93,46 @@ func replayDirectory(
 func (replay *replay) checkEntries(reader *entryReader, visit visitor) error {
 	var verification errgroup.Group
 	for replay.tree.Size < replay.head.Size {
-		lines, readError := readWindow(reader)
-		contributions, ruleError := replay.applyWindow(lines, visit)
+		lines, readError := readWindow(reader, replay.head.Size)
+		contributions := make([]signedContribution, 0, len(lines))
+		windowError := cmp.Or(replay.applyWindow(lines, newCollector(&contributions, visit)), readError)
 		if err := verification.Wait(); err != nil {
 			return err
 		}
-		verification.Go(func() error { return replay.verifySignatures(contributions) })
-		if err := cmp.Or(ruleError, readError); err != nil {
-			return cmp.Or(verification.Wait(), err)
+		if windowError != nil {
+			return cmp.Or(replay.verifySignatures(contributions), windowError)
 		}
+		saveState := replay.prepareSave()
+		verification.Go(func() error {
+			err := replay.verifySignatures(contributions)
+			if err == nil {
+				saveState()
+			}
+			return err
+		})
 	}
 	return verification.Wait()
 }
 
-// readWindow also returns the lines before an error.
-func readWindow(reader *entryReader) (lines [][]byte, err error) {
+// newCollector returns a visitor that appends to contributions, and then calls visit unless that is nil.
+func newCollector(contributions *[]signedContribution, visit visitor) visitor {
+	return func(replay *replay, entry entry, line []byte) {
+		if contribution, isContribution := entry.body.(*auditlog.Contribution); isContribution {
+			key := replay.state.workstations[contribution.Workstation].Key
+			signed := signedContribution{contribution, replay.tree.Size - 1, key, replay.state.domain}
+			*contributions = append(*contributions, signed)
+		}
+		if visit != nil {
+			visit(replay, entry, line)
+		}
+	}
+}
+
+// readWindow stops at end, and at the end of a segment. It also returns the lines before an error.
+func readWindow(reader *entryReader, end int64) (lines [][]byte, err error) {
+	end = min(end, reader.directory.findEntryFile(reader.index).end)
 	sizeBytes := 0
-	for sizeBytes < maxWindowBytes && len(lines) < maxWindowEntries && reader.index < reader.directory.head.Size {
+	for sizeBytes < maxWindowBytes && len(lines) < maxWindowEntries && reader.index < end {
 		line, err := reader.readEntry()
 		if err != nil {
 			return lines, err
@@ -109,14 +143,13 @@ func readWindow(reader *entryReader) (lines [][]byte, err error) {
 	return lines, nil
 }
 
-func (replay *replay) applyWindow(lines [][]byte, visit visitor) ([]signedContribution, error) {
+func (replay *replay) applyWindow(lines [][]byte, visit visitor) error {
 	entries, parseErrors := make([]entry, len(lines)), make([]error, len(lines))
 	parallel.ForEachRange(len(lines), batchSize, func(start, end int) {
 		for position := start; position < end; position++ {
 			entries[position], parseErrors[position] = parseEntry(lines[position])
 		}
 	})
-	contributions := make([]signedContribution, 0, len(lines))
 	for position, entry := range entries {
 		if replay.state.protocol > wire.Version {
 			// The rules are unknown, but the root still shows whether a quorum has signed the upgrade entry.
@@ -128,16 +161,11 @@ func (replay *replay) applyWindow(lines [][]byte, visit visitor) ([]signedContri
 			err = replay.applyEntry(entry, lines[position])
 		}
 		if err != nil {
-			return contributions, replay.newEntryError(index, err)
-		}
-		if contribution, isContribution := entry.body.(*auditlog.Contribution); isContribution {
-			contributions = append(contributions, signedContribution{
-				contribution, index, replay.state.workstations[contribution.Workstation].Key, replay.state.domain,
-			})
+			return replay.newEntryError(index, err)
 		}
 		visit(replay, entry, lines[position])
 	}
-	return contributions, nil
+	return nil
 }
 
 // applyEntry also requires that each epoch's last checkpoint is one of this log. Without that, an epoch entry would
@@ -150,16 +178,22 @@ func (replay *replay) applyEntry(entry entry, line []byte) error {
 	if err := replay.state.applyEntry(entry); err != nil {
 		return err
 	}
-	if entry.Type == auditlog.TypeRoundOpen {
+	history := &replay.history
+	switch body := entry.body.(type) {
+	case *auditlog.RoundOpen:
 		replay.roundEpoch = replay.state.domain.Epoch
+		// An upgrade may open a round a second time.
+		if body.Round > uint64(len(history.OpeningIndexes)) {
+			history.OpeningIndexes = append(history.OpeningIndexes, replay.tree.Size)
+		}
+	case *auditlog.RoundResult:
+		history.Results = append(history.Results, roundEnd{replay.tree.Size, body.Time})
 	}
 	replay.tree.appendEntry(line)
-	if replay.firstUnwitnessedResult == nil && !replay.genesis.witnessed.isWitnessed(replay.tree.Size) {
-		replay.firstUnwitnessedResult, _ = entry.body.(*auditlog.RoundResult)
-	}
-	if remaining := replay.epochEnds[replay.epochEndCount:]; len(remaining) > 0 &&
+	if remaining := replay.epochEnds[len(history.EpochEnds):]; len(remaining) > 0 &&
 		remaining[0].Size == replay.tree.Size {
-		if replay.epochEndCount++; remaining[0].Root != replay.tree.GetRoot() {
+		history.EpochEnds = append(history.EpochEnds, remaining[0])
+		if remaining[0].Root != replay.tree.GetRoot() {
 			return fmt.Errorf("the log up to here is not the one that the validators of epoch %d signed last",
 				remaining[0].Epoch)
 		}
@@ -177,7 +211,7 @@ func (replay *replay) checkProtocol() error {
 
 // checkSigningEpoch requires that the log reaches the epoch whose validators signed its checkpoint.
 func (replay *replay) checkSigningEpoch() error {
-	if remaining := replay.epochEnds[replay.epochEndCount:]; len(remaining) > 0 &&
+	if remaining := replay.epochEnds[len(replay.history.EpochEnds):]; len(remaining) > 0 &&
 		remaining[0].Epoch < replay.head.Epoch {
 		return fmt.Errorf("%w: the validators of epoch %d signed %d entries, but epoch %d ended at %d entries",
 			ErrTampered, replay.head.Epoch, replay.head.Size, remaining[0].Epoch, remaining[0].Size)

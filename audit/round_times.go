@@ -46,3 +46,9 @@ func (times *roundTimes) addResult(agreedTime time.Time) {
 	}
 	times.lastCorrectionRound = round
 }
+
+// findFirstRound returns the first round whose time is not before limit, or else the round after the last.
+func (times *roundTimes) findFirstRound(limit time.Time) uint64 {
+	position, _ := slices.BinarySearchFunc(times.byRound[1:], limit, time.Time.Compare)
+	return uint64(position + 1)
+}

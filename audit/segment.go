@@ -11,8 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -21,12 +23,15 @@ const (
 	// segmentIndexFileName lists the frontier at the end of each segment. It is outside segmentDirectoryName, so that
 	// it stays when that directory is archived.
 	segmentIndexFileName = "segments.jsonl"
-	segmentNameFormat    = "%012d-%012d.jsonl"
-	compressedSuffix     = ".gz"
+	// remainderPrefix starts the name of the next entries.jsonl while segments are being written.
+	remainderPrefix = entriesFileName + ".from-"
+	// Format 2 wrote segments of any length, first as plain files and then with gzip.
+	format2NameFormat = "%012d-%012d.jsonl"
+	gzipSuffix        = ".gz"
 )
 
-// segment is a file with the entries in [start, end).
-type segment struct {
+// entryFile is a file with the entries in [start, end).
+type entryFile struct {
 	start, end int64
 	// name is relative to the log directory. If isArchived, no such file exists.
 	name       string
@@ -39,8 +44,20 @@ type segmentRecord struct {
 	Hashes []wire.Digest `json:"hashes"`
 }
 
-func formatSegmentName(start, end int64) string {
-	return filepath.Join(segmentDirectoryName, fmt.Sprintf(segmentNameFormat, start, end))
+func formatSegmentName(start int64) string {
+	return filepath.Join(segmentDirectoryName, segment.FormatName(start))
+}
+
+func formatRemainderName(start int64) string { return fmt.Sprint(remainderPrefix, start) }
+
+// findFrontier returns the tree at the last end of an indexed segment that has at most size entries.
+func (directory *logDirectory) findFrontier(size int64) auditlog.Frontier {
+	records := directory.segmentRecords
+	count := sort.Search(len(records), func(position int) bool { return records[position].Size > size })
+	if count == 0 {
+		return auditlog.Frontier{}
+	}
+	return auditlog.Frontier(records[count-1])
 }
 
 // getSegmentedSize returns the number of entries before those of entries.jsonl.
@@ -83,10 +100,14 @@ func (directory *logDirectory) loadSegments() error {
 		return fmt.Errorf("%w: the segments hold %d entries, but the checkpoint is missing or covers only %d",
 			ErrIncomplete, size, directory.head.Size)
 	}
+	directory.entriesName = formatRemainderName(directory.getSegmentedSize())
+	if directory.isAbsent(directory.entriesName) {
+		directory.entriesName = entriesFileName
+	}
 	return nil
 }
 
-// loadUnindexedSegments finds what an interrupted Compress has renamed and not yet added to the index.
+// loadUnindexedSegments finds what an interrupted Compress of format 2 has renamed and not yet added to the index.
 func (directory *logDirectory) loadUnindexedSegments() error {
 	files, err := os.ReadDir(directory.getPath(segmentDirectoryName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -94,42 +115,51 @@ func (directory *logDirectory) loadUnindexedSegments() error {
 	}
 	for _, file := range files {
 		var start, end int64
-		_, _ = fmt.Sscanf(file.Name(), segmentNameFormat, &start, &end) // Any other name fails the comparison.
-		if file.Name() == fmt.Sprintf(segmentNameFormat, directory.getSegmentedSize(), end) && end > start {
+		_, _ = fmt.Sscanf(file.Name(), format2NameFormat, &start, &end) // Any other name fails the comparison.
+		if file.Name() == fmt.Sprintf(format2NameFormat, directory.getSegmentedSize(), end) && end > start {
 			directory.appendSegment(end)
 		}
 	}
 	return err
 }
 
-// appendSegment prefers the plain file, which Compress removes only once the compressed one is complete.
+func (directory *logDirectory) isAbsent(name string) bool {
+	_, err := os.Stat(directory.getPath(name))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// appendSegment prefers the plain file of format 2, which was removed only once the gzip file was complete.
 func (directory *logDirectory) appendSegment(end int64) {
-	isAbsent := func(name string) bool {
-		_, err := os.Stat(directory.getPath(name))
-		return errors.Is(err, fs.ErrNotExist)
+	start := directory.getSegmentedSize()
+	plainName := filepath.Join(segmentDirectoryName, fmt.Sprintf(format2NameFormat, start, end))
+	names := []string{plainName, plainName + gzipSuffix}
+	added := entryFile{start: start, end: end, name: plainName + gzipSuffix, isArchived: true}
+	if end == segment.ComputeEnd(start) {
+		added.name = formatSegmentName(start)
+		names = slices.Insert(names, 0, added.name)
 	}
-	added := segment{start: directory.getSegmentedSize(), end: end}
-	added.name = formatSegmentName(added.start, end)
-	if isAbsent(added.name) {
-		added.name += compressedSuffix
-		added.isArchived = isAbsent(added.name)
+	for _, name := range names {
+		if added.isArchived && !directory.isAbsent(name) {
+			added.name = name
+			added.isArchived = false
+		}
 	}
 	directory.segments = append(directory.segments, added)
 }
 
-// findSegment returns the file that holds the entry at index. entries.jsonl is the last one, and has no end.
-func (directory *logDirectory) findSegment(index int64) segment {
+// findEntryFile returns the file that holds the entry at index. entries.jsonl is the last one, and has no end.
+func (directory *logDirectory) findEntryFile(index int64) entryFile {
 	for _, candidate := range directory.segments {
 		if index < candidate.end {
 			return candidate
 		}
 	}
-	return segment{start: directory.getSegmentedSize(), end: math.MaxInt64, name: entriesFileName}
+	return entryFile{start: directory.getSegmentedSize(), end: math.MaxInt64, name: directory.entriesName}
 }
 
 // formatEntryLocation returns the file and line of the entry at index.
 func (directory *logDirectory) formatEntryLocation(index int64) string {
-	holder := directory.findSegment(index)
+	holder := directory.findEntryFile(index)
 	return fmt.Sprintf("%s, line %d", holder.name, index-holder.start+1)
 }
 

@@ -2,11 +2,16 @@ package audit
 
 import (
 	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
+
+	"tavora.example/fedledger/internal/durable"
 )
 
 func readTestFile(t *testing.T, path ...string) []byte {
@@ -16,13 +21,31 @@ func readTestFile(t *testing.T, path ...string) []byte {
 	return content
 }
 
-func requireOneSegment(t *testing.T, genesis *Genesis, directory string) (path string) {
+func formatFormat2Name(start, end int64) string {
+	return filepath.Join(segmentDirectoryName, fmt.Sprintf(format2NameFormat, start, end))
+}
+
+// compressAsFormat2 moves all of entries.jsonl to a gzip file, as Compress of format 2 did.
+func compressAsFormat2(t *testing.T, genesis *Genesis, directory string) (path string) {
 	t.Helper()
-	paths, err := Compress(t.Context(), genesis, directory)
-	if err != nil || len(paths) != 1 {
-		t.Fatalf("Compress returns %q and %v, expected one path", paths, err)
+	local, err := openDirectory(genesis, directory, durable.ExclusiveLock)
+	requireSuccess(t, err)
+	defer local.close()
+	frontier := local.findFrontier(local.head.Size)
+	name := formatFormat2Name(frontier.Size, local.head.Size) + gzipSuffix
+	lines := readTestFile(t, directory, entriesFileName)
+	for line := range bytes.Lines(lines) {
+		frontier.Append(bytes.TrimSpace(line))
 	}
-	return paths[0]
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	_, err = compressor.Write(lines)
+	requireSuccess(t, errors.Join(err, compressor.Close(), os.MkdirAll(local.getPath(segmentDirectoryName), 0o700),
+		os.Remove(local.getPath(entriesFileName))))
+	writeTestFile(t, directory, name, compressed.Bytes())
+	index := formatLines(append(local.segmentRecords, segmentRecord(frontier)))
+	writeTestFile(t, directory, segmentIndexFileName, index)
+	return local.getPath(name)
 }
 
 func TestCompressedAndArchivedLogKeepsGrowing(t *testing.T) {
@@ -34,7 +57,7 @@ func TestCompressedAndArchivedLogKeepsGrowing(t *testing.T) {
 		fixture.serveLogs(log.publishRound(0, round+1).cloneLog(), lagging)
 		_, err := fixture.syncLog(t)
 		requireSuccess(t, err)
-		if path := requireOneSegment(t, fixture.genesis, fixture.directory); round%2 == 0 {
+		if path := compressAsFormat2(t, fixture.genesis, fixture.directory); round%2 == 0 {
 			archivedPaths[path] = filepath.Join(t.TempDir(), "archived")
 			requireSuccess(t, os.Rename(path, archivedPaths[path]))
 		}
@@ -60,7 +83,7 @@ func TestArchivedCopyStillRefusesAFork(t *testing.T) {
 	log := newTestLog(fixture.genesis).publishRound(0)
 	fixture.serveLogs(log)
 	fixture.requireSync(t, log)
-	requireSuccess(t, os.Remove(requireOneSegment(t, fixture.genesis, fixture.directory)))
+	requireSuccess(t, os.Remove(compressAsFormat2(t, fixture.genesis, fixture.directory)))
 	fork := newTestLog(fixture.genesis)
 	for range 2 {
 		fixture.serveLogs(fork.publishRound(1).cloneLog())
@@ -69,19 +92,23 @@ func TestArchivedCopyStillRefusesAFork(t *testing.T) {
 	}
 }
 
-func TestInterruptedCompressLeavesAValidDirectory(t *testing.T) {
+func TestInterruptedCompressOfFormat2LeavesAValidDirectory(t *testing.T) {
+	useEmptyCache(t)
 	log := newGovernedLog(newTestGenesis(8))
-	name := formatSegmentName(0, int64(len(log.entries)))
+	name := formatFormat2Name(0, int64(len(log.entries)))
 	for _, isIndexed := range []bool{false, true} {
 		directory := log.writeDirectory(t)
-		requireSuccess(t, os.Truncate(requireOneSegment(t, log.genesis, directory), 100))
+		requireSuccess(t, os.Truncate(compressAsFormat2(t, log.genesis, directory), 100))
 		writeTestFile(t, directory, name, joinLines(log.entries))
 		if !isIndexed {
 			requireSuccess(t, os.Remove(filepath.Join(directory, segmentIndexFileName)))
 		}
 		_, err := Verify(t.Context(), log.genesis, directory)
 		requireSuccess(t, err)
-		requireOneSegment(t, log.genesis, directory)
+		longer := log.cloneLog().padToSegmentEnd(0)
+		writeTestFile(t, directory, entriesFileName, joinLines(longer.entries[len(log.entries):]))
+		writeTestFile(t, directory, checkpointFileName, []byte(longer.signCheckpoint()))
+		requireNewSegments(t, log.genesis, directory, 1)
 		_, err = Verify(t.Context(), log.genesis, directory)
 		requireSuccess(t, err)
 	}
@@ -90,17 +117,17 @@ func TestInterruptedCompressLeavesAValidDirectory(t *testing.T) {
 func TestDamagedSegment(t *testing.T) {
 	log := newGovernedLog(newTestGenesis(8))
 	directory := log.writeDirectory(t)
-	compressed := readTestFile(t, requireOneSegment(t, log.genesis, directory))
-	name := formatSegmentName(0, int64(len(log.entries)))
+	compressed := readTestFile(t, compressAsFormat2(t, log.genesis, directory))
+	name := formatFormat2Name(0, int64(len(log.entries)))
 	requireVerdict := func(name string, content []byte, expected error, expectedText string) {
 		t.Helper()
 		writeTestFile(t, directory, name, content)
 		_, err := Verify(t.Context(), log.genesis, directory)
 		requireError(t, err, expected, expectedText)
 	}
-	requireVerdict(name+compressedSuffix, compressed[:len(compressed)/2], ErrIncomplete, name)
+	requireVerdict(name+gzipSuffix, compressed[:len(compressed)/2], ErrIncomplete, name)
 	compressed[len(compressed)-5] ^= 1
-	requireVerdict(name+compressedSuffix, compressed, ErrTampered, "checksum")
+	requireVerdict(name+gzipSuffix, compressed, ErrTampered, "checksum")
 	requireVerdict(name, append(joinLines(log.entries), "{}\n"...), ErrTampered, "has more than")
 	requireVerdict(name, bytes.Replace(joinLines(log.entries), []byte("{"), []byte("{ "), 1), ErrTampered, "signed")
 	requireVerdict(segmentIndexFileName, []byte(`{"size":3,"hashes":[]}`), ErrTampered, "segments.jsonl, line 1")

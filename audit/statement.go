@@ -77,34 +77,37 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 		return nil, fmt.Errorf("the period is from %s to %s, expected its start before its end",
 			formatTime(period.From), formatTime(period.To))
 	}
-	builder, err := buildStatement(ctx, genesis, directory, period, nil)
-	if err == nil && builder.times.lastCorrectionRound > 0 {
-		builder, err = buildStatement(ctx, genesis, directory, period, builder.times.byRound)
+	builder := &statementBuilder{
+		statement: Statement{Period: period}, credits: map[string]Credit{}, cases: map[caseKey]*caseCredit{},
+		hasEvidence: map[uint64]bool{}, workstationTotals: map[string]Totals{},
 	}
+	err := replayDirectory(ctx, genesis, directory, nil, func(replay *replay) error {
+		start, end := builder.locatePeriod(replay)
+		err := replay.visitEntries(ctx, start, end, builder.visitEntry)
+		if !builder.statement.IsFinal {
+			builder.completeStatement(replay)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	return &builder.statement, nil
 }
 
-// buildStatement replays the log once. correctedTimes is nil, or the result of an earlier pass.
-func buildStatement(
-	ctx context.Context, genesis *Genesis, directory string, period Period, correctedTimes []time.Time,
-) (*statementBuilder, error) {
-	builder := &statementBuilder{
-		times:          roundTimes{byRound: []time.Time{time.UnixMilli(genesis.parsed.FoundedUnixMillis)}},
-		correctedTimes: correctedTimes,
-		statement:      Statement{Period: period}, credits: map[string]Credit{}, cases: map[caseKey]*caseCredit{},
-		hasEvidence: map[uint64]bool{},
-
-		workstationTotals: map[string]Totals{},
+// locatePeriod computes the time of each round, and returns the range of the entries that the statement depends on.
+func (builder *statementBuilder) locatePeriod(replay *replay) (start, end int64) {
+	builder.times = roundTimes{byRound: []time.Time{time.UnixMilli(replay.genesis.parsed.FoundedUnixMillis)}}
+	for _, result := range replay.history.Results {
+		builder.times.addResult(result.Time)
 	}
-	return builder, replayDirectory(ctx, genesis, directory, builder.visitEntry, func(replay *replay) error {
-		if !builder.statement.IsFinal {
-			builder.completeStatement(replay)
-		}
-		return nil
-	})
+	period := builder.statement.Period
+	start = replay.findOpening(builder.times.findFirstRound(period.From))
+	end = replay.findOpening(builder.times.findFirstRound(period.To)+1) + 1
+	if period.To.IsZero() || !replay.genesis.witnessed.isWitnessed(end) {
+		return start, replay.head.Size
+	}
+	return start, min(end, replay.head.Size)
 }
 
 type statementBuilder struct {
@@ -115,28 +118,18 @@ type statementBuilder struct {
 	hasEvidence       map[uint64]bool
 	workstationTotals map[string]Totals
 	// pending holds the contributions of the round in progress.
-	pending        []*auditlog.Contribution
-	isPeriodOver   bool
-	times          roundTimes
-	correctedTimes []time.Time
+	pending      []*auditlog.Contribution
+	isPeriodOver bool
+	times        roundTimes
 }
 
 func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byte) {
-	if result, isResult := entry.body.(*auditlog.RoundResult); isResult {
-		builder.times.addResult(result.Time)
-	}
-	if builder.statement.IsFinal {
-		return
-	}
 	switch body := entry.body.(type) {
 	case *auditlog.Contribution:
 		builder.pending = append(builder.pending, body)
 	case *auditlog.RoundResult:
 		period := builder.statement.Period
 		roundTime := builder.times.byRound[body.Round]
-		if body.Round < uint64(len(builder.correctedTimes)) {
-			roundTime = builder.correctedTimes[body.Round]
-		}
 		builder.isPeriodOver = !period.To.IsZero() && !roundTime.Before(period.To)
 		if !builder.isPeriodOver && !roundTime.Before(period.From) {
 			builder.creditRound(body.Outcome)

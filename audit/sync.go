@@ -77,10 +77,14 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 	if err := syncer.commitCheckpoint(chosen, trust.ListEpochProofs()); err != nil {
 		return nil, err
 	}
+	err = syncer.sealCommittedEntries(ctx, chosen)
+	if err != nil {
+		return nil, err
+	}
 	result := &SyncResult{
 		Checkpoint:    newCheckpoint(chosen.head),
 		Validator:     chosen.name,
-		NewEntryCount: chosen.head.Size - local.head.Size,
+		NewEntryCount: chosen.head.Size - syncer.local.head.Size,
 		Failures:      map[string]string{},
 	}
 	result.TrustedEpoch = describeEpoch(local.trusted)

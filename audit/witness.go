@@ -137,9 +137,11 @@ func (replay *replay) checkWitnesses() error {
 			ErrIncomplete, formatTime(requirement.notBefore))
 	}
 	// Validators can keep a cosignature recent but useless by serving an old checkpoint to its submitter.
-	if result := replay.firstUnwitnessedResult; result != nil && result.Time.Before(requirement.notBefore) {
+	results := replay.history.Results
+	position := slices.IndexFunc(results, func(end roundEnd) bool { return !requirement.isWitnessed(end.Index + 1) })
+	if position >= 0 && results[position].Time.Before(requirement.notBefore) {
 		return fmt.Errorf("%w: round %d ended at %s and is not witnessed, expected all rounds before %s to be",
-			ErrIncomplete, result.Round, formatTime(result.Time), formatTime(requirement.notBefore))
+			ErrIncomplete, position+1, formatTime(results[position].Time), formatTime(requirement.notBefore))
 	}
 	return nil
 }

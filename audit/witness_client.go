@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/note"
-	"golang.org/x/mod/sumdb/tlog"
 )
 
 const (
@@ -60,7 +59,7 @@ func (directory *logDirectory) requestCosignature(
 func (directory *logDirectory) formatConsistencyProof(ctx context.Context, oldSize int64) (string, error) {
 	lines := []string{fmt.Sprint("old ", oldSize)}
 	if oldSize > 0 {
-		proof, err := tlog.ProveTree(directory.head.Size, oldSize, directory.newHashReader(ctx))
+		_, proof, err := directory.provePrefix(ctx, oldSize)
 		if err != nil {
 			return "", err
 		}

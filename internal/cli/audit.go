@@ -120,9 +120,10 @@ func printFailures(command *cobra.Command, failures map[string]string) {
 func newAuditCompressCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "compress DIRECTORY",
-		Short: "Move the entries of a copy of the log into a compressed segment",
-		Long: `Move the entries of DIRECTORY/entries.jsonl into a gzip file in DIRECTORY/segments. All commands read
-segments. 'sync', 'witness' and 'compress' also work while segments are archived elsewhere.`,
+		Short: "Move the entries of a copy of the log into compressed segments, as 'sync' does",
+		Long: `Move each 65,536 entries of DIRECTORY/entries.jsonl into a Zstandard file in DIRECTORY/segments.
+All commands read segments. 'verify' needs them all,
+and the others work without archived ones that they do not read.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return configureAuditOutput(command, func(genesis *audit.Genesis, arguments []string) (any, func() error, error) {

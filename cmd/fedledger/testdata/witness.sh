@@ -35,19 +35,16 @@ pause_training
 for name in "${voters[@]}"; do fedledger validator backup $name.zip --plaintext --directory $name; done
 apply_change resume
 
-# Rounds go on while the witness is down, and the regulator archives its copy so far.
+# Rounds go on while the witness is down.
 kill -KILL $witness_pid
 wait $witness_pid || true
 fedledger audit compress regulator-log
-mv regulator-log/segments archive
 fedledger validator status --directory north --wait-rounds 3
 stop_workstations
 sync_log regulator-log
 expect_exit 1 'too few witnesses' submit_log regulator-log
 start_witness
 expect_exit 0 'cosigned by regulator' submit_log regulator-log
-expect_exit 4 'restore it from the archive' fedledger audit verify regulator-log
-ln -s ../archive regulator-log/segments
 expect_exit 0 'witnessed: the first ([0-9]+) of \1 entries' fedledger audit verify regulator-log "${witness_options[@]}"
 cp "$(grep -l '"entry"' ./*-ct/rounds/*.json | sort -t / -k 4 | tail -n 1)" receipt.json
 expect_exit 0 'in the log' fedledger audit receipt receipt.json regulator-log

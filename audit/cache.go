@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// cacheVersion must increase when the rules or the stored types change within one protocol version.
+const cacheVersion = 1
+
+// cache holds values that follow from a verified prefix of a log, by the root of that prefix. It belongs to the user
+// and is outside the copy, so that whoever supplies a copy cannot supply the verdict on it. Each value can be computed
+// again, so a failure to store or read one costs only time. The zero value stores nothing.
+type cache struct{ directory string }
+
+func newCache(ledger wire.Digest, kind string) cache {
+	userDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return cache{}
+	}
+	version := fmt.Sprintf("audit-%d.%d", wire.Version, cacheVersion)
+	return cache{filepath.Join(userDirectory, "fedledger", version, ledger.String(), kind)}
+}
+
+func formatCacheName(frontier auditlog.Frontier) string {
+	return fmt.Sprintf("%012d-%v", frontier.Size, frontier.GetRoot())
+}
+
+// addChecksum covers name too, so that no file counts under another one.
+func addChecksum(name string, encoded []byte) []byte {
+	checksum := wire.HashBytes(slices.Concat([]byte(name), encoded))
+	return slices.Concat(checksum[:], encoded)
+}
+
+// prepareStore encodes value now, and returns the function that stores it once the prefix is verified.
+func (cache cache) prepareStore(frontier auditlog.Frontier, value any) (storeValue func()) {
+	var encoded bytes.Buffer
+	if cache.directory == "" || gob.NewEncoder(&encoded).Encode(value) != nil {
+		return func() {}
+	}
+	return func() {
+		name := formatCacheName(frontier)
+		_ = durable.CreateDirectory(cache.directory, 0o700)
+		_ = durable.ReplaceFile(filepath.Join(cache.directory, name), addChecksum(name, encoded.Bytes()), 0o600)
+	}
+}
+
+func (cache cache) loadValue(frontier auditlog.Frontier, value any) (isFound bool) {
+	if cache.directory == "" {
+		return false
+	}
+	name := formatCacheName(frontier)
+	content, _ := os.ReadFile(filepath.Join(cache.directory, name)) // An unreadable file fails the comparison.
+	encoded := content[min(len(wire.Digest{}), len(content)):]
+	return bytes.Equal(content, addChecksum(name, encoded)) &&
+		gob.NewDecoder(bytes.NewReader(encoded)).Decode(value) == nil
+}
+
+// deleteOldValues keeps the values of the keptCount longest prefixes.
+func (cache cache) deleteOldValues(keptCount int) {
+	if cache.directory == "" {
+		return
+	}
+	names, _ := fs.Glob(os.DirFS(cache.directory), "[0-9]*") // The pattern is valid.
+	for _, name := range names[:max(len(names)-keptCount, 0)] {
+		_ = os.Remove(filepath.Join(cache.directory, name))
+	}
+}

@@ -1,0 +1,144 @@
+package audit
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// keptHistoryCount lets copies of different lengths share the cache. A history grows with the log, so keeping one for
+// each segment would take quadratic space.
+const keptHistoryCount = 8
+
+// logHistory locates the rounds of a log, from round 1 on. Its slices only grow, so a copy describes a prefix.
+type logHistory struct {
+	// OpeningIndexes holds the index of each round's first entry.
+	OpeningIndexes []int64
+	Results        []roundEnd
+	// EpochEnds holds the last checkpoints of epochs that the log has been compared with.
+	EpochEnds []auditlog.Head
+}
+
+// roundEnd is the index and the agreed time of a round's result.
+type roundEnd struct {
+	Index int64
+	Time  time.Time
+}
+
+func (directory *logDirectory) getStateCache() cache {
+	return newCache(directory.head.Ledger, "states")
+}
+
+func (directory *logDirectory) getHistoryCache() cache {
+	return newCache(directory.head.Ledger, "histories")
+}
+
+// findOpening returns the index of the first entry of round, or the size of the log if that round has not opened.
+func (replay *replay) findOpening(round uint64) int64 {
+	if round-1 < uint64(len(replay.history.OpeningIndexes)) {
+		return replay.history.OpeningIndexes[round-1]
+	}
+	return replay.head.Size
+}
+
+// prepareSave returns the function that caches the state at the end of a segment, once its signatures are verified.
+func (replay *replay) prepareSave() (saveState func()) {
+	frontier := replay.tree.Frontier
+	state := replay.state
+	if replay.findFrontier(frontier.Size).Size != frontier.Size || len(state.investigations) > 0 ||
+		state.protocol > wire.Version {
+		return func() {}
+	}
+	storeState := replay.getStateCache().prepareStore(frontier, replay.newSavedState())
+	history := replay.history
+	return func() {
+		storeState()
+		replay.saveHistory = func() {
+			replay.getHistoryCache().deleteOldValues(keptHistoryCount)
+			replay.getHistoryCache().prepareStore(frontier, history)()
+		}
+	}
+}
+
+// loadState moves replay to frontier if the cache has the state there.
+func (replay *replay) loadState(frontier auditlog.Frontier) (isFound bool) {
+	var saved savedState
+	if !replay.getStateCache().loadValue(frontier, &saved) || saved.RoundEpoch > replay.head.Epoch {
+		return false
+	}
+	replay.restoreState(&saved)
+	replay.tree = newSampledTree(frontier, replay.genesis.witnessed.heads)
+	return true
+}
+
+// skipVerifiedPrefix moves a new replay past the segments that this user has verified. The index of segments may be
+// false, but then the remaining entries do not give the checkpoint's root.
+func (replay *replay) skipVerifiedPrefix() {
+	for _, record := range slices.Backward(replay.segmentRecords) {
+		var history logHistory
+		if !replay.getHistoryCache().loadValue(auditlog.Frontier(record), &history) {
+			continue
+		}
+		epochEnds := slices.DeleteFunc(slices.Clone(replay.epochEnds), func(end auditlog.Head) bool {
+			return end.Size > record.Size
+		})
+		isLoaded := slices.Equal(history.EpochEnds, epochEnds) && replay.loadState(auditlog.Frontier(record))
+		if isLoaded {
+			replay.history = history
+			return
+		}
+	}
+}
+
+// sampleSkippedHeads adds the roots at the witnessed heads that precede the start of the replay.
+func (replay *replay) sampleSkippedHeads(ctx context.Context) error {
+	for _, witnessed := range replay.genesis.witnessed.heads {
+		if _, isSampled := replay.tree.roots[witnessed.head.Size]; !isSampled && witnessed.head.Size > 0 {
+			root, _, err := replay.provePrefix(ctx, witnessed.head.Size)
+			if err != nil {
+				return err
+			}
+			replay.tree.roots[witnessed.head.Size] = root
+		}
+	}
+	return nil
+}
+
+// visitEntries passes visit the entries in [start, end) of a verified log, and those before them back to the nearest
+// cached state. What visit collects is unverified until this succeeds, because the files may have changed.
+func (directory *logDirectory) visitEntries(ctx context.Context, start, end int64, visit visitor) error {
+	replay := newReplay(directory)
+	for _, record := range slices.Backward(directory.segmentRecords) {
+		isLoaded := record.Size <= start && replay.loadState(auditlog.Frontier(record))
+		if isLoaded {
+			break
+		}
+	}
+	reader, err := directory.openEntries(ctx, replay.tree.Size, 0)
+	if err != nil {
+		return err
+	}
+	defer reader.close()
+	for replay.tree.Size < end {
+		lines, err := readWindow(reader, end)
+		if err == nil {
+			err = replay.applyWindow(lines, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	root, _, err := directory.provePrefix(ctx, end)
+	if err == nil && root != replay.tree.GetRoot() {
+		return newPrefixError(end)
+	}
+	return err
+}
+
+// visitRound is visitEntries for the entries of round.
+func (replay *replay) visitRound(ctx context.Context, round uint64, visit visitor) error {
+	return replay.visitEntries(ctx, replay.findOpening(round), replay.findOpening(round+1), visit)
+}
