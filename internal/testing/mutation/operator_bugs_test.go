@@ -10,7 +10,7 @@ func init() {
 		original: "return errWrongServer", replacement: "return nil", detectors: invitationTests,
 	}, bug{
 		name: "a backup ignores its recipients", file: "cli/operator/backup.go",
-		original: "keyring.Encrypt(output, writeArchive)", replacement: "writeArchive(output)",
+		original: "source.keyring.Encrypt(output, writeFiles)", replacement: "writeFiles(output)",
 		detectors: []string{"cli/operator.TestEncryptedBackupNeedsOnlyOneRecipientsKey"},
 	})
 }
