@@ -84,7 +84,7 @@ func (roles *roles) openGateway() {
 		RequestUpdate:     light.updates.Request,
 		TimeoutFactor:     light.TimeoutFactor,
 		Spool:             light.Spool,
-		UpdateMemoryBytes: node.ComputeUpdateMemoryBytes(view.Context, light.WorkingSetBytes),
+		UpdateMemoryBytes: node.ComputeUpdateMemoryBytes(view.Context, roles.self, light.WorkingSetBytes),
 		Round:             view.Context,
 		Phase:             view.Phase,
 		Roster:            view.Roster,

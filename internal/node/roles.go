@@ -113,7 +113,7 @@ func (node *Node) enterPhase() {
 			Round:             state.Context,
 			Phase:             state.Phase,
 			Spool:             node.Spool,
-			UpdateMemoryBytes: ComputeUpdateMemoryBytes(state.Context, node.WorkingSetBytes),
+			UpdateMemoryBytes: ComputeUpdateMemoryBytes(state.Context, roles.self, node.WorkingSetBytes),
 			Roster:            state.Roster,
 			Index:             roles.self,
 			Hospital:          roles.self.GetHospital(),

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
@@ -16,9 +17,19 @@ func getVectorBytes(context *round.Context) int64 {
 	return field.ElementSize * int64(context.Layout.ParameterCount)
 }
 
-// ComputeUpdateMemoryBytes returns what the rest of a round leaves of workingSetBytes for the gateway's updates.
-func ComputeUpdateMemoryBytes(context *round.Context, workingSetBytes int64) int64 {
-	return max(0, workingSetBytes-estimateRoundBytes(context))
+// ComputeUpdateMemoryBytes returns what the rest of a round leaves of workingSetBytes for the updates at gateway.
+func ComputeUpdateMemoryBytes(context *round.Context, gateway identity.GatewayIndex, workingSetBytes int64) int64 {
+	availableBytes := workingSetBytes - estimateRoundBytes(context)
+	if 4*availableBytes < computeHospitalBytes(context, gateway) {
+		// The memory would save less than a quarter of the disk's work.
+		return 0
+	}
+	return availableBytes
+}
+
+// computeHospitalBytes returns the size of all updates of gateway's hospital.
+func computeHospitalBytes(context *round.Context, gateway identity.GatewayIndex) int64 {
+	return int64(context.Directory.GetEligibleCounts()[gateway.GetHospital()]) * getVectorBytes(context)
 }
 
 // EstimateWorkingSetBytes returns the memory for a round without guests, if Config.WorkingSetBytes is targetBytes.
@@ -26,7 +37,7 @@ func (access *Access) EstimateWorkingSetBytes(targetBytes int64) int64 {
 	context := access.context
 	var updateBytes int64
 	if self, isGateway := context.FindGateway(access.self); isGateway {
-		updateBytes = int64(context.Directory.GetEligibleCounts()[self.GetHospital()]) * getVectorBytes(context)
+		updateBytes = min(computeHospitalBytes(context, self), ComputeUpdateMemoryBytes(context, self, targetBytes))
 	}
-	return estimateRoundBytes(context) + min(updateBytes, ComputeUpdateMemoryBytes(context, targetBytes))
+	return estimateRoundBytes(context) + updateBytes
 }
