@@ -26,5 +26,9 @@ func TestStandbyReservesAsMuchMemoryAsItsValidator(t *testing.T) {
 		if actual := access.EstimateWorkingSetBytes(1e9); actual != expected {
 			t.Errorf("the working set of key %v is %d bytes, expected %d", key, actual, expected)
 		}
+		// Memory for less than a quarter of the updates is not reserved.
+		if actual := access.EstimateWorkingSetBytes(expected - 3001); actual != expected-4000 {
+			t.Errorf("the small working set of key %v is %d bytes, expected %d", key, actual, expected-4000)
+		}
 	}
 }
