@@ -34,9 +34,10 @@ func newFollower(local host.Host, table *peers.Table, trust *trust) *follower {
 	return &follower{host: local, peers: table, trust: trust, reports: map[identity.PublicKey]*report{}}
 }
 
+func getEnd(events *round.EventReport) uint64 { return events.Start + uint64(len(events.Events)) }
+
 // recordReport ignores a report that a later one has overtaken.
 func (follower *follower) recordReport(from identity.PublicKey, received *round.EventReport) {
-	getEnd := func(events *round.EventReport) uint64 { return events.Start + uint64(len(events.Events)) }
 	last := follower.reports[from]
 	if last == nil || cmp.Or(cmp.Compare(received.Round, last.Round), cmp.Compare(getEnd(received),
 		getEnd(last.EventReport))) >= 0 {
@@ -66,6 +67,12 @@ func (follower *follower) findEvent(roundNumber, index uint64) *round.Event {
 		}
 	}
 	return nil
+}
+
+// hasReported reports whether validator has stated the first eventCount events of the round with roundNumber.
+func (follower *follower) hasReported(validator identity.PublicKey, roundNumber, eventCount uint64) bool {
+	stated := follower.reports[validator]
+	return stated != nil && stated.Round == roundNumber && getEnd(stated.EventReport) >= eventCount
 }
 
 // getClaimedRound returns the latest round that an honest validator is known to have reached.

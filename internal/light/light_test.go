@@ -320,3 +320,16 @@ func TestReceiptDoesNotWaitForADeferredCheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestValidatorThatHasJustFailedIsNotAskedForReceipts(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	fixture.CheckIn(fixture.Workstations...)
+	fixture.Mask(fixture.own...)
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From == 0 && envelope.To == memberIndex
+		if envelope.To == 0 && envelope.Message.Kind == wire.KindQuery {
+			t.Error("the validator gets a query, although it has not reported the credit")
+		}
+	}
+	fixture.Upload(fixture.own...)
+}

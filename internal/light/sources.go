@@ -33,16 +33,35 @@ func (order *sourceOrder) listSources() []identity.PublicKey {
 	hospital := self.GetHospital()
 	own := light.context.Membership.Hospitals[hospital].Key
 	preferred := append(slices.Clone(order.promoted), own, sources[int(hospital)%len(sources)])
-	if order.prefersOwnValidator {
-		preferred = slices.Insert(preferred, 0, own)
-	}
 	rand.New(rand.NewChaCha8(light.self)).Shuffle(len(sources), reflect.Swapper(sources))
 	for _, key := range slices.Backward(preferred) {
-		if index := slices.Index(sources, key); index >= 0 {
-			sources = slices.Insert(slices.Delete(sources, index, index+1), 0, key)
-		}
+		sources = moveToFront(sources, key)
+	}
+	// A validator that has just failed stays reachable for seconds, and that is when a standby is needed.
+	isCurrent := func(key identity.PublicKey) bool { return !order.isBehind(key) }
+	sources = slices.Concat(slices.DeleteFunc(slices.Clone(sources), order.isBehind),
+		slices.DeleteFunc(slices.Clone(sources), isCurrent))
+	if order.prefersOwnValidator {
+		return moveToFront(sources, own)
 	}
 	return sources
+}
+
+func moveToFront(keys []identity.PublicKey, key identity.PublicKey) []identity.PublicKey {
+	index := slices.Index(keys, key)
+	if index < 0 {
+		return keys
+	}
+	return slices.Insert(slices.Delete(keys, index, index+1), 0, key)
+}
+
+// isBehind reports whether validator has yet to state the latest round or event that the process knows.
+func (order *sourceOrder) isBehind(validator identity.PublicKey) bool {
+	light := order.light
+	if roundNumber, _ := light.getPosition(); light.roles == nil || light.claimedRound > roundNumber {
+		return light.peers.GetStatus(validator).Round < light.claimedRound
+	}
+	return !light.follower.hasReported(validator, light.context.Domain.Round, light.roles.eventCount)
 }
 
 // promoteSource makes a faulty validator cost one timeout, instead of one for each query.
