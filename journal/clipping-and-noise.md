@@ -111,3 +111,14 @@ Under the cap, 4 gains nothing over 2 and doubles what an attacker may add. The 
 this task's lag. Weights stay, because without them a hospital's heavy workstation can be clipped by any factor. 3.3% of the weight is
 now clipped by over a tenth. The last two columns remain 19 and 21% behind, and 26 and 36% at 90.8%: their heavy hospitals look like f
 liars to both rules. A quorum that trusts them can raise `weight_cap_ratio` and fix `norm_limit`.
+
+## Errors that the differencing tests measure
+
+Three tests in package `privacy` subtract the aggregates of two rounds on the same model, with and without the victim: after a skipped
+round, after a rollback, and with a workstation that cancels the others' updates. With 4 workstations the relative error
+is at least 0.8. In the controls without noise it is below 0.0001.
+
+`model.TestDifferencingExposesNoTensor` measures that error in each tensor of a network with ResNet-18's proportions. For BatchNorm's
+statistics it is 0.8, and 0.55 for a victim whose statistics change 30 times as much as the others'.
+`model.TestAggregatesExposeNoSingleMetric` leaves 0.53 for a lone report of a metric and for a difference of two rounds.
+Their controls are below 0.001.

@@ -55,3 +55,10 @@ they fire earlier than they would.
   did not end the failure. That model stays, because the bound assumes such a transport.
 
 Not simulated: the time of computation, filled ledger quotas, and the heads of standbys. The test leaves those terms out of its limit.
+
+## The worst adversary in protocol 3
+
+`simulation.TestWorstAdversaryStaysInsideTheCloseBound` runs 60 validators on rated links, with paced bulk data and no time
+for computation. 19 hold the grace period, withhold 57 last-second heads from the same 20 validators, serve slow, wrong or no
+shards, flood, and censor the votes, while one more crashes. The round closes in 130 s at 100 Mbit/s, and in 33 s
+with `-link-bytes-per-second 125000000`.

@@ -112,3 +112,15 @@ The rule stays. It costs at most 20 s of a round of 600 s, and the hospitals can
 
 With 60 validators on one machine and a limit of 20,000 descriptors, the handshake flooder's process reached that limit in three of
 three runs on 1070b6f. On 4bb4da6 its peaks were 16,559, 15,726 and 16,385.
+
+## Summary of the flood runs of protocol 2
+
+In these runs, 4 of 13 hospitals of 40 flood the others, with 20 MB updates. Each hospital has a virtual machine
+of 8 cores (1 Gbit/s, 40 ms, MTU 60,000). No validator died and no healthy hospital lost credit.
+
+| Scenario (one run each) | Mean `round_s` without the flood | With it | Ratio | Peak memory |
+|---|---|---|---|---|
+| `upload-floods`, in control groups of 2 GiB | 3.4 | 5.6 | 1.6 | 1.33 GB |
+| `handshake-floods`, which includes the fault `flood`, in the same | 3.1 | 5.5 | 1.8 | 1.60 GB |
+| `floods` | 3.1 | 4.7 | 1.5 | 1.56 GB |
+| `floods`, and the flooders' workstations take part | 3.0 | 8.9 | 3.0, above the target of 2 | 1.51 GB |

@@ -335,3 +335,20 @@ retries (ce8510b) and the answer timer (2021fa1), are in neither run.
   10 and 11 (flooders) and 17 (removed). The 98 s of round 5 end with a receipt of hospital 11, 56 s after the result.
 - `promisecheck` tested the close bound in only two rounds, with a longest close of 7.4 s. It tested no stalls or commit gaps after
   round 5, where the quorum changes.
+
+## Summary of the fault runs of protocol 2
+
+One run of each kind: 60 validators on 60 machines of 2 cores, with 100 Mbit/s, a round trip of 40 ms and an
+MTU of 1,500; 2,400 workstations; 40,000 parameters; deadlines of 12 s and 14 s. [`promisecheck`](../docs/benchmarks.md#independent-check)
+found no lost receipt, second credit, fork or wrong sum.
+
+| Run | Fault | Result |
+|---|---|---|
+| Faults, with standbys, on ff063b4 | 18 hospitals lie, flood, lose their disk or stop; one is removed by a vote | 6 of 6 rounds published, with 12,754 credits. The longest close took 16.3 s, and the longest gap between commits in recovery, with a quorum, 3.5 s |
+| | Two hospitals send garbage | The round was skipped. One was found `guilty` and the other `overdue` |
+| | The other 42 machines lose power in check-in, uploads and recovery | Each round published, and each of their correct workstations got a receipt in each round. First commit 3.2 s and 2.6 s after the last two restarts; the first outage was too short to measure |
+| | Split 30/30 for 15 s | Nothing finalized. First commit 2.9 s after healing |
+| Upgrade to 457287c | From a running ca54d32, in three groups, with a power cut | The interrupted round `failed` and kept its 37 credits. The other 4 were published, all 60 logs agree, and healthy hospitals got 8,634 of 8,634 receipts |
+
+In the fault run, only workstations of six faulty hospitals missed receipts, and a flooding hospital got its last one 56 s after
+the result. Neither run includes two later changes, to payload retries (ce8510b) and the answer timer (2021fa1).

@@ -77,3 +77,8 @@ spool's write and checksum, 8 for reading it back and adding it, and 7 for the h
 
 The price is that each spooled update now crosses the disk twice, even where memory is free. These disks wrote 1.6 GB/s
 and read 2.5 GB/s; at 500 MB/s, a burst of 400 updates would take about 29 s by calculation.
+
+## Peak memory of protocol 2
+
+With 13 hospitals on machines of 8 cores, in one run each, a validator peaked at 1.49 GB for 400 workstations and 5,000,000
+parameters, and at 4.7 GB for 40 and 100,000,000 (`large-model`).

@@ -22,7 +22,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// Limits on incoming connections; docs/limits.md lists them. Where a count is exceeded the oldest connection is
+// Limits on incoming connections. Where a count is exceeded the oldest connection is
 // closed, because it may be a dead one that would otherwise lock its owner out.
 const (
 	// maxHandshakeCount and handshakeRate let all workstations of a consortium connect at once.

@@ -17,7 +17,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// laneLimits bounds the memory of one lane of one peer; docs/limits.md lists the values.
+// laneLimits bounds the memory of one lane of one peer.
 type laneLimits struct {
 	maxHeaderBytes int
 	// maxQueuedCount and maxQueuedBytes bound the outgoing messages, unacknowledged ones included.

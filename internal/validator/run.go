@@ -1,5 +1,3 @@
-// Package validator runs one validator or light gateway: it owns the goroutines, sockets, disk and clock around
-// package node or package light.
 package validator
 
 import (

@@ -1,8 +1,3 @@
-// Package simulation runs a whole consortium on one goroutine in virtual time: real validators (package node) and
-// workstations (package submission) over a simulated network, clock and disk, with faults drawn from a seed.
-//
-// It checks safety after every event, and progress whenever no fault is active. A schedule replays exactly: the only
-// randomness that it does not control is in ciphertexts, on which no event depends. The product never links it.
 package simulation
 
 import (

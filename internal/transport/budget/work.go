@@ -1,5 +1,5 @@
 // Package budget divides a validator's processor time, connections and memory among the hospitals, so that no f of
-// them can use up what another needs. docs/limits.md lists the values, and journal/flood-budgets.md the reasons.
+// them can use up what another needs. journal/flood-budgets.md has the reasons.
 //
 // Work is priced from sizes and counts, not measured, so a validator that is short of CPU does not blame its peers.
 package budget

@@ -1,5 +1,3 @@
-// Package report merges the records of a run's machines, checks them against the scenario and writes the output
-// directory: genesis file, validator keys, logs, aggregates, history and figures.
 package report
 
 import (

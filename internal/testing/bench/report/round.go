@@ -32,7 +32,7 @@ type ValidatorFaults struct {
 	Actions   map[scenario.ValidatorFaultKind]record.ActionCounts `json:"actions,omitempty"`
 }
 
-// Round holds the figures of one round. docs/benchmarks.md defines them.
+// Round holds the figures of one round. The package comment defines them.
 type Round struct {
 	Round            int    `json:"round"`
 	Outcome          string `json:"outcome"`

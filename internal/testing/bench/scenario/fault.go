@@ -11,7 +11,7 @@ import (
 // WorkstationFaultKind is a workstation's behavior in one round.
 type WorkstationFaultKind string
 
-// Workstation faults. docs/benchmarks.md describes them.
+// Workstation faults. The package comment describes them.
 const (
 	NoFault          WorkstationFaultKind = ""
 	Offline          WorkstationFaultKind = "offline"
@@ -53,7 +53,7 @@ type WorkstationFault struct {
 // ValidatorFaultKind is a validator's behavior while a fault lasts.
 type ValidatorFaultKind string
 
-// Validator faults. docs/benchmarks.md describes them.
+// Validator faults. The package comment describes them.
 const (
 	Kill         ValidatorFaultKind = "kill"
 	Pause        ValidatorFaultKind = "pause"

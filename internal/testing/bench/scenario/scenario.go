@@ -1,5 +1,3 @@
-// Package scenario defines the benchmark's input file and everything that its seed determines: updates, arrival
-// times and workstation faults. It has no clock and no sockets.
 package scenario
 
 import (

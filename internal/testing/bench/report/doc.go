@@ -1,0 +1,49 @@
+// Package report merges the records of a run's machines, checks them against the scenario and writes the output
+// directory: genesis file, validator keys, logs, aggregates, history and figures.
+//
+// # Files
+//
+//   - genesis.json, validator_keys.txt: The genesis file, and each validator's signed-note verifier key.
+//   - validators/INDEX/: checkpoint, entries.jsonl and aggregate-ROUND.bin, from the public API of each validator
+//     that is up at the end and never lied.
+//   - history.jsonl: Each workstation's outcome in each round, with entry, proof, ready_at and verified_at if it is
+//     finalized, and otherwise with settled_outcome behind a firewall.
+//   - report.json: value_bits (the most, from 2 to 11, that keep each update within its norm budget), the machines,
+//     the commit, each fault's period and action counts, and rounds.
+//   - logs/: The validators' logs, and the workstations' failed attempts.
+//
+// Times come from the validators' own statistics. An interval starts at the earliest time on any validator, so a
+// restarted validator's replay cannot shorten it. If every validator has a fault in a round, the recovered ones count
+// as healthy.
+//
+// # Fields of a round
+//
+//   - faulty_validators: Those with a fault between the round's opening and its result.
+//   - check_in_s: Opening to roster, minus the time from the last finalized check-in to the deadline. Round 1 opens
+//     when the workstations start.
+//   - ingest_s: The latest ready_at to the latest verified_at of workstations without a fault. ready_at is the
+//     roster's time plus the arrival delay, so the runner's own queues count.
+//   - close_s: The upload deadline, or the last receipt if nobody is missing, until the last healthy validator serves
+//     the certified result, aggregate and model.
+//   - round_s: The sum of the three.
+//   - median_round_s: The same with the median hospital's latest receipt, and the median validator's close.
+//   - steal_s: For each of machines, the time in which its cores waited for the hypervisor.
+//   - unfinished_validators: Healthy ones that never served the result. The times leave them out, and the run fails.
+//   - model_download_s: In the last round, and not part of round_s: the time in which all credited workstations
+//     download the next model at once, after the run.
+//   - standby_model_s, max_standby_rss_bytes: The longest time from the result until a standby without a fault holds
+//     the next model; the peak memory of one.
+//   - receipt_p50_s, receipt_p99_s: ready_at to verified_at.
+//   - mask_layer_count, overlaps_investigation: 1 or 2; the previous round was investigated during this one.
+//   - investigation_s: From this round's result until each healthy validator has its verdicts. "settings":
+//     {"mask_layer_count": 2, "investigation_interval": 1} investigates every round.
+//   - timeline, hospitals: The earliest, median and latest time of each event on healthy validators, from the
+//     opening; those times for each hospital.
+//   - max_validator_cpu_s, runner_cpu_s, total_cpu_s: A validator's work counts toward a round until it serves the
+//     result. The total includes the runner, but not partition proxies.
+//   - max_validator_rss_bytes, max_runner_rss_bytes: The kernel's peak for the round.
+//   - peak_memory_bytes: The largest sum over one machine's runner and validators, sampled every 200 ms.
+//   - max_validator_descriptor_count, max_runner_descriptor_count, max_validator_disk_bytes: At the end of the round.
+//   - max_egress_bytes: The most that one validator, with its standby, sent to its peers.
+//   - batch_count, ordered_bytes, recovery_message_count, view_change_count: As the validators count them.
+package report
