@@ -32,14 +32,15 @@ func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
 	case payload.Round != instance.round || int(author.GetHospital()) >= len(hospitals):
 		return mempool.Quota{} // The index may be another member's in the next round.
 	}
-	workstationCount := hospitals[author.GetHospital()].Quota
-	var quota mempool.Quota
+	hospital := &hospitals[author.GetHospital()]
+	workstationCount := hospital.Quota
+	quota := mempool.Quota{IsMember: true}
 	if payload.Kind == protocol.PayloadGovernance {
 		// Enrollments have their own quota, or they could cost the member the round's credit.
 		quota.IsSeparate = true
 		quota.PayloadCount = membership.ScaleBudget(hospitals, governance.MaxActionsPerRound)
 		quota.BodyBytes = (quota.PayloadCount + workstationCount) * actionBytes
-	} else {
+	} else if !hospital.IsSuspended {
 		quota.PayloadCount = membership.ScaleBudget(hospitals, mempool.StandbyQuotaPayloadCount/2)
 		quota.BodyBytes = quota.PayloadCount*(workstationBytes+len(committee.Keys)*acknowledgementBytes) +
 			workstationCount*(workstationBytes+committee.GetThreshold()*workstationBytesPerShare)

@@ -111,3 +111,19 @@ func TestOnlyTheMemberSubmitsItsAction(t *testing.T) {
 		t.Errorf("the outcome is %+v, expected a change after round 1", outcome)
 	}
 }
+
+func TestSuspendedMemberOrdersNoCertificate(t *testing.T) {
+	cluster := newMemberCluster(t)
+	name := cluster.Genesis.Membership.Hospitals[4].Name
+	cluster.ApproveChange(governance.Change{Kind: governance.SuspendHospital, Name: name})
+	cluster.RunFor(time.Minute) // The idle round ends, and the suspension takes effect.
+	body := wire.Encode(cluster.MakeCheckInCertificate(cluster.Workstations[5]))
+	for expected, member := range cluster.Validators[4:6] {
+		payload := member.SignPayload(2, protocol.PayloadCheckIns, body)
+		member.InjectPayloads(cluster.Validators[:4], payload)
+		cluster.RunFor(time.Second)
+		if count := countProposed(cluster, payload); count != expected {
+			t.Errorf("%d payloads of gateway %d are proposed, expected %d", count, payload.Author, expected)
+		}
+	}
+}

@@ -56,6 +56,7 @@ func (pool *Pool) FindOldest(excluded map[wire.Digest]bool) *Entry {
 
 // SelectReferences returns the oldest signed pending payloads that fit one block. It leaves out those in ordered,
 // the blocks that are not executed yet, but counts them against their authors' quotas.
+// If not all fit, the members that have spent the largest part of their quotas wait.
 func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Reference {
 	projected := maps.Clone(pool.authorUsage)
 	chargeAuthor := func(entry *Entry) {
@@ -68,21 +69,45 @@ func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Refere
 			chargeAuthor(entry)
 		}
 	}
-	var references []safety.Reference
-	bodyBytes := 0
+	var candidates []candidate
 	for entry := range pool.IteratePending() {
-		isExhausted := projected[pool.getAuthorRound(entry.Payload)].isExhausted(pool.GetQuota(entry.Payload))
-		if !entry.IsSigned || ordered[entry.Digest] || isExhausted {
+		quota := pool.GetQuota(entry.Payload)
+		used := projected[pool.getAuthorRound(entry.Payload)]
+		if !entry.IsSigned || ordered[entry.Digest] || used.isExhausted(quota) {
 			continue
 		}
-		if bodyBytes += len(entry.Payload.Body); bodyBytes > safety.MaxBlockBodyBytes ||
-			len(references) == safety.MaxBlockPayloadCount {
+		chargeAuthor(entry)
+		added := candidate{entry: entry}
+		if quota.IsMember {
+			used.addPayload(entry.Payload, 1)
+			added.rank = max(1000*used.payloadCount/quota.PayloadCount, 1000*used.bodyBytes/quota.BodyBytes)
+		}
+		candidates = append(candidates, added)
+	}
+	references := fillBlock(candidates)
+	if len(references) == len(candidates) {
+		return references
+	}
+	slices.SortStableFunc(candidates, func(first, second candidate) int { return first.rank - second.rank })
+	return fillBlock(candidates)
+}
+
+type candidate struct {
+	entry *Entry
+	// rank is how many thousandths of its quota a member has spent with entry. It is zero for any other author.
+	rank int
+}
+
+// fillBlock returns the longest prefix of candidates that fits one block.
+func fillBlock(candidates []candidate) (references []safety.Reference) {
+	bodyBytes := 0
+	for _, next := range candidates[:min(len(candidates), safety.MaxBlockPayloadCount)] {
+		entryBytes := len(next.entry.Payload.Body)
+		bodyBytes += entryBytes
+		if bodyBytes > safety.MaxBlockBodyBytes {
 			break
 		}
-		chargeAuthor(entry)
-		references = append(references, safety.Reference{
-			Digest: entry.Digest, BodyBytes: uint32(len(entry.Payload.Body)),
-		})
+		references = append(references, safety.Reference{Digest: next.entry.Digest, BodyBytes: uint32(entryBytes)})
 	}
 	return references
 }

@@ -34,6 +34,8 @@ type Quota struct {
 	PayloadCount, BodyBytes int
 	// IsSeparate marks the second quota of an author that has two.
 	IsSeparate bool
+	// IsMember marks the quota of a member, whose payloads yield to others when a block is full.
+	IsMember bool
 }
 
 // ValidatorQuota applies to a validator's own payloads, and again to those that it relays.

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -154,5 +155,43 @@ func TestPayloadsOfAnEndedRoundShareOneQuota(t *testing.T) {
 		if isExpected != (index < QuotaPayloadCount) {
 			t.Fatalf("MarkFinalized returns %t for payload %d of a quota of %d", isExpected, index, QuotaPayloadCount)
 		}
+	}
+}
+
+func TestFloodOfMembersDoesNotFillTheNextBlock(t *testing.T) {
+	const (
+		validator    = 1
+		honestMember = 100
+		bodyBytes    = 32 << 10
+		payloadCount = 16
+	)
+	pool := NewPool(0, 1)
+	pool.GetQuota = func(payload *protocol.Payload) Quota {
+		return Quota{
+			PayloadCount: payloadCount, BodyBytes: payloadCount * bodyBytes, IsMember: payload.Author != validator,
+		}
+	}
+	body := make([]byte, bodyBytes)
+	addPayloads := func(author, count int) (digests []wire.Digest) {
+		for index := range count {
+			payload := protocol.Payload{Round: 1, Author: identity.ValidatorIndex(author), Body: body}
+			digest, _ := addValid(pool, author*payloadCount+index, payload, author)
+			digests = append(digests, digest)
+		}
+		return digests
+	}
+	for member := 4; member < 4+2*safety.MaxBlockBodyBytes/(payloadCount*bodyBytes); member++ {
+		addPayloads(member, payloadCount)
+	}
+	memberDigests := addPayloads(honestMember, 4)
+	expected := append(addPayloads(validator, payloadCount), memberDigests...)
+	var selected []wire.Digest
+	for _, reference := range pool.SelectReferences(nil) {
+		if slices.Contains(expected, reference.Digest) {
+			selected = append(selected, reference.Digest)
+		}
+	}
+	if !slices.Equal(selected, expected) {
+		t.Errorf("the block has %d honest payloads, expected %d in each author's order", len(selected), len(expected))
 	}
 }
