@@ -20,6 +20,7 @@ func newValidatorCommand() *cobra.Command {
 		newValidatorStatusCommand(),
 		newValidatorBackupCommand(),
 		newValidatorRestoreCommand(),
+		newValidatorVerifyCommand(),
 		newValidatorExportLogCommand(),
 		newValidatorAllowFirstStartCommand(),
 	)

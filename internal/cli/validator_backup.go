@@ -72,6 +72,31 @@ in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 	})
 }
 
+func newValidatorVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Read all data of a validator or a backup, and check each log entry against the stored checkpoint",
+		Args:  cobra.NoArgs,
+	}
+	directory := addValidatorDirectoryFlag(command)
+	backupPath := command.Flags().String("backup", "", "read this backup `FILE` instead of the validator directory")
+	command.MarkFlagsMutuallyExclusive("directory", "backup")
+	return configureReportCommand(command, func([]string) (_ *report, err error) {
+		var contents operator.BackupContents
+		if *backupPath != "" {
+			contents, err = operator.VerifyBackup(command.Context(), *backupPath)
+		} else {
+			contents, err = operator.VerifyData(command.Context(), *directory)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &report{contents, func(output io.Writer) {
+			fmt.Fprintf(output, "intact, with %d log entries up to round %d\n", contents.EntryCount, contents.Round)
+		}}, nil
+	})
+}
+
 func newValidatorRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
