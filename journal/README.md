@@ -2,6 +2,7 @@
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes the
 code when it was written; [docs/](../docs) describes it now. The second column names what a later decision has replaced.
+Where a decision was revisited, its entry has several parts, and its first paragraph says which still hold.
 
 ## Ledger
 
@@ -21,11 +22,9 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 
 | Entry | Superseded |
 |---|---|
-| [When a gateway seals](sealing-policy.md) | All, by [sealing-rule.md](sealing-rule.md) |
-| [A sealing rule with two constants](sealing-rule.md) | |
+| [Sealing batches](sealing-rule.md) | |
 | [The close bound and cumulative batches](close-bound.md) | |
-| [Notices wait for certificates instead of listing them](deadline-notices.md) | Timers that join at f+1, by [stalled-phases.md](stalled-phases.md) |
-| [What faulty hospitals could do to a deadline](stalled-phases.md) | Relaying 32 payloads at a time, by [second-review-of-epochs-and-stalls.md](second-review-of-epochs-and-stalls.md) |
+| [Deadlines and notices](deadline-notices.md) | |
 | [An exit from recovery](failed-rounds.md) | The close bound of 24 minutes, by [close-bound.md](close-bound.md); the rule for repeated updates, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [Survivors and weights](survivors-and-weights.md) | |
 
@@ -33,9 +32,9 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 
 | Entry | Superseded |
 |---|---|
-| [Share escrow: what verifiable sharing costs](share-escrow.md) | HPKE, by [check-in-cost.md](check-in-cost.md); the limit on hints, by [check-in-admission.md](check-in-admission.md) |
+| [Share escrow: what verifiable sharing costs](share-escrow.md) | HPKE, by [round-cpu.md](round-cpu.md#the-cpu-of-check-in-and-vector-curve-arithmetic-that-lost); the limit on hints, by [check-in-admission.md](check-in-admission.md) |
 | [Why punctual workstations missed the roster](check-in-admission.md) | |
-| [The neighbor graph and the cost of unmasking](neighbor-graph-and-unmasking.md) | The curve library, by [share-escrow.md](share-escrow.md) and [check-in-cost.md](check-in-cost.md) |
+| [The neighbor graph and the cost of unmasking](neighbor-graph-and-unmasking.md) | The curve library, by [share-escrow.md](share-escrow.md) and [round-cpu.md](round-cpu.md#the-cpu-of-check-in-and-vector-curve-arithmetic-that-lost) |
 | [Validators share the expansion of the masks](shared-unmasking.md) | Sending shard sums to all, by [pacing.md](pacing.md) |
 | [Mask expansion](mask-expansion.md) | |
 | [Erasure code, fingerprints and field kernels](erasure-code-kernels.md) | |
@@ -46,19 +45,13 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | Entry | Superseded |
 |---|---|
 | [Encoding float models as integers](model-encoding.md) | The bounds on coordinates and their scale, by [clipping-and-noise.md](clipping-and-noise.md); rounding to nearest, by the same; truncated variances, by [variances-and-update-digests.md](variances-and-update-digests.md) |
-| [Clipping, noise and the adaptive limit](clipping-and-noise.md) | Equal noise in all coordinates and the common clipping factor, by [noise-allocation.md](noise-allocation.md) |
-| [Noise for each tensor, and the lag of BatchNorm's statistics](noise-allocation.md) | |
+| [Clipping and noise](clipping-and-noise.md) | |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |
 | [Model retention](model-retention.md) | |
-| [Federated evaluation, server optimizers and rollback](federated-evaluation.md) | The encoding of metrics and their noise, by [metric-tallies.md](metric-tallies.md) |
-| [Metrics as votes in random slots](metric-tallies.md) | |
+| [Evaluating the global model](federated-evaluation.md) | |
 | [Model review of the norm test and investigations, before they were built](norm-design-review.md) | |
-| [How answers reach the ledger](investigation-ledger.md) | All, by [mask-layers.md](mask-layers.md) |
-| [Who answers an investigation, and from what](answering-investigations.md) | All, by [mask-layers.md](mask-layers.md) |
-| [Model review of the investigation code](investigation-review.md) | All, by [mask-layers.md](mask-layers.md) |
+| [Investigations that needed answers](investigations-with-answers.md) | All, by [mask-layers.md](mask-layers.md) |
 | [The sketch kernel](sketch-kernel.md) | |
-| [The deadline for answers](answer-deadline.md) | All, by [mask-layers.md](mask-layers.md) |
-| [What silence can hide](silent-neighbors.md) | All, by [mask-layers.md](mask-layers.md) |
 | [Evidence before the receipt: two mask layers](mask-layers.md) | |
 
 ## Workstations
@@ -67,21 +60,15 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [The workstation agent and its trainers](workstation-agent.md) | One message for both Flower APIs, by [library-assumptions.md](library-assumptions.md); tasks for a late trainer, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
-| [Workstation failover](workstation-failover.md) | The selection of a gateway, by [failover-state-machine.md](failover-state-machine.md); needing f+1 refusals behind a firewall, by [firewalled-workstations.md](firewalled-workstations.md) |
-| [Failover as a state machine](failover-state-machine.md) | |
-| [The standby gateway](standby-gateway.md) | |
+| [Failover](failover.md) | The standby that followed the ledger, by [light-gateway.md](light-gateway.md) |
 | [The light gateway](light-gateway.md) | |
-| [Failover and takeover on 60 machines](takeover-at-scale.md) | |
-| [Failover at full size is bound by one link](failover-throughput.md) | The wait for silent validators, by [failover-state-machine.md](failover-state-machine.md); the pause for guests, by [sealing-rule.md](sealing-rule.md) |
-| [When a countersigned batch is overdue](overdue-batches.md) | |
-| [Workstations that reach only their own validator](firewalled-workstations.md) | The delay of 5.7 s, by [failover-state-machine.md](failover-state-machine.md) |
 | [The workstation's CPU from trained model to receipt](workstation-masking-cost.md) | Recognizing a repeat, by [clipping-and-noise.md](clipping-and-noise.md) |
 
 ## Governance and trust
 
 | Entry | Superseded |
 |---|---|
-| [Governance: actions, replay and idle rounds](governance.md) | The wait of `approve`, by [quotas-and-approvals.md](quotas-and-approvals.md); the idle timeout after a check-in, by [stalled-phases.md](stalled-phases.md); the forms of a list, by [hospital-setup.md](hospital-setup.md) |
+| [Governance: actions, replay and idle rounds](governance.md) | The wait of `approve`, by [quotas-and-approvals.md](quotas-and-approvals.md); the idle timeout after a check-in, by [deadline-notices.md](deadline-notices.md#what-faulty-hospitals-could-do-to-a-deadline); the forms of a list, by [hospital-setup.md](hospital-setup.md) |
 | [Changing the validators](changing-validators.md) | The default backup, by [lost-ledger.md](lost-ledger.md) and [storage-damage.md](storage-damage.md); starting from the founding file, by [ended-epochs.md](ended-epochs.md) |
 | [Sample quotas, approvals and key possession](quotas-and-approvals.md) | Inherited bounds, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [Keys of ended epochs, and rewritten logs](ended-epochs.md) | |
@@ -95,20 +82,16 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [CBOR frames on upgraded HTTP, not Protocol Buffers over gRPC](transport-encoding.md) | |
 | [Links between validators: acknowledge, and dial before closing](peer-links.md) | The delay of heartbeats, by [round-cpu.md](round-cpu.md) |
-| [Pacing bulk data](pacing.md) | |
+| [Pacing and rate control](pacing.md) | |
 | [Fetching and dispersing](fetching.md) | |
-| [What traces showed about the rate control](rate-control-traces.md) | |
-| [The critical path of the close, and floods](close-critical-path.md) | No substitutes before the close, by [close-with-liars.md](close-with-liars.md) |
-| [The close with liars, and with 24,000 workstations](close-with-liars.md) | |
+| [The time of the close](close-critical-path.md) | |
 | [Budgets against floods by members](flood-budgets.md) | |
 | [Storage: Pebble for records, files for blobs](storage.md) | Tolerating a silent rollback, by [storage-damage.md](storage-damage.md) |
 | [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |
 | [Faults of the host: name servers, descriptors and file owners](host-faults.md) | |
-| [Garbage collection: a quarter of the live heap plus 64 MiB](garbage-collection.md) | The size of the reserve, and keeping it while idle, by [update-spool.md](update-spool.md) |
-| [A fixed working set, and a spool for the other updates](update-spool.md) | |
+| [A gateway's memory](update-spool.md) | |
 | [Invitations, encrypted keys and supplied files](hospital-setup.md) | |
-| [Dashboard and metrics: computed on request, over a bounded window](dashboard-and-metrics.md) | |
-| [Showing a hospital the credit that it loses](lost-credit-monitoring.md) | |
+| [The dashboard and the metrics](dashboard-and-metrics.md) | |
 
 ## Measurements and the demo
 
@@ -116,9 +99,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 |---|---|
 | [Baseline](baseline.md) | |
 | [The scenario runner](scenario-runner.md) | Six batches a round, by [sealing-rule.md](sealing-rule.md); all updates in memory, by [update-spool.md](update-spool.md) |
-| [Where a round with a small model spends its CPU](small-model-round.md) | The library for Diffie-Hellman, by [check-in-cost.md](check-in-cost.md); the pause before sealing, by [sealing-rule.md](sealing-rule.md) |
-| [The CPU of check-in, and vector curve arithmetic that lost](check-in-cost.md) | Delayed acknowledgements and the evaluation points, by [round-cpu.md](round-cpu.md) |
-| [The processor time of a small round, by purpose](round-cpu.md) | |
+| [The processor time of a round with a small model](round-cpu.md) | |
 | [Protocol 2 against the release on one machine](one-machine-runs.md) | The figures of fa33e7c, by its own runs of ff063b4 |
 | [Protocol 2 on 60 machines](sixty-machine-runs.md) | |
 | [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |
@@ -137,7 +118,7 @@ code when it was written; [docs/](../docs) describes it now. The second column n
 | [Testing the ledger](ledger-testing.md) | The lack of a CPU quota, by [flood-budgets.md](flood-budgets.md) |
 | [The independent promise check](promise-check.md) | The unexplained losses of credit, by [overload-after-outages.md](overload-after-outages.md) |
 | [Credit that was lost after outages](overload-after-outages.md) | |
-| [Model review of the round's code](review-findings.md) | Repair and the close bound, by [close-bound.md](close-bound.md); unlimited requests, by [flood-budgets.md](flood-budgets.md); delayed batches, by [stalled-phases.md](stalled-phases.md) |
+| [Model review of the round's code](review-findings.md) | Repair and the close bound, by [close-bound.md](close-bound.md); unlimited requests, by [flood-budgets.md](flood-budgets.md); delayed batches, by [deadline-notices.md](deadline-notices.md#what-faulty-hospitals-could-do-to-a-deadline) |
 | [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
 | [A model review of chains, standbys, share encryption, pacing and studies](review-of-the-final-protocol.md) | |
 | [A model review of governance, operators, invitations, spooling and witnesses](review-of-operator-paths.md) | |

@@ -120,9 +120,9 @@ a0a5f5b, and 30.3, 26.1 and 28.1 s at 3e1a723. `hundred-hospitals` ran once, at 
 
 ## The second round of tuning
 
-The baseline against the code after [small-model-round.md](small-model-round.md), [sse-transitions.md](sse-transitions.md) and
-[overdue-batches.md](overdue-batches.md), alternately, three runs each. All runs passed the output checker. Family 25 ran be2b495,
-which differs from afc7315 by the early probes that [were removed](failover-throughput.md#probes-ahead-and-collisions).
+The baseline against the code after [round-cpu.md](round-cpu.md#where-a-round-with-a-small-model-spends-its-cpu), [sse-transitions.md](sse-transitions.md) and
+[failover.md](failover.md#when-a-countersigned-batch-is-overdue), alternately, three runs each. All runs passed the output checker. Family 25 ran be2b495,
+which differs from afc7315 by the early probes that [were removed](failover.md#probes-ahead-and-collisions).
 
 | Machine and scenario | Figure | Baseline | New |
 |---|---|---|---|
@@ -140,4 +140,4 @@ Neither commit was timed on 60 machines again.
 
 ## Open questions
 
-- Round 1 sometimes takes 3.2 to 3.8 s to check in on 60 machines instead of 1 s. [failover-throughput.md](failover-throughput.md#the-slow-first-check-in) has what is ruled out.
+- Round 1 sometimes takes 3.2 to 3.8 s to check in on 60 machines instead of 1 s. [failover.md](failover.md#the-slow-first-check-in) has what is ruled out.

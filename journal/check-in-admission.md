@@ -9,7 +9,7 @@ three; we did not measure the share of each in that run.
 | Cause | Change |
 |---|---|
 | A hospital of more than about 330 workstations sent no hints at all, so each of its shares cost twice the CPU | Its first check-ins get hints, up to the same bound on egress |
-| On one machine, workstations compete with validators that already verify. Under load, half of those of the small hospitals were late too | A deal takes less than half the CPU ([check-in-cost.md](check-in-cost.md)) |
+| On one machine, workstations compete with validators that already verify. Under load, half of those of the small hospitals were late too | A deal takes less than half the CPU ([round-cpu.md](round-cpu.md#the-cpu-of-check-in-and-vector-curve-arithmetic-that-lost)) |
 | A workstation fails over after half the timeout, or 3 s. Its own gateway then dropped an unsealed check-in, and the next ones refused it as late | The gateway keeps it, and only the sealed roster makes a check-in late |
 | A gateway refused what was still in its queue at the deadline, and sealed each check-in that was verified afterwards as a group of its own, of 16 in all | It goes on forwarding its own hospital's, in groups at doubling intervals |
 | The grace period ran while validators verified groups, so notices overtook certificates | Its second half waits for the groups that arrived in the first |

@@ -1,12 +1,20 @@
-# Dashboard and metrics: computed on request, over a bounded window
+# The dashboard and the metrics
 
-## Problem
+The first part chose how the dashboard gets its data, and records its later trials. The second records the trial that
+added lost credit and its reasons.
+
+- [Dashboard and metrics: computed on request, over a bounded window](#dashboard-and-metrics-computed-on-request-over-a-bounded-window)
+- [Showing a hospital the credit that it loses](#showing-a-hospital-the-credit-that-it-loses)
+
+## Dashboard and metrics: computed on request, over a bounded window
+
+### Problem
 
 An idle validator may use 0.5% of a core, and one with a month of log (10 million entries) must start in 5 s. The
 dashboard has to show credit per hospital, which exists only as log entries. All figures are from an overloaded
 32-core machine (load average 140 to 430), so they are upper bounds and noisy.
 
-## Credit per hospital
+### Credit per hospital
 
 | Option | Cost | Verdict |
 |---|---|---|
@@ -19,13 +27,13 @@ Payment uses `audit statement` anyway. One request reads about 100,000 entries a
 appears after about a second and its period grows over four refreshes. The period also ends at a gap in the log. The
 heading therefore always names the rounds covered.
 
-## Start with a month of log
+### Start with a month of log
 
 Nothing needed changing: the log reads one record at start. `BenchmarkStart` with 10 million entries (3.9 GB, page
 cache warm), ten SIGKILLs and restarts until `/readyz`, two runs: means of 0.28 and 0.21 s, slowest 0.42 and 0.32 s.
 With 100,000 entries the mean was 0.16 s. A cold cache is not measured.
 
-## Metrics
+### Metrics
 
 Every value comes from one copy of the status, taken on the event loop. The deterministic packages hold no counters.
 The price is that there are no histograms; with a round every 10 minutes, gauges of the last round lose nothing.
@@ -47,7 +55,7 @@ Idle CPU of 60 validators on 8 cores, over 60 s:
 So the validator is at the limit with or without the port. It is not profiled. The periodic work that remains is 59
 heartbeats each way every 2 s and a tick every 250 ms.
 
-## Smaller decisions
+### Smaller decisions
 
 - **A dashboard port in use is a warning.** Failing would let an optional feature cost the quorum a vote. The risk is
   that monitoring reads another validator of the same machine, so responses carry the key and `doctor` compares it.
@@ -62,7 +70,7 @@ heartbeats each way every 2 s and a tick every 250 ms.
   columns fixed that.
 - **Doctor's clock check** uses the median of the peers and discounts the round trip. It needs no NTP server.
 
-## A mock hid a page error
+### A mock hid a page error
 
 The browser tests served a hand-built `Inspection`, in which a paused ledger's workstations were `absent`. A real
 validator gives them no state, so `createProgressTag` threw, and every panel after it stayed blank. The tests checked
@@ -72,7 +80,7 @@ contributions while pay is by samples: a hospital with 6 samples had a bar three
 Now any uncaught exception fails any browser test, and a failed panel raises a notice and leaves the others. One test
 walks validator processes through the ledger's states, and compares the page with an auditor's statement.
 
-## Naming the hospital that a round waited for
+### Naming the hospital that a round waited for
 
 One upload beside a validator made a round of 11 s take 43 s, and no log, metric or `doctor` check said where or why.
 
@@ -97,7 +105,7 @@ One run of 7 validators in network namespaces, with 2,500,000 parameters and CUB
 | 100 | 91, 103 | ok | None |
 | 1,000 | 1,001; assumed | ok | None |
 
-## Phones, keyboards and 600 hospitals
+### Phones, keyboards and 600 hospitals
 
 With a name of 49 characters, the tables with the reasons scrolled sideways at every width from 320 to 1,280 pixels, and
 the receipt field was 149 presses of Tab away. Names now wrap, rows wrap on narrow screens, the table of rounds is one
@@ -112,3 +120,43 @@ The demo's metric makes its update ten times as long. With 10 validators, 400 wo
 61 core-seconds instead of 54 (one run each, with other changes between them). The reported accuracy was 0.676 where the
 held-out one was 0.671. A range of 0.5 to 1 was wrong: clamping turned 0.507 into 0.533. Evaluating all scans also
 lengthened the training run from which the demo derives its deadline, so a workstation evaluates a fifth.
+
+## Showing a hospital the credit that it loses
+
+### Problem
+
+The dashboard failed three of eight operator tasks in a browser. Its badge restated `/readyz`, so it stayed green while
+every round aborted or the own hospital earned nothing, and it counted dropouts without naming them. The simulator and the
+promise check missed this because the ledger was right: neither reads the page. The browser test checked that panels
+rendered their data, not that they answered a question.
+
+### Who was missing
+
+The log holds only a roster's digest, so it cannot tell a dropout from an absence.
+
+| Option | Cost at 2,400 workstations (computed) | Decision |
+|---|---|---|
+| Log the names | A changed permanent format, and about 120 names a round for ever | No |
+| Store the states locally | A new record to back up, scrub and prune | Not built. It would keep names across a restart |
+| Keep them in memory | One byte per workstation and round: 346 kB for 144 rounds | Chosen. After a restart the page says what it does not know, and alerts return within 3 rounds |
+
+The abort reason that names an isolated, healthy workstation is part of execution, and stays. The page explains it, and
+lists the missing workstations for the same round. It gets the names of one round at a time: with test data for 60
+hospitals and 28 rounds, `/api/state` has 46 kB and takes 3 ms once the log is cached.
+
+### The agents' reasons
+
+A field on the next check-in would never arrive from an agent whose trainer is gone, and could reach another hospital
+after a failover. `ReportFailure` is therefore its own operation. It is sent once, in the background, to the own validator,
+which keeps one report per workstation. Outcomes are a fixed set, because they become metric labels.
+
+The reason of a failed trainer quotes its last line of stderr, which is often the path of a scan. The dashboard has no
+login, so the agent withholds that text.
+
+### Surprises
+
+- Adding a paused instance to the rule tests showed that `FedledgerLowParticipation` fired during a pause: the hourly empty
+  round credits 0 of 2,400.
+- A hidden tab stopped polling but kept its green badge. It now marks itself outdated when it is hidden.
+
+The alert rules were tested with `promtool` 2.42.

@@ -7,7 +7,7 @@ All ran on one 32-core machine beside other jobs, so they give verdicts and no t
 `tools/sweep.sh` ran in 20 shards and 16.9 core-hours: 850,000 schedules on f04fe1e and 150,000 on 2021fa1. 900,000 have one round
 and four validators, so they test no change of epoch and no pruning. 80 have 60 validators.
 
-One failed: seed 4830 with `--validators 4 --investigations`, on f04fe1e. [The answer timer](answer-deadline.md#a-quorum-that-could-order-nothing)
+One failed: seed 4830 with `--validators 4 --investigations`, on f04fe1e. [The answer timer](investigations-with-answers.md#a-quorum-that-could-order-nothing)
 was at fault. The 850,000 were not repeated after that fix and the [one to payload retries](review-of-backoff-and-early-repair.md).
 
 ## Scenarios, on ff063b4

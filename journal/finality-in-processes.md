@@ -32,7 +32,7 @@ four precede signatures, so safety needs them.
 1.45 s in the second group. One payload misses it by 7 ms. A disk for each validator was not measured.
 
 **Later.** At afc7315 one payload takes 28.8, 28.1 and 27.6 ms, and a burst 0.31, 0.24 and 0.27 s; on Zen 3, be2b495 takes 31.0 to
-31.6 ms and 0.28 to 0.29 s. Signature checks have become faster ([small-model-round.md](small-model-round.md)), but these are other
+31.6 ms and 0.28 to 0.29 s. Signature checks have become faster ([round-cpu.md](round-cpu.md#where-a-round-with-a-small-model-spends-its-cpu)), but these are other
 machines than the ones above and the old code did not run beside it, so their disks may be part of the gain.
 
 ## Figures of protocol 1

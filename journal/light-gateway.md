@@ -2,7 +2,7 @@
 
 ## Problem
 
-The [standby](standby-gateway.md) was a validator process without a vote. It fetched and executed every block, stored the
+The [standby](failover.md#the-standby-gateway) was a validator process without a vote. It fetched and executed every block, stored the
 whole log, got a heartbeat for each block and every checkpoint signature, and needed an open port. Member hospitals need
 the same role 1,000 times, on 10 Mbit/s. At 24,000 workstations the ordered check-ins alone are over 30 MB a round.
 

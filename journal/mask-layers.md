@@ -4,7 +4,7 @@
 
 An investigation needed an answer from every credited workstation after the round, and real ones are switched off. In a
 modeled week without an attacker, that cost honest hospitals 3.8% of all credit and aborted 63 rounds. One hospital voided 346
-of 1,008 rounds and was never found guilty. [silent-neighbors.md](silent-neighbors.md) shows why no rule about silence helps:
+of 1,008 rounds and was never found guilty. [investigations-with-answers.md](investigations-with-answers.md#what-silence-can-hide) shows why no rule about silence helps:
 the source hides its excess in the edge to a workstation that is off.
 
 So answers, disputes, relays, strikes, the hospitals' sketches and the stored updates were deleted.

@@ -46,7 +46,7 @@ machine, also passed: `check_in_s` was 4.18 for `two-giants` and 3.51 for `skewe
 ## Misses of fa33e7c
 
 - **`full-count`:** the ratio of the medians is 0.87 (6.73 to 7.73 s), and that of the worst rounds 1.01. The target is 0.65.
-  The round is bound by CPU and its profile is flat ([check-in-cost.md](check-in-cost.md)).
+  The round is bound by CPU and its profile is flat ([round-cpu.md](round-cpu.md#the-cpu-of-check-in-and-vector-curve-arithmetic-that-lost)).
 - **`skewed`:** the worst `check_in_s` is 3.28 and the median 3.03, against a target of 3. Equal hospitals take nearly as long.
 - **`full-size`:** the worst validator has 12.1 core-seconds against 12, and 0.32 GB of egress against 0.25. Loopback peers are not paced.
 - **`two-giants`:** ca54d32 seals the roster without punctual check-ins, which fa33e7c never did. In its failed run, round 1

@@ -1,14 +1,72 @@
-# Pacing bulk data
+# Pacing and rate control
+
+Bulk data must not delay votes. The second part has the first design and today's. The first part has the traces that
+corrected the rate control in between.
+
+- [What traces showed about the rate control](#what-traces-showed-about-the-rate-control)
+- [Pacing bulk data](#pacing-bulk-data)
+
+## What traces showed about the rate control
+
+### Problem
+
+After [pacing](#pacing-bulk-data), `stragglers` at 100 Mbit/s still took up to 16.4 s, and each close replaced the leader. Builds that
+logged every probe and each step of a round gave the causes below. The simulator has no rate control, and the scheduler's tests
+had one endless transfer, little jitter and no other traffic, so both missed them.
+
+### Runs
+
+60 virtual machines at 100 Mbit/s, 40 ms and MTU 1,500, one run each. The last two had 4 cores and a `submit_timeout_s` of 33.
+
+| Build | `round_s` | Receipt p99 | Leader changes | Egress |
+|---|---|---|---|---|
+| 89eae2b, 8 cores | 13.0, 16.4, 12.3 s | 10.8, 10.8, 10.6 s | 0, 1, 1 | 0.32 GB |
+| Changes 1 and 2, and [those of the close](close-critical-path.md) | About 13 and 18 s, from logs; not merged | | 1, 2 | 0.36 GB |
+| Changes 1 to 5; passed its check | 12.5, 11.9 s | 10.13, 9.97 s | 0, 0 | 0.33 GB |
+
+Changes 6 to 8 have not been timed on separate machines, and none has at 1 Gbit/s or MTU 60,000.
+
+### Each change by itself
+
+The figures are from the tests of `pacing` and `ledger`, in virtual time.
+
+| | Evidence | Change | Before | After |
+|---|---|---|---|---|
+| 1 | Validators suspected the leader 0.57 s after the close, with a timeout of 404 ms. The first fast pong had reset it during the wait | The highest round trip holds for 400 ms | Leader replaced | Kept |
+| 2 | Each delayed probe cost 5%, and each other one gained 0.2%. One machine stayed at 5.3 MB/s | Return to the measured capacity when the delay ends | 0.66 of the link | 0.93 |
+| 3 | Transfers ended in tails of 16 KiB every 130 ms with no delay. Shards were late, 9 validators downloaded the result, and that took them 25 to 65 s | A downlink's delay decays with time. Its half-life had been 3.5 s of sending | 0.12 of a path's share | 0.84 |
+| 4 | The leader was the slowest sender, with queues of 50 to 177 ms | Consensus messages count toward the rate | Queue of 167 ms | 51 ms |
+| 5 | At 1 Gbit/s the rate reached 182 MB/s, and a certificate took 0.82 s for 0.35 s of data | Grow from the measured throughput, by a third | Queue of 77 to 154 ms | 32 to 54 ms |
+| 6 | In round 1 the rate stayed 5 to 25% above the link's for a second, because the average counted dropped bytes | Use the latest throughput while a queue persists | 13.9 MB/s after four probes | Below the link's 11.4 |
+| 7 | On 2 saturated cores, probes had a delay of 10 to 20 ms, which is Go's polling interval | The receiver reports the kernel's time of arrival | | Not timed |
+| 8 | Under a flood, that delay took the capacity down to the minimum rate | Only a standing queue of 40 ms lowers it | 7.6 MB/s | 11.9 |
+
+Change 5 costs the first round 0.1 s at 1 Gbit/s in a model without loss. A review then limited how fast the downlink's delay rises,
+because change 3 alone let a link that stays slow queue up to 0.47 s.
+
+### What lost
+
+- **Change 1 was not enough.** The second run still changed leaders, 1.2 s after the close, while the leader's own queue overflowed.
+- **Two delayed probes in a row,** the earlier remedy for jitter, left 0.66: on that machine, jitter came in pairs.
+- **Growth of 25% or 40%.** The first round's batch took 0.56 or 0.46 s, against 0.50; the longest queue was 46 or 67 ms.
+- **A sealing interval of 4.2 s** would cut the receipts by a second. Its run did not finish, but a quorum's shards take 3.9 to 4.7 s,
+  so slow senders would fall behind with each batch.
+- **One message at a time in place of turns,** on paper: stripes would arrive 0.6 s earlier, but a connection's congestion window
+  fits only its share of the link.
+
+A download that outlasts its timeout of 4.2 s is still requested from the next peer, and the first copy is not canceled.
+
+## Pacing bulk data
 
 Protocol 3 replaced a delay controller with receiver grants and a throughput estimate. [Fetching](fetching.md) has the retries
-on top of them. The second half of this entry and [its traces](rate-control-traces.md) describe the delay controller.
+on top of them. The second half of this entry and [its traces](#what-traces-showed-about-the-rate-control) describe the delay controller.
 
-## Why the delay controller went
+### Why the delay controller went
 
 It lowered its rate whenever the uplink had 20 ms of queue. Any other upload keeps such a queue, so the rate fell to its minimum of
 1 MB/s: on 60 machines a round took 43 s and lost 26 credits. And it controlled no downlink, so 59 faster peers overflowed one of 25 Mbit/s.
 
-## The transfer
+### The transfer
 
 A prototype with configured rates had shown that two token buckets, for writes and for grants, beat windows. The rest was decided on paper:
 
@@ -21,7 +79,7 @@ A prototype with configured rates had shown that two token buckets, for writes a
 | Strict priorities with quotas | Weights | A flood of requests gets a sixteenth, whatever the number of liars |
 | The receiver declines by kind | Classifying each offer on the event loop | One small message, and no callback from the transport |
 
-## The estimate
+### The estimate
 
 Each chunk carries its send time and the sender's byte count over all peers. Two chunks to one peer thus measure the throughput
 of the whole link, and the median of q−1 peers is that of an honest one. Summing acknowledged bytes would let liars hoard their reports.
@@ -49,13 +107,13 @@ The first check-in measures a link of 25 Mbit/s to within 15%. Ten gateways on o
 **Not built: storing the rates on disk.** They last as long as the process. A restart costs one unpaced second of a full link,
 and no timeout relies on the rate alone.
 
-## The delay controller's problem
+### The delay controller's problem
 
 With 60 machines at 100 Mbit/s and 40 ms, `stragglers` took 24 s with 9 view changes at MTU 1,500, and 59 s with 23 at MTU
 60,000. 59 bulk connections wrote at once, so votes waited in the link's queue or were dropped from it. The simulator and the
 promise check missed it: the first has no TCP, and the second ran on loopback.
 
-## What was tried
+### What was tried
 
 `stragglers` on 60 virtual machines at 100 Mbit/s, 40 ms and MTU 1,500, with BBR. Their links drop packets from about 50 ms of
 queue. Each row is one run, with cumulative batches, the round-trip timeout and shard sum digests. Changes within a row were not
@@ -81,7 +139,7 @@ timed apart. Rows 2 and 3 had 4 cores a machine and a shorter `submit_timeout_s`
 Rejected on paper: a window of acknowledged bytes for all peers, which f peers can fill by not acknowledging; and the kernel's
 round-trip time, which ends at a proxy.
 
-## Result
+### Result
 
 One run each, on 60 machines of 8 cores. `full-size` had a `submit_timeout_s` of 14.
 
@@ -95,19 +153,19 @@ Jitter on a single machine set the worst round of rows 1 and 3. In row 1, sample
 In row 3, one sample of 25 ms ended its initial growth at 30 MB/s, and the last receipt came 1.4 s after the median. That made
 the round slower than the 4.6 s without pacing. The growth is now reset only by two such samples in a row. That change has not been timed on machines.
 
-## View timeout
+### View timeout
 
 `slowExponent` rose only after a view change, and a leader could raise it by proposing a payload that it withheld: 1.45 s a term in the simulator.
 With the q-th smallest round trip such a term takes 0.52 s. Pings on the consensus lane did not help (row 2), because the paced link
 has no queue. The votes were waiting for payloads: the leader proposes its own recovery message at once, and the 4.5 MB of that broadcast
 take 0.4 s. So pings now queue behind the payloads, and follow each large one.
 
-## Fewer bytes at the close
+### Fewer bytes at the close
 
 Digests in place of 40 of the 59 shard sums cut those from 59 MB to a measured 19 MB a validator. Stripes stay at 20 MB. Fetching
 them from any announcer was not built, since a validator expands a missing stripe itself.
 
-## Below 100 Mbit/s
+### Below 100 Mbit/s
 
 The scheduler finds 30 Mbit/s too, but the timers of repair and of shard sums assume 100. With 7 validators on emulated links of 30 Mbit/s, four of five
 runs repaired shards that were in transit, and in one a validator downloaded the result, for a close of 13 s instead of 3.

@@ -298,7 +298,7 @@ A sixth model, which had written none of the product, repeated both runs once, w
 **The failure.** Rounds 1 and 2 published 2,188 and 2,098 credits. Round 3 had 2,356 check-ins and a connected quorum, but no
 roster for 210 s, against the 12 s + G + 2·L + Q = 86 s of the guarantees. The runner stopped after 161 s. One faulty hospital's
 slow answers had extended the investigation of the skipped round 1, which blocks that roster. This is inferred from the logs: the
-last answer came after 84 s, and blocks resumed after three times that. [The extension is now limited](answer-deadline.md#the-last-f-hospitals),
+last answer came after 84 s, and blocks resumed after three times that. [The extension is now limited](investigations-with-answers.md#the-last-f-hospitals),
 and the guarantees state the wait. `investigator.TestOneHospitalCannotBlockARosterByAnsweringSlowly` failed before.
 `promisecheck` has no bound on the time to a roster; the runner's stall timeout found this.
 

@@ -14,7 +14,7 @@ update. That channel then took nearly all the noise of the layer's means.
 | In proportion to its variance | 0.013 |
 | Half that, and half in proportion to its own difference | 0.40 |
 
-The second row is the change that [noise-allocation.md](noise-allocation.md) made at the same time, for honest channels with tiny
+The second row is the change that [clipping-and-noise.md](clipping-and-noise.md#noise-for-each-tensor-and-the-lag-of-batchnorms-statistics) made at the same time, for honest channels with tiny
 variances. The review added the attack as `TestInflatedVarianceDoesNotTakeTheNoiseOfOtherChannels`. The earlier privacy tests
 missed it because their global model was honest, and the simulator sends random integers for the model.
 

@@ -1,6 +1,6 @@
 # A second model review of ended epochs and stalled phases
 
-A model that had not written the fixes in [ended-epochs.md](ended-epochs.md) and [stalled-phases.md](stalled-phases.md)
+A model that had not written the fixes in [ended-epochs.md](ended-epochs.md) and [deadline-notices.md](deadline-notices.md#what-faulty-hospitals-could-do-to-a-deadline)
 attacked them again, by reading and with scripted clusters in virtual time. No person has reviewed them.
 
 ## Findings

@@ -100,4 +100,4 @@ uncompressed commitments in a form without its two drawbacks.
   encoding of its own key.
 
 `BenchmarkOpenShares` fell from 0.78-1.02 s to 0.38 s (one run), which includes that package's dedicated doubling.
-[small-model-round.md](small-model-round.md) has the effect on a round.
+[round-cpu.md](round-cpu.md#where-a-round-with-a-small-model-spends-its-cpu) has the effect on a round.

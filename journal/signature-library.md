@@ -14,7 +14,7 @@ on one core of an AMD EPYC virtual machine at load average 155.
 | **`curve25519-voi`, with a comparison in each test run** | 0.96, 0.60, 0.84 | Chosen |
 
 The medians differ by a factor of 1.7, but the first pair hardly differs, so the load matters. The profile in
-[small-model-round.md](small-model-round.md) gave 63 against 43 core-seconds a round.
+[round-cpu.md](round-cpu.md#where-a-round-with-a-small-model-spends-its-cpu) gave 63 against 43 core-seconds a round.
 
 The pin was only a minimum version: x/crypto is now 0.62, and no golden vector changed. The dependencies of Pebble stay at
 the versions that its release names.

@@ -21,7 +21,7 @@
   block fetches, pacing toward 119 peers, and the work budgets, which count standbys as hospitals and so halve each peer's rate.
 - **Failover without standbys is slower than version 1's 22 s,** which was measured on other machines. Receipt p99 was 21 s, and
   the last came at the shortened deadline. Not diagnosed; the failover rules, guest chains and uploads have all changed.
-- [takeover-at-scale.md](takeover-at-scale.md) diagnoses the previous two.
+- [failover.md](failover.md#failover-and-takeover-on-60-machines) diagnoses the previous two.
 - **The investigated run did not merge:** validator 6 held a log that the one exporting machine did not have in full. The last
   round's investigation probably extended it in between. So the time of an investigation on separate machines is unmeasured.
 

@@ -60,7 +60,7 @@ A build without SIMD, which includes every arm64 build, misses the budget by a f
 
 ## Second attempt
 
-Slow answers had made honest hospitals overdue ([answer-deadline.md](answer-deadline.md)). This time each inner loop was timed alone,
+Slow answers had made honest hospitals overdue ([investigations-with-answers.md](investigations-with-answers.md#the-deadline-for-answers)). This time each inner loop was timed alone,
 as the minimum of 1,500 tiles, which is stable under load. The machine is a Zen 5 at 2.6 GHz, with all its virtual CPUs busy.
 
 **Roofline.** 260 million bucket additions need one 64-byte store each: 0.10 s on a whole core, and 0.20 s if two threads share it. The

@@ -1,17 +1,69 @@
-# A fixed working set, and a spool for the other updates
+# A gateway's memory
 
-## Problem
+A gateway first held all updates in memory and tuned only the garbage collector. The second part bounds that memory, and
+replaces the size of the first one's reserve and its retention while idle.
+
+- [Garbage collection: a quarter of the live heap plus 64 MiB](#garbage-collection-a-quarter-of-the-live-heap-plus-64-mib)
+- [A fixed working set, and a spool for the other updates](#a-fixed-working-set-and-a-spool-for-the-other-updates)
+
+## Garbage collection: a quarter of the live heap plus 64 MiB
+
+### Problem
+
+A gateway holds its hospital's updates, 800 MB for 40 workstations, and discards them every round. Go's default lets
+the heap double. A lower `GOGC` is nearly free for large buffers, which hold no pointers, but collects a small heap
+constantly. `GOMEMLIMIT` needs a number that depends on the hospital and the model.
+
+### Measurement
+
+A synthetic program with 300,000 live linked objects and `GOMAXPROCS=4`, three alternating runs on a loaded machine.
+"Large" keeps 40 buffers of 20 MB and replaces each five times. "Small" allocates 40 million short-lived objects.
+
+| Setting | Large: peak RSS | Large: CPU s | Small: peak RSS | Small: CPU s |
+|---|---|---|---|---|
+| Default | 1,680 MB | 1.49, 2.84, 2.96 | 45 MB | 3.17, 3.34, 3.47 |
+| `GOGC=25` | 1,070 MB | 3.10, 3.99, 4.37 | 29 MB | 6.50, 7.68, 8.05 |
+| **`GOGC=25` and a 256 MiB ballast** | 1,110 MB | 2.49, 2.63, 2.64 | 97 MB | 1.87, 2.15, 2.18 |
+
+The ballast is never touched, so it is not resident; it only adds 64 MiB to the collector's headroom. It saves a third
+of the memory when that matters and a third of the CPU on a small heap, and costs 50 MB there. Adjusting `GOGC` after
+each cycle would give the same curve with more code, and was not built. Real rounds were not compared.
+
+### Second decision: keep the working set resident
+
+Real rounds overturned the ballast. Full size on one machine took 64 s to ingest in round 1 and 26 s in round 2, with
+twice the CPU in the first. Touching a fresh 20 MB buffer cost:
+
+| Memory | Time |
+|---|---|
+| Recently freed inside the virtual machine, 4 KiB pages | 12-17 ms |
+| The same, with `MADV_HUGEPAGE` | 3 ms |
+| Returned to the hypervisor, which happens 2 s after it is freed | 74-109 ms |
+
+Masking the same buffer takes 30 ms. Go gives idle memory back between rounds, so every round paid this on its critical
+path. A buffer pool would need reference counts across the connection, the loop and the workers, where a mistake
+corrupts a sum. Package `heap` instead turns proportional collection off and sets a memory limit after each collection:
+the larger of a reserve and 1.25 times the live heap, plus 128 MiB. A validator reserves one update for each of its
+workstations plus 8, at most 1.6 GB, and touches it before it listens. The benchmark's runner does the same for its
+workstations.
+
+Together with direct writes and shared unmasking, `ingest_s` of round 1 fell from 64 s to 12 s. Neither of the other
+two touches that phase much, but we did not time this change alone. It costs the reserve as permanent resident memory.
+
+## A fixed working set, and a spool for the other updates
+
+### Problem
 
 A gateway held one buffer for each upload until its batch was finalized: 5.5 GB for a hospital of 240, and 16 GB for 40
 updates of 100,000,000 parameters. Guests added theirs. The heap's limit followed the live data and knew nothing of a
 container, and an idle validator kept 1 GB. The simulator's models are tiny and the promise check looks at records, so
 neither sees memory.
 
-## Decisions
+### Decisions
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| Which updates are spooled | Those beyond a working set of 1 GB, which holds a hospital of 40 | All: a fresh page of the page cache costs more than masking it ([garbage-collection.md](garbage-collection.md)), on the main job's critical path |
+| Which updates are spooled | Those beyond a working set of 1 GB, which holds a hospital of 40 | All: a fresh page of the page cache costs more than masking it (["Garbage collection: a quarter of the live heap plus 64 MiB"](#garbage-collection-a-quarter-of-the-live-heap-plus-64-mib)), on the main job's critical path |
 | How | Each chunk of 64 KiB goes straight to the file | A pool of whole buffers: stalled uploads would hold it, which needs eviction, and one buffer can be 400 MB |
 | Running sum | A worker adds each complete file at once. A rebuilt batch subtracts the members that left | Reading all files at sealing: 7 GB from a disk of 500 MB/s exceed the grace period. Adding chunks as they arrive: uploads in progress would be partly in the sealed sum |
 | Closing files | The event loop closes those that no member, batch or running sum needs | Finalizers: the collector rarely runs. Reference counts: one mistake closes a file in use |
@@ -22,7 +74,7 @@ neither sees memory.
 
 The alternatives were rejected by calculation, apart from "no limit".
 
-## Measurements
+### Measurements
 
 One run each on 13 virtual machines of 8 cores and 32 GiB, at 1 Gbit/s, 40 ms and MTU 60,000, with 5% dropouts.
 
@@ -39,7 +91,7 @@ On one loaded machine, the validator of a hospital of 400 peaked at 1.30 GB and 
 alternating pairs of five rounds gave a median `ingest_s` of 1.05, 1.64 and 1.57 before, and 1.13, 1.24 and 1.66 after. The load
 average rose from 56 to over 165, and the worst rounds were 2.24 s and 4.35 s, so this excludes only a large difference.
 
-## Hundreds of writers
+### Hundreds of writers
 
 In `ten-times` on 60 machines, summing a batch of 18 updates took 10 to 13 s, and 72 uploads missed the countersignature timeout.
 Each upload counted toward the limit for only 1 s, so all 380 ran at once, each in a write on a thread of its own. Allocating fresh
@@ -59,7 +111,7 @@ We kept one write for each core, and an upload now also counts while it waits fo
 With both, 13 hospitals of 400 had their last receipts after 10.6 to 13.4 s, and commitments within 0.3 s.
 Direct writes ran at 1.0 to 1.8 GB/s and the running sum would have to read them back, so they were not built.
 
-## Direct I/O
+### Direct I/O
 
 The page cache cost 44 of a spooled update's 85 core-ms, nearly all for fresh pages. The spool now writes and reads its chunks
 with `O_DIRECT`, and a chunk has 512 KiB instead of 64. With `dd`, writing and reading 20 MB directly took 14, 9 and 6 core-ms
@@ -78,7 +130,7 @@ spool's write and checksum, 8 for reading it back and adding it, and 7 for the h
 The price is that each spooled update now crosses the disk twice, even where memory is free. These disks wrote 1.6 GB/s
 and read 2.5 GB/s; at 500 MB/s, a burst of 400 updates would take about 29 s by calculation.
 
-## Peak memory of protocol 2
+### Peak memory of protocol 2
 
 With 13 hospitals on machines of 8 cores, in one run each, a validator peaked at 1.49 GB for 400 workstations and 5,000,000
 parameters, and at 4.7 GB for 40 and 100,000,000 (`large-model`).

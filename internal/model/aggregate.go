@@ -3,7 +3,7 @@ package model
 import "tavora.example/fedledger/internal/model/safetensors"
 
 // maxVarianceRatio is the largest factor by which a variance falls in one round. The variances of a new network start
-// far too high, and at a ratio of 2 their lag cost 12 points of accuracy (journal/noise-allocation.md).
+// far too high, and at a ratio of 2 their lag cost 12 points of accuracy (journal/clipping-and-noise.md).
 const maxVarianceRatio = 4
 
 // TrainingState is a canonical file with the state of its server optimizer, which may be nil.

@@ -23,7 +23,7 @@ func (spec TensorSpec) getChannelLength() int {
 
 // loadDeviations returns the standard deviation of the noise on each difference of the tile at start, at a noise
 // ratio of 1. The noise is the sum of two terms, each with the norm of the tensor's own differences. It thus depends on
-// no limit and on no other tensor, and a frozen tensor stays bit-identical (journal/noise-allocation.md).
+// no limit and on no other tensor, and a frozen tensor stays bit-identical (journal/clipping-and-noise.md).
 //
 // The first term follows each channel's differences, so it covers a channel that has changed much. The second follows
 // each channel's values, so it covers one that has changed little. Equal noise in all channels would destroy those

@@ -6,7 +6,7 @@ import (
 )
 
 // A tally computes the weighted mean of one fraction from each workstation, such that no workstation counts for more
-// than its weight, although nobody sees or verifies a single update (journal/metric-tallies.md).
+// than its weight, although nobody sees or verifies a single update (journal/federated-evaluation.md).
 //
 // A workstation has a number of votes that is proportional to its weight. It divides them between two counters in the
 // ratio of its fraction. A counter is an array of slots, and each vote adds 1 to a uniformly random slot, so an

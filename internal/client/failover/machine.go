@@ -10,7 +10,7 @@
 //   - A circuit breaker keeps later operations from waiting for a gateway that was silent (this file).
 //   - A backoff spaces the retries of the own hospital's gateways, and the probes during an outage (selection.go).
 //
-// journal/failover-state-machine.md has the reason for each rule.
+// journal/failover.md has the reason for each rule.
 package failover
 
 import (

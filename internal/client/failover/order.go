@@ -47,7 +47,7 @@ func findHospital(gateways []Gateway, hospital string) int {
 
 // ListRemoteGateways returns the validators of other hospitals, in a pseudorandom order that all workstations of
 // hospital share in round. The orders of all hospitals form a Latin square: no two have the same validator at the same
-// index, which halves the collisions at a gateway (journal/failover-throughput.md).
+// index, which halves the collisions at a gateway (journal/failover.md).
 func (topology Topology) ListRemoteGateways(round uint64, hospital string) []Gateway {
 	if findHospital(topology.Validators, hospital) < 0 && topology.hasLightGateway {
 		return nil // No other gateway serves the workstations of a member.

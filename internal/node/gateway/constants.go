@@ -33,7 +33,7 @@ const (
 	// stallTimeout one counts only while it waits for the spool, and not for its own link (journal/update-spool.md).
 	maxOwnUploadCount = 64
 	// maxGuestUploadCount uploads of a guest hospital run at once at each of its gateways. When 38 shared one link,
-	// congestion control starved some of them for longer than all the others took (journal/failover-throughput.md).
+	// congestion control starved some of them for longer than all the others took (journal/failover.md).
 	maxGuestUploadCount = 4
 
 	// A validator that spends its ledger quota gets no notice, share or vote ordered in that round. So the certificates

@@ -9,7 +9,7 @@ import (
 )
 
 // The multiplications in this file use curve25519-voi, whose AVX2 code takes 60% of the time of filippo.io/edwards25519
-// (journal/check-in-cost.md). They are constant-time in their scalars.
+// (journal/round-cpu.md). They are constant-time in their scalars.
 
 // SharedPoint is a Diffie-Hellman value, as the canonical encoding of the element itself.
 type SharedPoint [PointLength]byte

@@ -2,7 +2,7 @@
 //
 // A round allocates and drops its large buffers in a burst. Go's default returns that memory to the operating system
 // and faults it in again on the critical path, which under a hypervisor costs more than masking it.
-// journal/garbage-collection.md has the figures.
+// journal/update-spool.md has the figures.
 package heap
 
 import (

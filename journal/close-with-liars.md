@@ -1,59 +1,0 @@
-# The close with liars, and with 24,000 workstations
-
-## Problem
-
-In [the runs on 60 machines](takeover-at-scale.md), `standby-liars` took 8.1 to 9.3 s against a target of 7, and the close of
-`ten-times` took 15 s. The simulator and the promise check test only the close bound. These are the first rounds, in seconds after
-the median close, for the median validator and in brackets the last:
-
-| Run | Secrets recovered | Sum decoded | Unmasked | Result served |
-|---|---|---|---|---|
-| `standby-liars` | 0.11 | 1.55 (2.87) | 1.59 (2.91) | 1.95 (2.95) |
-| `standby-silent` | 0.10 | 0.43 (0.64) | 1.54 (1.73) | 1.93 (1.95) |
-| `ten-times` | 0.91 | 1.36 (8.24) | 6.63 (11.75) | 7.01 (11.87) |
-
-With liars the decoding is the critical path, although the links were idle for over 3 s before the deadline. By the code and one
-validator's sending rate, four steps waited for the close and then ran in series: the repair of withheld shards, the timeout of
-withheld sums, a first codeword that a wrong sum spoils, and the request for all sums. The repair waited only because the run
-had a deadline of 8 s: with 25 s, its own timeout of 5.8 s comes first.
-
-## Changes
-
-None has been timed against the old code on real processes. The tests have a latency of 5 ms and no link rate, so they show only which steps remain.
-
-| Change | Before, in its test | After |
-|---|---|---|
-| Request substitutes before the close once no sum has arrived for 0.5 s, and all announced sums once the codeword is refuted | Decoded 24 ms after the close | Under 5 ms: no message |
-| Once the early sum is due and no shard has arrived for 1 s, a gateway gets only the time that it would get after the close | 12 ms | Under 5 ms |
-| No pause after the quota of stripes while a validator has announced under half of its own | 551 ms for the next stripe | 400 ms |
-
-The first two should leave the unmasking as the critical path. That took 0.66 s without faults, so we expect up to 0.8 s for
-the median validator and up to 1.8 s for the last. The wait of 0.5 s answers [the earlier objection](close-critical-path.md) to early
-substitutes. One trace of `ten-times` has about 0.4 s of idle cores where the pause would be, which the third change should remove.
-
-In one run of 7 validators on one loaded machine, with emulated links of 1 Gbit/s, one withholder and one sender of wrong data,
-the median validator had the sum at the close and the last 0.12 s later.
-
-A late batch makes the requested sums obsolete. They take at most 3.6 s at 100 Mbit/s, beside the ordering of the notices, so the
-close bound is unchanged.
-
-`standby-liars` will probably still miss 7 s, since its check-in and ingest alone took 5.5 and 5.9 s.
-
-## Roofline of `ten-times`
-
-22,770 self masks and about 69,000 pair masks of 1,230 dropouts are 1,830 GB of key stream. Each stripe needs f+1 validators, so each
-expands a third, 610 GB. At [38 GB/s a core](mask-expansion.md) that is 2.0 s if the 8 virtual cores are physical ones, and 4.0 s if they
-are 4 with two threads each; we do not know which. The measured 5.7 s include the pair seeds and the pause. The last two validators
-were 4 to 5 s later, and their machines were still receiving at a low rate throughout. Ingest, at 27 s, exceeds the target by itself.
-
-## What was not built
-
-| Option | Reason |
-|---|---|
-| Discard a sum that differs from its announced digest | It defeats only the test's liar. A real one announces the digest of its wrong sum |
-| Correct errors from k+2e sums, and confirm by digests | A second codeword and a round trip cost about as much as the other sums at 1 Gbit/s |
-| Leave a wrong batch before the median batch is finalized | Healthy hospitals then upload twice ([change 5](takeover-at-scale.md#changes)) |
-| Expand self masks before the close | A round that then aborts must have released no share. They are a quarter of the masks |
-| Recover only a third of the secrets at each validator | A stripe needs all seeds, so each would verify the others against their commitments. That saves part of 0.9 s and adds a hop |
-| Fewer than f+1 validators for each stripe | There is no check of a key stream that is cheaper than its expansion |
-| A slow validator downloads the result instead of finishing | In these traces its downlink was the limit |
