@@ -70,13 +70,13 @@ func NewDisperser(dispersal Dispersal) *Disperser {
 	return disperser
 }
 
-// Start sends each validator its part. The first q connected ones and a few spares have priority, since a certificate
+// Start sends each validator its part. The first q connected ones and a few more have priority, since a certificate
 // needs no more. Whatever rate one of those leaves unused goes to the others, so a slow validator holds up nothing.
 func (disperser *Disperser) Start() {
 	dispersal := &disperser.dispersal
 	committee := dispersal.Committee
 	disperser.probedAt = dispersal.Host.Now()
-	neededCount := committee.GetQuorum() + countSpares(committee.GetThreshold())
+	neededCount := committee.GetQuorum() + countRedundantTransfers(committee.GetThreshold())
 	for offset := range disperser.recipients {
 		index := (dispersal.FirstIndex + offset) % len(disperser.recipients)
 		part := disperser.recipients[index].part
@@ -88,8 +88,9 @@ func (disperser *Disperser) Start() {
 	}
 }
 
-// countSpares returns how many transfers beyond the needed ones keep a lossy connection from causing a wait.
-func countSpares(threshold int) int { return threshold / 8 }
+// countRedundantTransfers returns how many transfers beyond the needed ones keep a lossy connection from causing a
+// wait.
+func countRedundantTransfers(threshold int) int { return threshold / 8 }
 
 // Update probes the connected validators whose part is no longer in transit, and that have not acknowledged it.
 func (disperser *Disperser) Update() {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// sparesPerFailure lets 19 faulty sources cause two timeouts in a row at most.
-	sparesPerFailure = 3
+	// redundantCountPerFailure lets 19 faulty sources cause two timeouts in a row at most.
+	redundantCountPerFailure = 3
 	// maxDoublingCount bounds how often the interval between the repetitions of a request doubles.
 	maxDoublingCount = 3
 )
@@ -25,8 +25,8 @@ type Item struct {
 	SizeBytes int
 	// Of NeededCount answers, ReceivedCount are verified or being verified.
 	NeededCount, ReceivedCount int
-	// SpareCount, at most NeededCount, is how many idle sources are asked in addition even before any has failed.
-	SpareCount int
+	// RedundantCount, at most NeededCount, is how many idle sources are asked in addition even before any has failed.
+	RedundantCount int
 	// Sources lists those that may still answer, in order of preference. The first PushedCount answer unasked.
 	Sources     []identity.PublicKey
 	PushedCount int
@@ -84,11 +84,11 @@ func (fetcher *Fetcher) Update(items ...Item) (sentCount int) {
 		}
 		sentCount += fetcher.askSources(work, 0) + fetcher.repeatRequests(work)
 	}
-	// Spares come from the sources that no item needs, or failures could double the bytes of every item.
+	// Redundant requests go to the sources that no item needs, or failures could double the bytes of every item.
 	for _, work := range fetcher.fetches {
 		failureCount := max(work.askedCount-fetcher.countExpected(work), 0)
-		spareCount := min(sparesPerFailure*failureCount, work.NeededCount-1)
-		sentCount += fetcher.askSources(work, max(spareCount, work.SpareCount))
+		redundantCount := min(redundantCountPerFailure*failureCount, work.NeededCount-1)
+		sentCount += fetcher.askSources(work, max(redundantCount, work.RedundantCount))
 	}
 	return sentCount
 }
@@ -169,7 +169,7 @@ func (fetcher *Fetcher) countExpected(work *fetch) int {
 	return work.ReceivedCount + len(work.requests) - len(fetcher.listOverdue(work))
 }
 
-func (fetcher *Fetcher) askSources(work *fetch, spareCount int) (sentCount int) {
+func (fetcher *Fetcher) askSources(work *fetch, redundantCount int) (sentCount int) {
 	for _, outstanding := range fetcher.listOverdue(work) {
 		fetcher.getSource(outstanding.from).hasFailed = true
 	}
@@ -177,7 +177,7 @@ func (fetcher *Fetcher) askSources(work *fetch, spareCount int) (sentCount int) 
 		return 0
 	}
 	expectedCount := fetcher.countExpected(work)
-	for ; expectedCount+sentCount < work.NeededCount+spareCount; sentCount++ {
+	for ; expectedCount+sentCount < work.NeededCount+redundantCount; sentCount++ {
 		key, isFound := fetcher.selectSource(work)
 		if !isFound {
 			break

@@ -224,7 +224,7 @@ func (participation *Participation) getWeightLocked() (model.Weight, error) {
 }
 
 // Mask takes ownership of encoded, which becomes the masked update in place, and erases the participation's secrets.
-// Two mask layers are kept in the spare capacity of encoded, if it has GetBufferLength elements.
+// Two mask layers are kept in the unused capacity of encoded, if it has GetBufferLength elements.
 // After an error encoded is unchanged and the secrets are unused.
 func (participation *Participation) Mask(encoded []int32) (*Update, error) {
 	participation.mutex.Lock()

@@ -43,10 +43,10 @@ func (aggregator *Aggregator) updateSumRequests() {
 		item.NeededCount = item.ReceivedCount + len(item.Sources)
 		sumItems = append(sumItems, item)
 	case checkedCount < threshold && aggregator.updateAnnouncedTime():
-		// After long repairs, spares add little, and keep timeouts out of the close bound.
+		// After long repairs, redundant requests add little, and keep timeouts out of the close bound.
 		repairTime := collector.unannouncedAt.Sub(aggregator.closedAt)
 		if aggregator.closure != nil && repairTime > 4*aggregator.computeDispersalTime() {
-			item.SpareCount = threshold
+			item.RedundantCount = threshold
 		}
 		sumItems = append(sumItems, item)
 	}

@@ -104,9 +104,9 @@ func (fetcher *Fetcher) newItem(collected *collection) transfer.Item {
 		ID: collected.batch.Digest, Request: collected.request,
 		SizeBytes: layout.GetShardLength() * field.ElementSize, NeededCount: layout.RowCount,
 	}
-	// After many repairs, spares for the last ones add little, and keep timeouts out of the close bound.
+	// After many repairs, redundant requests for the last ones add little, and keep timeouts out of the close bound.
 	if fetcher.completedCount >= layout.RowCount {
-		item.SpareCount = layout.RowCount
+		item.RedundantCount = layout.RowCount
 	}
 	for _, index := range collected.sourceIndexes {
 		if collected.isReceived[index] {

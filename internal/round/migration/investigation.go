@@ -168,7 +168,7 @@ func (round *Round) listStrikes(name string) (strikes []strike) {
 func (round *Round) isExcluded(id uint32) bool {
 	workstation := &round.members.Workstations[id]
 	strikes := round.listStrikes(workstation.Hospital)
-	// A hospital is spared if all its strikes are for one workstation, in rounds before its first deadline.
+	// A hospital is exempt if all its strikes are for one workstation, in rounds before its first deadline.
 	isSingleOutage := true
 	missing := map[uint32]bool{}
 	for _, counted := range strikes {
@@ -182,8 +182,8 @@ func (round *Round) isExcluded(id uint32) bool {
 			missing[owed.Workstation] = true
 		}
 	}
-	isSpared := len(strikes) < maxStrikeCount || isSingleOutage && len(missing) == 1
-	return !isSpared || slices.Contains(round.convicted, workstation.Hospital)
+	isExempt := len(strikes) < maxStrikeCount || isSingleOutage && len(missing) == 1
+	return !isExempt || slices.Contains(round.convicted, workstation.Hospital)
 }
 
 // finishInvestigations ends those that are complete, canceled or expired, and reduces the oldest overdue ones to their

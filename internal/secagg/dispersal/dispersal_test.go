@@ -79,7 +79,7 @@ func TestEncodeEvaluatesPolynomial(t *testing.T) {
 func TestAnyThresholdOfShardsDecodesAndRepairs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout, vector := drawVector(t)
-		// Spare capacity must not be used for padding.
+		// Capacity beyond the length must not be used for padding.
 		backing := append(slices.Clone(vector), 7)
 		shards := layout.Encode(backing[:len(vector)])
 		requireEqualVectors(t, "input", backing, append(slices.Clone(vector), 7))

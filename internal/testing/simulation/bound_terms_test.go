@@ -36,7 +36,7 @@ func computeBoundTerms(bytesPerSecond, headCount int) boundTerms {
 		maskCount          = 85_000
 		maskBytesPerSecond = 8 * 4e9
 		repairDelay        = 2 * transfer.StallTimeout
-		// A gateway may trickle for the time of 2k shards, and as many may be invalid or spare.
+		// A gateway may trickle for the time of 2k shards, and as many may be invalid or redundant.
 		wastedShardCount = 4 * threshold
 	)
 	toDuration := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -126,8 +126,8 @@ func (coalition *coalition) applyPlan(sender, target *validator, message wire.Me
 		message = coalition.falsifyBodies(sender, target, message)
 	}
 	rule, hasRule := plan.rules[message.Kind]
-	isSpared := rule.isForVictimsOnly && !slices.Contains(plan.victims, target)
-	if !hasRule || isSpared || coalition.random.Float64() >= rule.rate {
+	isExempt := rule.isForVictimsOnly && !slices.Contains(plan.victims, target)
+	if !hasRule || isExempt || coalition.random.Float64() >= rule.rate {
 		sender.injectMessage(target, message, 0)
 		return
 	}
