@@ -29,7 +29,7 @@ func addSiteFlags(command *cobra.Command, options *runner.Options, run func(argu
 			return fmt.Errorf("--memory-gb is %v and --stall-timeout is %v, expected no negative value",
 				*memoryGigabytes, options.StallTimeout)
 		}
-		options.MemoryBudgetBytes, options.Logger = int64(*memoryGigabytes*1e9),
+		options.MemoryLimitBytes, options.Logger = int64(*memoryGigabytes*1e9),
 			slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		if options.BenchPath, err = os.Executable(); err != nil {
 			return err

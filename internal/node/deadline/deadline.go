@@ -38,8 +38,8 @@ type Timer struct {
 	phase  protocol.Phase
 
 	createdAt time.Time
-	// budget is up to date as of chargedAt.
-	budget    budget
+	// timeLimit is up to date as of chargedAt.
+	timeLimit timeLimit
 	chargedAt time.Time
 	// startedAt and deadline are zero until the timer starts. Both move later while it is paused.
 	startedAt, deadline time.Time
@@ -99,9 +99,9 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 func (timer *Timer) UpdateDeadline(canStart bool) {
 	now := timer.host.Now()
 	if timer.startedAt.IsZero() && canStart && !timer.IsDue() {
-		timer.startWithinBudget(now)
+		timer.startWithinTimeLimit(now)
 	}
-	timer.chargeBudget(now)
+	timer.chargeTimeLimit(now)
 	elapsed := now.Sub(timer.updatedAt)
 	timer.updatedAt = now
 	if timer.IsDue() {

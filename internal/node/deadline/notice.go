@@ -67,7 +67,7 @@ func (timer *Timer) isCheckInOpenElsewhere() bool {
 // pauseGracePeriod stops the grace period without a quorum, because no batch can be certified then, and a gateway
 // beyond the partition cannot announce one. Its second half, in which certificates form, also waits until this
 // validator has answered the check-in groups of the first. A faulty gateway gains no more than the time to verify its
-// budget of groups, and nothing by sending them slowly.
+// limit of groups, and nothing by sending them slowly.
 func (timer *Timer) pauseGracePeriod(elapsed time.Duration) {
 	hasBacklog := timer.isGroupPending != nil && timer.isGroupPending()
 	timer.isPaused = hasBacklog || !timer.peers.HasRecentQuorum(timer.state.Committee)

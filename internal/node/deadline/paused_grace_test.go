@@ -15,7 +15,7 @@ func delayShards(envelope *nodetest.Envelope) {
 }
 
 // With n = 6, as with n = 60, n-q equals f+1. q validators become unreachable just after the deadline, while a punctual
-// batch is in transit, and restart. Neither the heartbeats of the others nor their own stored budgets may count the
+// batch is in transit, and restart. Neither the heartbeats of the others nor their own stored time limits may count the
 // outage toward the grace period.
 func TestRestartDoesNotEndAPausedGracePeriod(t *testing.T) {
 	const hospitalCount, runningCount = 6, 2

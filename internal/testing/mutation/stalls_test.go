@@ -34,8 +34,8 @@ var stallBugs = []bug{{
 	original: "status.Remaining = roles.timer.GetRemaining()", replacement: "",
 	detectors: []string{"node/deadline.TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod"},
 }, {
-	name: "simultaneous restarts reset the deadline", file: "node/deadline/budget.go",
-	original: "timer.budget = *saved", replacement: "",
+	name: "simultaneous restarts reset the deadline", file: "node/deadline/time_limit.go",
+	original: "timer.timeLimit = *saved", replacement: "",
 	detectors: []string{"node/deadline.TestRestartsOfAllValidatorsExtendAPhaseOnce"},
 }, {
 	name: "one peer sets the deadline", file: "node/peers/peers.go",

@@ -10,32 +10,32 @@ import (
 )
 
 const (
-	defaultMemoryBudgetBytes = 96e9
+	defaultMemoryLimitBytes = 96e9
 	// An update is held by its workstation and by its gateway.
 	copiesPerUpdate = 2
-	// Updates get a quarter of the budget, and twice that in a stall. The rest is for the validators' shards, models
+	// Updates get a quarter of the limit, and twice that in a stall. The rest is for the validators' shards, models
 	// and garbage.
-	budgetDivisor = 4
+	memoryDivisor = 4
 	stallFactor   = 2
 	// stallInterval is the time without any finished upload after which one more hospital is admitted.
 	stallInterval = 2 * time.Second
 )
 
-// ResolveMemoryBudget returns budgetBytes or, if that is 0, the default for this machine.
-func ResolveMemoryBudget(budgetBytes int64) int64 {
-	if budgetBytes == 0 {
-		budgetBytes = defaultMemoryBudgetBytes
+// ResolveMemoryLimit returns limitBytes or, if that is 0, the default for this machine.
+func ResolveMemoryLimit(limitBytes int64) int64 {
+	if limitBytes == 0 {
+		limitBytes = defaultMemoryLimitBytes
 		if machineBytes := record.DescribeMachine().MemoryBytes; machineBytes > 0 {
-			budgetBytes = min(budgetBytes, machineBytes*3/4)
+			limitBytes = min(limitBytes, machineBytes*3/4)
 		}
 	}
-	return budgetBytes
+	return limitBytes
 }
 
 // computeCapacity returns how many updates may be in flight.
-func computeCapacity(budgetBytes int64, parameterCount int) int {
-	budgetBytes = ResolveMemoryBudget(budgetBytes)
-	return max(1, int(budgetBytes/budgetDivisor)/(copiesPerUpdate*parameterCount*field.ElementSize))
+func computeCapacity(limitBytes int64, parameterCount int) int {
+	limitBytes = ResolveMemoryLimit(limitBytes)
+	return max(1, int(limitBytes/memoryDivisor)/(copiesPerUpdate*parameterCount*field.ElementSize))
 }
 
 type waveKey struct{ round, hospital int }

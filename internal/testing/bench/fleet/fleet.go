@@ -39,8 +39,8 @@ type Options struct {
 	Workstations []scenario.Workstation
 	// GetGate, if set, returns the gate that a hospital's workstations are behind, or nil.
 	GetGate func(hospital int) *partition.Gate
-	// MemoryBudgetBytes covers the runner and its validators. With 0 it follows the machine.
-	MemoryBudgetBytes int64
+	// MemoryLimitBytes covers the runner and its validators. With 0 it follows the machine.
+	MemoryLimitBytes int64
 	// Logger receives each failed attempt of a workstation.
 	Logger *slog.Logger
 }
@@ -82,7 +82,7 @@ func New(options Options) (*Fleet, error) {
 	if options.Scenario.MayHaveTwoLayers() {
 		bufferLength *= 3
 	}
-	fleet.admission = newAdmission(computeCapacity(options.MemoryBudgetBytes, bufferLength), fleet.countUploaders)
+	fleet.admission = newAdmission(computeCapacity(options.MemoryLimitBytes, bufferLength), fleet.countUploaders)
 	// A real workstation has its own machine, on which the update's memory is resident from training.
 	updateBytes := int64(bufferLength) * field.ElementSize
 	// The admission lets a whole hospital in, even one that exceeds its capacity.

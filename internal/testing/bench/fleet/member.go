@@ -55,7 +55,7 @@ type turn struct {
 	number int
 	fault  scenario.WorkstationFaultKind
 	round  *workstation.Round
-	// releaseMemory returns the turn's share of the memory budget. It may be called repeatedly.
+	// releaseMemory returns the turn's share of the memory limit. It may be called repeatedly.
 	releaseMemory func()
 }
 
@@ -118,7 +118,7 @@ func (current *turn) checkIn(ctx context.Context) (err error) {
 	return current.round.CheckIn(roundContext, scenario.SampleCount)
 }
 
-// prepareUpdate waits for the roster, the update's arrival time and the memory budget. The caller releases the update.
+// prepareUpdate waits for the roster, the update's arrival time and the memory limit. The caller releases the update.
 func (current *turn) prepareUpdate(ctx context.Context) (*workstation.Update, error) {
 	fleet := current.fleet
 	if _, err := current.round.WaitForRoster(ctx); err != nil {

@@ -49,7 +49,7 @@ func runInProcesses(ctx context.Context, local *plan, options RunOptions) error 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	directory := local.layout.Directory
-	memoryGigabytes := float64(fleet.ResolveMemoryBudget(options.MemoryBudgetBytes)) / 1e9 / float64(len(groups))
+	memoryGigabytes := float64(fleet.ResolveMemoryLimit(options.MemoryLimitBytes)) / 1e9 / float64(len(groups))
 	for index, hospitals := range groups {
 		outputDirectory := filepath.Join(directory, fmt.Sprint("runner-", index))
 		command := exec.Command(options.BenchPath, "hospital", "--plan", directory, "--data", directory,

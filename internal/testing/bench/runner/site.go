@@ -28,8 +28,8 @@ const watchdogInterval = 250 * time.Millisecond
 type Options struct {
 	// ProductPath and BenchPath are the binaries fedledger and fedledger-bench.
 	ProductPath, BenchPath string
-	// MemoryBudgetBytes is what the runner and its validators may use together. With 0 it follows the machine.
-	MemoryBudgetBytes int64
+	// MemoryLimitBytes is what the runner and its validators may use together. With 0 it follows the machine.
+	MemoryLimitBytes int64
 	// StallTimeout is the longest time that one phase may take. With 0 it follows the scenario.
 	StallTimeout time.Duration
 	Logger       *slog.Logger
@@ -64,7 +64,7 @@ func (site *site) execute(ctx context.Context, finish func(*record.Part) error) 
 	defer func() { _ = logFile.Close() }()
 	fleetOptions := fleet.Options{
 		Scenario: site.plan.scenario, Genesis: site.plan.genesis, Layout: site.plan.layout,
-		Workstations: site.plan.listWorkstations(site.hospitals), MemoryBudgetBytes: site.MemoryBudgetBytes,
+		Workstations: site.plan.listWorkstations(site.hospitals), MemoryLimitBytes: site.MemoryLimitBytes,
 		Logger: slog.New(slog.NewTextHandler(logFile, nil)),
 	}
 	if site.isExternal {

@@ -1,0 +1,70 @@
+package deadline
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// timeLimitFactor times the length of a phase bounds the time that its timer runs in all processes together. A
+	// crash of many validators loses the uploads in their memory, so the first restart gives those a whole phase again.
+	timeLimitFactor = 2
+	// The time limit is saved when the unsaved part exceeds minSaveInterval and the timer's age over saveDivisor.
+	minSaveInterval = time.Second
+	saveDivisor     = 4
+)
+
+var timeLimitKey = store.NewKey("deadline/budget")
+
+// timeLimit ends a phase when so many validators keep restarting together that fewer than f+1 know its deadline.
+// Its loss only costs time.
+type timeLimit struct {
+	Round uint64
+	Phase protocol.Phase
+	// Remaining is negative once the time limit is exceeded, so that it covers the grace period too.
+	Remaining time.Duration
+}
+
+// startWithinTimeLimit starts the timer for a whole phase, or for what earlier processes have left of the time limit.
+func (timer *Timer) startWithinTimeLimit(now time.Time) {
+	_, deadline := timer.GetWindow()
+	length := deadline.Sub(now)
+	timer.timeLimit = timeLimit{Round: timer.state.Domain.Round, Phase: timer.phase, Remaining: timeLimitFactor * length}
+	if data, isFound := timer.store.Get(timeLimitKey); isFound {
+		saved, err := wire.Decode[timeLimit](data)
+		if err == nil && saved.Round == timer.timeLimit.Round && saved.Phase == timer.phase {
+			timer.timeLimit = *saved
+		}
+	}
+	if timer.timeLimit.Remaining < length {
+		deadline = now.Add(timer.timeLimit.Remaining)
+	}
+	timer.startedAt = deadline.Add(-length)
+	timer.deadline = deadline
+	timer.updatedAt = now
+	timer.chargedAt = now
+	if !deadline.After(now) {
+		timer.dueAt = deadline
+	}
+}
+
+// chargeTimeLimit subtracts the time for which the timer has run, and saves the rest outside the event loop.
+func (timer *Timer) chargeTimeLimit(now time.Time) {
+	if !timer.isRunning() {
+		timer.chargedAt = now
+	}
+	elapsed := now.Sub(timer.chargedAt)
+	if elapsed < max(minSaveInterval, now.Sub(timer.createdAt)/saveDivisor) {
+		return
+	}
+	timer.chargedAt = now
+	timer.timeLimit.Remaining -= elapsed
+	batch := new(store.Batch).Set(timeLimitKey, wire.Encode(timer.timeLimit))
+	timer.host.Go(func() func() {
+		timer.store.WriteSynced(batch)
+		return nil
+	})
+}
