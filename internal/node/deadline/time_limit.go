@@ -32,7 +32,9 @@ type timeLimit struct {
 func (timer *Timer) startWithinTimeLimit(now time.Time) {
 	_, deadline := timer.GetWindow()
 	length := deadline.Sub(now)
-	timer.timeLimit = timeLimit{Round: timer.state.Domain.Round, Phase: timer.phase, Remaining: timeLimitFactor * length}
+	timer.timeLimit = timeLimit{
+		Round: timer.state.Domain.Round, Phase: timer.phase, Remaining: timeLimitFactor * length,
+	}
 	if data, isFound := timer.store.Get(timeLimitKey); isFound {
 		saved, err := wire.Decode[timeLimit](data)
 		if err == nil && saved.Round == timer.timeLimit.Round && saved.Phase == timer.phase {
