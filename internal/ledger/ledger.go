@@ -1,8 +1,3 @@
-// Package ledger orders payloads among the validators and hands finalized blocks to the application.
-//
-// It drives packages consensus and mempool on the event loop of a host.Host. It starts no goroutine, takes no lock and
-// reads no clock of its own, so a seeded simulation replays it exactly. A signature leaves only after the safety state
-// is synced, and a block is executed only after it, its payloads and its commit proof are. docs/ledger.md has the rest.
 package ledger
 
 import (
