@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -9,13 +8,7 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/store"
 )
-
-// retainedBlockRounds is how many ended rounds keep their blocks. A validator further behind takes a snapshot.
-const retainedBlockRounds = 2
-
-var snapshotKey = store.NewKey("node/v1/snapshot")
 
 // application is the node as the ledger sees it.
 type application struct{ *Node }
@@ -58,12 +51,8 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
 		"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
 		"reason", state.Result.AbortReason, "waits", node.recorder.GetCurrentRound().Waits)
-	if node.roles != nil && state.Result.Outcome == auditlog.OutcomePublished {
-		// The votes of other validators may have ended the round before this one has computed its artifacts.
-		node.finishing = node.roles.aggregator
-		if node.finishing != nil {
-			node.endedSum = node.finishing.GetSentSum()
-		}
+	if state.Result.Outcome == auditlog.OutcomePublished {
+		node.roleManager.retainAggregator()
 	}
 	node.logDecisions(next)
 	node.openRound(next)
@@ -71,12 +60,6 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 		return node.state.Committee
 	}
 	return nil
-}
-
-func (node *Node) handleValidPayload(payload *protocol.Payload) {
-	if payload.Kind == protocol.PayloadRecovery && node.roles != nil {
-		node.roles.aggregator.HandlePendingRecovery(payload)
-	}
 }
 
 // signEntries signs the log after a block that has appended entryCount entries and credited batches.
@@ -102,35 +85,16 @@ func (node *Node) signEntries(entryCount int, batches []*round.Batch) {
 	}
 }
 
-// loadSnapshot returns the last stored snapshot, or that of the genesis file.
-func (node *Node) loadSnapshot() (*round.Snapshot, error) {
-	data, isFound := node.Store.Get(snapshotKey)
-	if !isFound {
-		snapshot, entry := round.NewGenesisSnapshot(node.Genesis)
-		node.log.Append(auditlog.Frontier{}, [][]byte{entry})
-		return snapshot, nil
-	}
-	snapshot, err := round.DecodeSnapshot(data)
-	if err != nil {
-		return nil, fmt.Errorf("read the stored snapshot: %w", err)
-	}
-	if snapshot.Domain.Ledger != node.founders.Ledger {
-		return nil, fmt.Errorf("the data directory belongs to ledger %v, expected %v from the genesis file",
-			snapshot.Domain.Ledger, node.founders.Ledger)
-	}
-	return snapshot, nil
-}
-
 func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.Verifier) {
-	if node.conflict != nil {
+	if node.history.conflict != nil {
 		return
 	}
 	node.Logger.Info("joining from a snapshot", "from_round", node.state.Domain.Round, "round", snapshot.Domain.Round)
-	if node.roles != nil {
-		node.roles.aggregator.Abandon()
+	if node.roleManager.roles != nil {
+		node.roleManager.roles.aggregator.Abandon()
 	}
 	node.certifier.JumpToSnapshot(verifier)
-	node.stored = nil // No stored blocks lead from it to snapshot.
+	node.snapshots.invalidateSnapshot()
 	node.openRound(snapshot)
 	node.ledger.Start(node.state.Committee, snapshot.Height, snapshot.Anchor)
 }
@@ -148,15 +112,15 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	}
 	node.certifier.SignHead(&snapshot.Certifier, &state.Frontier, epochIndex)
 	node.recorder.OpenRound(state)
-	if node.roles != nil {
-		node.roles.closeRound()
-		node.startRoles()
+	if node.roleManager.roles != nil {
+		node.roleManager.roles.closeRound()
+		node.roleManager.startRoles()
 		// A validator that replays its blocks may hold the artifacts of later rounds, so it deletes none.
 		retained, _ := node.listArtifacts()
 		node.artifacts.Retain(retained)
 	}
 	node.storeManifest()
-	node.storeSnapshot()
+	node.snapshots.storeSnapshot()
 	firstKeptRound := snapshot.Domain.Round
 	if snapshot.Investigation != nil {
 		firstKeptRound-- // The investigator deletes that round's shares.
@@ -165,25 +129,4 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 		custody.DeleteEndedRounds(node.Store, firstKeptRound)
 		return nil
 	})
-}
-
-// storeSnapshot replaces the stored snapshot once a checkpoint covers the current one. A peer that is far behind
-// accepts only a certified snapshot, and the next checkpoint may need that peer's signature. A restart also passes
-// through the start of each unproven epoch again, which gets it certified.
-//
-// The write needs no sync: if a crash loses it, the previous snapshot and the synced blocks give the same state.
-func (node *Node) storeSnapshot() {
-	snapshot := node.state.Snapshot
-	_, certifiedSize := node.certifier.GetLatest()
-	waitsForCheckpoint := node.stored != nil && certifiedSize <= node.state.GetOpeningIndex()
-	if node.stored == node.state.Context || waitsForCheckpoint {
-		return
-	}
-	node.stored = node.state.Context
-	node.Store.Write(new(store.Batch).Set(snapshotKey, node.state.SnapshotBytes))
-	node.storedHeights = append(node.storedHeights, snapshot.Height)
-	if len(node.storedHeights) > retainedBlockRounds {
-		node.ledger.Prune(node.storedHeights[0])
-		node.storedHeights = node.storedHeights[1:]
-	}
 }

@@ -3,10 +3,10 @@ package node
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -18,71 +18,40 @@ type submissionPosition struct {
 	index int
 }
 
+// actionSubmitter orders the governance actions of this validator.
+type actionSubmitter struct {
+	*replica
+	submitted submissionPosition
+}
+
 // submitAction submits action unless another is in progress. The caller repeats the call until it sees the effect,
 // because a submission is void once its round has ended.
-func (node *Node) submitAction(nonce wire.Digest, action *governance.Action) {
+func (submitter *actionSubmitter) submitAction(
+	self identity.HospitalIndex, nonce wire.Digest, action *governance.Action,
+) {
 	position := submissionPosition{
-		round: node.state.Domain.Round,
-		index: node.state.Governance.GetActionCount(node.roles.self.GetHospital()),
+		round: submitter.state.Domain.Round,
+		index: submitter.state.Governance.GetActionCount(self),
 	}
-	if position != node.submitted && position.index < governance.MaxActionsPerRound {
-		node.submitted = position
+	if position != submitter.submitted && position.index < governance.MaxActionsPerRound {
+		submitter.submitted = position
 		submission := governance.Submission{Index: position.index, Nonce: nonce, Action: *action}
-		node.ledger.Submit(protocol.PayloadGovernance, wire.Encode(submission))
+		submitter.ledger.Submit(protocol.PayloadGovernance, wire.Encode(submission))
 	}
 }
 
 // recordActionOutcomes runs after each block, since the block may also end the round and its outcomes with it.
 func (node *Node) recordActionOutcomes() {
-	if node.roles == nil {
+	if node.roleManager.roles == nil {
 		return
 	}
-	for task := range node.iterateOperatorTasks {
-		hospital := cmp.Or(task.member, new(node.roles.self.GetHospital()))
+	for task := range node.waiting.iterateOperatorTasks {
+		hospital := cmp.Or(task.member, new(node.roleManager.roles.self.GetHospital()))
 		outcome, isFound := node.state.Governance.FindOutcome(*hospital, task.nonce)
 		if isFound && task.outcome == nil {
 			task.outcome = &outcome
 		}
 	}
-}
-
-func (node *Node) iterateOperatorTasks(yield func(*operatorTask) bool) {
-	for _, session := range node.waiting {
-		if session.pending != nil && session.pending.task != nil && !yield(session.pending.task) {
-			return
-		}
-	}
-}
-
-// maxPausedRoundAge ends a round of a paused ledger. Only a round's result puts an agreed time in the log, and a
-// statement is final only once the log has a time after its period.
-const maxPausedRoundAge = time.Hour
-
-// updateIdleRound asks to end the round if nobody checks in, and a change is waiting or the round has reached
-// maxPausedRoundAge. It reports whether the phase's timer may run.
-func (node *Node) updateIdleRound() (canStartTimer bool) {
-	state := node.state
-	roles := node.roles
-	// The departed validators are peers for this round only, so it must not end before its epoch is proven.
-	if state.Phase != protocol.PhaseCheckIn || node.isEpochUnproven() {
-		return false
-	}
-	isPausedRoundOver := state.Membership.IsPaused && node.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
-	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
-		return len(state.CheckIns) > 0
-	}
-	isPeerBusy := node.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase)
-	isCheckInPending := isPeerBusy || roles.gateway.IsBusy() ||
-		len(node.ledger.ListPending(protocol.PayloadCheckIns)) > 0
-	if !isCheckInPending && node.Host.Now().Sub(node.openedAt) >= state.Governance.GetIdleTimeout() {
-		roles.timer.SubmitIdleNotice()
-	}
-	return true
-}
-
-// isEpochUnproven reports that the previous validators have not yet certified the current ones.
-func (node *Node) isEpochUnproven() bool {
-	return node.certifier.GetProvenEpoch() < node.state.Domain.Epoch
 }
 
 // listArtifacts adds to the round's artifacts the proposed models that this hospital has approved or is examining.
@@ -93,7 +62,7 @@ func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 		digests = append(digests, change.Model)
 		maxSizeBytes = max(maxSizeBytes, change.Manifest.GetFileSize())
 	}
-	for task := range node.iterateOperatorTasks {
+	for task := range node.waiting.iterateOperatorTasks {
 		if task.model != nil {
 			addModel(task.model)
 		}

@@ -9,17 +9,26 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-func (node *Node) getPeerStatus() peers.Status {
+// heartbeatSender tells validators and light gateways this validator's status.
+type heartbeatSender struct {
+	*replica
+	roleManager *roleManager
+	lag         *lagDetector
+
+	schedule        peers.Schedule
+	lightHeartbeats lightSchedule
+}
+
+func (sender *heartbeatSender) getPeerStatus() peers.Status {
 	status := peers.Status{
-		Epoch:                 node.state.Domain.Epoch,
-		Height:                node.state.Height,
-		Round:                 node.state.Domain.Round,
-		Phase:                 node.state.Phase,
-		ReceiveBytesPerSecond: uint64(node.Host.GetLinkRates().Receive),
+		Epoch:                 sender.state.Domain.Epoch,
+		Height:                sender.state.Height,
+		Round:                 sender.state.Domain.Round,
+		Phase:                 sender.state.Phase,
+		ReceiveBytesPerSecond: uint64(sender.Host.GetLinkRates().Receive),
 	}
-	// The contact timeout covers a workstation's longest backoff, and its requests up to the check-in.
-	status.HasWaitingWorkstations = node.Host.Now().Sub(node.workstationRefusedAt) < node.peers.GetContactTimeout()
-	roles := node.roles
+	status.HasWaitingWorkstations = sender.lag.hasWaitingWorkstations()
+	roles := sender.roleManager.roles
 	if roles == nil || roles.phase != status.Phase {
 		return status
 	}
@@ -29,41 +38,41 @@ func (node *Node) getPeerStatus() peers.Status {
 	return status
 }
 
-func (node *Node) sendHeartbeat() {
+func (sender *heartbeatSender) sendHeartbeat() {
 	var deadline time.Time
-	status := node.getPeerStatus()
+	status := sender.getPeerStatus()
 	if status.IsBusy {
-		_, deadline = node.roles.timer.GetWindow()
+		_, deadline = sender.roleManager.roles.timer.GetWindow()
 	}
-	isDue := node.heartbeats.Advance(node.Host.Now(), deadline, status, node.TimeoutFactor)
+	isDue := sender.schedule.Advance(sender.Host.Now(), deadline, status, sender.TimeoutFactor)
 	if isDue {
-		node.sendStatus(node.access.peerKeys...)
+		sender.sendStatus(sender.access.peerKeys...)
 	}
-	node.sendLightHeartbeats(status)
+	sender.sendLightHeartbeats(status)
 }
 
 // sendStatus sends each of recipients a heartbeat with its own echo.
-func (node *Node) sendStatus(recipients ...identity.PublicKey) {
-	status := node.getPeerStatus()
+func (sender *heartbeatSender) sendStatus(recipients ...identity.PublicKey) {
+	status := sender.getPeerStatus()
 	var slotCounts map[custody.Account]int
-	if node.roles != nil && node.roles.custodian != nil && len(recipients) > 0 {
-		slotCounts = node.roles.custodian.CountUsedSlots()
+	if sender.roleManager.roles != nil && sender.roleManager.roles.custodian != nil && len(recipients) > 0 {
+		slotCounts = sender.roleManager.roles.custodian.CountUsedSlots()
 	}
 	for _, key := range recipients {
-		status.Echo = peers.Echo{IsHeard: node.peers.IsConnected(key)}
-		if gateway, isFound := node.state.FindGateway(key); isFound {
+		status.Echo = peers.Echo{IsHeard: sender.peers.IsConnected(key)}
+		if gateway, isFound := sender.state.FindGateway(key); isFound {
 			account := custody.Account{Phase: status.Phase, Gateway: gateway}
 			status.Echo.OwnSlotCount = slotCounts[account]
 			account.IsGuest = true
 			status.Echo.GuestSlotCount = slotCounts[account]
 		}
-		node.Host.Send(key, wire.NewMessage(wire.KindPeerStatus, status))
-		node.sendEvents(key, node.peers.GetStatus(key))
+		sender.Host.Send(key, wire.NewMessage(wire.KindPeerStatus, status))
+		sender.sendEvents(key, sender.peers.GetStatus(key))
 	}
 }
 
 // HandlePeerConnected greets a peer that has just connected.
 func (node *Node) HandlePeerConnected(key identity.PublicKey) {
-	node.sendStatus(key)
-	node.sendEvents(key, peers.Status{}) // A light gateway may have restarted since its last heartbeat.
+	node.heartbeats.sendStatus(key)
+	node.heartbeats.sendEvents(key, peers.Status{}) // A light gateway may have restarted since its last heartbeat.
 }

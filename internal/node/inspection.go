@@ -72,7 +72,7 @@ func (node *Node) Inspect() *Inspection {
 		})
 	}
 	inspection.Checkpoint, _ = node.certifier.GetLatest()
-	roles := node.roles
+	roles := node.roleManager.roles
 	if roles != nil && roles.gateway != nil && roles.phase == state.Phase && len(state.CheckIns) > 0 {
 		_, inspection.Deadline = roles.timer.GetWindow()
 	}

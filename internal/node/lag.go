@@ -7,28 +7,46 @@ import (
 	"tavora.example/fedledger/internal/node/peers"
 )
 
+// lagDetector tracks whether this validator is behind the others, and whether its workstations wait because of that.
+type lagDetector struct {
+	*replica
+	phaseLagSince time.Time
+	// workstationRefusedAt is when a workstation of the own hospital last found this node not ready.
+	workstationRefusedAt time.Time
+}
+
 // updatePhaseLag notes since when f+1 validators, and so an honest one, have been beyond this node's phase.
-func (node *Node) updatePhaseLag() {
-	state := node.state
+func (detector *lagDetector) updatePhaseLag(waiting sessionList) {
+	state := detector.state
 	isInLaterRound := func(status peers.Status) bool { return status.Round > state.Domain.Round }
 	isAhead := func(status peers.Status) bool {
 		return isInLaterRound(status) || status.Round == state.Domain.Round && status.Phase > state.Phase
 	}
 	// A workstation that waits here for a round that has opened must not miss it while this node still counts as ready.
-	if node.peers.IsConfirmed(state.Committee, isInLaterRound) &&
-		slices.ContainsFunc(node.waiting, (*Session).isOwnWorkstation) {
-		node.workstationRefusedAt = node.Host.Now()
+	if detector.peers.IsConfirmed(state.Committee, isInLaterRound) &&
+		slices.ContainsFunc(waiting, (*Session).isOwnWorkstation) {
+		detector.recordWaitingWorkstation()
 	}
 	switch {
-	case !node.peers.IsConfirmed(state.Committee, isAhead):
-		node.phaseLagSince = time.Time{}
-	case node.phaseLagSince.IsZero():
-		node.phaseLagSince = node.Host.Now()
+	case !detector.peers.IsConfirmed(state.Committee, isAhead):
+		detector.phaseLagSince = time.Time{}
+	case detector.phaseLagSince.IsZero():
+		detector.phaseLagSince = detector.Host.Now()
 	}
 }
 
 // isInEndedPhase reports a node that must send its clients elsewhere, because whatever it accepts comes too late. One
 // that lags within the current phase stays ready, since its certificates still earn credit.
-func (node *Node) isInEndedPhase() bool {
-	return !node.phaseLagSince.IsZero() && node.Host.Now().Sub(node.phaseLagSince) > node.peers.GetContactTimeout()
+func (detector *lagDetector) isInEndedPhase() bool {
+	return !detector.phaseLagSince.IsZero() &&
+		detector.Host.Now().Sub(detector.phaseLagSince) > detector.peers.GetContactTimeout()
+}
+
+func (detector *lagDetector) recordWaitingWorkstation() {
+	detector.workstationRefusedAt = detector.Host.Now()
+}
+
+func (detector *lagDetector) hasWaitingWorkstations() bool {
+	// The contact timeout covers a workstation's longest backoff, and its requests up to the check-in.
+	return detector.Host.Now().Sub(detector.workstationRefusedAt) < detector.peers.GetContactTimeout()
 }

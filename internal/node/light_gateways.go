@@ -58,21 +58,21 @@ func (schedule *lightSchedule) selectRecipients(
 	return recipients
 }
 
-func (node *Node) sendLightHeartbeats(status peers.Status) {
-	now := node.Host.Now()
-	intervalStart := now.Truncate(node.TimeoutFactor.Scale(peers.IdleInterval))
-	recipients := node.lightHeartbeats.selectRecipients(node.access.lightKeys, node.state, status, intervalStart)
+func (sender *heartbeatSender) sendLightHeartbeats(status peers.Status) {
+	now := sender.Host.Now()
+	intervalStart := now.Truncate(sender.TimeoutFactor.Scale(peers.IdleInterval))
+	recipients := sender.lightHeartbeats.selectRecipients(sender.access.lightKeys, sender.state, status, intervalStart)
 	// A light gateway dials and greets first, so nothing is queued for one that is down.
-	node.sendStatus(slices.DeleteFunc(recipients, func(key identity.PublicKey) bool {
-		return !node.peers.IsConnectedAt(key, now)
+	sender.sendStatus(slices.DeleteFunc(recipients, func(key identity.PublicKey) bool {
+		return !sender.peers.IsConnectedAt(key, now)
 	})...)
 }
 
 // sendEvents sends the light gateway with key the events that it lacks according to its heartbeat, status.
-func (node *Node) sendEvents(key identity.PublicKey, status peers.Status) {
-	state := node.state
+func (sender *heartbeatSender) sendEvents(key identity.PublicKey, status peers.Status) {
+	state := sender.state
 	// The blocks of an earlier protocol version make no events.
-	if !node.access.IsLightPeer(key) || status.Round > state.Domain.Round || state.IsMigrating() {
+	if !sender.access.IsLightPeer(key) || status.Round > state.Domain.Round || state.IsMigrating() {
 		return
 	}
 	gateway, _ := state.FindGateway(key)
@@ -83,7 +83,7 @@ func (node *Node) sendEvents(key identity.PublicKey, status peers.Status) {
 	}
 	if report.Start < uint64(len(events)) {
 		report.Events = events[report.Start:]
-		node.Host.Send(key, wire.NewMessage(wire.KindEvents, report))
+		sender.Host.Send(key, wire.NewMessage(wire.KindEvents, report))
 	}
 }
 

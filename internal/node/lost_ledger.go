@@ -15,35 +15,44 @@ import (
 // lostLedgerKey is true while the store holds the genesis state only because the data was lost.
 var lostLedgerKey = store.NewKey("node/v2/lost-ledger")
 
+// firstStartGuard tells a validator that has lost its data from a new one.
+type firstStartGuard struct {
+	*replica
+	// hasLostLedger equals the record at lostLedgerKey.
+	hasLostLedger         bool
+	hasRecordedFirstBlock bool
+}
+
 // detectLostLedger precedes the first write of a snapshot, so that a restart finds either no snapshot or the record.
-func (node *Node) detectLostLedger() {
-	_, hasSnapshot := node.Store.Get(snapshotKey)
-	stored, _ := node.Store.Get(lostLedgerKey)
+func (guard *firstStartGuard) detectLostLedger() {
+	_, hasSnapshot := guard.Store.Get(snapshotKey)
+	stored, _ := guard.Store.Get(lostLedgerKey)
 	wasLostBefore := bytes.Equal(stored, wire.Encode(true))
-	node.setLostLedger(node.IsFirstStartForbidden && (!hasSnapshot || wasLostBefore))
-	if node.hasLostLedger {
-		node.Logger.Warn("the data directory holds no ledger, but the key is not new; waiting for a peer that has it")
+	guard.setLostLedger(guard.IsFirstStartForbidden && (!hasSnapshot || wasLostBefore))
+	if guard.hasLostLedger {
+		guard.Logger.Warn("the data directory holds no ledger, but the key is not new; waiting for a peer that has it")
 	}
 }
 
-func (node *Node) setLostLedger(hasLostLedger bool) {
-	node.hasLostLedger = hasLostLedger
-	node.Store.Write(new(store.Batch).Set(lostLedgerKey, wire.Encode(hasLostLedger)))
+func (guard *firstStartGuard) setLostLedger(hasLostLedger bool) {
+	guard.hasLostLedger = hasLostLedger
+	guard.Store.Write(new(store.Batch).Set(lostLedgerKey, wire.Encode(hasLostLedger)))
 }
 
-func (node *Node) updateLostLedger() {
-	if node.hasLostLedger && (node.state.Height > 0 || node.ledger.IsReady()) {
-		node.setLostLedger(false)
+func (guard *firstStartGuard) updateLostLedger() {
+	if guard.hasLostLedger && (guard.state.Height > 0 || guard.ledger.IsReady()) {
+		guard.setLostLedger(false)
 	}
-	if forbid := node.ForbidFirstStart; forbid != nil && node.state.Height > 0 {
-		node.ForbidFirstStart = nil
-		if err := forbid(); err != nil {
+	if guard.ForbidFirstStart != nil && !guard.hasRecordedFirstBlock && guard.state.Height > 0 {
+		guard.hasRecordedFirstBlock = true
+		err := guard.ForbidFirstStart()
+		if err != nil {
 			panic(&store.Failure{Operation: "record the first block in the validator directory", Cause: err})
 		}
 	}
 }
 
 // isUnanswerable reports a request that a validator without its ledger must ignore.
-func (node *Node) isUnanswerable(kind wire.Kind) bool {
-	return node.hasLostLedger && kind == consensus.KindRecoveryRequest
+func (guard *firstStartGuard) isUnanswerable(kind wire.Kind) bool {
+	return guard.hasLostLedger && kind == consensus.KindRecoveryRequest
 }

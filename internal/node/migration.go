@@ -10,9 +10,9 @@ import (
 
 // submitUpgrade makes the ledger order a payload of the current version, which ends the migration. It waits for the
 // proof of the epoch, because the end of the round also ends the access of the departed validators.
-func (node *Node) submitUpgrade() {
-	if !node.isEpochUnproven() {
-		node.ledger.Submit(protocol.PayloadUpgrade, wire.Encode(protocol.Upgrade{}))
+func (manager *roleManager) submitUpgrade() {
+	if !manager.isEpochUnproven() {
+		manager.ledger.Submit(protocol.PayloadUpgrade, wire.Encode(protocol.Upgrade{}))
 	}
 }
 

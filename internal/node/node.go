@@ -15,7 +15,6 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/aggregator"
 	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
@@ -33,8 +32,6 @@ import (
 const (
 	// tickInterval is the period of retries and timeouts. Sealing and deadlines ask for their own wake-up.
 	tickInterval = 250 * time.Millisecond
-	// finishTimeout is how long the aggregator of an ended round may be idle before its artifacts are fetched instead.
-	finishTimeout = time.Second
 )
 
 // Config holds the dependencies of a Node.
@@ -85,76 +82,50 @@ type Core interface {
 	Inspect() *Inspection
 }
 
-// Node is one validator. All its methods run on the event loop.
+// Node is one validator. It connects its parts, each of which owns its state. All methods run on the event loop.
 type Node struct {
-	Config
-	self      identity.PublicKey
-	founders  *identity.Committee
-	ledger    *ledger.Ledger
-	log       *logstore.Log
-	certifier *checkpoint.Certifier
-	artifacts *artifact.Cache
-	catchup   *catchup.Service
-	peers     *peers.Table
-	access    *Access
-	// peerVersions holds this validator's protocol version, and that of each peer that has answered a dial.
-	peerVersions map[identity.PublicKey]peerVersion
-
-	// conflict is nil unless the validator has halted because the ledger has two certified histories.
-	conflict *auditlog.Conflict
-
-	state *round.State
-	// openedAt is when this process opened the round of state.
-	openedAt time.Time
-	// roles is nil while the validator catches up, and outside the committee.
-	roles *roles
-	// finishing is the aggregator of the previous round, while it may still produce that round's artifacts.
-	finishing *aggregator.Aggregator
-	// endedSum is this validator's shard sum of the latest published round, or nil.
-	endedSum *aggregator.SentSum
-	// stored is the round of the stored snapshot, which catchup serves.
-	stored *round.Context
-	// storedHeights holds the heights of the last snapshots, down to which blocks are kept.
-	storedHeights []uint64
-	recorder      *statistics.Recorder
-
-	// submitted is the position of the latest governance submission.
-	submitted submissionPosition
-	rotation  shareKeyRotation
-
-	// hasLostLedger equals the record at lostLedgerKey.
-	hasLostLedger bool
-
-	waiting []*Session
-	// workstationRefusedAt is when a workstation of the own hospital last found this node not ready.
-	workstationRefusedAt time.Time
-	// deferred holds messages for a later phase, in order of arrival.
-	deferred        []deferredMessage
-	heartbeats      peers.Schedule
-	lightHeartbeats lightSchedule
-	queries         queryServer
-	phaseLagSince   time.Time
-	normReports     normReports
+	*replica
+	snapshots   snapshotStore
+	history     historyGuard
+	firstStart  firstStartGuard
+	actions     actionSubmitter
+	shareKeys   shareKeyRing
+	roleManager roleManager
+	lag         lagDetector
+	heartbeats  heartbeatSender
+	versions    versionTable
+	queries     queryServer
+	waiting     sessionList
+	deferred    deferredQueue
 	// failureReports serves only Inspect.
 	failureReports FailureReports
-	updates        *host.Debouncer
 }
 
 // New returns a node that does nothing before Start.
 func New(config Config) *Node {
-	node := &Node{Config: config, self: config.Key.GetPublicKey(), founders: config.Genesis.GetCommittee()}
-	node.peerVersions = map[identity.PublicKey]peerVersion{node.self: {version: wire.Version}}
-	node.Host = loopbackHost{Host: config.Host, node: node}
-	node.updates = host.NewDebouncer(node.Host, node.update)
+	shared := &replica{Config: config, self: config.Key.GetPublicKey()}
+	node := &Node{replica: shared, failureReports: FailureReports{}}
+	shared.Host = loopbackHost{Host: config.Host, node: node}
+	shared.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	shared.updates = host.NewDebouncer(shared.Host, node.update)
+	// Only the ring may refer to the share keys, or a deleted one would stay in memory.
+	shared.ShareKeys = nil
+	node.snapshots = snapshotStore{replica: shared}
+	node.history = historyGuard{replica: shared, onHalt: node.roleManager.stopRoles}
+	node.firstStart = firstStartGuard{replica: shared}
+	node.actions = actionSubmitter{replica: shared}
+	node.shareKeys = shareKeyRing{replica: shared, actions: &node.actions, keys: config.ShareKeys}
+	node.roleManager = roleManager{replica: shared, shareKeys: &node.shareKeys, onPhase: node.handleDeferredMessages}
+	node.lag = lagDetector{replica: shared}
+	node.heartbeats = heartbeatSender{replica: shared, roleManager: &node.roleManager, lag: &node.lag}
+	node.versions = versionTable{shared, map[identity.PublicKey]peerVersion{shared.self: {version: wire.Version}}}
 	node.queries = queryServer{node: node, handleRequest: (*Session).HandleRequest, sessions: map[queryID]*Session{}}
-	node.failureReports = FailureReports{}
-	node.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return node
 }
 
 // Start restores the stored state and joins the other validators.
 func (node *Node) Start() error {
-	node.detectLostLedger()
+	node.firstStart.detectLostLedger()
 	node.log = logstore.New(node.Store)
 	node.artifacts = artifact.NewCache(node.Host, node.Store)
 	node.peers = peers.NewTable(node.Host, node.self, node.TimeoutFactor)
@@ -165,9 +136,9 @@ func (node *Node) Start() error {
 		Log:           node.log,
 		Key:           node.Key,
 		OnCertified:   func() { node.requestUpdate(0) },
-		OnEpochProven: node.saveEpochs,
+		OnEpochProven: node.history.saveEpochs,
 	})
-	err := node.loadTrust()
+	err := node.history.loadTrust()
 	if err != nil {
 		return err
 	}
@@ -179,8 +150,8 @@ func (node *Node) Start() error {
 		Logger:       node.Logger,
 		Options:      node.LedgerOptions,
 		GetHospitals: func() []membership.Hospital { return node.state.Membership.Hospitals },
-		OnFork:       node.haltOnFork,
-		OnValidated:  node.handleValidPayload,
+		OnFork:       node.history.haltOnFork,
+		OnValidated:  node.roleManager.handleValidPayload,
 	})
 	node.recorder = statistics.NewRecorder(statistics.Config{
 		Host: node.Host, Peers: node.peers, GetLedgerStatus: node.ledger.GetStatus, ReadCPUTimes: node.ReadCPUTimes,
@@ -190,14 +161,14 @@ func (node *Node) Start() error {
 		Peers: node.peers, Log: node.log, Certifier: node.certifier, IsStateStale: node.isStateStale,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
-		GetStored:       func() *round.Context { return node.stored },
-		InstallSnapshot: node.installSnapshot, Halt: node.haltOnConflict, RequestUpdate: node.requestUpdate,
+		GetStored:       func() *round.Context { return node.snapshots.stored },
+		InstallSnapshot: node.installSnapshot, Halt: node.history.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})
 	if digest := wire.HashBytes(node.InitialModel); node.InitialModel != nil && digest != node.Genesis.Model {
 		return fmt.Errorf("the initial model has digest %v, expected %v from the genesis file",
 			digest, node.Genesis.Model)
 	}
-	snapshot, err := node.loadSnapshot()
+	snapshot, err := node.snapshots.loadSnapshot()
 	if err != nil {
 		return err
 	}
@@ -212,35 +183,24 @@ func (node *Node) Start() error {
 	return nil
 }
 
-// requestUpdate makes update run within delay. Events only record what happened and request an update, so all
-// decisions are made in one place and a burst of events costs one pass.
-func (node *Node) requestUpdate(delay time.Duration) { node.updates.Request(delay) }
-
 func (node *Node) update() {
-	node.storeSnapshot()
-	node.updateRoles()
-	node.updatePhaseLag()
-	node.updateLostLedger()
-	node.updateShareKeys()
+	node.snapshots.storeSnapshot()
+	if node.roleManager.roles == nil && node.history.isHistoryCurrent() && node.ledger.IsReady() {
+		node.roleManager.startRoles()
+	}
+	node.roleManager.updateRoles(node.heartbeats.getPeerStatus)
+	node.lag.updatePhaseLag(node.waiting)
+	node.firstStart.updateLostLedger()
+	if roles := node.roleManager.roles; roles != nil {
+		node.shareKeys.updateShareKeys(roles.self.GetHospital())
+	}
 	node.updateAccess()
-	if node.finishing != nil {
-		node.finishing.Update()
-		if !node.finishing.IsMakingProgress(node.TimeoutFactor.Scale(finishTimeout)) {
-			node.finishing = nil
-		}
-	}
+	computedDigests := node.roleManager.updateFinishing()
 	node.certifier.RetrySignatures()
-	var computedDigests []wire.Digest
-	if node.finishing != nil {
-		computedDigests = []wire.Digest{
-			node.finishing.State.Result.AggregateDigest, node.finishing.State.Result.ModelDigest,
-			node.finishing.State.Result.OptimizerStateDigest,
-		}
-	}
 	node.catchup.Update(computedDigests)
 	node.updateStatistics()
-	node.answerWaitingSessions()
-	node.sendHeartbeat()
+	node.waiting.answerRequests()
+	node.heartbeats.sendHeartbeat()
 	if node.ReportReadiness != nil {
 		node.ReportReadiness(node.IsReady())
 	}
@@ -250,14 +210,14 @@ func (node *Node) update() {
 
 // hasCaughtUp reports whether the validator has caught up far enough to serve clients.
 func (node *Node) hasCaughtUp() bool {
-	return node.roles != nil && !node.isInEndedPhase()
+	return node.roleManager.roles != nil && !node.lag.isInEndedPhase()
 }
 
 // IsReady reports whether workstations can earn credit here. Otherwise the node may still serve what it has, and keeps
 // their requests in case it is their only gateway.
 func (node *Node) IsReady() bool {
 	return node.hasCaughtUp() && node.peers.IsHeardByQuorum(node.state.Committee) &&
-		(node.roles.gateway == nil || !node.roles.gateway.IsRejected())
+		(node.roleManager.roles.gateway == nil || !node.roleManager.roles.gateway.IsRejected())
 }
 
 // loopbackHost delivers a validator's messages to itself, so that no role has a special case for its own index.
@@ -267,7 +227,7 @@ type loopbackHost struct {
 }
 
 func (loopback loopbackHost) Send(to identity.PublicKey, message wire.Message) {
-	if loopback.node.isKindBlocked(message.Kind) {
+	if loopback.node.history.isKindBlocked(message.Kind) {
 		return
 	}
 	if to == loopback.node.self {

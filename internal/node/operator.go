@@ -98,7 +98,7 @@ func (session *Session) advanceOperatorTask() {
 	case self < 0:
 		session.refuse(protocol.RefusalInvalid, "key %v is not that of a hospital in epoch %d",
 			node.self, state.Domain.Epoch)
-	case node.roles == nil:
+	case node.roleManager.roles == nil:
 		// The request waits until the validator has taken up its roles.
 	case request.task == nil:
 		if err := session.startOperatorTask(); err != nil {
@@ -107,7 +107,7 @@ func (session *Session) advanceOperatorTask() {
 	case request.task.model != nil && !request.task.isModelChecked:
 		session.checkProposedModel()
 	default:
-		node.submitAction(request.task.nonce, request.Action)
+		node.actions.submitAction(node.roleManager.roles.self.GetHospital(), request.task.nonce, request.Action)
 	}
 }
 
@@ -128,7 +128,7 @@ func (session *Session) startOperatorTask() error {
 		return fmt.Errorf("operation %d needs an action, and the validator alone rotates its share key",
 			request.Operation)
 	}
-	if err := executor.Check(node.roles.self.GetHospital(), action); err != nil {
+	if err := executor.Check(node.roleManager.roles.self.GetHospital(), action); err != nil {
 		return err
 	}
 	var change *governance.Change

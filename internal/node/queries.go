@@ -86,7 +86,7 @@ func (session *Session) answerRoster() {
 		session.respondFromEndedRound(refuse)
 	case roundNumber == state.Domain.Round && state.Roster != nil:
 		response := protocol.Response{Roster: state.Roster.Bytes}
-		if timer := node.roles.timer; node.roles.gateway != nil && !timer.IsDue() {
+		if timer := node.roleManager.roles.timer; node.roleManager.roles.gateway != nil && !timer.IsDue() {
 			_, deadline := timer.GetWindow()
 			response.Remaining = max(0, deadline.Sub(node.Host.Now()))
 		}

@@ -1,15 +1,21 @@
 package node
 
 import (
+	"time"
+
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/aggregator"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/deadline"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/node/investigator"
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/wire"
 )
+
+// finishTimeout is how long the aggregator of an ended round may be idle before its artifacts are fetched instead.
+const finishTimeout = time.Second
 
 // roles is what a validator does in one round besides ordering.
 type roles struct {
@@ -36,106 +42,111 @@ func (roles *roles) closeRound() {
 	roles.investigator.Close()
 }
 
+// roleManager starts, advances and ends the roles of each round, and passes them their messages.
+type roleManager struct {
+	*replica
+	shareKeys *shareKeyRing
+	// onPhase runs in the event after the roles have entered a phase.
+	onPhase func()
+
+	// roles is nil while the validator catches up, and outside the committee.
+	roles *roles
+	// finishing is the aggregator of the previous round, while it may still produce that round's artifacts.
+	finishing *aggregator.Aggregator
+	// endedSum is this validator's shard sum of the latest published round, or nil.
+	endedSum    *aggregator.SentSum
+	normReports normReports
+}
+
 // startRoles takes up the roles of the current round, if this node is one of its validators.
-func (node *Node) startRoles() {
-	node.roles = nil
-	state := node.state
-	self, isMember := state.FindGateway(node.self)
+func (manager *roleManager) startRoles() {
+	manager.roles = nil
+	state := manager.state
+	self, isMember := state.FindGateway(manager.self)
 	if !isMember || state.Committee.IsLightGateway(self) {
 		return
 	}
 	if state.IsMigrating() {
-		node.submitUpgrade()
+		manager.submitUpgrade()
 		return
 	}
 	custodian := custody.New(custody.Config{
-		Host:     node.Host,
-		Store:    node.Store,
-		Key:      node.Key,
-		ShareKey: node.findShareKey(state.Membership.Hospitals[self].ShareKey),
+		Host:     manager.Host,
+		Store:    manager.Store,
+		Key:      manager.Key,
+		ShareKey: manager.shareKeys.findShareKey(state.Membership.Hospitals[self].ShareKey),
 		State:    state,
 		Self:     identity.ValidatorIndex(self),
-		OnStored: func() { node.requestUpdate(0) },
+		OnStored: func() { manager.requestUpdate(0) },
 	})
-	node.roles = &roles{
+	manager.roles = &roles{
 		self:      self,
 		custodian: custodian,
 		investigator: &investigator.Investigator{Config: investigator.Config{
-			Host: node.Host, Store: node.Store, Ledger: node.ledger, Peers: node.peers, Logger: node.Logger,
-			State: state, Self: identity.ValidatorIndex(self), RequestUpdate: node.requestUpdate,
+			Host: manager.Host, Store: manager.Store, Ledger: manager.ledger, Peers: manager.peers,
+			Logger: manager.Logger, State: state, Self: identity.ValidatorIndex(self),
+			RequestUpdate: manager.requestUpdate,
 		}},
 		aggregator: aggregator.New(aggregator.Config{
-			Host:          node.Host,
-			Ledger:        node.ledger,
-			Peers:         node.peers,
+			Host:          manager.Host,
+			Ledger:        manager.ledger,
+			Peers:         manager.peers,
 			Custodian:     custodian,
-			Artifacts:     node.artifacts,
+			Artifacts:     manager.artifacts,
 			State:         state,
-			Logger:        node.Logger,
-			Statistics:    node.recorder.GetCurrentRound(),
+			Logger:        manager.Logger,
+			Statistics:    manager.recorder.GetCurrentRound(),
 			Self:          identity.ValidatorIndex(self),
-			RequestUpdate: node.requestUpdate,
-			TimeoutFactor: node.TimeoutFactor,
+			RequestUpdate: manager.requestUpdate,
+			TimeoutFactor: manager.TimeoutFactor,
 		}),
 	}
 }
 
-func (node *Node) findShareKey(publicKey escrow.PublicShareKey) *escrow.PrivateShareKey {
-	if index := node.findShareKeyIndex(publicKey); index >= 0 {
-		return node.ShareKeys[index]
-	}
-	node.Logger.Warn("the share key that the ledger names is missing, so this validator holds no shares until it has "+
-		"announced a new one", "round", node.state.Domain.Round)
-	return nil
-}
-
 // enterPhase gives the roles the timer and the gateway of the ledger's phase.
-func (node *Node) enterPhase() {
-	roles, state := node.roles, node.state
+func (manager *roleManager) enterPhase() {
+	roles, state := manager.roles, manager.state
 	if roles == nil || roles.phase == state.Phase {
 		return
 	}
 	roles.close()
 	roles.phase = state.Phase
-	roles.timer = deadline.NewTimer(node.Host, node.Store, node.ledger, node.peers, state)
+	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
-	node.normReports.expireLevels(state)
-	roles.timer.GetNormLevels = node.normReports.computeMedian
+	manager.normReports.expireLevels(state)
+	roles.timer.GetNormLevels = manager.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {
 		roles.gateway = gateway.New(gateway.Config{
-			Host:              node.Host,
-			Ledger:            node.ledger,
+			Host:              manager.Host,
+			Ledger:            manager.ledger,
 			Progress:          state,
 			Timer:             roles.timer,
-			Peers:             node.peers,
-			RequestUpdate:     node.requestUpdate,
-			TimeoutFactor:     node.TimeoutFactor,
+			Peers:             manager.peers,
+			RequestUpdate:     manager.requestUpdate,
+			TimeoutFactor:     manager.TimeoutFactor,
 			Round:             state.Context,
 			Phase:             state.Phase,
-			Spool:             node.Spool,
-			UpdateMemoryBytes: ComputeUpdateMemoryBytes(state.Context, roles.self, node.WorkingSetBytes),
+			Spool:             manager.Spool,
+			UpdateMemoryBytes: ComputeUpdateMemoryBytes(state.Context, roles.self, manager.WorkingSetBytes),
 			Roster:            state.Roster,
 			Index:             roles.self,
 			Hospital:          roles.self.GetHospital(),
 		})
 	}
-	node.Host.After(0, node.handleDeferredMessages)
+	manager.Host.After(0, manager.onPhase)
 }
 
-func (node *Node) updateRoles() {
-	if node.roles == nil && node.isHistoryCurrent() && node.ledger.IsReady() {
-		node.startRoles()
-	}
-	node.enterPhase()
-	roles, state := node.roles, node.state
+func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
+	manager.enterPhase()
+	roles, state := manager.roles, manager.state
 	if roles == nil {
 		return
 	}
 	roles.custodian.Update()
-	roles.investigator.Update(node.isCertified(state.GetOpeningIndex()))
+	roles.investigator.Update(manager.isCertified(state.GetOpeningIndex()))
 	if roles.gateway != nil {
-		node.updateGateway(node.updateIdleRound())
-		roles.timer.UpdateNotice(node.getPeerStatus().AnnouncesWork(state.Domain.Round, state.Phase))
+		manager.updateGateway(manager.updateIdleRound())
+		roles.timer.UpdateNotice(getOwnStatus().AnnouncesWork(state.Domain.Round, state.Phase))
 	} else {
 		roles.timer.UpdateDeadline(true)
 		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss)
@@ -148,22 +159,72 @@ func (node *Node) updateRoles() {
 }
 
 // updateGateway advances the gateway and its timer. canStart reports that the timer of the check-in phase may run.
-func (node *Node) updateGateway(canStart bool) {
-	roles := node.roles
-	state := node.state
+func (manager *roleManager) updateGateway(canStart bool) {
+	roles := manager.roles
+	state := manager.state
 	if state.Roster != nil {
-		canStart = node.isCertified(state.Roster.EntryIndex)
+		canStart = manager.isCertified(state.Roster.EntryIndex)
 	}
 	roles.timer.UpdateDeadline(canStart)
 	roles.gateway.Update()
-	if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(node.Host.Now()) {
-		node.requestUpdate(deadline.Sub(node.Host.Now()))
+	if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(manager.Host.Now()) {
+		manager.requestUpdate(deadline.Sub(manager.Host.Now()))
 	}
 }
 
-// isCertified reports whether the latest checkpoint covers the log entry at index, and is not of an ended epoch.
-func (node *Node) isCertified(index int64) bool {
-	_, size := node.certifier.GetLatest()
-	epochStart, _ := node.certifier.GetVerifier().GetEpochStart()
-	return index < size && size >= epochStart.Size && size <= node.state.Frontier.Size
+// maxPausedRoundAge ends a round of a paused ledger. Only a round's result puts an agreed time in the log, and a
+// statement is final only once the log has a time after its period.
+const maxPausedRoundAge = time.Hour
+
+// updateIdleRound asks to end the round if nobody checks in, and a change is waiting or the round has reached
+// maxPausedRoundAge. It reports whether the phase's timer may run.
+func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
+	state := manager.state
+	roles := manager.roles
+	// The departed validators are peers for this round only, so it must not end before its epoch is proven.
+	if state.Phase != protocol.PhaseCheckIn || manager.isEpochUnproven() {
+		return false
+	}
+	isPausedRoundOver := state.Membership.IsPaused && manager.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
+	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
+		return len(state.CheckIns) > 0
+	}
+	isPeerBusy := manager.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase)
+	isCheckInPending := isPeerBusy || roles.gateway.IsBusy() ||
+		len(manager.ledger.ListPending(protocol.PayloadCheckIns)) > 0
+	if !isCheckInPending && manager.Host.Now().Sub(manager.openedAt) >= state.Governance.GetIdleTimeout() {
+		roles.timer.SubmitIdleNotice()
+	}
+	return true
+}
+
+// retainAggregator keeps that of a published round, which the votes of other validators may have ended before this one
+// has computed its artifacts.
+func (manager *roleManager) retainAggregator() {
+	if manager.roles != nil {
+		manager.finishing = manager.roles.aggregator
+		manager.endedSum = manager.finishing.GetSentSum()
+	}
+}
+
+// updateFinishing advances the retained aggregator, and returns the digests of the artifacts that it is computing.
+func (manager *roleManager) updateFinishing() []wire.Digest {
+	if manager.finishing == nil {
+		return nil
+	}
+	manager.finishing.Update()
+	if !manager.finishing.IsMakingProgress(manager.TimeoutFactor.Scale(finishTimeout)) {
+		manager.finishing = nil
+		return nil
+	}
+	result := manager.finishing.State.Result
+	return []wire.Digest{result.AggregateDigest, result.ModelDigest, result.OptimizerStateDigest}
+}
+
+func (manager *roleManager) stopRoles() {
+	if manager.roles != nil {
+		manager.roles.aggregator.Abandon()
+		manager.roles.closeRound()
+		manager.roles = nil
+	}
 }

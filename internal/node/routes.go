@@ -92,8 +92,9 @@ func (session *Session) checkCaller(role callerRole) *protocol.Response {
 func (session *Session) checkReadiness(required readiness) *protocol.Response {
 	node := session.node
 	switch {
-	case node.conflict != nil && required != needsNothing:
-		return protocol.Refuse(protocol.RefusalUnavailable, "the validator has halted: %s", node.conflict.Reason)
+	case node.history.conflict != nil && required != needsNothing:
+		return protocol.Refuse(protocol.RefusalUnavailable, "the validator has halted: %s",
+			node.history.conflict.Reason)
 	case node.hasCaughtUp(), required == needsNothing, required == needsLedger && node.ledger.IsReady():
 		return nil
 	}
@@ -115,7 +116,7 @@ func (node *Node) describeUnreadiness() string {
 // other gateway, so the node's heartbeats then ask the validators to keep check-in open for the grace period.
 func (session *Session) recordUnreadiness() {
 	if node := session.node; !node.hasCaughtUp() && session.isOwnWorkstation() {
-		node.workstationRefusedAt = node.Host.Now()
+		node.lag.recordWaitingWorkstation()
 	}
 }
 

@@ -58,9 +58,7 @@ func (session *Session) HandleRequest(request *protocol.Request, reply func(*pro
 	session.recordUnreadiness()
 	session.pending.route = routes[session.pending.Operation]
 	session.advance()
-	if session.pending != nil && !slices.Contains(session.node.waiting, session) {
-		session.node.waiting = append(session.node.waiting, session)
-	}
+	session.node.waiting.addSession(session)
 }
 
 // GetUpload returns the receiver of the masked update after an accepted BeginUpload, and otherwise nil.
@@ -73,11 +71,28 @@ func (session *Session) Close() {
 	session.connection.Close()
 }
 
-func (node *Node) answerWaitingSessions() {
-	for _, session := range slices.Clone(node.waiting) {
+// sessionList holds the sessions whose request waits, in order of arrival.
+type sessionList []*Session
+
+func (sessions *sessionList) addSession(session *Session) {
+	if session.pending != nil && !slices.Contains(*sessions, session) {
+		*sessions = append(*sessions, session)
+	}
+}
+
+func (sessions *sessionList) answerRequests() {
+	for _, session := range slices.Clone(*sessions) {
 		session.advance()
 	}
-	node.waiting = slices.DeleteFunc(node.waiting, func(session *Session) bool { return session.pending == nil })
+	*sessions = slices.DeleteFunc(*sessions, func(session *Session) bool { return session.pending == nil })
+}
+
+func (sessions *sessionList) iterateOperatorTasks(yield func(*operatorTask) bool) {
+	for _, session := range *sessions {
+		if session.pending != nil && session.pending.task != nil && !yield(session.pending.task) {
+			return
+		}
+	}
 }
 
 // advance answers the pending request if the state allows it.
@@ -87,7 +102,7 @@ func (session *Session) advance() {
 	if request == nil || request.isAnswering {
 		return
 	}
-	node.enterPhase()
+	node.roleManager.enterPhase()
 	refusal := cmp.Or(session.checkCaller(request.route.caller), session.checkReadiness(request.route.readiness))
 	switch {
 	case refusal != nil:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -21,77 +22,92 @@ type ShareKeyStore interface {
 	DeleteKey(publicKey escrow.PublicShareKey) error
 }
 
-type shareKeyRotation struct {
+// shareKeyRing holds and rotates the private share keys.
+type shareKeyRing struct {
+	*replica
+	actions *actionSubmitter
+	// keys is oldest first.
+	keys []*escrow.PrivateShareKey
 	// candidate is the key to announce, until a round uses it.
 	candidate *escrow.PublicShareKey
 	// isBusy is set during a call of the store, and for shareKeyRetryDelay after a failed one.
 	isBusy bool
 }
 
-func (node *Node) findShareKeyIndex(publicKey escrow.PublicShareKey) int {
-	return slices.IndexFunc(node.ShareKeys, func(key *escrow.PrivateShareKey) bool {
+func (ring *shareKeyRing) findShareKeyIndex(publicKey escrow.PublicShareKey) int {
+	return slices.IndexFunc(ring.keys, func(key *escrow.PrivateShareKey) bool {
 		return key.HasPublicKey(publicKey)
 	})
 }
 
 // updateShareKeys takes the next step of a rotation: create a key, announce it, and delete the older ones once a round
 // uses it. No earlier round needs those, because shares are stored decrypted.
-func (node *Node) updateShareKeys() {
-	state, rotation := node.state, &node.rotation
-	if node.roles == nil || node.ShareKeyStore == nil || rotation.isBusy {
+func (ring *shareKeyRing) updateShareKeys(self identity.HospitalIndex) {
+	state := ring.state
+	if ring.ShareKeyStore == nil || ring.isBusy {
 		return
 	}
-	hospital := &state.Membership.Hospitals[node.roles.self]
-	announced := state.Governance.GetNextMembership().Hospitals[node.roles.self].ShareKey
-	if rotation.candidate != nil && *rotation.candidate == hospital.ShareKey {
-		rotation.candidate = nil
+	hospital := &state.Membership.Hospitals[self]
+	announced := state.Governance.GetNextMembership().Hospitals[self].ShareKey
+	if ring.candidate != nil && *ring.candidate == hospital.ShareKey {
+		ring.candidate = nil
 	}
-	if node.findShareKeyIndex(hospital.ShareKey) > 0 {
-		obsolete := node.ShareKeys[0].GetPublicKey()
-		node.callShareKeyStore(func() (func(), error) {
-			err := node.ShareKeyStore.DeleteKey(obsolete)
+	if ring.findShareKeyIndex(hospital.ShareKey) > 0 {
+		obsolete := ring.keys[0].GetPublicKey()
+		ring.callShareKeyStore(func() (func(), error) {
+			err := ring.ShareKeyStore.DeleteKey(obsolete)
 			// A subslice would keep the deleted private key reachable in memory.
-			return func() { node.ShareKeys = slices.Clone(node.ShareKeys[1:]) }, err
+			return func() { ring.keys = slices.Clone(ring.keys[1:]) }, err
 		})
 		return
 	}
-	createdUnixMillis := cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital.Name], node.Genesis.FoundedUnixMillis)
+	createdUnixMillis := cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital.Name], ring.Genesis.FoundedUnixMillis)
 	age := state.GetTime().Sub(time.UnixMilli(createdUnixMillis)).Abs()
-	isExpired := node.ShareKeyLifetime > 0 && age >= node.ShareKeyLifetime
+	isExpired := ring.ShareKeyLifetime > 0 && age >= ring.ShareKeyLifetime
 	// A routine rotation waits for a round with check-ins, so that it never makes an idle ledger produce a block.
 	isDue := announced == hospital.ShareKey && isExpired && len(state.CheckIns) > 0
 	switch {
-	case !isDue && node.findShareKeyIndex(announced) >= 0:
+	case !isDue && ring.findShareKeyIndex(announced) >= 0:
 		// The validator holds the key of the next round, and that key needs no rotation.
-	case rotation.candidate != nil:
-		node.submitAction(wire.HashBytes(rotation.candidate[:]), &governance.Action{ShareKey: rotation.candidate})
+	case ring.candidate != nil:
+		nonce := wire.HashBytes(ring.candidate[:])
+		ring.actions.submitAction(self, nonce, &governance.Action{ShareKey: ring.candidate})
 	default:
-		node.callShareKeyStore(func() (func(), error) {
-			key, err := node.ShareKeyStore.CreateKey()
+		ring.callShareKeyStore(func() (func(), error) {
+			key, err := ring.ShareKeyStore.CreateKey()
 			return func() {
-				node.ShareKeys = append(slices.Clip(node.ShareKeys), key)
-				rotation.candidate = new(key.GetPublicKey())
-				node.Logger.Info("announcing a new share key", "round", node.state.Domain.Round)
+				ring.keys = append(slices.Clip(ring.keys), key)
+				ring.candidate = new(key.GetPublicKey())
+				ring.Logger.Info("announcing a new share key", "round", ring.state.Domain.Round)
 			}, err
 		})
 	}
 }
 
 // callShareKeyStore runs call outside the event loop, and then its completion on the loop unless it failed.
-func (node *Node) callShareKeyStore(call func() (completion func(), err error)) {
-	node.rotation.isBusy = true
-	node.Host.Go(func() func() {
+func (ring *shareKeyRing) callShareKeyStore(call func() (completion func(), err error)) {
+	ring.isBusy = true
+	ring.Host.Go(func() func() {
 		completion, err := call()
 		if err != nil {
 			return func() {
-				node.Logger.Error("cannot rotate the share key", "error", err, "retry_delay", shareKeyRetryDelay)
-				node.Host.After(shareKeyRetryDelay, func() { node.rotation.isBusy = false })
+				ring.Logger.Error("cannot rotate the share key", "error", err, "retry_delay", shareKeyRetryDelay)
+				ring.Host.After(shareKeyRetryDelay, func() { ring.isBusy = false })
 			}
 		}
 		return func() {
-			node.rotation.isBusy = false
+			ring.isBusy = false
 			completion()
-			node.requestUpdate(0)
+			ring.requestUpdate(0)
 		}
 	})
+}
+
+func (ring *shareKeyRing) findShareKey(publicKey escrow.PublicShareKey) *escrow.PrivateShareKey {
+	if index := ring.findShareKeyIndex(publicKey); index >= 0 {
+		return ring.keys[index]
+	}
+	ring.Logger.Warn("the share key that the ledger names is missing, so this validator holds no shares until it has "+
+		"announced a new one", "round", ring.state.Domain.Round)
+	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 // updateStatistics notes the events that are not on the ledger.
 func (node *Node) updateStatistics() {
-	if roles := node.roles; roles != nil && roles.timer != nil {
+	if roles := node.roleManager.roles; roles != nil && roles.timer != nil {
 		node.recorder.RecordTimer(roles.phase, roles.timer.GetDueTime())
 	}
 	node.recorder.RecordServedResults(func(result *auditlog.RoundResult, logIndex int64) bool {
@@ -38,8 +38,8 @@ func (node *Node) GetStatus() *protocol.Status {
 		LogSize:        state.Frontier.Size,
 		CheckpointSize: checkpointSize,
 	}
-	if node.conflict != nil {
-		status.Conflict = node.conflict.Reason
+	if node.history.conflict != nil {
+		status.Conflict = node.history.conflict.Reason
 	} else if !node.catchup.IsReturning() {
 		status.ConfirmedEpoch = node.catchup.GetReportedEpoch()
 	}
@@ -47,19 +47,19 @@ func (node *Node) GetStatus() *protocol.Status {
 		peer := node.peers.GetStatus(hospital.Key)
 		if hospital.Key == node.self {
 			status.Hospital = hospital.Name
-			peer = node.getPeerStatus()
+			peer = node.heartbeats.getPeerStatus()
 		}
 		status.Peers = append(status.Peers, protocol.PeerHealth{
 			Hospital:        hospital.Name,
 			IsConnected:     node.peers.IsConnected(hospital.Key),
 			Round:           peer.Round,
 			Height:          peer.Height,
-			ProtocolVersion: node.peerVersions[hospital.Key].version,
+			ProtocolVersion: node.versions.peerVersions[hospital.Key].version,
 			Standby:         node.getStandbyHealth(&hospital),
 		})
 	}
 	status.Link = statistics.DescribeLink(node.Host.GetLinkRates(), state.Context)
-	status.HasLostLedger = node.hasLostLedger
+	status.HasLostLedger = node.firstStart.hasLostLedger
 	status.Rounds = node.recorder.ListRounds()
 	return status
 }

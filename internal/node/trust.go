@@ -35,105 +35,99 @@ func LoadVerifier(genesis *membership.Genesis, trusted []auditlog.Proof) (*audit
 	return verifier, nil
 }
 
+// historyGuard keeps the validator out of ended epochs, and halts it if the ledger has two certified histories.
+type historyGuard struct {
+	*replica
+	onHalt func()
+	// conflict is nil unless the validator has halted.
+	conflict *auditlog.Conflict
+}
+
 // loadTrust accepts the latest epoch that the genesis file, the trust store or the store proves.
-func (node *Node) loadTrust() error {
-	proofs, err := node.TrustStore.LoadEpochs()
+func (guard *historyGuard) loadTrust() error {
+	proofs, err := guard.TrustStore.LoadEpochs()
 	if err != nil {
 		return err
 	}
-	verifier, err := LoadVerifier(node.Genesis, proofs)
+	verifier, err := LoadVerifier(guard.Genesis, proofs)
 	if err != nil {
 		return err
 	}
-	err = node.certifier.Start(verifier)
+	err = guard.certifier.Start(verifier)
 	if err != nil {
 		return fmt.Errorf("the data directory contradicts the genesis file or the trust file: %w", err)
 	}
-	if len(node.certifier.ListEpochs(0)) > len(proofs) {
-		node.saveEpochs()
+	if len(guard.certifier.ListEpochs(0)) > len(proofs) {
+		guard.saveEpochs()
 	}
-	node.conflict, err = node.TrustStore.LoadConflict()
-	if node.conflict != nil {
-		node.logConflict()
+	guard.conflict, err = guard.TrustStore.LoadConflict()
+	if guard.conflict != nil {
+		guard.logConflict()
 	}
 	return err
 }
 
-func (node *Node) saveEpochs() {
-	err := node.TrustStore.SaveEpochs(node.certifier.ListEpochs(0))
+func (guard *historyGuard) saveEpochs() {
+	err := guard.TrustStore.SaveEpochs(guard.certifier.ListEpochs(0))
 	if err != nil {
 		panic(&store.Failure{Operation: "save the trusted epochs", Cause: err})
 	}
 }
 
 // haltOnConflict stops voting and serving until the operator has removed the evidence and restarted the validator.
-func (node *Node) haltOnConflict(conflict *auditlog.Conflict) {
+func (guard *historyGuard) haltOnConflict(conflict *auditlog.Conflict) {
 	// The first evidence stays, except that a checkpoint, which anyone can verify, replaces a commit proof.
-	if node.conflict != nil && (node.conflict.OtherCheckpoint != "" || conflict.OtherCheckpoint == "") {
+	if guard.conflict != nil && (guard.conflict.OtherCheckpoint != "" || conflict.OtherCheckpoint == "") {
 		return
 	}
-	node.conflict = conflict
-	node.logConflict()
-	if node.roles != nil {
-		node.roles.aggregator.Abandon()
-		node.roles.closeRound()
-		node.roles = nil
-	}
-	err := node.TrustStore.SaveConflict(conflict)
+	guard.conflict = conflict
+	guard.logConflict()
+	guard.onHalt()
+	err := guard.TrustStore.SaveConflict(conflict)
 	if err != nil {
 		panic(&store.Failure{Operation: "save the evidence of a conflict", Cause: err})
 	}
-	node.requestUpdate(0)
+	guard.requestUpdate(0)
 }
 
 // haltOnFork halts in the next event, because the ledger may have been called by one of the roles that a halt closes.
-func (node *Node) haltOnFork(proof *safety.QuorumCertificate) {
-	checkpoint, _ := node.certifier.GetLatest()
+func (guard *historyGuard) haltOnFork(proof *safety.QuorumCertificate) {
+	checkpoint, _ := guard.certifier.GetLatest()
 	conflict := &auditlog.Conflict{
 		Reason: fmt.Sprintf("a quorum of epoch %d has finalized a block that contradicts the own log at height %d",
-			node.state.Domain.Epoch, node.state.Height),
-		OwnCheckpoint: checkpoint, OwnEpochs: node.certifier.ListEpochs(0), CommitProof: wire.Encode(proof),
+			guard.state.Domain.Epoch, guard.state.Height),
+		OwnCheckpoint: checkpoint, OwnEpochs: guard.certifier.ListEpochs(0), CommitProof: wire.Encode(proof),
 	}
-	node.Host.After(0, func() { node.haltOnConflict(conflict) })
+	guard.Host.After(0, func() { guard.haltOnConflict(conflict) })
 }
 
-func (node *Node) logConflict() {
-	node.Logger.Error("the ledger has two certified histories, so this validator has stopped voting; "+
-		"run 'fedledger doctor'", "reason", node.conflict.Reason)
-}
-
-// isEpochEnded reports whether the state is of an epoch before the trusted one, as after a wipe or a rollback. Only
-// that epoch's keys could vouch for its blocks, so the validator needs a snapshot.
-func (node *Node) isEpochEnded() bool {
-	return node.state.Domain.Epoch < node.certifier.GetProvenEpoch()
+func (guard *historyGuard) logConflict() {
+	guard.Logger.Error("the ledger has two certified histories, so this validator has stopped voting; "+
+		"run 'fedledger doctor'", "reason", guard.conflict.Reason)
 }
 
 // isHistoryCurrent reports that no conflict is known, and that no peer has proven an epoch after that of the state.
-func (node *Node) isHistoryCurrent() bool {
-	return node.conflict == nil && node.state.Domain.Epoch >= node.catchup.GetReportedEpoch()
+func (guard *historyGuard) isHistoryCurrent() bool {
+	return guard.conflict == nil && guard.state.Domain.Epoch >= guard.catchup.GetReportedEpoch()
 }
 
 // isKindBlocked reports whether messages of kind are neither sent nor handled now.
-func (node *Node) isKindBlocked(kind wire.Kind) bool {
-	if node.conflict != nil {
+func (guard *historyGuard) isKindBlocked(kind wire.Kind) bool {
+	if guard.conflict != nil {
 		return kind != wire.KindHistoryRequest && kind != wire.KindHistory
 	}
-	return kind.IsLedger() && !node.isLedgerKindSafe(kind)
+	return kind.IsLedger() && !guard.isLedgerKindSafe(kind)
 }
 
 // isLedgerKindSafe reports whether the keys of an ended epoch can gain nothing from ledger messages of kind.
-func (node *Node) isLedgerKindSafe(kind wire.Kind) bool {
-	epoch := node.state.Domain.Epoch
-	reportedEpoch := node.catchup.GetReportedEpoch()
-	if node.isEpochEnded() || epoch+1 < reportedEpoch || node.catchup.IsReturning() {
+func (guard *historyGuard) isLedgerKindSafe(kind wire.Kind) bool {
+	epoch := guard.state.Domain.Epoch
+	reportedEpoch := guard.catchup.GetReportedEpoch()
+	if guard.isEpochEnded() || epoch+1 < reportedEpoch || guard.catchup.IsReturning() {
 		return false
 	}
 	// Consecutive epochs differ in one key, so that key and the faulty ones are too few for a quorum of the earlier
 	// epoch. A validator that lags by one change may therefore fetch its blocks, but its vote could complete a quorum.
 	carriesVote := kind == consensus.KindProposal || kind == consensus.KindVote || kind == consensus.KindTimeout
 	return epoch >= reportedEpoch || !carriesVote
-}
-
-func (node *Node) isStateStale() bool {
-	return node.Host.Now().Sub(node.state.GetTime()).Abs() > auditlog.TrustPeriod
 }

@@ -11,7 +11,7 @@ func init() {
 		detectors: []string{"node/logstore.TestEachDamagedRecordIsFoundAndRefilled"},
 	}, bug{
 		name: "a wiped quorum begins the ledger again", file: "node/lost_ledger.go",
-		original: "return node.hasLostLedger &&", replacement: "return false &&",
+		original: "return guard.hasLostLedger &&", replacement: "return false &&",
 		detectors: []string{"validator.TestWipedQuorumWaitsForTheLedger"},
 	})
 }

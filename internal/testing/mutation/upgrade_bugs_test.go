@@ -28,8 +28,8 @@ func init() {
 		original: "node.deleteLegacyShares()", replacement: "",
 		detectors: []string{"round/migration.TestUpgradeFromEachStop"},
 	}, bug{
-		name: "an uncertified snapshot replaces the stored one", file: "node/execution.go",
-		original: "node.stored != nil && certifiedSize", replacement: "false && certifiedSize",
+		name: "an uncertified snapshot replaces the stored one", file: "node/snapshots.go",
+		original: "snapshots.stored != nil && certifiedSize", replacement: "false && certifiedSize",
 		detectors: []string{"round/migration.TestSnapshotIsServedAfterAnUncertifiedUpgrade"},
 	}, bug{
 		name: "quotas span the upgrade", file: "node/execution.go",

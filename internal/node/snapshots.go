@@ -1,0 +1,66 @@
+package node
+
+import (
+	"fmt"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/store"
+)
+
+// retainedBlockRounds is how many ended rounds keep their blocks. A validator further behind takes a snapshot.
+const retainedBlockRounds = 2
+
+var snapshotKey = store.NewKey("node/v1/snapshot")
+
+// snapshotStore keeps the snapshot from which the validator restarts, and prunes the blocks before it.
+type snapshotStore struct {
+	*replica
+	// stored is the round of the stored snapshot, which catchup serves.
+	stored *round.Context
+	// storedHeights holds the heights of the last snapshots, down to which blocks are kept.
+	storedHeights []uint64
+}
+
+// loadSnapshot returns the last stored snapshot, or that of the genesis file.
+func (snapshots *snapshotStore) loadSnapshot() (*round.Snapshot, error) {
+	data, isFound := snapshots.Store.Get(snapshotKey)
+	if !isFound {
+		snapshot, entry := round.NewGenesisSnapshot(snapshots.Genesis)
+		snapshots.log.Append(auditlog.Frontier{}, [][]byte{entry})
+		return snapshot, nil
+	}
+	snapshot, err := round.DecodeSnapshot(data)
+	if err != nil {
+		return nil, fmt.Errorf("read the stored snapshot: %w", err)
+	}
+	if expected := snapshots.Genesis.ComputeLedgerID(); snapshot.Domain.Ledger != expected {
+		return nil, fmt.Errorf("the data directory belongs to ledger %v, expected %v from the genesis file",
+			snapshot.Domain.Ledger, expected)
+	}
+	return snapshot, nil
+}
+
+// storeSnapshot replaces the stored snapshot once a checkpoint covers the current one. A peer that is far behind
+// accepts only a certified snapshot, and the next checkpoint may need that peer's signature. A restart also passes
+// through the start of each unproven epoch again, which gets it certified.
+//
+// The write needs no sync: if a crash loses it, the previous snapshot and the synced blocks give the same state.
+func (snapshots *snapshotStore) storeSnapshot() {
+	snapshot := snapshots.state.Snapshot
+	_, certifiedSize := snapshots.certifier.GetLatest()
+	waitsForCheckpoint := snapshots.stored != nil && certifiedSize <= snapshots.state.GetOpeningIndex()
+	if snapshots.stored == snapshots.state.Context || waitsForCheckpoint {
+		return
+	}
+	snapshots.stored = snapshots.state.Context
+	snapshots.Store.Write(new(store.Batch).Set(snapshotKey, snapshots.state.SnapshotBytes))
+	snapshots.storedHeights = append(snapshots.storedHeights, snapshot.Height)
+	if len(snapshots.storedHeights) > retainedBlockRounds {
+		snapshots.ledger.Prune(snapshots.storedHeights[0])
+		snapshots.storedHeights = snapshots.storedHeights[1:]
+	}
+}
+
+// invalidateSnapshot has the stored snapshot replaced at once, because no stored blocks lead from it to the next.
+func (snapshots *snapshotStore) invalidateSnapshot() { snapshots.stored = nil }
