@@ -1,7 +1,6 @@
 package mutation
 
-func init() { bugs = append(bugs, maskLayerBugs...) }
-
+// maskLayerBugs can expose an update in an investigation, or give a wrong verdict.
 var maskLayerBugs = []bug{{
 	name: "layers: one mask layer is investigated", file: "round/investigation/subject.go",
 	original:    "case !roster.HasTwoLayers():",

@@ -24,6 +24,11 @@ var whiteSpace = regexp.MustCompile(`\s+`)
 
 var failureMessage = regexp.MustCompile(`\w+_test\.go:\d+: .*|panic: .*`)
 
+var bugs = slices.Concat(
+	safetyBugs, aggregateBugs, privacyBugs, creditBugs, deadlineBugs, livenessBugs, failoverBugs,
+	modelBugs, governanceBugs, maskLayerBugs, standbyBugs, storageBugs, trustBugs, upgradeBugs,
+)
+
 // bug replaces the only occurrence of original in file. Paths are relative to the directory internal.
 type bug struct {
 	name, file, original, replacement string

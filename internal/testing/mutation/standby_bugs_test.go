@@ -1,78 +1,59 @@
 package mutation
 
-func init() {
-	bugs = append(bugs, []bug{
-		{
-			name: "standby: a standby submits notices", file: "round/validate.go",
-			original:    "committee.IsLightGateway(author) && !payload.Kind.IsCertificate()",
-			replacement: "false",
-			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
-		},
-		{
-			name: "standby: anyone signs for a missing standby", file: "ledger/validation.go",
-			original:    "task.authorKey == (identity.PublicKey{})",
-			replacement: "false",
-			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
-		},
-		{
-			name: "standby: a standby has a validator's quota", file: "ledger/quota.go",
-			original:    "case !committee.IsLightGateway(author):",
-			replacement: "case true:",
-			detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
-		},
-		{
-			name: "standby: a replaced standby signs for the next round", file: "ledger/light_gateway.go",
-			original:    "entry.Payload.Round > instance.round",
-			replacement: "false",
-			detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
-		},
-		{
-			name: "standby: a replaced standby blocks a proposal", file: "ledger/validation.go",
-			original:    "entry.Payload.Round < instance.round",
-			replacement: "false",
-			detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
-		},
-		{
-			name: "standby: an evicted payload is validated without end", file: "ledger/light_gateway.go",
-			original:    "case !instance.isHeld(entry):",
-			replacement: "case !instance.isHeld(entry): queue.addEntry(entry)",
-			detectors:   []string{"ledger.TestEvictedPayloadOfALaterRoundLeavesTheValidationQueues"},
-		},
-		{
-			name: "standby: a standby has guests", file: "node/custody/budget.go",
-			original:    "context.Committee.IsLightGateway(account.Gateway) && account.IsGuest",
-			replacement: "false",
-			detectors:   []string{"node.TestValidatorsStoreNothingForAGuestOfAStandby"},
-		},
-		{
-			name: "standby: notices ignore a busy standby", file: "round/gateways.go",
-			original:    "ListLightGateways(context.Membership.Hospitals)",
-			replacement: "ListLightGateways(nil)",
-			detectors:   []string{"node.TestStandbyHeartbeatCountsAsWorkInProgress"},
-		},
-		{
-			name: "standby: a stalled standby keeps its workstations", file: "light/light.go",
-			original:    "light.follower.hasLagged(light.peers.GetContactTimeout())",
-			replacement: "false",
-			detectors:   []string{"light.TestGatewayThatMissesEventsIsNotReady"},
-		},
-		{
-			name: "standby: f validators state an event", file: "light/follower.go",
-			original:    "counts[digest] == committee.GetThreshold()",
-			replacement: "counts[digest] == committee.GetThreshold()-1",
-			detectors:   []string{"light.TestFaultyValidatorsCannotMisleadTheGateway"},
-		},
-		{
-			name: "standby: a returning gateway asks for no later epoch", file: "light/trust.go",
-			original:    "isUnanimous || hasWaited ||",
-			replacement: "isUnanimous || hasWaited || true ||",
-			detectors:   []string{"light.TestReturningGatewayWaitsForLaterEpochs"},
-		},
-		{
-			name: "standby: a late heartbeat is not reported", file: "transport/client.go",
-			original:    "client.silenceTimeout/LateHeartbeatDivisor+extraDelay",
-			replacement: "time.Hour",
-			detectors:   []string{"transport.TestLateHeartbeatIsReportedBeforeTheCallFails"},
-		},
-	}...)
-}
+// standbyBugs can give a light gateway too many rights, or cost its workstations credit.
+var standbyBugs = []bug{{
+	name: "standby: a standby submits notices", file: "round/validate.go",
+	original:    "committee.IsLightGateway(author) && !payload.Kind.IsCertificate()",
+	replacement: "false",
+	detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
+}, {
+	name: "standby: anyone signs for a missing standby", file: "ledger/validation.go",
+	original:    "task.authorKey == (identity.PublicKey{})",
+	replacement: "false",
+	detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
+}, {
+	name: "standby: a standby has a validator's quota", file: "ledger/quota.go",
+	original:    "case !committee.IsLightGateway(author):",
+	replacement: "case true:",
+	detectors:   []string{"node.TestLedgerOrdersOnlyTheCertificatesOfAnEnrolledStandby"},
+}, {
+	name: "standby: a replaced standby signs for the next round", file: "ledger/light_gateway.go",
+	original:    "entry.Payload.Round > instance.round",
+	replacement: "false",
+	detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
+}, {
+	name: "standby: a replaced standby blocks a proposal", file: "ledger/validation.go",
+	original:    "entry.Payload.Round < instance.round",
+	replacement: "false",
+	detectors:   []string{"node.TestStandbyKeyCountsOnlyInItsOwnRounds"},
+}, {
+	name: "standby: an evicted payload is validated without end", file: "ledger/light_gateway.go",
+	original:    "case !instance.isHeld(entry):",
+	replacement: "case !instance.isHeld(entry): queue.addEntry(entry)",
+	detectors:   []string{"ledger.TestEvictedPayloadOfALaterRoundLeavesTheValidationQueues"},
+}, {
+	name: "standby: a standby has guests", file: "node/custody/budget.go",
+	original:    "context.Committee.IsLightGateway(account.Gateway) && account.IsGuest",
+	replacement: "false",
+	detectors:   []string{"node.TestValidatorsStoreNothingForAGuestOfAStandby"},
+}, {
+	name: "standby: notices ignore a busy standby", file: "round/gateways.go",
+	original:    "ListLightGateways(context.Membership.Hospitals)",
+	replacement: "ListLightGateways(nil)",
+	detectors:   []string{"node.TestStandbyHeartbeatCountsAsWorkInProgress"},
+}, {
+	name: "standby: a stalled standby keeps its workstations", file: "light/light.go",
+	original:    "light.follower.hasLagged(light.peers.GetContactTimeout())",
+	replacement: "false",
+	detectors:   []string{"light.TestGatewayThatMissesEventsIsNotReady"},
+}, {
+	name: "standby: f validators state an event", file: "light/follower.go",
+	original:    "counts[digest] == committee.GetThreshold()",
+	replacement: "counts[digest] == committee.GetThreshold()-1",
+	detectors:   []string{"light.TestFaultyValidatorsCannotMisleadTheGateway"},
+}, {
+	name: "standby: a late heartbeat is not reported", file: "transport/client.go",
+	original:    "client.silenceTimeout/LateHeartbeatDivisor+extraDelay",
+	replacement: "time.Hour",
+	detectors:   []string{"transport.TestLateHeartbeatIsReportedBeforeTheCallFails"},
+}}

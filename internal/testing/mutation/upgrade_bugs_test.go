@@ -1,39 +1,38 @@
 package mutation
 
-func init() {
-	bugs = append(bugs, bug{
-		name: "hashes depend on the protocol version", file: "wire/domain.go",
-		original: "unsignedType, hashDomain)", replacement: "unsignedType, Version)",
-		detectors: []string{"membership.TestVersion1GenesisKeepsItsLedgerID"},
-	}, bug{
-		name: "a hash label changes", file: "ledger/safety/certificate.go",
-		original: `Hash("timeout",`, replacement: `Hash("time-out",`,
-		detectors: []string{"testing/golden.TestGoldenVectors"},
-	}, bug{
-		name: "the upgrade precedes legacy blocks", file: "round/migration/upgrade.go",
-		original: "!payload.Kind.IsLegacy()", replacement: "true",
-		detectors: []string{
-			"round/migration.TestRecordedBlocksGiveTheirLog", "round/migration.TestUpgradeFromEachStop",
-		},
-	}, bug{
-		name: "a round with check-ins opens again", file: "round/migration/upgrade.go",
-		original: "case len(round.checkIns) > 0:", replacement: "case false:",
-		detectors: []string{"round/migration.TestUpgradeFromEachStop"},
-	}, bug{
-		name: "current rules validate legacy payloads", file: "ledger/validation.go",
-		original: "task.checksBody = false", replacement: "",
-		detectors: []string{"round/migration.TestUpgradeFromEachStop"},
-	}, bug{
-		name: "legacy shares stay", file: "node/node.go",
-		original: "node.deleteLegacyShares()", replacement: "",
-		detectors: []string{"round/migration.TestUpgradeFromEachStop"},
-	}, bug{
-		name: "an uncertified snapshot replaces the stored one", file: "node/snapshots.go",
-		original: "snapshots.stored != nil && certifiedSize", replacement: "false && certifiedSize",
-		detectors: []string{"round/migration.TestSnapshotIsServedAfterAnUncertifiedUpgrade"},
-	}, bug{
-		name: "quotas span the upgrade", file: "node/execution.go",
-		original: "return node.state.Domain.Round - 1", replacement: "return node.state.Domain.Round",
-		detectors: []string{"node/deadline.TestQuotaSpentBeforeTheUpgradeDoesNotBlockANotice"},
-	})
-}
+// upgradeBugs can change or stall a ledger of an earlier release.
+var upgradeBugs = []bug{{
+	name: "hashes depend on the protocol version", file: "wire/domain.go",
+	original: "unsignedType, hashDomain)", replacement: "unsignedType, Version)",
+	detectors: []string{"membership.TestVersion1GenesisKeepsItsLedgerID"},
+}, {
+	name: "a hash label changes", file: "ledger/safety/certificate.go",
+	original: `Hash("timeout",`, replacement: `Hash("time-out",`,
+	detectors: []string{"testing/golden.TestGoldenVectors"},
+}, {
+	name: "the upgrade precedes legacy blocks", file: "round/migration/upgrade.go",
+	original: "!payload.Kind.IsLegacy()", replacement: "true",
+	detectors: []string{
+		"round/migration.TestRecordedBlocksGiveTheirLog", "round/migration.TestUpgradeFromEachStop",
+	},
+}, {
+	name: "a round with check-ins opens again", file: "round/migration/upgrade.go",
+	original: "case len(round.checkIns) > 0:", replacement: "case false:",
+	detectors: []string{"round/migration.TestUpgradeFromEachStop"},
+}, {
+	name: "current rules validate legacy payloads", file: "ledger/validation.go",
+	original: "task.checksBody = false", replacement: "",
+	detectors: []string{"round/migration.TestUpgradeFromEachStop"},
+}, {
+	name: "legacy shares stay", file: "node/node.go",
+	original: "node.deleteLegacyShares()", replacement: "",
+	detectors: []string{"round/migration.TestUpgradeFromEachStop"},
+}, {
+	name: "an uncertified snapshot replaces the stored one", file: "node/snapshots.go",
+	original: "snapshots.stored != nil && certifiedSize", replacement: "false && certifiedSize",
+	detectors: []string{"round/migration.TestSnapshotIsServedAfterAnUncertifiedUpgrade"},
+}, {
+	name: "quotas span the upgrade", file: "node/execution.go",
+	original: "return node.state.Domain.Round - 1", replacement: "return node.state.Domain.Round",
+	detectors: []string{"node/deadline.TestQuotaSpentBeforeTheUpgradeDoesNotBlockANotice"},
+}}

@@ -1,8 +1,31 @@
 package mutation
 
-func init() { bugs = append(bugs, stallBugs...) }
-
-var stallBugs = []bug{{
+// deadlineBugs can end a phase too early or hold it open, which costs credit.
+var deadlineBugs = []bug{{
+	name: "chain count has no limit", file: "round/chain.go",
+	original: "return count >= MaxGuestChainCount", replacement: "return false",
+	detectors: []string{"round.TestLedgerAcceptsOnlyAChildOfTheHead"},
+}, {
+	name: "notice does not wait for known certificates", file: "node/deadline/notice.go",
+	original: "if timer.isCertificatePending() {", replacement: "if false {",
+	detectors: []string{"node/deadline.TestLeaderCannotCloseOverACertificateThatItLacks"},
+}, {
+	name: "grace period runs during share verification", file: "node/deadline/notice.go",
+	original: "timer.isGroupPending != nil && timer.isGroupPending()", replacement: "false",
+	detectors: []string{"node/gateway.TestPunctualCheckInIsAdmittedHoweverSlowItsVerification"},
+}, {
+	name: "each new group pauses the grace period", file: "node/deadline/notice.go",
+	original: "if timer.isGroupPending == nil && ", replacement: "if ",
+	detectors: []string{"node/gateway.TestFaultyGatewayCannotHoldCheckInOpenWithGroups"},
+}, {
+	name: "check-ins after the deadline are sealed singly", file: "node/gateway/sealing.go",
+	original: " && !sealer.members.isCollectingCheckIns(hospital)", replacement: "",
+	detectors: []string{"node/gateway.TestCheckInsAroundTheDeadlineDoNotExhaustTheBudget"},
+}, {
+	name: "disconnection drops a check-in", file: "node/gateway/member.go",
+	original: "if member.checkIn != nil {", replacement: "if false {",
+	detectors: []string{"node/gateway.TestPunctualCheckInSurvivesAFailoverAfterTheDeadline"},
+}, {
 	name: "payload of the next round is charged", file: "ledger/mempool/pending.go",
 	original: "payload.Round > pool.round {", replacement: "payload.Round > pool.round+1 {",
 	detectors: []string{

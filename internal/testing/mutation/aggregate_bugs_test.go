@@ -1,0 +1,51 @@
+package mutation
+
+// aggregateBugs can make the aggregate differ from the sum of the credited updates.
+var aggregateBugs = []bug{{
+	name: "chain accepts a sibling", file: "round/chain.go",
+	original:    "case GetBatchStatus(state,",
+	replacement: "case !state.hasCreditedMember(commitment): state.extendChain(batch); case GetBatchStatus(state,",
+	detectors:   []string{"round.TestLedgerAcceptsOnlyAChildOfTheHead"},
+}, {
+	name: "chain increment is not checked", file: "round/batch.go",
+	original: "if !isMatch {", replacement: "if !isMatch && false {",
+	detectors: []string{"node/custody.TestChildIsAcknowledgedOnlyAsItsParentPlusItsMembers"},
+}, {
+	name: "chain child is signed without its parent", file: "node/custody/chain.go",
+	original: "case parentShard != nil:", replacement: "default:",
+	detectors: []string{"node/custody.TestChildWaitsForItsParentOrItsOwnFinalization"},
+}, {
+	name: "no fingerprint check", file: "round/batch.go",
+	original: "if !context.Layout.MatchesFingerprint(", replacement: "if false && !context.Layout.MatchesFingerprint(",
+	detectors: []string{
+		"node/custody.TestOnlyTheTrueShardIsAcknowledged",
+		"node/aggregator.TestSumIsExactWithGarbageCommittedWrongShardsAndWrongSums",
+	},
+}, {
+	name: "acknowledgement omits the fingerprints", file: "protocol/batch.go",
+	original: `domain.Hash("manifest", manifest)`, replacement: `domain.Hash("manifest", manifest.Commitment)`,
+	detectors: []string{
+		"protocol.TestEachFieldIsSigned", "node/custody.TestShardsOfTwoCodewordsAreNotCertifiedTogether",
+	},
+}, {
+	name: "a result vote without the seed", file: "node/aggregator/aggregator.go",
+	original: "hasSeed := aggregator.masks != nil", replacement: "hasSeed := true",
+	detectors: []string{"node/aggregator.TestValidatorThatExpandsNoStripeVotesForTheSameSeed"},
+}, {
+	name: "spool: a dropped member stays in the sum", file: "node/gateway/upload_vector.go",
+	original: "applyTerms(subtracted,", replacement: "applyTerms(subtracted[:0],",
+	detectors: []string{"node/gateway.TestSpooledMemberWithAWrongFingerprintIsBlamedAndSubtracted"},
+}, {
+	name: "a codeword needs one digest less", file: "node/aggregator/decode.go",
+	original: "matchCount >= 2*layout.RowCount-1", replacement: "matchCount >= 2*layout.RowCount-2",
+	detectors: []string{"node/aggregator.TestWrongCodewordWithOneDigestTooFewIsRejected"},
+}, {
+	name: "the result vote precedes the ordered shares", file: "node/aggregator/aggregator.go",
+	original: "&& isReleaseOrdered {", replacement: "&& (isReleaseOrdered || true) {",
+	detectors: []string{"node/aggregator.TestUnmaskingDoesNotWaitForTheOrderOfTheSharesButTheVoteDoes"},
+}, {
+	name: "f announcements prove pair seeds", file: "node/aggregator/pair_seeds.go",
+	original:    "len(part.digests) == threshold &&",
+	replacement: "len(part.digests) == threshold-1 && part.offered != nil &&",
+	detectors:   []string{"node/aggregator.TestPairSeedsThatOnlyFaultyValidatorsAnnounceAreNotUsed"},
+}}

@@ -1,0 +1,44 @@
+package mutation
+
+// creditBugs can lose or double a credit.
+var creditBugs = []bug{{
+	name: "sealing ignores the deadline", file: "node/gateway/sealing_rule.go",
+	original: "case rule.isDue || ", replacement: "case ",
+	detectors: []string{"node/gateway.TestSealingRule"},
+}, {
+	name: "sealing spends the last slot", file: "node/gateway/sealing_rule.go",
+	original: "case rule.isLastOwnSlot:", replacement: "case false:",
+	detectors: []string{"node/gateway.TestSealingRule"},
+}, {
+	name: "chain parent is not offered again", file: "node/gateway/delivery.go",
+	original: " || deliverer.bundles.hasChild(sealed)", replacement: "",
+	detectors: []string{"node/gateway.TestValidatorThatLacksTheParentGetsItForTheChild"},
+}, {
+	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",
+	original:    "certifier.certificateCount >= maxCertificateCount",
+	replacement: "false",
+	detectors:   []string{"node/gateway.TestLargeBatchBudgetCannotSpendTheLedgerQuota"},
+}, {
+	name: "no duplicate check", file: "round/batch.go",
+	original: "return isCredited\n", replacement: "return isCredited && false\n",
+	detectors: []string{"node.TestOverlappingBatchesCreditAWorkstationOnce"},
+}, {
+	name: "an unsigned index hides an ineligible workstation", file: "node/gateway/admission.go",
+	original:    "gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0",
+	replacement: "member.hospital < 0",
+	detectors:   []string{"node/gateway.TestCheckInDuringAPauseIsRefused"},
+}, {
+	name: "spool: a corrupt file is blamed on its workstation", file: "node/gateway/upload_vector.go",
+	original: "!= update.checksums[index]", replacement: "== 0",
+	detectors: []string{"node/gateway.TestSpoolFailureBlamesNobodyAndLosesNoCredit"},
+}, {
+	name: "trainer: gets a task that it cannot finish", file: "agent/socket_handlers.go",
+	original:    "afterRound = max(afterRound, offered.round)",
+	replacement: "",
+	detectors:   []string{"agent.TestSlowRunCostsOnlyTheRoundsThatItOverlaps"},
+}, {
+	name: "trainer: gets a task after the roster is sealed", file: "agent/round.go",
+	original:    "if isCountUsable && hasReturned {",
+	replacement: "if false {",
+	detectors:   []string{"agent.TestTrainerThatReturnsAfterTheRosterGetsTheNextRound"},
+}}

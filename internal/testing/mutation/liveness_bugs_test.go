@@ -1,0 +1,87 @@
+package mutation
+
+// livenessBugs let faulty or overloaded validators keep a certificate from being ordered, which costs credit.
+var livenessBugs = []bug{{
+	name:     "coalition: a claimed height displaces the proposer as a source",
+	file:     "ledger/fetch_payloads.go",
+	original: "timer.source = instance.getProposer()",
+	replacement: "timer.source = instance.selectSource(timer, first.Header.Height, false)\n" +
+		"if timer.source == nil { timer.source = instance.getProposer() }",
+	detectors: []string{"testing/simulation.TestCoalitionWithFalseHeights"},
+}, {
+	name:        "coalition: lagging voters tolerate a censor",
+	file:        "ledger/pacemaker.go",
+	original:    ">= takeoverTimeoutFactor*timeout:",
+	replacement: ">= takeoverTimeoutFactor*timeout && !instance.isFarBehind():",
+	companions: []bug{{
+		file:        "ledger/voting.go",
+		original:    "|| !instance.hasCertifiedChain() ||",
+		replacement: "||",
+	}, {
+		file:        "ledger/voting.go",
+		original:    "instance.chain.required[len(instance.chain.decided):]",
+		replacement: "[]*trackedBlock{instance.chain.proposed}",
+	}},
+	detectors: []string{"testing/simulation.TestCoalitionWithACensorAndLaggingVoters"},
+}, {
+	name:        "coalition: relayed payloads displace a sender's own",
+	file:        "ledger/mempool/pool.go",
+	original:    "isRelayed: sender != int(payload.Author)",
+	replacement: "isRelayed: sender != int(payload.Author) && payload.Round > pool.round",
+	companions: []bug{{
+		file:        "ledger/gossip.go",
+		original:    "if entry.IsOwn { index =",
+		replacement: "if false { index =",
+	}},
+	detectors: []string{"testing/simulation.TestCoalitionWithPayloadsForOneVictim"},
+}, {
+	name: "no bound on CBOR items", file: "wire/limits.go",
+	original: "itemCount == limits.MaxItemCount", replacement: "false",
+	detectors: []string{
+		"node.TestArraysOfNullsAreRefusedBeforeTheyAreDecoded", "protocol.TestRequestArraysAreBounded",
+	},
+}, {
+	name: "unsolicited answers are read", file: "transport/receiver.go",
+	original: "!messageType.IsSolicited ||", replacement: "true ||",
+	detectors: []string{"transport.TestMessagesBeyondTheirTypeNeverReachTheHandler"},
+}, {
+	name: "a repeated fetch keeps its size", file: "ledger/fetch_payloads.go",
+	original: "maxResponseBodyBytes>>window.halvingCount", replacement: "maxResponseBodyBytes",
+	detectors: []string{"ledger.TestCatchingUpDoesNotOverloadTheDownlink"},
+}, {
+	name: "a repeated fetch keeps its timeout", file: "ledger/fetch_payloads.go",
+	original: "<<window.doublingCount", replacement: "",
+	detectors: []string{"ledger.TestCatchingUpDoesNotOverloadTheDownlink"},
+}, {
+	name: "check-in ends without a validator that catches up", file: "node/session.go",
+	original: "session.recordUnreadiness()", replacement: "",
+	detectors: []string{"node/deadline.TestCheckInWaitsForAValidatorThatCatchesUpOnlyForItsOwnWorkstations"},
+}, {
+	name: "faulty validators set the round trip", file: "ledger/round_trip.go",
+	original: "roundTrips[quorum-1]", replacement: "roundTrips[quorum]",
+	detectors: []string{"ledger.TestLeadersThatProposeAndStallCannotRaiseTheTimeout"},
+}, {
+	name: "faulty validators set the throughput", file: "transfer/pacing/sample.go",
+	original: "throughputs[count/2]", replacement: "throughputs[count-1]",
+	detectors: []string{"transfer/pacing.TestFaultyPeersCannotChangeTheRate"},
+}, {
+	name: "overload: the oldest download is closed", file: "transport/fetch.go",
+	original:    "answers.reads[oldestIndex+1:]",
+	replacement: "answers.reads",
+	detectors:   []string{"transport.TestLargeAnswerCompletesOnADownlinkThatItsCopiesShare"},
+}, {
+	name: "overload: faulty announcers start the backoff", file: "ledger/offer_backoff.go",
+	original:    "peer < len(committee.Keys) &&",
+	replacement: "peer < len(committee.Keys) ||",
+	detectors:   []string{"ledger.TestOfferRequestsBackOffOnlyAfterAnHonestValidatorWasAsked"},
+}, {
+	name: "overload: a faulty announcer takes every retry", file: "ledger/offer_backoff.go",
+	original:    "now.After(backoff.dueAt)",
+	replacement: "true",
+	detectors:   []string{"ledger.TestFaultyAnnouncersCannotTakeEveryRetryOfAnOffer"},
+}, {
+	name: "overload: one claim of a later phase ends readiness", file: "node/peers/peers.go",
+	original:    "count >= committee.GetThreshold()",
+	replacement: "count > 0",
+	detectors:   []string{"node.TestFaultyValidatorCannotMakeAnotherUnready"},
+}}

@@ -1,0 +1,51 @@
+package mutation
+
+// modelBugs can produce or lose a model against the rules.
+var modelBugs = []bug{{
+	name: "any aggregate is applied", file: "model/budget.go",
+	original: "norm <= maxNorm", replacement: "len(sketches) > 0",
+	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
+}, {
+	name: "an aggregate above its budget is not scaled", file: "model/aggregate.go",
+	original: "if test.Norm > test.Budget {", replacement: "if false {",
+	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
+}, {
+	name: "rounding to nearest", file: "model/noise.go",
+	original: "int64(fraction)", replacement: "int64(fraction&0|1<<31)",
+	detectors: []string{"model.TestSmallStepsOfManyMembersAddUp"},
+}, {
+	name: "one hospital sets the norm limit", file: "round/norm_limit.go",
+	original: "levels[len(levels)-threshold]", replacement: "levels[len(levels)-1]",
+	detectors: []string{"round.TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange"},
+}, {
+	name: "guests report norms", file: "node/norm_reports.go",
+	original: "state.Directory.GetEligibleHospital(workstation) == int(self)", replacement: "true",
+	detectors: []string{"node.TestGuestsDoNotMoveTheNormLimit"},
+}, {
+	name: "study: negative votes count", file: "model/tally.go",
+	original:    "count < 0 || ",
+	replacement: "",
+	detectors:   []string{"model.TestForgedVotesDiscardAMetric"},
+}, {
+	name: "study: the best model is deleted", file: "round/retention.go",
+	original:    "candidate.IsBest || ",
+	replacement: "",
+	detectors:   []string{"node.TestBestModelIsRetainedAndOnlyALastingDropAlerts"},
+}, {
+	name: "study: a rollback loses the optimizer state", file: "round/lineage.go",
+	original:    "added.OptimizerState = target.OptimizerState",
+	replacement: "",
+	detectors: []string{
+		"node.TestRollbackRestoresTheModelItsRulesAndItsOptimizer",
+		"testing/simulation.TestMetricsAndRollbacksUnderGeneratedFaults",
+	},
+}, {
+	name: "variances have no floor", file: "model/aggregate.go",
+	original: "if step.isVariance {", replacement: "if false {",
+	detectors: []string{"model.TestVarianceFallsAtMostToAQuarterAndStaysPositive"},
+}, {
+	name: "trainer: gets a partial download unverified", file: "../workstation/download.go",
+	original:    "err = round.SetModel(model)",
+	replacement: "_ = round.SetModel(model)",
+	detectors:   []string{"../workstation.TestPartialDownloadIsVerifiedAndFallsBackToTheWholeModel"},
+}}

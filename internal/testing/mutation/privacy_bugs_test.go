@@ -1,0 +1,100 @@
+package mutation
+
+// privacyBugs can expose an update, a metric or a secret.
+var privacyBugs = []bug{{
+	name:        "shares released before the close is final",
+	file:        "round/close.go",
+	original:    "if state.Phase != protocol.PhaseRecovery {",
+	replacement: "if state.Phase != protocol.PhaseRecovery && (state.Roster == nil || len(state.noticeTimes) == 0) {",
+	detectors: []string{
+		"testing/privacy.TestBothSecretsOfOneWorkstation", "testing/privacy.TestSharesInAnAbortedRound",
+	},
+}, {
+	name: "no neighbor rule", file: "round/abort_rule.go",
+	original: "FindIsolated(isSurvivor, expected)", replacement: "FindIsolated(isSurvivor, 0)",
+	detectors: []string{
+		"testing/privacy.TestChosenDropoutsAroundAVictim",
+		"round.TestIsolatedWorkstationAbortsARoundWithEnoughSurvivors",
+	},
+}, {
+	name: "encryption context omits the workstation", file: "secagg/escrow/encryption.go",
+	original: `"share-encryption", workstation, commitments`, replacement: `"share-encryption", commitments`,
+	detectors: []string{"testing/privacy.TestCopiedCiphertexts"},
+}, {
+	name: "secrets mask a second update",
+	file: "client/submission/participation.go",
+	original: "*participation.secrets = escrow.Secrets{}\n\tparticipation.secrets = nil\n\t" +
+		"participation.roster.content = nil",
+	replacement: "",
+	detectors:   []string{"testing/privacy.TestSecondUpdateUnderTheSameMasks"},
+}, {
+	name: "key agreement accepts the identity", file: "secagg/escrow/multiplication.go",
+	original: "if element.IsIdentity() {", replacement: "if false {",
+	detectors: []string{"secagg/escrow.TestAlteredCiphertextDoesNotDecrypt"},
+}, {
+	name: "key agreement omits the ephemeral key", file: "secagg/escrow/encryption.go",
+	original: "info, ephemeralKey[:], recipient[:]", replacement: "info, recipient[:]",
+	detectors: []string{"secagg/escrow.TestAlteredCiphertextDoesNotDecrypt"},
+}, {
+	name: "no noise by default", file: "membership/encoding.go",
+	original: "defaultNoiseRatio      = 0.5", replacement: "defaultNoiseRatio = 0",
+	detectors: []string{"testing/privacy.TestDifferencingAfterARollback"},
+}, {
+	name: "countersignatures are unlimited", file: "../workstation/update.go",
+	original: "count < maxCountersignCount", replacement: "count >= 0",
+	detectors: []string{"../workstation.TestGatewayGetsALimitedNumberOfCountersignatures"},
+}, {
+	name: "faulty workstations count as survivors", file: "round/abort_rule.go",
+	original: "identity.GetFaultLimit(roster.ValidatorCount)", replacement: "0",
+	detectors: []string{"round.TestFaultyWorkstationsDoNotCountAsSurvivors"},
+}, {
+	name: "survivors of any weight cover an update", file: "round/abort_rule.go",
+	original: "coverMargin = 8", replacement: "coverMargin = 1 << 28",
+	detectors: []string{"round.TestSurvivorsOfNegligibleWeightDoNotCoverAnUpdate"},
+}, {
+	name: "no weight cap", file: "protocol/opening.go",
+	original: "min(sampleCount, roster.WeightCap)", replacement: "sampleCount",
+	detectors: []string{"round.TestWeightsOfASmallConsortium"},
+}, {
+	name: "members: the ring's degree ignores the validators", file: "secagg/mask/graph.go",
+	original:    "validatorCount+validatorCount%2",
+	replacement: "0",
+	detectors:   []string{"secagg/mask.TestRingGivesEachWorkstationABoundedNumberOfAdjacentHospitals"},
+}, {
+	name: "members: the abort rule accepts one hospital too few", file: "secagg/mask/graph.go",
+	original:    "hospitalCount < minNeighborHospitals {",
+	replacement: "hospitalCount < minNeighborHospitals-1 {",
+	detectors:   []string{"secagg/mask.TestCoalitionOnTheRingExposesNoSmallSumAndForcesNoAbort"},
+}, {
+	name: "the message of a trainer reaches the dashboard", file: "agent/failure_report.go",
+	original: "record.Reason = withheldTrainerReason", replacement: "record.Reason += withheldTrainerReason",
+	detectors: []string{"agent.TestFailureOnTheSocketIsRecordedAndCostsOneRound"},
+}, {
+	name: "one inflated channel takes the noise of the others", file: "model/noise_allocation.go",
+	original:    "float64(difference*difference)",
+	replacement: "0*difference",
+	detectors:   []string{"model.TestInflatedChannelDoesNotTakeTheNoiseOfOthers"},
+}, {
+	name: "a backup ignores its recipients", file: "cli/operator/backup.go",
+	original: "source.keyring.Encrypt(output, writeFiles)", replacement: "writeFiles(output)",
+	detectors: []string{"cli/operator.TestEncryptedBackupNeedsOnlyOneRecipientsKey"},
+}, {
+	name: "the proposer chooses a new validator's share key", file: "governance/change.go",
+	original: "return change.verifyRequest()", replacement: "return nil",
+	detectors: []string{"governance.TestProposerCannotSubstituteTheShareKey"},
+}, {
+	name: "study: one workstation's metric is published", file: "round/evaluation.go",
+	original:    "mean.Coverage < (1+largestShare)/2",
+	replacement: "mean.Coverage < largestShare/2",
+	detectors:   []string{"node.TestMetricIsPublishedOnlyIfMostWorkstationsReportIt"},
+}, {
+	name: "study: metrics have no noise", file: "model/metrics.go",
+	original:    "metricNoiseDeviation * math.Sqrt(drawCount)",
+	replacement: "0 * math.Sqrt(drawCount)",
+	detectors:   []string{"model.TestAggregatesExposeNoSingleMetric"},
+}, {
+	name: "study: the noise covers only the channels that have changed", file: "model/noise_allocation.go",
+	original:    "gain*(value*value)",
+	replacement: "0*value",
+	detectors:   []string{"model.TestDifferencingExposesNoTensor"},
+}}
