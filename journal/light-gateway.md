@@ -32,3 +32,30 @@ a 10 Mbit/s link each time.
   proof of its missing credit found the round still open there. Two of the first 100 standby schedules showed it.
 - A check-in 100 ms before the deadline was lost at a member 500 ms away, because notices waited only for validators to
   state that their deadline had passed. They now wait for every gateway with a missing workstation.
+- Receipts waited up to 0.75 s, because validators deferred the checkpoint of a block with only contributions, except for
+  its gateways. A block with a light gateway's batch is now certified at once everywhere.
+- A standby asked its own validator first, which counts as reachable for 5 s after it fails. Each takeover thus lost a
+  timeout on its receipts. Validators that have stated the latest event now come first. Every test of credit passed with
+  both delays; only the comparison with the old process showed them.
+
+## Measurements
+
+All are from one shared machine with a load of 30 to 85 on 32 cores.
+
+`standby-silent` reduced to 7 hospitals of 8 workstations, 500,000 parameters and 2 silent validators, with 1 Gbit/s and
+40 ms. The figures are `round_s` of the round with the takeover, in alternating runs:
+
+| Standby | Seconds |
+|---|---|
+| Follows the ledger | 2.61, 2.65, 2.77; 2.87, 2.65, 2.72 |
+| Light, own validator first | 3.71, 3.92, 3.92 |
+| Light, current validators first | 2.75, 2.77, 2.77 |
+
+A member of 40 workstations with 5,000,000 parameters, beside 28 validators, over real TCP with 10 Mbit/s and a queue of
+0.25 s, got all 80 credits of two rounds under the default timeouts. Its last receipts took 62 and 54 s. It ran with
+`GOMAXPROCS=2` and the working set of 500 MB that a 1 GB machine gives, and used 658 MB and 3 to 6 core-seconds a round.
+
+## Open
+
+The gateway reads whatever a validator sends on the consensus lane, up to that peer's work budget of about 3 MB/s. So one
+flooding validator can fill a 10 Mbit/s link, as any host could that knows the member's address.

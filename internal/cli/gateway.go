@@ -14,7 +14,7 @@ import (
 
 func newGatewayCommand() *cobra.Command {
 	return newGroupCommand("gateway", "Operate a hospital's standby gateway, which serves while its validator is down",
-		newGatewayInitCommand(), newRunCommand("standby gateway"), newValidatorStatusCommand(),
+		newGatewayInitCommand(), newRunCommand("gateway"), newValidatorStatusCommand(),
 		newGatewayEnrollCommand(), newGatewayRevokeCommand())
 }
 
@@ -30,7 +30,8 @@ func newGatewayInitCommand() *cobra.Command {
 	flags := command.Flags()
 	directory := flags.String("directory", ".", "the standby gateway's own directory")
 	flags.StringVar(&application.Hospital, "hospital", "", "the hospital's name on the ledger")
-	flags.StringVar(&application.Address, "address", "", "host:port at which the hospital's workstations dial the standby")
+	flags.StringVar(&application.Address, "address", "",
+		"host:port at which the hospital's workstations dial the standby")
 	flags.StringVar(&application.LocalAddress, "local-address", "",
 		"host:port at which the hospital's own machines dial the standby (default: --address)")
 	flags.StringVar(&application.ListenAddress, "listen-address", "",

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/validator"
 	"tavora.example/fedledger/internal/validator/heap"
@@ -26,7 +28,13 @@ func newValidatorCommand() *cobra.Command {
 	)
 }
 
-// newRunCommand names role only in its help. The directory decides which role the process has.
+// isLightGateway lets the directory decide, so that either 'run' command works in it. The command of role decides only
+// if the directory has neither the file of a light gateway nor a share key.
+func isLightGateway(role, directory string) bool {
+	_, err := keyfile.LoadShareKeys(config.GetKeyDirectory(directory))
+	return founding.IsLightGateway(directory) || role == "gateway" && errors.Is(err, fs.ErrNotExist)
+}
+
 func newRunCommand(role string) *cobra.Command {
 	var options validator.Options
 	command := &cobra.Command{
@@ -35,7 +43,7 @@ func newRunCommand(role string) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			heap.Manage()
-			options.IsLightGateway = founding.IsLightGateway(options.Directory)
+			options.IsLightGateway = isLightGateway(role, options.Directory)
 			err := validator.Run(command.Context(), options)
 			if errors.Is(err, store.ErrCorrupt) && command.Context().Err() == nil {
 				command.PrintErrf("restarting to refill the records from peers, after %v\n", err)

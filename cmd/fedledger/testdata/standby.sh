@@ -6,8 +6,13 @@ init_standby() {
 expect_failure "holds a validator's keys" init_standby north
 init_standby standby
 edit_file standby/config.toml "s/^dashboard_address = .*/dashboard_address = ''/"
+# An operator may move the enrollment file to the validator instead of copying it.
+mv standby/standby.json .
 fedledger gateway run --directory standby >> standby.log 2>&1 &
 echo $! > standby.pid
+is_light_gateway() { fedledger gateway status --directory standby --json | grep light_gateway > /dev/null; }
+wait_until is_light_gateway
+mv standby.json standby
 wait_until expect_failure 'has not seen its enrollment' fedledger doctor --directory standby
 
 expect_failure 'is not the standby.json' fedledger gateway enroll north/request.json --directory north
