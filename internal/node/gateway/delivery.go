@@ -100,7 +100,7 @@ func (gateway *Gateway) HandleReply(from identity.ValidatorIndex, reply *protoco
 		}
 		sealed.delivery.disperser.HandleAcknowledgement(int(from))
 		*sender = recipient{acknowledgement: reply.Acknowledgement}
-		gateway.deliverer.updateDelivery(sealed)
+		gateway.RequestUpdate(0)
 	case reply.IsMissing:
 		sealed.delivery.disperser.HandleMissing(int(from))
 	default:
