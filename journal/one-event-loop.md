@@ -28,3 +28,17 @@ package as the product.
 - The state is stored only at round boundaries. A restart replays the round's blocks, which is cheap because all
   signatures are checked before a payload is ordered. The log's root comes from a frontier inside the state, never from
   the stored log, so a flipped bit on the disk cannot be signed.
+
+## Splitting `Node`
+
+`Node` had 88 methods, each of which could change any field. Parts with a pointer back to it would only have moved the
+methods. A package for each part would have needed a configuration of about eight services each; only `statistics`, which
+needs four, got one. The other parts embed a shared `replica` without the other parts' state, and name each part that they
+use. `Node` keeps 34 methods.
+
+The simulator's traces of 24 schedules showed that the split changed no behavior. All differed at first, but so do two
+runs of one binary: share encryption draws ephemeral keys, which reach digests and signed evidence.
+
+Two places broke the loop's rules. Workers wrote the pair seeds through atomics, and now get a copy, so they no longer
+skip a part that peers confirm while they run. The handlers of acknowledgements and of pair seeds started the next step
+themselves, and now request an update. The cost of neither change is measured.
