@@ -7,10 +7,14 @@ import (
 )
 
 // estimateRoundBytes returns the memory for a round apart from the updates: the batch's sum, its shards, the aggregate
-// and the models; and each workstation's check-in and entries.
-func estimateRoundBytes(context *round.Context) int64 {
+// and the models; and each workstation's check-in and entries, of which a light gateway has only its hospital's.
+func estimateRoundBytes(context *round.Context, gateway identity.GatewayIndex) int64 {
 	const vectorCount, bytesPerWorkstation = 8, 8 << 10
-	return vectorCount*getVectorBytes(context) + int64(len(context.Membership.Workstations))*bytesPerWorkstation
+	workstationCount := len(context.Membership.Workstations)
+	if context.Committee.IsLightGateway(gateway) {
+		workstationCount = context.Directory.GetEligibleCounts()[gateway.GetHospital()]
+	}
+	return vectorCount*getVectorBytes(context) + int64(workstationCount)*bytesPerWorkstation
 }
 
 func getVectorBytes(context *round.Context) int64 {
@@ -19,7 +23,7 @@ func getVectorBytes(context *round.Context) int64 {
 
 // ComputeUpdateMemoryBytes returns what the rest of a round leaves of workingSetBytes for the updates at gateway.
 func ComputeUpdateMemoryBytes(context *round.Context, gateway identity.GatewayIndex, workingSetBytes int64) int64 {
-	availableBytes := workingSetBytes - estimateRoundBytes(context)
+	availableBytes := workingSetBytes - estimateRoundBytes(context, gateway)
 	if 4*availableBytes < computeHospitalBytes(context, gateway) {
 		// The memory would save less than a quarter of the disk's work.
 		return 0
@@ -36,8 +40,9 @@ func computeHospitalBytes(context *round.Context, gateway identity.GatewayIndex)
 func (access *Access) EstimateWorkingSetBytes(targetBytes int64) int64 {
 	context := access.context
 	var updateBytes int64
-	if self, isGateway := context.FindGateway(access.self); isGateway {
+	self, isGateway := context.FindGateway(access.self)
+	if isGateway {
 		updateBytes = min(computeHospitalBytes(context, self), ComputeUpdateMemoryBytes(context, self, targetBytes))
 	}
-	return estimateRoundBytes(context) + updateBytes
+	return estimateRoundBytes(context, self) + updateBytes
 }

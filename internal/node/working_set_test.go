@@ -20,7 +20,7 @@ func TestStandbyReservesAsMuchMemoryAsItsValidator(t *testing.T) {
 		Committee: &identity.Committee{Keys: []identity.PublicKey{hospital.Key}},
 	}
 	context.Layout.ParameterCount = 1000
-	expected := estimateRoundBytes(context) + 4000
+	expected := estimateRoundBytes(context, 0) + 4000
 	for _, key := range []identity.PublicKey{hospital.Key, hospital.Standby.Key} {
 		access := &Access{context: context, self: key}
 		if actual := access.EstimateWorkingSetBytes(1e9); actual != expected {
@@ -30,5 +30,22 @@ func TestStandbyReservesAsMuchMemoryAsItsValidator(t *testing.T) {
 		if actual := access.EstimateWorkingSetBytes(expected - 3001); actual != expected-4000 {
 			t.Errorf("the small working set of key %v is %d bytes, expected %d", key, actual, expected-4000)
 		}
+	}
+}
+
+func TestMemberReservesNoMemoryForOtherHospitals(t *testing.T) {
+	members := &membership.Membership{
+		Hospitals: []membership.Hospital{
+			{Name: "north", Key: identity.PublicKey{1}}, {Name: "clinic", Key: identity.PublicKey{2}, IsMember: true},
+		},
+		Workstations: []membership.Workstation{{Hospital: "north", Key: identity.PublicKey{3}}},
+	}
+	context := &round.Context{
+		Membership: members, Directory: membership.NewDirectory(members),
+		Committee: &identity.Committee{Keys: []identity.PublicKey{{1}}},
+	}
+	access := &Access{context: context, self: identity.PublicKey{2}}
+	if actual := access.EstimateWorkingSetBytes(1e9); actual != 0 {
+		t.Errorf("the working set is %d bytes, expected 0", actual)
 	}
 }

@@ -10,12 +10,16 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/transport"
 )
 
@@ -63,6 +67,52 @@ func TestAdvertisedAddressesAreDialedThroughHTTPSProxy(t *testing.T) {
 	doctor.Env = append(doctor.Env, consortium.environment...)
 	if output, _ := doctor.CombinedOutput(); !strings.Contains(string(output), "4 of 4 validators are reachable") {
 		t.Errorf("doctor does not reach the validators through the proxy:\n%s", output)
+	}
+}
+
+// The proxy fails the test if anyone dials the member's address.
+func TestMemberOnlyDialsOutThroughHTTPSProxy(t *testing.T) {
+	t.Parallel()
+	ports, err := localcluster.ReservePorts(validatorCount + 1)
+	requireSuccess(t, err)
+	t.Cleanup(ports.Release)
+	description := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 10}
+	description.Manifest, description.Model = model.NewFlatModel(100)
+	routes := map[string]string{}
+	for index, address := range ports.Addresses {
+		hospital := localcluster.Hospital{
+			Address: fmt.Sprintf("hospital-%d.invalid:443", index), IsMember: index == validatorCount,
+			WorkstationCount: workstationsPerHospital,
+			Configure:        func(settings *config.Config) { settings.ListenAddress = address },
+		}
+		if !hospital.IsMember {
+			routes[hospital.Address] = address
+		}
+		description.Hospitals = append(description.Hospitals, hospital)
+	}
+	consortium := &testConsortium{
+		Layout:      localcluster.Layout{Directory: t.TempDir()},
+		environment: []string{"HTTPS_PROXY=" + startProxy(t, routes), "NO_PROXY=", "no_proxy="},
+	}
+	_, err = localcluster.Found(consortium.Layout, description)
+	requireSuccess(t, err)
+	for index := range validatorCount {
+		consortium.startValidator(t, index)
+	}
+	newMemberCommand := func(arguments ...string) *exec.Cmd {
+		directory := consortium.GetValidatorDirectory(validatorCount)
+		command := newCommand(t.Context(), append(arguments, "--directory", directory)...)
+		command.Env = append(command.Env, consortium.environment...)
+		return command
+	}
+	gateway := newMemberCommand("gateway", "run")
+	requireSuccess(t, gateway.Start())
+	t.Cleanup(func() { _ = gateway.Wait() })
+	for _, arguments := range [][]string{{"gateway", "status", "--wait"}, {"governance", "show"}, {"doctor"}} {
+		output, err := newMemberCommand(arguments...).CombinedOutput()
+		if err != nil {
+			t.Errorf("%q: %v\n%s", arguments, err, output)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ expect_failure 'only add-member' fedledger governance propose add-hospital gatew
 apply_change add-member gateway/request.json
 fedledger genesis export genesis.json --directory north
 FINGERPRINT=$(fedledger genesis fingerprint genesis.json) run_install_step
+expect_failure 'Start it: fedledger gateway run' fedledger doctor --directory gateway
 fedledger() { exec fedledger "$@"; }
 run_start_step >> gateway.log 2>&1 &
 echo $! > gateway.pid
@@ -16,6 +17,11 @@ cp clinic.csv workstations.csv
 run_enroll_step
 start_workstation clinic-ct
 wait_until is_credited clinic-ct
+for directory in gateway north; do
+  fedledger doctor --directory $directory > doctor.log
+  grep '4 of 4 validators are reachable' doctor.log
+  if grep -E '^warning +peers' doctor.log; then exit 1; fi
+done
 expect_output '^clinic,[1-9]' run_export_step
 expect_output 'quorum +3 of 4' fedledger governance show --directory gateway
 expect_failure 'only hospitals with a validator' fedledger governance propose pause --directory gateway

@@ -10,6 +10,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/validator"
 )
 
@@ -63,16 +64,19 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 
 	findings = append(findings, checkHistory(directory))
 	local := queryLocalValidator(ctx, directory, nodeConfig.Genesis)
-	if founding.IsStandbyDirectory(directory) {
+	switch {
+	case local.isMember:
+		findings = append(findings, checkLocalMember(directory, local))
+	case founding.IsStandbyDirectory(directory):
 		findings = append(findings, checkLocalStandby(directory, local))
-	} else {
+	default:
 		findings = append(findings, checkLocalValidator(directory, local))
 	}
 	if local.status != nil {
 		findings = append(findings, checkDashboard(ctx, settings.DashboardAddress, nodeConfig.Key.GetPublicKey()))
 		findings = append(findings, checkResources(local.status)...)
 	}
-	probes := probeHospitals(ctx, nodeConfig.Key, local.hospitals)
+	probes := probeHospitals(ctx, nodeConfig.Key, membership.ListValidators(local.hospitals))
 	if local.status != nil {
 		findings = append(findings, checkEnrolledStandby(local.status, probes)...)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -25,12 +26,15 @@ type localValidator struct {
 	// hospitals is from the genesis file unless areHospitalsCurrent.
 	hospitals           []membership.Hospital
 	areHospitalsCurrent bool
+	// isMember is true if the process is a member's gateway.
+	isMember bool
 }
 
 func queryLocalValidator(ctx context.Context, directory string, genesis *membership.Genesis) (local localValidator) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	local.hospitals = genesis.Membership.Hospitals
+	local.isMember = founding.IsMemberDirectory(directory)
 	client, err := operator.NewClient(directory, "")
 	if local.err = err; err != nil {
 		return local
@@ -70,7 +74,7 @@ func checkLocalValidator(directory string, local localValidator) Finding {
 	case local.status.Hospital == "":
 		return Finding{
 			check, SeverityFailure, err.Error(),
-			"Send request.json to a member, who runs 'fedledger governance propose add-hospital' or 'replace-key'.",
+			"Send request.json to another hospital, for 'fedledger governance propose add-hospital' or 'replace-key'.",
 		}
 	default:
 		return Finding{
@@ -78,6 +82,20 @@ func checkLocalValidator(directory string, local localValidator) Finding {
 			"Fix the findings about peers, then wait with 'fedledger validator status --wait'.",
 		}
 	}
+}
+
+func checkLocalMember(directory string, local localValidator) Finding {
+	const check = "gateway"
+	if local.err != nil {
+		return Finding{check, SeverityFailure, local.err.Error(),
+			fmt.Sprintf("Start it: fedledger gateway run --directory %q", directory)}
+	}
+	err := dashboard.CheckReadiness(local.status)
+	if err != nil {
+		return Finding{check, SeverityFailure, err.Error(), "Fix the findings about peers. If they reject its key, " +
+			"send request.json to a hospital with a validator, for 'fedledger governance propose add-member'."}
+	}
+	return newSuccess(check, "that of %q is ready, in round %d", local.status.Hospital, local.status.Round)
 }
 
 // checkResources reports what the running process has measured of its link, disk and CPU.

@@ -83,6 +83,12 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 			findings = append(findings, Finding{
 				check, SeverityWarning, fmt.Sprintf("%s: %v", name, probe.err), getConnectionFix(probe),
 			})
+		case local.status != nil && local.isMember:
+			// A member's connections carry both directions, and a validator's status does not list them.
+			if !isConnected(local.status, probe.hospital.Name) {
+				findings = append(findings, Finding{check, SeverityWarning, "this gateway does not hear " + name,
+					"Give the gateway's process the network access and the HTTPS_PROXY of this shell."})
+			}
 		case local.status != nil && !isHeardBy(local.status, probe.status):
 			findings = append(findings, Finding{check, SeverityWarning, name + " does not hear this validator",
 				"Give the validator's process the network access and the HTTPS_PROXY of this shell, and admit " +
@@ -94,7 +100,7 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 		}
 	}
 	quorum := identity.GetQuorum(len(probes))
-	summary := newSuccess(check, "%d of %d validators are reachable, counting this one; the quorum is %d",
+	summary := newSuccess(check, "%d of %d validators are reachable; the quorum is %d",
 		reachableCount, len(probes), quorum)
 	if !local.areHospitalsCurrent {
 		summary.Detail += "; these are the founders, because the local validator did not list the current members"
@@ -121,7 +127,7 @@ func getConnectionFix(probe probe) string {
 	case isVersionMismatch(probe.err):
 		return versionFix
 	case errors.Is(probe.err, transport.ErrKeyRejected):
-		return "That validator does not list this key as a member. Get the hospital added, or ask that hospital " +
+		return "That validator does not list this key. Get the hospital added, or ask that hospital " +
 			"whether its validator has caught up."
 	case errors.Is(probe.err, transport.ErrWrongServerKey):
 		return "Exempt the address from TLS inspection, and ask that hospital whether its key or address has changed."

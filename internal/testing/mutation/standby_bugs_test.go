@@ -56,4 +56,20 @@ var standbyBugs = []bug{{
 	original:    "client.silenceTimeout/LateHeartbeatDivisor+extraDelay",
 	replacement: "time.Hour",
 	detectors:   []string{"transport.TestLateHeartbeatIsReportedBeforeTheCallFails"},
+}, {
+	name: "members: a suspended one keeps its quota", file: "ledger/quota.go",
+	original: "!hospital.IsSuspended", replacement: "true",
+	detectors: []string{"node.TestSuspendedMemberOrdersNoCertificate"},
+}, {
+	name: "members: each has a validator's quota", file: "ledger/quota.go",
+	original: "case !committee.IsLightGateway(author):", replacement: "case !author.IsStandby():",
+	detectors: []string{"node.TestMemberSpendsOnlyItsOwnQuota"},
+}, {
+	name: "members: a full block is in order of arrival", file: "ledger/mempool/pending.go",
+	original: "return first.rank - second.rank", replacement: "return 0",
+	detectors: []string{"ledger/mempool.TestFloodOfMembersDoesNotFillTheNextBlock"},
+}, {
+	name: "members: their shards stay in memory", file: "node/custody/spill.go",
+	original: "len(resident) - limit", replacement: "0",
+	detectors: []string{"node/custody.TestShardsBeyondTheMemberPoolMoveToTheDiskAndReturn"},
 }}
