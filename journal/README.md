@@ -88,7 +88,8 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [The time of the close](close-critical-path.md) | |
 | [Budgets against floods by members](flood-budgets.md) | |
 | [Storage: Pebble for records, files for blobs](storage.md) | Tolerating a silent rollback, by [storage-damage.md](storage-damage.md) |
-| [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | |
+| [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | Fetching the whole log again, by [log-segments.md](log-segments.md) |
+| [The log as immutable segments](log-segments.md) | |
 | [Faults of the host: name servers, descriptors and file owners](host-faults.md) | |
 | [A gateway's memory](update-spool.md) | |
 | [Invitations, encrypted keys and supplied files](hospital-setup.md) | |
