@@ -17,7 +17,11 @@ import (
 // maxDeferredCount bounds one peer's messages that wait for a later phase. Its probes recover any that are dropped.
 const maxDeferredCount = 4
 
+// maxDeferredLightBytes bounds those of all light gateways together, because any number of them may be faulty.
+const maxDeferredLightBytes = 128 << 20
+
 type deferredMessage struct {
+	isLight bool
 	from    identity.PublicKey
 	message wire.Message
 }
@@ -25,18 +29,24 @@ type deferredMessage struct {
 // deferredQueue holds messages for a later phase, in order of arrival.
 type deferredQueue []deferredMessage
 
-func (queue *deferredQueue) deferMessage(from identity.PublicKey, message wire.Message, shardLength int) {
+func (queue *deferredQueue) deferMessage(added deferredMessage, shardLength int) {
+	message := added.message
+	lightBytes := 0
 	count := 0
 	headerBytes := len(message.Header)
 	for _, deferred := range *queue {
-		if deferred.from == from {
+		if deferred.isLight {
+			lightBytes += len(deferred.message.Header) + len(deferred.message.Body)
+		}
+		if deferred.from == added.from {
 			count++
 			headerBytes += len(deferred.message.Header)
 		}
 	}
 	isShardSize := len(message.Body) <= 4*shardLength
-	if count < maxDeferredCount && headerBytes <= protocol.MaxPayloadBodyBytes && isShardSize {
-		*queue = append(*queue, deferredMessage{from, message})
+	hasRoom := count < maxDeferredCount && (!added.isLight || lightBytes < maxDeferredLightBytes)
+	if hasRoom && headerBytes <= protocol.MaxPayloadBodyBytes && isShardSize {
+		*queue = append(*queue, added)
 	}
 }
 
@@ -57,7 +67,8 @@ func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
 	}
 	switch {
 	case errors.Is(err, custody.ErrEarly):
-		node.deferred.deferMessage(from, message, node.state.Layout.GetShardLength())
+		deferred := deferredMessage{node.access.IsLightPeer(from), from, message}
+		node.deferred.deferMessage(deferred, node.state.Layout.GetShardLength())
 	case err != nil:
 		node.Logger.Debug("invalid message", "from", from, "kind", message.Kind, "error", err)
 	}

@@ -20,6 +20,8 @@ const (
 	// The bulk responses of another hospital have guestMemoryBytes, and all other accounts have ownMemoryBytes.
 	guestMemoryBytes = 8 << 20
 	ownMemoryBytes   = 64 << 20
+	// memberMemoryBytes bounds the bulk responses of all members together.
+	memberMemoryBytes = 256 << 20
 	// A key's allowance for a round holds its handshakes and requests, and two rosters.
 	baseAllowance          = 5 * time.Millisecond
 	rosterBytesPerMember   = 38
@@ -57,9 +59,10 @@ func (policy *Policy) FindMemberQuota(key identity.PublicKey) (quota int, isMemb
 
 // Accounts holds one Account for each hospital and one for the auditors. Its caller serializes its methods.
 type Accounts struct {
-	policy     Policy
-	byName     map[string]*Account
-	memberPool *Work
+	policy       Policy
+	byName       map[string]*Account
+	memberPool   *Work
+	memberMemory *semaphore.Weighted
 }
 
 // Account is what the clients of one hospital share.
@@ -68,6 +71,8 @@ type Account struct {
 	memory                *semaphore.Weighted
 	memoryBytes           int
 	sharedConnectionCount atomic.Int64
+	// memberMemory is that of Accounts while the hospital is a member.
+	memberMemory atomic.Pointer[semaphore.Weighted]
 }
 
 // IsGuest reports whether the account is that of another hospital.
@@ -80,6 +85,7 @@ func (accounts *Accounts) SetPolicy(policy Policy) (isNewRound bool) {
 	for name, account := range accounts.byName {
 		share, _ := accounts.computeShare(name)
 		account.work.SetShare(share)
+		account.memberMemory.Store(accounts.getMemberMemory(name))
 	}
 	return isNewRound
 }
@@ -93,10 +99,18 @@ func (accounts *Accounts) computeShare(hospital string) (share Share, memoryByte
 	if _, isMember := policy.MemberQuotas[hospital]; isMember {
 		if accounts.memberPool == nil {
 			accounts.memberPool = NewMemberPool()
+			accounts.memberMemory = semaphore.NewWeighted(memberMemoryBytes)
 		}
 		share = share.DivideAmongMembers(len(policy.MemberQuotas), accounts.memberPool)
 	}
 	return share, guestMemoryBytes
+}
+
+func (accounts *Accounts) getMemberMemory(hospital string) *semaphore.Weighted {
+	if _, isMember := accounts.policy.MemberQuotas[hospital]; isMember {
+		return accounts.memberMemory
+	}
+	return nil
 }
 
 // NewClient returns the budget of key, with the allowance of one round.
@@ -113,6 +127,7 @@ func (accounts *Accounts) NewClient(key identity.PublicKey) *Client {
 		accounts.byName[hospital] = &Account{
 			work: NewWork(share), memory: semaphore.NewWeighted(int64(memoryBytes)), memoryBytes: memoryBytes,
 		}
+		accounts.byName[hospital].memberMemory.Store(accounts.getMemberMemory(hospital))
 	}
 	client := &Client{Account: accounts.byName[hospital], memory: semaphore.NewWeighted(keyMemoryBytes)}
 	accounts.RenewAllowance(client)
@@ -188,20 +203,30 @@ func (client *Client) WaitAndCharge(ctx context.Context, cost time.Duration) (ch
 // ReserveMemory waits until a response of sizeBytes fits the key's memory and, if isBulk, the account's too.
 // A response that is larger than the account's memory takes all of it.
 func (client *Client) ReserveMemory(ctx context.Context, sizeBytes int, isBulk bool) (release func(), err error) {
-	keyBytes := int64(min(sizeBytes, keyMemoryBytes/2))
-	if err := client.memory.Acquire(ctx, keyBytes); err != nil {
+	var releases []func()
+	release = func() {
+		for _, releasePart := range releases {
+			releasePart()
+		}
+	}
+	acquireMemory := func(memory *semaphore.Weighted, maxBytes int) error {
+		amount := int64(min(sizeBytes, maxBytes))
+		err := memory.Acquire(ctx, amount)
+		if err == nil {
+			releases = append(releases, func() { memory.Release(amount) })
+		}
+		return err
+	}
+	err = acquireMemory(client.memory, keyMemoryBytes/2)
+	if err == nil && isBulk {
+		err = acquireMemory(client.Account.memory, client.Account.memoryBytes)
+	}
+	if pool := client.Account.memberMemory.Load(); err == nil && isBulk && pool != nil {
+		err = acquireMemory(pool, memberMemoryBytes)
+	}
+	if err != nil {
+		release()
 		return nil, err
 	}
-	if !isBulk {
-		return func() { client.memory.Release(keyBytes) }, nil
-	}
-	accountBytes := int64(min(sizeBytes, client.Account.memoryBytes))
-	if err := client.Account.memory.Acquire(ctx, accountBytes); err != nil {
-		client.memory.Release(keyBytes)
-		return nil, err
-	}
-	return func() {
-		client.Account.memory.Release(accountBytes)
-		client.memory.Release(keyBytes)
-	}, nil
+	return release, nil
 }

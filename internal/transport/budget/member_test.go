@@ -1,9 +1,12 @@
 package budget
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tavora.example/fedledger/internal/identity"
 )
 
 // measureFlood returns the work that each of works gets in duration if all ask without pause, in this order.
@@ -41,6 +44,44 @@ func TestMembersShareOneFixedPoolOfWork(t *testing.T) {
 		}
 		if last := amounts[memberCount-1]; last < duration/5/memberCount {
 			t.Errorf("the last member gets %v, expected its part of a quarter of a core", last)
+		}
+	})
+}
+
+func TestMembersShareOneFixedPoolOfResponseMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memberCount = 100
+		const responseBytes = 20 << 20
+		policy := Policy{
+			GetHospital: func(key identity.PublicKey) string { return key.String() }, MemberQuotas: map[string]int{},
+		}
+		for index := range memberCount {
+			policy.MemberQuotas[identity.PublicKey{byte(index)}.String()] = 1
+		}
+		var accounts Accounts
+		accounts.SetPolicy(policy)
+		var releases []func()
+		canReserve := func(index int) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			release, err := accounts.NewClient(identity.PublicKey{byte(index)}).ReserveMemory(ctx, responseBytes, true)
+			if err == nil {
+				releases = append(releases, release)
+			}
+			return err == nil
+		}
+		for index := range memberCount {
+			canReserve(index)
+		}
+		if len(releases) != 12 {
+			t.Fatalf("the members hold %d responses of 20 MiB, expected 12", len(releases))
+		}
+		if !canReserve(memberCount) {
+			t.Error("the members block a hospital with a validator")
+		}
+		releases[0]()
+		if !canReserve(memberCount - 1) {
+			t.Error("released memory is not available to a member whose earlier request timed out")
 		}
 	})
 }
