@@ -102,9 +102,31 @@ The last two rows' jitter differs: before the last, the model was corrected to k
 The last row slowed the detection of a queue. The longest on a clean link rose from 135 to 164 ms, and the new test's limit was set at 200.
 A clean link is used to 0.91 to 0.99. The first 5 s beside the 1 s queue get 0.5.
 
-The first check-in measures a link of 25 Mbit/s to within 15%. Ten gateways on one link take at most 1.25 times its floor.
+The first check-in measures a downlink of 25 Mbit/s to within 15%. Ten gateways on one link take at most 1.25 times its floor.
 
-**Not built: storing the rates on disk.** They last as long as the process. A restart costs one unpaced second of a full link,
+### On 60 machines
+
+Real TCP with BBR and queues of 60 ms showed what the lossless model could not. One run each, in seconds:
+
+| Build | slow, `stragglers` | shared | mixed |
+|---|---|---|---|
+| b92a03e | 11.6, 13.0 | 43; credit lost | No end |
+| As above | 14.2, 13.6 | 26, 38 | 89, 42; 7 credits lost |
+| Reduce to the mean, scale the window with the rate, drain the backlog; traced | | 43 with two uploads and a deadline of 36 s; 5 credits lost | 55 |
+
+| Trace | Change |
+|---|---|
+| A check-in fits into the sockets, so it gave 10 Mbit/s for an uplink of 25, and 20 beside an upload where 45 were to be had | Messages up to 256 KiB measure only a downlink, and only once |
+| The mean gave a healthy link 57 of 100 Mbit/s, and each low rate took 8 to 20 s to grow back | The peak again, and fast growth after an overload |
+| Grants of the initial rate kept a link of 25 Mbit/s at 30% retransmissions for over 20 s, in namespaces | An overload withdraws the grants, and charges the sockets' backlog |
+| The bulk lane kept the initial prefix, and brought 11 MB unasked | All lanes of a peer share its latest prefix |
+| By calculation, a rate 10% low moves the fourth batch by 2 s | Such a gateway keeps the common sealing interval |
+
+Scaled windows drove the rate to 0.07 beside a 1 s queue. Fast growth at any lasting queue overflowed healthy links. Small chunks on blocked
+connections, and no growth while the link holds back data, gained nothing. With the changes, ten gateways on one link queue up to 248 ms
+instead of 153, and that test's limit went from 200 to 500 ms. A link of 100 Mbit/s still loses packets for about 4 s of its first batch.
+
+**Not built: storing the rates on disk.** They last as long as the process. A restart costs those first seconds again,
 and no timeout relies on the rate alone.
 
 ### The delay controller's problem

@@ -6,16 +6,15 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
-)
 
-// maxUnsentBytes is what the kernel may hold of a paced connection beyond the data in flight.
-const maxUnsentBytes = 64 << 10
+	"tavora.example/fedledger/internal/transfer/pacing"
+)
 
 // limitUnsentBytes keeps a connection that TCP is slowing from collecting megabytes, which it would later send at a
 // rate of its own. A failure only makes the pacing less exact.
 func limitUnsentBytes(connection net.Conn) {
 	controlSocket(connection, func(descriptor int) {
-		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, pacing.MaxUnsentBytes)
 	})
 }
 

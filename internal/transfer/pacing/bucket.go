@@ -34,6 +34,8 @@ type flow struct {
 	// countReadyBytes returns the size of the next admission, or 0 while the flow waits for its peer or its socket.
 	countReadyBytes func() int
 	onAdmitted      func(sizeBytes int)
+	// onOverload makes room for the bytes of the flow that wait in the network.
+	onOverload func()
 }
 
 func (active *flow) getClass() int { return int(active.priority - wire.PrioritySpeculative) }

@@ -17,11 +17,15 @@ const (
 	// usedFactor is the fraction of the rate from which a throughput counts as all of it. It is also the fraction of
 	// the throughput that is used after an overload, so that the queue drains.
 	usedFactor = 0.9
-	// A rate that is fully used doubles within doublingTime of its last reduction, and in each second after that. It
+	// A rate that is fully used doubles within about doublingTime of its last reduction. It
 	// passes the throughput of the overload slowly, after about 5 s.
 	doublingTime = 8 * time.Second
 	// A queue ends the growth only after minGrowthTime, so that jitter cannot keep a rate low.
 	minGrowthTime = 4500 * time.Millisecond
+	// A throughput below overloadFactor of the rate comes with a backlog, and with losses that distort the samples. The
+	// growth then goes on from fastGrowthTime, at a quarter in each second.
+	overloadFactor = 0.8
+	fastGrowthTime = 7 * time.Second
 	// minRate, of 1 Mbit/s, keeps the samples that raise a rate again from taking minutes.
 	minRate host.Rate = 125_000
 )
@@ -47,16 +51,21 @@ func newEstimator() estimator {
 	return estimator{rate: host.InitialRate, recent: []sample{{throughput: host.InitialRate}}}
 }
 
-func (estimator *estimator) addSample(added sample) {
+// addSample reports an overload, which has left a backlog in the network.
+func (estimator *estimator) addSample(added sample) (isOverloaded bool) {
 	estimator.hasDrained = estimator.hasDrained || !added.isQueued
 	isRateUsed := added.throughput >= usedFactor*estimator.rate
 	if !isRateUsed && !added.isLinkLimited {
-		return // There was too little to send, which says nothing about the link.
+		return false // There was too little to send, which says nothing about the link.
 	}
 	peak := estimator.rememberSample(added)
 	switch {
 	case peak < usedFactor*estimator.rate:
+		isOverloaded = peak < overloadFactor*estimator.rate
 		estimator.reduceRate(usedFactor * peak)
+		if isOverloaded {
+			estimator.growthTime = fastGrowthTime
+		}
 	case !isRateUsed:
 	case added.isQueued && estimator.hasDrained && estimator.growthTime >= minGrowthTime:
 		// The queue may be jitter, so it takes back no more than the growth, unless the throughput is lower too.
@@ -65,6 +74,7 @@ func (estimator *estimator) addSample(added sample) {
 	default:
 		estimator.raiseRate(min(added.duration, time.Second))
 	}
+	return isOverloaded
 }
 
 // rememberSample returns the highest throughput of the last memoryTime.
@@ -74,7 +84,7 @@ func (estimator *estimator) rememberSample(added sample) (peak host.Rate) {
 	for index, earlier := range slices.Backward(estimator.recent) {
 		peak = max(peak, earlier.throughput)
 		age += earlier.duration
-		if age >= memoryTime && len(estimator.recent)-index >= memoryCount {
+		if age >= memoryTime && len(estimator.recent)-index >= memoryCount || age >= memoryCount*memoryTime {
 			estimator.recent = estimator.recent[index:]
 			break
 		}
@@ -95,6 +105,8 @@ func (estimator *estimator) computeGain() host.Rate {
 }
 
 func (estimator *estimator) raiseRate(duration time.Duration) {
+	// Faster growth would overshoot the link by so much that the next reduction starts it again.
+	estimator.growthTime = min(estimator.growthTime, fastGrowthTime)
 	estimator.rate /= estimator.computeGain()
 	estimator.growthTime += duration
 	estimator.rate *= estimator.computeGain()

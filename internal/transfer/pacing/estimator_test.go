@@ -40,7 +40,7 @@ func TestRateIsFoundWithExactlyAQuorum(t *testing.T) {
 }
 
 // Each gateway sends each validator about 120 kB for 40 check-ins, and then their certificate.
-func TestFirstCheckInMeasuresASlowLinkAndLeavesAFastOne(t *testing.T) {
+func TestFirstCheckInMeasuresASlowDownlinkAndLeavesOtherRates(t *testing.T) {
 	runInBothDirections(t, func(t *testing.T, selected direction) {
 		for _, bytesPerSecond := range []int{25 * mbit, 1000 * mbit} {
 			network := newNetwork(60, bytesPerSecond, pacing.Limits{})
@@ -51,6 +51,9 @@ func TestFirstCheckInMeasuresASlowLinkAndLeavesAFastOne(t *testing.T) {
 					from.Send(to, message, sizeBytes, latency, func() {})
 				}
 				network.RunFor(5 * time.Second)
+			}
+			if selected == uplink {
+				bytesPerSecond = 1000 * mbit
 			}
 			if share := float64(network.getRate(selected)) / float64(bytesPerSecond); share < 0.85 || share > 1.1 {
 				t.Errorf("the rate is %.2f of %d bytes a second, expected 0.85 to 1.1", share, bytesPerSecond)
@@ -156,6 +159,8 @@ func TestAnotherUploadDoesNotTakeTheLink(t *testing.T) {
 
 func TestTenGatewaysShareOneLink(t *testing.T) {
 	const gatewayCount, bytesPerSecond = 10, 1000 * mbit
+	// Each gateway takes the others for foreign traffic, and so tolerates some of their queue. Unpaced, it exceeds 1 s.
+	const maxSharedQueue = 500 * time.Millisecond
 	network := newNetwork(60, bytesPerSecond, pacing.Limits{})
 	var gateways []*ratednet.Endpoint
 	for range gatewayCount {
@@ -178,9 +183,9 @@ func TestTenGatewaysShareOneLink(t *testing.T) {
 		elapsed := network.Elapsed - startedAt
 		maxDelay := network.local.Site.Uplink.MaxDelay
 		t.Logf("round %d: %v of %v, queue %v", round, elapsed, minTime, maxDelay)
-		if elapsed > minTime*5/4 || round > 1 && maxDelay > shortQueue {
+		if elapsed > minTime*5/4 || round > 1 && maxDelay > maxSharedQueue {
 			t.Errorf("round %d took %v with a queue of %v, expected at most %v and, from round 2, %v",
-				round, elapsed, maxDelay, minTime*5/4, shortQueue)
+				round, elapsed, maxDelay, minTime*5/4, maxSharedQueue)
 		}
 		network.RunFor(10 * time.Minute)
 	}
@@ -204,4 +209,17 @@ func TestConfiguredRatesReplaceTheEstimate(t *testing.T) {
 			t.Errorf("%+v: data has %.3f of the %s, expected %v", test.limits, share, test.selected, test.expected)
 		}
 	}
+}
+
+func TestRateRecoversSoonFromALowFirstEstimate(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		network := newNetwork(60, 50*mbit, pacing.Limits{})
+		network.fillLink(selected, network.peers, wire.PriorityQuorum)
+		network.RunUntil(time.Minute, func() bool { return network.getRate(selected) < host.InitialRate })
+		network.getQueue(selected).BytesPerSecond = 100 * mbit
+		network.RunFor(5 * time.Second)
+		if actual := network.getRate(selected); actual < 80*mbit {
+			t.Errorf("the rate is %v bytes a second, expected at least %d", actual, 80*mbit)
+		}
+	})
 }

@@ -50,6 +50,11 @@ func (peer *Peer) NewInflow(onGrant func(Grant)) *Inflow {
 		return min(downlink.getChunkSize(), inflow.sizeBytes-inflow.admittedBytes)
 	}
 	inflow.onAdmitted = func(int) { inflow.sendGrant() }
+	// Withdrawn bytes that the sender has already written become debt when they arrive.
+	inflow.onOverload = func() {
+		inflow.admittedBytes = inflow.receivedBytes
+		inflow.sendGrant()
+	}
 	peer.link.mutex.Lock()
 	defer peer.link.mutex.Unlock()
 	inflow.sendGrant()
@@ -142,12 +147,19 @@ func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
 	inflow.chargeUngranted(inflow.receivedBytes)
 
 	arrival := Arrival{Sequence: inflow.sequence, Stamp: chunk.Stamp, ArrivedAt: link.clock.Now().UnixNano()}
-	inflow.reported = arrival
+	// A burst of short messages mostly measures TCP's slow start, and a sender's socket takes one whole. It serves only
+	// as the first estimate of a downlink, which faster senders would otherwise overflow for long.
+	isLong := inflow.sizeBytes > minWindowBytes
+	if isLong {
+		inflow.reported = arrival
+	}
 	arrival.Stamp.Position = position
-	link.downlink.recordArrival(inflow.peer, inflow.account, inflow.lastArrival, arrival)
+	if isLong || !link.downlink.estimator.isMeasured {
+		link.downlink.recordArrival(inflow.peer, inflow.account, inflow.lastArrival, arrival)
+	}
 	inflow.lastArrival = arrival
 	// Until the whole message is granted, the arrival is reported with the next grant.
-	if inflow.admittedBytes == inflow.sizeBytes {
+	if isLong && inflow.admittedBytes == inflow.sizeBytes {
 		inflow.sendGrant()
 	}
 	link.downlink.admitFlows()

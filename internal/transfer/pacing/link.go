@@ -91,6 +91,8 @@ type Peer struct {
 	link             *Link
 	isValidator      bool
 	uplink, downlink account
+	// prefixBytes is what the peer lets the next message send before a grant, as of its latest on any connection.
+	prefixBytes int
 	// used was offered in round.
 	round         uint64
 	used          quota
@@ -106,7 +108,7 @@ type account struct {
 
 // NewPeer returns a peer of link. Only validators have a say in the rates.
 func (link *Link) NewPeer(isValidator bool) *Peer {
-	return &Peer{link: link, isValidator: isValidator, receivedBytes: map[wire.Kind]int{}}
+	return &Peer{link: link, isValidator: isValidator, prefixBytes: MinChunkBytes, receivedBytes: map[wire.Kind]int{}}
 }
 
 // GetProgress implements host.Host.GetProgress.

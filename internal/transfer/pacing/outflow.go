@@ -7,7 +7,10 @@ import (
 )
 
 // minChunkCount gives the estimator several arrivals of each message, even if the rate is far too high.
-const minChunkCount = 4
+const minChunkCount = 8
+
+// MaxUnsentBytes is what the socket of an Outflow should hold beyond the data in flight.
+const MaxUnsentBytes = 64 << 10
 
 // Offer precedes the chunks of a message.
 type Offer struct {
@@ -53,10 +56,8 @@ func NeedsOffer(sizeBytes int) bool { return sizeBytes > MinChunkBytes }
 // Outflow paces the messages of one outgoing connection, one at a time.
 type Outflow struct {
 	flow
-	peer     *Peer
-	sequence uint64
-	// prefixBytes is what the receiver lets the next message send before a grant.
-	prefixBytes  int
+	peer         *Peer
+	sequence     uint64
 	grantedBytes int
 	isWritable   bool
 	lastArrival  Arrival
@@ -68,7 +69,7 @@ type Outflow struct {
 // NewOutflow returns a flow that calls onChunk once for each RequestChunk, unless End comes first.
 func (peer *Peer) NewOutflow(onChunk func(Chunk)) *Outflow {
 	link := peer.link
-	outflow := &Outflow{peer: peer, prefixBytes: MinChunkBytes}
+	outflow := &Outflow{peer: peer}
 	outflow.account = &peer.uplink
 	outflow.countReadyBytes = func() int {
 		if !outflow.isWritable {
@@ -85,6 +86,11 @@ func (peer *Peer) NewOutflow(onChunk func(Chunk)) *Outflow {
 		}
 		onChunk(Chunk{Stamp: stamp, SizeBytes: sizeBytes})
 	}
+	outflow.onOverload = func() {
+		if !outflow.isWritable {
+			link.uplink.debt = min(link.uplink.debt+MaxUnsentBytes, float64(link.uplink.getRate()))
+		}
+	}
 	return outflow
 }
 
@@ -99,7 +105,7 @@ func (outflow *Outflow) Begin(priority wire.Priority, sizeBytes int) Offer {
 	outflow.admittedBytes = 0
 	outflow.grantedBytes = sizeBytes
 	if NeedsOffer(sizeBytes) {
-		outflow.grantedBytes = min(outflow.prefixBytes, sizeBytes)
+		outflow.grantedBytes = min(outflow.peer.prefixBytes, sizeBytes)
 	}
 	outflow.isWritable = false
 	link.uplink.flows = append(link.uplink.flows, &outflow.flow)
@@ -128,13 +134,13 @@ func (outflow *Outflow) HandleGrant(grant Grant) {
 	link := outflow.peer.link
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	outflow.prefixBytes = max(grant.PrefixBytes, 1) // The offer leaves with the first chunk.
+	outflow.peer.prefixBytes = max(grant.PrefixBytes, 1) // The offer leaves with the first chunk.
 	if grant.Arrival != outflow.lastArrival {
 		link.uplink.recordArrival(outflow.peer, outflow.account, outflow.lastArrival, grant.Arrival)
 		outflow.lastArrival = grant.Arrival
 	}
-	if grant.Sequence == outflow.sequence && grant.GrantedBytes > outflow.grantedBytes {
-		outflow.grantedBytes = min(grant.GrantedBytes, outflow.sizeBytes)
+	if grant.Sequence == outflow.sequence {
+		outflow.grantedBytes = min(max(grant.GrantedBytes, outflow.admittedBytes), outflow.sizeBytes)
 		link.uplink.admitFlows()
 	}
 }

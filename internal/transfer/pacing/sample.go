@@ -85,18 +85,25 @@ func (bucket *bucket) recordArrival(peer *Peer, account *account, previous, arri
 			measured.lostTime -= time.Duration(arrival.Stamp.SentAt - previous.Stamp.SentAt)
 		}
 		if !wasComplete && measured.duration >= sampleTime {
-			estimator.closeSample(bucket.link.validatorCount)
+			bucket.closeSample()
 		}
 	}
 }
 
 // closeSample does nothing until the paths decide the open sample.
-func (estimator *estimator) closeSample(validatorCount int) {
-	median, isDecided := computeMedian(estimator.paths, validatorCount)
+func (bucket *bucket) closeSample() {
+	estimator := &bucket.estimator
+	median, isDecided := computeMedian(estimator.paths, bucket.link.validatorCount)
 	if !isDecided {
 		return
 	}
-	estimator.addSample(median)
+	isOverloaded := estimator.addSample(median)
+	// A tenth of a slow link would take a minute to drain the backlog, and the link would drop packets meanwhile.
+	if isOverloaded {
+		for _, active := range bucket.flows {
+			active.onOverload()
+		}
+	}
 	// An incomplete path keeps its arrivals. They came closer together, so dropping them would bias the throughput.
 	for _, measured := range estimator.paths {
 		measured.minTransit = math.MaxInt64
