@@ -81,6 +81,7 @@ Each cell gives the median of three alternating runs and the slowest, then the m
 | Proof | 0.69 (0.76) s, 1.7 s, 51 MB | 0.68 (0.86) s, 1.7 s, 52 MB |
 
 Starts took 0.04 to 0.17 s at both sizes. They follow the bytes read, probably those of the write-ahead log that the kill left.
+With the same numbers of segments and rounds but empty entries, 15 starts each took 0.050 (0.107) and 0.039 (0.138) s.
 
 What must read everything still grows (one run each): a first backup takes 3.6 and 34 s, `validator verify` 5.3 and 61 s, and a first
 audit of 10 months 590 s. So does the time until the scrub reaches a bit that nobody reads. `doctor` stays constant only because it
