@@ -120,6 +120,7 @@ Real TCP with BBR and queues of 60 ms showed what the lossless model could not. 
 | The mean gave a healthy link 57 of 100 Mbit/s, and each low rate took 8 to 20 s to grow back | The peak again, and fast growth after an overload |
 | Grants of the initial rate kept a link of 25 Mbit/s at 30% retransmissions for over 20 s, in namespaces | An overload withdraws the grants, and charges the sockets' backlog |
 | The bulk lane kept the initial prefix, and brought 11 MB unasked | All lanes of a peer share its latest prefix |
+| From the code, not traced: a check-in that waits for sums blocks the payloads on its lane. The validator at 25 Mbit/s saw a roster 22 s late | Check-ins have the priority of payloads on a downlink, and links below 200 Mbit/s get no hints |
 | By calculation, a rate 10% low moves the fourth batch by 2 s | Such a gateway keeps the common sealing interval |
 
 Scaled windows drove the rate to 0.07 beside a 1 s queue. Fast growth at any lasting queue overflowed healthy links. Small chunks on blocked

@@ -65,7 +65,8 @@ func listMessageTypes() wire.MessageTypes {
 	// Sums and artifacts give the own workstations their model, which a slow link must not delay for the next round.
 	// Stripes are left at the default, because a validator with a full downlink expands them sooner than they arrive.
 	for kind, priority := range map[wire.Kind]wire.Priority{
-		wire.KindCheckInDelivery: wire.PriorityQuorum,
+		// A check-in that waited for sums would hold up the payloads behind it, and so the ledger.
+		wire.KindCheckInDelivery: wire.PriorityUrgent,
 		wire.KindShardDelivery:   wire.PriorityQuorum,
 		wire.KindShardResponse:   wire.PriorityRound,
 		wire.KindShardSum:        wire.PriorityUrgent,

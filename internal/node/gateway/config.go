@@ -69,6 +69,7 @@ type Timer interface {
 type Peers interface {
 	IsReachable(validator identity.PublicKey) bool
 	IsHeardByQuorum(committee *identity.Committee) bool
+	GetReceiveRate(validator identity.PublicKey) host.Rate
 	GetQuorumReceiveRate(committee *identity.Committee) host.Rate
 	CountUsedSlots(committee *identity.Committee, round uint64, phase protocol.Phase, isGuest bool) int
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -39,8 +40,17 @@ func (group *group) startPreparation() {
 	maxHintedCount := int(responseTimeout / host.ComputeSlowLinkTime(hintBytesPerCheckIn))
 	hintedCount := min(len(requests), maxHintedCount-sealer.hintedCount)
 	sealer.hintedCount += hintedCount
+	// Below 200 Mbit/s, hints take longer on the link than they save.
+	const minHintRate = 25e6
+	sendRate := sealer.Host.GetLinkRates().Send
+	hintedCounts := make([]int, len(sealer.Round.Committee.Keys))
+	for index, key := range sealer.Round.Committee.Keys {
+		if min(sendRate, sealer.Peers.GetReceiveRate(key)) >= minHintRate {
+			hintedCounts[index] = hintedCount
+		}
+	}
 	sealer.runWork(func() func() {
-		outgoing := assembleGroup(sealer.Round, header, requests, hintedCount)
+		outgoing := assembleGroup(sealer.Round, header, requests, hintedCounts)
 		return func() { sealer.deliverer.startDelivery(group.bundle, outgoing) }
 	})
 }
@@ -50,13 +60,13 @@ func (*group) updatePreparation() {}
 
 // assembleGroup returns the delivery that sends each validator the check-ins with its own ciphertexts.
 func assembleGroup(
-	context *round.Context, header protocol.CheckInGroup, requests []*checkInRequest, hintedCount int,
+	context *round.Context, header protocol.CheckInGroup, requests []*checkInRequest, hintedCounts []int,
 ) *delivery {
 	trees := make([]*merkle.Tree, len(requests))
-	hints := make([]escrow.Hints, hintedCount)
+	hints := make([]escrow.Hints, slices.Max(hintedCounts))
 	parallel.ForEach(len(requests), func(position int) {
 		trees[position] = protocol.BuildCiphertextTree(requests[position].ciphertexts)
-		if position < hintedCount {
+		if position < len(hints) {
 			hints[position] = requests[position].signed.Commitments.ComputeHints()
 		}
 	})
@@ -69,7 +79,7 @@ func assembleGroup(
 		},
 	}
 	for index := range context.Committee.Keys {
-		part := protocol.CheckInDelivery{Round: context.Domain.Round, Group: header, Hints: hints}
+		part := protocol.CheckInDelivery{Round: context.Domain.Round, Group: header, Hints: hints[:hintedCounts[index]]}
 		for position, tree := range trees {
 			part.Ciphertexts = append(part.Ciphertexts, requests[position].ciphertexts[index])
 			part.Proofs = append(part.Proofs, tree.ProveLeaf(index))

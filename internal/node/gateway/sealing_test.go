@@ -287,3 +287,20 @@ func TestGatewayThatLosesItsDiskInMidChainKeepsItsLastSlot(t *testing.T) {
 	}
 	cluster.RequireSuccess(stragglers...)
 }
+
+func TestValidatorWithASlowDownlinkGetsNoHints(t *testing.T) {
+	const slow = 2
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.Validators[slow].LinkRates.Receive = 3e6
+	cluster.RunFor(2 * peers.IdleInterval)
+	hintCounts := make([]int, 4)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindCheckInDelivery {
+			hintCounts[envelope.To] += len(nodetest.Decode[protocol.CheckInDelivery](envelope.Message.Header).Hints)
+		}
+	}
+	cluster.CheckIn(cluster.Workstations...)
+	if expected := []int{3, 3, 0, 3}; !slices.Equal(hintCounts, expected) {
+		t.Errorf("the validators got %v hints, expected %v", hintCounts, expected)
+	}
+}

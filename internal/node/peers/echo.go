@@ -34,16 +34,20 @@ func (table *Table) IsHeardByQuorum(committee *identity.Committee) bool {
 	return count >= committee.GetQuorum()
 }
 
-// GetQuorumReceiveRate returns the rate that the downlinks of a quorum reach. An unknown one counts as unlimited.
+// GetReceiveRate returns the rate that validator states for its downlink. An unknown one counts as unlimited.
+func (table *Table) GetReceiveRate(validator identity.PublicKey) host.Rate {
+	if rate := host.Rate(table.records[validator].status.ReceiveBytesPerSecond); rate > 0 {
+		return rate
+	}
+	return math.MaxInt64
+}
+
+// GetQuorumReceiveRate returns the rate that the downlinks of a quorum reach.
 // f validators cannot move the result out of the range of the honest ones.
 func (table *Table) GetQuorumReceiveRate(committee *identity.Committee) host.Rate {
 	var rates []host.Rate
 	for _, key := range committee.Keys {
-		rate := host.Rate(table.records[key].status.ReceiveBytesPerSecond)
-		if rate == 0 {
-			rate = math.MaxInt64
-		}
-		rates = append(rates, rate)
+		rates = append(rates, table.GetReceiveRate(key))
 	}
 	slices.Sort(rates)
 	return rates[len(rates)-committee.GetQuorum()]

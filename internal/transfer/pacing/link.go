@@ -67,7 +67,7 @@ func (link *Link) SetValidatorCount(validatorCount int) {
 func (link *Link) StartRound(shardBytes int) {
 	// An honest peer sends at most its ledger quota, its default budgets of 16 batches, two sums and two stripes.
 	const payloadBytes, shardCount = 16 << 20, 20
-	const usualPayloadBytes = 256 << 10
+	const usualPayloadBytes = 512 << 10
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	link.round++
