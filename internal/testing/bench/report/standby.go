@@ -12,8 +12,10 @@ func (run *mergedRun) addStandbys(round *Round, times *roundTimes) {
 		if usage := standby.Usage[round.Round]; usage != nil {
 			round.TotalCPUSeconds += usage.CPUSeconds
 			round.MaxStandbyRSSBytes = max(round.MaxStandbyRSSBytes, usage.MaxRSSBytes)
-			validatorUsage := cmp.Or(run.validators[standby.Index].Usage[round.Round], &record.Usage{})
-			round.MaxEgressBytes = max(round.MaxEgressBytes, validatorUsage.EgressBytes+usage.EgressBytes)
+			if standby.Index < len(run.validators) {
+				validatorUsage := cmp.Or(run.validators[standby.Index].Usage[round.Round], &record.Usage{})
+				round.MaxEgressBytes = max(round.MaxEgressBytes, validatorUsage.EgressBytes+usage.EgressBytes)
+			}
 		}
 		last := getLastObservation(standby, round.Round)
 		if standby.HasFaultBetween(times.openedAt, times.endedAt) {
