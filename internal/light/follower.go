@@ -8,7 +8,6 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/peers"
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -20,8 +19,14 @@ type follower struct {
 	trust *trust
 	// reports holds only the latest report of each validator, which bounds the memory that a faulty one can fill.
 	reports map[identity.PublicKey]*report
-	// lagStart is since when f+1 validators have been beyond the phase of the process, or zero.
-	lagStart time.Time
+	// lagStart is since when f+1 validators have been beyond lagPosition, the position of the process, or zero.
+	lagStart    time.Time
+	lagPosition ledgerPosition
+}
+
+// ledgerPosition is how far a process has followed the events of this hospital.
+type ledgerPosition struct {
+	round, eventCount uint64
 }
 
 type report struct {
@@ -86,19 +91,21 @@ func (follower *follower) getClaimedRound() uint64 {
 	return rounds[len(rounds)-committee.GetThreshold()]
 }
 
-func (follower *follower) updateLag(roundNumber uint64, phase protocol.Phase) {
+// updateLag needs no phase, because each change of the phase is an event.
+func (follower *follower) updateLag(own ledgerPosition) {
 	isAhead := func(status peers.Status) bool {
-		return status.Round > roundNumber || status.Round == roundNumber && status.Phase > phase
+		return status.Round > own.round || status.Round == own.round && status.Height > own.eventCount
 	}
 	switch {
 	case !follower.peers.IsConfirmed(follower.trust.verifier.GetCommittee(), isAhead):
 		follower.lagStart = time.Time{}
-	case follower.lagStart.IsZero():
+	case follower.lagStart.IsZero() || own != follower.lagPosition:
 		follower.lagStart = follower.host.Now()
+		follower.lagPosition = own
 	}
 }
 
-// hasLagged reports whether the phase of the process ended more than timeout ago.
+// hasLagged reports whether the process has lacked the next event for more than timeout.
 func (follower *follower) hasLagged(timeout time.Duration) bool {
 	return !follower.lagStart.IsZero() && follower.host.Now().Sub(follower.lagStart) > timeout
 }

@@ -123,10 +123,12 @@ func (light *Node) updateRound() {
 			light.enterRound(fetched.value.(*submission.Opening), fetched.Proof)
 		}
 	}
+	var position ledgerPosition
 	if light.roles != nil {
 		light.roles.applyEvents()
+		position = ledgerPosition{light.roles.view.Domain.Round, light.roles.eventCount}
 	}
-	light.follower.updateLag(light.getPosition())
+	light.follower.updateLag(position)
 }
 
 // enterRound starts the round of opening once its first event is confirmed.

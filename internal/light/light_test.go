@@ -224,6 +224,28 @@ func TestGatewayThatMissesEventsIsNotReady(t *testing.T) {
 	fixture.WaitUntil("the member's readiness", fixture.member.Core.IsReady)
 }
 
+func TestGatewayThatStallsWithinAPhaseIsNotReady(t *testing.T) {
+	fixture := newFixture(t, func(settings *membership.Settings) {
+		settings.CheckInTimeout = membership.Duration(time.Minute)
+	}).startMember()
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindEvents
+	}
+	fixture.own[0].Prepare(fixture.member)
+	fixture.own[0].StartCheckIn(fixture.member)
+	for elapsed := time.Second; elapsed < 2*peers.ContactTimeout; elapsed += time.Second {
+		fixture.RunFor(time.Second)
+		if expected := elapsed <= peers.ContactTimeout; fixture.member.Core.IsReady() != expected {
+			t.Fatalf("IsReady() is %t after %v, expected %t", !expected, elapsed, expected)
+		}
+	}
+	if response := fixture.own[0].Response; response == nil || response.Refusal == nil {
+		t.Errorf("the waiting workstation has response %+v, expected a refusal that starts its failover", response)
+	}
+	fixture.Intercept = nil
+	fixture.WaitUntil("the member's readiness", fixture.member.Core.IsReady)
+}
+
 func TestReturningGatewayWaitsForLaterEpochs(t *testing.T) {
 	fixture := newFixture(t)
 	fixture.member.ClockOffset = 2 * auditlog.TrustPeriod
@@ -302,6 +324,69 @@ func TestPaddedCheckpointIsNotCopiedIntoEachReceipt(t *testing.T) {
 	if sizeBytes := len(fixture.own[0].Response.Proof.Text); sizeBytes > len(padding) {
 		t.Errorf("the receipt has %d bytes, expected it without the padding", sizeBytes)
 	}
+}
+
+// A workstation rejects an oversized response, and the gateway would give it the same one at each retry.
+func TestPaddedAnswersAreNotPassedToWorkstations(t *testing.T) {
+	padding := strings.Repeat("A", 1<<16)
+	addExtraLine := func(proof *auditlog.Proof) {
+		proof.Text = strings.Replace(proof.Text, "\n", "\nextra "+padding+"\n", 1)
+	}
+	for name, addPadding := range map[string]func(*protocol.Response){
+		"signature": func(response *protocol.Response) {
+			if response.Proof != nil {
+				response.Proof.Text += "— witness " + padding + "\n"
+			}
+		},
+		"extra line": func(response *protocol.Response) {
+			if response.Proof != nil {
+				addExtraLine(response.Proof)
+			}
+		},
+		"extra line of a receipt": func(response *protocol.Response) {
+			for index := range response.Proofs {
+				addExtraLine(&response.Proofs[index])
+			}
+		},
+		"prefix": func(response *protocol.Response) {
+			response.Prefix = &auditlog.Prefix{Path: make([]wire.Digest, len(padding)/len(wire.Digest{}))}
+		},
+	} {
+		fixture := newFixture(t)
+		fixture.Intercept = func(envelope *nodetest.Envelope) {
+			if envelope.From == 0 && envelope.Message.Kind == wire.KindQueryAnswer {
+				answer := nodetest.Decode[protocol.QueryAnswer](envelope.Message.Header)
+				addPadding(&answer.Response)
+				envelope.Message = wire.NewMessage(wire.KindQueryAnswer, answer)
+			}
+		}
+		fixture.startMember().CheckIn(fixture.Workstations...)
+		fixture.Mask(fixture.own...)
+		fixture.Upload(fixture.own...)
+		for _, request := range []protocol.Request{
+			{Operation: protocol.GetOpening, Round: 1}, {Operation: protocol.GetOpening, Round: 1, KnownSize: 1},
+			{Operation: protocol.GetRoster, Round: 1}, {Operation: protocol.GetReceipt, Round: 1},
+		} {
+			response := fixture.member.Call(fixture.own[0].Key, request)
+			if sizeBytes := len(wire.Encode(response)); response.Proof == nil || sizeBytes > len(padding) {
+				t.Errorf("%s: operation %d gets %d bytes, expected a proof without the padding",
+					name, request.Operation, sizeBytes)
+			}
+			if request.KnownSize > 0 && response.Prefix == nil {
+				t.Errorf("%s: the opening has no prefix, expected that of an honest validator", name)
+			}
+		}
+	}
+}
+
+func TestReadsOfFutureEntriesBlockNoOtherQuery(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	for offset := range int64(validatorCount) {
+		request := &protocol.Request{Operation: protocol.GetEntries, Start: 1<<40 + offset, End: 1 << 41}
+		session := nodetest.OpenSession(fixture.member.Core, fixture.own[0].Key.GetPublicKey())
+		session.HandleRequest(request, func(*protocol.Response) {})
+	}
+	fixture.RunRound(fixture.Workstations...)
 }
 
 func TestReceiptDoesNotWaitForADeferredCheckpoint(t *testing.T) {

@@ -15,6 +15,9 @@ import (
 // defaultAnswerBytes holds the roster of the largest enrollment with two mask layers.
 const defaultAnswerBytes = 8 << 20
 
+// maxPrefixHashCount bounds a consistency proof, which has one hash for each level of the tree and one more.
+const maxPrefixHashCount = 64
+
 // The process shares an answer among its workstations, which may have no other gateway. So each query here verifies at
 // least what a workstation does, or is single-use.
 
@@ -22,8 +25,12 @@ const defaultAnswerBytes = 8 << 20
 // *submission.Opening.
 func (reader *reader) readOpening(minRound uint64, knownSize int64) *answer {
 	request := protocol.Request{Operation: protocol.GetOpening, Round: minRound, KnownSize: knownSize}
-	// A workstation ignores an invalid prefix.
 	return reader.readShared(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
+		// A workstation ignores an invalid prefix, so only its size matters here.
+		if prefix := response.Prefix; prefix != nil && len(prefix.Path) > maxPrefixHashCount {
+			return nil, fmt.Errorf("the prefix has %d hashes, expected at most %d",
+				len(prefix.Path), maxPrefixHashCount)
+		}
 		return trust.VerifyOpening(response, minRound)
 	})
 }
@@ -85,6 +92,10 @@ func (reader *reader) readReceipts(credit *round.Decision) *answer {
 			index, checkpoint, err := proof.VerifyInclusion()
 			if err != nil || index != start+int64(offset) || checkpoint != canonical {
 				return nil, errors.Join(fmt.Errorf("entry %d is not proven", start+int64(offset)), err)
+			}
+			proof, err = verifier.CanonicalizeProof(proof)
+			if err != nil {
+				return nil, err
 			}
 			receipts = append(receipts, proof)
 		}

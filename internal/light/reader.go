@@ -163,6 +163,10 @@ func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.Q
 		if err == nil {
 			checked.value, err = asked.verify(verified, &checked.Response)
 		}
+		if err == nil && checked.Proof != nil {
+			// Padding passes verification, and could make each response to a workstation exceed its size limit.
+			*checked.Proof, err = verified.GetVerifier().CanonicalizeProof(*checked.Proof)
+		}
 		return func() {
 			delete(asked.isChecking, from)
 			light.trust.followEpochs(verified.GetVerifier().ListEpochProofs(verifier.GetEpoch()))

@@ -121,7 +121,7 @@ func (light *Node) GetStatus() *protocol.Status {
 		peer := light.peers.GetStatus(hospital.Key)
 		status.Peers = append(status.Peers, protocol.PeerHealth{
 			Hospital: hospital.Name, IsConnected: light.peers.IsConnected(hospital.Key),
-			Round: peer.Round, Height: peer.Height, ProtocolVersion: light.history.peerVersions[hospital.Key],
+			Round: peer.Round, ProtocolVersion: light.history.peerVersions[hospital.Key],
 		})
 	}
 	return status

@@ -60,7 +60,11 @@ func (sender *heartbeatSender) sendStatus(recipients ...identity.PublicKey) {
 	}
 	for _, key := range recipients {
 		status.Echo = peers.Echo{IsHeard: sender.peers.IsConnected(key)}
+		status.Height = sender.state.Height
 		if gateway, isFound := sender.state.FindGateway(key); isFound {
+			if sender.access.IsLightPeer(key) {
+				status.Height = uint64(len(sender.state.ListEvents(gateway.GetHospital())))
+			}
 			account := custody.Account{Phase: status.Phase, Gateway: gateway}
 			status.Echo.OwnSlotCount = slotCounts[account]
 			account.IsGuest = true

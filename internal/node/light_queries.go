@@ -75,6 +75,11 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 			server.finishBulkBuild()
 		}
 	})
+	// A gateway has one query outstanding here, and its client chooses the range. Waiting for entries that may never
+	// exist would let that client block the reads of the whole hospital.
+	if request.Operation == protocol.GetEntries && session.pending != nil && !session.pending.isAnswering {
+		session.refuse(protocol.RefusalUnavailable, "the log has no entry %d yet", request.Start)
+	}
 	return nil
 }
 

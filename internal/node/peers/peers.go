@@ -29,7 +29,7 @@ const (
 type Status struct {
 	_     struct{} `cbor:",toarray"`
 	Epoch uint64
-	// Height counts the executed blocks or, for a light gateway, the events of Round that it has applied.
+	// Height counts the executed blocks or, to and from a light gateway, the events of its hospital in Round.
 	Height uint64
 	Round  uint64
 	Phase  protocol.Phase

@@ -45,7 +45,7 @@ var standbyBugs = []bug{{
 	name: "standby: a stalled standby keeps its workstations", file: "light/light.go",
 	original:    "light.follower.hasLagged(light.peers.GetContactTimeout())",
 	replacement: "false",
-	detectors:   []string{"light.TestGatewayThatMissesEventsIsNotReady"},
+	detectors:   []string{"light.TestGatewayThatStallsWithinAPhaseIsNotReady"},
 }, {
 	name: "standby: f validators state an event", file: "light/follower.go",
 	original:    "counts[digest] == committee.GetThreshold()",

@@ -59,6 +59,7 @@ func (session *testSession) HandleRequest(request *protocol.Request, reply func(
 
 type fixture struct {
 	*testSession
+	server *Server
 	client *transport.Client
 	// stream is the client's upgraded connection.
 	stream io.ReadWriter
@@ -118,6 +119,7 @@ func startConfiguredFixture(
 		GetEgressBytes: func() uint64 { return testEgressBytes },
 		Timeouts:       GetDefaultTimeouts(),
 	}
+	started.server = server
 	if adjust != nil {
 		adjust(&server.Timeouts)
 	}
@@ -221,6 +223,27 @@ func TestOnlyLongWaitsGetSlowHeartbeats(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHeartbeatsStateReadinessUntilItsReportExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fixture := startFixture(t, nil)
+		fixture.sendFrame(t, protocol.Request{Operation: protocol.GetReceipt}, 0)
+		frames := transport.NewFrameReader(fixture.stream)
+		for _, isReady := range []bool{true, false, true} {
+			fixture.server.ReportReadiness(isReady)
+			for start := time.Now(); time.Since(start) < 2*transport.DefaultSilenceTimeout; {
+				frame, err := frames.ReadFrame(transport.FrameLimits{})
+				requireSuccess(t, err)
+				heartbeat, err := wire.Decode[transport.Heartbeat](frame.Header)
+				requireSuccess(t, err)
+				expected := !isReady || time.Since(start) > transport.DefaultSilenceTimeout
+				if heartbeat.IsUnready != expected {
+					t.Fatalf("IsUnready is %t at %v after isReady=%t", !expected, time.Since(start), isReady)
+				}
+			}
+		}
+	})
 }
 
 func TestDisconnectClosesSessionWithPendingRequest(t *testing.T) {
