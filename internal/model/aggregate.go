@@ -95,16 +95,17 @@ func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
 		return
 	}
 	smallest, largest := step.dtype.GetPositiveRange()
-	lowest := -largest
 	var buffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := buffer.load(step.dtype, step.global, start, chunk.end)
-		for index, sum := range sums[start:][:len(values)] {
-			if step.isVariance {
-				lowest = max(values[index]/maxVarianceRatio, smallest)
+		if step.isVariance {
+			for index, sum := range sums[start:][:len(values)] {
+				lowest := max(values[index]/maxVarianceRatio, smallest)
+				// The outer conversion forbids a fused multiply-add.
+				values[index] = clampValue(values[index]+float64(float64(sum)*resolution), lowest, largest)
 			}
-			// The outer conversion forbids a fused multiply-add.
-			values[index] = clampValue(values[index]+float64(float64(sum)*resolution), lowest, largest)
+		} else {
+			addSums(values, sums[start:], resolution, largest)
 		}
 		step.storeTile(chunk, start, values)
 	}

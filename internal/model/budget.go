@@ -86,16 +86,6 @@ func ComputeNorm(vector []int32) uint64 {
 	return sum.Sqrt(sum.Sub(&sum, big.NewInt(1))).Uint64() + 1
 }
 
-// sumSquares needs 128 bits, because the squares of sixteen coordinates of 2³⁰ add up to 2⁶⁴.
-func sumSquares(vector []int32) (high, low uint64) {
-	for _, value := range vector {
-		var carry uint64
-		low, carry = bits.Add64(low, uint64(int64(value)*int64(value)), 0)
-		high, _ = bits.Add64(high, 0, carry)
-	}
-	return high, low
-}
-
 // CheckEncoded returns an error if the L2 norm of update exceeds budget.
 func CheckEncoded(update []int32, budget uint64) error {
 	if norm := ComputeNorm(update); norm > budget {

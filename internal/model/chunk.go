@@ -49,21 +49,6 @@ func (buffer *tile) load(dtype safetensors.DType, data []byte, start, end int) [
 	return values
 }
 
-// sumFloatSquares uses four sums, because a single one would wait for the latency of each addition.
-func sumFloatSquares(values []float64) float64 {
-	var sum0, sum1, sum2, sum3 float64
-	for ; len(values) >= 4; values = values[4:] {
-		sum0 += float64(values[0] * values[0])
-		sum1 += float64(values[1] * values[1])
-		sum2 += float64(values[2] * values[2])
-		sum3 += float64(values[3] * values[3])
-	}
-	for _, value := range values {
-		sum0 += float64(value * value)
-	}
-	return sum0 + sum1 + sum2 + sum3
-}
-
 func isFinite(value float64) bool {
 	return math.Abs(value) <= math.MaxFloat64
 }

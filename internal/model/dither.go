@@ -1,7 +1,5 @@
 package model
 
-import "math"
-
 // goldenRatio is 2⁶⁴ divided by the golden ratio. Its consecutive multiples fill the 64-bit range evenly.
 const goldenRatio = 0x9e3779b97f4a7c15
 
@@ -12,17 +10,14 @@ const goldenRatio = 0x9e3779b97f4a7c15
 // and over the rounds, and the same on all validators.
 func (step *tensorStep) storeTile(chunk chunk, start int, values []float64) {
 	if step.dtype.GetSize() == 2 {
-		var spacings tile
-		step.dtype.ListSpacings(spacings[:], values)
-		for index, value := range values {
-			word := hashIndex(uint64(chunk.updateOffset+start+index)) + step.round*goldenRatio
-			spacing := spacings[index]
-			lower := float64(math.Floor(value/spacing) * spacing)
-			values[index] = lower
-			if value-lower > float64(word>>11)*0x1p-53*spacing {
-				values[index] = lower + spacing
-			}
+		var buffer tile
+		thresholds := buffer[:len(values)]
+		firstIndex := uint64(chunk.updateOffset + start)
+		phase := step.round * goldenRatio
+		for index := range thresholds {
+			thresholds[index] = float64(int64((hashIndex(firstIndex+uint64(index))+phase)>>11)) * 0x1p-53
 		}
+		roundAtThresholds(values, thresholds, step.dtype.GetSpacing(1), step.dtype.GetSpacing(0))
 	}
 	step.dtype.EncodeFloats(step.next[start*step.dtype.GetSize():], values)
 }

@@ -18,8 +18,10 @@ const (
 	tailCellCount = 8
 )
 
-// quantileTable holds the quantile at the start of each cell, and its increase for each word in the cell.
-type quantileTable [cellCount]struct{ start, slope float32 }
+// quantileCell holds the quantile at the start of a cell, and its increase for each word in the cell.
+type quantileCell struct{ start, slope float32 }
+
+type quantileTable [cellCount]quantileCell
 
 var getQuantileTable = sync.OnceValue(func() *quantileTable {
 	table := new(quantileTable)
@@ -40,6 +42,7 @@ func computeNormalQuantile(word uint32) float64 {
 type noiseSource struct {
 	stream cipher.Stream
 	words  [tileLength]uint32
+	cells  [tileLength]quantileCell
 }
 
 func newNoiseSource(seed [32]byte) *noiseSource {
@@ -58,26 +61,16 @@ func (source *noiseSource) drawWords(count int) []uint32 {
 // multiplyByNormals multiplies each of a tile of values by its own normal value with mean 0 and deviation.
 func (source *noiseSource) multiplyByNormals(values []float64, deviation float64) {
 	table := getQuantileTable()
-	for index, word := range source.drawWords(len(values))[:len(values)] {
+	words := source.drawWords(len(values))[:len(values)]
+	cells := source.cells[:len(words)]
+	for index, word := range words {
 		cell := word / cellWidth
-		normal := float64(table[cell].start + float32(table[cell].slope*float32(word%cellWidth)))
+		cells[index] = table[cell]
 		// The unsigned subtraction wraps around, so one comparison finds both tails.
 		if cell-tailCellCount >= cellCount-2*tailCellCount {
-			normal = computeNormalQuantile(word)
+			values[index] *= computeNormalQuantile(word)
+			cells[index] = quantileCell{start: 1}
 		}
-		values[index] *= normal * deviation
 	}
-}
-
-// roundSums multiplies the sums of a tile of differences and their noise by factor, and rounds each up with a
-// probability equal to its fraction. The expected integer is thus the exact value, so differences far below one unit
-// still add up over the members of a roster.
-func (source *noiseSource) roundSums(destination []int32, differences, noise []float64, factor float64) {
-	count := len(differences)
-	destination = destination[:count]
-	noise = noise[:count]
-	factor *= 0x1p32
-	for index, fraction := range source.drawWords(count)[:count] {
-		destination[index] = int32((int64((differences[index]+noise[index])*factor) + int64(fraction)) >> 32)
-	}
+	multiplyByQuantiles(values, cells, words, deviation)
 }

@@ -38,10 +38,7 @@ func (buffer *tile) loadDeviations(tensor *tensorUpdate, start int, differences,
 	}
 	channelLength := tensor.getChannelLength()
 	if channelLength == 1 {
-		for index, value := range trained[:len(differences)] {
-			difference := differences[index]
-			deviations[index] = math.Sqrt(float64(difference*difference) + float64(gain*(value*value)))
-		}
+		computeDeviations(deviations, differences, trained, gain)
 		return deviations
 	}
 	// A channel that crosses the end of a tile counts as two, so no sum outlives its tile.
@@ -70,22 +67,16 @@ func (update *update) writeChunk(destination []int32, chunk chunk, scale float64
 		noise := buffer.loadDeviations(tensor, start, differences, trained)
 		source.multiplyByNormals(noise, update.encoding.NoiseRatio)
 		integers := destination[start:]
+		words := source.drawWords(len(differences))
 		if tensor.hasNegativeValue {
-			source.roundSums(integers, differences, noise, factor)
+			roundSums(integers, differences, noise, words, factor)
 			return
 		}
-		// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN. The
-		// bounds on the noise are symmetric, so they add no bias.
-		for index, value := range trained {
-			noise[index] = clampValue(noise[index], -maxNonNegativeNoise*value, maxNonNegativeNoise*value)
-		}
-		source.roundSums(integers, differences, noise, factor)
-		for index, value := range trained {
-			// Rounding a fall by at most the global value adds at most this variance to the mean.
-			roundingVariance := (value - differences[index]) * meanUnit
-			if value*value < roundingDeviationCount*roundingDeviationCount*roundingVariance && integers[index] < 0 {
-				integers[index] = int32((differences[index] + noise[index]) * factor)
-			}
-		}
+		// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN.
+		limitNoise(noise, trained)
+		roundSums(integers, differences, noise, words, factor)
+		// Rounding a fall by at most the global value adds a variance of at most that value times meanUnit to the mean.
+		truncateNearZero(integers, differences, noise, trained, factor,
+			roundingDeviationCount*roundingDeviationCount*meanUnit)
 	})
 }

@@ -105,9 +105,7 @@ func (tensor *tensorUpdate) forEachTile(first, end int, visit func(start int, di
 			subtractF32(differences, trained, tensor.global[4*start:], tensor.trained[4*start:])
 		} else {
 			trainedBuffer.load(tensor.DType, tensor.trained, start, end)
-			for index, value := range differenceBuffer.load(tensor.DType, tensor.global, start, end) {
-				differences[index] = trained[index] - value
-			}
+			subtractFrom(differenceBuffer.load(tensor.DType, tensor.global, start, end), trained)
 		}
 		visit(start, differences, trained)
 	}
@@ -140,8 +138,7 @@ func (update *update) measureTensors() error {
 func (summary *tensorSummary) addTile(_ int, differences, trained []float64) {
 	summary.squaredNorm += sumFloatSquares(differences)
 	summary.trainedSquaredNorm += sumFloatSquares(trained)
-	summary.hasNegativeValue = summary.hasNegativeValue ||
-		slices.ContainsFunc(trained, func(value float64) bool { return value < 0 })
+	summary.hasNegativeValue = summary.hasNegativeValue || hasNegativeValue(trained)
 }
 
 func (tensor *tensorUpdate) newNonFiniteError(chunk chunk) error {

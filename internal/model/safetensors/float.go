@@ -33,15 +33,6 @@ func (dtype DType) GetSpacing(magnitude float64) float64 {
 	return math.Ldexp(1, max(math.Ilogb(magnitude), 1-format.exponentBias)-format.fractionBits)
 }
 
-// ListSpacings is GetSpacing for each of values, which are finite. dtype must not be F64.
-func (dtype DType) ListSpacings(spacings, values []float64) {
-	format := floatFormats[dtype]
-	for index, value := range values {
-		exponent := max(int(math.Float64bits(value)>>52&0x7ff), 1024-format.exponentBias)
-		spacings[index] = math.Float64frombits(uint64(exponent-format.fractionBits) << 52)
-	}
-}
-
 // GetPositiveRange returns the smallest positive and the largest finite value of dtype.
 func (dtype DType) GetPositiveRange() (smallest, largest float64) {
 	format := floatFormats[dtype]
@@ -61,15 +52,16 @@ func SplitElements[Element [2]byte | [4]byte | [8]byte](data []byte, count int) 
 
 // DecodeFloats widens the first len(values) elements of data, exactly.
 func (dtype DType) DecodeFloats(values []float64, data []byte) {
+	format := floatFormats[dtype]
 	switch dtype {
 	case F16:
 		elements := SplitElements[[2]byte](data, len(values))[:len(values)]
-		for index := range values {
+		for index := format.decode16BitsAVX2(values, elements); index < len(values); index++ {
 			values[index] = float64(float16.Frombits(binary.LittleEndian.Uint16(elements[index][:])).Float32())
 		}
 	case BF16:
 		elements := SplitElements[[2]byte](data, len(values))[:len(values)]
-		for index := range values {
+		for index := format.decode16BitsAVX2(values, elements); index < len(values); index++ {
 			values[index] = float64(math.Float32frombits(uint32(binary.LittleEndian.Uint16(elements[index][:])) << 16))
 		}
 	case F32:
@@ -91,6 +83,11 @@ func (dtype DType) DecodeFloats(values []float64, data []byte) {
 // partly written, if a result would not be finite.
 func (dtype DType) EncodeFloats(data []byte, values []float64) (isFinite bool) {
 	format := floatFormats[dtype]
+	if dtype == F16 || dtype == BF16 {
+		count := format.encode16BitsAVX2(SplitElements[[2]byte](data, len(values)), values)
+		data = data[2*count:]
+		values = values[count:]
+	}
 	for _, value := range values {
 		if !(math.Abs(value) < format.overflowThreshold) {
 			return false

@@ -56,3 +56,41 @@ func TestEncodeFloatsDetectsNonFiniteResults(t *testing.T) {
 		}
 	}
 }
+
+// A single element is less than a vector, so it takes the portable loop.
+func TestVectorConversionsMatchPortableLoopsOnAll16BitValues(t *testing.T) {
+	var data []byte
+	for bits := range 1 << 16 {
+		data = binary.LittleEndian.AppendUint16(data, uint16(bits))
+	}
+	for _, dtype := range []DType{F16, BF16} {
+		values := make([]float64, 1<<16)
+		dtype.DecodeFloats(values, data)
+		_, largest := dtype.GetPositiveRange()
+		inputs := []float64{largest, -largest}
+		for bits, value := range values {
+			expected := decodeBits(dtype, uint16(bits))
+			if math.Float64bits(value) != math.Float64bits(expected) {
+				t.Fatalf("%s: %#x decodes as %x, expected %x", dtype, bits, value, expected)
+			}
+			if math.Abs(value) < largest {
+				midpoint := value + math.Copysign(dtype.GetSpacing(value)/2, value)
+				inputs = append(inputs, value, math.Nextafter(midpoint, 0), midpoint,
+					math.Nextafter(midpoint, 2*midpoint))
+			}
+		}
+		encoded := make([]byte, 2*len(inputs))
+		dtype.EncodeFloats(encoded, inputs)
+		for index, input := range inputs {
+			expected := floatFormats[dtype].roundTo16Bits(input)
+			if actual := binary.LittleEndian.Uint16(encoded[2*index:]); actual != expected {
+				t.Fatalf("%s: %x encodes as %#x, expected %#x", dtype, input, actual, expected)
+			}
+		}
+		for _, input := range []float64{math.NaN(), math.Inf(1), -floatFormats[dtype].overflowThreshold} {
+			if dtype.EncodeFloats(encoded, []float64{0, 0, input, 0}) {
+				t.Errorf("%s: a vector with %g is encoded, expected failure", dtype, input)
+			}
+		}
+	}
+}

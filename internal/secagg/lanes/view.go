@@ -41,3 +41,14 @@ func ViewUint64x4(elements []uint64) *archsimd.Uint64x4 {
 func ViewUint64x8(elements []uint64) *archsimd.Uint64x8 {
 	return (*archsimd.Uint64x8)(unsafe.Pointer((*[8]uint64)(elements)))
 }
+
+// Split returns elements as whole vectors, without the remainder. A loop over equally long results needs no bounds
+// checks.
+func Split[Vector, Element any](elements []Element) []Vector {
+	var vector *Vector
+	count := uintptr(len(elements)) * unsafe.Sizeof(elements[0]) / unsafe.Sizeof(*vector)
+	if count == 0 {
+		return nil
+	}
+	return unsafe.Slice((*Vector)(unsafe.Pointer(&elements[0])), count)
+}

@@ -10,9 +10,10 @@ var modelBugs = []bug{{
 	original: "if test.Norm > test.Budget {", replacement: "if false {",
 	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 }, {
-	name: "rounding to nearest", file: "model/noise.go",
-	original: "int64(fraction)", replacement: "int64(fraction&0|1<<31)",
-	detectors: []string{"model.TestSmallStepsOfManyMembersAddUp"},
+	name: "rounding to nearest", file: "model/noise_allocation.go",
+	original:    "words := source.drawWords(len(differences))",
+	replacement: "words := source.drawWords(len(differences)); for index := range words { words[index] = 1 << 31 }",
+	detectors:   []string{"model.TestSmallStepsOfManyMembersAddUp"},
 }, {
 	name: "one hospital sets the norm limit", file: "round/norm_limit.go",
 	original: "levels[len(levels)-threshold]", replacement: "levels[len(levels)-1]",

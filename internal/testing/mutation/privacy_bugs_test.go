@@ -70,10 +70,13 @@ var privacyBugs = []bug{{
 	original: "record.Reason = withheldTrainerReason", replacement: "record.Reason += withheldTrainerReason",
 	detectors: []string{"agent.TestFailureOnTheSocketIsRecordedAndCostsOneRound"},
 }, {
-	name: "one inflated channel takes the noise of the others", file: "model/noise_allocation.go",
+	name: "one inflated channel takes the noise of the others", file: "model/kernel.go",
 	original:    "float64(difference*difference)",
 	replacement: "0*difference",
-	detectors:   []string{"model.TestInflatedChannelDoesNotTakeTheNoiseOfOthers"},
+	companions: []bug{{
+		file: "model/kernel_avx2.go", original: "difference.Mul(difference)", replacement: "difference.Sub(difference)",
+	}},
+	detectors: []string{"model.TestInflatedChannelDoesNotTakeTheNoiseOfOthers"},
 }, {
 	name: "a backup ignores its recipients", file: "cli/operator/backup.go",
 	original: "source.keyring.Encrypt(output, writeFiles)", replacement: "writeFiles(output)",
@@ -93,8 +96,11 @@ var privacyBugs = []bug{{
 	replacement: "0 * math.Sqrt(drawCount)",
 	detectors:   []string{"model.TestAggregatesExposeNoSingleMetric"},
 }, {
-	name: "study: the noise covers only the channels that have changed", file: "model/noise_allocation.go",
+	name: "study: the noise covers only the channels that have changed", file: "model/kernel.go",
 	original:    "gain*(value*value)",
 	replacement: "0*value",
-	detectors:   []string{"model.TestDifferencingExposesNoTensor"},
+	companions: []bug{{
+		file: "model/kernel_avx2.go", original: "gains.Mul(value.Mul(value))", replacement: "gains.Sub(*gains)",
+	}},
+	detectors: []string{"model.TestDifferencingExposesNoTensor"},
 }}

@@ -1,0 +1,161 @@
+package model
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"tavora.example/fedledger/internal/model/safetensors"
+)
+
+// This file has the loops over coordinates. Each starts where its vector part in kernel_avx2.go has stopped, and both
+// give the same bits. Each conversion of a product forbids a fused multiply-add.
+
+// exponentMask leaves of a float64 the largest power of two that is at most its magnitude.
+const exponentMask = 0x7ff << 52
+
+func widenF32(element *[4]byte) float64 {
+	return float64(math.Float32frombits(binary.LittleEndian.Uint32(element[:])))
+}
+
+// subtractF32 widens trainedData to values, and subtracts globalData from those, in one pass.
+func subtractF32(differences, values []float64, globalData, trainedData []byte) {
+	global := safetensors.SplitElements[[4]byte](globalData, len(values))[:len(values)]
+	trained := safetensors.SplitElements[[4]byte](trainedData, len(values))[:len(values)]
+	differences = differences[:len(values)]
+	for index := subtractF32AVX2(differences, values, global, trained); index < len(values); index++ {
+		value := widenF32(&trained[index])
+		values[index] = value
+		differences[index] = value - widenF32(&global[index])
+	}
+}
+
+// subtractFrom replaces each of values with its minuend less that value.
+func subtractFrom(values, minuends []float64) {
+	for index := subtractFromAVX2(values, minuends); index < len(values); index++ {
+		values[index] = minuends[index] - values[index]
+	}
+}
+
+// sumFloatSquares uses four sums, because a single one would wait for the latency of each addition.
+func sumFloatSquares(values []float64) float64 {
+	var sums [4]float64
+	values = values[sumFloatSquaresAVX2(&sums, values):]
+	sum0 := sums[0]
+	sum1 := sums[1]
+	sum2 := sums[2]
+	sum3 := sums[3]
+	for ; len(values) >= 4; values = values[4:] {
+		sum0 += float64(values[0] * values[0])
+		sum1 += float64(values[1] * values[1])
+		sum2 += float64(values[2] * values[2])
+		sum3 += float64(values[3] * values[3])
+	}
+	for _, value := range values {
+		sum0 += float64(value * value)
+	}
+	return sum0 + sum1 + sum2 + sum3
+}
+
+func hasNegativeValue(values []float64) bool {
+	return slices.ContainsFunc(values[hasNegativeValueAVX2(values):], func(value float64) bool { return value < 0 })
+}
+
+// computeDeviations is loadDeviations for channels of one element.
+func computeDeviations(deviations, differences, trained []float64, gain float64) {
+	for index := computeDeviationsAVX2(deviations, differences, trained, gain); index < len(deviations); index++ {
+		difference := differences[index]
+		value := trained[index]
+		deviations[index] = math.Sqrt(float64(difference*difference) + float64(gain*(value*value)))
+	}
+}
+
+// multiplyByQuantiles multiplies each of values by deviation and by the quantile of its word within its cell.
+func multiplyByQuantiles(values []float64, cells []quantileCell, words []uint32, deviation float64) {
+	for index := multiplyByQuantilesAVX2(values, cells, words, deviation); index < len(values); index++ {
+		quantile := cells[index].start + float32(cells[index].slope*float32(words[index]%cellWidth))
+		values[index] *= float64(quantile) * deviation
+	}
+}
+
+// limitNoise keeps noise within maxNonNegativeNoise of trained. The bounds are symmetric, so they add no bias.
+func limitNoise(noise, trained []float64) {
+	for index := limitNoiseAVX2(noise, trained); index < len(noise); index++ {
+		limit := maxNonNegativeNoise * trained[index]
+		noise[index] = clampValue(noise[index], -limit, limit)
+	}
+}
+
+// roundSums multiplies the sums of differences and their noise by factor, and rounds each up with a probability equal
+// to its fraction, for uniform words. The expected integer is thus the exact value, so differences far below one unit
+// still add up over the members of a roster.
+func roundSums(destination []int32, differences, noise []float64, words []uint32, factor float64) {
+	start := roundSumsAVX2(destination, differences, noise, words, factor)
+	factor *= 0x1p32
+	for index := start; index < len(differences); index++ {
+		destination[index] = int32((int64((differences[index]+noise[index])*factor) + int64(words[index])) >> 32)
+	}
+}
+
+// truncateNearZero rounds a negative result of roundSums toward zero instead, if the square of the trained value is
+// below margin times the global value.
+func truncateNearZero(integers []int32, differences, noise, trained []float64, factor, margin float64) {
+	for index := truncateNearZeroAVX2(differences, trained, margin); index < len(trained); index++ {
+		value := trained[index]
+		if value*value < (value-differences[index])*margin && integers[index] < 0 {
+			integers[index] = int32((differences[index] + noise[index]) * factor)
+		}
+	}
+}
+
+// sumSquares needs 128 bits, because the squares of sixteen coordinates of 2³⁰ add up to 2⁶⁴.
+func sumSquares(vector []int32) (high, low uint64) {
+	highSum, lowSum, count := sumSquaresAVX2(vector)
+	low, carry := bits.Add64(lowSum, highSum<<32, 0)
+	high = highSum>>32 + carry
+	for _, value := range vector[count:] {
+		low, carry = bits.Add64(low, uint64(int64(value)*int64(value)), 0)
+		high, _ = bits.Add64(high, 0, carry)
+	}
+	return high, low
+}
+
+// tryApplyF32 processes the common dtype in one pass (journal/model-encoding.md). It fails if a result exceeds the
+// largest F32 value. The caller then repeats the chunk on the general path, whose other results are identical.
+func tryApplyF32(nextData, globalData []byte, sums []int32, unit float64) bool {
+	next := safetensors.SplitElements[[4]byte](nextData, len(sums))[:len(sums)]
+	global := safetensors.SplitElements[[4]byte](globalData, len(sums))[:len(sums)]
+	for index := tryApplyF32AVX2(next, global, sums, unit); index < len(sums); index++ {
+		value := widenF32(&global[index]) + float64(float64(sums[index])*unit)
+		if math.Float64bits(value)<<1 > math.Float64bits(math.MaxFloat32)<<1 {
+			return false
+		}
+		binary.LittleEndian.PutUint32(next[index][:], math.Float32bits(float32(value)))
+	}
+	return true
+}
+
+// addSums adds sums times unit to values, and clamps the results to a magnitude of largest.
+func addSums(values []float64, sums []int32, unit, largest float64) {
+	for index := addSumsAVX2(values, sums, unit, largest); index < len(values); index++ {
+		values[index] = clampValue(values[index]+float64(float64(sums[index])*unit), -largest, largest)
+	}
+}
+
+// roundAtThresholds rounds finite values to the format whose spacing is unitSpacing at 1 and minSpacing at 0. A value
+// is rounded up if its fraction of the spacing exceeds its threshold.
+func roundAtThresholds(values, thresholds []float64, unitSpacing, minSpacing float64) {
+	for index := roundAtThresholdsAVX2(values, thresholds, unitSpacing, minSpacing); index < len(values); index++ {
+		value := values[index]
+		spacing := max(math.Float64frombits(math.Float64bits(value)&exponentMask)*unitSpacing, minSpacing)
+		lower := float64(math.Floor(value/spacing) * spacing)
+		// A choice between integers compiles to a conditional move. A branch would be mispredicted half of the time.
+		result := math.Float64bits(lower)
+		upper := math.Float64bits(lower + spacing)
+		if value-lower > thresholds[index]*spacing {
+			result = upper
+		}
+		values[index] = math.Float64frombits(result)
+	}
+}
