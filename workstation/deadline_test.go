@@ -76,9 +76,9 @@ func TestUploadLeavesAGatewayThatSendsHeartbeatsOnlyAtItsDeadline(t *testing.T) 
 		"slow link": {
 			[]behavior{stateLongTime(answerAfter(140 * time.Second))}, 140 * time.Second, []int{0},
 		},
-		"stalled":               {[]behavior{stateLongTime(beStalled)}, deadline, []int{0, 1}},
-		"rebuilt without end":   {[]behavior{rebuildForever()}, deadline, []int{0, 1}},
-		"stalled guest gateway": {[]behavior{beDead, stateLongTime(beStalled)}, deadline, []int{1, 2}},
+		"stalled":                {[]behavior{stateLongTime(beStalled)}, deadline, []int{0, 1}},
+		"rebuilt without end":    {[]behavior{rebuildForever()}, deadline, []int{0, 1}},
+		"stalled remote gateway": {[]behavior{beDead, stateLongTime(beStalled)}, deadline, []int{1, 2}},
 		"failed before its time": {
 			[]behavior{stateLongTime(failAfter(9 * time.Second))}, 18 * time.Second, []int{0, 0, 1},
 		},

@@ -28,7 +28,7 @@ func (cluster *cluster) serveForgedLedger(forged *ledgertest.Ledger) {
 	cluster.setBehavior(editResponse(func(*protocol.Response) { time.Sleep(time.Second) }), order[3])
 }
 
-func TestGuestOfAnEndedEpochLearnsOfItsEndFromOneHonestValidator(t *testing.T) {
+func TestRemoteClientOfAnEndedEpochLearnsOfItsEndFromOneHonestValidator(t *testing.T) {
 	for name, wasRunning := range map[string]bool{"restarted": false, "suspended": true} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -49,7 +49,7 @@ func TestGuestOfAnEndedEpochLearnsOfItsEndFromOneHonestValidator(t *testing.T) {
 	}
 }
 
-func TestGuestFollowsNeitherOfTwoEpochChainsUntilItsOwnValidatorAnswers(t *testing.T) {
+func TestRemoteClientFollowsNeitherOfTwoEpochChainsUntilItsOwnValidatorAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
 		cluster.EndEpoch()

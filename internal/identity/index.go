@@ -47,5 +47,6 @@ func (validator ValidatorIndex) GetHospital() HospitalIndex { return HospitalInd
 // GetGateway returns the gateway in the process of validator.
 func (validator ValidatorIndex) GetGateway() GatewayIndex { return GatewayIndex(validator) }
 
-// GetHospital returns the hospital that runs gateway. The workstations of all other hospitals are its guests.
+// GetHospital returns the hospital that runs gateway. The workstations of all other hospitals are its remote
+// workstations.
 func (gateway GatewayIndex) GetHospital() HospitalIndex { return HospitalIndex(gateway % FirstStandby) }

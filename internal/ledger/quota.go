@@ -38,10 +38,10 @@ func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
 	if payload.Kind == protocol.PayloadGovernance {
 		// Enrollments have their own quota, or they could cost the member the round's credit.
 		quota.IsSeparate = true
-		quota.PayloadCount = membership.ScaleBudget(hospitals, governance.MaxActionsPerRound)
+		quota.PayloadCount = membership.ScaleLimit(hospitals, governance.MaxActionsPerRound)
 		quota.BodyBytes = (quota.PayloadCount + workstationCount) * actionBytes
 	} else if !hospital.IsSuspended {
-		quota.PayloadCount = membership.ScaleBudget(hospitals, mempool.StandbyQuotaPayloadCount/2)
+		quota.PayloadCount = membership.ScaleLimit(hospitals, mempool.StandbyQuotaPayloadCount/2)
 		quota.BodyBytes = quota.PayloadCount*(workstationBytes+len(committee.Keys)*acknowledgementBytes) +
 			workstationCount*(workstationBytes+committee.GetThreshold()*workstationBytesPerShare)
 	}

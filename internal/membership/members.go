@@ -73,12 +73,12 @@ func checkMembersAreLast(hospitals []Hospital) error {
 	return nil
 }
 
-// Each hospital's budgets are whole up to fullBudgetHospitalCount hospitals, or as many as there are validators.
-const fullBudgetHospitalCount = 60
+// Each hospital's limits are whole up to fullLimitHospitalCount hospitals, or as many as there are validators.
+const fullLimitHospitalCount = 60
 
-// ScaleBudget returns what each of hospitals gets of a budget of deliveries or payloads. The total stays constant as
+// ScaleLimit returns what each of hospitals gets of a limit of deliveries or payloads. The total stays constant as
 // members join, because every validator receives all of it, until a quarter is left, or 3 if that is more.
-func ScaleBudget(hospitals []Hospital, budget int) int {
-	referenceCount := max(fullBudgetHospitalCount, len(ListValidators(hospitals)))
-	return min(budget, max(3, budget/4, budget*referenceCount/len(hospitals)))
+func ScaleLimit(hospitals []Hospital, limit int) int {
+	referenceCount := max(fullLimitHospitalCount, len(ListValidators(hospitals)))
+	return min(limit, max(3, limit/4, limit*referenceCount/len(hospitals)))
 }

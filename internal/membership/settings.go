@@ -28,9 +28,9 @@ type Settings struct {
 	MaxSampleCount int `json:"max_sample_count"`
 	// MaxBatchSize is the most updates that a gateway sums into one batch.
 	MaxBatchSize int `json:"max_batch_size"`
-	// OwnBatchBudget and GuestBatchBudget bound the batches of one gateway in a round, and so disk and memory.
-	OwnBatchBudget   int `json:"own_batch_budget"`
-	GuestBatchBudget int `json:"guest_batch_budget"`
+	// OwnBatchLimit and RemoteBatchLimit bound the batches of one gateway in a round, and so disk and memory.
+	OwnBatchLimit    int `json:"own_batch_budget"`
+	RemoteBatchLimit int `json:"guest_batch_budget"`
 	// RetainedRounds is the number of rounds whose aggregate and model a validator keeps.
 	RetainedRounds int `json:"retained_rounds"`
 	// MaskLayerCount is 1 or 2, or 0 for the default of 1. Only a round with two mask layers can be investigated.
@@ -60,7 +60,7 @@ type Settings struct {
 const (
 	// MaxBatchSize keeps a manifest below protocol.MaxPayloadBodyBytes with MaxValidators validators.
 	MaxBatchSize      = 1024
-	maxBatchBudget    = 1024
+	maxBatchLimit     = 1024
 	maxRetainedRounds = 4096
 	minTimeout        = 100 * time.Millisecond
 	maxTimeout        = 7 * 24 * time.Hour
@@ -77,8 +77,8 @@ func GetDefaultSettings() Settings {
 		MinSurvivorFraction: 0.25,
 		MaxSampleCount:      100_000,
 		MaxBatchSize:        MaxBatchSize,
-		OwnBatchBudget:      12,
-		GuestBatchBudget:    4,
+		OwnBatchLimit:       12,
+		RemoteBatchLimit:    4,
 		RetainedRounds:      16,
 	}
 }
@@ -104,8 +104,8 @@ func (settings *Settings) Validate(validatorCount int) error {
 		checkRange("min_survivor_fraction", settings.MinSurvivorFraction, 0.01, 1),
 		checkRange("max_sample_count", settings.MaxSampleCount, 1, MaxSampleCount),
 		checkRange("max_batch_size", settings.MaxBatchSize, 1, MaxBatchSize),
-		checkRange("own_batch_budget", settings.OwnBatchBudget, 2, maxBatchBudget),
-		checkRange("guest_batch_budget", settings.GuestBatchBudget, 0, maxBatchBudget),
+		checkRange("own_batch_budget", settings.OwnBatchLimit, 2, maxBatchLimit),
+		checkRange("guest_batch_budget", settings.RemoteBatchLimit, 0, maxBatchLimit),
 		checkRange("mask_layer_count", settings.GetMaskLayerCount(), 1, escrow.MaxMaskLayerCount),
 		checkRange("investigation_interval", settings.GetInvestigationInterval(), 1, MaxInvestigationInterval),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),

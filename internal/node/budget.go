@@ -12,8 +12,9 @@ const (
 	minShardBytes = 1 << 20
 	// maxEntriesBytes is the size at which a response to GetEntries ends.
 	maxEntriesBytes = 2 << 20
-	// guestDownloadBytes is what a guest's download of the round's model counts as: half of its hospital's memory.
-	guestDownloadBytes = 4 << 20
+	// remoteDownloadBytes is what a remote workstation's download of the round's model counts as: half of its
+	// hospital's memory.
+	remoteDownloadBytes = 4 << 20
 	// logBytesPerWorkstation is about the size of a contribution entry.
 	logBytesPerWorkstation = 600
 )
@@ -68,7 +69,7 @@ func (session *Session) expectArtifact(digest wire.Digest) {
 	if digest != node.state.Snapshot.Model {
 		session.expectBulkResponse(node.state.MaxArtifactBytes)
 	} else if node.access.GetHospital(session.key) != node.access.GetHospital(node.self) {
-		session.expectBulkResponse(min(guestDownloadBytes, node.state.MaxArtifactBytes))
+		session.expectBulkResponse(min(remoteDownloadBytes, node.state.MaxArtifactBytes))
 	}
 }
 

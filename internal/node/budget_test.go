@@ -11,7 +11,7 @@ import (
 func TestLargeResponseIsBuiltOnlyOnceItsMemoryIsReserved(t *testing.T) {
 	cluster := runRoundWithAttack(t, func(*nodetest.Cluster) {})
 	result := cluster.WaitForResult(cluster.Workstations[0])
-	const own, guest = 0, 1
+	const own, remote = 0, 1
 	for _, test := range []struct {
 		workstation int
 		request     protocol.Request
@@ -21,7 +21,7 @@ func TestLargeResponseIsBuiltOnlyOnceItsMemoryIsReserved(t *testing.T) {
 		{own, protocol.Request{Operation: protocol.GetEntries, End: 100}, true},
 		{own, protocol.Request{Operation: protocol.GetReceipt, Round: 1}, true},
 		{own, protocol.Request{Operation: protocol.GetArtifact, Digest: &result.AggregateDigest}, true},
-		{guest, protocol.Request{Operation: protocol.GetArtifact, Digest: &result.ModelDigest}, true},
+		{remote, protocol.Request{Operation: protocol.GetArtifact, Digest: &result.ModelDigest}, true},
 	} {
 		session := cluster.Validators[0].Node.OpenSession(cluster.Workstations[test.workstation].Key.GetPublicKey())
 		var size protocol.ResponseSize

@@ -67,8 +67,8 @@ func (sender *heartbeatSender) sendStatus(recipients ...identity.PublicKey) {
 			}
 			account := custody.Account{Phase: status.Phase, Gateway: gateway}
 			status.Echo.OwnSlotCount = slotCounts[account]
-			account.IsGuest = true
-			status.Echo.GuestSlotCount = slotCounts[account]
+			account.IsRemote = true
+			status.Echo.RemoteSlotCount = slotCounts[account]
 		}
 		sender.Host.Send(key, wire.NewMessage(wire.KindPeerStatus, status))
 		sender.sendEvents(key, sender.peers.GetStatus(key))

@@ -161,7 +161,7 @@ func TestStandbyHeartbeatCountsAsWorkInProgress(t *testing.T) {
 	}
 }
 
-func TestValidatorsStoreNothingForAGuestOfAStandby(t *testing.T) {
+func TestValidatorsStoreNothingForARemoteClientOfAStandby(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	standby := enrollStandby(cluster, 1)
 	for expectedCount, hospital := range []identity.HospitalIndex{0, standbyHospital} {

@@ -85,13 +85,13 @@ func TestMemberSpendsOnlyItsOwnQuota(t *testing.T) {
 	cluster.RequirePublished(cluster.Workstations...)
 }
 
-func TestWorkstationOfAMemberTakesNoGuestSlot(t *testing.T) {
+func TestWorkstationOfAMemberTakesNoRemoteSlot(t *testing.T) {
 	cluster := newMemberCluster(t)
-	guest := cluster.Workstations[4]
-	guest.Prepare(cluster.Validators[0])
-	guest.StartCheckIn(cluster.Validators[0])
-	cluster.WaitForResponses(guest)
-	if refusal := guest.Response.Refusal; refusal == nil || refusal.Code != protocol.RefusalUnavailable {
+	remote := cluster.Workstations[4]
+	remote.Prepare(cluster.Validators[0])
+	remote.StartCheckIn(cluster.Validators[0])
+	cluster.WaitForResponses(remote)
+	if refusal := remote.Response.Refusal; refusal == nil || refusal.Code != protocol.RefusalUnavailable {
 		t.Errorf("the refusal is %v, expected one that is not final", refusal)
 	}
 }

@@ -50,7 +50,7 @@ func TestHospitalReportsItsMedian(t *testing.T) {
 	runRoundWithNorms(t, cluster, 8)
 }
 
-func TestGuestsDoNotMoveTheNormLimit(t *testing.T) {
+func TestRemoteClientsDoNotMoveTheNormLimit(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 4)
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations...)

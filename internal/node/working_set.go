@@ -36,7 +36,8 @@ func computeHospitalBytes(context *round.Context, gateway identity.GatewayIndex)
 	return int64(context.Directory.GetEligibleCounts()[gateway.GetHospital()]) * getVectorBytes(context)
 }
 
-// EstimateWorkingSetBytes returns the memory for a round without guests, if Config.WorkingSetBytes is targetBytes.
+// EstimateWorkingSetBytes returns the memory for a round without remote workstations, if Config.WorkingSetBytes is
+// targetBytes.
 func (access *Access) EstimateWorkingSetBytes(targetBytes int64) int64 {
 	context := access.context
 	var updateBytes int64

@@ -8,9 +8,9 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// MaxGuestChainCount is the number of other hospitals for which one gateway may have a chain in a round. A faulty
+// MaxRemoteChainCount is the number of other hospitals for which one gateway may have a chain in a round. A faulty
 // gateway can force the repair of each of its heads, so this is a factor of the close bound.
-const MaxGuestChainCount = 2
+const MaxRemoteChainCount = 2
 
 // ChainView is what the ledger has decided about the chains of a round.
 //
@@ -80,7 +80,7 @@ func (state *State) decideBatch(batch *Batch) {
 		return
 	case GetBatchStatus(state, batch.Digest, commitment) == BatchUnacceptable,
 		state.hasCreditedMember(commitment),
-		state.exceedsGuestChains(commitment):
+		state.exceedsRemoteChains(commitment):
 		state.setBatchVerdict(batch, VerdictRejected)
 	case commitment.Parent != getHeadDigest(state, commitment):
 		// The batch waits for its parent, so that a leader gains nothing by ordering the two in reverse.
@@ -107,8 +107,8 @@ func (state *State) extendChain(batch *Batch) {
 	state.creditMembers(&batch.Certificate.Manifest)
 }
 
-// exceedsGuestChains reports whether commitment would start one guest chain too many.
-func (state *State) exceedsGuestChains(commitment *protocol.BatchCommitment) bool {
+// exceedsRemoteChains reports whether commitment would start one remote chain too many.
+func (state *State) exceedsRemoteChains(commitment *protocol.BatchCommitment) bool {
 	if commitment.HasParent() || commitment.Hospital == commitment.Gateway.GetHospital() {
 		return false
 	}
@@ -119,5 +119,5 @@ func (state *State) exceedsGuestChains(commitment *protocol.BatchCommitment) boo
 			count++
 		}
 	}
-	return count >= MaxGuestChainCount
+	return count >= MaxRemoteChainCount
 }

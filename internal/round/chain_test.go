@@ -40,7 +40,7 @@ func TestLedgerAcceptsOnlyAChildOfTheHead(t *testing.T) {
 		"rejected parent": {
 			[]batch{{1, 0, 0, 0, accepted}, {0, 0, 0, 0, rejected}, {0, 0, 1, 2, rejected}}, []int{2, 0, 1}, []int{0},
 		},
-		"three guests": {
+		"three remote hospitals": {
 			[]batch{{0, 1, 1, 0, accepted}, {0, 2, 2, 0, accepted}, {0, 3, 3, 0, rejected}, {0, 0, 0, 0, accepted}},
 			[]int{0, 1, 2, 3}, []int{0, 1, 3},
 		},

@@ -50,8 +50,8 @@ type Connection struct {
 	// IsOperator reports that Key is the validator's own.
 	IsOperator bool
 
-	socket *bufferedSocket
-	guests *pacing.Peer
+	socket        *bufferedSocket
+	remoteClients *pacing.Peer
 	// lane is wire.LaneCount for a client.
 	lane      wire.Lane
 	isReverse bool
@@ -231,7 +231,7 @@ func (acceptor *Acceptor) serveSocket(ctx context.Context, pending *handshake, l
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 
 	timer := time.AfterFunc(handshakeTimeout, cancel)
-	connection := &Connection{socket: socket, guests: acceptor.config.Mesh.guests, cancel: cancel}
+	connection := &Connection{socket: socket, remoteClients: acceptor.config.Mesh.remoteClients, cancel: cancel}
 	defer acceptor.removeConnection(connection)
 	err := pending.waitForTurn(ctx, limiter)
 	if err == nil {

@@ -38,7 +38,7 @@ func (acceptor *Acceptor) addClientLocked(connection *Connection) {
 func (acceptor *Acceptor) selectEvictedClient(added *Connection) *Connection {
 	var largest []*Connection
 	for account, connections := range acceptor.clients {
-		isProtected := !account.IsGuest() && len(connections) <= acceptor.shares.Clients/2
+		isProtected := !account.IsRemote() && len(connections) <= acceptor.shares.Clients/2
 		if !isProtected && len(connections) > len(largest) {
 			largest = connections
 		}

@@ -89,9 +89,9 @@ type Mesh struct {
 	pacingPolicy PacingPolicy
 	budgetPolicy budget.Policy
 	memberPool   *budget.Work
-	// wideArea carries the data of other hospitals, whose clients are guests. localArea carries that of the own one.
+	// wideArea carries the data of other hospitals, whose clients are remote. localArea carries that of the own one.
 	wideArea, localArea *pacing.Link
-	guests              *pacing.Peer
+	remoteClients       *pacing.Peer
 
 	peers         atomic.Pointer[map[identity.PublicKey]*peer]
 	maxBodyBytes  atomic.Int64
@@ -130,7 +130,7 @@ func NewMesh(config MeshConfig) (*Mesh, error) {
 	mesh.peers.Store(&map[identity.PublicKey]*peer{})
 	mesh.wideArea = pacing.NewLink(systemClock{}, config.Limits)
 	mesh.localArea = pacing.NewLink(systemClock{}, pacing.Limits{LinkRate: localAreaRate})
-	mesh.guests = mesh.wideArea.NewPeer(false)
+	mesh.remoteClients = mesh.wideArea.NewPeer(false)
 	return mesh, nil
 }
 

@@ -69,7 +69,7 @@ func (topology Topology) ListRemoteGateways(round uint64, hospital string) []Gat
 
 // Values of Request.Spread. A slow path, or a gateway that two hospitals share, then leaves no link idle.
 const (
-	// UploadSpread lets f hospitals fit into the two guest chains of each of the other 2f+1 validators.
+	// UploadSpread lets f hospitals fit into the two remote chains of each of the other 2f+1 validators.
 	UploadSpread = 3
 	// DownloadSpread uses all validators, because a download needs no chain.
 	DownloadSpread = math.MaxInt

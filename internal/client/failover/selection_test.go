@@ -45,11 +45,11 @@ func TestSelection(t *testing.T) {
 			append([]behavior{dead, answerProbeAfter(800 * time.Millisecond)}, slices.Repeat([]behavior{slow}, 58)...),
 			"0@0s 1@820ms", 17,
 		},
-		"own gateway fails twice": {[]behavior{busy, slow}, "0@0s 0@20ms 1@430ms", 4},
-		"busy with another guest": {[]behavior{dead, busy}, "0@0s 1@30ms 2@40ms", 3},
-		"stall timeout doubles":   {[]behavior{stalled, stalled}, "0@0s 1@30.01s 2@1m30.02s", 2},
-		"one false refusal":       {[]behavior{refusing}, "0@0s 1@20ms", 1},
-		"two false refusals":      {[]behavior{refusing, refusing}, "0@0s 1@20ms 2@40ms 3@40ms", 3},
+		"own gateway fails twice":    {[]behavior{busy, slow}, "0@0s 0@20ms 1@430ms", 4},
+		"busy with another hospital": {[]behavior{dead, busy}, "0@0s 1@30ms 2@40ms", 3},
+		"stall timeout doubles":      {[]behavior{stalled, stalled}, "0@0s 1@30.01s 2@1m30.02s", 2},
+		"one false refusal":          {[]behavior{refusing}, "0@0s 1@20ms", 1},
+		"two false refusals":         {[]behavior{refusing, refusing}, "0@0s 1@20ms 2@40ms 3@40ms", 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			driver := newScriptedDriver(60)

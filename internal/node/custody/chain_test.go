@@ -58,8 +58,8 @@ func TestChildWaitsForItsParentOrItsOwnFinalization(t *testing.T) {
 }
 
 func TestDescendantsOfARejectedBatchReturnTheirSlots(t *testing.T) {
-	budget := membership.GetDefaultSettings().OwnBatchBudget
-	cluster, own := startSubmitPhase(t, budget)
+	limit := membership.GetDefaultSettings().OwnBatchLimit
+	cluster, own := startSubmitPhase(t, limit)
 	first := cluster.MakeBatch(faultyIndex, nil, own[0])
 	cluster.Deliver(first, 0)
 	last := first

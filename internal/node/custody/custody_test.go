@@ -121,8 +121,8 @@ func TestShardsOfTwoCodewordsAreNotCertifiedTogether(t *testing.T) {
 	}
 }
 
-func TestBudgetBoundsTheDiskAcrossARestart(t *testing.T) {
-	cluster, own := startSubmitPhase(t, membership.GetDefaultSettings().OwnBatchBudget+2)
+func TestBatchLimitBoundsTheDiskAcrossARestart(t *testing.T) {
+	cluster, own := startSubmitPhase(t, membership.GetDefaultSettings().OwnBatchLimit+2)
 	acknowledgedCount, holder := 0, cluster.Validators[0]
 	for index, workstation := range own {
 		if index == 3 {
@@ -133,7 +133,7 @@ func TestBudgetBoundsTheDiskAcrossARestart(t *testing.T) {
 		}
 		acknowledgedCount += len(cluster.Deliver(cluster.MakeBatch(faultyIndex, nil, workstation), 0))
 	}
-	if expected := cluster.Genesis.Membership.Settings.OwnBatchBudget; acknowledgedCount != expected {
+	if expected := cluster.Genesis.Membership.Settings.OwnBatchLimit; acknowledgedCount != expected {
 		t.Fatalf("%d batches are acknowledged, expected %d", acknowledgedCount, expected)
 	}
 }
@@ -167,7 +167,7 @@ func TestStreamOfInvalidShardsDoesNotPostponeRepair(t *testing.T) {
 			}
 		}
 	}
-	if expected := cluster.Genesis.Membership.Settings.OwnBatchBudget; verifiedCount != expected {
+	if expected := cluster.Genesis.Membership.Settings.OwnBatchLimit; verifiedCount != expected {
 		t.Fatalf("%d invalid shards were verified, expected %d", verifiedCount, expected)
 	}
 }

@@ -36,7 +36,7 @@ func (custodian *Custodian) HandleShard(
 		return nil
 	}
 	account := Account{
-		Phase: protocol.PhaseSubmit, Gateway: from, IsGuest: manifest.Commitment.Hospital != from.GetHospital(),
+		Phase: protocol.PhaseSubmit, Gateway: from, IsRemote: manifest.Commitment.Hospital != from.GetHospital(),
 	}
 	held := custodian.reserveSlot(account, subject)
 	if held != nil {

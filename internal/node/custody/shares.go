@@ -37,7 +37,7 @@ func (custodian *Custodian) HandleCheckIns(from identity.GatewayIndex, delivery 
 			len(group.CheckIns), sender.Quota)
 	}
 	account := Account{
-		Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsGuest: group.Hospital != group.Gateway.GetHospital(),
+		Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsRemote: group.Hospital != group.Gateway.GetHospital(),
 	}
 	held := custodian.reserveSlot(account, group.ComputeDigest(state.Domain))
 	if held != nil {

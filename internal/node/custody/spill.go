@@ -23,7 +23,7 @@ const (
 )
 
 // limitMemberShards moves shards out of memory, oldest first, while the members exceed their pool. Members that never
-// order their batches could otherwise each hold a whole budget of shards.
+// order their batches could otherwise each hold a whole limit of shards.
 func (custodian *Custodian) limitMemberShards() {
 	state := custodian.State
 	memberCount := len(state.Membership.Hospitals) - len(state.Committee.Keys)

@@ -17,7 +17,7 @@ func TestShardsBeyondTheMemberPoolMoveToTheDiskAndReturn(t *testing.T) {
 	const hospitalSize, floodCount, poolCount = 9, 300, 3 + 256
 	cluster := nodetest.NewClusterWithMembers(t, 4, 3, hospitalSize, nodetest.ParameterCount,
 		func(settings *membership.Settings) {
-			settings.OwnBatchBudget = floodCount
+			settings.OwnBatchLimit = floodCount
 			settings.SubmitTimeout = membership.Duration(10 * time.Second)
 		})
 	cluster.CheckInWithMembers()

@@ -28,27 +28,27 @@ func (gateway *Gateway) admit(workstation uint32, state memberState, reply func(
 
 // findRefusal returns why member cannot be admitted, or nil.
 func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
-	isGuest := gateway.isGuest(member.hospital)
+	isRemote := gateway.isRemote(member.hospital)
 	switch {
 	case gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0:
 		return protocol.Refuse(protocol.RefusalInvalid,
 			"workstation %d cannot take part: training is paused or its hospital is suspended", member.workstation)
-	case isGuest && !gateway.Round.Committee.HasValidator(member.hospital):
-		// Any number of members may be faulty, and could take all guest slots from the validators' hospitals.
+	case isRemote && !gateway.Round.Committee.HasValidator(member.hospital):
+		// Any number of members may be faulty, and could take all remote slots from the validators' hospitals.
 		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")
 	case gateway.isDue() && gateway.Phase == protocol.PhaseSubmit:
 		return gateway.refuseAsLate()
 	case gateway.members.failureCounts[member.workstation] >= maxFailureCount:
 		return refuseAsUnavailable("workstation %d has failed verification %d times at this gateway",
 			member.workstation, maxFailureCount)
-	case isGuest && !gateway.Peers.IsHeardByQuorum(gateway.Round.Committee):
+	case isRemote && !gateway.Peers.IsHeardByQuorum(gateway.Round.Committee):
 		return refuseAsUnavailable("the gateway is not connected to a quorum")
 	case gateway.bundles.isAccountBlocked(member.hospital):
 		return gateway.refuseAsBlocked()
 	case !gateway.slots.hasSlotFor(member.hospital):
 		return gateway.refuseAsExhausted()
-	case isGuest && member.state == memberQueued:
-		return gateway.findGuestUploadRefusal(member.hospital)
+	case isRemote && member.state == memberQueued:
+		return gateway.findRemoteUploadRefusal(member.hospital)
 	}
 	return nil
 }

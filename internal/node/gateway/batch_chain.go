@@ -45,16 +45,17 @@ func (batch *batch) endIfObsolete() {
 	}
 }
 
-// hasChainFor reports whether the guest hospital can have a chain besides those that other guests have or will start.
+// hasChainFor reports whether the remote hospital can have a chain besides those that other remote hospitals have or
+// will start.
 func (gateway *Gateway) hasChainFor(hospital identity.HospitalIndex) bool {
 	otherCount := 0
 	for other := range gateway.Round.Committee.Keys {
-		if other != int(hospital) && gateway.isGuest(identity.HospitalIndex(other)) &&
+		if other != int(hospital) && gateway.isRemote(identity.HospitalIndex(other)) &&
 			gateway.isChainInUse(identity.HospitalIndex(other)) {
 			otherCount++
 		}
 	}
-	return otherCount < round.MaxGuestChainCount
+	return otherCount < round.MaxRemoteChainCount
 }
 
 func (gateway *Gateway) isChainInUse(hospital identity.HospitalIndex) bool {

@@ -82,7 +82,7 @@ func TestBatchIsRebuiltOnASiblingThatIsFinalizedFirst(t *testing.T) {
 	cluster.RequirePublished(cluster.Workstations...)
 }
 
-func TestThirdGuestHospitalIsRefusedBeforeItsUpload(t *testing.T) {
+func TestThirdRemoteHospitalIsRefusedBeforeItsUpload(t *testing.T) {
 	cluster := startSubmitPhase(t, 2, useLongPhase)
 	gateway := cluster.Validators[0]
 	for _, index := range []int{2, 4, 3} {
@@ -90,8 +90,8 @@ func TestThirdGuestHospitalIsRefusedBeforeItsUpload(t *testing.T) {
 		cluster.RequireSuccess(cluster.Workstations[index])
 	}
 	response := gateway.Call(cluster.Workstations[6].Key, protocol.Request{Operation: protocol.BeginUpload, Round: 1})
-	if response.Refusal == nil || !strings.Contains(response.Refusal.Reason, "2 other guest hospitals") {
-		t.Errorf("the refusal is %v, expected one that names the other guests", response.Refusal)
+	if response.Refusal == nil || !strings.Contains(response.Refusal.Reason, "2 other remote hospitals") {
+		t.Errorf("the refusal is %v, expected one that names the other remote hospitals", response.Refusal)
 	}
 }
 

@@ -17,9 +17,9 @@ func (batch *batch) computeExpiry() time.Time {
 	// Each faulty member can invalidate one more draft after the deadline. So the drafts share the first half of the
 	// grace period: each gets half of what remains of it, and further countersignatures do not extend that.
 	dueAt := sealer.Timer.GetDueTime()
-	budgetEnd := dueAt.Add(sealer.getGracePeriod() / 2)
+	attemptsEnd := dueAt.Add(sealer.getGracePeriod() / 2)
 	start := getLater(dueAt, batch.firstSignedAt)
-	return getEarlier(expiresAt, start.Add(max(minTimeout, budgetEnd.Sub(start)/2)))
+	return getEarlier(expiresAt, start.Add(max(minTimeout, attemptsEnd.Sub(start)/2)))
 }
 
 // isDelayedByFailedMembers reports whether the batch has members without a failure in this phase, and all have signed.

@@ -51,7 +51,7 @@ func (deliverer *deliverer) countPossibleSigners(outgoing *delivery) int {
 // gateway.
 func (gateway *Gateway) IsRejected() bool {
 	return slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
-		return !gateway.isGuest(sealed.hospital) && sealed.isDelivered() && !sealed.delivery.belowQuorumAt.IsZero() &&
+		return !gateway.isRemote(sealed.hospital) && sealed.isDelivered() && !sealed.delivery.belowQuorumAt.IsZero() &&
 			gateway.hasPendingMember(sealed)
 	})
 }

@@ -12,9 +12,9 @@ type certifier struct {
 	*environment
 	members *memberList
 	bundles *bundleList
-	slots   *slotBudget
+	slots   *slotCounter
 	// The next fields are what the gateway has spent of that quota.
-	certificateCount, guestCertificateCount, guestBytes int
+	certificateCount, remoteCertificateCount, remoteBytes int
 }
 
 // listAnswers returns the acknowledgements that are not known to be forged, and the reasons of the refusals.
@@ -44,7 +44,7 @@ func (certifier *certifier) certifyBundle(sealed *bundle) {
 	}
 }
 
-// abandonBundle refuses the members of sealed, and all later ones of its budget.
+// abandonBundle refuses the members of sealed, and all later ones of its limit.
 func (certifier *certifier) abandonBundle(sealed *bundle, refusal *protocol.Response) {
 	certifier.slots.isExhausted[certifier.getAccount(sealed.hospital)] = true
 	certifier.members.dropMembers(sealed, refusal)
@@ -55,10 +55,11 @@ func (certifier *certifier) abandonBundle(sealed *bundle, refusal *protocol.Resp
 // It abandons sealed if the ledger quota is spent.
 func (certifier *certifier) submitCertificate(sealed *bundle, acknowledgements []protocol.Acknowledgement) {
 	outgoing := sealed.delivery
-	isGuest := certifier.isGuest(sealed.hospital)
+	isRemote := certifier.isRemote(sealed.hospital)
 	isSpent := certifier.certificateCount >= maxCertificateCount
-	if isGuest {
-		isSpent = certifier.guestCertificateCount >= maxGuestCertificateCount || certifier.guestBytes >= maxGuestBytes
+	if isRemote {
+		isSpent = certifier.remoteCertificateCount >= maxRemoteCertificateCount ||
+			certifier.remoteBytes >= maxRemoteBytes
 	}
 	if isSpent {
 		certifier.abandonBundle(sealed, certifier.refuseAsExhausted())
@@ -69,9 +70,9 @@ func (certifier *certifier) submitCertificate(sealed *bundle, acknowledgements [
 		return
 	}
 	certificate := outgoing.encodeCertificate(acknowledgements)
-	if isGuest {
-		certifier.guestCertificateCount++
-		certifier.guestBytes += len(certificate)
+	if isRemote {
+		certifier.remoteCertificateCount++
+		certifier.remoteBytes += len(certificate)
 	} else {
 		certifier.certificateCount++
 	}

@@ -21,7 +21,7 @@ type checkInRequest struct {
 // member is nil if it is not queued.
 //
 // The deadline refuses no check-in, because only the roster tells whether one is late. An own one may have waited in
-// the queue of a busy process, and a guest's may have reached its own gateway in time.
+// the queue of a busy process, and a remote workstation's may have reached its own gateway in time.
 func (gateway *Gateway) AddCheckIn(
 	checkIn *protocol.CheckIn, ciphertexts [][]byte, reply func(*protocol.Response),
 ) *Member {

@@ -68,7 +68,7 @@ func TestFaultyGatewayCannotHoldCheckInOpenWithGroups(t *testing.T) {
 		if envelope.From != 3 || envelope.Message.Kind != wire.KindCheckInDelivery {
 			continue
 		}
-		for step := range custody.OwnGroupBudget {
+		for step := range custody.OwnGroupLimit {
 			delivery := nodetest.Decode[protocol.CheckInDelivery](envelope.Message.Header)
 			delivery.Group.CheckIns[0].Signature[0] ^= byte(1 + step)
 			cluster.RunAfter(time.Duration(step)*(verificationTime-time.Second), func() {
@@ -87,8 +87,8 @@ func TestFaultyGatewayCannotHoldCheckInOpenWithGroups(t *testing.T) {
 }
 
 // A busy gateway handles a queue of punctual check-ins one by one, partly after its deadline.
-func TestCheckInsAroundTheDeadlineDoNotExhaustTheBudget(t *testing.T) {
-	const queueLength = 2 * custody.OwnGroupBudget
+func TestCheckInsAroundTheDeadlineDoNotExhaustTheSlots(t *testing.T) {
+	const queueLength = 2 * custody.OwnGroupLimit
 	const handlingTime = 2 * time.Millisecond
 	cluster := nodetest.NewCluster(t, 4, queueLength+1)
 	runUntilCheckInDeadline(cluster, 3*handlingTime)

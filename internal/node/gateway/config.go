@@ -33,7 +33,7 @@ type Config struct {
 	Roster *round.Roster
 	// Index names the gateway in its groups and batches.
 	Index identity.GatewayIndex
-	// Hospital is the index of the gateway's own hospital. The workstations of all others are guests.
+	// Hospital is the index of the gateway's own hospital. The workstations of all others are remote workstations.
 	Hospital identity.HospitalIndex
 }
 
@@ -71,5 +71,5 @@ type Peers interface {
 	IsHeardByQuorum(committee *identity.Committee) bool
 	GetReceiveRate(validator identity.PublicKey) host.Rate
 	GetQuorumReceiveRate(committee *identity.Committee) host.Rate
-	CountUsedSlots(committee *identity.Committee, round uint64, phase protocol.Phase, isGuest bool) int
+	CountUsedSlots(committee *identity.Committee, round uint64, phase protocol.Phase, isRemote bool) int
 }

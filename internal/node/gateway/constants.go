@@ -32,13 +32,13 @@ const (
 	// maxOwnUploadCount uploads of the own hospital compete for the processor, so that heartbeats are not late. After
 	// stallTimeout one counts only while it waits for the spool, and not for its own link (journal/update-spool.md).
 	maxOwnUploadCount = 64
-	// maxGuestUploadCount uploads of a guest hospital run at once at each of its gateways. When 38 shared one link,
+	// maxRemoteUploadCount uploads of a remote hospital run at once at each of its gateways. When 38 shared one link,
 	// congestion control starved some of them for longer than all the others took (journal/failover.md).
-	maxGuestUploadCount = 4
+	maxRemoteUploadCount = 4
 
 	// A validator that spends its ledger quota gets no notice, share or vote ordered in that round. So the certificates
-	// of a phase stop at maxCertificateCount, and those for guests at separate limits.
-	maxCertificateCount      = mempool.QuotaPayloadCount / 4
-	maxGuestCertificateCount = mempool.QuotaPayloadCount / 8
-	maxGuestBytes            = mempool.QuotaBodyBytes / 6
+	// of a phase stop at maxCertificateCount, and those for remote workstations at separate limits.
+	maxCertificateCount       = mempool.QuotaPayloadCount / 4
+	maxRemoteCertificateCount = mempool.QuotaPayloadCount / 8
+	maxRemoteBytes            = mempool.QuotaBodyBytes / 6
 )

@@ -59,7 +59,7 @@ type deliverer struct {
 	*environment
 	members   *memberList
 	bundles   *bundleList
-	slots     *slotBudget
+	slots     *slotCounter
 	certifier *certifier
 }
 

@@ -21,7 +21,7 @@ func (environment *environment) getGracePeriod() time.Duration {
 	return time.Duration(environment.Round.Membership.Settings.GracePeriod)
 }
 
-func (environment *environment) isGuest(hospital identity.HospitalIndex) bool {
+func (environment *environment) isRemote(hospital identity.HospitalIndex) bool {
 	return hospital != environment.Hospital
 }
 
@@ -39,7 +39,9 @@ func (environment *environment) runWork(work func() (completion func())) {
 }
 
 func (environment *environment) getAccount(hospital identity.HospitalIndex) custody.Account {
-	return custody.Account{Phase: environment.Phase, Gateway: environment.Index, IsGuest: environment.isGuest(hospital)}
+	return custody.Account{
+		Phase: environment.Phase, Gateway: environment.Index, IsRemote: environment.isRemote(hospital),
+	}
 }
 
 func (environment *environment) isFinalized(member *Member) bool {
@@ -52,7 +54,7 @@ func (environment *environment) refuseAsLate() *protocol.Response {
 }
 
 func (environment *environment) refuseAsExhausted() *protocol.Response {
-	return refuseAsUnavailable("the gateway has spent its %s budget for round %d",
+	return refuseAsUnavailable("the gateway has reached its %s limit for round %d",
 		environment.Phase, environment.Round.Domain.Round)
 }
 

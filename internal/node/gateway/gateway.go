@@ -24,7 +24,7 @@ type Gateway struct {
 	// Each part uses only those above it.
 	members   *memberList
 	bundles   *bundleList
-	slots     *slotBudget
+	slots     *slotCounter
 	storage   *uploadStorage
 	deliverer *deliverer
 	sealer    *sealer
@@ -40,7 +40,7 @@ func New(config Config) *Gateway {
 		histories: make([]history, len(config.Round.Membership.Hospitals)),
 	}
 	bundles := &bundleList{environment: shared}
-	slots := &slotBudget{
+	slots := &slotCounter{
 		environment: shared, members: members, bundles: bundles, deliveries: map[wire.Digest]custody.Account{},
 		earlierSlotCounts: map[custody.Account]int{}, isExhausted: map[custody.Account]bool{},
 	}

@@ -118,11 +118,11 @@ func TestWorkstationWithInvalidSharesDoesNotBlockItsGroup(t *testing.T) {
 	}
 }
 
-func TestGuestsCannotSpendTheLedgerQuotaOfAGateway(t *testing.T) {
+func TestRemoteClientsCannotSpendTheLedgerQuotaOfAGateway(t *testing.T) {
 	const validatorCount, groupSize, groupCount = 16, 512, 16
 	cluster := nodetest.NewCluster(t, validatorCount, groupSize)
-	target, guests := cluster.Validators[0], cluster.Workstations[groupSize:2*groupSize]
-	guests[0].Prepare(target)
+	target, remotes := cluster.Validators[0], cluster.Workstations[groupSize:2*groupSize]
+	remotes[0].Prepare(target)
 	// The gateway cannot check the shares, so it certifies each group. The other validators' answers are scripted.
 	sizesByDigest := map[wire.Digest]int{}
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
@@ -143,14 +143,14 @@ func TestGuestsCannotSpendTheLedgerQuotaOfAGateway(t *testing.T) {
 	for index := range groupCount {
 		scheme := escrow.Scheme{Threshold: cluster.Committee.GetThreshold(), MaskLayerCount: 1}
 		commitments := bytes.Repeat([]byte{byte(index)}, scheme.GetCommitmentsLength())
-		for _, guest := range guests {
-			guest.Opening, guest.CheckIn = guests[0].Opening, protocol.Request{
+		for _, remote := range remotes {
+			remote.Opening, remote.CheckIn = remotes[0].Opening, protocol.Request{
 				Operation: protocol.SubmitCheckIn,
 				Round:     1,
-				CheckIn:   &protocol.CheckIn{Workstation: guest.ID, SampleCount: 1},
+				CheckIn:   &protocol.CheckIn{Workstation: remote.ID, SampleCount: 1},
 			}
-			guest.SetDeal(commitments, make([][]byte, validatorCount))
-			guest.StartCheckIn(target)
+			remote.SetDeal(commitments, make([][]byte, validatorCount))
+			remote.StartCheckIn(target)
 		}
 		cluster.RunFor(10 * nodetest.Latency)
 	}
@@ -165,10 +165,10 @@ func TestGuestsCannotSpendTheLedgerQuotaOfAGateway(t *testing.T) {
 	}
 }
 
-func TestLargeBatchBudgetCannotSpendTheLedgerQuota(t *testing.T) {
+func TestLargeBatchLimitCannotSpendTheLedgerQuota(t *testing.T) {
 	const workstationCount = mempool.QuotaPayloadCount + 4
 	cluster := nodetest.NewCluster(t, 4, workstationCount, func(settings *membership.Settings) {
-		settings.MaxBatchSize, settings.OwnBatchBudget, settings.MinSurvivorFraction = 1, 1024, 0.01
+		settings.MaxBatchSize, settings.OwnBatchLimit, settings.MinSurvivorFraction = 1, 1024, 0.01
 	})
 	// With validator 3 stopped, the round needs the notice and the vote of gateway 0.
 	cluster.Validators[3].Stop()

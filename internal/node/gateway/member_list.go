@@ -71,7 +71,7 @@ func (list *memberList) listWaitingHospitals() []identity.HospitalIndex {
 }
 
 // isCollectingCheckIns reports, after the deadline, whether the next group of hospital waits for more members. Sealing
-// each member as it becomes ready would exhaust the budget.
+// each member as it becomes ready would exhaust the limit.
 func (list *memberList) isCollectingCheckIns(hospital identity.HospitalIndex) bool {
 	dueTime := list.Timer.GetDueTime()
 	var oldest *Member

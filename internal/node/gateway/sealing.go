@@ -14,7 +14,7 @@ type sealer struct {
 	*environment
 	members   *memberList
 	bundles   *bundleList
-	slots     *slotBudget
+	slots     *slotCounter
 	storage   *uploadStorage
 	certifier *certifier
 	deliverer *deliverer
@@ -76,13 +76,13 @@ func (sealer *sealer) sealMembers(hospital identity.HospitalIndex, members []*Me
 
 func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRule {
 	start, deadline := sealer.Timer.GetWindow()
-	budget := max(1, sealer.getAccount(hospital).GetBudget(sealer.Round))
+	limit := max(1, sealer.getAccount(hospital).GetSlotLimit(sealer.Round))
 	var batchTime time.Duration
 	if sealer.Phase == protocol.PhaseSubmit {
 		batchTime = computeBatchTime(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers)
 	}
-	// At this interval, the budget lasts for the whole phase.
-	baseInterval := max(minSealInterval, deadline.Sub(start)/time.Duration(budget))
+	// At this interval, the slots last for the whole phase.
+	baseInterval := max(minSealInterval, deadline.Sub(start)/time.Duration(limit))
 	committee := sealer.Round.Committee
 	minGap := batchTime
 	// While certificates keep up, a gateway stays in step with the others, whatever the error of its measured rate. The
@@ -101,7 +101,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		latestSealTime: deadline.Add(sealer.getGracePeriod() - batchTime),
 		isDispersing:   last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0,
 		isDue:          sealer.isDue() && !sealer.members.isCollectingCheckIns(hospital),
-		isLastOwnSlot:  !sealer.isGuest(hospital) && sealer.slots.countFreeSlots(hospital) == 1,
+		isLastOwnSlot:  !sealer.isRemote(hospital) && sealer.slots.countFreeSlots(hospital) == 1,
 	}
 }
 
@@ -111,7 +111,7 @@ func (sealer *sealer) estimateReceiptDelay(hospital identity.HospitalIndex) time
 	rule := sealer.getSealingRule(hospital)
 	sealDelay := max(0, deadline.Sub(sealer.Host.Now()))
 	// Another batch may take a slot during this upload, and the last own slot waits for the deadline.
-	if sealer.isGuest(hospital) || sealer.slots.countFreeSlots(hospital) > 2 {
+	if sealer.isRemote(hospital) || sealer.slots.countFreeSlots(hospital) > 2 {
 		sealDelay = min(sealDelay, rule.interval)
 	}
 	// The batch may follow another one on the link.

@@ -148,7 +148,7 @@ func TestSealingRule(t *testing.T) {
 			maxWait:       150 * millisecond,
 		},
 		"last slot": {
-			adjust:        func(settings *membership.Settings) { settings.OwnBatchBudget = 2 },
+			adjust:        func(settings *membership.Settings) { settings.OwnBatchLimit = 2 },
 			times:         append(listTimes(37, 0, 0), second, 44*second),
 			expectedSizes: []int{37, 2},
 			maxWait:       44100 * millisecond,
@@ -194,9 +194,9 @@ func TestRebuiltBatchDoesNotWaitForTheMemberThatFailed(t *testing.T) {
 	}
 }
 
-func TestLastGuestSlotDoesNotWaitForTheDeadline(t *testing.T) {
+func TestLastRemoteSlotDoesNotWaitForTheDeadline(t *testing.T) {
 	cluster := startSubmitPhase(t, 2, useLongPhase, func(settings *membership.Settings) {
-		settings.GuestBatchBudget = 1
+		settings.RemoteBatchLimit = 1
 	})
 	cluster.Workstations[0].StartUpload(cluster.Validators[1])
 	cluster.RequireSuccess(cluster.Workstations[0])
@@ -211,7 +211,7 @@ func TestStatedReceiptTimeCoversTheWaitForTheLastSlot(t *testing.T) {
 	if actual := getStatedTime(); actual < 30*time.Second || actual > 45*time.Second {
 		t.Errorf("with all slots free the stated time is %v, expected 30s to 45s", actual)
 	}
-	runArrivals(cluster, listTimes(cluster.Genesis.Membership.Settings.OwnBatchBudget-2, 0, 0))
+	runArrivals(cluster, listTimes(cluster.Genesis.Membership.Settings.OwnBatchLimit-2, 0, 0))
 	if actual := getStatedTime(); actual < 70*time.Second {
 		t.Errorf("with 2 slots free the stated time is %v, expected the rest of the phase and 30s", actual)
 	}
@@ -247,7 +247,7 @@ func TestSealingFollowsTheOwnUplinkAndTheDownlinksOfAQuorum(t *testing.T) {
 
 func TestLastSlotIsUsedInTimeForASlowLink(t *testing.T) {
 	const batchTime, gracePeriod = 20 * time.Second, 10 * time.Second
-	cluster := startHospital(t, func(settings *membership.Settings) { settings.OwnBatchBudget = 2 })
+	cluster := startHospital(t, func(settings *membership.Settings) { settings.OwnBatchLimit = 2 })
 	cluster.Upload(cluster.Workstations[3:hospitalSize]...)
 	gateway, punctual, late := cluster.Validators[0], cluster.Workstations[0], cluster.Workstations[1]
 	gateway.LinkRates.Send = computeRate(batchTime)
@@ -271,7 +271,7 @@ func TestLastSlotIsUsedInTimeForASlowLink(t *testing.T) {
 }
 
 func TestGatewayThatLosesItsDiskInMidChainKeepsItsLastSlot(t *testing.T) {
-	cluster := startHospital(t, func(settings *membership.Settings) { settings.OwnBatchBudget = 2 })
+	cluster := startHospital(t, func(settings *membership.Settings) { settings.OwnBatchLimit = 2 })
 	gateway := cluster.Validators[0]
 	cluster.Upload(cluster.Workstations[:hospitalSize-2]...)
 	gateway.Stop()

@@ -7,8 +7,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// slotBudget counts the deliveries that the validators still acknowledge.
-type slotBudget struct {
+// slotCounter counts the deliveries that the validators still acknowledge.
+type slotCounter struct {
 	*environment
 	members *memberList
 	bundles *bundleList
@@ -16,55 +16,55 @@ type slotBudget struct {
 	deliveries map[wire.Digest]custody.Account
 	// earlierSlotCounts holds, from the first delivery of an account on, the slots that were used before a restart.
 	earlierSlotCounts map[custody.Account]int
-	// isExhausted marks the budgets that the validators say are spent.
+	// isExhausted marks the accounts that the validators say are spent.
 	isExhausted map[custody.Account]bool
 }
 
-func (budget *slotBudget) chargeDelivery(hospital identity.HospitalIndex, subject wire.Digest) {
-	account := budget.getAccount(hospital)
-	budget.earlierSlotCounts[account] = budget.countEarlierSlots(account)
-	budget.deliveries[subject] = account
+func (slots *slotCounter) chargeDelivery(hospital identity.HospitalIndex, subject wire.Digest) {
+	account := slots.getAccount(hospital)
+	slots.earlierSlotCounts[account] = slots.countEarlierSlots(account)
+	slots.deliveries[subject] = account
 }
 
 // countFreeSlots returns how many more bundles of hospital the validators would acknowledge.
-func (budget *slotBudget) countFreeSlots(hospital identity.HospitalIndex) int {
-	account := budget.getAccount(hospital)
-	if budget.isExhausted[account] {
+func (slots *slotCounter) countFreeSlots(hospital identity.HospitalIndex) int {
+	account := slots.getAccount(hospital)
+	if slots.isExhausted[account] {
 		return 0
 	}
-	usage := custody.Usage{Budget: account.GetBudget(budget.Round)}
-	for subject, charged := range budget.deliveries {
+	usage := custody.Usage{Limit: account.GetSlotLimit(slots.Round)}
+	for subject, charged := range slots.deliveries {
 		if charged == account {
-			usage.Add(budget.Progress.GetVerdict(subject) == round.VerdictRejected)
+			usage.Add(slots.Progress.GetVerdict(subject) == round.VerdictRejected)
 		}
 	}
-	for _, sealed := range budget.bundles.live {
-		if !sealed.isDelivered() && budget.getAccount(sealed.hospital) == account {
+	for _, sealed := range slots.bundles.live {
+		if !sealed.isDelivered() && slots.getAccount(sealed.hospital) == account {
 			usage.Add(false)
 		}
 	}
-	return usage.CountFreeSlots() - budget.countEarlierSlots(account)
+	return usage.CountFreeSlots() - slots.countEarlierSlots(account)
 }
 
 // countEarlierSlots returns the slots of account that earlier processes have used. The validators know that, but their
 // count includes the deliveries of this process once it has made any.
-func (budget *slotBudget) countEarlierSlots(account custody.Account) int {
-	if count, isFixed := budget.earlierSlotCounts[account]; isFixed {
+func (slots *slotCounter) countEarlierSlots(account custody.Account) int {
+	if count, isFixed := slots.earlierSlotCounts[account]; isFixed {
 		return count
 	}
-	return budget.Peers.CountUsedSlots(budget.Round.Committee, budget.Round.Domain.Round, budget.Phase,
-		account.IsGuest)
+	return slots.Peers.CountUsedSlots(slots.Round.Committee, slots.Round.Domain.Round, slots.Phase,
+		account.IsRemote)
 }
 
-// hasSlotFor reports whether a slot is free for hospital after each other waiting guest hospital has taken one.
-func (budget *slotBudget) hasSlotFor(hospital identity.HospitalIndex) bool {
-	count := budget.countFreeSlots(hospital)
-	if !budget.isGuest(hospital) {
+// hasSlotFor reports whether a slot is free for hospital after each other waiting remote hospital has taken one.
+func (slots *slotCounter) hasSlotFor(hospital identity.HospitalIndex) bool {
+	count := slots.countFreeSlots(hospital)
+	if !slots.isRemote(hospital) {
 		// A refusal would send the update across the link that the last batch still needs.
-		return count > 0 || budget.bundles.hasBundleInProgress(hospital)
+		return count > 0 || slots.bundles.hasBundleInProgress(hospital)
 	}
-	for _, other := range budget.members.listWaitingHospitals() {
-		if budget.isGuest(other) && other != hospital {
+	for _, other := range slots.members.listWaitingHospitals() {
+		if slots.isRemote(other) && other != hospital {
 			count--
 		}
 	}

@@ -49,11 +49,11 @@ func (member *Member) isArriving(now time.Time) bool {
 	return member.state == memberVerifying || member.state == memberQueued || member.isTransferring(now)
 }
 
-// findGuestUploadRefusal returns why the gateway cannot take an update of the guest hospital now, or nil.
-func (gateway *Gateway) findGuestUploadRefusal(hospital identity.HospitalIndex) *protocol.Response {
+// findRemoteUploadRefusal returns why the gateway cannot take an update of the remote hospital now, or nil.
+func (gateway *Gateway) findRemoteUploadRefusal(hospital identity.HospitalIndex) *protocol.Response {
 	if !gateway.hasChainFor(hospital) {
-		return refuseAsUnavailable("the gateway serves %d other guest hospitals in this round",
-			round.MaxGuestChainCount)
+		return refuseAsUnavailable("the gateway serves %d other remote hospitals in this round",
+			round.MaxRemoteChainCount)
 	}
 	unfinishedCount := 0
 	for _, member := range gateway.members.admitted {
@@ -61,12 +61,12 @@ func (gateway *Gateway) findGuestUploadRefusal(hospital identity.HospitalIndex) 
 			unfinishedCount++
 		}
 	}
-	// The downlink also carries shards, and the other guest hospital. A gateway on a slow link thus takes only the
+	// The downlink also carries shards, and the other remote hospital. A gateway on a slow link thus takes only the
 	// uploads that it can finish, and the others go to the next one at once.
 	updateBytes := field.ElementSize * gateway.Round.Layout.ParameterCount
 	queueTime := gateway.Host.GetLinkRates().Receive.ComputeTime(unfinishedCount * updateBytes)
 	_, deadline := gateway.Timer.GetWindow()
-	if round.MaxGuestChainCount*queueTime > max(0, deadline.Sub(gateway.Host.Now())) {
+	if round.MaxRemoteChainCount*queueTime > max(0, deadline.Sub(gateway.Host.Now())) {
 		return refuseAsUnavailable("the hospital's earlier uploads need %v of the gateway's link", queueTime)
 	}
 	return nil
@@ -77,16 +77,16 @@ func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
 	activeCounts := map[identity.HospitalIndex]int{}
 	for _, member := range slices.Clone(gateway.members.admitted) {
-		isGuest := gateway.isGuest(member.hospital)
+		isRemote := gateway.isRemote(member.hospital)
 		limit := maxOwnUploadCount
-		if isGuest {
-			limit = maxGuestUploadCount
+		if isRemote {
+			limit = maxRemoteUploadCount
 		}
 		if member.state == memberQueued && activeCounts[member.hospital] < limit {
 			gateway.startUpload(member)
 		}
-		if isGuest && member.isTransferring(now) ||
-			!isGuest && member.state == memberUploading && member.upload.isLimitedByGateway(now) {
+		if isRemote && member.isTransferring(now) ||
+			!isRemote && member.state == memberUploading && member.upload.isLimitedByGateway(now) {
 			activeCounts[member.hospital]++
 		}
 	}

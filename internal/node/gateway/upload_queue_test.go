@@ -16,8 +16,8 @@ func useLongPhase(settings *membership.Settings) {
 	settings.SubmitTimeout = membership.Duration(10 * time.Minute)
 }
 
-func TestGatewayTakesOnlyTheGuestUploadsThatItsLinkCanFinish(t *testing.T) {
-	// An update takes 1 s, and a guest hospital gets half of the 8 s that remain.
+func TestGatewayTakesOnlyTheRemoteUploadsThatItsLinkCanFinish(t *testing.T) {
+	// An update takes 1 s, and a remote hospital gets half of the 8 s that remain.
 	const workstationCount, expectedRefusalCount = 6, 2
 	cluster := startSubmitPhase(t, workstationCount)
 	gateway := cluster.Validators[2]
@@ -32,29 +32,29 @@ func TestGatewayTakesOnlyTheGuestUploadsThatItsLinkCanFinish(t *testing.T) {
 			}
 		})
 	}
-	// The own hospital is never refused, and a third guest hospital holds no memory.
+	// The own hospital is never refused, and a third remote hospital holds no memory.
 	expected := []int{expectedRefusalCount, expectedRefusalCount, 0, workstationCount}
 	if !slices.Equal(refusalCounts, expected) {
 		t.Errorf("the hospitals have %v refusals, expected %v", refusalCounts, expected)
 	}
 }
 
-func TestSplitGuestHospitalDoesNotWaitForThePhase(t *testing.T) {
+func TestSplitRemoteHospitalDoesNotWaitForThePhase(t *testing.T) {
 	const workstationCount, uploadInterval = 16, 100 * time.Millisecond
 	for requestInterval, limit := range map[time.Duration]time.Duration{
 		0: 2 * time.Second, uploadInterval: 6 * time.Second,
 	} {
 		cluster := startSubmitPhase(t, workstationCount, useLongPhase)
 		startedAt, commitmentCount := cluster.GetTime(), 0
-		// Half of the guests ask each gateway, and its link lets one finish after another.
-		for index, guest := range cluster.Workstations[:workstationCount] {
-			session := cluster.Validators[1+index%2].Node.OpenSession(guest.Key.GetPublicKey())
+		// Half of the remote workstations ask each gateway, and its link lets one finish after another.
+		for index, remote := range cluster.Workstations[:workstationCount] {
+			session := cluster.Validators[1+index%2].Node.OpenSession(remote.Key.GetPublicKey())
 			cluster.RunAfter(time.Duration(index/2)*requestInterval, func() {
 				session.HandleRequest(&protocol.Request{Operation: protocol.BeginUpload, Round: 1},
 					func(*protocol.Response) {})
 			})
 			cluster.RunAfter(time.Duration(1+index/2)*uploadInterval+uploadInterval/2, func() {
-				_, err := session.GetUpload().ReadFrom(bytes.NewReader(field.AsBytes(guest.Update.GetVector())))
+				_, err := session.GetUpload().ReadFrom(bytes.NewReader(field.AsBytes(remote.Update.GetVector())))
 				cluster.RequireNoError(err)
 				session.HandleRequest(&protocol.Request{Operation: protocol.FinishUpload, Round: 1},
 					func(response *protocol.Response) {

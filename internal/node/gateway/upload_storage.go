@@ -50,9 +50,9 @@ func (storage *uploadStorage) assignStorage(member *Member) {
 	if storage.Spool == nil {
 		return
 	}
-	// A guest leaves room for the own hospital's updates, in memory and on the disk.
+	// A remote workstation leaves room for the own hospital's updates, in memory and on the disk.
 	var reservedCount int64
-	if storage.isGuest(member.hospital) {
+	if storage.isRemote(member.hospital) {
 		reservedCount = int64(storage.Progress.CountMissing(storage.Hospital))
 	}
 	updateBytes := int64(field.ElementSize * storage.Round.Layout.ParameterCount)
@@ -74,7 +74,7 @@ func (storage *uploadStorage) assignStorage(member *Member) {
 // round's aggregate, model and optimizer state.
 func (storage *uploadStorage) computeBlobBytes() int64 {
 	layout := storage.Round.Layout
-	chainCount := layout.ShardCount * (1 + round.MaxGuestChainCount)
+	chainCount := layout.ShardCount * (1 + round.MaxRemoteChainCount)
 	return field.ElementSize * int64(chainCount*layout.GetShardLength()+3*layout.ParameterCount)
 }
 

@@ -85,9 +85,9 @@ func TestUpdatesBeyondTheMemoryAreSummedOnArrivalAndDeletedWhenFinalized(t *test
 
 func TestSpooledUploadAllocatesNoVector(t *testing.T) {
 	cluster, spool, _ := startSpooling(t)
-	guest := cluster.Workstations[spooledHospitalSize]
-	upload := openUploadSession(cluster, guest).GetUpload()
-	source := bytes.NewReader(field.AsBytes(guest.Update.GetVector()))
+	remote := cluster.Workstations[spooledHospitalSize]
+	upload := openUploadSession(cluster, remote).GetUpload()
+	source := bytes.NewReader(field.AsBytes(remote.Update.GetVector()))
 	spool.OpenFiles[0].Content = make([]byte, 0, spooledUpdateBytes)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -162,7 +162,7 @@ func TestRepeatedUploadsOfAWorkstationHoldTwoFilesAndCountOnce(t *testing.T) {
 	cluster.RequirePublished(cluster.Workstations...)
 }
 
-func TestGuestsLeaveMemoryAndDiskForTheOwnHospital(t *testing.T) {
+func TestRemoteClientsLeaveMemoryAndDiskForTheOwnHospital(t *testing.T) {
 	cluster, spool, own := startSpooling(t)
 	openUploadSession(cluster, cluster.Workstations[len(own)])
 	requireOpenFileCount(t, spool, 1)
@@ -170,7 +170,8 @@ func TestGuestsLeaveMemoryAndDiskForTheOwnHospital(t *testing.T) {
 	requireOpenFileCount(t, spool, 2)
 	const expected = (spooledHospitalSize - residentUpdateCount) * spooledUpdateBytes
 	if actual := spool.OpenFiles[0].MinFreeBytes - spool.OpenFiles[1].MinFreeBytes; actual != expected {
-		t.Errorf("a guest leaves %d more bytes free than an own workstation, expected %d", actual, expected)
+		t.Errorf("a remote workstation leaves %d more bytes free than an own workstation, expected %d",
+			actual, expected)
 	}
 }
 

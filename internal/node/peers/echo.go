@@ -14,8 +14,8 @@ type Echo struct {
 	_ struct{} `cbor:",toarray"`
 	// IsHeard states that the sender has received a heartbeat of the recipient within ContactTimeout.
 	IsHeard bool
-	// OwnSlotCount and GuestSlotCount are what the recipient's gateway has used of its budgets in Status.Phase.
-	OwnSlotCount, GuestSlotCount int
+	// OwnSlotCount and RemoteSlotCount are what the recipient's gateway has used of its limits in Status.Phase.
+	OwnSlotCount, RemoteSlotCount int
 }
 
 // IsReachable reports whether peer is this process, or whether messages have recently passed in both directions.
@@ -55,14 +55,14 @@ func (table *Table) GetQuorumReceiveRate(committee *identity.Committee) host.Rat
 
 // CountUsedSlots returns the largest count of this gateway's used slots that f+1 validators state for phase of round.
 func (table *Table) CountUsedSlots(
-	committee *identity.Committee, round uint64, phase protocol.Phase, isGuest bool,
+	committee *identity.Committee, round uint64, phase protocol.Phase, isRemote bool,
 ) int {
 	counts := make([]int, len(committee.Keys))
 	for index, key := range committee.Keys {
 		switch status := table.records[key].status; {
 		case status.Round != round || status.Phase != phase:
-		case isGuest:
-			counts[index] = status.Echo.GuestSlotCount
+		case isRemote:
+			counts[index] = status.Echo.RemoteSlotCount
 		default:
 			counts[index] = status.Echo.OwnSlotCount
 		}

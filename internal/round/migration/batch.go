@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	maxGuestChainCount = 2
-	firstStandbyIndex  = 256
+	maxRemoteChainCount = 2
+	firstStandbyIndex   = 256
 )
 
 type chainKey struct{ gateway, hospital uint16 }
 
-func (key chainKey) isGuest() bool { return key.gateway%firstStandbyIndex != key.hospital }
+func (key chainKey) isRemote() bool { return key.gateway%firstStandbyIndex != key.hospital }
 
 // contributionEntry has the name of the update digest of one version. That digest may be zero.
 type contributionEntry struct {
@@ -40,7 +40,7 @@ func (round *Round) decideBatch(manifest *batchManifest) {
 		round.creditMembers(manifest)
 	case commitment.Parent != round.heads[key]:
 		round.earlyBatches[commitment.Parent] = append(round.earlyBatches[commitment.Parent], manifest)
-	case !key.isGuest() || round.countOtherGuestChains(key) < maxGuestChainCount:
+	case !key.isRemote() || round.countOtherRemoteChains(key) < maxRemoteChainCount:
 		digest := round.start.Domain.Hash("manifest", manifest)
 		round.heads[key] = digest
 		round.creditMembers(manifest)
@@ -50,9 +50,9 @@ func (round *Round) decideBatch(manifest *batchManifest) {
 	}
 }
 
-func (round *Round) countOtherGuestChains(key chainKey) (count int) {
+func (round *Round) countOtherRemoteChains(key chainKey) (count int) {
 	for other := range round.heads {
-		if other != key && other.gateway == key.gateway && other.isGuest() {
+		if other != key && other.gateway == key.gateway && other.isRemote() {
 			count++
 		}
 	}

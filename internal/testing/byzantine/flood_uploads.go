@@ -17,17 +17,18 @@ import (
 
 const uploadRetryDelay = 500 * time.Millisecond
 
-// startUploadFlood makes each workstation of the hospital upload to victim as a guest, in each round in which it is on
-// the roster. Those with an even ID withhold the last byte. The others never countersign, and upload again.
+// startUploadFlood makes each workstation of the hospital upload to victim as a remote workstation, in each round in
+// which it is on the roster. Those with an even ID withhold the last byte. The others never countersign, and upload
+// again.
 func (adversary *Adversary) startUploadFlood(ctx context.Context, victim membership.Hospital, group *sync.WaitGroup) {
 	for id, key := range adversary.workstationKeys {
 		group.Go(func() {
-			repeatUntilCanceled(ctx, uploadRetryDelay, func() { adversary.uploadAsGuest(ctx, key, victim, id%2 == 0) })
+			repeatUntilCanceled(ctx, uploadRetryDelay, func() { adversary.uploadToVictim(ctx, key, victim, id%2 == 0) })
 		})
 	}
 }
 
-func (adversary *Adversary) uploadAsGuest(
+func (adversary *Adversary) uploadToVictim(
 	ctx context.Context, key *identity.PrivateKey, victim membership.Hospital, withholdsLastByte bool,
 ) {
 	client, err := transport.Dialer{Key: key}.Dial(ctx, victim.Address, victim.Key)

@@ -21,7 +21,7 @@ func (faulty *faultyHost) deliverWithGarbage(peer int, message wire.Message) {
 	commitment := &delivery.Manifest.Commitment
 	isForgeable := commitment.Hospital == faulty.self.GetHospital() && faulty.findParentSum(delivery) != nil
 	if !isForgeable || !faulty.takeOpportunity(scenario.CommitGarbage) {
-		faulty.sendTo(peer, message) // The adversary lacks the keys of a guest, or the sum of the parent.
+		faulty.sendTo(peer, message) // The adversary lacks the keys of a remote workstation, or the sum of the parent.
 		return
 	}
 	batch, recipients := faulty.getBatch(delivery.Round, &delivery.Manifest), []int{peer}

@@ -17,7 +17,7 @@ var creditBugs = []bug{{
 	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",
 	original:    "certifier.certificateCount >= maxCertificateCount",
 	replacement: "false",
-	detectors:   []string{"node/gateway.TestLargeBatchBudgetCannotSpendTheLedgerQuota"},
+	detectors:   []string{"node/gateway.TestLargeBatchLimitCannotSpendTheLedgerQuota"},
 }, {
 	name: "no duplicate check", file: "round/batch.go",
 	original: "return isCredited\n", replacement: "return isCredited && false\n",

@@ -3,7 +3,7 @@ package mutation
 // deadlineBugs can end a phase too early or hold it open, which costs credit.
 var deadlineBugs = []bug{{
 	name: "chain count has no limit", file: "round/chain.go",
-	original: "return count >= MaxGuestChainCount", replacement: "return false",
+	original: "return count >= MaxRemoteChainCount", replacement: "return false",
 	detectors: []string{"round.TestLedgerAcceptsOnlyAChildOfTheHead"},
 }, {
 	name: "notice does not wait for known certificates", file: "node/deadline/notice.go",
@@ -20,7 +20,7 @@ var deadlineBugs = []bug{{
 }, {
 	name: "check-ins after the deadline are sealed singly", file: "node/gateway/sealing.go",
 	original: " && !sealer.members.isCollectingCheckIns(hospital)", replacement: "",
-	detectors: []string{"node/gateway.TestCheckInsAroundTheDeadlineDoNotExhaustTheBudget"},
+	detectors: []string{"node/gateway.TestCheckInsAroundTheDeadlineDoNotExhaustTheSlots"},
 }, {
 	name: "disconnection drops a check-in", file: "node/gateway/member.go",
 	original: "if member.checkIn != nil {", replacement: "if false {",

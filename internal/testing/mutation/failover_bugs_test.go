@@ -15,7 +15,7 @@ var failoverBugs = []bug{{
 	detectors: []string{"testing/simulation.TestWorkstationsEarnWhileEitherOwnGatewayWorks"},
 }, {
 	name: "restarted gateway forgets its used slots", file: "node/gateway/slots.go",
-	original: " - budget.countEarlierSlots(account)", replacement: "",
+	original: " - slots.countEarlierSlots(account)", replacement: "",
 	detectors: []string{"node/gateway.TestGatewayThatLosesItsDiskInMidChainKeepsItsLastSlot"},
 }, {
 	name: "stated time is not capped", file: "../workstation/update.go",

@@ -19,9 +19,9 @@ var modelBugs = []bug{{
 	original: "levels[len(levels)-threshold]", replacement: "levels[len(levels)-1]",
 	detectors: []string{"round.TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange"},
 }, {
-	name: "guests report norms", file: "node/norm_reports.go",
+	name: "remote workstations report norms", file: "node/norm_reports.go",
 	original: "state.Directory.GetEligibleHospital(workstation) == int(self)", replacement: "true",
-	detectors: []string{"node.TestGuestsDoNotMoveTheNormLimit"},
+	detectors: []string{"node.TestRemoteClientsDoNotMoveTheNormLimit"},
 }, {
 	name: "study: negative votes count", file: "model/tally.go",
 	original:    "count < 0 || ",

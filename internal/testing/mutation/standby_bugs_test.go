@@ -32,10 +32,10 @@ var standbyBugs = []bug{{
 	replacement: "case !instance.isHeld(entry): queue.addEntry(entry)",
 	detectors:   []string{"ledger.TestEvictedPayloadOfALaterRoundLeavesTheValidationQueues"},
 }, {
-	name: "standby: a standby has guests", file: "node/custody/budget.go",
-	original:    "context.Committee.IsLightGateway(account.Gateway) && account.IsGuest",
+	name: "standby: a standby has remote workstations", file: "node/custody/slots.go",
+	original:    "context.Committee.IsLightGateway(account.Gateway) && account.IsRemote",
 	replacement: "false",
-	detectors:   []string{"node.TestValidatorsStoreNothingForAGuestOfAStandby"},
+	detectors:   []string{"node.TestValidatorsStoreNothingForARemoteClientOfAStandby"},
 }, {
 	name: "standby: notices ignore a busy standby", file: "round/gateways.go",
 	original:    "ListLightGateways(context.Membership.Hospitals)",

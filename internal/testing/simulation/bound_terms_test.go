@@ -21,8 +21,9 @@ const (
 	modelBytes         = 20_000_000
 	shardBytes         = modelBytes / threshold
 	fastLink, slowLink = 125_000_000, 12_500_000
-	// maxHeadCount allows each validator outside the connected quorum its own chain, those of guests, and a standby's.
-	maxHeadCount = (validatorCount - quorum) * (2 + round.MaxGuestChainCount)
+	// maxHeadCount allows each validator outside the connected quorum its own chain, those of remote hospitals, and a
+	// standby's.
+	maxHeadCount = (validatorCount - quorum) * (2 + round.MaxRemoteChainCount)
 )
 
 // boundTerms holds the terms G, L, Q, R, X and U of docs/guarantees.md.

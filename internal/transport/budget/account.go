@@ -17,9 +17,9 @@ const (
 	// keyMemoryBytes bounds the responses of one key. One response counts as at most half, so that a dead connection
 	// does not block its replacement.
 	keyMemoryBytes = 256 << 10
-	// The bulk responses of another hospital have guestMemoryBytes, and all other accounts have ownMemoryBytes.
-	guestMemoryBytes = 8 << 20
-	ownMemoryBytes   = 64 << 20
+	// The bulk responses of another hospital have remoteMemoryBytes, and all other accounts have ownMemoryBytes.
+	remoteMemoryBytes = 8 << 20
+	ownMemoryBytes    = 64 << 20
 	// memberMemoryBytes bounds the bulk responses of all members together.
 	memberMemoryBytes = 256 << 20
 	// A key's allowance for a round holds its handshakes and requests, and two rosters.
@@ -75,8 +75,8 @@ type Account struct {
 	memberMemory atomic.Pointer[semaphore.Weighted]
 }
 
-// IsGuest reports whether the account is that of another hospital.
-func (account *Account) IsGuest() bool { return account.memoryBytes == guestMemoryBytes }
+// IsRemote reports whether the account is that of another hospital.
+func (account *Account) IsRemote() bool { return account.memoryBytes == remoteMemoryBytes }
 
 // SetPolicy applies policy, and reports whether it starts a round. The caller then calls RenewAllowance for each key.
 func (accounts *Accounts) SetPolicy(policy Policy) (isNewRound bool) {
@@ -103,7 +103,7 @@ func (accounts *Accounts) computeShare(hospital string) (share Share, memoryByte
 		}
 		share = share.DivideAmongMembers(len(policy.MemberQuotas), accounts.memberPool)
 	}
-	return share, guestMemoryBytes
+	return share, remoteMemoryBytes
 }
 
 func (accounts *Accounts) getMemberMemory(hospital string) *semaphore.Weighted {

@@ -72,7 +72,7 @@ func TestMemoryOfOneHospitalIsBoundedAndNotShared(t *testing.T) {
 			releases = append(releases, release)
 			return err == nil
 		}
-		if !canReserve(identity.PublicKey{'a', 1}, 10*guestMemoryBytes, true) {
+		if !canReserve(identity.PublicKey{'a', 1}, 10*remoteMemoryBytes, true) {
 			t.Fatal("a response that is larger than the budget is never served")
 		}
 		if canReserve(identity.PublicKey{'a', 2}, 1, true) {

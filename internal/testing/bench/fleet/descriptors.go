@@ -15,36 +15,36 @@ import (
 const (
 	// reservedDescriptorCount is for files, child processes and the monitor.
 	reservedDescriptorCount = 1000
-	// A guest connection without a call for minIdleTime may be closed to make room. Waiters look every sweepInterval.
+	// A remote connection without a call for minIdleTime may be closed to make room. Waiters look every sweepInterval.
 	minIdleTime   = time.Second
 	sweepInterval = 250 * time.Millisecond
 )
 
-// guestLimiter keeps the connections to other hospitals' validators within the descriptor limit. One workstation
+// remoteLimiter keeps the connections to other hospitals' validators within the descriptor limit. One workstation
 // that fails over probes up to n-q+1 validators and keeps those connections for a while, which is harmless on its
 // own machine but not for thousands in one process. At the limit, idle ones are closed as a NAT gateway would.
-type guestLimiter struct {
+type remoteLimiter struct {
 	slots  chan struct{}
 	logger *slog.Logger
 
 	mutex   sync.Mutex
-	streams map[*guestStream]bool
+	streams map[*remoteStream]bool
 	sweptAt time.Time
 }
 
-// computeGuestLimit leaves two descriptors for each workstation's connections to its own validator.
-func computeGuestLimit(workstationCount int) (int, error) {
+// computeRemoteLimit leaves two descriptors for each workstation's connections to its own validator.
+func computeRemoteLimit(workstationCount int) (int, error) {
 	var limit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	return max(workstationCount/2+1, int(min(limit.Cur, 1<<20))-reservedDescriptorCount-2*workstationCount), err
 }
 
-func newGuestLimiter(limit int, logger *slog.Logger) *guestLimiter {
-	return &guestLimiter{slots: make(chan struct{}, limit), logger: logger, streams: map[*guestStream]bool{}}
+func newRemoteLimiter(limit int, logger *slog.Logger) *remoteLimiter {
+	return &remoteLimiter{slots: make(chan struct{}, limit), logger: logger, streams: map[*remoteStream]bool{}}
 }
 
 // wrap limits the connections that inner makes to any address but ownAddress.
-func (limiter *guestLimiter) wrap(inner http.RoundTripper, ownAddresses ...string) http.RoundTripper {
+func (limiter *remoteLimiter) wrap(inner http.RoundTripper, ownAddresses ...string) http.RoundTripper {
 	return roundTripperFunc(func(request *http.Request) (*http.Response, error) {
 		if slices.Contains(ownAddresses, request.URL.Host) {
 			return inner.RoundTrip(request)
@@ -60,7 +60,7 @@ func (limiter *guestLimiter) wrap(inner http.RoundTripper, ownAddresses ...strin
 	})
 }
 
-func (limiter *guestLimiter) acquireSlot(ctx context.Context) error {
+func (limiter *remoteLimiter) acquireSlot(ctx context.Context) error {
 	for {
 		select {
 		case limiter.slots <- struct{}{}:
@@ -73,8 +73,8 @@ func (limiter *guestLimiter) acquireSlot(ctx context.Context) error {
 	}
 }
 
-func (limiter *guestLimiter) addStream(inner io.ReadWriteCloser) io.ReadWriteCloser {
-	stream := &guestStream{ReadWriteCloser: inner, limiter: limiter}
+func (limiter *remoteLimiter) addStream(inner io.ReadWriteCloser) io.ReadWriteCloser {
+	stream := &remoteStream{ReadWriteCloser: inner, limiter: limiter}
 	stream.usedAt.Store(time.Now().UnixNano())
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
@@ -82,8 +82,8 @@ func (limiter *guestLimiter) addStream(inner io.ReadWriteCloser) io.ReadWriteClo
 	return stream
 }
 
-func (limiter *guestLimiter) closeIdleStreams() {
-	var idle []*guestStream
+func (limiter *remoteLimiter) closeIdleStreams() {
+	var idle []*remoteStream
 	limiter.mutex.Lock()
 	if now := time.Now(); now.Sub(limiter.sweptAt) >= sweepInterval {
 		limiter.sweptAt = now
@@ -95,7 +95,7 @@ func (limiter *guestLimiter) closeIdleStreams() {
 	}
 	limiter.mutex.Unlock()
 	if len(idle) > 0 {
-		limiter.logger.Warn("the runner is at its descriptor limit and closes idle guest connections",
+		limiter.logger.Warn("the runner is at its descriptor limit and closes idle remote connections",
 			"count", len(idle))
 	}
 	for _, stream := range idle {
@@ -103,15 +103,15 @@ func (limiter *guestLimiter) closeIdleStreams() {
 	}
 }
 
-// guestStream tells a call in progress by its Read, which a client keeps pending from the request to the response.
-type guestStream struct {
+// remoteStream tells a call in progress by its Read, which a client keeps pending from the request to the response.
+type remoteStream struct {
 	io.ReadWriteCloser
-	limiter   *guestLimiter
+	limiter   *remoteLimiter
 	isReading atomic.Bool
 	usedAt    atomic.Int64
 }
 
-func (stream *guestStream) Read(buffer []byte) (int, error) {
+func (stream *remoteStream) Read(buffer []byte) (int, error) {
 	stream.isReading.Store(true)
 	count, err := stream.ReadWriteCloser.Read(buffer)
 	stream.usedAt.Store(time.Now().UnixNano())
@@ -119,7 +119,7 @@ func (stream *guestStream) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (stream *guestStream) Close() error {
+func (stream *remoteStream) Close() error {
 	err, limiter := stream.ReadWriteCloser.Close(), stream.limiter
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()

@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 )
 
-func TestGuestLimitClosesOnlyIdleConnections(t *testing.T) {
+func TestRemoteLimitClosesOnlyIdleConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var peers []net.Conn
-		limited := newGuestLimiter(2,
+		limited := newRemoteLimiter(2,
 			slog.New(slog.DiscardHandler)).wrap(roundTripperFunc(func(*http.Request) (*http.Response, error) {
 			stream, peer := net.Pipe()
 			peers = append(peers, peer)
@@ -28,9 +28,9 @@ func TestGuestLimitClosesOnlyIdleConnections(t *testing.T) {
 			t.Cleanup(func() { _ = response.Body.Close() })
 			return response.Body
 		}
-		busy, _, own := connect("guest:1"), connect("guest:2"), connect("own:1")
+		busy, _, own := connect("remote:1"), connect("remote:2"), connect("own:1")
 		go func() { _, _ = io.Copy(io.Discard, busy) }()
-		connect("guest:3")
+		connect("remote:3")
 		go func() { _, _ = io.Copy(io.Discard, own) }()
 		for index, expected := range []error{nil, io.ErrClosedPipe, nil} {
 			if _, err := peers[index].Write([]byte{0}); !errors.Is(err, expected) {

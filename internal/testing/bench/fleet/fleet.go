@@ -48,10 +48,10 @@ type Options struct {
 // Fleet runs once.
 type Fleet struct {
 	Options
-	members   []*member
-	admission *admission
-	guests    *guestLimiter
-	progress  *monitor.Monitor
+	members       []*member
+	admission     *admission
+	remoteLimiter *remoteLimiter
+	progress      *monitor.Monitor
 	// group holds the workstations' loops, and the faulty exchanges that must not delay their next round.
 	group *errgroup.Group
 	// roundContexts holds, by round, a context that ends when the next round opens.
@@ -73,11 +73,11 @@ func New(options Options) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	guestLimit, err := computeGuestLimit(len(options.Workstations))
+	remoteLimit, err := computeRemoteLimit(len(options.Workstations))
 	if err != nil {
 		return nil, err
 	}
-	fleet := &Fleet{Options: options, guests: newGuestLimiter(guestLimit, options.Logger)}
+	fleet := &Fleet{Options: options, remoteLimiter: newRemoteLimiter(remoteLimit, options.Logger)}
 	bufferLength := options.Scenario.ParameterCount
 	if options.Scenario.MayHaveTwoLayers() {
 		bufferLength *= 3

@@ -27,7 +27,7 @@ func wrapUpgradedBody(response *http.Response, wrap func(io.ReadWriteCloser) io.
 // wrapLink puts a connection under the descriptor limit and behind the hospital's partition gate.
 func (simulated *member) wrapLink(inner http.RoundTripper) http.RoundTripper {
 	fleet := simulated.fleet
-	inner = simulated.wrapFirewall(fleet.guests.wrap(inner, simulated.getOwnHospital().ListAddresses()...))
+	inner = simulated.wrapFirewall(fleet.remoteLimiter.wrap(inner, simulated.getOwnHospital().ListAddresses()...))
 	if fleet.GetGate == nil || fleet.GetGate(simulated.Hospital) == nil {
 		return inner
 	}

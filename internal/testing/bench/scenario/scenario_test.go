@@ -69,7 +69,7 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 
 func TestSettingsOverrideOnlyTheirKeys(t *testing.T) {
 	settings, err := parseValidFile(t).GetSettings()
-	if err != nil || settings.MaxBatchSize != 7 || settings.RoundPeriod != 0 || settings.OwnBatchBudget != 12 ||
+	if err != nil || settings.MaxBatchSize != 7 || settings.RoundPeriod != 0 || settings.OwnBatchLimit != 12 ||
 		time.Duration(settings.SubmitTimeout) != 2*time.Second {
 		t.Errorf("settings are %+v with error %v", settings, err)
 	}

@@ -7,42 +7,42 @@ import (
 	"tavora.example/fedledger/internal/round"
 )
 
-// Budgets of one gateway's check-in groups in a round. Those of its batches are settings.
+// Limits of one gateway's check-in groups in a round. Those of its batches are settings.
 const (
-	OwnGroupBudget   = 16
-	GuestGroupBudget = 16
+	OwnGroupLimit    = 16
+	RemoteGroupLimit = 16
 )
 
 // maxReturnsPerSlot bounds the disk and memory that a gateway can fill with batches that it has the ledger reject.
 const maxReturnsPerSlot = 4
 
-// Account identifies one budget: the own or the guest deliveries of one gateway in one phase.
+// Account identifies one limit: the own or the remote deliveries of one gateway in one phase.
 type Account struct {
-	Phase   protocol.Phase
-	Gateway identity.GatewayIndex
-	IsGuest bool
+	Phase    protocol.Phase
+	Gateway  identity.GatewayIndex
+	IsRemote bool
 }
 
-// GetBudget returns how many deliveries of the account a validator acknowledges.
-func (account Account) GetBudget(context *round.Context) int {
+// GetSlotLimit returns how many deliveries of the account a validator acknowledges.
+func (account Account) GetSlotLimit(context *round.Context) int {
 	settings := &context.Membership.Settings
 	switch {
-	case context.Committee.IsLightGateway(account.Gateway) && account.IsGuest:
+	case context.Committee.IsLightGateway(account.Gateway) && account.IsRemote:
 		return 0 // The close bound counts one chain for each light gateway.
-	case account.Phase == protocol.PhaseCheckIn && account.IsGuest:
-		return GuestGroupBudget
+	case account.Phase == protocol.PhaseCheckIn && account.IsRemote:
+		return RemoteGroupLimit
 	case account.Phase == protocol.PhaseCheckIn:
-		return membership.ScaleBudget(context.Membership.Hospitals, OwnGroupBudget)
-	case account.IsGuest:
-		return settings.GuestBatchBudget
+		return membership.ScaleLimit(context.Membership.Hospitals, OwnGroupLimit)
+	case account.IsRemote:
+		return settings.RemoteBatchLimit
 	default:
-		return membership.ScaleBudget(context.Membership.Hospitals, settings.OwnBatchBudget)
+		return membership.ScaleLimit(context.Membership.Hospitals, settings.OwnBatchLimit)
 	}
 }
 
-// Usage counts the deliveries of one account against its Budget.
+// Usage counts the deliveries of one account against its Limit.
 type Usage struct {
-	Budget                       int
+	Limit                        int
 	deliveryCount, rejectedCount int
 }
 
@@ -54,13 +54,13 @@ func (usage *Usage) Add(isRejected bool) {
 	}
 }
 
-// CountFreeSlots returns how much of the budget is left. A rejection returns its slot.
+// CountFreeSlots returns how much of the limit is left. A rejection returns its slot.
 func (usage *Usage) CountFreeSlots() int {
-	return usage.Budget - usage.deliveryCount + min(usage.rejectedCount, maxReturnsPerSlot*usage.Budget)
+	return usage.Limit - usage.deliveryCount + min(usage.rejectedCount, maxReturnsPerSlot*usage.Limit)
 }
 
 func (custodian *Custodian) computeUsage(account Account) Usage {
-	usage := Usage{Budget: account.GetBudget(custodian.State.Context)}
+	usage := Usage{Limit: account.GetSlotLimit(custodian.State.Context)}
 	for _, held := range custodian.holdings {
 		if held.account == account {
 			usage.Add(held.isUnacceptable)
@@ -69,7 +69,7 @@ func (custodian *Custodian) computeUsage(account Account) Usage {
 	return usage
 }
 
-// CountUsedSlots returns how much of each budget is used, as far as this validator knows.
+// CountUsedSlots returns how much of each limit is used, as far as this validator knows.
 func (custodian *Custodian) CountUsedSlots() map[Account]int {
 	counts := map[Account]int{}
 	for _, held := range custodian.holdings {
@@ -81,8 +81,8 @@ func (custodian *Custodian) CountUsedSlots() map[Account]int {
 	for _, batch := range custodian.State.Batches {
 		if !custodian.IsHeld(batch.Digest) {
 			commitment := batch.GetCommitment()
-			isGuest := commitment.Hospital != commitment.Gateway.GetHospital()
-			counts[Account{Phase: protocol.PhaseSubmit, Gateway: commitment.Gateway, IsGuest: isGuest}]++
+			isRemote := commitment.Hospital != commitment.Gateway.GetHospital()
+			counts[Account{Phase: protocol.PhaseSubmit, Gateway: commitment.Gateway, IsRemote: isRemote}]++
 		}
 	}
 	return counts

@@ -13,23 +13,25 @@ import (
 //
 // Downloads by other hospitals use the uplink, where all of them together count as one peer. ctx ends a wait for it.
 func (connection *Connection) GetBulkWriter(ctx context.Context) *FrameWriter {
-	if !connection.Budget.Account.IsGuest() {
+	if !connection.Budget.Account.IsRemote() {
 		return connection.Writer
 	}
 	limitUnsentBytes(connection.socket.Conn)
-	return NewFrameWriter(guestWriter{ctx: ctx, guests: connection.guests, destination: connection.Writer.destination})
+	return NewFrameWriter(remoteWriter{
+		ctx: ctx, remoteClients: connection.remoteClients, destination: connection.Writer.destination,
+	})
 }
 
-type guestWriter struct {
-	ctx         context.Context
-	guests      *pacing.Peer
-	destination io.Writer
+type remoteWriter struct {
+	ctx           context.Context
+	remoteClients *pacing.Peer
+	destination   io.Writer
 }
 
 // Write implements io.Writer.
-func (writer guestWriter) Write(data []byte) (totalCount int, err error) {
+func (writer remoteWriter) Write(data []byte) (totalCount int, err error) {
 	chunks := make(chan pacing.Chunk, 1)
-	outflow := writer.guests.NewOutflow(func(chunk pacing.Chunk) { chunks <- chunk })
+	outflow := writer.remoteClients.NewOutflow(func(chunk pacing.Chunk) { chunks <- chunk })
 	outflow.HandleGrant(pacing.Grant{PrefixBytes: math.MaxInt}) // A client sends no grants.
 	outflow.Begin(wire.PriorityDefault, len(data))
 	defer outflow.End()
