@@ -16,7 +16,7 @@ func (session *Session) prepareArtifactReply() (sendArtifact func(data []byte)) 
 		return func(data []byte) { reply(&protocol.Response{Body: data}) }
 	}
 	manifest := node.state.Snapshot.Membership.Manifest
-	// Unlike the whole model, this body is a copy for one client, so it counts toward that client's memory budget.
+	// Unlike the whole model, this body is a copy for one client, so it counts toward that client's memory limit.
 	session.expectBulkResponse(max(request.responseSize.Bytes, manifest.GetAveragedSize()))
 	return func(data []byte) {
 		request.isAnswering = true

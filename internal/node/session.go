@@ -14,7 +14,8 @@ import (
 
 // Session is one client's connection. It has at most one request pending.
 type Session struct {
-	// ReserveMemory, if set before the first request, delays each large response until the client's budget has room.
+	// ReserveMemory, if set before the first request, delays each large response until the client's memory limit has
+	// room.
 	ReserveMemory protocol.MemoryReserver
 
 	node *Node

@@ -18,7 +18,7 @@ import (
 	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/transfer/pacing"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -45,8 +45,8 @@ type Connection struct {
 	Key    identity.PublicKey
 	Reader *FrameReader
 	Writer *FrameWriter
-	// Budget is shared by all connections of Key.
-	Budget *budget.Client
+	// Limiter is shared by all connections of Key.
+	Limiter *ratelimit.Client
 	// IsOperator reports that Key is the validator's own.
 	IsOperator bool
 
@@ -83,9 +83,9 @@ type Acceptor struct {
 	handshakes []*handshake
 	sources    map[netip.Prefix]*handshakeSource
 	keys       map[identity.PublicKey]*keyState
-	accounts   budget.Accounts
+	accounts   ratelimit.Accounts
 	// clients holds the clientCount connections of clients, oldest first.
-	clients     map[*budget.Account][]*Connection
+	clients     map[*ratelimit.Account][]*Connection
 	clientCount int
 }
 
@@ -99,7 +99,7 @@ type AcceptorConfig struct {
 
 type keyState struct {
 	connectionLimiter *rate.Limiter
-	budget            *budget.Client
+	limiter           *ratelimit.Client
 	// connections holds the open connections by lane, oldest first.
 	connections [wire.LaneCount + 1][]*Connection
 }
@@ -110,7 +110,7 @@ func NewAcceptor(config AcceptorConfig) *Acceptor {
 		config:   config,
 		isClient: func(identity.PublicKey) bool { return false },
 		keys:     map[identity.PublicKey]*keyState{},
-		clients:  map[*budget.Account][]*Connection{},
+		clients:  map[*ratelimit.Account][]*Connection{},
 		shares:   descriptors.GetShares(),
 	}
 	acceptor.versionWarnings.Interval = time.Minute
@@ -155,18 +155,18 @@ func (acceptor *Acceptor) setPeers(peers map[identity.PublicKey]string, maxBodyB
 	}
 }
 
-// SetPolicy sizes the budgets, and renews each key's allowance if policy starts a round. Call it before SetAccess, so
+// SetPolicy sizes the limits, and renews each key's allowance if policy starts a round. Call it before SetAccess, so
 // that a new key is admitted to its own hospital's account.
-func (acceptor *Acceptor) SetPolicy(policy budget.Policy) {
+func (acceptor *Acceptor) SetPolicy(policy ratelimit.Policy) {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
 	acceptor.config.Mesh.maxShardBytes.Store(int64(policy.ShardBytes))
-	acceptor.config.Mesh.budgetPolicy = policy
+	acceptor.config.Mesh.limitPolicy = policy
 	isNewRound := acceptor.accounts.SetPolicy(policy)
 	if isNewRound {
 		acceptor.config.Mesh.refundRound(policy.ShardBytes)
 		for _, state := range acceptor.keys {
-			acceptor.accounts.RenewAllowance(state.budget)
+			acceptor.accounts.RenewAllowance(state.limiter)
 		}
 	}
 }

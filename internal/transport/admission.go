@@ -87,7 +87,7 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	if state == nil {
 		state = &keyState{
 			connectionLimiter: rate.NewLimiter(keyConnectionRate, keyConnectionBurst),
-			budget:            acceptor.accounts.NewClient(connection.Key),
+			limiter:           acceptor.accounts.NewClient(connection.Key),
 		}
 		acceptor.keys[connection.Key] = state
 	}
@@ -101,16 +101,16 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	connections := state.connections[connection.lane]
 	hasRoom := len(connections) < maxCount
 	if hasRoom && connection.lane == wire.LaneCount {
-		hasRoom = state.budget.AddConnection(len(connections))
+		hasRoom = state.limiter.AddConnection(len(connections))
 	}
 	if !hasRoom {
-		// The new connection takes over the oldest one's part of the budget.
+		// The new connection takes over the oldest one's part of the limit.
 		connections[0].Close()
 		acceptor.unlistConnectionLocked(connections[0])
 	}
 	state.connections[connection.lane] = append(state.connections[connection.lane], connection)
 	connection.owner = state
-	connection.Budget = state.budget
+	connection.Limiter = state.limiter
 	connection.IsOperator = connection.Key == acceptor.config.Mesh.config.Key.GetPublicKey()
 	if connection.lane == wire.LaneCount {
 		acceptor.addClientLocked(connection)
@@ -124,7 +124,7 @@ func (acceptor *Acceptor) removeConnection(connection *Connection) {
 	acceptor.closeConnectionLocked(connection)
 }
 
-// closeConnectionLocked closes connection and returns its part of the budget. It may be called repeatedly.
+// closeConnectionLocked closes connection and returns its part of the limit. It may be called repeatedly.
 func (acceptor *Acceptor) closeConnectionLocked(connection *Connection) {
 	connection.Close()
 	state := connection.owner
@@ -133,7 +133,7 @@ func (acceptor *Acceptor) closeConnectionLocked(connection *Connection) {
 	}
 	acceptor.unlistConnectionLocked(connection)
 	if connection.lane == wire.LaneCount {
-		state.budget.RemoveConnection(len(state.connections[connection.lane]))
+		state.limiter.RemoveConnection(len(state.connections[connection.lane]))
 	}
 }
 
@@ -141,7 +141,7 @@ func (acceptor *Acceptor) unlistConnectionLocked(connection *Connection) {
 	state := connection.owner
 	state.connections[connection.lane] = removeElement(state.connections[connection.lane], connection)
 	if connection.lane == wire.LaneCount {
-		acceptor.clients[state.budget.Account] = removeElement(acceptor.clients[state.budget.Account], connection)
+		acceptor.clients[state.limiter.Account] = removeElement(acceptor.clients[state.limiter.Account], connection)
 		acceptor.clientCount--
 	}
 }

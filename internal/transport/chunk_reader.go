@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/transfer/pacing"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -107,5 +107,5 @@ func (reader *chunkReader) beginChunk() error {
 	chunk := pacing.Chunk{Stamp: *stamp, SizeBytes: frame.BodyLength}
 	reader.inflow.HandleChunk(chunk, int(reader.mesh.ingressBytes.Load()))
 	// A message is priced by its bytes, which does not cover the work of many tiny chunks.
-	return reader.chargeWork(reader.ctx, budget.ComputeFrameCost(0, max(pacing.MinChunkBytes-frame.BodyLength, 0)))
+	return reader.chargeWork(reader.ctx, ratelimit.ComputeFrameCost(0, max(pacing.MinChunkBytes-frame.BodyLength, 0)))
 }

@@ -24,7 +24,7 @@ func countPeerDescriptors(addresses map[identity.PublicKey]string) (count int) {
 
 // addClientLocked counts a client's connection, and closes one if the clients then exceed their share of descriptors.
 func (acceptor *Acceptor) addClientLocked(connection *Connection) {
-	account := connection.Budget.Account
+	account := connection.Limiter.Account
 	acceptor.clients[account] = append(acceptor.clients[account], connection)
 	acceptor.clientCount++
 	if acceptor.clientCount > acceptor.shares.Clients {

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 )
 
 func TestClientsBeyondTheDescriptorShareCostTheLargestOtherHospital(t *testing.T) {
@@ -14,7 +14,7 @@ func TestClientsBeyondTheDescriptorShareCostTheLargestOtherHospital(t *testing.T
 		synctest.Wait()
 		validator.acceptor.shares.Clients = 10
 		hospitals := map[identity.PublicKey]string{}
-		validator.acceptor.SetPolicy(budget.Policy{
+		validator.acceptor.SetPolicy(ratelimit.Policy{
 			OwnHospital: "own", GetHospital: func(key identity.PublicKey) string { return hospitals[key] },
 		})
 		validator.acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })

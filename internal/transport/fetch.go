@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -41,9 +41,9 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 				return
 			}
 		}
-		cost := budget.FetchCost
+		cost := ratelimit.FetchCost
 		if isShard {
-			cost = budget.RequestCost
+			cost = ratelimit.RequestCost
 		}
 		if link.sendingWork.WaitAndCharge(ctx, cost) != nil {
 			return

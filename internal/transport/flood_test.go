@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -30,7 +30,7 @@ func startVictim(t *testing.T) (victim, flooder *testValidator) {
 	victim = startTestValidator(t, 1, nil)
 	flooder = startTestValidator(t, 2, nil)
 	victim.config.MessageTypes = testMessageTypes
-	victim.acceptor.SetPolicy(budget.Policy{ShardBytes: 100})
+	victim.acceptor.SetPolicy(ratelimit.Policy{ShardBytes: 100})
 	victim.setPeerAddresses(map[identity.PublicKey]string{flooder.key: flooder.address})
 	flooder.setPeerAddresses(map[identity.PublicKey]string{victim.key: victim.address})
 	return victim, flooder
@@ -92,9 +92,9 @@ func TestLaneIsNotReadWhileItsPeerIsInDebt(t *testing.T) {
 		victim.requireNoMessage(t)
 		// Each round refunds the price of an honest one.
 		for round := range uint64(100) {
-			victim.acceptor.SetPolicy(budget.Policy{Round: round})
+			victim.acceptor.SetPolicy(ratelimit.Policy{Round: round})
 		}
-		if delay := victim.getPeer(flooder.key).budgets[wire.LanePayload].work.GetDelay(); delay > 0 {
+		if delay := victim.getPeer(flooder.key).limiters[wire.LanePayload].work.GetDelay(); delay > 0 {
 			t.Errorf("the debt takes %v to pay after 100 rounds, expected 0", delay)
 		}
 		victim.requireHeader(t, "waits")

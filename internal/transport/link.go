@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -45,7 +45,7 @@ type link struct {
 	redialDelay   time.Duration
 	isUnreachable bool
 	// sendingWork is charged with all that the link carries. While it is in debt, the peer's requests wait.
-	sendingWork *budget.Work
+	sendingWork *ratelimit.Work
 	// fetchRequests holds the peer's requests whose answers this link carries.
 	fetchRequests chan wire.Message
 }

@@ -13,7 +13,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/transfer/pacing"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -87,8 +87,8 @@ type Mesh struct {
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
 	pacingPolicy PacingPolicy
-	budgetPolicy budget.Policy
-	memberPool   *budget.Work
+	limitPolicy  ratelimit.Policy
+	memberPool   *ratelimit.Work
 	// wideArea carries the data of other hospitals, whose clients are remote. localArea carries that of the own one.
 	wideArea, localArea *pacing.Link
 	remoteClients       *pacing.Peer
@@ -106,7 +106,7 @@ type peer struct {
 	key      identity.PublicKey
 	address  atomic.Pointer[string]
 	links    [wire.LaneCount]*link
-	budgets  [wire.LaneCount]*inboundBudget
+	limiters [wire.LaneCount]*inboundLimiter
 	expected expectedAnswers
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -125,7 +125,7 @@ func NewMesh(config MeshConfig) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	mesh := &Mesh{config: config, certificate: certificate, memberPool: budget.NewMemberPool()}
+	mesh := &Mesh{config: config, certificate: certificate, memberPool: ratelimit.NewMemberPool()}
 	mesh.ctx, mesh.cancel = context.WithCancel(context.Background())
 	mesh.peers.Store(&map[identity.PublicKey]*peer{})
 	mesh.wideArea = pacing.NewLink(systemClock{}, config.Limits)
@@ -169,7 +169,7 @@ func (mesh *Mesh) Send(to identity.PublicKey, message wire.Message) {
 		peer.expected.addAnswer(answerKind)
 		peer.links[answerKind.GetLane()].answerExpected.notify()
 	}
-	peer.links[lane].sendingWork.Charge(budget.ComputeFrameCost(len(message.Header), len(message.Body)))
+	peer.links[lane].sendingWork.Charge(ratelimit.ComputeFrameCost(len(message.Header), len(message.Body)))
 	peer.links[lane].queue.push(message, max(limitsByLane[lane].maxQueuedBytes, 2*limits.MaxBodyBytes))
 }
 
@@ -190,14 +190,14 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 	hospitalCount := mesh.pacingPolicy.countHospitals(addresses)
 	mesh.wideArea.SetValidatorCount(hospitalCount)
 	for key, address := range addresses {
-		share := budget.ComputeShare(hospitalCount, maxBodyBytes)
+		share := ratelimit.ComputeShare(hospitalCount, maxBodyBytes)
 		if mesh.pacingPolicy.IsLocal[key] {
 			// A standby fetches every block from its own validator, which costs several times a peer's rate.
 			share = share.WithOwnHospitalRate()
 		}
 		var memberHeaderBytes int
-		if quota, isMember := mesh.budgetPolicy.FindMemberQuota(key); isMember {
-			share = share.DivideAmongMembers(len(mesh.budgetPolicy.MemberQuotas), mesh.memberPool)
+		if quota, isMember := mesh.limitPolicy.FindMemberQuota(key); isMember {
+			share = share.DivideAmongMembers(len(mesh.limitPolicy.MemberQuotas), mesh.memberPool)
 			memberHeaderBytes = baseMemberHeaderBytes + quota*memberHeaderBytesPerWorkstation
 		}
 		if peers[key] = previousPeers[key]; peers[key] == nil {
@@ -216,31 +216,31 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 	}
 }
 
-// refundRound gives each peer the price of an honest round, so that the budgets do not limit the rate of rounds.
+// refundRound gives each peer the price of an honest round, so that the rate limits do not slow the rounds.
 func (mesh *Mesh) refundRound(shardBytes int) {
 	// A usual round sends a peer the shards of two batches, two shard sums and a stripe.
 	const shardCount = 5
 	mesh.wideArea.StartRound(shardBytes)
 	for _, peer := range *mesh.peers.Load() {
 		for lane, link := range peer.links {
-			amount := budget.RoundCost
+			amount := ratelimit.RoundCost
 			if link.lane == wire.LaneBulk {
-				amount += budget.ComputeFrameCost(0, shardCount*shardBytes)
+				amount += ratelimit.ComputeFrameCost(0, shardCount*shardBytes)
 			}
-			peer.budgets[lane].work.Refund(amount)
+			peer.limiters[lane].work.Refund(amount)
 			link.sendingWork.Refund(amount)
 		}
 	}
 }
 
-func (peer *peer) setShare(share budget.Share) {
+func (peer *peer) setShare(share ratelimit.Share) {
 	for lane := range wire.LaneCount {
-		peer.budgets[lane].work.SetShare(share)
+		peer.limiters[lane].work.SetShare(share)
 		peer.links[lane].sendingWork.SetShare(share)
 	}
 }
 
-func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget.Share) *peer {
+func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share ratelimit.Share) *peer {
 	ctx, cancel := context.WithCancel(mesh.ctx)
 	started := &peer{key: key, ctx: ctx, cancel: cancel, warnings: rate.Sometimes{Interval: time.Minute}}
 	started.address.Store(&address)
@@ -248,14 +248,14 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share budget
 	for lane := range wire.LaneCount {
 		started.links[lane] = &link{
 			mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount),
-			redial: newSignal(), sendingWork: budget.NewWork(share),
+			redial: newSignal(), sendingWork: ratelimit.NewWork(share),
 			fetchRequests: make(chan wire.Message, maxWaitingFetchCount),
 			accepted:      make(chan *Connection), answerExpected: newSignal(),
 		}
-		started.budgets[lane] = newInboundBudget(limitsByLane[lane], share)
+		started.limiters[lane] = newInboundLimiter(limitsByLane[lane], share)
 	}
-	// Any consensus message may be answered with a larger one, so that lane has one budget for both directions.
-	started.links[wire.LaneConsensus].sendingWork = started.budgets[wire.LaneConsensus].work
+	// Any consensus message may be answered with a larger one, so that lane has one limit for both directions.
+	started.links[wire.LaneConsensus].sendingWork = started.limiters[wire.LaneConsensus].work
 	for _, link := range started.links[wire.LanePayload:] {
 		mesh.goroutines.Go(func() { link.serveFetchRequests(ctx) })
 	}

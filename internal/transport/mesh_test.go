@@ -129,7 +129,7 @@ func TestUnhandledMessagesStallOnlyTheirLane(t *testing.T) {
 		time.Sleep(2 * acknowledgementTimeout)
 		first.Send(second.key, wire.NewMessage(wire.KindPeerStatus, 0))
 		if message := second.receiveMessage(t); message.Kind != wire.KindPeerStatus {
-			t.Fatalf("kind %d exceeded the budget of %d messages", message.Kind, maxCount)
+			t.Fatalf("kind %d exceeded the limit of %d messages", message.Kind, maxCount)
 		}
 		pending[0].release()
 		for number := maxCount; number < 2*maxCount; number++ {

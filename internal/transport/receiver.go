@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/transfer/pacing"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -84,7 +84,7 @@ func (receiver *receiver) receiveFrame(ctx context.Context) error {
 		return err
 	}
 	receiver.acknowledger.isFrameLarge = announced.getSize() >= minLargeFrameBytes
-	cost := budget.MessageCost + budget.ComputeFrameCost(announced.headerLength, announced.bodyLength)
+	cost := ratelimit.MessageCost + ratelimit.ComputeFrameCost(announced.headerLength, announced.bodyLength)
 	err = receiver.chargeWork(ctx, cost)
 	if err == nil {
 		err = receiver.receiveContent(ctx, announced)
@@ -100,10 +100,10 @@ func (receiver *receiver) receiveFrame(ctx context.Context) error {
 func (receiver *receiver) chargeWork(ctx context.Context, cost time.Duration) error {
 	peer := receiver.peer
 	lane := receiver.connection.lane
-	work := peer.budgets[lane].work
+	work := peer.limiters[lane].work
 	for delay := work.GetDelay(); delay > 0; delay = work.GetDelay() {
 		peer.warnings.Do(func() {
-			receiver.mesh.config.Logger.Warn("peer exceeds its work budget", "peer", peer.key, "lane", lane)
+			receiver.mesh.config.Logger.Warn("peer exceeds its rate limit", "peer", peer.key, "lane", lane)
 		})
 		err := receiver.pauseReading(ctx, delay, nil)
 		if err != nil {
@@ -162,7 +162,7 @@ func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message
 		}
 		return nil
 	}
-	inbound := peer.budgets[receiver.connection.lane]
+	inbound := peer.limiters[receiver.connection.lane]
 	sizeBytes := message.GetSize()
 	for !inbound.tryAcquire(sizeBytes, peer.memberHeaderBytes.Load() > 0) {
 		if err := receiver.pauseReading(ctx, receiver.acknowledger.interval, inbound.released); err != nil {
@@ -226,10 +226,10 @@ func (receiver *receiver) readContent(source io.Reader, announced announcement) 
 }
 
 // deliverMessage decodes message on the caller's goroutine, charges work for its items, and hands it on if it is valid.
-func (mesh *Mesh) deliverMessage(peer *peer, message wire.Message, work *budget.Work, release func()) {
+func (mesh *Mesh) deliverMessage(peer *peer, message wire.Message, work *ratelimit.Work, release func()) {
 	if types := mesh.config.MessageTypes; types != nil {
 		itemCount, err := types.DecodeMessage(&message)
-		work.Charge(time.Duration(itemCount) * (budget.ItemCost + types[message.Kind].ItemCost))
+		work.Charge(time.Duration(itemCount) * (ratelimit.ItemCost + types[message.Kind].ItemCost))
 		if err != nil {
 			mesh.warnOfInvalidFrame(peer, err)
 			release()
@@ -239,22 +239,22 @@ func (mesh *Mesh) deliverMessage(peer *peer, message wire.Message, work *budget.
 	mesh.config.HandleMessage(peer.key, message, release)
 }
 
-// inboundBudget counts the work and the unhandled messages of one lane of one peer, across its connections.
-type inboundBudget struct {
+// inboundLimiter counts the work and the unhandled messages of one lane of one peer, across its connections.
+type inboundLimiter struct {
 	limits   laneLimits
-	work     *budget.Work
+	work     *ratelimit.Work
 	released signal
 
 	mutex            sync.Mutex
 	count, sizeBytes int
 }
 
-func newInboundBudget(limits laneLimits, share budget.Share) *inboundBudget {
-	return &inboundBudget{limits: limits, work: budget.NewWork(share), released: newSignal()}
+func newInboundLimiter(limits laneLimits, share ratelimit.Share) *inboundLimiter {
+	return &inboundLimiter{limits: limits, work: ratelimit.NewWork(share), released: newSignal()}
 }
 
-// tryAcquire admits a message of any size while the budget is not used up. A member has one message at a time.
-func (inbound *inboundBudget) tryAcquire(sizeBytes int, isMember bool) bool {
+// tryAcquire admits a message of any size while the limit is not used up. A member has one message at a time.
+func (inbound *inboundLimiter) tryAcquire(sizeBytes int, isMember bool) bool {
 	inbound.mutex.Lock()
 	defer inbound.mutex.Unlock()
 	if inbound.count >= inbound.limits.maxPendingCount || inbound.sizeBytes >= inbound.limits.maxPendingBytes ||
@@ -266,7 +266,7 @@ func (inbound *inboundBudget) tryAcquire(sizeBytes int, isMember bool) bool {
 	return true
 }
 
-func (inbound *inboundBudget) release(sizeBytes int) {
+func (inbound *inboundLimiter) release(sizeBytes int) {
 	inbound.mutex.Lock()
 	defer inbound.mutex.Unlock()
 	inbound.count--

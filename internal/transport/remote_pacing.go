@@ -13,7 +13,7 @@ import (
 //
 // Downloads by other hospitals use the uplink, where all of them together count as one peer. ctx ends a wait for it.
 func (connection *Connection) GetBulkWriter(ctx context.Context) *FrameWriter {
-	if !connection.Budget.Account.IsRemote() {
+	if !connection.Limiter.Account.IsRemote() {
 		return connection.Writer
 	}
 	limitUnsentBytes(connection.socket.Conn)

@@ -39,7 +39,7 @@
 // Each item gives a lock and what it guards.
 //
 //   - validator.eventLoop.mutex: The event queues. Shared by: All goroutines that post.
-//   - transport.Acceptor.mutex: Access rights, handshakes, connections by key, budget.Accounts. Shared by:
+//   - transport.Acceptor.mutex: Access rights, handshakes, connections by key, ratelimit.Accounts. Shared by:
 //     Connections and the loop.
 //   - In transport: queue.go, sender.go, receiver.go, fetch.go: One lane's messages and counters. Shared by: That
 //     lane's goroutines and the loop.

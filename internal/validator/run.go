@@ -182,7 +182,7 @@ func runNode(
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness
 	nodeConfig.SetAccess = func(access *node.Access) {
-		acceptor.SetPolicy(newBudgetPolicy(access, nodeConfig.Key.GetPublicKey()))
+		acceptor.SetPolicy(newLimitPolicy(access, nodeConfig.Key.GetPublicKey()))
 		mesh.SetPacingPolicy(newPacingPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		heap.Reserve(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes))

@@ -25,7 +25,7 @@ type exchange struct {
 	ctx context.Context
 	// hasMemory and isBulk belong to the event loop.
 	hasMemory, isBulk bool
-	// charge takes the price of the response from the client's budget.
+	// charge takes the price of the response from the client's limit.
 	charge func(time.Duration)
 	upload Upload
 }
@@ -70,7 +70,7 @@ func (client *client) reserveMemory(size protocol.ResponseSize, build func()) {
 	exchange.hasMemory = true
 	exchange.isBulk = size.IsBulk
 	go func() {
-		release, err := client.connection.Budget.ReserveMemory(exchange.ctx, size.Bytes, size.IsBulk)
+		release, err := client.connection.Limiter.ReserveMemory(exchange.ctx, size.Bytes, size.IsBulk)
 		if err == nil {
 			context.AfterFunc(exchange.ctx, release)
 			client.post(build)
@@ -113,7 +113,7 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 				result.header = wire.Encode(response)
 			}
 			headerBytes := len(result.header) + response.ScannedBytes
-			exchange.charge(client.connection.Budget.PriceResponse(headerBytes, len(response.Body)))
+			exchange.charge(client.connection.Limiter.PriceResponse(headerBytes, len(response.Body)))
 			// A client that reads a byte now and then could otherwise keep the model of each round in memory.
 			client.closeTimer.Reset(timeouts.computeTransferTimeout(len(result.header) + len(response.Body)))
 			writer := client.connection.Writer

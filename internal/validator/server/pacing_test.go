@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 )
 
 const pacedBytesPerSecond = 1_000_000
@@ -19,7 +19,7 @@ func measureDownload(t *testing.T, hospital string, operation protocol.Operation
 	limits := pacing.Limits{MaxSendRate: pacedBytesPerSecond}
 	fixture := startConfiguredFixture(t, nil, limits, func(acceptor *transport.Acceptor) {
 		getHospital := func(identity.PublicKey) string { return hospital }
-		acceptor.SetPolicy(budget.Policy{OwnHospital: "own", GetHospital: getHospital})
+		acceptor.SetPolicy(ratelimit.Policy{OwnHospital: "own", GetHospital: getHospital})
 	})
 	go func() {
 		reply := <-fixture.pending

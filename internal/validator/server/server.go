@@ -16,7 +16,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -130,7 +130,9 @@ func (server *Server) ServeClient(ctx context.Context, connection *transport.Con
 	return err
 }
 
-func (client *client) post(event func()) { client.server.Post(client.connection.Budget.Account, event) }
+func (client *client) post(event func()) {
+	client.server.Post(client.connection.Limiter.Account, event)
+}
 
 // serveRequest reads one request and hands it to the loop. It does not wait for the response, so that the next read
 // notices at once if the connection drops.
@@ -143,9 +145,9 @@ func (client *client) serveRequest(ctx context.Context) error {
 	}
 	upload := client.exchange.waitForResponse()
 	client.closeTimer.Stop()
-	cost := client.connection.Budget.PriceRequest(len(frame.Header), frame.BodyLength)
+	cost := client.connection.Limiter.PriceRequest(len(frame.Header), frame.BodyLength)
 	if client.exchange == nil {
-		cost += budget.HandshakeCost
+		cost += ratelimit.HandshakeCost
 	}
 	request, err := client.parseRequest(frame, upload)
 	if err != nil {
@@ -153,7 +155,7 @@ func (client *client) serveRequest(ctx context.Context) error {
 	}
 	exchange := client.startExchange(ctx, request.Operation)
 	client.exchange = exchange
-	exchange.charge, err = client.connection.Budget.WaitAndCharge(ctx, cost)
+	exchange.charge, err = client.connection.Limiter.WaitAndCharge(ctx, cost)
 	if err != nil {
 		return err
 	}

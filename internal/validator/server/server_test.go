@@ -18,7 +18,7 @@ import (
 	"tavora.example/fedledger/internal/testing/memorynet"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport"
-	"tavora.example/fedledger/internal/transport/budget"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -33,8 +33,8 @@ type testSession struct {
 	pending chan func(*protocol.Response)
 	closed  chan struct{}
 	reserve protocol.MemoryReserver
-	// budgets gets the budget of the connection.
-	budgets chan *budget.Client
+	// limiters gets the limiter of the connection.
+	limiters chan *ratelimit.Client
 }
 
 type testUpload struct{ bytes.Buffer }
@@ -109,7 +109,7 @@ func startConfiguredFixture(
 	started := &fixture{
 		testSession: &testSession{pending: make(chan func(*protocol.Response), 1), closed: make(chan struct{})},
 	}
-	started.budgets = make(chan *budget.Client, 2)
+	started.limiters = make(chan *ratelimit.Client, 2)
 	server := &Server{
 		Post: func(_ any, event func()) { event() }, // One connection posts from one goroutine.
 		OpenSession: func(_ identity.PublicKey, reserve protocol.MemoryReserver) Session {
@@ -129,7 +129,7 @@ func startConfiguredFixture(
 	t.Cleanup(mesh.Close)
 	serveClient := func(ctx context.Context, connection *transport.Connection) error {
 		connection.IsOperator = false
-		started.budgets <- connection.Budget
+		started.limiters <- connection.Limiter
 		return server.ServeClient(ctx, connection)
 	}
 	acceptor := transport.NewAcceptor(transport.AcceptorConfig{Mesh: mesh, ServeClient: serveClient, Logger: logger})
@@ -325,11 +325,11 @@ func TestResponseHoldsItsHospitalsMemoryUntilItIsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bodyBytes = 64 << 20 // More than the sockets buffer.
 		fixture := startFixture(t, nil)
-		clientBudget := receiveValue(t, fixture.budgets)
+		clientLimiter := receiveValue(t, fixture.limiters)
 		canReserve := func(timeout time.Duration) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
-			_, err := clientBudget.ReserveMemory(ctx, 1, true)
+			_, err := clientLimiter.ReserveMemory(ctx, 1, true)
 			return err == nil
 		}
 		fixture.sendFrame(t, protocol.Request{Operation: protocol.GetEntries}, 0)

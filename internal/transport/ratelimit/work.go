@@ -1,8 +1,8 @@
-// Package budget divides a validator's processor time, connections and memory among the hospitals, so that no f of
+// Package ratelimit divides a validator's processor time, connections and memory among the hospitals, so that no f of
 // them can use up what another needs. journal/flood-budgets.md has the reasons.
 //
 // Work is priced from sizes and counts, not measured, so a validator that is short of CPU does not blame its peers.
-package budget
+package ratelimit
 
 import (
 	"context"

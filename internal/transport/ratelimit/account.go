@@ -1,4 +1,4 @@
-package budget
+package ratelimit
 
 import (
 	"context"
@@ -113,7 +113,7 @@ func (accounts *Accounts) getMemberMemory(hospital string) *semaphore.Weighted {
 	return nil
 }
 
-// NewClient returns the budget of key, with the allowance of one round.
+// NewClient returns the limiter of key, with the allowance of one round.
 func (accounts *Accounts) NewClient(key identity.PublicKey) *Client {
 	var hospital string
 	if accounts.policy.GetHospital != nil {
@@ -142,7 +142,7 @@ func (accounts *Accounts) RenewAllowance(client *Client) {
 	client.hasDownloaded.Store(false)
 }
 
-// Client is the budget of one key. What a workstation needs for a round is the key's own, so not even a colleague can
+// Client is the limiter of one key. What a workstation needs for a round is the key's own, so not even a colleague can
 // take it. Whatever exceeds that comes from the hospital's Account. It is safe for concurrent use.
 type Client struct {
 	Account *Account

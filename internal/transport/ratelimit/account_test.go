@@ -1,4 +1,4 @@
-package budget
+package ratelimit
 
 import (
 	"context"
@@ -73,7 +73,7 @@ func TestMemoryOfOneHospitalIsBoundedAndNotShared(t *testing.T) {
 			return err == nil
 		}
 		if !canReserve(identity.PublicKey{'a', 1}, 10*remoteMemoryBytes, true) {
-			t.Fatal("a response that is larger than the budget is never served")
+			t.Fatal("a response that is larger than the limit is never served")
 		}
 		if canReserve(identity.PublicKey{'a', 2}, 1, true) {
 			t.Error("a hospital exceeds its memory with a second key")

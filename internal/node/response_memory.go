@@ -19,7 +19,7 @@ const (
 	logBytesPerWorkstation = 600
 )
 
-// Sizes holds what a validator's budgets follow from in one round.
+// Sizes holds what a validator's limits follow from in one round.
 type Sizes struct {
 	Round                           uint64
 	HospitalCount, WorkstationCount int
@@ -73,7 +73,7 @@ func (session *Session) expectArtifact(digest wire.Digest) {
 	}
 }
 
-// runWithMemory calls build on the event loop once the client's budget has room for size.
+// runWithMemory calls build on the event loop once the client's memory limit has room for size.
 func (session *Session) runWithMemory(size protocol.ResponseSize, build func()) {
 	if session.ReserveMemory == nil || size.Bytes == 0 {
 		build()
