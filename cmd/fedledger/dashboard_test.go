@@ -164,12 +164,14 @@ func (cluster *dashboardCluster) requireCreditOfStatement() {
 func (cluster *dashboardCluster) submitGarbage(round *workstation.Round) {
 	_, err := round.WaitForRoster(cluster.ctx)
 	requireNoError(cluster.t, err)
-	var layers []int32
-	update, err := round.MaskEncoded(func(encoded []int32) { layers = encoded[len(encoded):cap(encoded)] })
+	var encoded []int32
+	update, err := round.MaskEncoded(func(buffer []int32) { encoded = buffer })
 	requireNoError(cluster.t, err)
 	defer update.Release()
+	layers := encoded[len(encoded):cap(encoded)]
 	for index := range layers {
-		layers[index] = 1 << 29
+		layers[index] = 1 << 28
+		encoded[index%len(encoded)] += 1 << 28
 	}
 	_, err = update.Submit(cluster.ctx)
 	requireNoError(cluster.t, err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/byzantine"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -28,6 +29,18 @@ func TestFieldsAreListedAtEveryDepth(t *testing.T) {
 	}
 }
 
+func countFalseValues(field byzantine.Field, newHeader func() any) int {
+	var encodings [][]byte
+	for seed := range uint64(32) {
+		header := newHeader()
+		// The first change of an empty list always adds a zero element, so a second one follows it.
+		byzantine.Falsifier{}.Falsify(header, field, 0)
+		byzantine.Falsifier{}.Falsify(header, field, seed)
+		encodings = append(encodings, wire.Encode(header))
+	}
+	return len(slices.CompactFunc(encodings, bytes.Equal))
+}
+
 func TestEachFieldOfEachMessageGetsSeveralValues(t *testing.T) {
 	for _, messageType := range node.MessageTypes {
 		newHeader := func() any {
@@ -39,15 +52,15 @@ func TestEachFieldOfEachMessageGetsSeveralValues(t *testing.T) {
 		}
 		fields := byzantine.ListFields(reflect.TypeOf(newHeader()).Elem())
 		for _, field := range fields {
-			var encodings [][]byte
-			for seed := range uint64(32) {
-				header := newHeader()
-				// The first change of an empty list always adds a zero element, so a second one follows it.
-				byzantine.Falsifier{}.Falsify(header, field, 0)
-				byzantine.Falsifier{}.Falsify(header, field, seed)
-				encodings = append(encodings, wire.Encode(header))
+			count := countFalseValues(field, newHeader)
+			// A request encodes only the fields of its operation.
+			_, isQuery := newHeader().(*protocol.Query)
+			for operation := protocol.Operation(1); isQuery && count < 2 && operation < 64; operation++ {
+				count = countFalseValues(field, func() any {
+					return &protocol.Query{Request: protocol.Request{Operation: operation}}
+				})
 			}
-			if count := len(slices.CompactFunc(encodings, bytes.Equal)); count < 2 && field.IsLeaf {
+			if count < 2 && field.IsLeaf {
 				t.Errorf("%s got %d value, expected at least 2", field.Name, count)
 			}
 		}

@@ -35,13 +35,14 @@ func TestWorkstationReturnsToItsValidatorAfterItsOutage(t *testing.T) {
 	const roundCount = 10
 	schedule, hospital := newStandbySchedule(1, roundCount)
 	hospital.WorkstationCount = 1
+	schedule.Settings.RoundPeriod = membership.Duration(10 * time.Second) // The outage then ends within round 1.
 	schedule.Faults = []simulation.Fault{{
 		Kind: simulation.FaultCrash, Round: 1, Phase: protocol.PhaseSubmit, Duration: 3 * time.Second,
 		Targets: []int{standbyHospital},
 	}}
 	result := runSchedule(t, schedule)
 	requireCount(t, result, "receipts", 4*roundCount)
-	requireCount(t, result, "standby batches", 4) // The outage covers four of these short rounds.
+	requireCount(t, result, "standby batches", 1)
 }
 
 func TestStandbyServesFiftyFirewalledRoundsAcrossAChangeOfValidators(t *testing.T) {
