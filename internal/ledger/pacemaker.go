@@ -148,6 +148,9 @@ func (instance *instance) handleTick(dueAt time.Time) {
 	instance.announceStalePayloads(now)
 	// Retransmissions start after half a timeout without a step, and slow down as the wait goes on.
 	lastActivity := getLater(pacemaker.retransmittedAt, pacemaker.stepSince)
+	if !instance.replica.IsRecovered() {
+		lastActivity = pacemaker.retransmittedAt // The steps of the others do not answer a lost recovery request.
+	}
 	if now.Sub(lastActivity) >= min(max(instance.getBaseTimeout()/2, lastActivity.Sub(pacemaker.stepSince)/2),
 		maxRetryInterval) {
 		pacemaker.retransmittedAt = now
