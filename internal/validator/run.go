@@ -185,7 +185,8 @@ func runNode(
 		acceptor.SetPolicy(newLimitPolicy(access, nodeConfig.Key.GetPublicKey()))
 		mesh.SetPacingPolicy(newPacingPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
-		heap.Reserve(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes))
+		// The peak of a round includes its garbage, whose pages would otherwise be faulted in again in each round.
+		heap.Reserve(heap.AddGarbage(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes)))
 	}
 	loop.post(classUrgent, func() {
 		if options.IsLightGateway {

@@ -79,10 +79,13 @@ func updateLimit() {
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	liveBytes, overheadBytes := getValue(0), getValue(1)-getValue(2)-getValue(3)-getValue(4)
-	limitBytes := overheadBytes + slackBytes + max(reserveBytes.Load(), liveBytes+liveBytes/garbageDivisor)
+	limitBytes := overheadBytes + slackBytes + max(reserveBytes.Load(), AddGarbage(liveBytes))
 	// A control group also counts the program's code, its socket buffers and its unwritten file pages.
 	debug.SetMemoryLimit(min(limitBytes, getAvailableBytes()/5*4))
 }
+
+// AddGarbage returns the size that a heap with liveBytes reaches before a collection, apart from the slack.
+func AddGarbage(liveBytes int64) int64 { return liveBytes + liveBytes/garbageDivisor }
 
 // Reserve lets the heap keep sizeBytes. The first call also faults that memory and most of the slack in, and takes
 // up to a few seconds for each gigabyte. Without Manage it does nothing.
