@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"time"
 )
 
 // elementStep is the step from a pointer to its target, or from a list to one of its elements.
@@ -19,7 +20,7 @@ type Field struct {
 	steps []int
 }
 
-// ListFields returns root itself and each of its exported fields at any depth.
+// ListFields returns root itself and each of its encoded fields at any depth.
 func ListFields(root reflect.Type) []Field {
 	return appendFields(nil, root, Field{Name: root.String()})
 }
@@ -34,7 +35,7 @@ func appendFields(fields []Field, current reflect.Type, parent Field) []Field {
 	switch current.Kind() {
 	case reflect.Struct:
 		for index := range current.NumField() {
-			if field := current.Field(index); field.IsExported() {
+			if field := current.Field(index); field.IsExported() && field.Tag.Get("cbor") != "-" {
 				appendChild(field.Type, "."+field.Name, index)
 			}
 		}
@@ -109,6 +110,15 @@ func alterValue(value reflect.Value, random *rand.Rand) {
 		alterValue(value.Index(random.IntN(value.Len())), random)
 	case kind == reflect.Slice:
 		value.Set(alterList(value, random))
+	case kind == reflect.Map:
+		key := reflect.New(value.Type().Key()).Elem()
+		element := reflect.New(value.Type().Elem()).Elem()
+		alterValue(key, random)
+		alterValue(element, random)
+		value.Set(reflect.MakeMap(value.Type()))
+		value.SetMapIndex(key, element)
+	case value.Type() == reflect.TypeFor[time.Time]():
+		value.Set(reflect.ValueOf(time.Unix(random.Int64N(1<<32), 0)))
 	case kind == reflect.Pointer && value.IsNil():
 		value.Set(reflect.New(value.Type().Elem()))
 	default:
