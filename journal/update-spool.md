@@ -134,3 +134,14 @@ and read 2.5 GB/s; at 500 MB/s, a burst of 400 updates would take about 29 s by 
 
 With 13 hospitals on machines of 8 cores, in one run each, a validator peaked at 1.49 GB for 400 workstations and 5,000,000
 parameters, and at 4.7 GB for 40 and 100,000,000 (`large-model`).
+
+## The reserve includes the garbage
+
+On 60 machines, a profile put 1 to 2.8 core-seconds a round on the line of the decoder that first reads its new output, which
+costs 0.05 in a benchmark. Those are page faults. At a round's peak the heap's limit is a quarter above the live data, and
+afterwards it fell to the reserve, so the runtime returned about 250 MB and faulted them in again. The reserve now includes
+that quarter.
+
+One run of three rounds each on the same machines, a few unrelated commits apart: the busiest validator used 15.9, 10.8 and
+10.9 core-seconds before, and 8.8, 9.2 and 9.1 after. `round_s` was 4.43, 3.62 and 3.72 s against 3.94, 3.62 and 3.92 s, so
+only the first round gains: with dropouts, the decoder runs before the deadline. Peak memory stayed at 1.4 to 1.5 GB.
