@@ -33,3 +33,4 @@ One run each, on one shared machine of 32 cores, with 10 validators, 10 workstat
   memory for every workstation of the consortium. It now reserves that for its own.
 - `doctor` counted members as validators, and told a member to admit incoming connections. The guide's test had checked only its exit status.
 - The runner exhausted 20,000 descriptors at 100 validators and 10,000 workstations. It now divides the hospitals among processes.
+- The simulator found an older bug: the commits of the other validators postponed the retransmission of lost recovery requests, so a flood kept a validator unready.

@@ -11,10 +11,14 @@ import (
 func estimateRoundBytes(context *round.Context, gateway identity.GatewayIndex) int64 {
 	const vectorCount, bytesPerWorkstation = 8, 8 << 10
 	workstationCount := len(context.Membership.Workstations)
+	// A validator holds a shard of the head of each member's chain.
+	shardCount := len(context.Membership.Hospitals) - len(context.Committee.Keys)
 	if context.Committee.IsLightGateway(gateway) {
+		shardCount = 0
 		workstationCount = context.Directory.GetEligibleCounts()[gateway.GetHospital()]
 	}
-	return vectorCount*getVectorBytes(context) + int64(workstationCount)*bytesPerWorkstation
+	shardBytes := int64(shardCount) * getVectorBytes(context) / int64(context.Committee.GetThreshold())
+	return vectorCount*getVectorBytes(context) + int64(workstationCount)*bytesPerWorkstation + shardBytes
 }
 
 func getVectorBytes(context *round.Context) int64 {

@@ -33,7 +33,7 @@ func TestStandbyReservesAsMuchMemoryAsItsValidator(t *testing.T) {
 	}
 }
 
-func TestMemberReservesNoMemoryForOtherHospitals(t *testing.T) {
+func TestOnlyAValidatorReservesMemoryForOtherHospitals(t *testing.T) {
 	members := &membership.Membership{
 		Hospitals: []membership.Hospital{
 			{Name: "north", Key: identity.PublicKey{1}}, {Name: "clinic", Key: identity.PublicKey{2}, IsMember: true},
@@ -47,5 +47,10 @@ func TestMemberReservesNoMemoryForOtherHospitals(t *testing.T) {
 	access := &Access{context: context, self: identity.PublicKey{2}}
 	if actual := access.EstimateWorkingSetBytes(1e9); actual != 0 {
 		t.Errorf("the working set is %d bytes, expected 0", actual)
+	}
+	context.Layout.ParameterCount = 1000
+	const expectedBytes = 4000 + 8<<10 // The member's shard and the workstation's records.
+	if actual := estimateRoundBytes(context, 0) - estimateRoundBytes(context, 1); actual != expectedBytes {
+		t.Errorf("the validator reserves %d bytes more than the member, expected %d", actual, expectedBytes)
 	}
 }
