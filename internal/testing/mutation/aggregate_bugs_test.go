@@ -12,7 +12,7 @@ var aggregateBugs = []bug{{
 	detectors: []string{"node/custody.TestChildIsAcknowledgedOnlyAsItsParentPlusItsMembers"},
 }, {
 	name: "chain child is signed without its parent", file: "node/custody/chain.go",
-	original: "case parentShard != nil:", replacement: "default:",
+	original: "case parentShard != nil:", replacement: "case true:",
 	detectors: []string{"node/custody.TestChildWaitsForItsParentOrItsOwnFinalization"},
 }, {
 	name: "no fingerprint check", file: "round/batch.go",

@@ -3,7 +3,7 @@ package mutation
 // modelBugs can produce or lose a model against the rules.
 var modelBugs = []bug{{
 	name: "any aggregate is applied", file: "model/budget.go",
-	original: "norm <= maxNorm", replacement: "len(sketches) > 0",
+	original: "norm <= maxNorm", replacement: "norm <= maxNorm || true",
 	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 }, {
 	name: "an aggregate above its budget is not scaled", file: "model/aggregate.go",
