@@ -352,3 +352,55 @@ found no lost receipt, second credit, fork or wrong sum.
 
 In the fault run, only workstations of six faulty hospitals missed receipts, and a flooding hospital got its last one 56 s after
 the result. Neither run includes two later changes, to payload retries (ce8510b) and the answer timer (2021fa1).
+
+## The check of protocol 3
+
+**Method.** A model that wrote none of the product ran real processes on one machine of 32 cores, with a load of 40 to 330 from
+other work. Three programs judged each record: the runner, `promisecheck`, and a second checker from outside this repository.
+These promises are new since the table above:
+
+| Promise | From a record |
+|---|---|
+| Faulty members and standbys fork no log, double no credit and alter no sum | Yes |
+| f validators cannot deny a member its credit | Yes, as for any healthy hospital |
+| A standby earns the credit of a validator or member that is down, also behind a firewall | Yes |
+| A member's gateway that has lost its data starts as it is | From its credit in the later rounds |
+| Garbage is skipped, only its source is guilty, and that hospital earns no more | Yes |
+| A member gets no share and no vote, and spends only its own quota | **No.** Packages `privacy`, `governance` and `node` |
+| Weight cap, norm limit, agreed time, ended epochs, witnesses, refill of damaged data | **No.** Their packages' tests |
+
+### Runs
+
+`generate --max-hospitals 13` with seeds 9001 to 9030, on 06110bd: all 30 passed all three checks, with 91 rounds and 22536 receipts.
+
+The twelve scenarios of `scenarios/combined` have 7 to 13 validators and 12 to 40 hospitals. Their first pass, on 06110bd and 12c712e,
+broke no promise. Seven passed at once, and these did not:
+
+| Scenario | Failure | Cause |
+|---|---|---|
+| `standby-crashes`, `standby-liars`, `garbage-standbys` | The runner panicked in its report | It indexed the validators with a member's index. Fixed, and all three then passed |
+| `lying-members` | The outside checker missed an equivocation entry | The scenario was wrong: its only equivocator was a member, which has no proposal or vote. Validator 0 now equivocates too, and it passes |
+| `all-crash` | The outside checker refused `close_s` = 0 in round 3. The other two passed | The report has no validator's times for that round. All seven are killed as the next one opens, before the runner has read them. Not fixed: it loses a measurement only |
+
+### Model review of the light gateway and failover
+
+It found no way to forge or double a credit, and three ways to lose one:
+
+| Fault | Fix | Test that failed first |
+|---|---|---|
+| One validator padded the proof of an opening, roster or receipt, or an opening's prefix. The gateway verified it and served it to every workstation at each retry. Answers and responses have the same limit of 32 MiB, and the gateway adds fields | Proofs are made canonical, and the prefix is bounded | `TestPaddedAnswersAreNotPassedToWorkstations` |
+| One client asked for entries beyond the log. Validators held those queries, the gateway has one outstanding at each, and so it got no roster | A validator refuses that query at once | `TestReadsOfFutureEntriesBlockNoOtherQuery` |
+| A gateway that missed events stayed ready until the phase ended, which is too late for a failover | A heartbeat to a light gateway states its hospital's event count | `TestGatewayThatStallsWithinAPhaseIsNotReady` |
+
+**Open, by arithmetic only.** Outgoing queues are bounded for each peer, and not for all members together. A light gateway that reads no
+answer holds 4 MiB and one more page of 2 MiB, so 1,000 faulty members could hold 6 GB of a validator's memory.
+
+| Replaced test | Finding |
+|---|---|
+| `TestGatewayThatMissesEventsIsNotReady` | **Weaker** than the test of a stall within a phase, and hid the third fault. Restored |
+| Readiness in the heartbeats to workstations | Had no test on the server. Added |
+| Standby batches, from 7 and 6 to 4; the spread of uploads; stragglers on a slow link | As strict: the counts are exact, and the receipts unchanged |
+| The trainer that returns after the roster | As strict: it still detects its mutation |
+| Leaving a gateway that stalls with heartbeats, from 10 s to 150 s of 200; one that fails, from 9 s to 18 s; the stated receipt time, 20 s more | As exact, but of a **weaker promise**, which [failover.md](failover.md) chose |
+| Median batch time, exclusive batches, the queue timeout, the memory for remote uploads | Deleted with their mechanisms. Tests of the spool and of a third remote hospital bound that memory |
+| Garbage adversaries | False commitments are as strict, and all 16 mutations of the layers are detected. An invalid proof is now a corrupt byte, so only package `layerproof` tests the true proof of an oversized update |
