@@ -133,7 +133,7 @@ func (aggregator *Aggregator) expandStripe(index int) {
 	part, masks, context := aggregator.stripes[index], aggregator.masks, aggregator.State.Context
 	aggregator.isExpanding = true
 	aggregator.runWork(func() func() {
-		values := make([]uint32, part.end-part.start)
+		values := field.NewAccumulator(part.end - part.start)
 		masks.AddToParallel(values, part.start, &part.isAccepted)
 		reference := protocol.StripeReference{
 			Round: context.Domain.Round, Index: index, Digest: hashStripe(context.Domain, field.AsBytes(values)),

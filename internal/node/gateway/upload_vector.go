@@ -70,7 +70,7 @@ type runningSum struct {
 
 func newRunningSum(parameterCount int) *runningSum {
 	return &runningSum{
-		getValues:    sync.OnceValue(func() []uint32 { return make([]uint32, parameterCount) }),
+		getValues:    sync.OnceValue(func() []uint32 { return field.NewAccumulator(parameterCount) }),
 		chunkMutexes: make([]sync.Mutex, countChunks(parameterCount)),
 	}
 }
@@ -135,7 +135,7 @@ func sumUpdates(layout dispersal.Layout, initial []uint32, updates []*maskedUpda
 	if initial != nil {
 		added = append(added, &maskedUpdate{values: initial})
 	}
-	sum := make([]uint32, layout.ParameterCount)
+	sum := field.NewAccumulator(layout.ParameterCount)
 	chunkErrors := make([]error, countChunks(len(sum)))
 	parallel.ForEach(len(chunkErrors), func(index int) {
 		destination := getChunk(sum, index)

@@ -55,7 +55,7 @@ func (layout Layout) extendColumns(shards [][]uint32, table []uint32, start, end
 // Decode returns a new vector from shards, which is indexed by validator and nil where a shard is absent.
 // At least k shards must be present, and all must lie on one codeword.
 func (layout Layout) Decode(shards [][]uint32) []uint32 {
-	vector := make([]uint32, layout.ParameterCount)
+	vector := field.NewAccumulator(layout.ParameterCount)
 	layout.interpolateShards(layout.splitRows(vector), shards)
 	return vector
 }
@@ -63,7 +63,7 @@ func (layout Layout) Decode(shards [][]uint32) []uint32 {
 // RepairShard returns a new copy of the shard at index. shards is as for Decode.
 func (layout Layout) RepairShard(shards [][]uint32, index int) []uint32 {
 	outputs := make([][]uint32, layout.ShardCount)
-	outputs[index] = make([]uint32, layout.GetShardLength())
+	outputs[index] = field.NewAccumulator(layout.GetShardLength())
 	layout.interpolateShards(outputs, shards)
 	return outputs[index]
 }

@@ -15,6 +15,20 @@ func requireLength(actual, expected int) {
 	}
 }
 
+// NewAccumulator returns a zero vector whose pages have been written, on all cores. An addition reads its destination
+// first. On fresh memory that maps the kernel's shared zero page, and the write then takes a second page fault, which
+// interrupts the process's other cores to flush their TLBs (journal/close-critical-path.md).
+func NewAccumulator(length int) []uint32 {
+	const pageLength, hugePageLength = 4 << 10 / ElementSize, 2 << 20 / ElementSize
+	vector := make([]uint32, length)
+	parallel.ForEachRange(length, hugePageLength, func(start, end int) {
+		for index := start; index < end; index += pageLength {
+			vector[index] = 0
+		}
+	})
+	return vector
+}
+
 // AddVector sets dst to dst + src.
 func AddVector(dst, src []uint32) {
 	requireLength(len(src), len(dst))
