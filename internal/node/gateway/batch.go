@@ -67,8 +67,7 @@ func (batch *batch) startPreparation() {
 			return func() { batch.handleSpoolFailure(err) }
 		}
 		encoded := newDraft(sealer.Round, commitment, sum)
-		encoded.updates = updates
-		encoded.parentSum = parentSum
+		encoded.setTerms(sealer.Round, sealer.Roster, parentSum, updates)
 		return func() {
 			batch.setState(bundleCountersigning)
 			batch.draft = encoded
@@ -76,6 +75,11 @@ func (batch *batch) startPreparation() {
 			batch.sum = encoded.sum
 			batch.committedAt = sealer.Host.Now()
 			batch.progressAt = batch.committedAt
+			// The gateway projects the sum while the members project their updates, so the shards wait for it once.
+			sealer.runWork(func() func() {
+				encoded.getProjections()
+				return func() {}
+			})
 		}
 	})
 }
@@ -162,7 +166,7 @@ func (batch *batch) startAssembly() {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}
 	sealer.runWork(func() func() {
-		encoded.setCumulativeFingerprint(sealer.Round, manifest)
+		manifest.CumulativeFingerprint = encoded.getProjections().cumulativeFingerprint
 		evidence, positions, err := encoded.collectEvidence(sealer.Round, sealer.Roster, manifest, batch.evidence)
 		if err == nil && len(positions) == 0 {
 			positions, err = encoded.findInvalidMembers(sealer.Round, sealer.Roster, manifest)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -22,6 +23,16 @@ type draft struct {
 	sum, parentSum []uint32
 	shards         [][]uint32
 	tree           *merkle.Tree
+	// getProjections computes its result in the first call, for which concurrent calls wait.
+	getProjections func() projections
+}
+
+// projections are the linear images of a draft under its challenge. They depend on no countersignature.
+type projections struct {
+	// incrementFingerprint is that of the sum of the members' updates.
+	incrementFingerprint []uint32
+	// cumulativeFingerprint is nil for the first batch of a chain, and rowSketches with one mask layer.
+	cumulativeFingerprint, rowSketches []byte
 }
 
 // newDraft encodes sum, and completes commitment with the root of the shards.
@@ -34,20 +45,27 @@ func newDraft(context *round.Context, commitment protocol.BatchCommitment, sum [
 	return encoded
 }
 
-func (encoded *draft) setCumulativeFingerprint(context *round.Context, manifest *protocol.BatchManifest) {
-	if encoded.parentSum != nil {
-		manifest.CumulativeFingerprint = field.AsBytes(context.Layout.FingerprintVector(encoded.challenge, encoded.sum))
-	}
+// setTerms completes the draft of a new batch with the terms of its sum.
+func (encoded *draft) setTerms(
+	context *round.Context, roster *round.Roster, parentSum []uint32, updates []*maskedUpdate,
+) {
+	encoded.parentSum = parentSum
+	encoded.updates = updates
+	encoded.getProjections = sync.OnceValue(func() projections { return encoded.computeProjections(context, roster) })
 }
 
-// computeIncrementFingerprint returns the fingerprint of the sum of the members' updates.
-func (encoded *draft) computeIncrementFingerprint(context *round.Context, manifest *protocol.BatchManifest) []uint32 {
-	if encoded.parentSum == nil {
-		return context.Layout.FingerprintVector(encoded.challenge, encoded.sum)
+func (encoded *draft) computeProjections(context *round.Context, roster *round.Roster) projections {
+	result := projections{incrementFingerprint: context.Layout.FingerprintVector(encoded.challenge, encoded.sum)}
+	if encoded.parentSum != nil {
+		result.cumulativeFingerprint = field.AsBytes(slices.Clone(result.incrementFingerprint))
+		parentFingerprint := context.Layout.FingerprintVector(encoded.challenge, encoded.parentSum)
+		field.SubtractVector(result.incrementFingerprint, parentFingerprint)
 	}
-	fingerprint := manifest.GetCumulativeFingerprint()
-	field.SubtractVector(fingerprint, context.Layout.FingerprintVector(encoded.challenge, encoded.parentSum))
-	return fingerprint
+	if roster.HasTwoLayers() {
+		batch := context.NewLayerBatch(roster, encoded.commitment)
+		result.rowSketches = batch.SketchRows(encoded.sum, encoded.parentSum)
+	}
+	return result
 }
 
 // findInvalidMembers returns the positions of the members whose countersignature is wrong. It checks the fingerprints
@@ -59,7 +77,7 @@ func (encoded *draft) findInvalidMembers(
 	if len(positions) > 0 {
 		return positions, nil
 	}
-	if slices.Equal(encoded.computeIncrementFingerprint(context, manifest), manifest.SumFingerprints()) {
+	if slices.Equal(encoded.getProjections().incrementFingerprint, manifest.SumFingerprints()) {
 		return nil, nil
 	}
 	err := visitUpdates(context.Layout, encoded.updates, func(position int, values []uint32) {

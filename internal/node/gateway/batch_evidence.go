@@ -25,7 +25,7 @@ func (encoded *draft) collectEvidence(
 	if len(invalidPositions) > 0 {
 		return nil, invalidPositions, nil
 	}
-	evidence.RowSketches = batch.SketchRows(encoded.sum, encoded.parentSum)
+	evidence.RowSketches = encoded.getProjections().rowSketches
 	manifest.Layers = evidence.Summarize()
 	if batch.MatchesSum(evidence) {
 		return evidence, nil, nil
