@@ -5,6 +5,7 @@ the first one's rule that no substitute is asked before the close. [close-bound.
 
 - [The critical path of the close, and floods](#the-critical-path-of-the-close-and-floods)
 - [The close with liars, and with 24,000 workstations](#the-close-with-liars-and-with-24000-workstations)
+- [Toward a round of 3 s](#toward-a-round-of-3-s), a later pass over the whole round
 
 ## The critical path of the close, and floods
 
@@ -116,3 +117,38 @@ were 4 to 5 s later, and their machines were still receiving at a low rate throu
 | Recover only a third of the secrets at each validator | A stripe needs all seeds, so each would verify the others against their commitments. That saves part of 0.9 s and adds a hop |
 | Fewer than f+1 validators for each stripe | There is no check of a key stream that is cheaper than its expansion |
 | A slow validator downloads the result instead of finishing | In these traces its downlink was the limit |
+
+## Toward a round of 3 s
+
+Three rounds of `full-size` at f4b40d6, on 60 machines of 8 cores at 1 Gbit/s and 40 ms, took 4.3 to 5.0 s. Several hosts were contended.
+
+| Step | Seconds |
+|---|---|
+| Opening until the last finalized check-in | 0.69 to 0.82 |
+| Roster notices | 0.16 to 0.19 |
+| Ingest: median receipt; last receipt | 1.6 to 1.8; 2.2 to 2.9 |
+| Dropout notices | 0.17 to 0.20 |
+| Secrets, at the median validator | 0.08 to 0.09 |
+| Unmasking | 0.61 to 0.66 |
+| Next model, votes and checkpoint | 0.23 to 0.26 |
+
+A validator's profile of 18.5 core-seconds had 2.2 in the decoding's multiplications and 0.9 in the sum of the updates. Both add to
+a vector from `make`. If its memory is fresh, the read maps the kernel's zero page, and the write takes a second fault.
+
+| Change, alone | Before | After |
+|---|---|---|
+| `field.NewAccumulator` writes each page first: page faults for adding to a fresh vector of 20 MB | 9,777 | 4,894 |
+| The same, core-ms in three alternating runs | 45, 72, 20 | 14, 15, 11 |
+| The gateway projects a batch's sum while the members countersign: core-ms that start only after the last countersignature | 41 (fingerprint 4.5, row sketches 36) | 0 |
+
+These are means of 10 calls on 4 cores of one overloaded machine, and not gains of `round_s`. The first change gains nothing on
+memory that the heap has already used. The second removes no work, and the sketches already ran in parallel, so we expect 10 to 20 ms.
+It wastes that work on a draft that is discarded.
+
+Neither closes the gap to 3 s. These were not built:
+
+| Option | Calculated gain | Obstacle |
+|---|---|---|
+| Broadcast the votes for the child block, so that each validator forms the commit proof | 20 ms for each of about 4 commits | Faulty validators could vote to some followers only. Those would leave the view without voting, and the honest leader would lack a quorum. They would have to vote first or forward the certificate |
+| Send shards while the members countersign | Up to 0.35 s, the time of 42 shards on the link | Validators would hold shards without a manifest, which needs a new message and a memory limit for discarded drafts |
+| Verify a batch's 40 norm proofs on several cores at the gateway | Under 50 ms | Each task repeats the multiplication by the generators, which costs as much as 10 proofs |
