@@ -62,3 +62,21 @@ Not simulated: the time of computation, filled ledger quotas, and the heads of s
 for computation. 19 hold the grace period, withhold 57 last-second heads from the same 20 validators, serve slow, wrong or no
 shards, flood, and censor the votes, while one more crashes. The round closes in 130 s at 100 Mbit/s, and in 33 s
 with `-link-bytes-per-second 125000000`.
+
+### A low estimate weakened the attack
+
+After changes to pacing, only 46 of the 57 heads were ordered, and the round closed in 117 s. A certificate that omits 20 victims
+needs all 21 other honest validators. One of those had estimated its downlink of 12.5 MB/s at 7.1 MB/s, so it received 65 of 76
+shards and sums before the grace period ended. The other 20 were done at least 1.7 s earlier. A correct gateway needs no particular validator.
+
+The attackers now upload 10 s before the deadline instead of 2 s, and withhold their acknowledgements from each other until 1 s before
+the end of the grace period. So all heads are ordered last, whatever the pace of their shards. The round closes in 134 s, of a limit of 186 s.
+
+Still open:
+
+- **The estimate stays low.** A sample needs q−1 senders, and neither the attack nor most of the repair has that many. A victim
+  that was set to 7.1 MB/s at the start of its repair reached 9.5 MB/s and stayed there for 100 s. The close still took 134 s. But
+  the term R assumes 11.25 MB/s, and at 7.1 MB/s the repair alone would take 160 s. Growth without a quorum of paths was not
+  tried: nothing would reduce the rate again, and the queue would delay votes.
+- Sources now send 185,874 answers (166,851 under the earlier attack), against 53,199 before. The victims receive about 23,000 whole shards.
+  The cause is not isolated.

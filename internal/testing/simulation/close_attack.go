@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	// lateUploadLead is how long before the deadline the attackers upload.
-	lateUploadLead = 2 * maxTrainingTime
+	// lateUploadLead is how long before the deadline the attackers upload. Their certificates need every honest
+	// validator that is no victim, so the shards must have time to cross the slowest of those downlinks.
+	lateUploadLead = 10 * time.Second
+	// lateCertificateLead is how long before the end of the grace period the attackers complete their certificates.
+	lateCertificateLead = time.Second
 	// slowAnswerDelay is just below the timeout of a repair request.
 	slowAnswerDelay = 900 * time.Millisecond
 )
@@ -30,6 +33,8 @@ type closeAttacker struct {
 	validator   *validator
 	adversary   *byzantine.Adversary
 	isCensoring bool
+	// acknowledgeAt is when the attackers' batches are acknowledged. It is zero before the submit phase.
+	acknowledgeAt time.Time
 }
 
 // Send implements host.Host.
@@ -49,6 +54,11 @@ func (attacker *closeAttacker) Send(to identity.PublicKey, message wire.Message)
 		message = consensus.NewMessage(message.Kind, envelope.Epoch, payloads)
 	case wire.KindShardDelivery:
 		if attacker.isVictim(to) {
+			return
+		}
+	case wire.KindAcknowledgement:
+		if delay := attacker.acknowledgeAt.Sub(attacker.Now()); delay > 0 && attacker.isAttacker(to) {
+			attacker.After(delay, func() { attacker.Host.Send(to, message) })
 			return
 		}
 	case wire.KindShardResponse:
@@ -74,8 +84,16 @@ func (attacker *closeAttacker) announceWork(status *peers.Status) wire.Message {
 	if status.Phase == protocol.PhaseRecovery {
 		attacker.enableBehaviors()
 	}
+	if status.Phase == protocol.PhaseSubmit {
+		gracePeriod := time.Duration(attacker.validator.world.schedule.Settings.GracePeriod)
+		attacker.acknowledgeAt = attacker.Now().Add(status.Remaining + gracePeriod - lateCertificateLead)
+	}
 	status.IsBusy = status.IsBusy || status.Phase == protocol.PhaseSubmit
 	return wire.NewMessage(wire.KindPeerStatus, status)
+}
+
+func (attacker *closeAttacker) isAttacker(key identity.PublicKey) bool {
+	return attacker.validator.world.validatorsByKey[key][0].hospital.DelaysClose
 }
 
 // isVictim selects the n−q validators after the first f, which also lead after those.
@@ -85,7 +103,7 @@ func (attacker *closeAttacker) isVictim(key identity.PublicKey) bool {
 	return rank >= 0 && rank < len(committee.Keys)-committee.GetQuorum()
 }
 
-// startLateChain uploads just before the deadline. The first workstations of a hospital each use another attacker's
+// startLateChain uploads before the deadline. The first workstations of a hospital each use another attacker's
 // gateway, so that each of those has the most chains that the ledger allows. The others drop out.
 func (current *participation) startLateChain(actor *actor) {
 	first := slices.IndexFunc(actor.workstations, func(other *workstation) bool { return other.home == current.home })
