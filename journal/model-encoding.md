@@ -91,3 +91,25 @@ Rounding to nearest kept 22% of a small mean update of a BF16 model, and nothing
 | An F32 copy of the model on each validator | Exact, but another artifact to retain, fetch and roll back. Not built |
 | An independent random threshold in each round | Unbiased, but the error is a random walk. Not built |
 | **A pseudorandom threshold for each coordinate that advances by the golden ratio in each round** | Unbiased, and over 50 such steps no coordinate is more than 3 spacings off |
+
+## Vector kernels
+
+Clipping and noise made encoding a third of an agent's CPU time, and the rounding above made `ApplyAggregate` nine times
+slower for 16 bits than for F32. A branch on a random value was the largest part of both: the clamp of the noise, and the
+choice between the two neighbors. Milliseconds for 5 million parameters, one run of `BenchmarkRound` on one core of a busy
+Zen 5; Apply includes `ComputeNorm`:
+
+| dtype | Encode, scalar | Encode, AVX2 | Apply, scalar | Apply, AVX2 |
+|---|---|---|---|---|
+| F32 | 74 | 45 | 16 | 13 |
+| F16 | 122 | 46 | 143 | 33 |
+| BF16 | 52 | 47 | 123 | 33 |
+| F64 | 103 | 76 | 46 | 36 |
+
+The kernels have 256 bits, because most workstations lack AVX-512, and because four lanes are the four partial sums that
+`sumFloatSquares` already had, so validators with and without them compute the same bits. Each portable loop continues
+where its kernel has stopped. A call with one element therefore is the reference, and the tests need no switch.
+
+I expected 15 ms for encoding F32. Of 40 ms, reading both models twice takes 9, AES-256 for two words a coordinate 8, and
+the quantile table 6, which stays scalar because `archsimd` has no gather. Sharing random bits between coordinates would
+save 2 to 3 ms but correlate their rounding errors, so it was not built.
