@@ -128,7 +128,7 @@ func (update *Update) changeState(change func()) {
 		update.masked.EraseSecrets()
 	}
 	if update.isReleased {
-		bufferPool.Put(update.buffer)
+		bufferPool.Store(update.buffer)
 		update.buffer = nil
 		update.masked = nil
 	}
