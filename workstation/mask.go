@@ -4,7 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/model"
@@ -14,10 +14,10 @@ import (
 var ErrAlreadyMasked = submission.ErrAlreadyMasked
 
 // bufferPool holds the *[]int32 of released updates.
-var bufferPool atomic.Pointer[[]int32]
+var bufferPool sync.Pool
 
 func takeBuffer(length int) *[]int32 {
-	if buffer := bufferPool.Swap(nil); buffer != nil && len(*buffer) == length {
+	if buffer, isFound := bufferPool.Get().(*[]int32); isFound && len(*buffer) == length {
 		return buffer
 	}
 	return new(make([]int32, length))
@@ -93,7 +93,7 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 		masked, err = round.participation.Mask(encoded)
 	}
 	if err != nil {
-		bufferPool.Store(buffer)
+		bufferPool.Put(buffer)
 		if errors.Is(err, ErrAlreadyMasked) {
 			return nil, err
 		}

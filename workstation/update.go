@@ -128,7 +128,7 @@ func (update *Update) changeState(change func()) {
 		update.masked.EraseSecrets()
 	}
 	if update.isReleased {
-		bufferPool.Store(update.buffer)
+		bufferPool.Put(update.buffer)
 		update.buffer = nil
 		update.masked = nil
 	}

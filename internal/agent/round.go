@@ -188,7 +188,6 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 		return nil, fmt.Errorf("%w before the roster arrived", context.Cause(ctx))
 	}
 	update, err := work.round.Mask(trained)
-	previousTrained.Store(&trained)
 	if err == nil {
 		work.record.Clipping = update.GetClipping()
 		work.record.WeightCap = work.weightCap
@@ -213,6 +212,9 @@ func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
 		studyFields: listStudyFields(work.round), uploadDeadline: &work.uploadDeadline,
 	}
+	// Each collection frees a model-sized buffer just before another is allocated: first the previous trained file,
+	// then the previous model. See journal/workstation-agent.md.
+	runtime.GC()
 	var err error
 	if task.model, err = work.round.GetModel(ctx); ctx.Err() != nil {
 		return nil, fmt.Errorf("%w before the model arrived", context.Cause(ctx))

@@ -35,9 +35,6 @@ type trainer interface {
 	close()
 }
 
-// previousTrained holds the last trained file once it is masked.
-var previousTrained atomic.Pointer[[]byte]
-
 // readTrainedFile reads sizeBytes from reader. The limit admits F64 tensors in place of F16 and extra metadata, so
 // that such a file is refused with the tensor's name instead of its size.
 func (task task) readTrainedFile(reader io.Reader, sizeBytes int64) ([]byte, error) {
@@ -45,12 +42,7 @@ func (task task) readTrainedFile(reader io.Reader, sizeBytes int64) ([]byte, err
 		return nil, fmt.Errorf("the trained file has %d bytes, expected 0 to %d for a model of %d bytes",
 			sizeBytes, limit, len(task.model))
 	}
-	var trained []byte
-	if previous := previousTrained.Swap(nil); previous != nil && int64(cap(*previous)) >= sizeBytes {
-		trained = (*previous)[:sizeBytes]
-	} else {
-		trained = make([]byte, sizeBytes)
-	}
+	trained := make([]byte, sizeBytes)
 	if count, err := io.ReadFull(reader, trained); err != nil {
 		return nil, fmt.Errorf("the trained file ended after %d of %d bytes: %w", count, sizeBytes, err)
 	}
