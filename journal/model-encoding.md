@@ -113,3 +113,11 @@ where its kernel has stopped. A call with one element therefore is the reference
 I expected 15 ms for encoding F32. Of 40 ms, reading both models twice takes 9, AES-256 for two words a coordinate 8, and
 the quantile table 6, which stays scalar because `archsimd` has no gather. Sharing random bits between coordinates would
 save 2 to 3 ms but correlate their rounding errors, so it was not built.
+
+Three alternating runs against b92a03e, which had simpler noise and rounded to nearest, on a machine that ran nothing else:
+
+| dtype | Encode, b92a03e | Encode, AVX2 | Apply, b92a03e | Apply, AVX2 |
+|---|---|---|---|---|
+| F32 | 61, 39, 39 | 34, 35, 37 | 21, 15, 14 | 9.7, 9.7, 7.8 |
+| F16 | 99, 88, 84 | 39, 39, 50 | 51, 49, 48 | 22, 21, 22 |
+| BF16 | 48, 47, 47 | 39, 39, 39 | 38, 39, 38 | 20, 22, 21 |

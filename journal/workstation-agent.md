@@ -29,6 +29,35 @@ allocation is a whole model. Peak resident memory over the model's size, F32, fr
 
 Agent CPU at 5 million was 0.19 to 0.23 s before and 0.13 to 0.25 s after, on an overloaded machine.
 
+## CPU time
+
+The target was 130 core-ms for a round at 5 million parameters, and it is missed. Each figure is the mean of 14 rounds of
+`python/tools/measure_training.py`, in three alternating runs on an idle machine with 32 cores. That roster has 3 neighbors;
+masks for 59 cost about 40 more.
+
+| Version | Core-ms | From sending to the receipt, ms |
+|---|---|---|
+| b92a03e | 271, 261, 251 | 280, 267, 265 |
+| Before the [vector kernels](model-encoding.md#vector-kernels) | 224, 238, 237 | 341, 348, 350 |
+| **With them** | 184, 195, 177 | 318, 343, 325 |
+| Also 4 MiB send buffers on the trainer's socket, for fewer wake-ups | 188, 196, 180 | 338, 342, 324 |
+
+On a contended host, with 6 rounds a run, b92a03e took 305, 218 and 333, and the version with the kernels 188, 205 and 220.
+Why the receipt takes longer than with b92a03e is not known. At 100 million parameters, b92a03e took 3.6 and 4.0 core-seconds
+in two of three runs. The new version did not finish round 2 within the 45 s allowed for a run, so it has no figure.
+
+These options had one run each, at the same time on an overloaded machine, where the version with the kernels took 195:
+
+| Option | Core-ms | Peak, from 93 MB | Decision |
+|---|---|---|---|
+| Keep the trained file and the update between rounds, with one collection (4f36d87 is a cleaned version) | 152 | 129 | Reverted: it takes 8 bytes a parameter from the trainer, which runs for minutes, to save 40 ms |
+| `GOMAXPROCS=4` | 181 | 91 | Within the spread of the runs above, and large models would encode more slowly |
+| No yield in `parallel.ForEach` | 189 | 94 | Within that spread |
+| Read ahead 256 KiB under TLS | 194 | 110 | No gain |
+
+What remains has no dominant part. In a profile of 222 ms, encoding takes about 45, socket calls 27, collection and
+allocation about 25, the model's SHA-256 14, and TLS 12.
+
 ## What the tests found
 
 - A command that crashed within milliseconds cancelled its own check-in, so the others waited for the check-in deadline or
