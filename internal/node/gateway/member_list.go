@@ -112,7 +112,6 @@ func (list *memberList) describeBacklog(hospital identity.HospitalIndex) (ready 
 		case member.isArriving(now):
 			waiting.arrivingCount++
 		default:
-			waiting.stalledCount++
 			continue // A stalled upload counts as missing.
 		}
 		waiting.missingCount--

@@ -91,10 +91,6 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		minGap = min(batchTime, baseInterval)
 	}
 	last := sealer.bundles.findLastBatch(hospital)
-	freeSlotCount := sealer.slots.countFreeSlots(hospital)
-	isOwn := !sealer.isRemote(hospital)
-	// Many members reduce the limit, down to 3.
-	isReduced := sealer.Phase == protocol.PhaseSubmit && limit < sealer.Round.Membership.Settings.OwnBatchLimit
 	return sealingRule{
 		origin:         sealer.createdAt,
 		interval:       max(baseInterval, minGap),
@@ -105,8 +101,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		latestSealTime: deadline.Add(sealer.getGracePeriod() - batchTime),
 		isDispersing:   last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0,
 		isDue:          sealer.isDue() && !sealer.members.isCollectingCheckIns(hospital),
-		isLastOwnSlot:  isOwn && freeSlotCount == 1,
-		needsPause:     isOwn && isReduced && freeSlotCount == 2,
+		isLastOwnSlot:  !sealer.isRemote(hospital) && sealer.slots.countFreeSlots(hospital) == 1,
 	}
 }
 

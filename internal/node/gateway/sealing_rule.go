@@ -25,8 +25,6 @@ type backlog struct {
 	// Of expectedCount workstations, readyCount wait to be sealed, arrivingCount are about to, and missingCount have
 	// not been heard from.
 	expectedCount, readyCount, arrivingCount, missingCount int
-	// stalledCount of the missing ones have an open upload.
-	stalledCount int
 	// oldestReadyAt is the earliest readyAt of the ready members.
 	oldestReadyAt time.Time
 	// isRebuilding reports that another member has invalidated a bundle of a ready one.
@@ -46,8 +44,6 @@ type sealingRule struct {
 	latestSealTime time.Time
 	// isDispersing reports that a quorum has yet to acknowledge the hospital's previous batch.
 	isDue, isLastOwnSlot, isDispersing bool
-	// needsPause reserves the slot for the end of the arrivals, whose receipts would otherwise wait for the deadline.
-	needsPause bool
 }
 
 // computeSealTime returns when to seal the ready members. The zero time means at once, and isScheduled false means
@@ -68,9 +64,6 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 	}
 	intervalStart := rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval))
 	sealTime = intervalStart.Add(rule.interval)
-	if rule.needsPause {
-		sealTime = getLater(sealTime, rule.latestSealTime)
-	}
 	if waiting.arrivingCount > 0 {
 		// An upload that just misses this bundle would wait a whole interval, and might cost a batch of its own.
 		sealTime = sealTime.Add(stallTimeout)
@@ -89,13 +82,5 @@ func (rule sealingRule) computePause(waiting backlog) time.Duration {
 	// The span includes minPause, so that a single request does not count as an infinite rate.
 	span := waiting.lastRequestAt.Sub(waiting.firstRequestAt) + rule.minPause
 	meanGap := span / time.Duration(max(1, waiting.expectedCount-waiting.missingCount))
-	pause := rule.minPause + meanGap*time.Duration(waiting.missingCount)
-	switch {
-	case !rule.needsPause:
-		return pause
-	case waiting.stalledCount > 0:
-		return max(pause, waiting.oldestReadyAt.Sub(waiting.lastRequestAt)) + rule.interval
-	default:
-		return pause + 2*stallTimeout
-	}
+	return rule.minPause + meanGap*time.Duration(waiting.missingCount)
 }
