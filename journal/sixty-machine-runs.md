@@ -84,3 +84,56 @@ The two commits differ only in how the store opens. A and B are two sets of 60 Z
 | `full-size-skewed-silent`; `hundred-hospitals` | 101 s; 67 s |
 | A workstation's round, with and without SIMD | 0.10 and 0.48 core-seconds |
 | 200 workstations and 500,000 parameters on a busy machine: Flower 1.42; fedledger | 178 s; 0.78 s |
+
+## Protocol 3
+
+One run each, none left out, all with BBR and 40 ms. D has 60 machines of 8 cores, 1 Gbit/s and MTU 60,000. Its machine 27 lost
+15 to 44 core-seconds a round to steal, against a median of 1, and had the last receipt in every round that was examined. It was
+replaced after the `six-hundred` run of f4b40d6. The runs of b92a03e used the new runner and sampled 1 round in 1,000.
+"ae53546+" includes the larger heap reserve of 73cd539. Every run on D passed its check with nobody uncredited.
+
+| Run on D | Commit | Deadline | Check-in + ingest + close, in seconds | `median_round_s` |
+|---|---|---|---|---|
+| `full-size` | f4b40d6 | 8 | 1.00 + 2.61 + 1.15 = 4.76; 0.85 + 2.20 + 1.23 = 4.28; 0.88 + 2.88 + 1.26 = 5.03 | 3.77; 3.65; 3.94 |
+| `full-size` | b92a03e | 8 | 1.49 + 2.95 + 1.49 = 5.94; 1.26 + 3.34 + 1.17 = 5.77; 1.03 + 8.85 + 4.22 = 14.11 | 4.39; 4.26; 4.83 |
+| `full-size`, two layers | f4b40d6 | 8 | 0.95 + 4.92 + 2.47 = 8.34; 1.46 + 6.18 + 1.91 = 9.56 | 5.74; 6.41 |
+| The same, investigated in 11.3 s | f4b40d6 | 8 | 0.94 + 4.52 + 1.54 = 7.00 | 5.56 |
+| `standby-silent` | f4b40d6 | 12 | 1.06 + 3.84 + 1.82 = 6.72; 1.15 + 2.59 + 1.93 = 5.68 | 4.93; 4.72 |
+| `full-size-silent`, fault in round 1 | f4b40d6 | 35 | 0.82 + 22.20 + 1.46 = 24.48 | 4.31 |
+| `six-hundred` | f4b40d6 | 35 | 4.22 + 29.13 + 11.54 = 44.89 | 29.26 |
+| `full-size` | ae53546+ | 8 | 0.67 + 2.05 + 1.22 = 3.94; 0.68 + 1.74 + 1.21 = 3.62; 0.87 + 1.75 + 1.30 = 3.92 | 3.53; 3.40; 3.65 |
+| `full-size` | f4b40d6 | 8 | 0.66 + 2.51 + 1.26 = 4.43; 0.65 + 1.79 + 1.18 = 3.62; 0.71 + 1.75 + 1.27 = 3.72 | 3.51; 3.33; 3.51 |
+| `ten-times` | ae53546+ | 25 | 2.52 + 14.08 + 5.93 = 22.53 | 18.66 |
+| `six-hundred-faulty` | ae53546+ | 50 | 3.59 + 51.54 + 17.91 = 73.04 | 41.43 |
+| far, `standby-skewed-liars` | ae53546+ | 25 | 1.82 + 7.68 + 4.59 = 14.10; 3.00 + 19.67 + 5.58 = 28.25 | 6.96; 8.32 |
+| gray, `full-size` | ae53546+ | 20 | 1.96 + 12.88 + 2.84 = 17.68; 2.29 + 9.98 + 2.51 = 14.78 | 4.76; 5.04 |
+| 60 hospitals of 40, 40,000 parameters | 49cb5ac | 20 | 0.63 + 0.82 + 0.81 = 2.25 | 2.12 |
+| `six-hundred` | 49cb5ac | 35 | 3.49 + 36.14 + 13.01 = 52.63 | 28.98 |
+| 1,000 hospitals of 40, 40,000 parameters | 49cb5ac | 20 | 6.72 + 8.48 + 6.93 = 22.13 | 17.47 |
+
+- **Steal time explains a round like the earlier one of 30.6 s.** In b92a03e's round of 14.11 s, machine 27 waited 40 core-seconds
+  for its host. That also makes the one comparison with b92a03e worthless.
+- **Two layers cost 47 to 70% of `median_round_s`** and 49 to 104% of `round_s`, against the means of the first row. The target was
+  30%. The median receipt doubles, from 1.7 to 3.3 s, because 38 workstations compute their evidence on the validator's cores.
+- **`full-size-silent`:** 18 hospitals had their last receipt 10.7 to 13.0 s after the roster, and that of machine 27 after 22.2 s.
+  The model download took 8.3 s instead of 26.9.
+- **`six-hundred` waits for the last slot.** A member has 3 batches, and keeps the last for the deadline. In the faulty run two
+  members had spent two while uploads still arrived, so the receipt p99 was 25 s and the last 51.5 s. A rule that kept the second last
+  slot for a longer pause (7b509dd) was in the next run, in which three members still waited, so it is removed. The cause is that
+  no gateway can tell the last arrival from a pause. Slots that accrue with time would remove it, and are not built.
+- **Unmasking takes 10 s at 24,000 workstations with members,** against a whole close of 5.9 s without them. It is not profiled;
+  the pair seeds may exceed the size up to which validators share them.
+- **The busiest validator's CPU for each workstation** is 1.40 core-ms at 60 hospitals and 1.11 at 1,000.
+- **far, round 2:** the receipt p99 was 6.6 s, and one slow hospital took 19.7 s. That is not diagnosed.
+- **A first gray run never started,** because the machine with the slow disk was still deleting the previous run's files.
+
+E has 4 cores, 100 Mbit/s and MTU 1,500, and a link's queue holds about 60 ms.
+
+| Run on E | Commit | Deadline | Check-in + ingest + close, in seconds | Credits lost |
+|---|---|---|---|---|
+| `stragglers` | 0d0bf8a | 32 | 1.92 + 8.38 + 3.88 = 14.18; 2.34 + 7.87 + 3.44 = 13.64 | 0 |
+| shared, `weak-hospitals` | 0d0bf8a | 42 | 2.63 + 17.79 + 5.43 = 25.84; 4.43 + 24.01 + 9.89 = 38.34 | 0 |
+| `stragglers` | b92a03e | 32 | 1.88 + 6.36 + 3.40 = 11.63; 2.08 + 6.08 + 4.86 = 13.02 | 0 |
+| mixed, `weak-hospitals` | 0d0bf8a | 50 | 4.45 + 30.56 + 53.57 = 88.58; 3.53 + 23.31 + 14.93 = 41.77 | 7 |
+
+[pacing.md](pacing.md) has the causes that traces showed, and the changes that followed.
