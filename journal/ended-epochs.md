@@ -43,6 +43,12 @@ A comparison costs one checkpoint every 2 s for each validator, and no signature
 - On real processes one of three restored validators never halted. Its ledger met the other history's commit proof first,
   and exited with a storage failure and no evidence. In the scripted cluster the checkpoint had always won that race.
   The ledger now reports a fork to the node.
+- Under load, the documented resumption once left all four validators catching up for good. Lost recovery requests were
+  the first guess. In virtual time the same symptom came from the safety state: before they halted, the agreed side adopted
+  the other history's commit proof (height 88, against their own 33), and a ping synced it. After the restart they waited
+  for blocks that had been moved away. Usually the halt comes before any sync. The first start after a halt now replaces
+  certificates that do not extend the own chain by the last stored commit proof. The overwritten lock is lost, as on an
+  old disk; keeping it would need a second record in normal operation.
 
 ## What remains
 

@@ -41,6 +41,7 @@ func (ledger *Ledger) enterEpoch(committee *identity.Committee, start position) 
 	for {
 		instance := ledger.replaceInstance(committee, start)
 		if committee = instance.replayStoredBlocks(); committee == nil {
+			instance.discardForeignCertificates()
 			instance.replica.Retransmit()
 			instance.advance()
 			return
@@ -73,12 +74,7 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 	if previous != nil && previous.committee.Epoch == committee.Epoch {
 		instance.replica = previous.replica
 	} else {
-		replicaConfig := consensus.Config{
-			Committee: committee, Key: config.Key, RootHeight: start.RootHeight, Policy: config.Options.LeaderPolicy,
-		}
-		replicaConfig.State, replicaConfig.Terms = instance.archive.readState(start.RootHeight)
-		config.Host.ReadRandom(replicaConfig.Nonce[:])
-		instance.replica = consensus.NewReplica(replicaConfig)
+		instance.replica = instance.loadReplica()
 		if previous != nil {
 			ledger.earlierViewChangeCount += previous.replica.GetViewChangeCount()
 		}
@@ -93,6 +89,17 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 		}
 	}
 	return instance
+}
+
+// loadReplica returns a replica that continues from the stored safety state.
+func (instance *instance) loadReplica() *consensus.Replica {
+	config := consensus.Config{
+		Committee: instance.committee, Key: instance.ledger.config.Key, RootHeight: instance.chain.executed.RootHeight,
+		Policy: instance.ledger.config.Options.LeaderPolicy,
+	}
+	config.State, config.Terms = instance.archive.readState(config.RootHeight)
+	instance.host.ReadRandom(config.Nonce[:])
+	return consensus.NewReplica(config)
 }
 
 func (instance *instance) isActive() bool { return instance.ledger.instance == instance }

@@ -20,6 +20,7 @@ const formatVersion = 1
 const (
 	formatTable    = "ledger.format"    // formatVersion
 	safetyTable    = "ledger.safety"    // epoch: safety.State
+	haltTable      = "ledger.halt"      // true, from RecordHalt to the next start
 	termsTable     = "ledger.terms"     // epoch: consensus.Terms
 	blockTable     = "ledger.block"     // height, epoch, digest: a voted safety.Block
 	payloadTable   = "ledger.payload"   // height, epoch, digest: protocol.Payload

@@ -83,6 +83,7 @@ func (guard *historyGuard) haltOnConflict(conflict *auditlog.Conflict) {
 	guard.conflict = conflict
 	guard.logConflict()
 	guard.onHalt()
+	guard.ledger.RecordHalt()
 	err := guard.TrustStore.SaveConflict(conflict)
 	if err != nil {
 		panic(&store.Failure{Operation: "save the evidence of a conflict", Cause: err})

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -25,17 +27,18 @@ func requireHalted(t *testing.T, validator *nodetest.Validator, expectedEntries 
 	}
 }
 
-// newRewrittenCluster runs 3 rounds. Then validator 3 stops, and the others restore their backups from after round 1
-// and run laterRoundCount rounds.
-func newRewrittenCluster(t *testing.T, laterRoundCount int) *nodetest.Cluster {
+// newRewrittenCluster runs 1+lostRoundCount rounds. Then validator 3 stops, and the others restore their backups from
+// after round 1 and run laterRoundCount rounds.
+func newRewrittenCluster(t *testing.T, lostRoundCount, laterRoundCount int) *nodetest.Cluster {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	cluster.RunRound(cluster.Workstations...)
 	var backups []*memorystore.Store
 	for _, validator := range cluster.Validators[:3] {
 		backups = append(backups, validator.Disk.Clone())
 	}
-	cluster.RunRound(cluster.Workstations...)
-	cluster.RunRound(cluster.Workstations...)
+	for range lostRoundCount {
+		cluster.RunRound(cluster.Workstations...)
+	}
 	for _, validator := range cluster.Validators {
 		validator.Stop()
 	}
@@ -77,7 +80,7 @@ func TestRewrittenLogHaltsTheValidator(t *testing.T) {
 	}{{1, false}, {5, false}, {5, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
-			cluster := newRewrittenCluster(t, test.laterRoundCount)
+			cluster := newRewrittenCluster(t, 2, test.laterRoundCount)
 			observer := cluster.Validators[3]
 			expected := readLog(observer)
 			cluster.Intercept = func(envelope *nodetest.Envelope) {
@@ -111,7 +114,7 @@ func TestRewrittenLogHaltsTheValidator(t *testing.T) {
 
 func TestContradictingBlockHaltsTheValidatorBeforeAnyCheckpoint(t *testing.T) {
 	t.Parallel()
-	cluster := newRewrittenCluster(t, 3)
+	cluster := newRewrittenCluster(t, 2, 3)
 	observer := cluster.Validators[3]
 	expected := readLog(observer)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
@@ -123,4 +126,40 @@ func TestContradictingBlockHaltsTheValidatorBeforeAnyCheckpoint(t *testing.T) {
 	cluster.Intercept = nil
 	cluster.RunFor(attackDuration)
 	requireProvenConflict(t, cluster, observer.TrustStore.Conflict)
+}
+
+func TestValidatorsResumeAfterAdoptingCertificatesOfTheAbandonedHistory(t *testing.T) {
+	t.Parallel()
+	cluster := newRewrittenCluster(t, 4, 1)
+	agreedEntries := readLog(cluster.Validators[0])
+	// Before any checkpoints are compared, the others adopt the certificates of validator 3. It pings them while its
+	// recovery is incomplete, and a ping starts a sync.
+	droppedKinds := []wire.Kind{wire.KindHistory, wire.KindSnapshot, ledger.KindBlocks, consensus.KindRecoveryResponse}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = slices.Contains(droppedKinds, envelope.Message.Kind)
+	}
+	cluster.Validators[3].Start()
+	cluster.RunFor(attackDuration)
+	cluster.Intercept = nil
+	cluster.RunFor(attackDuration)
+	for _, validator := range cluster.Validators {
+		requireHalted(t, validator, readLog(validator))
+		validator.Stop()
+	}
+	cluster.RunFor(time.Second)
+
+	cluster.Validators[3].Disk = memorystore.New()
+	for _, validator := range cluster.Validators {
+		validator.TrustStore.Conflict = nil
+		validator.Start()
+	}
+	cluster.WaitForAll("readiness", func(validator *nodetest.Validator) bool {
+		return validator.Node.GetStatus().IsReady
+	})
+	cluster.RunRound(cluster.Workstations...)
+	entries := readLog(cluster.Validators[3])
+	if len(entries) <= len(agreedEntries) ||
+		!slices.EqualFunc(entries[:len(agreedEntries)], agreedEntries, bytes.Equal) {
+		t.Fatalf("the log has %d entries, expected an extension of the agreed %d", len(entries), len(agreedEntries))
+	}
 }
