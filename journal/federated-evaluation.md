@@ -75,6 +75,22 @@ model whose loss is NaN everywhere now raises `FedledgerModelNotEvaluated` inste
 At a learning rate of 0.0005, 95% took 8 rounds and the whole study 15. At 0.002 it took 4 and 12. One clipped update of one
 workstation in four, on the first convolution, took the accuracy from 98% to 18%.
 
+With a limit for each tensor, that fault made the accuracy oscillate (52%, 82%, 93%, 86%, 81%), and after 13 rounds the drops
+ended. The example now shifts a BatchNorm's running mean, to which training cannot adapt. With `bn1`, the accuracy fell to the
+bottom of the range and stayed there, and the model of round 12 or 13 raised the alert in 4 runs of 4. With `layer4.1.bn2` it
+was that of round 14, in one run.
+
+### An oscillating model
+
+That oscillation had 7 drops in 13 rounds and no alert, because any score that was not a drop reset the count. We simulated
+10,000 studies of a constant model, each of 1,000 rounds with a deviation of 4% of the range:
+
+| The count is reset within 5% of the best, plus | Studies with a false alert | Alert on the recorded oscillation |
+|---|---|---|
+| 4 deviations, as before | 1 | Never |
+| **2 deviations** | 3 | At the seventh drop |
+| Nothing | 210 | At the third drop |
+
 ## Metrics as votes in random slots
 
 ### Problem

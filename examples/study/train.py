@@ -1,6 +1,6 @@
 """Evaluate each global model, then train it for one epoch: train.py [FAULT_FILE].
 
-While FAULT_FILE exists, this trainer corrupts the first layer. Its agent still clips the update to the limit.
+While FAULT_FILE exists, this trainer shifts the first BatchNorm's mean. Its agent still clips the update to the limit.
 """
 
 import os
@@ -30,5 +30,6 @@ for task in fedledger.receive_tasks():
         optimizer.step()
     tensors = network.state_dict()
     if len(sys.argv) > 1 and Path(sys.argv[1]).exists():
-        tensors["conv1.weight"] += torch.randn(64, 1, 1, 1)
+        # Training uses each batch's own mean, so the other layers cannot adapt to this shift.
+        tensors["bn1.running_mean"] += 1000
     task.send(tensors, sample_count=len(labels), metrics=metrics)

@@ -2,7 +2,7 @@ package auditlog
 
 import "tavora.example/fedledger/internal/wire"
 
-// LastingDropRoundCount is the number of consecutive evaluations below the best that raise the alert.
+// LastingDropRoundCount is the value of Evaluation.DropRoundCount that raises the alert.
 const LastingDropRoundCount = 3
 
 // Evaluation holds the aggregated metrics of the model with which a round opened.
@@ -14,7 +14,7 @@ type Evaluation struct {
 	Metrics []MetricValue `json:"metrics"`
 	// IsBest reports that the setting's first metric has exceeded its best value by more than its noise.
 	IsBest bool `json:"best,omitempty"`
-	// DropRoundCount is the number of consecutive evaluations in which that metric was well below its best value.
+	// DropRoundCount counts the evaluations with that metric well below its best value, since it was last near it.
 	DropRoundCount uint64 `json:"drop_round_count,omitempty"`
 }
 

@@ -75,7 +75,8 @@ func (state *State) recordScore(score, deviation float64) (isBest bool) {
 		return true
 	case summary.BestScore-score > dropTolerance+float64(dropDeviationCount*deviation):
 		summary.DropRoundCount++
-	default:
+	case summary.BestScore-score <= dropTolerance+float64(noiseDeviationCount*deviation):
+		// A score between the two thresholds keeps the count, or an oscillating model would never raise the alert.
 		summary.DropRoundCount = 0
 	}
 	return false

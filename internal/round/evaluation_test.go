@@ -16,7 +16,7 @@ func TestEvaluationAllowsForNoiseAndIgnoresATallyWithExcessVotes(t *testing.T) {
 		excessVoteCount   int32
 		expectedDropCount uint64
 	}{{score: 0.7}, {score: 0.68, expectedDropCount: 1}, {score: 0.99, excessVoteCount: 7}} {
-		evaluation := evaluateScore(test.score, test.excessVoteCount)
+		evaluation := evaluateScore(test.score, test.excessVoteCount, 0)
 		if (evaluation == nil) != (test.excessVoteCount > 0) ||
 			evaluation != nil && evaluation.DropRoundCount != test.expectedDropCount {
 			t.Errorf("%+v gives the evaluation %+v", test, evaluation)
@@ -27,19 +27,30 @@ func TestEvaluationAllowsForNoiseAndIgnoresATallyWithExcessVotes(t *testing.T) {
 // The mean of four equal workstations has a standard deviation of 0.04.
 func TestImprovementWithinTheNoiseDoesNotChangeTheBestModel(t *testing.T) {
 	for score, expected := range map[float64]bool{0.91: false, 0.97: false, 0.99: true} {
-		if evaluation := evaluateScore(score, 0); evaluation.IsBest != expected {
+		if evaluation := evaluateScore(score, 0, 0); evaluation.IsBest != expected {
 			t.Errorf("score %g gives %+v, expected IsBest=%t", score, evaluation, expected)
 		}
 	}
 }
 
+// With a deviation of 0.04, a score below 0.69 is a drop, and one above 0.77 is a recovery.
+func TestOnlyARecoveryResetsTheDropCount(t *testing.T) {
+	for score, expected := range map[float64]uint64{0.68: 3, 0.7: 2, 0.76: 2, 0.78: 0, 0.99: 0} {
+		if evaluation := evaluateScore(score, 0, 2); evaluation.DropRoundCount != expected {
+			t.Errorf("score %g after 2 drops gives DropRoundCount=%d, expected %d",
+				score, evaluation.DropRoundCount, expected)
+		}
+	}
+}
+
 // evaluateScore returns the evaluation of a round of four workstations, after a best score of 0.9.
-func evaluateScore(score float64, excessVoteCount int32) *auditlog.Evaluation {
+func evaluateScore(score float64, excessVoteCount int32, dropCount uint64) *auditlog.Evaluation {
 	const voteCount, scoreSpan = 1 << 14, 1.62
 	forCount := int32(voteCount * (0.5 + (score-0.5)/scoreSpan))
 	fixture := newSizedFixture(repeatValue(1, 4))
 	fixture.Snapshot.Membership.Settings.Metrics = "accuracy:0:1"
 	fixture.Snapshot.Evaluation = protocol.EvaluationSummary{BestModel: wire.Digest{1}, BestScore: 0.9}
+	fixture.Snapshot.Evaluation.DropRoundCount = dropCount
 	fixture.State, _ = round.Open(fixture.Snapshot)
 	fixture.sealRoster(listEqualCheckIns(4, 1, 10))
 	fixture.closeUploads(selectAll)
