@@ -404,3 +404,13 @@ answer holds 4 MiB and one more page of 2 MiB, so 1,000 faulty members could hol
 | Leaving a gateway that stalls with heartbeats, from 10 s to 150 s of 200; one that fails, from 9 s to 18 s; the stated receipt time, 20 s more | As exact, but of a **weaker promise**, which [failover.md](failover.md) chose |
 | Median batch time, exclusive batches, the queue timeout, the memory for remote uploads | Deleted with their mechanisms. Tests of the spool and of a third remote hospital bound that memory |
 | Garbage adversaries | False commitments are as strict, and all 16 mutations of the layers are detected. An invalid proof is now a corrupt byte, so only package `layerproof` tests the true proof of an oversized update |
+
+**Also open.** A light gateway passes on one validator's entries unverified. The workstation rejects false ones, and its retry goes to
+another validator, so a liar delays the proof of a missing credit and cannot falsify it. The simulated workstation does not retry,
+so a generated schedule with members can fail on this. Asking f+1 validators would take about 28 MB for each workstation.
+
+### After the last fixes
+
+The twelve scenarios ran once each on 725268c, three at a time, and once each on e53a6ec, four at a time. All shared 4 cores, on a machine
+with a load of 120 to 310. Both passes gave the same verdicts: the runner and `promisecheck` passed all twelve, and the outside checker eleven.
+It again refused `close_s` = 0 in round 3 of `all-crash`. On e53a6ec, all 56 rounds were published, with 4,684 receipts, and the longest close with a quorum took 12.8 s.
