@@ -100,7 +100,8 @@ var privacyBugs = []bug{{
 	original:    "gain*(value*value)",
 	replacement: "0*value",
 	companions: []bug{{
-		file: "model/kernel_avx2.go", original: "gains.Mul(value.Mul(value))", replacement: "gains.Mul(value.Sub(value))",
+		file: "model/kernel_avx2.go", original: "gains.Mul(value.Mul(value))",
+		replacement: "gains.Mul(value.Sub(value))",
 	}},
 	detectors: []string{"model.TestDifferencingExposesNoTensor"},
 }}
