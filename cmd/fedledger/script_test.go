@@ -99,10 +99,13 @@ func checkLogs(t *testing.T, directory string) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*.log"))
 	requireNoError(t, err)
 	for _, path := range paths {
-		for line := range strings.Lines(readFile(t, path)) {
+		content := readFile(t, path)
+		if _, report, hasRace := strings.Cut(content, "WARNING: DATA RACE"); hasRace {
+			t.Errorf("%s has a data race: %.8000s", filepath.Base(path), report)
+		}
+		for line := range strings.Lines(content) {
 			isExpected := removedKeyError.MatchString(line)
-			if strings.HasPrefix(line, "panic:") || strings.Contains(line, "DATA RACE") ||
-				strings.Contains(line, "level=ERROR") && !isExpected {
+			if strings.HasPrefix(line, "panic:") || strings.Contains(line, "level=ERROR") && !isExpected {
 				t.Errorf("%s: %s", filepath.Base(path), line)
 			}
 		}
