@@ -103,3 +103,15 @@ check-ins of healthy hospitals.
 - **`full-size`:** the busiest validator's egress exceeds 0.25 GB in every run. It was not diagnosed in these runs.
 - **Costs against ca54d32:** the highest peak memory rose by 1.8 GB in `full-size` and by 1.1 GB in `full-count`. The highest egress rose by
   0.06 GB in `skewed` and by 0.03 GB in `two-giants`.
+
+## Runs of e53a6ec
+
+One round of `full-size` with a 45 s deadline on 32 idle cores, alternating. All six passed their check.
+
+| Commit | `round_s` | Peak memory in all | Wait for the host in the run |
+|---|---|---|---|
+| b92a03e | 36.0, 32.0, 31.8 s | 88 to 90 GB | 40, 11, 15 s |
+| e53a6ec | 43.1, 32.7, 31.0 s | 99 GB | 139, 40, 16 s |
+
+The memory grew because all 60 validators now keep the pages of their garbage. On a machine with other work, the unchanged scenario
+passed with rounds of 149 and 53 s at 49cb5ac.

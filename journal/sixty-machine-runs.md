@@ -135,5 +135,10 @@ E has 4 cores, 100 Mbit/s and MTU 1,500, and a link's queue holds about 60 ms.
 | shared, `weak-hospitals` | 0d0bf8a | 42 | 2.63 + 17.79 + 5.43 = 25.84; 4.43 + 24.01 + 9.89 = 38.34 | 0 |
 | `stragglers` | b92a03e | 32 | 1.88 + 6.36 + 3.40 = 11.63; 2.08 + 6.08 + 4.86 = 13.02 | 0 |
 | mixed, `weak-hospitals` | 0d0bf8a | 50 | 4.45 + 30.56 + 53.57 = 88.58; 3.53 + 23.31 + 14.93 = 41.77 | 7 |
+| `stragglers`, two layers, other machines | 69bbc3a | 36 | 2.64 + 12.27 + 4.30 = 19.21 | 0 |
+| `stragglers` | 69bbc3a | 32 | 1.93 + 8.12 + 4.65 = 14.70; 2.30 + 7.71 + 3.62 = 13.63 | 0 |
 
-[pacing.md](pacing.md) has the causes that traces showed, and the changes that followed.
+[pacing.md](pacing.md) has the causes that traces showed, and the changes that followed. They did not remove the 2 s that
+`stragglers` has lost in ingest. At 100 Mbit/s, two layers cost 31 to 41% of `round_s`, and 352 MB of egress instead of 316.
+One machine had 54 to 61 core-seconds of steal in those rounds. These two runs passed the runner's checks; the verdict of
+the independent checker was lost with the machines.
