@@ -137,6 +137,7 @@ E has 4 cores, 100 Mbit/s and MTU 1,500, and a link's queue holds about 60 ms.
 | mixed, `weak-hospitals` | 0d0bf8a | 50 | 4.45 + 30.56 + 53.57 = 88.58; 3.53 + 23.31 + 14.93 = 41.77 | 7 |
 | `stragglers`, two layers, other machines | 69bbc3a | 36 | 2.64 + 12.27 + 4.30 = 19.21 | 0 |
 | `stragglers` | 69bbc3a | 32 | 1.93 + 8.12 + 4.65 = 14.70; 2.30 + 7.71 + 3.62 = 13.63 | 0 |
+| mixed, `weak-hospitals`, other machines | 69bbc3a | 50 | 4.46 + 18.35 + 17.96 = 40.78; 28.31 + 28.73 + 13.01 = 70.05 | At least 20, first at hospital 55 in round 1; not diagnosed |
 
 [pacing.md](pacing.md) has the causes that traces showed, and the changes that followed. They did not remove the 2 s that
 `stragglers` has lost in ingest. At 100 Mbit/s, two layers cost 31 to 41% of `round_s`, and 352 MB of egress instead of 316.
