@@ -47,3 +47,10 @@ download of the whole log. If all validators are damaged at once, they stall unt
 
 Gaps that version 1 has already made have no marker, and several validators may find theirs at the same upgrade. The scrub
 discards only the affected entries there, so that validators with different gaps complete each other.
+
+## An unexplained data race
+
+In one run under the race detector, a validator of `TestEachKindOfDamagedFileIsReportedAndRefilled` reported a race, whose stacks
+the test did not print. 60 further runs did not repeat it. One candidate, from reading Pebble's source: a failed `Open` does not stop
+the default compaction scheduler, whose goroutine goes on polling the discarded database. Stopping it from outside failed, because only
+`Open` can construct that scheduler. A scheduler of our own would remove the goroutine.
