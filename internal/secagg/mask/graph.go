@@ -42,7 +42,7 @@ type Graph struct {
 	// hospitals is sorted by id.
 	hospitals []hospital
 	// degree is the number of hospitals that are adjacent to each one. If that is not all others, ring lists the
-	// indexes of hospitals in a seeded order, and each is adjacent to the degree/2 nearest on either side.
+	// indexes of hospitals, and each is adjacent to the degree/2 nearest on either side.
 	degree int
 	ring   []int32
 }
@@ -71,6 +71,8 @@ func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members
 	return graph
 }
 
+// arrangeRing makes hospitals of similar sizes adjacent, because two hospitals have as many edges as the larger one has
+// members. Sizes ascend along both halves of the ring, and seed orders the hospitals of one size.
 func (graph *Graph) arrangeRing(seed wire.Digest) {
 	indexes := make([]int32, len(graph.hospitals))
 	for index := range indexes {
@@ -78,8 +80,17 @@ func (graph *Graph) arrangeRing(seed wire.Digest) {
 	}
 	var walker edgeWalker
 	walker.generator.Seed(seed)
-	graph.ring = walker.shufflePositions(nil, indexes)
-	for ringIndex, index := range graph.ring {
+	indexes = walker.shufflePositions(nil, indexes)
+	slices.SortStableFunc(indexes, func(left, right int32) int {
+		return len(graph.hospitals[left].positions) - len(graph.hospitals[right].positions)
+	})
+	graph.ring = make([]int32, len(indexes))
+	for rank, index := range indexes {
+		ringIndex := rank / 2
+		if rank%2 == 1 {
+			ringIndex = len(indexes) - 1 - ringIndex
+		}
+		graph.ring[ringIndex] = index
 		graph.hospitals[index].ringIndex = ringIndex
 	}
 }

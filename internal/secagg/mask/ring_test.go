@@ -63,6 +63,21 @@ func TestRingGivesEachWorkstationABoundedNumberOfAdjacentHospitals(t *testing.T)
 	})
 }
 
+func TestRingJoinsHospitalsOfSimilarSizes(t *testing.T) {
+	// In a random order, the mean degree is 79.
+	const maxMeanDegree = 64
+	sizes := make([]int, 600)
+	for index := range sizes {
+		sizes[index] = 1 + index%60
+	}
+	graph := NewGraph(testDomain, wire.Digest{}, testModelDigest, newMembers(sizes), 60)
+	edgeCount := 0
+	graph.visitEdges(func(int, int) { edgeCount++ })
+	if meanDegree := 2 * edgeCount / len(graph.members); meanDegree > maxMeanDegree {
+		t.Errorf("the mean degree is %d, expected at most %d", meanDegree, maxMeanDegree)
+	}
+}
+
 // listComponent returns the credited honest members that are connected to start. A coalition learns their sum.
 func (ring *ringFixture) listComponent(start int, isCredited []bool, coalition hospitalSet) []int {
 	component := []int{start}
