@@ -28,25 +28,19 @@ func (light *Node) HandleMessage(from identity.PublicKey, message wire.Message) 
 	}
 }
 
-// getHeader returns the header of a message that has passed DecodeMessage.
-func getHeader[T any](message wire.Message) *T {
-	header, _ := wire.DecodeHeader[T](message)
-	return header
-}
-
 func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) error {
 	switch message.Kind {
 	case wire.KindDecline: // It is for the network.
 	case wire.KindPeerStatus:
-		light.recordPeerStatus(from, *getHeader[peers.Status](message))
+		light.recordPeerStatus(from, *wire.GetHeader[peers.Status](message))
 	case wire.KindEvents:
-		light.follower.recordReport(from, getHeader[round.EventReport](message))
+		light.follower.recordReport(from, wire.GetHeader[round.EventReport](message))
 		light.updates.Request(0)
 	case wire.KindQueryAnswer:
-		light.trust.handleAnswer(from, getHeader[protocol.QueryAnswer](message))
-		light.reader.handleAnswer(from, getHeader[protocol.QueryAnswer](message), nil)
+		light.trust.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
+		light.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), nil)
 	case wire.KindArtifactAnswer:
-		light.models.reader.handleAnswer(from, getHeader[protocol.QueryAnswer](message), message.Body)
+		light.models.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)
 	default:
 		return light.routeToGateway(from, message)
 	}
@@ -62,11 +56,11 @@ func (light *Node) routeToGateway(from identity.PublicKey, message wire.Message)
 	validator := identity.ValidatorIndex(index)
 	switch message.Kind {
 	case wire.KindAcknowledgement:
-		return roles.gateway.HandleReply(validator, getHeader[protocol.DeliveryReply](message))
+		return roles.gateway.HandleReply(validator, wire.GetHeader[protocol.DeliveryReply](message))
 	case wire.KindShardResponse:
-		roles.gateway.HandleShardResponse(validator, getHeader[protocol.ShardReference](message), message.Body)
+		roles.gateway.HandleShardResponse(validator, wire.GetHeader[protocol.ShardReference](message), message.Body)
 	case ledger.KindPayloadRequest:
-		roles.outbox.handleRequest(from, getHeader[consensus.Envelope[[]ledger.Locator]](message).Value)
+		roles.outbox.handleRequest(from, wire.GetHeader[consensus.Envelope[[]ledger.Locator]](message).Value)
 	default:
 		return fmt.Errorf("message kind %d is not for a light gateway", message.Kind)
 	}

@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // application is the node as the ledger sees it.
@@ -31,9 +32,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	frontier := node.state.Frontier.Clone()
 	batchCount := len(state.Batches)
 	entries, next := state.ExecuteBlock(block)
-	if len(entries) > 0 {
-		node.log.Append(frontier, entries)
-	}
+	node.log.Append(frontier, entries)
 	node.Logger.Debug("block executed", "height", state.Height, "round", state.Domain.Round, "phase", state.Phase,
 		"has_result", next != nil)
 	node.recorder.RecordBlock()
@@ -45,16 +44,17 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 		}
 		return nil
 	}
-	if state.IsMigrating() {
-		return node.endMigratedRound(next)
+	if !state.IsMigrating() {
+		node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
+			"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
+			"reason", state.Result.AbortReason, "waits", node.recorder.GetCurrentRound().Waits)
+		if state.Result.Outcome == auditlog.OutcomePublished {
+			node.roleManager.retainAggregator()
+		}
+		node.logDecisions(next)
+	} else if next.Version == round.SnapshotVersion {
+		node.Logger.Info("the ledger is upgraded", "protocol", wire.Version, "round", next.Domain.Round)
 	}
-	node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
-		"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
-		"reason", state.Result.AbortReason, "waits", node.recorder.GetCurrentRound().Waits)
-	if state.Result.Outcome == auditlog.OutcomePublished {
-		node.roleManager.retainAggregator()
-	}
-	node.logDecisions(next)
 	node.openRound(next)
 	if next.StartsEpoch() {
 		return node.state.Committee

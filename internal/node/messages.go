@@ -5,10 +5,8 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/custody"
-	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -36,7 +34,7 @@ func (queue *deferredQueue) deferMessage(added deferredMessage, shardLength int)
 	headerBytes := len(message.Header)
 	for _, deferred := range *queue {
 		if deferred.isLight {
-			lightBytes += len(deferred.message.Header) + len(deferred.message.Body)
+			lightBytes += deferred.message.GetSize()
 		}
 		if deferred.from == added.from {
 			count++
@@ -82,23 +80,6 @@ func (node *Node) handleDeferredMessages() {
 	}
 }
 
-// decodeAndHandle passes handle the header of message as a T.
-func decodeAndHandle[T any](message wire.Message, handle func(*T) error) error {
-	header, err := wire.DecodeHeader[T](message)
-	if err != nil {
-		return err
-	}
-	return handle(header)
-}
-
-// decodeAndApply is decodeAndHandle for a handler that accepts every header.
-func decodeAndApply[T any](message wire.Message, apply func(*T)) error {
-	return decodeAndHandle(message, func(header *T) error {
-		apply(header)
-		return nil
-	})
-}
-
 func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) error {
 	if node.firstStart.isUnanswerable(message.Kind) {
 		return nil
@@ -111,53 +92,22 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 		return err
 	}
 	switch message.Kind {
-	case wire.KindDecline:
-		return nil // It is for the network.
+	case wire.KindDecline: // It is for the network.
 	case wire.KindPeerStatus:
-		return decodeAndApply(message, func(status *peers.Status) { node.recordPeerStatus(from, *status) })
+		node.recordPeerStatus(from, *wire.GetHeader[peers.Status](message))
 	case wire.KindQuery, wire.KindArtifactQuery:
-		return decodeAndHandle(message, func(query *protocol.Query) error {
-			return node.queries.handleQuery(from, message, query)
-		})
+		return node.queries.handleQuery(from, message, wire.GetHeader[protocol.Query](message))
 	case wire.KindCheckpointSignature:
-		return decodeAndApply(message, func(signature *checkpoint.Signature) {
-			node.certifier.HandleSignature(from, signature)
-		})
+		node.certifier.HandleSignature(from, wire.GetHeader[checkpoint.Signature](message))
 	case wire.KindCheckpoint:
-		return decodeAndHandle(message, func(text *string) error {
-			return node.certifier.HandleCheckpoint(from, *text)
-		})
-	case wire.KindSnapshotRequest:
-		return decodeAndApply(message, func(request *catchup.SnapshotRequest) {
-			node.catchup.HandleSnapshotRequest(from, message, request)
-		})
-	case wire.KindSnapshot:
-		return decodeAndApply(message, func(header *catchup.SnapshotHeader) {
-			node.catchup.HandleSnapshot(from, header, message.Body)
-		})
-	case wire.KindHistoryRequest:
-		return decodeAndApply(message, func(request *catchup.HistoryRequest) {
-			node.catchup.HandleHistoryRequest(from, message, request)
-		})
-	case wire.KindHistory:
-		return decodeAndApply(message, func(history *catchup.History) { node.catchup.HandleHistory(from, history) })
-	case wire.KindEntriesRequest:
-		return decodeAndApply(message, func(request *catchup.EntriesRequest) {
-			node.catchup.HandleEntriesRequest(from, message, request)
-		})
-	case wire.KindEntries:
-		return decodeAndApply(message, func(excerpt *logstore.Excerpt) { node.catchup.HandleEntries(from, excerpt) })
-	case wire.KindArtifactRequest:
-		return decodeAndApply(message, func(digest *wire.Digest) {
-			node.catchup.HandleArtifactRequest(from, message, *digest)
-		})
-	case wire.KindArtifact:
-		return decodeAndApply(message, func(digest *wire.Digest) {
-			node.catchup.HandleArtifact(from, *digest, message.Body)
-		})
+		return node.certifier.HandleCheckpoint(from, *wire.GetHeader[string](message))
+	case wire.KindSnapshotRequest, wire.KindSnapshot, wire.KindHistoryRequest, wire.KindHistory,
+		wire.KindEntriesRequest, wire.KindEntries, wire.KindArtifactRequest, wire.KindArtifact:
+		node.catchup.HandleMessage(from, message)
 	default:
 		return node.roleManager.routeRoundMessage(from, message)
 	}
+	return nil
 }
 
 func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status) {

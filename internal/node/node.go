@@ -29,10 +29,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// tickInterval is the period of retries and timeouts. Sealing and deadlines ask for their own wake-up.
-	tickInterval = 250 * time.Millisecond
-)
+// tickInterval is the period of retries and timeouts. Sealing and deadlines ask for their own wake-up.
+const tickInterval = 250 * time.Millisecond
 
 // Config holds the dependencies of a Node.
 type Config struct {
@@ -51,9 +49,8 @@ type Config struct {
 	// BootstrapPeer, if not nil, is a current validator. It is needed if none that the stored state names is reachable.
 	BootstrapPeer *auditlog.EpochValidator
 	// InitialModel is the canonical file of the genesis model. Without it, the validator fetches it from its peers.
-	InitialModel  []byte
-	Logger        *slog.Logger
-	LedgerOptions ledger.Options
+	InitialModel []byte
+	Logger       *slog.Logger
 	// TimeoutFactor multiplies local timeouts, retry intervals and heartbeat intervals.
 	TimeoutFactor host.TimeoutFactor
 	// Spool, if not nil, takes the updates with which a round would need more memory than WorkingSetBytes.
@@ -93,10 +90,11 @@ type Node struct {
 	roleManager roleManager
 	lag         lagDetector
 	heartbeats  heartbeatSender
-	versions    versionTable
 	queries     queryServer
 	waiting     sessionList
 	deferred    deferredQueue
+	// peerVersions holds this validator's protocol version, and that of each peer that has answered a dial.
+	peerVersions map[identity.PublicKey]peerVersion
 	// failureReports serves only Inspect.
 	failureReports FailureReports
 }
@@ -118,7 +116,7 @@ func New(config Config) *Node {
 	node.roleManager = roleManager{replica: shared, shareKeys: &node.shareKeys, onPhase: node.handleDeferredMessages}
 	node.lag = lagDetector{replica: shared}
 	node.heartbeats = heartbeatSender{replica: shared, roleManager: &node.roleManager, lag: &node.lag}
-	node.versions = versionTable{shared, map[identity.PublicKey]peerVersion{shared.self: {version: wire.Version}}}
+	node.peerVersions = map[identity.PublicKey]peerVersion{shared.self: {version: wire.Version}}
 	node.queries = queryServer{node: node, handleRequest: (*Session).HandleRequest, sessions: map[queryID]*Session{}}
 	return node
 }
@@ -148,7 +146,6 @@ func (node *Node) Start() error {
 		Key:          node.Key,
 		Application:  application{node},
 		Logger:       node.Logger,
-		Options:      node.LedgerOptions,
 		GetHospitals: func() []membership.Hospital { return node.state.Membership.Hospitals },
 		OnFork:       node.history.haltOnFork,
 		OnValidated:  node.roleManager.handleValidPayload,

@@ -15,29 +15,19 @@ type peerVersion struct {
 	warnedAt time.Time
 }
 
-// versionTable holds this validator's protocol version, and that of each peer that has answered a dial.
-type versionTable struct {
-	*replica
-	peerVersions map[identity.PublicKey]peerVersion
-}
-
 // HandlePeerVersion records the protocol version with which the validator with key answered a dial.
 func (node *Node) HandlePeerVersion(key identity.PublicKey, version int) {
-	node.versions.recordVersion(key, version)
-}
-
-func (table *versionTable) recordVersion(key identity.PublicKey, version int) {
-	index := table.state.Committee.FindIndex(key)
+	index := node.state.Committee.FindIndex(key)
 	if index < 0 {
 		return
 	}
-	peer := table.peerVersions[key]
+	peer := node.peerVersions[key]
 	peer.version = version
-	if now := table.Host.Now(); version != wire.Version && now.Sub(peer.warnedAt) >= versionWarningInterval {
+	if now := node.Host.Now(); version != wire.Version && now.Sub(peer.warnedAt) >= versionWarningInterval {
 		peer.warnedAt = now
-		table.Logger.Warn("a peer has another protocol version, so the two validators refuse each other",
-			"hospital", table.state.Membership.Hospitals[index].Name,
+		node.Logger.Warn("a peer has another protocol version, so the two validators refuse each other",
+			"hospital", node.state.Membership.Hospitals[index].Name,
 			"peer_protocol", version, "own_protocol", wire.Version)
 	}
-	table.peerVersions[key] = peer
+	node.peerVersions[key] = peer
 }

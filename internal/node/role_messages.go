@@ -13,30 +13,25 @@ import (
 func (manager *roleManager) routeRoundMessage(key identity.PublicKey, message wire.Message) error {
 	manager.enterPhase()
 	roles := manager.roles
-	from, isMember := manager.state.FindGateway(key)
-	if roles == nil || !isMember {
+	from, isGateway := manager.state.FindGateway(key)
+	if roles == nil || !isGateway {
 		return nil
 	}
 	switch message.Kind {
 	case wire.KindCheckInDelivery:
-		return decodeAndHandle(message, func(delivery *protocol.CheckInDelivery) error {
-			return roles.custodian.HandleCheckIns(from, delivery)
-		})
+		return roles.custodian.HandleCheckIns(from, wire.GetHeader[protocol.CheckInDelivery](message))
 	case wire.KindShardDelivery:
-		return decodeAndHandle(message, func(delivery *protocol.ShardDelivery) error {
-			return roles.custodian.HandleShard(from, delivery, message.Body)
-		})
+		return roles.custodian.HandleShard(from, wire.GetHeader[protocol.ShardDelivery](message), message.Body)
 	case wire.KindCheckInProbe, wire.KindShardProbe:
-		return decodeAndApply(message, func(probe *protocol.DeliveryProbe) { roles.custodian.HandleProbe(from, probe) })
+		roles.custodian.HandleProbe(from, wire.GetHeader[protocol.DeliveryProbe](message))
 	case wire.KindShardRequest:
-		return decodeAndApply(message, func(request *protocol.ShardReference) {
-			roles.custodian.HandleShardRequest(from, request)
-		})
+		roles.custodian.HandleShardRequest(from, wire.GetHeader[protocol.ShardReference](message))
+	default:
+		if !manager.state.Committee.IsLightGateway(from) {
+			return manager.routeValidatorMessage(key, from.GetHospital().GetValidator(), message)
+		}
 	}
-	if from.IsStandby() {
-		return nil
-	}
-	return manager.routeValidatorMessage(key, from.GetHospital().GetValidator(), message)
+	return nil
 }
 
 // routeValidatorMessage passes on a message of the round that only a validator sends.
@@ -46,78 +41,58 @@ func (manager *roleManager) routeValidatorMessage(
 	roles := manager.roles
 	switch message.Kind {
 	case wire.KindAcknowledgement:
-		if roles.gateway == nil {
-			return nil
+		if roles.gateway != nil {
+			return roles.gateway.HandleReply(from, wire.GetHeader[protocol.DeliveryReply](message))
 		}
-		return decodeAndHandle(message, func(reply *protocol.DeliveryReply) error {
-			return roles.gateway.HandleReply(from, reply)
-		})
 	case wire.KindShardResponse:
-		return decodeAndApply(message, func(response *protocol.ShardReference) {
-			if roles.aggregator != nil {
-				roles.aggregator.HandleShardResponse(from, response, message.Body)
-			}
-			if roles.gateway != nil {
-				roles.gateway.HandleShardResponse(from, response, message.Body)
-			}
-		})
+		response := wire.GetHeader[protocol.ShardReference](message)
+		roles.aggregator.HandleShardResponse(from, response, message.Body)
+		if roles.gateway != nil {
+			roles.gateway.HandleShardResponse(from, response, message.Body)
+		}
 	case wire.KindShardSumRequest:
-		return decodeAndApply(message, func(reference *protocol.ShardSumReference) {
-			manager.endedSum.HandleRequest(key, reference.Round)
-			if roles.aggregator != nil {
-				roles.aggregator.GetSentSum().HandleRequest(key, reference.Round)
-			}
-		})
+		reference := wire.GetHeader[protocol.ShardSumReference](message)
+		manager.endedSum.HandleRequest(key, reference.Round)
+		roles.aggregator.GetSentSum().HandleRequest(key, reference.Round)
 	case wire.KindShardSumDigest:
-		return decodeAndHandle(message, func(announced *protocol.ShardSumDigest) error {
-			return manager.routeToAggregator(key, announced.Round, func(
-				target *aggregator.Aggregator, from identity.ValidatorIndex,
-			) error {
-				target.HandleShardSumDigest(from, announced)
-				return nil
-			})
-		})
+		announced := wire.GetHeader[protocol.ShardSumDigest](message)
+		if target, sender := manager.findAggregator(key, announced.Round); target != nil {
+			target.HandleShardSumDigest(sender, announced)
+		}
 	case wire.KindShardSum:
-		return decodeAndHandle(message, func(reference *protocol.ShardSumReference) error {
-			return manager.routeToAggregator(key, reference.Round, func(
-				target *aggregator.Aggregator, from identity.ValidatorIndex,
-			) error {
-				return target.HandleShardSum(from, reference.BatchCount, message.Body)
-			})
-		})
+		reference := wire.GetHeader[protocol.ShardSumReference](message)
+		if target, sender := manager.findAggregator(key, reference.Round); target != nil {
+			return target.HandleShardSum(sender, reference.BatchCount, message.Body)
+		}
 	case wire.KindPairSeeds:
-		return decodeAndHandle(message, func(announcement *protocol.PairSeeds) error {
-			return manager.routeToAggregator(key, announcement.Round, func(
-				target *aggregator.Aggregator, from identity.ValidatorIndex,
-			) error {
-				return target.HandlePairSeeds(from, announcement)
-			})
-		})
+		announcement := wire.GetHeader[protocol.PairSeeds](message)
+		if target, sender := manager.findAggregator(key, announcement.Round); target != nil {
+			return target.HandlePairSeeds(sender, announcement)
+		}
 	case wire.KindStripeDigest, wire.KindStripe:
-		return decodeAndHandle(message, func(reference *protocol.StripeReference) error {
-			return manager.routeToAggregator(key, reference.Round, func(
-				target *aggregator.Aggregator, from identity.ValidatorIndex,
-			) error {
-				return target.HandleStripe(from, reference, message)
-			})
-		})
+		reference := wire.GetHeader[protocol.StripeReference](message)
+		if target, sender := manager.findAggregator(key, reference.Round); target != nil {
+			return target.HandleStripe(sender, reference, message)
+		}
 	default:
 		return fmt.Errorf("message kind %d is unknown", message.Kind)
 	}
+	return nil
 }
 
-// routeToAggregator calls handle with the aggregator of roundNumber, which may have ended, and the index of key in it.
-func (manager *roleManager) routeToAggregator(
-	key identity.PublicKey, roundNumber uint64, handle func(*aggregator.Aggregator, identity.ValidatorIndex) error,
-) error {
+// findAggregator returns the aggregator of roundNumber, which may have ended, and the index of key in its committee.
+// The aggregator is nil if this validator has none for that round, or if key is not in that committee.
+func (manager *roleManager) findAggregator(
+	key identity.PublicKey, roundNumber uint64,
+) (*aggregator.Aggregator, identity.ValidatorIndex) {
 	for _, target := range []*aggregator.Aggregator{manager.roles.aggregator, manager.finishing} {
 		if target != nil && target.State.Domain.Round == roundNumber {
-			if from := target.State.Committee.FindIndex(key); from >= 0 {
-				return handle(target, identity.ValidatorIndex(from))
+			if index := target.State.Committee.FindIndex(key); index >= 0 {
+				return target, identity.ValidatorIndex(index)
 			}
 		}
 	}
-	return nil
+	return nil, 0
 }
 
 func (manager *roleManager) handleValidPayload(payload *protocol.Payload) {

@@ -24,15 +24,14 @@ type snapshotStore struct {
 
 // loadSnapshot returns the last stored snapshot, or that of the genesis file.
 func (snapshots *snapshotStore) loadSnapshot() (*round.Snapshot, error) {
-	data, isFound := snapshots.Store.Get(snapshotKey)
-	if !isFound {
+	snapshot, err := ReadSnapshot(snapshots.Store)
+	if err != nil {
+		return nil, fmt.Errorf("read the stored snapshot: %w", err)
+	}
+	if snapshot == nil {
 		snapshot, entry := round.NewGenesisSnapshot(snapshots.Genesis)
 		snapshots.log.Append(auditlog.Frontier{}, [][]byte{entry})
 		return snapshot, nil
-	}
-	snapshot, err := round.DecodeSnapshot(data)
-	if err != nil {
-		return nil, fmt.Errorf("read the stored snapshot: %w", err)
 	}
 	if expected := snapshots.Genesis.ComputeLedgerID(); snapshot.Domain.Ledger != expected {
 		return nil, fmt.Errorf("the data directory belongs to ledger %v, expected %v from the genesis file",
@@ -64,3 +63,12 @@ func (snapshots *snapshotStore) storeSnapshot() {
 
 // invalidateSnapshot has the stored snapshot replaced at once, because no stored blocks lead from it to the next.
 func (snapshots *snapshotStore) invalidateSnapshot() { snapshots.stored = nil }
+
+// ReadSnapshot returns the snapshot from which a node would start on records, or nil if there is none.
+func ReadSnapshot(records store.Store) (*round.Snapshot, error) {
+	data, isFound := records.Get(snapshotKey)
+	if !isFound {
+		return nil, nil
+	}
+	return round.DecodeSnapshot(data)
+}

@@ -54,7 +54,7 @@ func (node *Node) GetStatus() *protocol.Status {
 			IsConnected:     node.peers.IsConnected(hospital.Key),
 			Round:           peer.Round,
 			Height:          peer.Height,
-			ProtocolVersion: node.versions.peerVersions[hospital.Key].version,
+			ProtocolVersion: node.peerVersions[hospital.Key].version,
 			Standby:         node.getStandbyHealth(&hospital),
 		})
 	}

@@ -2,18 +2,7 @@ package node
 
 import (
 	"tavora.example/fedledger/internal/node/logstore"
-	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/store"
 )
-
-// ReadSnapshot returns the snapshot from which a node would start on records, or nil if there is none.
-func ReadSnapshot(records store.Store) (*round.Snapshot, error) {
-	data, isFound := records.Get(snapshotKey)
-	if !isFound {
-		return nil, nil
-	}
-	return round.DecodeSnapshot(data)
-}
 
 // GetLog returns the stored log, which is safe to use outside the event loop.
 func (node *Node) GetLog() *logstore.Log { return node.log }

@@ -67,3 +67,6 @@ func DecodeHeader[T any](message Message) (*T, error) {
 	}
 	return Decode[T](message.Header)
 }
+
+// GetHeader returns the header that MessageTypes.DecodeMessage has stored in message. It panics unless that is a T.
+func GetHeader[T any](message Message) *T { return message.decoded.(*T) }

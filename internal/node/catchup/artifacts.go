@@ -55,8 +55,8 @@ func (service *Service) isCurrent(status peers.Status) bool {
 	return status.Round+1 >= service.GetState().Domain.Round
 }
 
-// HandleArtifactRequest serves a model or an aggregate.
-func (service *Service) HandleArtifactRequest(from identity.PublicKey, message wire.Message, digest wire.Digest) {
+// serveArtifact sends a model or an aggregate.
+func (service *Service) serveArtifact(from identity.PublicKey, message wire.Message, digest wire.Digest) {
 	if finish := service.beginServing(from, message); finish != nil {
 		service.Artifacts.Read(digest, func(data []byte) {
 			finish(new(wire.NewMessage(wire.KindArtifact, digest).WithBody(data)))
@@ -64,8 +64,8 @@ func (service *Service) HandleArtifactRequest(from identity.PublicKey, message w
 	}
 }
 
-// HandleArtifact stores a missing artifact whose content matches digest.
-func (service *Service) HandleArtifact(from identity.PublicKey, digest wire.Digest, body []byte) {
+// handleArtifact stores a missing artifact whose content matches digest.
+func (service *Service) handleArtifact(from identity.PublicKey, digest wire.Digest, body []byte) {
 	if digests, _ := service.ListArtifacts(); service.Artifacts.Has(digest) || !slices.Contains(digests, digest) {
 		return
 	}

@@ -7,7 +7,6 @@ package catchup
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -107,21 +106,20 @@ type servedRequest struct {
 
 // New returns a service that does nothing before Update.
 func New(config Config) *Service {
-	service := &Service{
-		Config:    config,
-		served:    map[servedKey]*servedRequest{},
-		isWriting: map[wire.Digest]bool{},
-		heightAt:  config.Host.Now(),
+	return &Service{
+		Config:                config,
+		snapshots:             newFetcher(config, wire.KindSnapshot),
+		entries:               newFetcher(config, wire.KindEntries),
+		artifacts:             newFetcher(config, wire.KindArtifact),
+		heightAt:              config.Host.Now(),
+		artifactAttemptCounts: map[wire.Digest]int{},
+		isWriting:             map[wire.Digest]bool{},
+		served:                map[servedKey]*servedRequest{},
+		reported:              config.Certifier.GetVerifier(),
+		exchanges:             map[identity.PublicKey]historyExchange{},
+		historyCursor:         int(config.Self[0]),
+		startedAt:             config.Host.Now(),
 	}
-	service.reported = config.Certifier.GetVerifier()
-	service.exchanges = map[identity.PublicKey]historyExchange{}
-	service.historyCursor = int(config.Self[0])
-	service.startedAt = config.Host.Now()
-	service.artifactAttemptCounts = map[wire.Digest]int{}
-	service.snapshots = service.newFetcher(wire.KindSnapshot)
-	service.entries = service.newFetcher(wire.KindEntries)
-	service.artifacts = service.newFetcher(wire.KindArtifact)
-	return service
 }
 
 // Update sends the requests that are due. It does not ask for computedDigests, which may yet be computed locally.
@@ -136,11 +134,33 @@ func (service *Service) Update(computedDigests []wire.Digest) {
 	service.fetchArtifact(computedDigests)
 }
 
-func (service *Service) newFetcher(answerKind wire.Kind) fetcher {
+// HandleMessage serves a request, or verifies an answer. The header of message is decoded.
+func (service *Service) HandleMessage(from identity.PublicKey, message wire.Message) {
+	switch message.Kind {
+	case wire.KindSnapshotRequest:
+		service.serveSnapshot(from, message, wire.GetHeader[SnapshotRequest](message))
+	case wire.KindSnapshot:
+		service.handleSnapshot(from, wire.GetHeader[SnapshotHeader](message), message.Body)
+	case wire.KindHistoryRequest:
+		service.serveHistory(from, message, wire.GetHeader[HistoryRequest](message))
+	case wire.KindHistory:
+		service.handleHistory(from, wire.GetHeader[History](message))
+	case wire.KindEntriesRequest:
+		service.serveEntries(from, message, wire.GetHeader[EntriesRequest](message))
+	case wire.KindEntries:
+		service.handleEntries(from, wire.GetHeader[logstore.Excerpt](message))
+	case wire.KindArtifactRequest:
+		service.serveArtifact(from, message, *wire.GetHeader[wire.Digest](message))
+	case wire.KindArtifact:
+		service.handleArtifact(from, *wire.GetHeader[wire.Digest](message), message.Body)
+	}
+}
+
+func newFetcher(config Config, answerKind wire.Kind) fetcher {
 	return fetcher{
-		Fetcher: transfer.NewFetcher(transfer.Inbox{Host: service.Host, Kind: answerKind}),
+		Fetcher: transfer.NewFetcher(transfer.Inbox{Host: config.Host, Kind: answerKind}),
 		// The key selects the first peer, which spreads the requests of different validators.
-		cursor:   int(service.Self[0]),
+		cursor:   int(config.Self[0]),
 		checking: map[identity.PublicKey]any{},
 	}
 }
@@ -221,11 +241,6 @@ func (service *Service) beginServing(
 			service.Host.Send(from, *answer)
 		}
 	}
-}
-
-// ForgetPeer drops the records of the requests of key.
-func (service *Service) ForgetPeer(key identity.PublicKey) {
-	maps.DeleteFunc(service.served, func(served servedKey, _ *servedRequest) bool { return served.peer == key })
 }
 
 // serveFromWorker answers request with what build returns outside the event loop.

@@ -31,8 +31,8 @@ func (service *Service) listEntryItems() []transfer.Item {
 	return []transfer.Item{service.newItem(&service.entries, start, request, excerptSizeBytes, service.isCurrent)}
 }
 
-// HandleEntriesRequest serves an excerpt of the log.
-func (service *Service) HandleEntriesRequest(from identity.PublicKey, message wire.Message, request *EntriesRequest) {
+// serveEntries sends an excerpt of the log.
+func (service *Service) serveEntries(from identity.PublicKey, message wire.Message, request *EntriesRequest) {
 	service.serveFromWorker(from, message, func() *wire.Message {
 		excerpt, err := service.Log.ReadExcerpt(request.Start, request.TreeSize)
 		if err != nil {
@@ -42,8 +42,8 @@ func (service *Service) HandleEntriesRequest(from identity.PublicKey, message wi
 	})
 }
 
-// HandleEntries stores an excerpt that is consistent with the local state.
-func (service *Service) HandleEntries(from identity.PublicKey, excerpt *logstore.Excerpt) {
+// handleEntries stores an excerpt that is consistent with the local state.
+func (service *Service) handleEntries(from identity.PublicKey, excerpt *logstore.Excerpt) {
 	// An excerpt may overlap the stored entries, or a faulty validator could invalidate each honest answer by sending
 	// its first entry.
 	head := service.backfillHead

@@ -80,16 +80,16 @@ func (service *Service) isHistoryAwaited() bool {
 	})
 }
 
-// HandleHistoryRequest serves the latest checkpoint, with what the peer needs to compare it with its own log.
-func (service *Service) HandleHistoryRequest(from identity.PublicKey, message wire.Message, request *HistoryRequest) {
+// serveHistory sends the latest checkpoint, with what the peer needs to compare it with its own log.
+func (service *Service) serveHistory(from identity.PublicKey, message wire.Message, request *HistoryRequest) {
 	local := service.getLocalHistory()
 	service.serveFromWorker(from, message, func() *wire.Message {
 		return new(wire.NewMessage(wire.KindHistory, local.answerRequest(*request)))
 	})
 }
 
-// HandleHistory compares a requested history with the local one.
-func (service *Service) HandleHistory(from identity.PublicKey, history *History) {
+// handleHistory compares a requested history with the local one.
+func (service *Service) handleHistory(from identity.PublicKey, history *History) {
 	exchange := service.exchanges[from]
 	if !exchange.isRequested {
 		return

@@ -53,12 +53,12 @@ func newArtifactFixture() *artifactFixture {
 		artifactAttemptCounts: map[wire.Digest]int{},
 		isWriting:             map[wire.Digest]bool{},
 	}
-	fixture.service.artifacts = fixture.service.newFetcher(wire.KindArtifact)
+	fixture.service.artifacts = newFetcher(fixture.service.Config, wire.KindArtifact)
 	return fixture
 }
 
 func (fixture *artifactFixture) sendAnswer(index int, body []byte) {
-	fixture.service.HandleArtifact(fixture.keys[index], wire.HashBytes(fixture.model), body)
+	fixture.service.handleArtifact(fixture.keys[index], wire.HashBytes(fixture.model), body)
 }
 
 func TestRejectedAnswersAreLoggedOnceAMinute(t *testing.T) {

@@ -60,8 +60,8 @@ func (service *Service) getMinSnapshotRound() uint64 {
 	return state.Domain.Round + 2
 }
 
-// HandleSnapshotRequest serves the stored snapshot once a checkpoint covers it.
-func (service *Service) HandleSnapshotRequest(from identity.PublicKey, message wire.Message, request *SnapshotRequest) {
+// serveSnapshot sends the stored snapshot once a checkpoint covers it.
+func (service *Service) serveSnapshot(from identity.PublicKey, message wire.Message, request *SnapshotRequest) {
 	context := service.GetStored()
 	local := service.getLocalHistory()
 	if context.Domain.Round <= request.Round || local.certifiedHead.Size <= context.GetOpeningIndex() {
@@ -75,8 +75,8 @@ func (service *Service) HandleSnapshotRequest(from identity.PublicKey, message w
 	})
 }
 
-// HandleSnapshot installs a requested snapshot if the latest known epoch certifies it and its log extends the own one.
-func (service *Service) HandleSnapshot(from identity.PublicKey, header *SnapshotHeader, body []byte) {
+// handleSnapshot installs a requested snapshot if the latest known epoch certifies it and its log extends the own one.
+func (service *Service) handleSnapshot(from identity.PublicKey, header *SnapshotHeader, body []byte) {
 	if !service.isSnapshotNeeded {
 		return
 	}

@@ -211,9 +211,6 @@ func (certifier *Certifier) HandleSignature(from identity.PublicKey, signature *
 	certifier.verifyIfCertifiable(signature.Size)
 }
 
-// ForgetPeer drops the unverified signatures of key.
-func (certifier *Certifier) ForgetPeer(key identity.PublicKey) { delete(certifier.signatures, key) }
-
 func (certifier *Certifier) verifyIfCertifiable(size int64) {
 	for _, entry := range certifier.listCertifiable() {
 		if entry.head.Size == size {

@@ -14,11 +14,6 @@ var cofactorInverse = edwards25519.NewScalar().Invert(newSmallScalar(8))
 // order whatever a dealer sends. One element therefore has several encodings: compare decoded elements only.
 type Point [PointLength]byte
 
-// EncodePoint returns an encoding of element, which is in the subgroup of prime order.
-func EncodePoint(element *edwards25519.Point) Point {
-	return Point(new(edwards25519.Point).ScalarMult(cofactorInverse, element).Bytes())
-}
-
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (point Point) MarshalBinary() ([]byte, error) { return point[:], nil }
 

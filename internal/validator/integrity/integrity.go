@@ -25,8 +25,8 @@ const StepEntryCount = 4096
 type Report struct {
 	// Snapshot is that of the round from which the validator would start. It is nil in an empty store.
 	Snapshot *round.Snapshot
-	// LogSize counts all entries, CheckpointSize the certified ones, and MissingEntryCount those in known gaps.
-	LogSize, CheckpointSize, MissingEntryCount int64
+	// LogSize counts all entries, and MissingEntryCount those in known gaps.
+	LogSize, MissingEntryCount int64
 	// DamagedEntryCount counts the entries that the validator takes to be stored, but are not intact.
 	DamagedEntryCount int
 	// DamagedStepStarts holds the first index of each run of StepEntryCount entries with a damaged one.
@@ -110,7 +110,6 @@ func (report *Report) checkLog(view *store.View, yield func() error) error {
 		}
 	}
 	text, size := checkpoint.New(checkpoint.Config{Store: view}).GetLatest()
-	report.CheckpointSize = size
 	if size == 0 || report.DamagedEntryCount > 0 || report.MissingEntryCount > 0 {
 		return nil
 	}
