@@ -94,8 +94,8 @@ func (custodian *Custodian) reserveSlot(account Account, subject wire.Digest) *h
 	// Invalid deliveries are limited in any case: each costs a verification, during which the batch is not repaired.
 	usage := custodian.computeUsage(account)
 	isFinalized := custodian.State.GetVerdict(subject) == round.VerdictAccepted
-	if custodian.invalidCounts[account] >= usage.Limit || usage.CountFreeSlots() <= 0 && !isFinalized {
-		refusal := fmt.Sprintf("the limit of %d deliveries is reached", usage.Limit)
+	if custodian.invalidCounts[account] >= usage.slotLimit || usage.CountFreeSlots() <= 0 && !isFinalized {
+		refusal := fmt.Sprintf("the limit of %d deliveries is reached", usage.slotLimit)
 		custodian.sendReply(account.Gateway, protocol.DeliveryReply{Subject: subject, Refusal: refusal})
 		return nil
 	}

@@ -13,8 +13,8 @@ const (
 	RemoteGroupLimit = 16
 )
 
-// maxReturnsPerSlot bounds the disk and memory that a gateway can fill with batches that it has the ledger reject.
-const maxReturnsPerSlot = 4
+// maxBudgetFactor bounds the disk and memory that a gateway can fill, also with batches that it has the ledger reject.
+const maxBudgetFactor = 5
 
 // Account identifies one limit: the own or the remote deliveries of one gateway in one phase.
 type Account struct {
@@ -23,8 +23,19 @@ type Account struct {
 	IsRemote bool
 }
 
-// GetSlotLimit returns how many deliveries of the account a validator acknowledges.
+// GetSlotLimit returns how many deliveries of the account a validator acknowledges, apart from rejected ones. It keeps
+// the default number of batches however many members join: a gateway cannot tell a pause from the last arrival, so it
+// needs spare slots.
 func (account Account) GetSlotLimit(context *round.Context) int {
+	if account.Phase == protocol.PhaseCheckIn || account.IsRemote {
+		return account.GetBudget(context)
+	}
+	minLimit := min(context.Membership.Settings.OwnBatchLimit, membership.GetDefaultSettings().OwnBatchLimit)
+	return max(account.GetBudget(context), minLimit)
+}
+
+// GetBudget returns the account's share of the deliveries for which a validator's link and disk are sized.
+func (account Account) GetBudget(context *round.Context) int {
 	settings := &context.Membership.Settings
 	switch {
 	case context.Committee.IsLightGateway(account.Gateway) && account.IsRemote:
@@ -40,10 +51,16 @@ func (account Account) GetSlotLimit(context *round.Context) int {
 	}
 }
 
-// Usage counts the deliveries of one account against its Limit.
+// Usage counts the deliveries of one account.
 type Usage struct {
-	Limit                        int
+	// slotLimit applies to the deliveries that are not rejected, and deliveryLimit to all.
+	slotLimit, deliveryLimit     int
 	deliveryCount, rejectedCount int
+}
+
+// NewUsage returns the usage of account before its first delivery.
+func (account Account) NewUsage(context *round.Context) Usage {
+	return Usage{slotLimit: account.GetSlotLimit(context), deliveryLimit: maxBudgetFactor * account.GetBudget(context)}
 }
 
 // Add counts one delivery. isRejected states that the ledger has rejected it, or can no longer accept it.
@@ -56,11 +73,11 @@ func (usage *Usage) Add(isRejected bool) {
 
 // CountFreeSlots returns how much of the limit is left. A rejection returns its slot.
 func (usage *Usage) CountFreeSlots() int {
-	return usage.Limit - usage.deliveryCount + min(usage.rejectedCount, maxReturnsPerSlot*usage.Limit)
+	return min(usage.slotLimit+usage.rejectedCount, usage.deliveryLimit) - usage.deliveryCount
 }
 
 func (custodian *Custodian) computeUsage(account Account) Usage {
-	usage := Usage{Limit: account.GetSlotLimit(custodian.State.Context)}
+	usage := account.NewUsage(custodian.State.Context)
 	for _, held := range custodian.holdings {
 		if held.account == account {
 			usage.Add(held.isUnacceptable)

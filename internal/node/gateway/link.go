@@ -8,13 +8,21 @@ import (
 	"tavora.example/fedledger/internal/secagg/field"
 )
 
-// computeBatchTime returns the shortest interval between batches that the links sustain: the own uplink carries a shard
-// for each other validator, and the downlinks of a quorum carry one from each other hospital.
+func countShardBytes(context *round.Context, shardCount int) int {
+	return shardCount * field.ElementSize * context.Layout.GetShardLength()
+}
+
+// computeSendTime returns the time in which the own uplink carries a shard for each other validator.
+func computeSendTime(context *round.Context, sendRate host.Rate) time.Duration {
+	return sendRate.ComputeTime(countShardBytes(context, len(context.Committee.Keys)-1))
+}
+
+// computeBatchTime returns the shortest interval between batches that the own uplink sustains, and the downlinks of a
+// quorum, which carry a shard from each other hospital.
 func computeBatchTime(context *round.Context, sendRate host.Rate, peers Peers) time.Duration {
-	shardBytes := field.ElementSize * context.Layout.GetShardLength()
-	sendTime := sendRate.ComputeTime((len(context.Committee.Keys) - 1) * shardBytes)
 	receiveRate := peers.GetQuorumReceiveRate(context.Committee)
-	return max(sendTime, receiveRate.ComputeTime((len(context.Membership.Hospitals)-1)*shardBytes))
+	receiveTime := receiveRate.ComputeTime(countShardBytes(context, len(context.Membership.Hospitals)-1))
+	return max(computeSendTime(context, sendRate), receiveTime)
 }
 
 // ComputeCutoffLead returns how long before the upload deadline an update should be complete. That leaves the time for

@@ -68,7 +68,7 @@ func (sealer *sealer) sealMembers(hospital identity.HospitalIndex, members []*Me
 		member.setState(memberSealed)
 		member.bundle = sealed
 	}
-	sealer.members.histories[hospital].lastSealedAt = sealer.Host.Now()
+	sealer.members.histories[hospital].hasBundle = true
 	sealed.content = sealer.newContent(sealer, sealed)
 	sealer.bundles.live = append(sealer.bundles.live, sealed)
 	sealed.content.startPreparation()
@@ -76,44 +76,43 @@ func (sealer *sealer) sealMembers(hospital identity.HospitalIndex, members []*Me
 
 func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRule {
 	start, deadline := sealer.Timer.GetWindow()
+	graceEnd := deadline.Add(sealer.getGracePeriod())
 	limit := max(1, sealer.getAccount(hospital).GetSlotLimit(sealer.Round))
-	var batchTime time.Duration
-	if sealer.Phase == protocol.PhaseSubmit {
-		batchTime = computeBatchTime(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers)
+	rule := sealingRule{
+		origin: sealer.createdAt,
+		// At this interval, the slots last for the whole phase.
+		interval:      max(minSealInterval, deadline.Sub(start)/time.Duration(limit)),
+		slotTime:      graceEnd.Sub(start) / time.Duration(limit),
+		minPause:      sealer.TimeoutFactor.Scale(maxLag),
+		maxSize:       sealer.maxBundleSize,
+		graceEnd:      graceEnd,
+		freeSlotCount: sealer.slots.countFreeSlots(hospital),
+		isRationed:    !sealer.isRemote(hospital),
+		isDue:         sealer.isDue() && !sealer.members.isCollectingCheckIns(hospital),
 	}
-	// At this interval, the slots last for the whole phase.
-	baseInterval := max(minSealInterval, deadline.Sub(start)/time.Duration(limit))
-	committee := sealer.Round.Committee
-	minGap := batchTime
-	// While certificates keep up, a gateway stays in step with the others, whatever the error of its measured rate. The
-	// next batch supersedes the shards that are left over.
-	if batchTime*time.Duration(committee.GetQuorum()) < baseInterval*time.Duration(len(committee.Keys)) {
-		minGap = min(batchTime, baseInterval)
+	if sealer.Phase != protocol.PhaseSubmit {
+		return rule
 	}
+	sendRate := sealer.Host.GetLinkRates().Send
+	rule.sendTime = computeSendTime(sealer.Round, sendRate)
+	rule.batchTime = computeBatchTime(sealer.Round, sendRate, sealer.Peers)
+	// Every validator receives every batch, so the interval grows with the number of hospitals.
+	budget := max(1, sealer.getAccount(hospital).GetBudget(sealer.Round))
+	rule.interval = rule.interval * time.Duration(limit) / time.Duration(budget)
+	// A slow link takes whole intervals, so that it stays in step with the others whatever the error of its estimate.
+	rule.interval = max(rule.interval, rule.batchTime.Round(rule.interval))
 	last := sealer.bundles.findLastBatch(hospital)
-	return sealingRule{
-		origin:         sealer.createdAt,
-		interval:       max(baseInterval, minGap),
-		minPause:       sealer.TimeoutFactor.Scale(maxLag),
-		maxSize:        sealer.maxBundleSize,
-		batchTime:      batchTime,
-		minGap:         minGap,
-		latestSealTime: deadline.Add(sealer.getGracePeriod() - batchTime),
-		isDispersing:   last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0,
-		isDue:          sealer.isDue() && !sealer.members.isCollectingCheckIns(hospital),
-		isLastOwnSlot:  !sealer.isRemote(hospital) && sealer.slots.countFreeSlots(hospital) == 1,
-	}
+	rule.isDispersing = last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0
+	return rule
 }
 
 // estimateReceiptDelay returns the longest time from the end of an upload to its receipt that is no fault.
 func (sealer *sealer) estimateReceiptDelay(hospital identity.HospitalIndex) time.Duration {
+	now := sealer.Host.Now()
 	_, deadline := sealer.Timer.GetWindow()
 	rule := sealer.getSealingRule(hospital)
-	sealDelay := max(0, deadline.Sub(sealer.Host.Now()))
-	// Another batch may take a slot during this upload, and the last own slot waits for the deadline.
-	if sealer.isRemote(hospital) || sealer.slots.countFreeSlots(hospital) > 2 {
-		sealDelay = min(sealDelay, rule.interval)
-	}
+	rule.freeSlotCount-- // Another batch may take a slot during this upload.
+	sealTime := getEarlier(deadline, getLater(now.Add(rule.interval), rule.computeAccrualTime(now)))
 	// The batch may follow another one on the link.
-	return sealDelay + 2*rule.batchTime + sealer.TimeoutFactor.Scale(receiptMargin)
+	return max(0, sealTime.Sub(now)) + 2*rule.batchTime + sealer.TimeoutFactor.Scale(receiptMargin)
 }

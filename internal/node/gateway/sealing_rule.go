@@ -7,8 +7,7 @@ type history struct {
 	// firstRequestAt and lastRequestAt are times of admission, so that a pause after them overlaps the uploads.
 	firstRequestAt, lastRequestAt time.Time
 	arrivalCount                  int
-	// lastSealedAt is zero before the first bundle.
-	lastSealedAt time.Time
+	hasBundle                     bool
 }
 
 func (arrivals *history) recordArrival(requestedAt time.Time) {
@@ -33,54 +32,74 @@ type backlog struct {
 
 // sealingRule holds the parameters of one hospital's sealing rule (docs/protocol.md, "Local policy").
 type sealingRule struct {
-	// Bundles are due at the multiples of interval after origin.
+	// Bundles are due at the multiples of interval after origin, which all gateways have in common.
 	origin   time.Time
 	interval time.Duration
+	// slotTime is the length of the phase and its grace period, divided by the slot limit.
+	slotTime time.Duration
 	minPause time.Duration
 	maxSize  int
-	// batchTime is the result of computeBatchTime, or 0 for check-ins. minGap separates two bundles.
-	batchTime, minGap time.Duration
-	// latestSealTime is the last at which a batch crosses the link within the grace period.
-	latestSealTime time.Time
+	// sendTime is the time of one bundle on the own uplink, and batchTime the result of computeBatchTime. Both are 0
+	// for check-ins.
+	sendTime, batchTime time.Duration
+	// graceEnd is the end of the grace period.
+	graceEnd time.Time
+	// Only the own hospital's slots are rationed, since a remote workstation can go to another gateway.
+	freeSlotCount int
+	isRationed    bool
 	// isDispersing reports that a quorum has yet to acknowledge the hospital's previous batch.
-	isDue, isLastOwnSlot, isDispersing bool
+	isDue, isDispersing bool
 }
 
 // computeSealTime returns when to seal the ready members. The zero time means at once, and isScheduled false means
 // not before the deadline or another event.
 func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, isScheduled bool) {
-	isInTime := waiting.oldestReadyAt.Before(rule.latestSealTime)
-	switch {
-	case rule.isDue || waiting.arrivingCount+waiting.missingCount == 0:
+	if rule.isDue || waiting.arrivingCount+waiting.missingCount == 0 || waiting.readyCount >= rule.maxSize {
 		return time.Time{}, true
-	case rule.isLastOwnSlot:
-		// This slot credits every workstation whose update can still be credited.
-		return rule.latestSealTime, isInTime
-	case waiting.readyCount >= rule.maxSize || waiting.isRebuilding:
-		return time.Time{}, true
-	case rule.isDispersing:
-		// The link is slower than its estimate, and another batch would only queue behind the first.
-		return time.Time{}, false
 	}
-	intervalStart := rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval))
-	sealTime = intervalStart.Add(rule.interval)
-	if waiting.arrivingCount > 0 {
+	slotAt := rule.computeAccrualTime(waiting.oldestReadyAt)
+	if waiting.isRebuilding {
+		return slotAt, true
+	}
+	sealTime = rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval) + rule.interval)
+	pauseEnd := waiting.lastRequestAt.Add(rule.computePause(waiting))
+	switch {
+	case waiting.arrivingCount > 0:
 		// An upload that just misses this bundle would wait a whole interval, and might cost a batch of its own.
 		sealTime = sealTime.Add(stallTimeout)
-	} else {
-		sealTime = getEarlier(sealTime, waiting.lastRequestAt.Add(rule.computePause(waiting)))
+	case !waiting.hasBundle || pauseEnd.Add(rule.sendTime).Before(sealTime):
+		// After the first bundle a pause is a weak sign of the end, so it must not delay the bundle that is due next.
+		sealTime = getEarlier(sealTime, pauseEnd)
 	}
-	if isInTime {
-		sealTime = getEarlier(sealTime, rule.latestSealTime)
+	sealTime = getEarlier(sealTime, rule.getLatestSealTime(waiting.oldestReadyAt))
+	// During a dispersal, another batch would only queue on the link.
+	return getLater(sealTime, slotAt), !rule.isDispersing
+}
+
+// getLatestSealTime returns the last time at which a batch crosses the link within the grace period. For a member that
+// is ready only after it, the result is the end of that period.
+func (rule sealingRule) getLatestSealTime(readyAt time.Time) time.Time {
+	if latest := rule.graceEnd.Add(-rule.batchTime); readyAt.Before(latest) {
+		return latest
 	}
-	return getLater(sealTime, waiting.lastSealedAt.Add(rule.minGap)), true
+	return rule.graceEnd
+}
+
+// computeAccrualTime returns when the next slot accrues. Half of the slots are there from the start. The others accrue
+// evenly, and the last one credits every update that can still be credited. So however many bundles the pauses have
+// caused, no member waits for more than 2·slotTime.
+func (rule sealingRule) computeAccrualTime(readyAt time.Time) time.Time {
+	if !rule.isRationed {
+		return time.Time{}
+	}
+	return rule.getLatestSealTime(readyAt).Add(-2 * rule.slotTime * time.Duration(rule.freeSlotCount-1))
 }
 
 // computePause returns the time without a request after which the missing workstations are presumed to have dropped
-// out: minPause, plus the time that they would need at the rate of the others.
+// out: minPause, plus the time that they would need at the rate of the others, up to slotTime.
 func (rule sealingRule) computePause(waiting backlog) time.Duration {
 	// The span includes minPause, so that a single request does not count as an infinite rate.
 	span := waiting.lastRequestAt.Sub(waiting.firstRequestAt) + rule.minPause
 	meanGap := span / time.Duration(max(1, waiting.expectedCount-waiting.missingCount))
-	return rule.minPause + meanGap*time.Duration(waiting.missingCount)
+	return rule.minPause + min(meanGap*time.Duration(waiting.missingCount), rule.slotTime)
 }

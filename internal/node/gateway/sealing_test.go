@@ -128,7 +128,7 @@ func TestSealingRule(t *testing.T) {
 		},
 		"stragglers on a slow link": {
 			isLinkSlow: true, times: append(listTimes(36, 0, 0), 6*second, 9*second, 10*second),
-			expectedSizes: []int{36, 1, 2}, maxWait: 9 * second,
+			expectedSizes: []int{36, 3}, maxWait: 9 * second,
 		},
 		"stragglers during the first batch on a slow link": {
 			isLinkSlow: true, times: append(listTimes(37, 0, 0), second, 2*second),
@@ -146,6 +146,15 @@ func TestSealingRule(t *testing.T) {
 			times:         listTimes(6, 0, 0),
 			expectedSizes: []int{3, 3},
 			maxWait:       150 * millisecond,
+		},
+		"slots accrue once half are spent": {
+			adjust:        func(settings *membership.Settings) { settings.OwnBatchLimit = 4 },
+			times:         append(listTimes(36, 0, 0), second, 3*second, 20*second),
+			expectedSizes: []int{36, 1, 2}, maxWait: 25 * second,
+		},
+		"pause of a hospital with many dropouts": {
+			adjust: func(settings *membership.Settings) { settings.OwnBatchLimit = 55 },
+			times:  listTimes(2, 0, 0), expectedSizes: []int{2}, maxWait: 1400 * millisecond,
 		},
 		"last slot": {
 			adjust:        func(settings *membership.Settings) { settings.OwnBatchLimit = 2 },
@@ -212,8 +221,9 @@ func TestStatedReceiptTimeCoversTheWaitForTheLastSlot(t *testing.T) {
 		t.Errorf("with all slots free the stated time is %v, expected 30s to 45s", actual)
 	}
 	runArrivals(cluster, listTimes(cluster.Genesis.Membership.Settings.OwnBatchLimit-2, 0, 0))
-	if actual := getStatedTime(); actual < 70*time.Second {
-		t.Errorf("with 2 slots free the stated time is %v, expected the rest of the phase and 30s", actual)
+	remaining := cluster.Workstations[0].FetchRoster(cluster.Validators[0]).Remaining
+	if actual := getStatedTime(); actual+time.Second < remaining+30*time.Second {
+		t.Errorf("with 2 slots free the stated time is %v, expected the remaining %v and 30s", actual, remaining)
 	}
 }
 
@@ -229,8 +239,8 @@ func TestSealingFollowsTheOwnUplinkAndTheDownlinksOfAQuorum(t *testing.T) {
 		rates         []host.LinkRates
 		expectedSizes []int
 	}{
-		"own uplink":    {[]host.LinkRates{{Send: slow}}, []int{10, 4}},
-		"two downlinks": {[]host.LinkRates{{}, {Receive: slow}, {Receive: slow}}, []int{10, 4}},
+		"own uplink":    {[]host.LinkRates{{Send: slow}}, []int{8, 6}},
+		"two downlinks": {[]host.LinkRates{{}, {Receive: slow}, {Receive: slow}}, []int{8, 6}},
 		"one downlink":  {[]host.LinkRates{{}, {Receive: 1}}, []int{3, 5, 6}},
 	} {
 		t.Run(name, func(t *testing.T) {

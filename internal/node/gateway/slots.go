@@ -32,7 +32,7 @@ func (slots *slotCounter) countFreeSlots(hospital identity.HospitalIndex) int {
 	if slots.isExhausted[account] {
 		return 0
 	}
-	usage := custody.Usage{Limit: account.GetSlotLimit(slots.Round)}
+	usage := account.NewUsage(slots.Round)
 	for subject, charged := range slots.deliveries {
 		if charged == account {
 			usage.Add(slots.Progress.GetVerdict(subject) == round.VerdictRejected)

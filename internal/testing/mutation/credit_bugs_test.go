@@ -3,11 +3,11 @@ package mutation
 // creditBugs can lose or double a credit.
 var creditBugs = []bug{{
 	name: "sealing ignores the deadline", file: "node/gateway/sealing_rule.go",
-	original: "case rule.isDue || ", replacement: "case ",
+	original: "if rule.isDue || ", replacement: "if ",
 	detectors: []string{"node/gateway.TestSealingRule"},
 }, {
 	name: "sealing spends the last slot", file: "node/gateway/sealing_rule.go",
-	original: "case rule.isLastOwnSlot:", replacement: "case false:",
+	original: "if !rule.isRationed {", replacement: "if true {",
 	detectors: []string{"node/gateway.TestSealingRule"},
 }, {
 	name: "chain parent is not offered again", file: "node/gateway/delivery.go",
