@@ -161,12 +161,5 @@ type Epoch struct {
 	Validators []EpochValidator `json:"validators"`
 }
 
-// EpochValidator is one validator of an Epoch.
-type EpochValidator struct {
-	Hospital string             `json:"hospital"`
-	Address  string             `json:"address"`
-	Key      identity.PublicKey `json:"key"`
-}
-
 // FormatEntry returns the bytes of entry in the log: one line of JSON without the line end.
 func FormatEntry(entry any) []byte { return canonical.EncodeJSON(entry) }

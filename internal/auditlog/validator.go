@@ -8,6 +8,21 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
+// EpochValidator is one validator of an Epoch.
+type EpochValidator struct {
+	Hospital string             `json:"hospital"`
+	Address  string             `json:"address"`
+	Key      identity.PublicKey `json:"key"`
+}
+
+// ListEpochValidators returns the validators of hospitals, in index order.
+func ListEpochValidators(hospitals []membership.Hospital) (validators []EpochValidator) {
+	for _, hospital := range membership.ListValidators(hospitals) {
+		validators = append(validators, EpochValidator{hospital.Name, hospital.Address, hospital.Key})
+	}
+	return validators
+}
+
 // ParseValidator parses KEY@HOST:PORT, and returns nil for empty text. The result has its address as Hospital.
 func ParseValidator(text string) (*EpochValidator, error) {
 	if text == "" {

@@ -3,6 +3,9 @@
 // A hospital acts through its validator, which orders an Action as a payload. It enrolls and revokes its own
 // workstations and standby and rotates its share key alone; every other Change needs the approval of a quorum.
 // An Executor executes the actions of one round, and nothing takes effect before that round has ended.
+//
+// Package migration executes the blocks of earlier versions with the types of this package, and with
+// Change.EditRecords, Action.EditOwnRecords, ReclaimKeys and Boundary. Their results for those blocks must not change.
 package governance
 
 import (

@@ -8,20 +8,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
-// editMembership returns a valid copy of members that edit has changed.
-func editMembership(
-	members *membership.Membership, edit func(*membership.Membership) error,
-) (*membership.Membership, error) {
-	edited := cloneMembership(members)
-	if err := edit(edited); err != nil {
-		return nil, err
-	}
-	if err := edited.Validate(); err != nil {
-		return nil, err
-	}
-	return edited, nil
-}
-
 func cloneMembership(members *membership.Membership) *membership.Membership {
 	clone := *members
 	// An absent sample quota follows the enrollments, so it is fixed before they can change.
@@ -31,10 +17,11 @@ func cloneMembership(members *membership.Membership) *membership.Membership {
 	return &clone
 }
 
-// applyTo edits members. The caller validates the result.
-func (change *Change) applyTo(members *membership.Membership) error {
-	if err := change.editRecords(members); err != nil {
-		return err
+// applyTo returns a valid copy of current with change.
+func (change *Change) applyTo(current *membership.Membership) (*membership.Membership, error) {
+	members := cloneMembership(current)
+	if err := change.EditRecords(members); err != nil {
+		return nil, err
 	}
 	// A member's address is on its own network, so other hospitals may have the same one.
 	validators := membership.ListValidators(members.Hospitals)
@@ -42,12 +29,13 @@ func (change *Change) applyTo(members *membership.Membership) error {
 		return other.Address == change.Address && other.Name != change.Name
 	})
 	if isUsed && membership.FindHospital(validators, change.Name) >= 0 {
-		return fmt.Errorf("address %q is that of another hospital", change.Address)
+		return nil, fmt.Errorf("address %q is that of another hospital", change.Address)
 	}
-	return nil
+	return members, members.Validate()
 }
 
-func (change *Change) editRecords(members *membership.Membership) error {
+// EditRecords applies change to members in place. The caller validates the result.
+func (change *Change) EditRecords(members *membership.Membership) error {
 	if change.hasRequest() || change.Kind == AddAuditor {
 		// One hospital could otherwise block the change by enrolling a workstation with the proposed key.
 		revokeWorkstations(members, func(workstation *membership.Workstation) bool {
@@ -167,9 +155,9 @@ func revokeWorkstations(members *membership.Membership, isSelected func(*members
 	}
 }
 
-// applyOwnAction edits members with what hospital may change alone. A workstation keeps its name and ID when its
-// key changes, so it has one position on a roster whichever key it holds.
-func (action *Action) applyOwnAction(members *membership.Membership, hospital string) error {
+// EditOwnRecords edits members with what hospital may change alone. A workstation keeps its name and ID when its
+// key changes, so it has one position on a roster whichever key it holds. ReclaimKeys must follow.
+func (action *Action) EditOwnRecords(members *membership.Membership, hospital string) error {
 	record := &members.Hospitals[membership.FindHospital(members.Hospitals, hospital)]
 	switch {
 	case action.ShareKey != nil:
@@ -210,7 +198,7 @@ func (action *Action) applyOwnAction(members *membership.Membership, hospital st
 			members.Workstations[id] = workstation
 		}
 	}
-	return reclaimKeys(members, hospital, action.Enroll)
+	return nil
 }
 
 // GetWorkstation returns the record of enrollment at hospital.

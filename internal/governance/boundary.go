@@ -15,67 +15,104 @@ type Transition struct {
 	Membership *membership.Membership
 	// Replacement is the change whose model replaces the round's result, or nil.
 	Replacement *Change
-	// StartsEpoch reports that the validators' keys have changed.
+	// StartsEpoch reports that the validators' keys have changed, and Departed lists the validators that have left.
 	StartsEpoch bool
+	Departed    []auditlog.EpochValidator
 	// Entries follow the round's result in the log.
 	Entries []any
 }
 
-// Finish ends the round at the agreed time unixMillis. isIdle reports that nobody checked in.
+// Boundary is the input of a Transition.
+type Boundary struct {
+	Round uint64
+	State State
+	// Current is the round's membership, and Next is Current with the hospitals' own changes.
+	Current, Next *membership.Membership
+	// UnixMillis is the agreed time, and IsIdle reports that nobody checked in.
+	UnixMillis int64
+	IsIdle     bool
+	// ApplyChange returns a changed copy of members, or else nil and the reason for the rejection.
+	ApplyChange func(members *membership.Membership, change *Change) (changed *membership.Membership, reason string)
+}
+
+// Finish ends the round. Its arguments are those of Boundary.
+func (executor *Executor) Finish(unixMillis int64, isIdle bool) *Transition {
+	boundary := &Boundary{
+		Round: executor.round, State: executor.state, Current: executor.current, Next: executor.next,
+		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: applyApprovedChange,
+	}
+	return boundary.ComputeTransition()
+}
+
+func applyApprovedChange(members *membership.Membership, change *Change) (*membership.Membership, string) {
+	changed, err := change.applyTo(members)
+	if err != nil {
+		return nil, formatReason(err)
+	}
+	return changed, ""
+}
+
+// ComputeTransition decides the proposals and lists the changed records.
 //
 // Proposals apply in order of ID, each checked against the result of the earlier ones. One that changes the
 // validators is the last: the others stay open, and need a quorum of the new hospitals.
-func (executor *Executor) Finish(unixMillis int64, isIdle bool) *Transition {
+func (boundary *Boundary) ComputeTransition() *Transition {
 	transition := &Transition{
 		State: State{
-			ProposalCount: executor.state.ProposalCount,
-			Closed:        slices.Clone(executor.state.Closed),
+			ProposalCount: boundary.State.ProposalCount,
+			Closed:        slices.Clone(boundary.State.Closed),
 			ShareKeyTimes: map[string]int64{},
 		},
-		Membership: executor.next,
+		Membership: boundary.Next,
 	}
-	if isIdle {
-		transition.State.IdleRoundCount = executor.state.IdleRoundCount + 1
+	if boundary.IsIdle {
+		transition.State.IdleRoundCount = boundary.State.IdleRoundCount + 1
 	}
 	var undecided []Proposal
-	for _, proposal := range executor.state.Open {
+	for _, proposal := range boundary.State.Open {
 		switch {
 		case proposal.Outcome != "":
-		case unixMillis >= proposal.ExpiresUnixMillis:
+		case boundary.UnixMillis >= proposal.ExpiresUnixMillis:
 			proposal.Outcome = auditlog.OutcomeExpired
-		case executor.isApproved(proposal) && !transition.StartsEpoch:
-			transition.applyProposal(&proposal)
+		case proposal.IsApproved(boundary.Current) && !transition.StartsEpoch:
+			boundary.applyProposal(transition, &proposal)
 		default:
 			undecided = append(undecided, proposal)
 			continue
 		}
-		executor.closeProposal(transition, proposal)
+		boundary.closeProposal(transition, proposal)
 	}
-	executor.carryProposals(transition, undecided)
+	boundary.carryProposals(transition, undecided)
 	for _, hospital := range membership.ListValidators(transition.Membership.Hospitals) {
-		if index := membership.FindHospital(executor.current.Hospitals, hospital.Name); index < 0 ||
-			executor.current.Hospitals[index].ShareKey != hospital.ShareKey {
-			transition.State.ShareKeyTimes[hospital.Name] = unixMillis
-		} else if rotatedAt, hasRotated := executor.state.ShareKeyTimes[hospital.Name]; hasRotated {
+		if index := membership.FindHospital(boundary.Current.Hospitals, hospital.Name); index < 0 ||
+			boundary.Current.Hospitals[index].ShareKey != hospital.ShareKey {
+			transition.State.ShareKeyTimes[hospital.Name] = boundary.UnixMillis
+		} else if rotatedAt, hasRotated := boundary.State.ShareKeyTimes[hospital.Name]; hasRotated {
 			transition.State.ShareKeyTimes[hospital.Name] = rotatedAt
 		}
 	}
-	if transition.Membership != executor.current {
-		transition.Entries = append(transition.Entries, executor.listChangedRecords(transition.Membership)...)
+	if transition.Membership != boundary.Current {
+		transition.Entries = append(transition.Entries, boundary.listChangedRecords(transition.Membership)...)
 	}
 	return transition
 }
 
-func (transition *Transition) applyProposal(proposal *Proposal) {
-	members, err := editMembership(transition.Membership, proposal.Change.applyTo)
-	if err != nil {
-		proposal.Outcome, proposal.Reason = auditlog.OutcomeRejected, truncateReason(err)
+func (boundary *Boundary) applyProposal(transition *Transition, proposal *Proposal) {
+	members, reason := boundary.ApplyChange(transition.Membership, &proposal.Change)
+	if members == nil {
+		proposal.Outcome = auditlog.OutcomeRejected
+		proposal.Reason = truncateReason(reason)
 		return
 	}
 	proposal.Outcome = auditlog.OutcomeApplied
-	transition.StartsEpoch = !slices.EqualFunc(
-		membership.ListValidators(transition.Membership.Hospitals), membership.ListValidators(members.Hospitals),
-		func(previous, next membership.Hospital) bool { return previous.Key == next.Key })
+	previous := auditlog.ListEpochValidators(boundary.Current.Hospitals)
+	next := auditlog.ListEpochValidators(members.Hospitals)
+	for _, validator := range previous {
+		if !slices.ContainsFunc(next, func(other auditlog.EpochValidator) bool { return other.Key == validator.Key }) {
+			transition.Departed = append(transition.Departed, validator)
+		}
+	}
+	transition.StartsEpoch = len(transition.Departed) > 0 || len(next) != len(previous)
 	transition.Membership = members
 	if proposal.Change.ReplacesModel() {
 		transition.Replacement = new(proposal.Change)
@@ -83,16 +120,16 @@ func (transition *Transition) applyProposal(proposal *Proposal) {
 }
 
 // carryProposals keeps undecided open, without the proposals and approvals of a key that has left the committee.
-func (executor *Executor) carryProposals(transition *Transition, undecided []Proposal) {
+func (boundary *Boundary) carryProposals(transition *Transition, undecided []Proposal) {
 	hasLeft := func(name string) bool {
-		previous, next := executor.current.Hospitals, transition.Membership.Hospitals
+		previous, next := boundary.Current.Hospitals, transition.Membership.Hospitals
 		index := membership.FindHospital(next, name)
 		return index < 0 || next[index].Key != previous[membership.FindHospital(previous, name)].Key
 	}
 	for _, proposal := range undecided {
 		if transition.StartsEpoch && hasLeft(proposal.Proposer) {
 			proposal.Outcome = auditlog.OutcomeWithdrawn
-			executor.closeProposal(transition, proposal)
+			boundary.closeProposal(transition, proposal)
 			continue
 		}
 		if transition.StartsEpoch {
@@ -102,12 +139,12 @@ func (executor *Executor) carryProposals(transition *Transition, undecided []Pro
 	}
 }
 
-func (executor *Executor) closeProposal(transition *Transition, proposal Proposal) {
-	proposal.Round, proposal.Change.Manifest = executor.round, nil
+func (boundary *Boundary) closeProposal(transition *Transition, proposal Proposal) {
+	proposal.Round, proposal.Change.Manifest = boundary.Round, nil
 	closed := transition.State.Closed
 	transition.State.Closed = append(closed[max(0, len(closed)-retainedClosedCount+1):], proposal)
 	transition.Entries = append(transition.Entries, auditlog.Decision{
-		Header:    executor.newHeader(auditlog.TypeDecision),
+		Header:    boundary.newHeader(auditlog.TypeDecision),
 		Proposal:  proposal.ID,
 		Outcome:   proposal.Outcome,
 		Approvers: proposal.Approvers,
@@ -116,11 +153,11 @@ func (executor *Executor) closeProposal(transition *Transition, proposal Proposa
 }
 
 // listChangedRecords returns an entry for each hospital, workstation and auditor whose record differs in next.
-func (executor *Executor) listChangedRecords(next *membership.Membership) (entries []any) {
-	current := executor.current
+func (boundary *Boundary) listChangedRecords(next *membership.Membership) (entries []any) {
+	current := boundary.Current
 	newHospitalEntry := func(hospital membership.Hospital) auditlog.Hospital {
 		return auditlog.Hospital{
-			Header:      executor.newHeader(auditlog.TypeHospital),
+			Header:      boundary.newHeader(auditlog.TypeHospital),
 			Hospital:    hospital.Name,
 			Address:     hospital.Address,
 			Key:         hospital.Key,
@@ -142,12 +179,12 @@ func (executor *Executor) listChangedRecords(next *membership.Membership) (entri
 			entries = append(entries, entry)
 		}
 	}
-	standbyHeader := executor.newHeader(auditlog.TypeStandby)
+	standbyHeader := boundary.newHeader(auditlog.TypeStandby)
 	entries = append(entries, listChangedStandbys(standbyHeader, current.Hospitals, next.Hospitals)...)
 	for id, workstation := range next.Workstations {
 		if id >= len(current.Workstations) || current.Workstations[id] != workstation {
 			entries = append(entries, auditlog.Workstation{
-				Header:         executor.newHeader(auditlog.TypeWorkstation),
+				Header:         boundary.newHeader(auditlog.TypeWorkstation),
 				Workstation:    workstation.Name,
 				Hospital:       workstation.Hospital,
 				Key:            workstation.Key,
@@ -160,7 +197,7 @@ func (executor *Executor) listChangedRecords(next *membership.Membership) (entri
 		if isRemoved := !slices.Contains(next.Auditors, auditor); isRemoved ||
 			!slices.Contains(current.Auditors, auditor) {
 			entries = append(entries, auditlog.Auditor{
-				Header:    executor.newHeader(auditlog.TypeAuditor),
+				Header:    boundary.newHeader(auditlog.TypeAuditor),
 				Auditor:   auditor.Name,
 				Key:       auditor.Key,
 				IsLogOnly: auditor.IsLogOnly,
@@ -171,7 +208,14 @@ func (executor *Executor) listChangedRecords(next *membership.Membership) (entri
 	return entries
 }
 
-func truncateReason(err error) string {
-	reason := strings.ReplaceAll(canonical.FormatError(err), "\n", "; ")
+func (boundary *Boundary) newHeader(entryType string) auditlog.Header {
+	return auditlog.Header{Type: entryType, Round: boundary.Round}
+}
+
+func formatReason(err error) string {
+	return strings.ReplaceAll(canonical.FormatError(err), "\n", "; ")
+}
+
+func truncateReason(reason string) string {
 	return strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
 }

@@ -58,7 +58,7 @@ func (executor *Executor) GetNextMembership() *membership.Membership { return ex
 func (executor *Executor) ListOpenProposals() []Proposal { return executor.state.Open }
 
 func (executor *Executor) isApproved(proposal Proposal) bool {
-	return len(proposal.Approvers) >= identity.GetQuorum(executor.current.CountValidators())
+	return proposal.IsApproved(executor.current)
 }
 
 // Execute applies submission, whose action has passed Validate, and returns the entries to append to the log.
@@ -69,7 +69,7 @@ func (executor *Executor) Execute(hospital identity.HospitalIndex, submission *S
 	executor.actionCounts[hospital]++
 	outcome := Outcome{Round: executor.round}
 	if proposalID, entry, err := executor.executeAction(hospital, &submission.Action); err != nil {
-		outcome.Refusal = truncateReason(err)
+		outcome.Refusal = truncateReason(formatReason(err))
 	} else if outcome.Proposal = proposalID; entry != nil {
 		entries = append(entries, entry)
 	}
@@ -145,7 +145,7 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 	if openCount >= MaxOpenProposals {
 		return 0, nil, fmt.Errorf("hospital %q has %d open proposals, the most that it may have", proposer, openCount)
 	}
-	if _, err := editMembership(executor.next, motion.Change.applyTo); err != nil {
+	if _, err := motion.Change.applyTo(executor.next); err != nil {
 		return 0, nil, err
 	}
 	if err := executor.checkPinProposal(proposer, &motion.Change); err != nil {
@@ -246,4 +246,16 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		}
 	}
 	return overview
+}
+
+// SuspendHospitals suspends those of names that are members, without a vote. It precedes Finish.
+func (executor *Executor) SuspendHospitals(names []string) {
+	for _, name := range names {
+		if index := membership.FindHospital(executor.next.Hospitals, name); index >= 0 {
+			next := *executor.next
+			next.Hospitals = next.ResolveSampleQuotas()
+			next.Hospitals[index].IsSuspended = true
+			executor.next = &next
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -138,9 +139,9 @@ func TestOwnActionOnAnExcerptEqualsThatOnTheWholeMembership(t *testing.T) {
 				{Revoke: []string{enrollment.Name}}, {RevokeStandby: true},
 				{EnrollStandby: &StandbyEnrollment{Standby: standby, PossessionProof: proof}},
 			}).Draw(t, "action")
-			edited, err := editMembership(expected, func(members *membership.Membership) error {
-				return action.applyOwnAction(members, formatHospital(index))
-			})
+			edited := cloneMembership(expected)
+			err := errors.Join(action.EditOwnRecords(edited, formatHospital(index)),
+				ReclaimKeys(edited, formatHospital(index), action.Enroll), edited.Validate())
 			if err == nil {
 				expected = edited
 			}

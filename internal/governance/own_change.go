@@ -50,7 +50,11 @@ type excerpt struct {
 // prepareAction returns the valid result of the own action of hospital, and does not change draft.
 func (draft *draft) prepareAction(hospital string, action *Action) (*excerpt, error) {
 	edited := draft.selectRecords(hospital, action)
-	if err := action.applyOwnAction(&edited.Membership, hospital); err != nil {
+	err := action.EditOwnRecords(&edited.Membership, hospital)
+	if err == nil {
+		err = ReclaimKeys(&edited.Membership, hospital, action.Enroll)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return edited, edited.ValidateRecords()

@@ -18,10 +18,10 @@ func computePossessionDigest(key identity.PublicKey, hospital string) wire.Diges
 	return wire.Domain{}.Hash("key-possession", key, hospital)
 }
 
-// reclaimKeys revokes each workstation of another hospital that has the key of one of enrollments, which must then
+// ReclaimKeys revokes each workstation of another hospital that has the key of one of enrollments, which must then
 // have a proof of possession. Enrolling a key first therefore gains a hospital nothing, and a key that nobody
 // contests needs no proof.
-func reclaimKeys(members *membership.Membership, hospital string, enrollments []Enrollment) error {
+func ReclaimKeys(members *membership.Membership, hospital string, enrollments []Enrollment) error {
 	enrollmentsByKey := map[identity.PublicKey]Enrollment{}
 	for _, enrollment := range enrollments {
 		enrollmentsByKey[enrollment.Key] = enrollment

@@ -30,7 +30,7 @@ func (enrollment *StandbyEnrollment) applyTo(members *membership.Membership, hos
 	}
 	hospital.Standby = standby
 	claim := Enrollment{Key: standby.Key, PossessionProof: enrollment.PossessionProof}
-	return reclaimKeys(members, hospital.Name, []Enrollment{claim})
+	return ReclaimKeys(members, hospital.Name, []Enrollment{claim})
 }
 
 // listChangedStandbys returns an entry for each hospital of current whose standby differs in next.

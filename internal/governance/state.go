@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
@@ -54,6 +55,11 @@ func (proposal *Proposal) ComputeDigest() wire.Digest {
 	motion.Change.Manifest = nil
 	// The zero domain suffices, because the signature of the approval's payload covers the ledger.
 	return wire.Domain{}.Hash("governance-proposal", proposal.ID, proposal.Proposer, motion)
+}
+
+// IsApproved reports whether a quorum of the validators of members has approved proposal.
+func (proposal *Proposal) IsApproved(members *membership.Membership) bool {
+	return len(proposal.Approvers) >= identity.GetQuorum(members.CountValidators())
 }
 
 // NewApproval returns the action that approves proposal, and no other proposal with its ID.

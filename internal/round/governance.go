@@ -48,26 +48,12 @@ func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Cha
 		state.appendEntry(entry)
 	}
 	if transition.StartsEpoch {
-		state.startEpoch(next)
+		next.Domain.Epoch++
+		next.Departed = transition.Departed
+		state.appendEntry(auditlog.Epoch{
+			Header: state.newHeader(auditlog.TypeEpoch), Epoch: next.Domain.Epoch,
+			Validators: auditlog.ListEpochValidators(next.Membership.Hospitals),
+		})
 	}
 	return transition.Replacement
-}
-
-func (state *State) startEpoch(next *Snapshot) {
-	next.Domain.Epoch++
-	epoch := auditlog.Epoch{Header: state.newHeader(auditlog.TypeEpoch), Epoch: next.Domain.Epoch}
-	for _, hospital := range membership.ListValidators(next.Membership.Hospitals) {
-		epoch.Validators = append(epoch.Validators, newEpochValidator(hospital))
-	}
-	state.appendEntry(epoch)
-	committee := membership.NewCommittee(next.Domain.Ledger, next.Domain.Epoch, next.Membership.Hospitals)
-	for _, hospital := range membership.ListValidators(state.Membership.Hospitals) {
-		if committee.FindIndex(hospital.Key) < 0 {
-			next.Departed = append(next.Departed, newEpochValidator(hospital))
-		}
-	}
-}
-
-func newEpochValidator(hospital membership.Hospital) auditlog.EpochValidator {
-	return auditlog.EpochValidator{Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key}
 }

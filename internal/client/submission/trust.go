@@ -40,20 +40,9 @@ func NewTrust(committee *identity.Committee, hospitals []membership.Hospital) *T
 func NewTrustFromVerifier(verifier *auditlog.Verifier, founders []membership.Hospital) *Trust {
 	_, validators := verifier.GetEpochStart()
 	if validators == nil {
-		validators = listValidators(founders)
+		validators = auditlog.ListEpochValidators(founders)
 	}
 	return &Trust{verifier: verifier, validators: validators, standbys: listStandbys(founders), revision: 1}
-}
-
-func listValidators(hospitals []membership.Hospital) []auditlog.EpochValidator {
-	hospitals = membership.ListValidators(hospitals)
-	validators := make([]auditlog.EpochValidator, len(hospitals))
-	for index, hospital := range hospitals {
-		validators[index] = auditlog.EpochValidator{
-			Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key,
-		}
-	}
-	return validators
 }
 
 // GetEpoch returns the value of protocol.Request.KnownEpoch.
@@ -157,7 +146,7 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 		return nil, fmt.Errorf("the opening is of epoch %d, expected %d", entry.Epoch, trust.verifier.GetEpoch())
 	}
 	trust.latestRound = entry.Round
-	if validators := listValidators(opening.Hospitals); !slices.Equal(validators, trust.validators) {
+	if validators := auditlog.ListEpochValidators(opening.Hospitals); !slices.Equal(validators, trust.validators) {
 		trust.validators = validators
 		trust.revision++
 	}

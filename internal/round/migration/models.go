@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -23,31 +25,29 @@ type publishedRound struct {
 }
 
 type retainedModel struct {
-	Round             uint64      `cbor:"round"`
-	Digest            wire.Digest `cbor:"model_digest"`
-	Manifest          wire.Digest `cbor:"manifest_digest,omitzero"`
-	UnixMillis        int64       `cbor:"unix_millis"`
-	MaxSizeBytes      int         `cbor:"max_size_bytes"`
-	IsTrained         bool        `cbor:"trained"`
-	IsReplaced        bool        `cbor:"replaced"`
-	IsRestored        bool        `cbor:"restored,omitempty"`
-	IsBest            bool        `cbor:"best,omitempty"`
-	AppliedRoundCount uint64      `cbor:"applied_round_count,omitempty"`
-	NormLevel         uint8       `cbor:"norm_level,omitempty"`
-	// NormLevels is empty except in encodeCurrentFields.
-	NormLevels     []uint8         `cbor:"norm_levels,omitempty"`
-	Optimizer      model.Optimizer `cbor:"optimizer,omitzero"`
-	OptimizerState wire.Digest     `cbor:"optimizer_state_digest,omitzero"`
+	protocol.RetainedModel
+	// NormLevel applies to all tensors. NormLevels is empty except in encodeCurrentFields.
+	NormLevel uint8 `cbor:"norm_level,omitempty"`
+}
+
+// findRollbackTarget returns the element of models that change restores, or nil.
+func findRollbackTarget(models []retainedModel, change *governance.Change) *retainedModel {
+	for index, retained := range models {
+		if change.Kind == governance.RollBack && retained.GetReference() == change.GetModelReference() {
+			return &models[index]
+		}
+	}
+	return nil
 }
 
 // newRetainedModel describes a model of members that became the global one just before current.
 func (current *snapshot) newRetainedModel(digest wire.Digest, members *membership.Membership) retainedModel {
 	encoding := wire.Encode(&members.Manifest)
-	return retainedModel{
+	return retainedModel{RetainedModel: protocol.RetainedModel{
 		Round: current.Domain.Round - 1, UnixMillis: current.UnixMillis, Optimizer: members.Settings.GetOptimizer(),
 		Digest: digest, Manifest: wire.HashBytes(encoding),
 		MaxSizeBytes: max(members.Manifest.GetFileSize(), len(encoding)),
-	}
+	}}
 }
 
 func (current *snapshot) getCurrentModel() retainedModel {
@@ -69,13 +69,13 @@ func (current *snapshot) listModels() (models []retainedModel) {
 		trained.MaxSizeBytes = max(trained.MaxSizeBytes, published.MaxSizeBytes)
 		trained.IsTrained = true
 		endRound := current.Domain.Round
-		if current.Governance.mayHaveReplacedModel(published.Round, endRound) {
+		if current.mayHaveReplacedModel(published.Round, endRound) {
 			trained.Manifest = wire.Digest{}
 		}
 		if index+1 < len(current.Published) {
 			endRound = current.Published[index+1].Round
 		}
-		trained.IsReplaced = current.Governance.mayHaveReplacedModel(published.Round, endRound)
+		trained.IsReplaced = current.mayHaveReplacedModel(published.Round, endRound)
 		models = append(models, trained)
 	}
 	if len(models) == 0 || models[len(models)-1].IsReplaced {
@@ -86,23 +86,23 @@ func (current *snapshot) listModels() (models []retainedModel) {
 
 // mayHaveReplacedModel reports that a proposal replaced the model after a round in [startRound, endRound), or that the
 // state no longer holds all decisions since startRound.
-func (state *governanceState) mayHaveReplacedModel(startRound, endRound uint64) bool {
+func (current *snapshot) mayHaveReplacedModel(startRound, endRound uint64) bool {
+	state := &current.Governance
 	lacksDecisions := state.ProposalCount > uint64(len(state.Open)+len(state.Closed))
-	isReplacement := func(closed proposal) bool {
-		return closed.Change.Kind == setModel && closed.Outcome == auditlog.OutcomeApplied &&
+	isReplacement := func(closed governance.Proposal) bool {
+		return closed.Change.Kind == governance.SetModel && closed.Outcome == auditlog.OutcomeApplied &&
 			closed.Round >= startRound && closed.Round < endRound
 	}
 	return lacksDecisions && startRound <= state.Closed[0].Round || slices.ContainsFunc(state.Closed, isReplacement)
 }
 
 // carryModel sets all that next holds about the global model and its predecessors in version 2.
-func (round *Round) carryModel(next *snapshot) {
+func (round *Round) carryModel(next *snapshot, replacement *governance.Change) {
 	models := round.listModelsWithResult(next)
-	if round.replacement != nil {
+	if replacement != nil {
 		models[len(models)-1].IsReplaced = true
 		added := next.newRetainedModel(next.Model, &next.Membership)
-		if index := slices.IndexFunc(models, round.replacement.restoresModel); index >= 0 {
-			target := &models[index]
+		if target := findRollbackTarget(models, replacement); target != nil {
 			target.IsRestored = true
 			added.AppliedRoundCount = target.AppliedRoundCount
 			added.NormLevel = target.NormLevel
@@ -115,7 +115,7 @@ func (round *Round) carryModel(next *snapshot) {
 	}
 	next.NormLevel = round.computeNextNormLevel()
 	algorithm := round.members.Settings.GetOptimizer().Algorithm
-	if current := models[len(models)-1]; round.replacement != nil || round.result.IsModelApplied {
+	if current := models[len(models)-1]; replacement != nil || round.result.IsModelApplied {
 		next.NormLevel = current.NormLevel
 		next.OptimizerState = current.OptimizerState
 		algorithm = current.Optimizer.Algorithm
@@ -123,8 +123,8 @@ func (round *Round) carryModel(next *snapshot) {
 	if next.Membership.Settings.GetOptimizer().Algorithm != algorithm {
 		next.OptimizerState = wire.Digest{}
 	}
-	next.Evaluation = evaluationSummary{}
-	if round.replacement == nil && getFirstMetric(&next.Membership) == getFirstMetric(round.members) {
+	next.Evaluation = protocol.EvaluationSummary{}
+	if replacement == nil && getFirstMetric(&next.Membership) == getFirstMetric(round.members) {
 		next.Evaluation = round.evaluation
 	}
 	next.retainModels(models)
@@ -149,7 +149,7 @@ func (round *Round) listModelsWithResult(next *snapshot) []retainedModel {
 		last.MaxSizeBytes = max(last.MaxSizeBytes, 8+optimizerMomentCounts[last.Optimizer.Algorithm]*momentBytes)
 	}
 	for index, retained := range models {
-		isBestOf := func(summary evaluationSummary) bool {
+		isBestOf := func(summary protocol.EvaluationSummary) bool {
 			return retained.Digest == summary.BestModel && retained.Round == summary.BestRound
 		}
 		models[index].IsBest = isBestOf(round.evaluation) || retained.IsBest && !isBestOf(round.start.Evaluation)
@@ -158,14 +158,10 @@ func (round *Round) listModelsWithResult(next *snapshot) []retainedModel {
 }
 
 func (next *snapshot) retainModels(models []retainedModel) {
-	required := append([]wire.Digest{next.Model}, next.Membership.PinnedModels...)
+	required := slices.Concat([]wire.Digest{next.Model}, next.Membership.PinnedModels,
+		next.Governance.ListProposedPins())
 	for _, published := range next.Published {
 		required = append(required, published.Model)
-	}
-	for _, open := range next.Governance.Open {
-		if open.Change.Kind == pinModel {
-			required = append(required, open.Change.Model)
-		}
 	}
 	startsPeriod := make([]bool, len(models))
 	for period, remainingCount := range retainedPeriodCounts {
@@ -179,9 +175,8 @@ func (next *snapshot) retainModels(models []retainedModel) {
 	}
 	next.Models = nil
 	for index, candidate := range slices.Backward(models) {
-		isRestoredBy := func(open proposal) bool { return open.Change.restoresModel(candidate) }
 		if candidate.IsBest || candidate.IsRestored || candidate.IsReplaced || startsPeriod[index] ||
-			slices.Contains(required, candidate.Digest) || slices.ContainsFunc(next.Governance.Open, isRestoredBy) {
+			slices.Contains(required, candidate.Digest) || next.Governance.IsRollbackTarget(candidate.GetReference()) {
 			next.Models = append(next.Models, candidate)
 			required = slices.DeleteFunc(required, func(digest wire.Digest) bool { return digest == candidate.Digest })
 		}

@@ -3,10 +3,9 @@ package migration
 import (
 	"github.com/fxamacker/cbor/v2"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -21,7 +20,7 @@ const (
 	payloadDropoutNotice                                 // notice
 	_                                                    // recovery shares, which change no entry
 	payloadResult                                        // resultVote
-	payloadEquivocation                                  // equivocation
+	payloadEquivocation                                  // protocol.Equivocation
 	payloadGovernance                                    // submission
 	payloadIdleNotice                                    // notice
 	payloadFailureNotice                                 // notice
@@ -119,35 +118,16 @@ type (
 		Hospital      uint16
 		MaskPublicKey []byte
 	}
-	equivocation struct {
-		Offender uint16
-		View     uint64
-		Evidence []byte
-	}
 	submission struct {
 		Index  int
 		Nonce  any
 		Action action
 	}
 	action struct {
-		Propose           *motion
-		Approve, Withdraw uint64
-		Enroll            []enrollment
-		Revoke            []string
-		ShareKey          *escrow.PublicShareKey
-		ProposalDigest    wire.Digest
-		RevokeStandby     bool
-		EnrollStandby     *struct {
-			Standby         membership.Standby `cbor:"standby"`
-			PossessionProof identity.Signature `cbor:"possession_proof"`
-		}
+		governance.Action
+		Enroll []enrollment
 	}
-	enrollment struct {
-		Name            string
-		Key             identity.PublicKey
-		MaxSampleCount  uint32
-		PossessionProof identity.Signature
-	}
+	enrollment governance.Enrollment
 )
 
 // UnmarshalCBOR decodes an array of the fields, which lacks the last one in version 1.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/wire"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // An explicit float64 conversion in this file keeps the compiler from fusing a product with an addition.
@@ -18,13 +18,6 @@ const (
 	rosterVoteCount      = 1 << 14
 	metricNoiseDeviation = 0.16
 )
-
-type evaluationSummary struct {
-	BestModel      wire.Digest `cbor:"best_model_digest"`
-	BestRound      uint64      `cbor:"best_round"`
-	BestScore      float64     `cbor:"best_score"`
-	DropRoundCount uint64      `cbor:"drop_round_count"`
-}
 
 func (round *Round) getUpdateLength() int {
 	return round.members.Manifest.CountParameters() + 2*rosterVoteCount*len(round.members.Settings.ListMetrics())
@@ -100,8 +93,8 @@ func (round *Round) evaluateModel(vote *resultVote) *auditlog.Evaluation {
 		})
 		switch summary := &round.evaluation; {
 		case index > 0:
-		case *summary == (evaluationSummary{}) || score > summary.BestScore:
-			*summary = evaluationSummary{BestModel: current.Digest, BestRound: current.Round, BestScore: score}
+		case *summary == (protocol.EvaluationSummary{}) || score > summary.BestScore:
+			*summary = protocol.EvaluationSummary{BestModel: current.Digest, BestRound: current.Round, BestScore: score}
 			evaluation.IsBest = true
 		case summary.BestScore-score > 0.05+float64(4*round.computeScoreDeviation()):
 			summary.DropRoundCount++

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -39,9 +40,9 @@ type Round struct {
 	earlyBatches map[wire.Digest][]*batchManifest
 	notices      map[protocol.PayloadKind]map[int]notice
 	resultVotes  map[int]resultVote
-	equivocators map[uint16]bool
+	equivocators map[identity.ValidatorIndex]bool
 	result       *auditlog.RoundResult
-	evaluation   evaluationSummary
+	evaluation   protocol.EvaluationSummary
 
 	investigations investigationState
 	// convicted holds the hospitals that were found guilty in this round, and canceledRounds the investigations that
@@ -49,12 +50,10 @@ type Round struct {
 	convicted      []string
 	canceledRounds []uint64
 
-	governance governanceState
+	governance governance.State
 	// nextMembers is members until a hospital changes its own records.
 	nextMembers  *membership.Membership
 	actionCounts []int
-	// replacement is the last applied change that sets the model, or nil.
-	replacement *change
 }
 
 // OpenRound starts the round after a legacy snapshot that this validator stored or that a checkpoint certifies.
@@ -75,7 +74,7 @@ func OpenRound(snapshotBytes []byte) *Round {
 		earlyBatches:   map[wire.Digest][]*batchManifest{},
 		notices:        map[protocol.PayloadKind]map[int]notice{},
 		resultVotes:    map[int]resultVote{},
-		equivocators:   map[uint16]bool{},
+		equivocators:   map[identity.ValidatorIndex]bool{},
 		evaluation:     start.Evaluation,
 		investigations: start.Investigations,
 		governance:     start.Governance,
@@ -145,7 +144,7 @@ func (round *Round) executePayload(payload *protocol.Payload) {
 	case kind == payloadAnswerNotice:
 		round.countAnswerNotice(int(payload.Author), decodeCertified[answerNotice](payload.Body).Round)
 	case kind == payloadEquivocation:
-		round.recordEquivocation(decodeCertified[equivocation](payload.Body))
+		round.recordEquivocation(decodeCertified[protocol.Equivocation](payload.Body))
 	case kind == payloadGovernance:
 		round.executeSubmission(int(payload.Author), decodeCertified[submission](payload.Body))
 	}
@@ -202,7 +201,7 @@ func (round *Round) countResultVote(author int, vote *resultVote) {
 	}
 }
 
-func (round *Round) recordEquivocation(accusation *equivocation) {
+func (round *Round) recordEquivocation(accusation *protocol.Equivocation) {
 	if round.equivocators[accusation.Offender] {
 		return
 	}

@@ -5,18 +5,20 @@
 // only the blocks determine which entries a checkpoint may cover. The rules here are therefore frozen, including the
 // error texts that reach the log. They take no part in a round and validate no payload, because a quorum has done so.
 //
-// The package imports no current execution rule. It shares only what stored data fixes anyway: the types of the log
-// and of the genesis file, and the functions that parse their values.
+// The package has its own copy of each rule that has changed since, and of all limits. It shares the types of the log
+// and of the genesis file, and the edits of package governance, which are the same in all versions. The tests replay
+// recorded blocks of both releases, so a change to a shared rule fails until the old rule has been copied here.
 package migration
 
 import (
 	"fmt"
-	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -35,16 +37,16 @@ type snapshot struct {
 	Model      wire.Digest
 	UnixMillis int64
 	Published  []publishedRound
-	Governance governanceState
+	Governance governance.State
 	Departed   []auditlog.EpochValidator
 	// The remaining fields are zero in version 1.
 	Models         []retainedModel    `cbor:",omitempty"`
 	Investigations investigationState `cbor:",omitempty"`
 	NormLevel      uint8              `cbor:",omitempty"`
 	// NormLevels is empty except in encodeCurrentFields.
-	NormLevels     []uint8           `cbor:",omitempty"`
-	OptimizerState wire.Digest       `cbor:",omitzero"`
-	Evaluation     evaluationSummary `cbor:",omitzero"`
+	NormLevels     model.NormLevels           `cbor:",omitempty"`
+	OptimizerState wire.Digest                `cbor:",omitzero"`
+	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
 }
 
 type opening struct {
@@ -55,11 +57,11 @@ type opening struct {
 	Model     wire.Digest
 	IsPaused  bool
 	// The remaining fields are zero in version 1.
-	InvestigatedRounds []uint64          `cbor:",omitempty"`
-	NormLevel          uint8             `cbor:",omitempty"`
-	AppliedRoundCount  uint64            `cbor:",omitempty"`
-	Configuration      map[string]string `cbor:",omitempty"`
-	Evaluation         evaluationSummary `cbor:",omitzero"`
+	InvestigatedRounds []uint64                   `cbor:",omitempty"`
+	NormLevel          uint8                      `cbor:",omitempty"`
+	AppliedRoundCount  uint64                     `cbor:",omitempty"`
+	Configuration      map[string]string          `cbor:",omitempty"`
+	Evaluation         protocol.EvaluationSummary `cbor:",omitzero"`
 }
 
 func (start *snapshot) encodeOpening() []byte {
@@ -112,7 +114,6 @@ func (converted snapshot) encodeCurrentFields() []byte {
 	converted.Models = converted.listModels()
 	converted.Investigations = investigationState{}
 	converted.NormLevels = takeNormLevel(&converted.NormLevel)
-	converted.Models = slices.Clone(converted.Models)
 	for index := range converted.Models {
 		converted.Models[index].NormLevels = takeNormLevel(&converted.Models[index].NormLevel)
 	}
@@ -121,9 +122,9 @@ func (converted snapshot) encodeCurrentFields() []byte {
 
 // takeNormLevel clears the level of a whole model, and returns it as that of the first tensor. It then bounds the other
 // tensors' limits until hospitals have reported on those.
-func takeNormLevel(level *uint8) (levels []uint8) {
+func takeNormLevel(level *uint8) (levels model.NormLevels) {
 	if *level != 0 {
-		levels = []uint8{*level}
+		levels = model.NormLevels{model.NormLevel(*level)}
 	}
 	*level = 0
 	return levels
