@@ -20,7 +20,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // The verdicts on a directory. Any other error, such as a failed read, is no verdict.
@@ -91,10 +90,8 @@ type Checkpoint struct {
 	Root string `json:"root"`
 }
 
-func formatOrigin(ledger wire.Digest) string { return "fedledger/v1/" + ledger.String() }
-
 func newCheckpoint(head auditlog.Head) Checkpoint {
-	return Checkpoint{Origin: formatOrigin(head.Ledger), Size: head.Size, Root: formatRoot(head.Root)}
+	return Checkpoint{Origin: auditlog.FormatOrigin(head.Ledger), Size: head.Size, Root: formatRoot(head.Root)}
 }
 
 // String returns the first three lines of the checkpoint file, joined by spaces.

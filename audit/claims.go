@@ -18,13 +18,13 @@ type Claim struct {
 // listClaims returns the claim of each current hospital, by name.
 func (state *ledgerState) listClaims() map[string]Claim {
 	members := membership.Membership{Settings: state.genesisSettings}
-	for name, record := range state.hospitals {
+	for name, record := range state.Hospitals {
 		if !record.IsRemoved {
 			hospital := membership.Hospital{Name: name, SampleQuota: record.SampleQuota}
 			members.Hospitals = append(members.Hospitals, hospital)
 		}
 	}
-	for _, record := range state.workstations {
+	for _, record := range state.Workstations {
 		members.Workstations = append(members.Workstations, membership.Workstation{
 			Hospital: record.Hospital, MaxSampleCount: record.MaxSampleCount, IsRevoked: record.IsRevoked,
 		})
@@ -40,11 +40,11 @@ func (state *ledgerState) listClaims() map[string]Claim {
 // chargeSampleQuota requires that a hospital's credit in a round stays within the quota that the log states for it.
 func (state *ledgerState) chargeSampleQuota(contribution *auditlog.Contribution) error {
 	name := contribution.Hospital
-	state.hospitalSampleCounts[name] += uint64(contribution.SampleCount)
-	quota := state.roundHospitals[name].SampleQuota
-	if quota != 0 && state.hospitalSampleCounts[name] > quota {
+	state.HospitalSampleCounts[name] += uint64(contribution.SampleCount)
+	quota := state.RoundHospitals[name].SampleQuota
+	if quota != 0 && state.HospitalSampleCounts[name] > quota {
 		return fmt.Errorf("hospital %q is credited with %d samples in round %d, above its sample quota of %d",
-			name, state.hospitalSampleCounts[name], contribution.Round, quota)
+			name, state.HospitalSampleCounts[name], contribution.Round, quota)
 	}
 	return nil
 }

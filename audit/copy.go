@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"os"
-	"path/filepath"
 
 	"tavora.example/fedledger/internal/durable"
 )
@@ -39,11 +38,11 @@ func WriteCopy(directory string, content Copy) error {
 	err := writer.writeRemainderAndIndex(entriesFileName)
 	if err == nil && len(content.EpochProofs) > 0 {
 		lines := append(bytes.Join(content.EpochProofs, []byte("\n")), '\n')
-		err = durable.ReplaceFile(filepath.Join(directory, epochsFileName), lines, 0o644)
+		err = writer.directory.writeFile(epochsFileName, lines)
 	}
 	if err != nil {
 		return err
 	}
 	// The checkpoint is last, so that an interrupted copy never verifies.
-	return durable.ReplaceFile(filepath.Join(directory, checkpointFileName), []byte(content.Checkpoint), 0o644)
+	return writer.directory.writeFile(checkpointFileName, []byte(content.Checkpoint))
 }

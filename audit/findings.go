@@ -54,18 +54,14 @@ func (builder *statementBuilder) recordNormTest(result *auditlog.RoundResult) {
 	})
 	for _, contribution := range builder.pending {
 		if result.IsSkipped() {
-			credit := builder.credits[contribution.Hospital]
+			credit := getOrCreate(builder.credits, contribution.Hospital)
 			credit.SkippedContributions++
 			credit.SkippedSamples += uint64(contribution.SampleCount)
-			builder.credits[contribution.Hospital] = credit
 		}
 		if result.IsInvestigated {
-			key := caseKey{result.Round, contribution.Hospital}
-			if builder.cases[key] == nil {
-				builder.cases[key] = &caseCredit{}
-			}
-			builder.cases[key].contributionCount++
-			builder.cases[key].sampleCount += uint64(contribution.SampleCount)
+			investigated := getOrCreate(builder.cases, caseKey{result.Round, contribution.Hospital})
+			investigated.contributionCount++
+			investigated.sampleCount += uint64(contribution.SampleCount)
 		}
 	}
 }
@@ -87,14 +83,13 @@ func (builder *statementBuilder) recordFinding(entry entry) {
 			return
 		}
 		judged.isCleared = false
-		credit := builder.credits[body.Hospital]
+		credit := getOrCreate(builder.credits, body.Hospital)
 		if body.Verdict == auditlog.VerdictGuilty {
 			judged.isGuilty = true
 			credit.GuiltyVerdicts++
 		} else {
 			credit.OverdueVerdicts++
 		}
-		builder.credits[body.Hospital] = credit
 	}
 }
 
@@ -110,13 +105,12 @@ func (builder *statementBuilder) sumUnverifiedCredit() {
 		if builder.hasEvidence[key.round] || investigated.isCleared && !hasMissingAnswers[key.round] {
 			continue
 		}
-		credit := builder.credits[key.hospital]
+		credit := getOrCreate(builder.credits, key.hospital)
 		credit.UnverifiedContributions += investigated.contributionCount
 		credit.UnverifiedSamples += investigated.sampleCount
 		if investigated.isCleared {
 			credit.UnconfirmedContributions += investigated.contributionCount
 			credit.UnconfirmedSamples += investigated.sampleCount
 		}
-		builder.credits[key.hospital] = credit
 	}
 }

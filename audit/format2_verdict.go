@@ -14,7 +14,7 @@ import (
 // applyFinding applies an entry for which auditlog.IsOfEarlierRound holds.
 func (state *ledgerState) applyFinding(entry entry) error {
 	opened := state.investigations[entry.Round]
-	if opened == nil || entry.Round >= state.domain.Round {
+	if opened == nil || entry.Round >= state.Domain.Round {
 		return fmt.Errorf("unexpected %q entry: round %d has no open investigation", entry.Type, entry.Round)
 	}
 	if opened.Layer != nil {
@@ -22,7 +22,7 @@ func (state *ledgerState) applyFinding(entry entry) error {
 	}
 	switch body := entry.body.(type) {
 	case *auditlog.Answer:
-		return opened.recordAnswer(body, state.workstations[body.Workstation])
+		return opened.recordAnswer(body, state.Workstations[body.Workstation])
 	case *auditlog.Refutation:
 		return opened.recordRefutation(body)
 	case *auditlog.DisputeEnd:
@@ -30,7 +30,7 @@ func (state *ledgerState) applyFinding(entry entry) error {
 	case *auditlog.Clearance:
 		return opened.clearHospital(body.Hospital)
 	case *auditlog.Verdict:
-		return opened.recordVerdict(body, state.domain.Round)
+		return opened.recordVerdict(body, state.Domain.Round)
 	case *auditlog.InvestigationEnd:
 		delete(state.investigations, entry.Round)
 		for name, hospital := range opened.cases {
@@ -44,7 +44,7 @@ func (state *ledgerState) applyFinding(entry entry) error {
 
 func (opened *investigation) recordAnswer(entry *auditlog.Answer, author *enrollment) error {
 	answered := opened.items[entry.WorkstationID]
-	if answered == nil || answered.isAnswered || author == nil || author.id != entry.WorkstationID ||
+	if answered == nil || answered.isAnswered || author == nil || author.ID != entry.WorkstationID ||
 		author.Hospital != entry.Hospital {
 		return fmt.Errorf("workstation %q owes no answer for round %d", entry.Workstation, entry.Round)
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,7 +10,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/auditlog/segment"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // hashReader reads the tree's hashes from the files that complete them. They are unverified, so its user must check
@@ -79,22 +79,15 @@ func (source hashReader) readFile(start int64, hashIndexes []int64, found map[in
 }
 
 // provePrefix returns the root of the first size entries, and its consistency proof under the checkpoint.
-func (directory *logDirectory) provePrefix(ctx context.Context, size int64) (wire.Digest, tlog.TreeProof, error) {
-	head := directory.head
-	if size == head.Size {
-		return head.Root, nil, nil
-	}
-	root, err := tlog.TreeHash(size, hashReader{ctx, directory})
-	if err != nil {
-		return wire.Digest{}, nil, err
-	}
-	proof, err := tlog.ProveTree(head.Size, size, hashReader{ctx, directory})
-	if err == nil && tlog.CheckTree(proof, head.Size, tlog.Hash(head.Root), size, root) != nil {
-		err = newPrefixError(size)
-	}
-	return wire.Digest(root), proof, err
+func (directory *logDirectory) provePrefix(ctx context.Context, size int64) (*auditlog.Prefix, error) {
+	prefix, err := auditlog.ProvePrefix(hashReader{ctx, directory}, size, directory.head)
+	return prefix, classifyProofError(err)
 }
 
-func newPrefixError(size int64) error {
-	return fmt.Errorf("%w: the first %d entries do not lead to the checkpoint's root", ErrTampered, size)
+// classifyProofError adds the verdict to an auditlog.ErrCorruptLog. A failed read has its own verdict, or none.
+func classifyProofError(err error) error {
+	if errors.Is(err, auditlog.ErrCorruptLog) {
+		return fmt.Errorf("%w: %w", ErrTampered, err)
+	}
+	return err
 }

@@ -37,56 +37,31 @@ type item struct {
 	disputes []auditlog.Dispute
 }
 
-// newInvestigationBody returns what an entry of entryType decodes into, or nil if it is not of an investigation.
-func newInvestigationBody(entryType string) any {
-	switch entryType {
-	case auditlog.TypeInvestigation:
-		return new(auditlog.Investigation)
-	case auditlog.TypeEvidence:
-		return new(auditlog.Evidence)
-	case auditlog.TypeHospitalSketch:
-		return new(auditlog.HospitalSketch)
-	case auditlog.TypeAnswer:
-		return new(auditlog.Answer)
-	case auditlog.TypeRefutation:
-		return new(auditlog.Refutation)
-	case auditlog.TypeDisputeEnd:
-		return new(auditlog.DisputeEnd)
-	case auditlog.TypeClearance:
-		return new(auditlog.Clearance)
-	case auditlog.TypeVerdict:
-		return new(auditlog.Verdict)
-	case auditlog.TypeInvestigationEnd:
-		return new(auditlog.InvestigationEnd)
-	}
-	return nil
-}
-
 // recordTrigger derives from result the trigger of the investigation that must follow it, if any.
 func (state *ledgerState) recordTrigger(result *auditlog.RoundResult) error {
-	state.result = result
+	state.Result = result
 	// No hospital is at fault for the failure of a round that an upgrade interrupts, so no investigation follows it.
-	if result.Outcome == auditlog.OutcomeFailed && state.roundProtocol == state.protocol {
-		state.isAfterFailure = true
+	if result.Outcome == auditlog.OutcomeFailed && state.RoundProtocol == state.Protocol {
+		state.IsAfterFailure = true
 	}
 	switch {
 	case result.NormBudget == 0: // The round is not published, or is of format version 1.
 		return nil
-	case state.maskLayerCount == 1:
+	case state.MaskLayerCount == 1:
 		if result.IsInvestigated || result.IsModelApplied && result.AggregateNorm > result.NormBudget {
 			return fmt.Errorf("round %d has one mask layer, but is investigated or applied above its budget",
 				result.Round)
 		}
 	case !result.IsModelApplied:
-		state.dueTrigger = auditlog.TriggerSkipped
+		state.DueTrigger = auditlog.TriggerSkipped
 	case result.AggregateNorm > result.NormBudget:
-		state.dueTrigger = auditlog.TriggerOverBudget
-	case state.isAfterFailure:
-		state.dueTrigger = auditlog.TriggerAfterFailure
+		state.DueTrigger = auditlog.TriggerOverBudget
+	case state.IsAfterFailure:
+		state.DueTrigger = auditlog.TriggerAfterFailure
 	case result.IsInvestigated:
-		state.dueTrigger = auditlog.TriggerSampled
+		state.DueTrigger = auditlog.TriggerSampled
 	}
-	state.isAfterFailure = false
+	state.IsAfterFailure = false
 	if !result.IsModelApplied && result.AggregateNorm <= result.NormBudget {
 		return fmt.Errorf("round %d is skipped with aggregate_norm %d, expected more than norm_budget %d",
 			result.Round, result.AggregateNorm, result.NormBudget)
@@ -100,20 +75,20 @@ func (state *ledgerState) openInvestigation(entry *auditlog.Investigation) error
 		creditedCount += bits.OnesCount8(positions)
 	}
 	switch {
-	case state.dueTrigger == "" || entry.Trigger != state.dueTrigger:
-		return fmt.Errorf("the trigger of round %d is %q, expected %q", entry.Round, entry.Trigger, state.dueTrigger)
-	case (entry.Layer == nil) != (state.maskLayerCount == 0),
-		entry.Layer != nil && *entry.Layer != auditlog.SelectLayer(state.result.Seed):
+	case state.DueTrigger == "" || entry.Trigger != state.DueTrigger:
+		return fmt.Errorf("the trigger of round %d is %q, expected %q", entry.Round, entry.Trigger, state.DueTrigger)
+	case (entry.Layer == nil) != (state.MaskLayerCount == 0),
+		entry.Layer != nil && *entry.Layer != auditlog.SelectLayer(state.Result.Seed):
 		return fmt.Errorf("the investigation of round %d does not open the layer that its seed selects", entry.Round)
-	case entry.Seed != state.result.Seed || entry.RosterDigest != state.rosterDigest ||
-		creditedCount != state.creditCount:
+	case entry.Seed != state.Result.Seed || entry.RosterDigest != state.RosterDigest ||
+		creditedCount != state.CreditCount:
 		return fmt.Errorf("the investigation has another seed, roster or number of credits than round %d", entry.Round)
 	}
 	opened := &investigation{
-		Investigation: entry, domain: state.domain, cases: map[string]*hospitalCase{}, items: map[uint32]*item{},
+		Investigation: entry, domain: state.Domain, cases: map[string]*hospitalCase{}, items: map[uint32]*item{},
 	}
-	for _, workstation := range state.workstations {
-		if workstation.lastCreditedRound != entry.Round || entry.Layer != nil {
+	for _, workstation := range state.Workstations {
+		if workstation.LastCreditedRound != entry.Round || entry.Layer != nil {
 			continue
 		}
 		if opened.cases[workstation.Hospital] == nil {
@@ -121,9 +96,9 @@ func (state *ledgerState) openInvestigation(entry *auditlog.Investigation) error
 		}
 		credited := &item{hospital: opened.cases[workstation.Hospital]}
 		credited.hospital.items = append(credited.hospital.items, credited)
-		opened.items[workstation.id] = credited
+		opened.items[workstation.ID] = credited
 	}
-	state.dueTrigger = ""
+	state.DueTrigger = ""
 	state.investigations[entry.Round] = opened
 	return nil
 }
@@ -141,8 +116,8 @@ func (state *ledgerState) recordSketch(entry *auditlog.HospitalSketch) (err erro
 
 // checkInvestigations requires, before a round opens, the entries that earlier ones have made due.
 func (state *ledgerState) checkInvestigations() error {
-	if state.dueTrigger != "" {
-		return fmt.Errorf("round %d has no investigation, expected trigger %q", state.domain.Round, state.dueTrigger)
+	if state.DueTrigger != "" {
+		return fmt.Errorf("round %d has no investigation, expected trigger %q", state.Domain.Round, state.DueTrigger)
 	}
 	for round, opened := range state.investigations {
 		for name, hospital := range opened.cases {

@@ -18,19 +18,19 @@ func (state *ledgerState) applyLayerFinding(opened *investigation, entry entry) 
 	case *auditlog.Evidence:
 		opened.evidence = append(opened.evidence, body.Data...)
 	case *auditlog.Verdict:
-		if err := opened.checkEvidence(body, state.workstations[body.Workstation]); err != nil {
+		if err := opened.checkEvidence(body, state.Workstations[body.Workstation]); err != nil {
 			return fmt.Errorf("the log does not support the verdict %q (%s) on hospital %q for round %d: %w",
 				body.Verdict, body.Reason, body.Hospital, body.Round, err)
 		}
 		opened.evidence = nil
 		// The hospital earns nothing in the round in progress either, although its suspension is logged only
 		// afterwards.
-		hospital := state.roundHospitals[body.Hospital]
+		hospital := state.RoundHospitals[body.Hospital]
 		hospital.IsSuspended = true
-		state.roundHospitals[body.Hospital] = hospital
+		state.RoundHospitals[body.Hospital] = hospital
 	case *auditlog.InvestigationEnd:
 		delete(state.investigations, entry.Round)
-		state.isAfterFailure = body.Outcome != auditlog.OutcomeCompleted
+		state.IsAfterFailure = body.Outcome != auditlog.OutcomeCompleted
 	default:
 		return fmt.Errorf("unexpected %q entry in the investigation of round %d", entry.Type, entry.Round)
 	}
@@ -42,7 +42,7 @@ func (opened *investigation) checkEvidence(verdict *auditlog.Verdict, accused *e
 	if verdict.Verdict != auditlog.VerdictGuilty || verdict.Reason != auditlog.ReasonFalseCommitment {
 		return fmt.Errorf("expected %q (%s)", auditlog.VerdictGuilty, auditlog.ReasonFalseCommitment)
 	}
-	if accused == nil || accused.Hospital != verdict.Hospital || accused.lastCreditedRound != verdict.Round {
+	if accused == nil || accused.Hospital != verdict.Hospital || accused.LastCreditedRound != verdict.Round {
 		return fmt.Errorf("that hospital has no credit for workstation %q", verdict.Workstation)
 	}
 	layer, err := wire.Decode[layerproof.OpenedLayer](opened.evidence)
@@ -51,7 +51,7 @@ func (opened *investigation) checkEvidence(verdict *auditlog.Verdict, accused *e
 	}
 	layout := layer.Member.Layout
 	switch {
-	case layer.Statement.ExtendBinding(opened.domain, layer.Challenge, layer.FingerprintBinding) != accused.lastBinding:
+	case layer.Statement.ExtendBinding(opened.domain, layer.Challenge, layer.FingerprintBinding) != accused.LastBinding:
 		return errors.New("the workstation has not signed the commitments of the evidence")
 	case layer.Layer != *opened.Layer:
 		return fmt.Errorf("the evidence is of layer %d, expected %d", layer.Layer, *opened.Layer)

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/workstation"
 )
@@ -76,23 +74,22 @@ func (proof *CreditProof) visitEntry(replay *replay, entry entry, line []byte) {
 }
 
 func (proof *CreditProof) addEvidence(ctx context.Context, replay *replay) error {
-	enrollment := replay.state.workstations[proof.Workstation]
+	enrollment := replay.state.Workstations[proof.Workstation]
 	if enrollment == nil {
 		return fmt.Errorf("the log has no enrollment of a workstation named %q", proof.Workstation)
 	}
 	if proof.Entry == "" {
 		return fmt.Errorf("%w: the log ends in round %d, before the result of round %d",
-			ErrIncomplete, replay.state.domain.Round, proof.Round)
+			ErrIncomplete, replay.state.Domain.Round, proof.Round)
 	}
-	path, err := tlog.ProveRecord(replay.head.Size, proof.Index, hashReader{ctx, replay.logDirectory})
+	proven, err := auditlog.ProveEntry(hashReader{ctx, replay.logDirectory}, []byte(proof.Entry), proof.Index,
+		replay.checkpoint)
 	if err != nil {
-		return err
+		return classifyProofError(err)
 	}
-	proof.Hospital, proof.Checkpoint = enrollment.Hospital, newCheckpoint(replay.head)
-	proof.Proof = auditlog.NewProof([]byte(proof.Entry), proof.Index, path, replay.checkpoint).Text
-	if _, _, err := convertProof(proof.ProvenEntry).VerifyInclusion(); err != nil {
-		return fmt.Errorf("%w: %w", ErrTampered, err)
-	}
+	proof.Proof = proven.Text
+	proof.Hospital = enrollment.Hospital
+	proof.Checkpoint = newCheckpoint(replay.head)
 	for _, epoch := range replay.epochs {
 		proof.Epochs = append(proof.Epochs, ProvenEntry{Entry: epoch.Entry, Proof: epoch.Text})
 	}

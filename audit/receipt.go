@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -89,14 +88,17 @@ func (report *ReceiptReport) compareWithLog(ctx context.Context, verified *repla
 			report.Outcome = result.Outcome
 		}
 	})
-	if err == nil && report.Checkpoint.Size <= head.Size {
-		var root wire.Digest
-		root, _, err = verified.provePrefix(ctx, report.Checkpoint.Size)
-		isContradicted = isContradicted || formatRoot(root) != report.Checkpoint.Root
+	if err != nil {
+		return err
+	}
+	if report.Checkpoint.Size <= head.Size {
+		prefix, err := verified.provePrefix(ctx, report.Checkpoint.Size)
+		if err != nil {
+			return err
+		}
+		isContradicted = isContradicted || formatRoot(prefix.Root) != report.Checkpoint.Root
 	}
 	switch {
-	case err != nil:
-		return err
 	case isContradicted:
 		return fmt.Errorf("%w: a quorum of epoch %d signed the receipt, but the log, signed in epoch %d, differs "+
 			"from the receipt's in its first %d entries", ErrFork, report.Epoch, head.Epoch, report.Checkpoint.Size)

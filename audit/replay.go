@@ -30,8 +30,6 @@ type replay struct {
 	state   *ledgerState
 	tree    *sampledTree
 	history logHistory
-	// roundEpoch is the epoch of the latest round_open entry.
-	roundEpoch uint64
 	// saveHistory caches the history as of the last cached state.
 	saveHistory func()
 }
@@ -118,8 +116,8 @@ func (replay *replay) checkEntries(reader *entryReader, visit visitor) error {
 func newCollector(contributions *[]signedContribution, visit visitor) visitor {
 	return func(replay *replay, entry entry, line []byte) {
 		if contribution, isContribution := entry.body.(*auditlog.Contribution); isContribution {
-			key := replay.state.workstations[contribution.Workstation].Key
-			signed := signedContribution{contribution, replay.tree.Size - 1, key, replay.state.domain}
+			key := replay.state.Workstations[contribution.Workstation].Key
+			signed := signedContribution{contribution, replay.tree.Size - 1, key, replay.state.Domain}
 			*contributions = append(*contributions, signed)
 		}
 		if visit != nil {
@@ -151,7 +149,7 @@ func (replay *replay) applyWindow(lines [][]byte, visit visitor) error {
 		}
 	})
 	for position, entry := range entries {
-		if replay.state.protocol > wire.Version {
+		if replay.state.Protocol > wire.Version {
 			// The rules are unknown, but the root still shows whether a quorum has signed the upgrade entry.
 			replay.tree.appendEntry(lines[position])
 			continue
@@ -171,9 +169,9 @@ func (replay *replay) applyWindow(lines [][]byte, visit visitor) error {
 // applyEntry also requires that each epoch's last checkpoint is one of this log. Without that, an epoch entry would
 // be certified only by the validators that it names.
 func (replay *replay) applyEntry(entry entry, line []byte) error {
-	if replay.roundEpoch > replay.head.Epoch {
+	if replay.state.RoundEpoch > replay.head.Epoch {
 		return fmt.Errorf("the entry is of epoch %d, but the validators of epoch %d signed the checkpoint",
-			replay.roundEpoch, replay.head.Epoch)
+			replay.state.RoundEpoch, replay.head.Epoch)
 	}
 	if err := replay.state.applyEntry(entry); err != nil {
 		return err
@@ -181,7 +179,6 @@ func (replay *replay) applyEntry(entry entry, line []byte) error {
 	history := &replay.history
 	switch body := entry.body.(type) {
 	case *auditlog.RoundOpen:
-		replay.roundEpoch = replay.state.domain.Epoch
 		// An upgrade may open a round a second time.
 		if body.Round > uint64(len(history.OpeningIndexes)) {
 			history.OpeningIndexes = append(history.OpeningIndexes, replay.tree.Size)
@@ -202,9 +199,9 @@ func (replay *replay) applyEntry(entry entry, line []byte) error {
 }
 
 func (replay *replay) checkProtocol() error {
-	if replay.state.protocol > wire.Version {
+	if replay.state.Protocol > wire.Version {
 		return fmt.Errorf("%w: round %d upgrades to protocol %d, expected at most %d",
-			ErrNewerProtocol, replay.state.domain.Round, replay.state.protocol, wire.Version)
+			ErrNewerProtocol, replay.state.Domain.Round, replay.state.Protocol, wire.Version)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -49,10 +50,10 @@ func (replay *replay) prepareSave() (saveState func()) {
 	frontier := replay.tree.Frontier
 	state := replay.state
 	if replay.findFrontier(frontier.Size).Size != frontier.Size || len(state.investigations) > 0 ||
-		state.protocol > wire.Version {
+		state.Protocol > wire.Version {
 		return func() {}
 	}
-	storeState := replay.getStateCache().prepareStore(frontier, replay.newSavedState())
+	storeState := replay.getStateCache().prepareStore(frontier, state)
 	history := replay.history
 	return func() {
 		storeState()
@@ -65,11 +66,11 @@ func (replay *replay) prepareSave() (saveState func()) {
 
 // loadState moves replay to frontier if the cache has the state there.
 func (replay *replay) loadState(frontier auditlog.Frontier) (isFound bool) {
-	var saved savedState
-	if !replay.getStateCache().loadValue(frontier, &saved) || saved.RoundEpoch > replay.head.Epoch {
+	saved := newLedgerState(replay.genesis) // The cached state has each of these hospitals and workstations too.
+	if !replay.getStateCache().loadValue(frontier, saved) || saved.RoundEpoch > replay.head.Epoch {
 		return false
 	}
-	replay.restoreState(&saved)
+	replay.state = saved
 	replay.tree = newSampledTree(frontier, replay.genesis.witnessed.heads)
 	return true
 }
@@ -97,11 +98,11 @@ func (replay *replay) skipVerifiedPrefix() {
 func (replay *replay) sampleSkippedHeads(ctx context.Context) error {
 	for _, witnessed := range replay.genesis.witnessed.heads {
 		if _, isSampled := replay.tree.roots[witnessed.head.Size]; !isSampled && witnessed.head.Size > 0 {
-			root, _, err := replay.provePrefix(ctx, witnessed.head.Size)
+			prefix, err := replay.provePrefix(ctx, witnessed.head.Size)
 			if err != nil {
 				return err
 			}
-			replay.tree.roots[witnessed.head.Size] = root
+			replay.tree.roots[witnessed.head.Size] = prefix.Root
 		}
 	}
 	return nil
@@ -131,9 +132,9 @@ func (directory *logDirectory) visitEntries(ctx context.Context, start, end int6
 			return err
 		}
 	}
-	root, _, err := directory.provePrefix(ctx, end)
-	if err == nil && root != replay.tree.GetRoot() {
-		return newPrefixError(end)
+	prefix, err := directory.provePrefix(ctx, end)
+	if err == nil && prefix.Root != replay.tree.GetRoot() {
+		return fmt.Errorf("%w: the first %d entries do not lead to the checkpoint's root", ErrTampered, end)
 	}
 	return err
 }

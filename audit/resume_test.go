@@ -137,16 +137,17 @@ func TestCacheHidesNoFault(t *testing.T) {
 
 func TestCachedStateIsCompleteOrRefused(t *testing.T) {
 	useEmptyCache(t)
-	// savedState lacks genesisSettings and investigations, and adds RoundEpoch.
-	if count := reflect.TypeFor[ledgerState]().NumField(); count != reflect.TypeFor[savedState]().NumField()+1 {
-		t.Fatalf("ledgerState has %d fields, expected each in savedState", count)
+	for field := range reflect.TypeFor[ledgerState]().Fields() {
+		if !field.IsExported() && field.Name != "genesisSettings" && field.Name != "investigations" {
+			t.Fatalf("ledgerState.%s is unexported, so the cache omits it", field.Name)
+		}
 	}
 	log := newGovernedLog(newTestGenesis(8))
 	directory := log.writeDirectory(t)
 	requireSuccess(t, replayDirectory(t.Context(), log.genesis, directory, nil, func(replayed *replay) error {
 		frontier := replayed.tree.Frontier
 		states := replayed.getStateCache()
-		states.prepareStore(frontier, replayed.newSavedState())()
+		states.prepareStore(frontier, replayed.state)()
 		loaded := newReplay(replayed.logDirectory)
 		if !loaded.loadState(frontier) || !reflect.DeepEqual(loaded.state, replayed.state) {
 			return fmt.Errorf("the loaded state is %+v, expected %+v", loaded.state, replayed.state)

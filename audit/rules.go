@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,52 +11,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
-
-// entry is a parsed line of the log. body points to the auditlog type that Type names, and is nil for a type without
-// a rule, which only the Merkle root covers.
-type entry struct {
-	auditlog.Header
-	body any
-}
-
-func parseEntry(line []byte) (parsed entry, err error) {
-	// Nearly every entry is a contribution, which this decodes in one pass instead of two.
-	if contribution := new(auditlog.Contribution); json.Unmarshal(line, contribution) == nil &&
-		contribution.Type == auditlog.TypeContribution {
-		return entry{contribution.Header, contribution}, nil
-	}
-	if err := json.Unmarshal(line, &parsed.Header); err != nil {
-		return entry{}, err
-	}
-	switch parsed.Type {
-	case auditlog.TypeGenesis:
-		parsed.body = new(auditlog.Genesis)
-	case auditlog.TypeRoundOpen:
-		parsed.body = new(auditlog.RoundOpen)
-	case auditlog.TypeRoster:
-		parsed.body = new(auditlog.Roster)
-	case auditlog.TypeContribution:
-		parsed.body = new(auditlog.Contribution)
-	case auditlog.TypeRoundResult:
-		parsed.body = new(auditlog.RoundResult)
-	case auditlog.TypeDecision:
-		parsed.body = new(auditlog.Decision)
-	case auditlog.TypeHospital:
-		parsed.body = new(auditlog.Hospital)
-	case auditlog.TypeWorkstation:
-		parsed.body = new(auditlog.Workstation)
-	case auditlog.TypeUpgrade:
-		parsed.body = new(auditlog.Upgrade)
-	case auditlog.TypeEpoch:
-		parsed.body = new(auditlog.Epoch)
-	default:
-		parsed.body = newInvestigationBody(parsed.Type)
-	}
-	if parsed.body == nil {
-		return parsed, nil
-	}
-	return parsed, json.Unmarshal(line, parsed.body)
-}
 
 // stage is a position in the entries of a round.
 type stage string
@@ -71,58 +24,60 @@ const (
 
 type enrollment struct {
 	auditlog.Workstation
-	// id is the number of workstations that were enrolled before this one.
-	id                uint32
-	lastCreditedRound uint64
-	// lastBinding is the batch binding of the contribution to lastCreditedRound.
-	lastBinding wire.Digest
+	// ID is the number of workstations that were enrolled before this one.
+	ID                uint32
+	LastCreditedRound uint64
+	// LastBinding is the batch binding of the contribution to LastCreditedRound.
+	LastBinding wire.Digest
 }
 
 // ledgerState applies the rules of the ledger to a log, one entry after another. It leaves signatures to its caller.
+// The cache stores its exported fields.
 type ledgerState struct {
-	// domain holds the current round, and the epoch of the latest epoch entry.
-	domain wire.Domain
-	stage  stage
-	time   time.Time
-	// protocol is the version of the rules in force. canReopen is set by an upgrade entry before the roster.
-	protocol  int
-	canReopen bool
-	// roundProtocol is protocol as of the latest round_open entry.
-	roundProtocol int
-	// maskLayerCount is that of the latest round_open entry, and so 0 in formats 1 and 2.
-	maskLayerCount int
-	// hospitals and workstations also hold those that were removed. roundHospitals is as of the round's opening.
-	hospitals, roundHospitals map[string]auditlog.Hospital
-	workstations              map[string]*enrollment
-	// rosterCount, creditCount and sampleCount describe the current round.
-	rosterCount, creditCount int
-	sampleCount              uint64
-	// hospitalSampleCounts splits sampleCount by hospital.
-	hospitalSampleCounts map[string]uint64
+	// Domain holds the current round, and the epoch of the latest epoch entry.
+	Domain wire.Domain
+	Stage  stage
+	Time   time.Time
+	// Protocol is the version of the rules in force. CanReopen is set by an upgrade entry before the roster.
+	Protocol  int
+	CanReopen bool
+	// RoundEpoch and RoundProtocol are as of the latest round_open entry.
+	RoundEpoch    uint64
+	RoundProtocol int
+	// MaskLayerCount is that of the latest round_open entry, and so 0 in formats 1 and 2.
+	MaskLayerCount int
+	// Hospitals and Workstations also hold those that were removed. RoundHospitals is as of the round's opening.
+	Hospitals, RoundHospitals map[string]auditlog.Hospital
+	Workstations              map[string]*enrollment
+	// RosterCount, CreditCount and SampleCount describe the current round.
+	RosterCount, CreditCount int
+	SampleCount              uint64
+	// HospitalSampleCounts splits SampleCount by hospital.
+	HospitalSampleCounts map[string]uint64
 	// genesisSettings give the default sample quota until the log states each quota.
 	genesisSettings membership.Settings
-	// rosterDigest and result are the latest. dueTrigger is set from a result until its investigation entry.
-	rosterDigest   wire.Digest
-	result         *auditlog.RoundResult
-	dueTrigger     string
-	isAfterFailure bool
+	// RosterDigest and Result are the latest. DueTrigger is set from a result until its investigation entry.
+	RosterDigest   wire.Digest
+	Result         *auditlog.RoundResult
+	DueTrigger     string
+	IsAfterFailure bool
 	// investigations holds the open ones, by round.
 	investigations map[uint64]*investigation
 }
 
 func newLedgerState(genesis *Genesis) *ledgerState {
 	state := &ledgerState{
-		domain: genesis.parsed.GetCommittee().GetDomain(0), stage: stageStart, protocol: genesis.parsed.Version,
-		hospitals: map[string]auditlog.Hospital{}, workstations: map[string]*enrollment{},
+		Domain: genesis.parsed.GetCommittee().GetDomain(0), Stage: stageStart, Protocol: genesis.parsed.Version,
+		Hospitals: map[string]auditlog.Hospital{}, Workstations: map[string]*enrollment{},
 		genesisSettings: genesis.parsed.Membership.Settings, investigations: map[uint64]*investigation{},
 	}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
-		state.hospitals[hospital.Name] = auditlog.Hospital{
+		state.Hospitals[hospital.Name] = auditlog.Hospital{
 			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended, IsMember: hospital.IsMember,
 		}
 	}
 	for id, founder := range genesis.parsed.Membership.Workstations {
-		state.workstations[founder.Name] = &enrollment{id: uint32(id), Workstation: auditlog.Workstation{
+		state.Workstations[founder.Name] = &enrollment{ID: uint32(id), Workstation: auditlog.Workstation{
 			Hospital:       founder.Hospital,
 			Key:            founder.Key,
 			MaxSampleCount: founder.MaxSampleCount,
@@ -133,7 +88,7 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 }
 
 func (state *ledgerState) applyEntry(entry entry) error {
-	if entry.body == nil && state.stage != stageStart {
+	if entry.body == nil && state.Stage != stageStart {
 		return nil
 	}
 	if auditlog.IsOfEarlierRound(entry.Type) {
@@ -142,28 +97,19 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	if err := state.checkPosition(entry.Header); err != nil {
 		return err
 	}
-	state.canReopen = false
+	state.CanReopen = false
 	switch body := entry.body.(type) {
 	case *auditlog.Genesis:
-		if state.stage = stageEnded; body.Ledger != state.domain.Ledger || body.Version != auditlog.EntryVersion {
+		state.Stage = stageEnded
+		if body.Ledger != state.Domain.Ledger || body.Version != auditlog.EntryVersion {
 			return fmt.Errorf("the log is of ledger %s, version %d; expected %s, version %d",
-				body.Ledger, body.Version, state.domain.Ledger, auditlog.EntryVersion)
+				body.Ledger, body.Version, state.Domain.Ledger, auditlog.EntryVersion)
 		}
 	case *auditlog.RoundOpen:
-		if body.Epoch != state.domain.Epoch {
-			return fmt.Errorf("round %d opens in epoch %d, expected %d", body.Round, body.Epoch, state.domain.Epoch)
-		}
-		if err := state.checkInvestigations(); err != nil {
-			return err
-		}
-		state.domain.Round, state.stage, state.roundHospitals = body.Round, stageCheckIn, maps.Clone(state.hospitals)
-		state.rosterCount, state.creditCount, state.sampleCount = 0, 0, 0
-		state.hospitalSampleCounts = map[string]uint64{}
-		state.roundProtocol = state.protocol
-		state.maskLayerCount = body.MaskLayerCount
+		return state.openRound(body)
 	case *auditlog.Roster:
-		state.stage, state.rosterCount = stageSubmit, body.WorkstationCount
-		state.rosterDigest = body.RosterDigest
+		state.Stage, state.RosterCount = stageSubmit, body.WorkstationCount
+		state.RosterDigest = body.RosterDigest
 	case *auditlog.Contribution:
 		return state.creditContribution(body)
 	case *auditlog.RoundResult:
@@ -175,53 +121,72 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	case *auditlog.Decision:
 		return state.checkDecision(body)
 	case *auditlog.Hospital:
-		state.hospitals[body.Hospital] = *body
+		state.Hospitals[body.Hospital] = *body
 	case *auditlog.Workstation:
 		return state.enrollWorkstation(body)
 	case *auditlog.Upgrade:
 		return state.upgradeProtocol(body)
 	case *auditlog.Epoch:
-		if state.domain.Epoch++; body.Epoch != state.domain.Epoch {
-			return fmt.Errorf("epoch is %d, expected %d", body.Epoch, state.domain.Epoch)
+		state.Domain.Epoch++
+		if body.Epoch != state.Domain.Epoch {
+			return fmt.Errorf("epoch is %d, expected %d", body.Epoch, state.Domain.Epoch)
 		}
 	}
+	return nil
+}
+
+func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
+	if opening.Epoch != state.Domain.Epoch {
+		return fmt.Errorf("round %d opens in epoch %d, expected %d", opening.Round, opening.Epoch, state.Domain.Epoch)
+	}
+	if err := state.checkInvestigations(); err != nil {
+		return err
+	}
+	state.Domain.Round = opening.Round
+	state.Stage = stageCheckIn
+	state.RoundHospitals = maps.Clone(state.Hospitals)
+	state.RosterCount, state.CreditCount, state.SampleCount = 0, 0, 0
+	state.HospitalSampleCounts = map[string]uint64{}
+	state.RoundEpoch = opening.Epoch
+	state.RoundProtocol = state.Protocol
+	state.MaskLayerCount = opening.MaskLayerCount
 	return nil
 }
 
 // checkPosition enforces the order of a round. Members change only between rounds, so a key is fixed within one.
 func (state *ledgerState) checkPosition(header auditlog.Header) error {
-	expectedRound, isAllowed := state.domain.Round, state.stage == stageEnded
+	expectedRound, isAllowed := state.Domain.Round, state.Stage == stageEnded
 	switch header.Type {
 	case auditlog.TypeGenesis:
-		isAllowed = state.stage == stageStart
+		isAllowed = state.Stage == stageStart
 	case auditlog.TypeRoundOpen:
-		if state.canReopen {
+		if state.CanReopen {
 			isAllowed = true
 		} else {
 			expectedRound++
 		}
 	case auditlog.TypeRoster:
-		isAllowed = state.stage == stageCheckIn
+		isAllowed = state.Stage == stageCheckIn
 	case auditlog.TypeContribution:
-		isAllowed = state.stage == stageSubmit
+		isAllowed = state.Stage == stageSubmit
 	case auditlog.TypeRoundResult, auditlog.TypeUpgrade:
-		isAllowed = state.stage == stageCheckIn || state.stage == stageSubmit
+		isAllowed = state.Stage == stageCheckIn || state.Stage == stageSubmit
 	}
-	if opened := state.investigations[state.domain.Round-1]; opened != nil && opened.Layer != nil {
+	if opened := state.investigations[state.Domain.Round-1]; opened != nil && opened.Layer != nil {
 		return fmt.Errorf("unexpected %q entry during the investigation of round %d", header.Type, opened.Round)
 	}
 	if !isAllowed || header.Round != expectedRound {
 		return fmt.Errorf("unexpected %q entry of round %d in round %d, %s",
-			header.Type, header.Round, state.domain.Round, state.stage)
+			header.Type, header.Round, state.Domain.Round, state.Stage)
 	}
 	return nil
 }
 
 func (state *ledgerState) enrollWorkstation(record *auditlog.Workstation) error {
-	previous := state.workstations[record.Workstation]
+	previous := state.Workstations[record.Workstation]
 	switch {
 	case previous == nil:
-		state.workstations[record.Workstation] = &enrollment{id: uint32(len(state.workstations)), Workstation: *record}
+		state.Workstations[record.Workstation] = &enrollment{ID: uint32(len(state.Workstations)), Workstation: *record}
 	case previous.Hospital != record.Hospital:
 		return fmt.Errorf("workstation %q moves from hospital %q to %q",
 			record.Workstation, previous.Hospital, record.Hospital)
@@ -233,19 +198,19 @@ func (state *ledgerState) enrollWorkstation(record *auditlog.Workstation) error 
 }
 
 func (state *ledgerState) upgradeProtocol(upgrade *auditlog.Upgrade) error {
-	if upgrade.Protocol <= state.protocol {
+	if upgrade.Protocol <= state.Protocol {
 		return fmt.Errorf("the ledger upgrades from protocol %d to %d, expected a later one",
-			state.protocol, upgrade.Protocol)
+			state.Protocol, upgrade.Protocol)
 	}
-	state.protocol = upgrade.Protocol
-	state.isAfterFailure = false
-	state.canReopen = state.stage == stageCheckIn
+	state.Protocol = upgrade.Protocol
+	state.IsAfterFailure = false
+	state.CanReopen = state.Stage == stageCheckIn
 	return nil
 }
 
 func (state *ledgerState) creditContribution(contribution *auditlog.Contribution) error {
-	name, workstation := contribution.Workstation, state.workstations[contribution.Workstation]
-	hospital, isMember := state.roundHospitals[contribution.Hospital]
+	name, workstation := contribution.Workstation, state.Workstations[contribution.Workstation]
+	hospital, isMember := state.RoundHospitals[contribution.Hospital]
 	switch {
 	case workstation == nil || workstation.IsRevoked:
 		return fmt.Errorf("workstation %q is not enrolled in round %d", name, contribution.Round)
@@ -258,38 +223,38 @@ func (state *ledgerState) creditContribution(contribution *auditlog.Contribution
 	case contribution.SampleCount < 1 || contribution.SampleCount > workstation.MaxSampleCount:
 		return fmt.Errorf("workstation %q has sample_count %d, expected 1 to %d",
 			name, contribution.SampleCount, workstation.MaxSampleCount)
-	case workstation.lastCreditedRound == contribution.Round:
+	case workstation.LastCreditedRound == contribution.Round:
 		return fmt.Errorf("workstation %q is credited twice in round %d", name, contribution.Round)
 	}
-	workstation.lastCreditedRound = contribution.Round
-	workstation.lastBinding = contribution.BatchBinding
-	state.creditCount++
-	state.sampleCount += uint64(contribution.SampleCount)
+	workstation.LastCreditedRound = contribution.Round
+	workstation.LastBinding = contribution.BatchBinding
+	state.CreditCount++
+	state.SampleCount += uint64(contribution.SampleCount)
 	return state.chargeSampleQuota(contribution)
 }
 
 func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 	outcomes := []string{auditlog.OutcomePublished, auditlog.OutcomeAborted, auditlog.OutcomeFailed}
-	dropoutCount := state.rosterCount - state.creditCount
+	dropoutCount := state.RosterCount - state.CreditCount
 	switch {
-	case result.ContributionCount != state.creditCount || result.SampleCount != state.sampleCount ||
+	case result.ContributionCount != state.CreditCount || result.SampleCount != state.SampleCount ||
 		result.DropoutCount != dropoutCount || dropoutCount < 0:
 		return fmt.Errorf("round %d states %d contributions, %d samples and %d dropouts, but has %d contributions, "+
 			"%d samples and a roster of %d",
-			result.Round, result.ContributionCount, result.SampleCount, result.DropoutCount, state.creditCount,
-			state.sampleCount, state.rosterCount)
+			result.Round, result.ContributionCount, result.SampleCount, result.DropoutCount, state.CreditCount,
+			state.SampleCount, state.RosterCount)
 	case !slices.Contains(outcomes, result.Outcome):
 		return fmt.Errorf("outcome is %q, expected one of %q", result.Outcome, outcomes)
-	case result.Time.Before(state.time) && state.roundProtocol < firstCorrectingProtocol:
-		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.time)
+	case result.Time.Before(state.Time) && state.RoundProtocol < firstCorrectingProtocol:
+		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.Time)
 	}
-	state.stage, state.time = stageEnded, result.Time
+	state.Stage, state.Time = stageEnded, result.Time
 	return state.recordTrigger(result)
 }
 
 func (state *ledgerState) checkDecision(decision *auditlog.Decision) error {
 	var validatorCount, approvalCount int
-	for name, hospital := range state.roundHospitals {
+	for name, hospital := range state.RoundHospitals {
 		if !hospital.IsRemoved && !hospital.IsMember {
 			validatorCount++
 			if slices.Contains(decision.Approvers, name) {

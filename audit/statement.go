@@ -78,8 +78,8 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 			formatTime(period.From), formatTime(period.To))
 	}
 	builder := &statementBuilder{
-		statement: Statement{Period: period}, credits: map[string]Credit{}, cases: map[caseKey]*caseCredit{},
-		hasEvidence: map[uint64]bool{}, workstationTotals: map[string]Totals{},
+		statement: Statement{Period: period}, credits: map[string]*Credit{}, cases: map[caseKey]*caseCredit{},
+		hasEvidence: map[uint64]bool{}, workstationTotals: map[string]*Totals{},
 	}
 	err := replayDirectory(ctx, genesis, directory, nil, func(replay *replay) error {
 		start, end := builder.locatePeriod(replay)
@@ -112,11 +112,11 @@ func (builder *statementBuilder) locatePeriod(replay *replay) (start, end int64)
 
 type statementBuilder struct {
 	statement Statement
-	credits   map[string]Credit
+	credits   map[string]*Credit
 	cases     map[caseKey]*caseCredit
 	// hasEvidence marks the investigated rounds whose workstations gave evidence before their credit.
 	hasEvidence       map[uint64]bool
-	workstationTotals map[string]Totals
+	workstationTotals map[string]*Totals
 	// pending holds the contributions of the round in progress.
 	pending      []*auditlog.Contribution
 	isPeriodOver bool
@@ -147,14 +147,19 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 	}
 }
 
+// getOrCreate returns the value of key, which it adds as a zero value if it is absent.
+func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Value {
+	if values[key] == nil {
+		values[key] = new(Value)
+	}
+	return values[key]
+}
+
 func (builder *statementBuilder) creditRound(outcome string) {
 	for _, contribution := range builder.pending {
-		credit := builder.credits[contribution.Hospital]
-		credit.addContribution(outcome, contribution.SampleCount)
-		builder.credits[contribution.Hospital] = credit
-		totals := builder.workstationTotals[contribution.Workstation]
-		totals.addContribution(outcome, contribution.SampleCount)
-		builder.workstationTotals[contribution.Workstation] = totals
+		sampleCount := contribution.SampleCount
+		getOrCreate(builder.credits, contribution.Hospital).addContribution(outcome, sampleCount)
+		getOrCreate(builder.workstationTotals, contribution.Workstation).addContribution(outcome, sampleCount)
 	}
 }
 
@@ -165,8 +170,8 @@ func (builder *statementBuilder) completeStatement(replay *replay) {
 	builder.sumUnverifiedCredit()
 	builder.statement.Workstations = builder.listWorkstationCredits(replay.state)
 	claims := replay.state.listClaims()
-	for _, name := range slices.Sorted(maps.Keys(replay.state.hospitals)) {
-		credit := builder.credits[name]
+	for _, name := range slices.Sorted(maps.Keys(replay.state.Hospitals)) {
+		credit := *getOrCreate(builder.credits, name)
 		credit.Hospital = name
 		credit.Claim = claims[name]
 		builder.statement.Credits = append(builder.statement.Credits, credit)

@@ -16,8 +16,9 @@ type WorkstationCredit struct {
 }
 
 func (builder *statementBuilder) listWorkstationCredits(state *ledgerState) (credits []WorkstationCredit) {
-	for name, record := range state.workstations {
-		credits = append(credits, WorkstationCredit{record.Hospital, name, builder.workstationTotals[name]})
+	for name, record := range state.Workstations {
+		totals := getOrCreate(builder.workstationTotals, name)
+		credits = append(credits, WorkstationCredit{record.Hospital, name, *totals})
 	}
 	slices.SortStableFunc(credits, func(left, right WorkstationCredit) int {
 		return cmp.Or(cmp.Compare(left.Hospital, right.Hospital), cmp.Compare(left.Workstation, right.Workstation))

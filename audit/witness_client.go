@@ -59,12 +59,12 @@ func (directory *logDirectory) requestCosignature(
 func (directory *logDirectory) formatConsistencyProof(ctx context.Context, oldSize int64) (string, error) {
 	lines := []string{fmt.Sprint("old ", oldSize)}
 	if oldSize > 0 {
-		_, proof, err := directory.provePrefix(ctx, oldSize)
+		prefix, err := directory.provePrefix(ctx, oldSize)
 		if err != nil {
 			return "", err
 		}
-		for _, hash := range proof {
-			lines = append(lines, hash.String())
+		for _, hash := range prefix.Path {
+			lines = append(lines, formatRoot(hash))
 		}
 	}
 	return strings.Join(lines, "\n") + "\n", nil

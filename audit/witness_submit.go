@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/mod/sumdb/note"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
@@ -47,7 +48,8 @@ func loadLogSigner(genesis *Genesis, keyDirectory string) (*logSigner, error) {
 		return nil, err
 	}
 	publicKey := key.GetPublicKey()
-	verifierKey, err := note.NewEd25519VerifierKey(formatOrigin(genesis.parsed.ComputeLedgerID()), publicKey[:])
+	origin := auditlog.FormatOrigin(genesis.parsed.ComputeLedgerID())
+	verifierKey, err := note.NewEd25519VerifierKey(origin, publicKey[:])
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,10 @@ const EntryVersion = 1
 // MaxUnixMillis is the end of the year 9999, the last time that an entry can state.
 const MaxUnixMillis = 253_402_300_799_999
 
+// MaxClockSkew is the most by which correct clocks differ. The agreed time moves back only by more than that, which
+// corrects an error of more than f clocks or of the founding date.
+const MaxClockSkew = 5 * time.Minute
+
 // Values of Header.Type.
 const (
 	TypeGenesis      = "genesis"
@@ -26,6 +30,7 @@ const (
 	TypeRoundResult  = "round_result"
 	TypeEquivocation = "equivocation"
 	TypeEpoch        = "epoch"
+	TypeUpgrade      = "upgrade"
 )
 
 // Values of RoundResult.Outcome.
@@ -159,6 +164,13 @@ type Epoch struct {
 	Header
 	Epoch      uint64           `json:"epoch"`
 	Validators []EpochValidator `json:"validators"`
+}
+
+// Upgrade interrupts a round of a ledger that an earlier protocol version founded. The round's RoundResult follows it,
+// or else a second RoundOpen of the same round. The rules of Protocol apply from the next RoundOpen on.
+type Upgrade struct {
+	Header
+	Protocol int `json:"protocol"`
 }
 
 // FormatEntry returns the bytes of entry in the log: one line of JSON without the line end.

@@ -72,3 +72,12 @@ func ListFrontierIndexes(size int64) []int64 {
 	}
 	return indexes
 }
+
+// ConvertHashes converts between wire.Digest and tlog.Hash.
+func ConvertHashes[To, From ~[32]byte](hashes []From) []To {
+	converted := make([]To, len(hashes))
+	for position, hash := range hashes {
+		converted[position] = To(hash)
+	}
+	return converted
+}

@@ -27,10 +27,13 @@ type Head struct {
 	Root  wire.Digest
 }
 
+// FormatOrigin returns the first line of each checkpoint of ledger.
+func FormatOrigin(ledger wire.Digest) string { return originPrefix + ledger.String() }
+
 // formatText returns the C2SP checkpoint body: origin, size, root and one extension line.
 func (head Head) formatText() string {
-	return fmt.Sprintf("%s%s\n%d\n%s\n%s%d\n",
-		originPrefix, head.Ledger, head.Size, tlog.Hash(head.Root), epochPrefix, head.Epoch)
+	return fmt.Sprintf("%s\n%d\n%s\n%s%d\n",
+		FormatOrigin(head.Ledger), head.Size, tlog.Hash(head.Root), epochPrefix, head.Epoch)
 }
 
 // Sign returns the signature of head by key.

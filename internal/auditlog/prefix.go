@@ -17,6 +17,29 @@ type Prefix struct {
 	Path []wire.Digest `json:"path"`
 }
 
+// ProvePrefix returns the proof of the first size entries of the log with head. It returns ErrCorruptLog instead of
+// a proof that does not lead to the root of head.
+func ProvePrefix(hashes tlog.HashReader, size int64, head Head) (*Prefix, error) {
+	if size < 1 || size > head.Size {
+		return nil, fmt.Errorf("prefix size is %d, expected 1 to %d", size, head.Size)
+	}
+	if size == head.Size {
+		return &Prefix{Size: size, Root: head.Root}, nil
+	}
+	root, err := tlog.TreeHash(size, hashes)
+	if err != nil {
+		return nil, fmt.Errorf("compute the root of %d entries: %w", size, err)
+	}
+	path, err := tlog.ProveTree(head.Size, size, hashes)
+	if err != nil {
+		return nil, fmt.Errorf("prove consistency of sizes %d and %d: %w", size, head.Size, err)
+	}
+	if tlog.CheckTree(path, head.Size, tlog.Hash(head.Root), size, root) != nil {
+		return nil, fmt.Errorf("%w: the first %d entries do not lead to its root", ErrCorruptLog, size)
+	}
+	return &Prefix{Size: size, Root: wire.Digest(root), Path: ConvertHashes[wire.Digest](path)}, nil
+}
+
 // IsExtension reports whether the log of later extends that of earlier. prefix is of the log of later, and may be nil
 // if the sizes are equal. An error means that nothing is proven.
 func IsExtension(later, earlier Head, prefix *Prefix) (bool, error) {
@@ -28,10 +51,7 @@ func IsExtension(later, earlier Head, prefix *Prefix) (bool, error) {
 	case prefix == nil || prefix.Size != earlier.Size:
 		return false, fmt.Errorf("the proof of the first %d of %d entries is missing", earlier.Size, later.Size)
 	}
-	path := make(tlog.TreeProof, len(prefix.Path))
-	for index, hash := range prefix.Path {
-		path[index] = tlog.Hash(hash)
-	}
+	path := ConvertHashes[tlog.Hash](prefix.Path)
 	err := tlog.CheckTree(path, later.Size, tlog.Hash(later.Root), prefix.Size, tlog.Hash(prefix.Root))
 	if err != nil {
 		return false, fmt.Errorf("the proof of the first %d of %d entries: %w", earlier.Size, later.Size, err)

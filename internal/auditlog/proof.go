@@ -3,10 +3,14 @@ package auditlog
 import (
 	"errors"
 	"fmt"
+	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -17,6 +21,9 @@ const (
 
 // ErrInvalidProof reports a proof that is malformed or does not lead to the root of its checkpoint.
 var ErrInvalidProof = errors.New("invalid inclusion proof")
+
+// ErrCorruptLog reports stored entries or hashes that contradict a checkpoint.
+var ErrCorruptLog = errors.New("the local log does not match the checkpoint")
 
 // Proof shows that Entry is in the log.
 type Proof struct {
@@ -32,6 +39,23 @@ func NewProof(entry []byte, index int64, path tlog.RecordProof, checkpoint strin
 		lines = append(lines, hash.String())
 	}
 	return &Proof{Entry: string(entry), Text: strings.Join(append(lines, "", checkpoint), "\n")}
+}
+
+// ProveEntry returns the proof of entry, which is at index, under checkpoint. It returns ErrCorruptLog instead of a
+// proof that does not lead to the checkpoint's root.
+func ProveEntry(hashes tlog.HashReader, entry []byte, index int64, checkpoint string) (*Proof, error) {
+	head, err := ParseHead(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	path, err := tlog.ProveRecord(head.Size, index, hashes)
+	if err != nil {
+		return nil, fmt.Errorf("prove entry %d of %d: %w", index, head.Size, err)
+	}
+	if tlog.CheckRecord(path, head.Size, tlog.Hash(head.Root), index, tlog.RecordHash(entry)) != nil {
+		return nil, fmt.Errorf("%w at entry %d of %d", ErrCorruptLog, index, head.Size)
+	}
+	return NewProof(entry, index, path, checkpoint), nil
 }
 
 // GetCheckpoint returns the checkpoint with which proof ends.
@@ -80,4 +104,27 @@ func parseProofHeader(header string) (index int64, path tlog.RecordProof, err er
 		path = append(path, hash)
 	}
 	return index, path, nil
+}
+
+// GetFrontier returns the frontier of the entries before that of proof, which consists of the left siblings on its
+// path. Like VerifyInclusion, it does not verify the checkpoint's signatures.
+func (proof Proof) GetFrontier() (Frontier, error) {
+	index, checkpoint, err := proof.VerifyInclusion()
+	if err != nil {
+		return Frontier{}, err
+	}
+	// VerifyInclusion has parsed both parts.
+	header, _, _ := strings.Cut(proof.Text, "\n\n")
+	_, path, _ := parseProofHeader(header)
+	head, _ := ParseHead(checkpoint)
+	// From mergeLevel on, the path is also that of the log's last entry, so it has only left siblings.
+	mergeLevel := bits.Len64(uint64(index ^ (head.Size - 1)))
+	frontier := Frontier{Size: index}
+	for level, sibling := range path {
+		if level >= mergeLevel || index>>level&1 == 1 {
+			frontier.Hashes = append(frontier.Hashes, wire.Digest(sibling))
+		}
+	}
+	slices.Reverse(frontier.Hashes)
+	return frontier, nil
 }

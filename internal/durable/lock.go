@@ -13,8 +13,3 @@ const (
 
 // ErrLocked reports a conflicting lock.
 var ErrLocked = errors.New("another process holds the lock")
-
-// LockDirectory takes an advisory lock on directory without waiting. It lasts until unlock or the end of the process.
-func LockDirectory(directory string, mode LockMode) (unlock func(), err error) {
-	return lockDirectory(directory, mode)
-}

@@ -36,7 +36,8 @@ func SyncDirectory(directory string) error {
 	return errors.Join(handle.Sync(), handle.Close())
 }
 
-func lockDirectory(directory string, mode LockMode) (unlock func(), err error) {
+// LockDirectory takes an advisory lock on directory without waiting. It lasts until unlock or the end of the process.
+func LockDirectory(directory string, mode LockMode) (unlock func(), err error) {
 	handle, err := os.Open(directory)
 	if err != nil {
 		return nil, err

@@ -77,7 +77,8 @@ func SyncDirectory(directory string) error {
 	return err
 }
 
-func lockDirectory(directory string, mode LockMode) (unlock func(), err error) {
+// LockDirectory takes an advisory lock on directory without waiting. It lasts until unlock or the end of the process.
+func LockDirectory(directory string, mode LockMode) (unlock func(), err error) {
 	openFlags := os.O_RDONLY
 	lockFlags := uint32(windows.LOCKFILE_FAIL_IMMEDIATELY)
 	if mode == ExclusiveLock {

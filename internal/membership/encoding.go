@@ -39,10 +39,7 @@ func (settings *Settings) getStatisticsLimit() float64 {
 }
 
 func (settings *Settings) getNoiseRatio() float64 {
-	if settings.NoiseRatio == nil {
-		return defaultNoiseRatio
-	}
-	return *settings.NoiseRatio
+	return *cmp.Or(settings.NoiseRatio, new(defaultNoiseRatio))
 }
 
 func (settings *Settings) validateEncoding() error {

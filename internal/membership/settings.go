@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -62,8 +63,11 @@ const (
 	MaxBatchSize      = 1024
 	maxBatchLimit     = 1024
 	maxRetainedRounds = 4096
-	minTimeout        = 100 * time.Millisecond
-	maxTimeout        = 7 * 24 * time.Hour
+	// MaxInvestigationInterval disables sampling in practice.
+	MaxInvestigationInterval     = 1_000_000_000
+	defaultInvestigationInterval = 16
+	minTimeout                   = 100 * time.Millisecond
+	maxTimeout                   = 7 * 24 * time.Hour
 )
 
 // GetDefaultSettings returns the settings of a consortium that closes a round every 10 minutes. The two timeouts
@@ -144,3 +148,11 @@ func (duration *Duration) UnmarshalText(text []byte) error {
 	*duration = Duration(parsed)
 	return nil
 }
+
+// GetInvestigationInterval returns the mean number of rounds for each sampled investigation.
+func (settings *Settings) GetInvestigationInterval() int {
+	return cmp.Or(settings.InvestigationInterval, defaultInvestigationInterval)
+}
+
+// GetMaskLayerCount returns the number of mask layers.
+func (settings *Settings) GetMaskLayerCount() int { return cmp.Or(settings.MaskLayerCount, 1) }

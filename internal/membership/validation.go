@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -31,7 +32,7 @@ const (
 
 // Validate checks the limits, and that names and keys are unique.
 func (membership *Membership) Validate() error {
-	for _, err := range []error{
+	err := cmp.Or(
 		checkMembersAreLast(membership.Hospitals),
 		checkRange("the number of hospitals", len(membership.Hospitals), MinValidators, MaxTotalHospitals),
 		checkRange("the number of validators", membership.CountValidators(), MinValidators, MaxValidators),
@@ -40,10 +41,9 @@ func (membership *Membership) Validate() error {
 		membership.Settings.Validate(membership.CountValidators()),
 		membership.Manifest.Validate(),
 		membership.Configuration.Validate(),
-	} {
-		if err != nil {
-			return err
-		}
+	)
+	if err != nil {
+		return err
 	}
 	return membership.ValidateRecords()
 }
@@ -60,7 +60,8 @@ func (membership *Membership) ValidateRecords() error {
 		if err := seen.addName("workstation", workstation.Name); err != nil {
 			return err
 		}
-		if nameCounts[workstation.Hospital]++; workstation.IsRevoked {
+		nameCounts[workstation.Hospital]++
+		if workstation.IsRevoked {
 			continue
 		}
 		if err := seen.addKey("workstation", workstation.Name, workstation.Key); err != nil {
@@ -78,7 +79,7 @@ func (membership *Membership) ValidateRecords() error {
 	}
 	hospitalsByPrefix := map[identity.KeyPrefix]string{}
 	for _, hospital := range membership.Hospitals {
-		if err := seen.add("hospital", hospital.Name, hospital.Key); err != nil {
+		if err := seen.addNameAndKey("hospital", hospital.Name, hospital.Key); err != nil {
 			return err
 		}
 		// A hospital does not prove that it holds a proposed key, and two signers of one name can make a note
@@ -103,7 +104,7 @@ func (membership *Membership) ValidateRecords() error {
 			"all quotas together may be %d", reservedCount, NamesPerQuota, MaxWorkstations, MaxTotalQuota)
 	}
 	for _, auditor := range membership.Auditors {
-		if err := seen.add("auditor", auditor.Name, auditor.Key); err != nil {
+		if err := seen.addNameAndKey("auditor", auditor.Name, auditor.Key); err != nil {
 			return err
 		}
 	}
@@ -132,7 +133,7 @@ type uniquenessCheck struct {
 	owners map[identity.PublicKey]string
 }
 
-func (seen uniquenessCheck) add(role, name string, key identity.PublicKey) error {
+func (seen uniquenessCheck) addNameAndKey(role, name string, key identity.PublicKey) error {
 	if err := seen.addName(role, name); err != nil {
 		return err
 	}

@@ -108,7 +108,7 @@ func iterateEntries(ctx context.Context, log *logstore.Log, head auditlog.Head) 
 			}
 		}
 		if frontier.GetRoot() != head.Root {
-			yield(nil, logstore.ErrCorrupt)
+			yield(nil, auditlog.ErrCorruptLog)
 		}
 	}
 }

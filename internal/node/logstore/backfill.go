@@ -60,7 +60,7 @@ func (log *Log) ReadExcerpt(start, treeSize int64) (*Excerpt, error) {
 	if start%segment.EntryCount == 0 {
 		frontier, err = log.readFrontier(start)
 	}
-	return &Excerpt{start, entries, convertHashes[wire.Digest](proof), frontier.Hashes}, err
+	return &Excerpt{start, entries, auditlog.ConvertHashes[wire.Digest](proof), frontier.Hashes}, err
 }
 
 // Backfill stores the entries of excerpt from FindBackfillStart on, if they are part of the log with the Size and Root
@@ -87,8 +87,8 @@ func (log *Log) Backfill(excerpt *Excerpt, trusted auditlog.Head) error {
 	for _, entry := range entries {
 		after.Append(entry)
 	}
-	err = tlog.CheckTree(convertHashes[tlog.Hash](excerpt.Proof), trusted.Size, tlog.Hash(trusted.Root), after.Size,
-		tlog.Hash(after.GetRoot()))
+	err = tlog.CheckTree(auditlog.ConvertHashes[tlog.Hash](excerpt.Proof), trusted.Size, tlog.Hash(trusted.Root),
+		after.Size, tlog.Hash(after.GetRoot()))
 	if err == nil && after.Size > segment.ComputeEnd(excerpt.Start) {
 		err = errors.New("they cross the end of a segment")
 	}
@@ -112,12 +112,4 @@ func (log *Log) findFrontier(size int64, excerpt *Excerpt) (auditlog.Frontier, e
 			ErrInvalidExcerpt, len(excerpt.StartHashes), expected)
 	}
 	return auditlog.Frontier{Size: size, Hashes: excerpt.StartHashes}, nil
-}
-
-func convertHashes[To, From ~[32]byte](hashes []From) []To {
-	converted := make([]To, len(hashes))
-	for position, hash := range hashes {
-		converted[position] = To(hash)
-	}
-	return converted
 }

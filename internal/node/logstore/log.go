@@ -17,16 +17,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -39,12 +36,8 @@ const (
 	sealedTable = "logstore/v1/sealed"
 )
 
-var (
-	// ErrAbsent reports an entry or a hash that is in a gap or after the end of the log.
-	ErrAbsent = errors.New("not in the local log")
-	// ErrCorrupt reports stored entries or hashes that contradict a checkpoint.
-	ErrCorrupt = errors.New("the local log does not match the checkpoint")
-)
+// ErrAbsent reports an entry or a hash that is in a gap or after the end of the log.
+var ErrAbsent = errors.New("not in the local log")
 
 // Log is the audit log of one validator.
 type Log struct {
@@ -175,65 +168,4 @@ func (log *Log) ListRound(round uint64) (start int64, entries [][]byte) {
 		opened, isOpening := auditlog.ParseOpenedRound(entry)
 		return !isOpening || opened == round
 	})
-}
-
-// Prove returns the proof of the entry at index under checkpoint, whose signatures the caller has verified.
-// It returns ErrCorrupt instead of a proof that does not lead to the checkpoint's root.
-func (log *Log) Prove(index int64, checkpoint string) (*auditlog.Proof, error) {
-	head, err := auditlog.ParseHead(checkpoint)
-	if err != nil {
-		return nil, err
-	}
-	if index < 0 || index >= head.Size {
-		return nil, fmt.Errorf("entry index is %d, expected 0 to %d under the checkpoint", index, head.Size-1)
-	}
-	entry, isFound := log.store.Get(newEntryKey(index))
-	if !isFound {
-		entries := log.ReadEntries(index, index+1)
-		if len(entries) == 0 {
-			return nil, fmt.Errorf("entry %d: %w", index, ErrAbsent)
-		}
-		entry = entries[0]
-	}
-	path, err := tlog.ProveRecord(head.Size, index, tlog.HashReaderFunc(log.readHashes))
-	if err != nil {
-		return nil, fmt.Errorf("prove entry %d of %d: %w", index, head.Size, err)
-	}
-	proof := auditlog.NewProof(entry, index, path, checkpoint)
-	if _, _, err := proof.VerifyInclusion(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return proof, nil
-}
-
-func (log *Log) readHashes(indexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(indexes))
-	// sealedIndexes holds the indexes to read from each segment, by its start.
-	sealedIndexes := map[int64][]int64{}
-	for position, index := range indexes {
-		if data, isFound := log.store.Get(newHashKey(index)); isFound {
-			err := wire.CopyExact(hashes[position][:], data)
-			if err != nil {
-				return nil, fmt.Errorf("%w: hash %d: %w", ErrCorrupt, index, err)
-			}
-			continue
-		}
-		start := segment.FindCompletingEntry(index) / segment.EntryCount * segment.EntryCount
-		if !log.IsSealed(start) || index >= getRootIndex(start) {
-			return nil, fmt.Errorf("hash %d: %w", index, ErrAbsent)
-		}
-		sealedIndexes[start] = append(sealedIndexes[start], index)
-	}
-	for _, start := range slices.Sorted(maps.Keys(sealedIndexes)) {
-		sealedHashes, err := log.readSealedHashes(start, sealedIndexes[start])
-		if err != nil {
-			return nil, err
-		}
-		for position, index := range indexes {
-			if sealedPosition := slices.Index(sealedIndexes[start], index); sealedPosition >= 0 {
-				hashes[position] = sealedHashes[sealedPosition]
-			}
-		}
-	}
-	return hashes, nil
 }

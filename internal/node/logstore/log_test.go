@@ -191,8 +191,8 @@ func TestCorruptionIsNeverProven(t *testing.T) {
 		value, _ := records.Get(key)
 		value[5] ^= 1
 		records.Write(new(store.Batch).Set(key, value))
-		if _, err := log.Prove(2, all.formatCheckpoint(8)); !errors.Is(err, ErrCorrupt) {
-			t.Errorf("record %q: error is %v, expected ErrCorrupt", key, err)
+		if _, err := log.Prove(2, all.formatCheckpoint(8)); !errors.Is(err, auditlog.ErrCorruptLog) {
+			t.Errorf("record %q: error is %v, expected auditlog.ErrCorruptLog", key, err)
 		}
 	}
 }

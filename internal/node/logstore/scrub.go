@@ -106,12 +106,12 @@ func (log *Log) discardDamaged(start, end int64) int {
 	return len(damaged)
 }
 
-// VerifyRoot returns ErrCorrupt unless the stored hashes give the root of head.
+// VerifyRoot returns auditlog.ErrCorruptLog unless the stored hashes give the root of head.
 func (log *Log) VerifyRoot(head auditlog.Head) error {
 	root, err := tlog.TreeHash(head.Size, tlog.HashReaderFunc(log.readHashes))
 	if err == nil && root != tlog.Hash(head.Root) {
 		err = fmt.Errorf("%w: the first %d entries have root %v, expected %v",
-			ErrCorrupt, head.Size, root, tlog.Hash(head.Root))
+			auditlog.ErrCorruptLog, head.Size, root, tlog.Hash(head.Root))
 	}
 	return err
 }

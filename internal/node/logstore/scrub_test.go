@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/memorystore"
 )
@@ -50,8 +51,8 @@ func TestEachDamagedRecordIsFoundAndRefilled(t *testing.T) {
 		}
 		return true
 	})
-	if err := peer.VerifyRoot(newHistory(size, 1).getHead(size)); !errors.Is(err, ErrCorrupt) {
-		t.Errorf("VerifyRoot of another log's head returns %v, expected ErrCorrupt", err)
+	if err := peer.VerifyRoot(newHistory(size, 1).getHead(size)); !errors.Is(err, auditlog.ErrCorruptLog) {
+		t.Errorf("VerifyRoot of another log's head returns %v, expected auditlog.ErrCorruptLog", err)
 	}
 }
 

@@ -57,7 +57,7 @@ func (log *Log) writeSegment(before, after auditlog.Frontier, readEntries func(s
 	})
 	requireSealable(start, err)
 	if !slices.Equal(end.Hashes, after.Hashes) {
-		requireSealable(start, ErrCorrupt)
+		requireSealable(start, auditlog.ErrCorruptLog)
 	}
 	reader, err := segment.Open(bytes.NewReader(content), start)
 	requireSealable(start, err)
@@ -102,5 +102,5 @@ func getRootIndex(start int64) int64 {
 
 func (log *Log) readFrontier(size int64) (auditlog.Frontier, error) {
 	hashes, err := log.readHashes(auditlog.ListFrontierIndexes(size))
-	return auditlog.Frontier{Size: size, Hashes: convertHashes[wire.Digest](hashes)}, err
+	return auditlog.Frontier{Size: size, Hashes: auditlog.ConvertHashes[wire.Digest](hashes)}, err
 }
