@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
@@ -29,12 +28,16 @@ func (session *Session) answerOpening() *protocol.Response {
 	if latestRound < request.Round {
 		return nil
 	}
-	fetched := light.reader.readOpening(latestRound, request.KnownSize)
-	if fetched == nil || fetched.value.(*submission.Opening).Domain != view.Domain {
+	fetched := light.roles.opening
+	if request.KnownSize != 0 {
+		fetched = light.reader.readPrefix(latestRound, request.KnownSize)
+	}
+	// A client that learns of a later epoch refuses the opening.
+	if fetched == nil || latestRound != view.Domain.Round || view.Domain.Epoch != light.trust.verifier.GetEpoch() {
 		return nil
 	}
 	response := protocol.Response{
-		Opening: fetched.Opening, Proof: fetched.Proof, Prefix: fetched.Prefix, Phase: view.Phase,
+		Opening: light.roles.opening.Opening, Proof: fetched.Proof, Prefix: fetched.Prefix, Phase: view.Phase,
 		Enrollment: node.FindEnrollment(view.Context, session.key),
 		CutoffLead: gateway.ComputeCutoffLead(view.Context, light.Host.GetLinkRates().Send, light.peers),
 	}
@@ -150,14 +153,28 @@ func (session *Session) searchEndedRound(workstation uint32) *protocol.Response 
 	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Proof: fetched.Proof})
 }
 
-func (session *Session) answerFromValidator() *protocol.Response {
-	fetched := session.light.reader.readCurrent(*session.pending.Request)
+func (session *Session) answerCheckpoint() *protocol.Response {
+	fetched := session.light.reader.readCheckpoint()
 	if fetched == nil {
 		return nil
 	}
-	return session.addEpochs(protocol.Response{
-		Refusal: fetched.Refusal, Checkpoint: fetched.Checkpoint, Entries: fetched.Entries, Models: fetched.Models,
-	})
+	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Checkpoint: fetched.Checkpoint})
+}
+
+func (session *Session) answerEntries() *protocol.Response {
+	fetched := session.light.reader.readEntries(session.pending.Start, session.pending.End)
+	if fetched == nil {
+		return nil
+	}
+	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Entries: fetched.Entries})
+}
+
+func (session *Session) answerModelList() *protocol.Response {
+	fetched := session.light.reader.readModels()
+	if fetched == nil {
+		return nil
+	}
+	return session.addEpochs(fetched.Response) // f+1 validators agree on all of it.
 }
 
 func (session *Session) answerArtifact() *protocol.Response {
@@ -168,6 +185,8 @@ func (session *Session) answerArtifact() *protocol.Response {
 		return protocol.Refuse(protocol.RefusalInvalid, "the auditor with key %v may read only the log", session.key)
 	case request.Digest == nil:
 		return protocol.Refuse(protocol.RefusalInvalid, "the request has no digest")
+	case !light.models.Has(light.roles.view.Opening.Model):
+		return nil // One workstation's downloads must not slow the model that all the others wait for.
 	}
 	if refusal := light.models.fetchArtifact(*request.Digest); refusal != nil {
 		return &protocol.Response{Refusal: refusal}

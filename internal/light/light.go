@@ -119,8 +119,8 @@ func (light *Node) updateRound() {
 	roundNumber, _ := light.getPosition()
 	light.claimedRound = light.follower.getClaimedRound()
 	if light.claimedRound > roundNumber {
-		if fetched := light.reader.readOpening(light.claimedRound, 0); fetched != nil {
-			light.enterRound(fetched.value.(*submission.Opening), fetched.Proof)
+		if fetched := light.reader.readOpening(light.claimedRound); fetched != nil {
+			light.enterRound(fetched)
 		}
 	}
 	var position ledgerPosition
@@ -131,8 +131,9 @@ func (light *Node) updateRound() {
 	light.follower.updateLag(position)
 }
 
-// enterRound starts the round of opening once its first event is confirmed.
-func (light *Node) enterRound(opening *submission.Opening, proof *auditlog.Proof) {
+// enterRound starts the round of the fetched opening once its first event is confirmed.
+func (light *Node) enterRound(fetched *answer) {
+	opening := fetched.value.(*submission.Opening)
 	index := membership.FindLightGateway(opening.Hospitals, light.self)
 	first := light.follower.findEvent(opening.Domain.Round, 0)
 	if index < 0 || first == nil || first.Enrollment == nil || !light.trust.isConfirmed() {
@@ -144,11 +145,11 @@ func (light *Node) enterRound(opening *submission.Opening, proof *auditlog.Proof
 	}
 	self := identity.GatewayIndex(index)
 	view := round.NewHospitalView(&opening.Opening, self.GetHospital(), first.Enrollment)
-	light.roles = &roles{light: light, self: self, view: view, eventCount: 1}
+	light.roles = &roles{light: light, self: self, opening: fetched, view: view, eventCount: 1}
 	light.context = view.Context
 	light.access = nil
 	light.history.beginRound(light.Host.Now(), view, light.endedView)
-	light.history.log.addEntry(view.Domain.Round, proof)
+	light.history.log.addEntry(view.Domain.Round, fetched.Proof)
 	light.models.Retain([]wire.Digest{opening.Model})
 	saveRound(light.Store, light.Host.Now(), &opening.Opening, first.Enrollment)
 	light.Logger.Info("round opened", "round", view.Domain.Round, "epoch", view.Domain.Epoch)

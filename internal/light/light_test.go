@@ -135,9 +135,9 @@ func falsifyMessage(message wire.Message) wire.Message {
 	case wire.KindQueryAnswer:
 		answer := nodetest.Decode[protocol.QueryAnswer](message.Header)
 		slices.Reverse(answer.Response.Proofs)
-		slices.Reverse(answer.Response.Opening)
-		slices.Reverse(answer.Response.Roster)
-		return wire.NewMessage(message.Kind, answer)
+		body := slices.Clone(message.Body)
+		slices.Reverse(body)
+		return wire.NewMessage(message.Kind, answer).WithBody(body)
 	case wire.KindArtifactAnswer:
 		return message.WithBody([]byte("fake"))
 	default:
@@ -317,7 +317,7 @@ func TestPaddedCheckpointIsNotCopiedIntoEachReceipt(t *testing.T) {
 		if envelope.Message.Kind == wire.KindQueryAnswer {
 			answer := nodetest.Decode[protocol.QueryAnswer](envelope.Message.Header)
 			answer.Response.Checkpoint += padding
-			envelope.Message = wire.NewMessage(wire.KindQueryAnswer, answer)
+			envelope.Message = wire.NewMessage(wire.KindQueryAnswer, answer).WithBody(envelope.Message.Body)
 		}
 	}
 	fixture.RunRound(fixture.Workstations...)
@@ -353,13 +353,7 @@ func TestPaddedAnswersAreNotPassedToWorkstations(t *testing.T) {
 		},
 	} {
 		fixture := newFixture(t)
-		fixture.Intercept = func(envelope *nodetest.Envelope) {
-			if envelope.From == 0 && envelope.Message.Kind == wire.KindQueryAnswer {
-				answer := nodetest.Decode[protocol.QueryAnswer](envelope.Message.Header)
-				addPadding(&answer.Response)
-				envelope.Message = wire.NewMessage(wire.KindQueryAnswer, answer)
-			}
-		}
+		fixture.falsifyAnswers(addPadding)
 		fixture.startMember().CheckIn(fixture.Workstations...)
 		fixture.Mask(fixture.own...)
 		fixture.Upload(fixture.own...)

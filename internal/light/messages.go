@@ -38,7 +38,7 @@ func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) e
 		light.updates.Request(0)
 	case wire.KindQueryAnswer:
 		light.trust.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
-		light.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), nil)
+		light.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)
 	case wire.KindArtifactAnswer:
 		light.models.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)
 	default:

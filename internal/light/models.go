@@ -37,15 +37,9 @@ func (cache *modelCache) fetchArtifact(digest wire.Digest) *protocol.Refusal {
 	if cache.Has(digest) || cache.isWriting[digest] {
 		return nil
 	}
-	fetched := cache.reader.read(query{
-		Query:     protocol.Query{Request: protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}},
-		sizeBytes: cache.light.context.MaxArtifactBytes, isSingleUse: true,
-		verify: func(_ *submission.Trust, response *protocol.Response) (any, error) {
-			if response.Refusal != nil {
-				return nil, errUnproven
-			}
-			return nil, submission.VerifyContent("artifact", response.Body, digest)
-		},
+	request := protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}
+	fetched := cache.reader.readOnce(request, func(_ *submission.Trust, response *protocol.Response) (any, error) {
+		return nil, submission.VerifyContent("artifact", response.Body, digest)
 	})
 	if fetched == nil {
 		return nil

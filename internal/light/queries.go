@@ -12,26 +12,31 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// defaultAnswerBytes holds the roster of the largest enrollment with two mask layers.
-const defaultAnswerBytes = 8 << 20
-
 // maxPrefixHashCount bounds a consistency proof, which has one hash for each level of the tree and one more.
 const maxPrefixHashCount = 64
 
 // The process shares an answer among its workstations, which may have no other gateway. So each query here verifies at
 // least what a workstation does, or is single-use.
 
-// readOpening reads the opening of a round of at least minRound, with the prefix of knownSize. The value is a
-// *submission.Opening.
-func (reader *reader) readOpening(minRound uint64, knownSize int64) *answer {
-	request := protocol.Request{Operation: protocol.GetOpening, Round: minRound, KnownSize: knownSize}
+// readOpening reads the opening of a round of at least minRound. The value is a *submission.Opening.
+func (reader *reader) readOpening(minRound uint64) *answer {
+	request := protocol.Request{Operation: protocol.GetOpening, Round: minRound}
+	return reader.readShared(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
+		response.Prefix = nil
+		return trust.VerifyOpening(response, minRound)
+	})
+}
+
+// readPrefix reads the proof of the opening of the latest round, roundNumber, with the prefix of knownSize.
+func (reader *reader) readPrefix(roundNumber uint64, knownSize int64) *answer {
+	request := protocol.Request{Operation: protocol.GetOpening, Round: roundNumber, KnownSize: knownSize}
 	return reader.readShared(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
 		// A workstation ignores an invalid prefix, so only its size matters here.
 		if prefix := response.Prefix; prefix != nil && len(prefix.Path) > maxPrefixHashCount {
 			return nil, fmt.Errorf("the prefix has %d hashes, expected at most %d",
 				len(prefix.Path), maxPrefixHashCount)
 		}
-		return trust.VerifyOpening(response, minRound)
+		return verifyEntry[auditlog.Header](trust, response.Proof, auditlog.TypeRoundOpen, roundNumber)
 	})
 }
 
@@ -77,20 +82,15 @@ func (reader *reader) readReceipts(credit *round.Decision) *answer {
 			return nil, fmt.Errorf("the answer has %d proofs, expected %d", len(response.Proofs), count)
 		}
 		verifier := trust.GetVerifier()
-		_, err := verifier.VerifyCheckpoint(response.Checkpoint)
-		if err != nil {
-			return nil, err
-		}
-		// Each receipt gets a copy of the checkpoint, which its sender may have padded with other signatures.
-		canonical, err := verifier.CanonicalizeCheckpoint(response.Checkpoint)
+		err := verifyCheckpoint(verifier, response)
 		if err != nil {
 			return nil, err
 		}
 		var receipts []auditlog.Proof
 		for offset, proof := range response.Proofs {
-			proof.Text += canonical
+			proof.Text += response.Checkpoint
 			index, checkpoint, err := proof.VerifyInclusion()
-			if err != nil || index != start+int64(offset) || checkpoint != canonical {
+			if err != nil || index != start+int64(offset) || checkpoint != response.Checkpoint {
 				return nil, errors.Join(fmt.Errorf("entry %d is not proven", start+int64(offset)), err)
 			}
 			proof, err = verifier.CanonicalizeProof(proof)
@@ -130,28 +130,83 @@ func (reader *reader) readEndedReceipt(roundNumber uint64, workstation identity.
 	})
 }
 
-// readCurrent passes on a protocol.GetCheckpoint, protocol.GetEntries or protocol.ListModels.
-func (reader *reader) readCurrent(request protocol.Request) *answer {
-	verify := func(trust *submission.Trust, response *protocol.Response) (any, error) {
-		switch {
-		case response.Refusal != nil:
-			return nil, errUnproven
-		case request.Operation == protocol.GetCheckpoint:
-			return trust.GetVerifier().VerifyCheckpoint(response.Checkpoint)
-		case request.Operation == protocol.GetEntries && len(response.Entries) > 0:
-			return response.Entries, nil
-		}
+// readEntries reads the first entries from start to end.
+func (reader *reader) readEntries(start, end int64) *answer {
+	// About 150 KB take a tenth of a second on a slow link, and fit a member's share of a validator's memory.
+	const pageEntryCount = 256
+	request := protocol.Request{Operation: protocol.GetProvenEntries, Start: start, End: min(end, start+pageEntryCount)}
+	return reader.readOnce(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
+		return nil, verifyEntries(trust.GetVerifier(), response, request)
+	})
+}
+
+// verifyEntries requires that the entries of response lead from the frontier at request.Start to a certified prefix.
+func verifyEntries(verifier *auditlog.Verifier, response *protocol.Response, request protocol.Request) error {
+	if response.Proof == nil {
+		return errors.New("the entries have no proof")
+	}
+	index, head, err := verifier.VerifyProof(*response.Proof)
+	if err != nil {
+		return err
+	}
+	frontier, _ := response.Proof.GetFrontier() // VerifyProof has parsed it.
+	sizeBytes := 0
+	for _, entry := range response.Entries {
+		frontier.Append(entry)
+		sizeBytes += len(entry)
+	}
+	// A validator that ended each page early would cost the client a round trip for each entry.
+	isFull := frontier.Size == min(request.End, head.Size) ||
+		frontier.Size < request.End && sizeBytes >= protocol.MaxEntriesBytes
+	page := auditlog.Head{Size: frontier.Size, Root: frontier.GetRoot()}
+	isLogged, err := auditlog.IsExtension(head, page, response.Prefix)
+	if index != request.Start || !isFull || !isLogged {
+		return errors.Join(err, fmt.Errorf("entries %d to %d are not those of the log from %d to %d",
+			index, frontier.Size, request.Start, request.End))
+	}
+	return nil
+}
+
+func (reader *reader) readCheckpoint() *answer {
+	request := protocol.Request{Operation: protocol.GetCheckpoint}
+	return reader.readOnce(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
+		return nil, verifyCheckpoint(trust.GetVerifier(), response)
+	})
+}
+
+// verifyCheckpoint also removes the signatures with which the sender may have padded response.Checkpoint.
+func verifyCheckpoint(verifier *auditlog.Verifier, response *protocol.Response) error {
+	_, err := verifier.VerifyCheckpoint(response.Checkpoint)
+	if err == nil {
+		response.Checkpoint, err = verifier.CanonicalizeCheckpoint(response.Checkpoint)
+	}
+	return err
+}
+
+func (reader *reader) readModels() *answer {
+	request := protocol.Request{Operation: protocol.ListModels}
+	return reader.readOnce(request, func(_ *submission.Trust, response *protocol.Response) (any, error) {
 		for index := range response.Models {
 			response.Models[index].IsStored = true // Any validator that has the file can supply it.
 		}
 		return nil, errUnproven
-	}
-	return reader.read(query{Query: protocol.Query{Request: request}, isSingleUse: true, verify: verify})
+	})
 }
 
-func (reader *reader) readShared(
-	request protocol.Request, verify func(*submission.Trust, *protocol.Response) (any, error),
-) *answer {
+// readOnce reads a single-use answer, or a refusal on which f+1 validators agree.
+func (reader *reader) readOnce(request protocol.Request, verify verifyFunc) *answer {
+	return reader.read(query{
+		Query: protocol.Query{Request: request}, isSingleUse: true,
+		verify: func(trust *submission.Trust, response *protocol.Response) (any, error) {
+			if response.Refusal != nil {
+				return nil, errUnproven
+			}
+			return verify(trust, response)
+		},
+	})
+}
+
+func (reader *reader) readShared(request protocol.Request, verify verifyFunc) *answer {
 	return reader.read(query{Query: protocol.Query{Request: request}, verify: verify})
 }
 

@@ -17,16 +17,19 @@ import (
 // retention is how long the reader keeps an answer that nobody reads, so that a hospital's workstations share it.
 const retention = time.Minute
 
+// maxAnswerBytes holds the roster of the largest enrollment with two mask layers.
+const maxAnswerBytes = 8 << 20
+
 // errUnproven is the verdict on an answer that has no proof. The reader accepts it once f+1 validators have sent it.
 var errUnproven = errors.New("the answer has no proof")
+
+// verifyFunc runs outside the event loop, and returns answer.value.
+type verifyFunc func(*submission.Trust, *protocol.Response) (any, error)
 
 // query describes one read.
 type query struct {
 	protocol.Query
-	// sizeBytes bounds the answer. With 0 it is defaultAnswerBytes.
-	sizeBytes int
-	// verify runs outside the event loop, and returns answer.value.
-	verify func(*submission.Trust, *protocol.Response) (any, error)
+	verify verifyFunc
 	// isSingleUse is for an answer that is large, changes or is verified only by the client. The same query then goes
 	// to another validator the next time.
 	isSingleUse bool
@@ -57,6 +60,8 @@ type lookup struct {
 	answer  *answer
 	// startedAt is when the fetch began, and readAt is the time of the last read.
 	startedAt, readAt time.Time
+	// firstSource is the validator with which the fetch began, or zero.
+	firstSource identity.PublicKey
 	// isChecking marks the validators whose answer a worker has.
 	isChecking map[identity.PublicKey]bool
 	// votes holds the hash of each validator's unproven answer.
@@ -93,6 +98,7 @@ func (reader *reader) read(asked query) *answer {
 	found.readAt = now
 	if found.answer == nil && found.startedAt.IsZero() {
 		found.startedAt = now
+		found.firstSource = identity.PublicKey{}
 		reader.light.updates.Request(0)
 	}
 	if !slices.Contains(reader.needed, found) {
@@ -131,6 +137,7 @@ func (reader *reader) newItem(needed *lookup) transfer.Item {
 	if len(sources) > 0 {
 		offset := needed.useCount % len(sources)
 		sources = slices.Concat(sources[offset:], sources[:offset])
+		needed.firstSource = cmp.Or(needed.firstSource, sources[0])
 	}
 	sources = slices.DeleteFunc(sources, func(key identity.PublicKey) bool {
 		return needed.votes[key] != wire.Digest{}
@@ -138,24 +145,29 @@ func (reader *reader) newItem(needed *lookup) transfer.Item {
 	if len(sources) == 0 {
 		clear(needed.votes) // The true answer has changed during the vote.
 	}
+	sizeBytes := maxAnswerBytes
+	if reader.kind == wire.KindArtifactQuery {
+		sizeBytes = reader.light.context.MaxArtifactBytes
+	}
 	return transfer.Item{
-		ID: needed.id, Request: needed.message, SizeBytes: cmp.Or(needed.sizeBytes, defaultAnswerBytes),
+		ID: needed.id, Request: needed.message, SizeBytes: sizeBytes,
 		NeededCount: 1, ReceivedCount: min(1, len(needed.isChecking)), Sources: sources,
 	}
 }
 
-// handleAnswer verifies an answer that the fetcher has asked for.
+// handleAnswer also verifies an answer that the fetcher has given up. Otherwise no read would ever end while all
+// validators take longer than its timeouts. The transport admits only answers to requests.
 func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.QueryAnswer, body []byte) {
 	light := reader.light
-	wasAwaited := reader.fetcher.HandleAnswer(from, received.Query)
+	reader.fetcher.HandleAnswer(from, received.Query)
 	asked := reader.lookups[received.Query]
-	if !wasAwaited || asked == nil {
+	if asked == nil || asked.startedAt.IsZero() || asked.isChecking[from] {
 		return
 	}
 	asked.isChecking[from] = true
 	verifier := light.trust.verifier
 	checked := &answer{Response: received.Response}
-	checked.Body = body
+	*checked.SelectBody(asked.Request.Operation) = body
 	light.Host.Go(func() func() {
 		verified := submission.NewTrustFromVerifier(verifier, nil)
 		err := verified.FollowEpochs(checked.Epochs)
@@ -179,6 +191,8 @@ func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.Q
 func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, checked *answer, verdict error) {
 	light := reader.light
 	switch {
+	case asked.startedAt.IsZero():
+		return // Another answer was verified first.
 	case errors.Is(verdict, errUnproven):
 		matchCount := asked.addVote(from, wire.HashBytes(wire.Encode(checked.Response)))
 		if matchCount < light.context.Committee.GetThreshold() {
@@ -186,9 +200,15 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 		}
 	case verdict != nil:
 		light.Logger.Debug("rejected an answer", "from", from, "refusal", checked.Refusal, "cause", verdict)
+		if checked.Refusal == nil {
+			reader.sources.demoteSource(from)
+		}
 		return
-	case light.Host.Now().Sub(asked.startedAt) >= light.TimeoutFactor.Scale(transfer.StallTimeout):
-		reader.sources.promoteSource(from)
+	}
+	// A valid answer can be padded or trickled, and while it fills the downlink no other source overtakes it.
+	bodyTime := transfer.ComputeLinkTime(light.Host, 2*len(*checked.SelectBody(asked.Request.Operation)))
+	if light.Host.Now().Sub(asked.startedAt) >= light.TimeoutFactor.Scale(transfer.StallTimeout+bodyTime) {
+		reader.sources.demoteSource(asked.firstSource)
 	}
 	asked.answer = checked
 	asked.startedAt = time.Time{}

@@ -10,8 +10,9 @@ import (
 
 // roles is what the process does in one round.
 type roles struct {
-	light *Node
-	self  identity.GatewayIndex
+	light   *Node
+	self    identity.GatewayIndex
+	opening *answer
 	// view has applied the first eventCount events.
 	view       *round.HospitalView
 	eventCount uint64

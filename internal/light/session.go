@@ -41,9 +41,9 @@ var routes = map[protocol.Operation]func(*Session) *protocol.Response{
 	protocol.GetReceipt:    (*Session).answerSubmission,
 	protocol.GetResult:     (*Session).answerResult,
 	protocol.GetArtifact:   (*Session).answerArtifact,
-	protocol.GetCheckpoint: (*Session).answerFromValidator,
-	protocol.GetEntries:    (*Session).answerFromValidator,
-	protocol.ListModels:    (*Session).answerFromValidator,
+	protocol.GetCheckpoint: (*Session).answerCheckpoint,
+	protocol.GetEntries:    (*Session).answerEntries,
+	protocol.ListModels:    (*Session).answerModelList,
 	protocol.GetStatus:     (*Session).answerStatus,
 	protocol.ReportFailure: (*Session).recordFailureReport,
 }

@@ -13,8 +13,8 @@ type sourceOrder struct {
 	light *Node
 	// prefersOwnValidator keeps a standby's own validator first, so that a model enters the hospital only once.
 	prefersOwnValidator bool
-	// promoted lists the validators that have answered after another had not, latest first.
-	promoted []identity.PublicKey
+	// demoted lists the validators that have answered late or falsely, the latest last.
+	demoted []identity.PublicKey
 }
 
 // listSources returns the reachable validators in order of preference.
@@ -32,15 +32,18 @@ func (order *sourceOrder) listSources() []identity.PublicKey {
 	self, _ := light.context.FindGateway(light.self)
 	hospital := self.GetHospital()
 	own := light.context.Membership.Hospitals[hospital].Key
-	preferred := append(slices.Clone(order.promoted), own, sources[int(hospital)%len(sources)])
+	assigned := sources[int(hospital)%len(sources)]
 	rand.New(rand.NewChaCha8(light.self)).Shuffle(len(sources), reflect.Swapper(sources))
-	for _, key := range slices.Backward(preferred) {
-		sources = moveToFront(sources, key)
+	sources = moveToFront(moveToFront(sources, assigned), own)
+	ranks := make(map[identity.PublicKey]int, len(sources))
+	for _, key := range sources {
+		ranks[key] = slices.Index(order.demoted, key)
+		// A validator that has just failed stays reachable for seconds, and that is when a standby is needed.
+		if order.isBehind(key) {
+			ranks[key] = len(order.demoted)
+		}
 	}
-	// A validator that has just failed stays reachable for seconds, and that is when a standby is needed.
-	isCurrent := func(key identity.PublicKey) bool { return !order.isBehind(key) }
-	sources = slices.Concat(slices.DeleteFunc(slices.Clone(sources), order.isBehind),
-		slices.DeleteFunc(slices.Clone(sources), isCurrent))
+	slices.SortStableFunc(sources, func(left, right identity.PublicKey) int { return ranks[left] - ranks[right] })
 	if order.prefersOwnValidator {
 		return moveToFront(sources, own)
 	}
@@ -64,8 +67,8 @@ func (order *sourceOrder) isBehind(validator identity.PublicKey) bool {
 	return !light.follower.hasReported(validator, light.context.Domain.Round, light.roles.eventCount)
 }
 
-// promoteSource makes a faulty validator cost one timeout, instead of one for each query.
-func (order *sourceOrder) promoteSource(key identity.PublicKey) {
+// demoteSource makes a faulty validator cost one timeout, instead of one for each query.
+func (order *sourceOrder) demoteSource(key identity.PublicKey) {
 	isSame := func(other identity.PublicKey) bool { return other == key }
-	order.promoted = slices.Insert(slices.DeleteFunc(order.promoted, isSame), 0, key)
+	order.demoted = append(slices.DeleteFunc(order.demoted, isSame), key)
 }

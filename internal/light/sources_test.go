@@ -41,9 +41,10 @@ func (fixedClock) Now() time.Time { return time.Unix(1, 0) }
 
 func TestStandbyAsksItsOwnValidatorForEachModelFirst(t *testing.T) {
 	order := newStandbyOrder(30, 19)
-	order.promoteSource(identity.PublicKey{40, 1})
-	if sources := order.listSources(); sources[0][0] != 30 || sources[1][0] != 40 {
-		t.Errorf("the first sources are %d and %d, expected 30 and 40", sources[0][0], sources[1][0])
+	order.demoteSource(identity.PublicKey{30, 1})
+	order.demoteSource(identity.PublicKey{40, 1})
+	if sources := order.listSources(); sources[0][0] != 30 || sources[40][0] != 40 {
+		t.Errorf("the first and last sources are %d and %d, expected 30 and 40", sources[0][0], sources[40][0])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -16,7 +17,7 @@ var queryOperations = map[wire.Kind][]protocol.Operation{
 	wire.KindArtifactQuery: {protocol.GetArtifact},
 	wire.KindQuery: {
 		protocol.GetOpening, protocol.GetRoster, protocol.GetReceipt, protocol.GetResult, protocol.GetCheckpoint,
-		protocol.GetEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead,
+		protocol.GetProvenEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead,
 	},
 }
 
@@ -70,16 +71,16 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 	server.handleRequest(session, &request, func(response *protocol.Response) {
 		delete(server.sessions, id)
 		answer := protocol.QueryAnswer{Query: wire.HashBytes(message.Header), Response: *response}
-		node.Host.Send(from, wire.NewMessage(MessageTypes[message.Kind].AnswerKind, answer).WithBody(response.Body))
+		body := *response.SelectBody(request.Operation)
+		*answer.Response.SelectBody(request.Operation) = nil
+		if request.KnownSize != 0 {
+			body = nil // The gateway has the opening, and lacks only a client's prefix.
+		}
+		node.Host.Send(from, wire.NewMessage(MessageTypes[message.Kind].AnswerKind, answer).WithBody(body))
 		if isBulk {
 			server.finishBulkBuild()
 		}
 	})
-	// A gateway has one query outstanding here, and its client chooses the range. Waiting for entries that may never
-	// exist would let that client block the reads of the whole hospital.
-	if request.Operation == protocol.GetEntries && session.pending != nil && !session.pending.isAnswering {
-		session.refuse(protocol.RefusalUnavailable, "the log has no entry %d yet", request.Start)
-	}
 	return nil
 }
 
@@ -130,6 +131,28 @@ func (session *Session) answerProofs() {
 			response.Proofs = append(response.Proofs, *single.Proof)
 		}
 		return response
+	})
+}
+
+// answerProvenEntries does not wait, because a gateway has one query outstanding here and its client chooses the range.
+// That client could otherwise block the reads of the whole hospital.
+func (session *Session) answerProvenEntries() {
+	node := session.node
+	request := session.pending
+	_, certifiedSize := node.certifier.GetLatest()
+	end := min(request.End, certifiedSize, node.log.GetCompleteSize())
+	if request.Start < 0 || request.Start >= end || !node.isCertified(request.Start) {
+		session.refuse(protocol.RefusalUnavailable, "no entry from %d to %d is certified", request.Start, request.End)
+		return
+	}
+	end = min(end, request.Start+protocol.MaxEntriesPerResponse)
+	session.expectBulkResponse(2 * protocol.MaxEntriesBytes)
+	session.respondFromWorker(func(checkpoint string) *protocol.Response {
+		response := protocol.Response{Entries: node.log.ReadPage(request.Start, end, protocol.MaxEntriesBytes)}
+		// The certifier has parsed the checkpoint. Without the prefix, the gateway asks another validator.
+		head, _ := auditlog.ParseHead(checkpoint)
+		response.Prefix, _ = node.log.ProvePrefix(request.Start+int64(len(response.Entries)), head)
+		return node.addProof(response, request.Start, checkpoint)
 	})
 }
 

@@ -56,7 +56,9 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindSnapshot: {
 			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: artifact, IsSolicited: true,
 		},
-		wire.KindQueryAnswer: {Decode: wire.DecodeAs[protocol.QueryAnswer], Limits: epochs, IsSolicited: true},
+		wire.KindQueryAnswer: {
+			Decode: wire.DecodeAs[protocol.QueryAnswer], Limits: epochs, Body: artifact, IsSolicited: true,
+		},
 		wire.KindArtifactAnswer: {
 			Decode: wire.DecodeAs[protocol.QueryAnswer], Limits: scalar, Body: artifact, IsSolicited: true,
 		},

@@ -174,9 +174,9 @@ func (session *Session) answerEntries() {
 	}
 	if size := node.log.GetCompleteSize(); request.Start < size {
 		end := min(request.End, size, request.Start+protocol.MaxEntriesPerResponse)
-		session.expectBulkResponse(2 * maxEntriesBytes) // The entries and their encoding.
+		session.expectBulkResponse(2 * protocol.MaxEntriesBytes) // The entries and their encoding.
 		session.respondFromWorker(func(string) *protocol.Response {
-			return &protocol.Response{Entries: node.log.ReadPage(request.Start, end, maxEntriesBytes)}
+			return &protocol.Response{Entries: node.log.ReadPage(request.Start, end, protocol.MaxEntriesBytes)}
 		})
 	}
 }

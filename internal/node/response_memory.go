@@ -10,8 +10,6 @@ import (
 const (
 	// minShardBytes holds the stripe of a small model, which alignment makes longer than its shard.
 	minShardBytes = 1 << 20
-	// maxEntriesBytes is the size at which a response to GetEntries ends.
-	maxEntriesBytes = 2 << 20
 	// remoteDownloadBytes is what a remote workstation's download of the round's model counts as: half of its
 	// hospital's memory.
 	remoteDownloadBytes = 4 << 20

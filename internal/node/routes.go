@@ -55,6 +55,7 @@ var routes = map[protocol.Operation]route{
 	protocol.GetEntries:       {roleMember, needsRoles, (*Session).answerEntries},
 	protocol.ListModels:       {roleMember, needsRoles, (*Session).answerModelList},
 	protocol.GetProofs:        {roleLightGateway, needsRoles, (*Session).answerProofs},
+	protocol.GetProvenEntries: {roleLightGateway, needsRoles, (*Session).answerProvenEntries},
 	protocol.GetHead:          {roleLightGateway, needsRoles, (*Session).answerHead},
 	protocol.GetStatus:        {roleMember, needsNothing, (*Session).answerStatus},
 	protocol.ReportFailure:    {roleWorkstation, needsLedger, (*Session).recordFailureReport},

@@ -14,10 +14,23 @@ type Query struct {
 	Request Request
 }
 
-// QueryAnswer is the header of wire.KindQueryAnswer and wire.KindArtifactAnswer, whose body is that of Response.
+// QueryAnswer is the header of wire.KindQueryAnswer and wire.KindArtifactAnswer.
 type QueryAnswer struct {
 	_ struct{} `cbor:",toarray"`
 	// Query is the wire.HashBytes of the query's header.
 	Query    wire.Digest
 	Response Response
+}
+
+// SelectBody returns the field of response that travels as the body of the answer to a query with operation. A
+// validator's answers to all gateways then share its memory.
+func (response *Response) SelectBody(operation Operation) *[]byte {
+	switch operation {
+	case GetOpening:
+		return &response.Opening
+	case GetRoster:
+		return &response.Roster
+	default:
+		return &response.Body
+	}
 }

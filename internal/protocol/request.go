@@ -69,10 +69,16 @@ const (
 	GetProofs
 	// GetHead gives a light gateway the Head of its chain, which it expects to have Digest.
 	GetHead
+	// GetProvenEntries is GetEntries for a light gateway, with the Proof of the first entry and the Prefix that ends
+	// with the last. It does not wait.
+	GetProvenEntries
 )
 
-// MaxEntriesPerResponse bounds the answer to GetEntries.
-const MaxEntriesPerResponse = 4096
+// The answer to GetEntries ends with the entry that reaches either limit.
+const (
+	MaxEntriesPerResponse = 4096
+	MaxEntriesBytes       = 2 << 20
+)
 
 // Request is the decoded header of a client's frame. Each operation has its own wire type, which requestTypes lists,
 // so only that operation's fields can be set.

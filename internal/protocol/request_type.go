@@ -41,6 +41,7 @@ var requestTypes = map[Operation]requestType{
 	GetCheckpoint:    {scalarLimits, listNoArguments},
 	GetEntries:       {scalarLimits, listRange},
 	GetProofs:        {scalarLimits, listRange},
+	GetProvenEntries: {scalarLimits, listRange},
 	GetHead:          {scalarLimits, func(r *Request) []any { return []any{&r.Digest} }},
 	GetStatus:        {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Phase} }},
 	GetGovernance:    {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},

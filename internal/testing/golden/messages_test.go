@@ -176,6 +176,7 @@ var operations = map[string]protocol.Operation{
 	"ReportFailure":    protocol.ReportFailure,
 
 	"SubmitMemberAction": protocol.SubmitMemberAction,
+	"GetProvenEntries":   protocol.GetProvenEntries,
 	"GetProofs":          protocol.GetProofs,
 	"GetHead":            protocol.GetHead,
 }
