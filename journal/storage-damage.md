@@ -48,9 +48,19 @@ download of the whole log. If all validators are damaged at once, they stall unt
 Gaps that version 1 has already made have no marker, and several validators may find theirs at the same upgrade. The scrub
 discards only the affected entries there, so that validators with different gaps complete each other.
 
-## An unexplained data race
+## Jobs that outlive a failed opening
 
 In one run under the race detector, a validator of `TestEachKindOfDamagedFileIsReportedAndRefilled` reported a race, whose stacks
-the test did not print. 60 further runs did not repeat it. One candidate, from reading Pebble's source: a failed `Open` does not stop
-the default compaction scheduler, whose goroutine goes on polling the discarded database. Stopping it from outside failed, because only
-`Open` can construct that scheduler. A scheduler of our own would remove the goroutine.
+the test did not print. 60 further runs did not repeat it.
+
+`TestFailedOpenLeavesNoBackgroundJob` fails the creation of the write-ahead log, and failed in 4 of 4 runs, with a race or a panic.
+`pebble.Open` flushes the previous log, and the end of that flush starts the collection of table statistics and any compaction that
+is due. If `Open` then fails, it closes its file cache under those jobs. So a full disk at start could end in a panic instead of its error.
+
+| Option | Verdict |
+|---|---|
+| A compaction scheduler of our own | Our first suspect was the default scheduler's goroutine, which a failed `Open` leaves running. But the reported stacks were those of the statistics job, which no scheduler controls |
+| No table statistics | Pebble needs them to compact deleted ranges early |
+| **Flush in a first opening with both jobs disabled** | The second has nothing to flush, so its jobs start after the last step that can fail. 10 of 10 runs pass under the detector |
+
+That this was the race of the first report is not shown: its stacks are lost, and that test injects no write error.

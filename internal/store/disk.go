@@ -82,7 +82,7 @@ func openDisk(files vfs.FS, directory string) (*Disk, error) {
 	if failure := disk.runGuarded("open "+directory, disk.checkRecords); failure != nil {
 		return nil, failure
 	}
-	failure := disk.runGuarded("open "+directory, func() error { return disk.open(directory) })
+	failure := disk.runGuarded("open "+directory, disk.open)
 	if failure == nil {
 		// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as
 		// durable.
@@ -144,21 +144,32 @@ func (disk *Disk) checkRecords() error {
 func (disk *Disk) GetRollback() error { return disk.rollback }
 
 // open must remove no temporary file: after a failure it runs on, beside markIfCorrupt, which writes one.
-func (disk *Disk) open(directory string) (err error) {
-	disk.database, err = pebble.Open(disk.files.PathJoin(directory, recordDirectoryName), disk.newPebbleOptions())
-	if errors.Is(err, syscall.EAGAIN) {
-		return errors.New("another process holds the directory; is the validator running already?")
-	} else if err != nil {
-		return fmt.Errorf("records are corrupt, unwritable or in use: %w", err)
+func (disk *Disk) open() error {
+	// pebble.Open flushes the write-ahead log, which starts background jobs. If it then fails, it closes its file cache
+	// without waiting for them. So the log is flushed with those jobs disabled, and the second call finds it empty.
+	options := disk.newPebbleOptions()
+	options.DisableTableStats = true
+	options.DisableAutomaticCompactions = true
+	if err := disk.openDatabase(options); err != nil {
+		return err
 	}
 	// The lock shows that no validator of version 1 is running, and the new version keeps one from starting.
 	if err := disk.upgradeFormatVersion(); err != nil {
 		return errors.Join(err, disk.database.Close())
 	}
-	// Pebble starts the first log of a new database in its oldest format. Flush replaces that log.
-	err = errors.Join(disk.startNumbering(), disk.database.Flush(), disk.saveBatchCount())
+	err := errors.Join(disk.startNumbering(), disk.database.Flush(), disk.saveBatchCount(), disk.database.Close())
 	if err != nil {
-		return errors.Join(err, disk.database.Close())
+		return err
+	}
+	return disk.openDatabase(disk.newPebbleOptions())
+}
+
+func (disk *Disk) openDatabase(options *pebble.Options) (err error) {
+	disk.database, err = pebble.Open(disk.files.PathJoin(disk.directory, recordDirectoryName), options)
+	if errors.Is(err, syscall.EAGAIN) {
+		return errors.New("another process holds the directory; is the validator running already?")
+	} else if err != nil {
+		return fmt.Errorf("records are corrupt, unwritable or in use: %w", err)
 	}
 	return nil
 }
