@@ -78,7 +78,23 @@ func (run *mergedRun) computeRoundTimes(round int) (*roundTimes, error) {
 	if times.healthy.getLatest(record.ServedAt).IsZero() {
 		times.healthy = recovered // Every validator had a fault in the round.
 	}
+	if times.healthy.getLatest(record.ServedAt).IsZero() {
+		times.healthy = run.boundServedTimes(round)
+	}
 	return times, nil
+}
+
+// boundServedTimes covers a round whose validators all crashed between its result and serving it, so that their new
+// processes report nothing about it. A check-in of the next round needs the certified result, and so bounds that time.
+func (run *mergedRun) boundServedTimes(round int) (bounded observations) {
+	for _, validator := range run.validators {
+		if validator.MustExport() {
+			last := getLastObservation(validator, round)
+			last.ServedAt = getLastObservation(validator, round+1).LastCheckInAt
+			bounded = append(bounded, last)
+		}
+	}
+	return bounded
 }
 
 func getLastObservation(validator *record.Validator, round int) (last protocol.RoundStatistics) {

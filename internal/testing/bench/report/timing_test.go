@@ -73,3 +73,16 @@ func TestRoundTimes(t *testing.T) {
 		t.Errorf("times are %+v with error %v, expected that validator 0 is unfinished", times, err)
 	}
 }
+
+func TestCloseIncludesACrashOfAllValidatorsAfterTheResult(t *testing.T) {
+	crash := []record.Fault{{StartedAt: getInstant(24.1), EndedAt: getInstant(27)}}
+	validator := newValidator(0, crash, [8]float64{1, 2, 11, 12, 14, 22, 24})
+	validator.Rounds[3] = []protocol.RoundStatistics{
+		{OpenedAt: getInstant(24)}, {OpenedAt: getInstant(27), LastCheckInAt: getInstant(28)},
+	}
+	times, err := (&mergedRun{validators: []*record.Validator{validator}}).computeRoundTimes(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireSeconds(t, "close_s", times.computeCloseSeconds(1, 0, 100), 6)
+}
