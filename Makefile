@@ -35,7 +35,7 @@ VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '
 RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: help build simulator demo test test-go witness-tools test-quick test-mutations test-toolchains test-upgrade
+.PHONY: help build run-tools simulator demo test test-go witness-tools test-quick test-mutations test-toolchains test-upgrade
 .PHONY: golden record-ledger lint lint-go cross race race-virtual-time race-real-time fuzz install dist clean
 
 help: ## List the targets
@@ -47,6 +47,9 @@ build: ## Build bin/fedledger and bin/fedledger-bench
 
 simulator: ## Build bin/fedledger-simulate with hashes in place of signatures, for long runs (docs/testing.md)
 	go build -trimpath -overlay internal/testing/simulation/overlay/overlay.json -o bin/ ./cmd/fedledger-simulate
+
+run-tools: build ## Also build what tools/agent-run.sh and tools/fault-run.sh need
+	go build -trimpath -o bin/ ./tools/...
 
 demo: build ## Train a model on a local consortium, e.g. DEMO_FLAGS='--validators 4 --workstations 20'
 	bin/fedledger demo $(DEMO_FLAGS)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/runner"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
@@ -24,12 +26,16 @@ func newPrepareCommand() *cobra.Command {
 	addresses := command.Flags().StringSlice("addresses", nil,
 		"HOST:PORT of each validator, separated by commas; members take the following ports of those hosts in turn")
 	directory := command.Flags().String("output", "", "new directory for the plan, to be copied to every machine")
+	logLevel := config.GetDefault().LogLevel
+	command.Flags().TextVar(&logLevel, "log-level", logLevel, "log level of the validators")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		input, err := scenario.Load(arguments[0])
 		if err != nil {
 			return err
 		}
-		return runner.Prepare(input, *directory, *addresses, nil)
+		return runner.Prepare(input, *directory, *addresses, func(_ int, configuration *config.Config) {
+			configuration.LogLevel = logLevel
+		})
 	}
 	return requireFlags(command, "addresses", "output")
 }
@@ -49,6 +55,25 @@ func newInstallCommand() *cobra.Command {
 		return err
 	}
 	return requireFlags(command, "index", "plan", "data")
+}
+
+func newWaitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "wait", Short: "Wait for a phase of a running plan, to time an external fault", Args: cobra.NoArgs,
+	}
+	var fault scenario.ValidatorFault
+	planDirectory := command.Flags().String("plan", "", planUsage)
+	index := command.Flags().Int("index", 0, "index of the first validator to ask")
+	command.Flags().IntVar(&fault.Round, "round", 0, "number of the round")
+	command.Flags().StringVar(&fault.Phase, "phase", "", "check_in, submit or recovery")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		position := monitor.Position{Round: fault.Round, Phase: fault.GetPhase()}
+		if position.Phase == 0 {
+			return fmt.Errorf("--phase is %q, expected check_in, submit or recovery", fault.Phase)
+		}
+		return runner.WaitForPhase(command.Context(), *planDirectory, *index, position)
+	}
+	return requireFlags(command, "plan", "round", "phase")
 }
 
 func newHospitalCommand() *cobra.Command {

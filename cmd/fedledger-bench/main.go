@@ -36,7 +36,7 @@ func runCommandLine() int {
 	root.AddCommand(
 		newRunCommand(), newGenerateCommand(), newConsensusCommand(),
 		newPrepareCommand(), newInstallCommand(), newHospitalCommand(), newMergeCommand(),
-		newNamespacesCommand(),
+		newWaitCommand(), newNamespacesCommand(),
 		newTrafficCommand(namespaces.SinkCommand, "Receive cross traffic", namespaces.RunSink),
 		newTrafficCommand(namespaces.UploadCommand, "Send cross traffic to a sink", namespaces.RunUpload),
 		newByzantineCommand(), newProxyCommand(), newReplicaCommand(),

@@ -29,6 +29,7 @@ func (check *checker) checkHistory(log *replayedLog) {
 	hospitals, uncreditedCount := check.scenario.listHospitals(), 0
 	check.require(promiseReceipt, len(check.history) == len(hospitals)*check.scenario.Rounds,
 		"the history has %d lines, expected %d", len(check.history), len(hospitals)*check.scenario.Rounds)
+	uncreditedCounts := map[int]int{}
 	penaltyRounds := check.findFirstPenaltyRounds(log)
 	for position, line := range check.history {
 		if line.Round > min(len(log.rounds), check.scenario.Rounds) ||
@@ -69,9 +70,11 @@ func (check *checker) checkHistory(log *replayedLog) {
 			check.require(promiseStandby, hasReceipt, "%s has no receipt", subject)
 		case !hasReceipt:
 			uncreditedCount++
+			uncreditedCounts[hospital]++
 		}
 	}
-	fmt.Fprintf(check.output, "correct workstations behind faulty validators without a receipt: %d\n", uncreditedCount)
+	fmt.Fprintf(check.output, "correct workstations behind faulty validators without a receipt: %d; by hospital: %v\n",
+		uncreditedCount, uncreditedCounts)
 	if limit := check.scenario.Expect.MaxUncredited; limit != nil {
 		check.require(promiseCredit, uncreditedCount <= *limit,
 			"%d workstations behind faulty validators have no receipt, expected at most %d", uncreditedCount, *limit)

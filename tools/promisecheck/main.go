@@ -22,6 +22,10 @@ type options struct {
 	// assumedFaulty lists the validators with a fault that the record does not show.
 	assumedFaulty               []int
 	maxCommitGap, maxResumeTime time.Duration
+	// maxCloseTime, unless 0, replaces the terms G + 4·L of the close bound.
+	maxCloseTime time.Duration
+	// splits lists the times in which a partition from outside the scenario left no quorum.
+	splits []interval
 }
 
 // checker counts the checks and collects the violations of each promise.
@@ -62,8 +66,24 @@ func runCommand(arguments []string, output io.Writer) (exitCode int) {
 			}
 			return nil
 		})
+	flags.DurationVar(&check.maxCloseTime, "max-close", 0, "the whole close bound (default: its terms G + 4·L)")
+	flags.Func("split", "`START,END` in Unix seconds, between which an outside partition left no quorum",
+		func(text string) error {
+			var start, end float64
+			_, err := fmt.Sscanf(text, "%f,%f", &start, &end)
+			check.splits = append(check.splits, interval{convertUnixSeconds(start), convertUnixSeconds(end)})
+			return err
+		})
+	hasAgents := flags.Bool("agents", false, "check a run of tools/agent-run.sh; the arguments are its directories")
 	if flags.Parse(arguments) != nil {
 		return 2
+	}
+	if *hasAgents && flags.NArg() > 0 {
+		if err := check.checkAgentRun(flags.Arg(0), flags.Args()[1:]); err != nil {
+			fmt.Fprintln(output, "cannot read the record:", err)
+			return 2
+		}
+		return check.printVerdicts()
 	}
 	if flags.NArg() != 2 {
 		flags.Usage()

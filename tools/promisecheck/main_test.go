@@ -26,6 +26,7 @@ type fixture struct {
 	entries          []object
 	scenario, report object
 	signerCount      int
+	flags            []string
 	// isSignedByFounders makes the validators of epoch 1 also sign after its end.
 	isSignedByFounders bool
 	// files replaces files of the output after they are written. An empty value deletes one.
@@ -207,9 +208,15 @@ func (run *fixture) runChecker(t *testing.T) (exitCode int, output string) {
 				[]int{0, 1, 2, 3}, defaultValueBits))
 		}
 	}
+	directory := run.writeFiles(t, files)
+	var text strings.Builder
+	return runCommand(append(run.flags, filepath.Join(directory, "scenario.json"), directory), &text), text.String()
+}
+
+func (run *fixture) writeFiles(t *testing.T, files map[string]string) (directory string) {
 	maps.Copy(files, run.files)
 	maps.DeleteFunc(files, func(_, content string) bool { return content == "" })
-	directory := t.TempDir()
+	directory = t.TempDir()
 	for name, content := range files {
 		path := filepath.Join(directory, name)
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755),
@@ -217,8 +224,7 @@ func (run *fixture) runChecker(t *testing.T) (exitCode int, output string) {
 			t.Fatal(err)
 		}
 	}
-	var text strings.Builder
-	return runCommand([]string{filepath.Join(directory, "scenario.json"), directory}, &text), text.String()
+	return directory
 }
 
 func (run *fixture) insertEntry(index int, entry object) {
@@ -372,6 +378,17 @@ func TestFalsifiedTimesFail(t *testing.T) {
 		doctor(run)
 		requireBroken(t, run, promise)
 	}
+}
+
+func TestFlagsAddASplitAndSetTheCloseBound(t *testing.T) {
+	run := newFixture()
+	run.flags = []string{"--split", fmt.Sprint(testStart.Unix(), ",", testStart.Unix()+20)}
+	requireBroken(t, run, promiseStall)
+	run.report["rounds"] = []object{{"close_s": 20}, {}}
+	run.flags = []string{"--max-close", "20s"}
+	requireKept(t, run, promiseClose)
+	run.flags = []string{"--max-close", "19s"}
+	requireBroken(t, run, promiseClose)
 }
 
 func TestGrowingResourceUseFails(t *testing.T) {

@@ -62,7 +62,8 @@ func (check *checker) countConnected(instant time.Time, isCounted func(faultPeri
 	return largest
 }
 
-// listQuorumLosses returns the intervals in which the faults that satisfy isCounted leave no quorum of the founders.
+// listQuorumLosses returns the intervals in which the faults that satisfy isCounted leave no quorum of the founders,
+// followed by the outside splits.
 func (check *checker) listQuorumLosses(isCounted func(faultPeriod) bool) (losses []interval) {
 	var instants []time.Time
 	for _, faults := range check.report.Faults {
@@ -81,7 +82,7 @@ func (check *checker) listQuorumLosses(isCounted func(faultPeriod) bool) (losses
 		}
 		wasLost = isLost
 	}
-	return losses
+	return append(losses, check.splits...)
 }
 
 func isAnyFault(faultPeriod) bool { return true }

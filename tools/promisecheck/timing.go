@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -142,7 +143,7 @@ func computeOrderingBound(validatorCount int) time.Duration {
 	return 4*viewTimeout + time.Duration(getFaultLimit(validatorCount)+1)*(2*viewTimeout+electionTime)
 }
 
-// checkDeadlines uses only the terms G + 4·L of the close bound, so it is stricter than docs/guarantees.md.
+// checkDeadlines by default uses only the terms G + 4·L of the close bound, which is stricter than the whole.
 func (check *checker) checkDeadlines(log *replayedLog) {
 	settings, losses := check.genesis.Membership.Settings, check.listQuorumLosses(isAnyFault)
 	var longestClose, longestDelay time.Duration
@@ -152,7 +153,8 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 			continue
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
-		bound := time.Duration(settings.GracePeriod) + 4*computeOrderingBound(len(round.validators))
+		bound := cmp.Or(check.maxCloseTime,
+			time.Duration(settings.GracePeriod)+4*computeOrderingBound(len(round.validators)))
 		deadline := round.roster.Time.Add(time.Duration(settings.SubmitTimeout))
 		period := time.Duration(settings.RoundPeriod).Milliseconds()
 		if period > 0 {

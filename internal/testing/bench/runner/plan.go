@@ -178,12 +178,18 @@ func (source *plan) newClient(validator int) *apiclient.Endpoint {
 	return apiclient.NewEndpoint(transport.Dialer{Key: source.auditorKey}, hospital.Address, hospital.Key)
 }
 
-// listReferences returns two validators that no fault lists, if there are any. One may be the leader when it fails.
+// listReferences returns two validators that no fault lists, or else two whose faults end. One may be the leader when
+// it fails.
 func (source *plan) listReferences() []int {
 	if len(source.scenario.ValidatorFaults) == 0 {
 		return nil
 	}
 	candidates := slices.DeleteFunc(source.scenario.ListValidators(), source.scenario.IsListedAsFaulty)
+	if len(candidates) == 0 {
+		candidates = slices.DeleteFunc(source.scenario.ListValidators(), func(index int) bool {
+			return !source.isRestartExpected(index)
+		})
+	}
 	return candidates[max(0, len(candidates)-2):]
 }
 

@@ -201,11 +201,8 @@ func (site *site) listTargets() (targets []monitor.Target) {
 		if slices.ContainsFunc(targets, func(target monitor.Target) bool { return target.Index == index }) {
 			continue
 		}
-		client := site.plan.newClient(index)
-		target := monitor.Target{Index: index, IsReference: !slices.Contains(site.listProcesses(), index)}
-		target.FetchStatus = func(ctx context.Context, position monitor.Position) (*protocol.Status, error) {
-			return client.GetStatus(ctx, uint64(position.Round), position.Phase)
-		}
+		target := site.plan.newTarget(index)
+		target.IsReference = !slices.Contains(site.listProcesses(), index)
 		if !site.isExternal && !target.IsReference {
 			target.GetPID = func() int { return site.injector.Cluster.GetProcess(index).GetPID() }
 			target.DataDirectory = site.plan.layout.GetDataDirectory(index)
