@@ -23,7 +23,6 @@ func listMessageTypes() wire.MessageTypes {
 	group := wire.Limits{MaxBytes: 8 << 20, MaxItemCount: 10 << 10}
 	batch := wire.Limits{MaxBytes: 13 << 20, MaxItemCount: 12 << 10}
 	excerpt := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}
-	pairSeeds := wire.Limits{MaxBytes: protocol.MaxPairSeedBytes + 2<<10, MaxItemCount: 64}
 	// epochs holds the proofs of all epochs.
 	epochs := wire.Limits{MaxBytes: 32 << 20, MaxItemCount: 64 << 10}
 
@@ -39,19 +38,20 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindCheckInProbe:        {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardProbe:          {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardSumDigest:      {Decode: wire.DecodeAs[protocol.ShardSumDigest], Limits: scalar},
-		wire.KindPairSeeds:           {Decode: wire.DecodeAs[protocol.PairSeeds], Limits: pairSeeds},
 		wire.KindEvents:              {Decode: wire.DecodeAs[round.EventReport], Limits: events},
 		wire.KindDecline:             {Decode: wire.DecodeAs[wire.Kind], Limits: scalar},
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
 
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},
-		wire.KindStripe:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: shard},
 
 		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Excerpt], Limits: excerpt, IsSolicited: true},
 		wire.KindHistory: {Decode: wire.DecodeAs[catchup.History], Limits: epochs, IsSolicited: true},
 		wire.KindShardResponse: {
 			Decode: wire.DecodeAs[protocol.ShardReference], Limits: scalar, Body: shard, IsSolicited: true,
+		},
+		wire.KindStripe: {
+			Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: shard, IsSolicited: true,
 		},
 		wire.KindSnapshot: {
 			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: artifact, IsSolicited: true,
@@ -64,8 +64,7 @@ func listMessageTypes() wire.MessageTypes {
 		},
 		wire.KindArtifact: {Decode: wire.DecodeAs[wire.Digest], Limits: scalar, Body: artifact, IsSolicited: true},
 	}
-	// Sums and artifacts give the own workstations their model, which a slow link must not delay for the next round.
-	// Stripes are left at the default, because a validator with a full downlink expands them sooner than they arrive.
+	// Sums, stripes and artifacts give the own workstations their model, which a slow link must not delay.
 	for kind, priority := range map[wire.Kind]wire.Priority{
 		// A check-in that waited for sums would hold up the payloads behind it, and so the ledger.
 		wire.KindCheckInDelivery: wire.PriorityUrgent,
@@ -74,7 +73,7 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindShardSum:        wire.PriorityUrgent,
 		wire.KindArtifact:        wire.PriorityUrgent,
 		wire.KindQueryAnswer:     wire.PriorityUrgent,
-		wire.KindPairSeeds:       wire.PriorityRound,
+		wire.KindStripe:          wire.PriorityUrgent,
 	} {
 		messageType := types[kind]
 		messageType.MaxPriority = priority
@@ -85,6 +84,7 @@ func listMessageTypes() wire.MessageTypes {
 	}
 	addFetchRequest(wire.KindShardRequest, wire.KindShardResponse, wire.DecodeAs[protocol.ShardReference])
 	addFetchRequest(wire.KindShardSumRequest, wire.KindShardSum, wire.DecodeAs[protocol.ShardSumReference])
+	addFetchRequest(wire.KindStripeRequest, wire.KindStripe, wire.DecodeAs[protocol.StripeReference])
 	addFetchRequest(wire.KindEntriesRequest, wire.KindEntries, wire.DecodeAs[catchup.EntriesRequest])
 	addFetchRequest(wire.KindHistoryRequest, wire.KindHistory, wire.DecodeAs[catchup.HistoryRequest])
 	addFetchRequest(wire.KindSnapshotRequest, wire.KindSnapshot, wire.DecodeAs[catchup.SnapshotRequest])

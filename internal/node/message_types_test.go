@@ -84,10 +84,6 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 			Proofs: repeatValue(proof, groupSize), Hints: repeatValue(escrow.Hints(commitments), groupSize),
 		}),
 		wire.NewMessage(wire.KindShardDelivery, delivery),
-		wire.NewMessage(wire.KindPairSeeds, protocol.PairSeeds{
-			Seeds:       make([]byte, protocol.MaxPairSeedBytes),
-			NextDigests: make([]wire.Digest, identity.GetFaultLimit(validatorCount)),
-		}),
 		consensus.NewMessage(consensus.KindProposal, 1, proposal),
 		consensus.NewMessage(consensus.KindTimeout, 1, consensus.Timeout{
 			Certificates: proposal.Justification, Votes: make([]safety.Vote, 2),

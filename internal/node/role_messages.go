@@ -51,9 +51,9 @@ func (manager *roleManager) routeValidatorMessage(
 			roles.gateway.HandleShardResponse(from, response, message.Body)
 		}
 	case wire.KindShardSumRequest:
-		reference := wire.GetHeader[protocol.ShardSumReference](message)
-		manager.endedSum.HandleRequest(key, reference.Round)
-		roles.aggregator.GetSentSum().HandleRequest(key, reference.Round)
+		if wire.GetHeader[protocol.ShardSumReference](message).Round == manager.state.Domain.Round {
+			roles.aggregator.SendShardSum(from)
+		}
 	case wire.KindShardSumDigest:
 		announced := wire.GetHeader[protocol.ShardSumDigest](message)
 		if target, sender := manager.findAggregator(key, announced.Round); target != nil {
@@ -64,15 +64,14 @@ func (manager *roleManager) routeValidatorMessage(
 		if target, sender := manager.findAggregator(key, reference.Round); target != nil {
 			return target.HandleShardSum(sender, reference.BatchCount, message.Body)
 		}
-	case wire.KindPairSeeds:
-		announcement := wire.GetHeader[protocol.PairSeeds](message)
-		if target, sender := manager.findAggregator(key, announcement.Round); target != nil {
-			return target.HandlePairSeeds(sender, announcement)
-		}
+	case wire.KindStripeRequest:
+		request := wire.GetHeader[protocol.StripeReference](message)
+		manager.endedStripes.HandleRequest(key, request)
+		roles.aggregator.StripeServer.HandleRequest(key, request)
 	case wire.KindStripeDigest, wire.KindStripe:
 		reference := wire.GetHeader[protocol.StripeReference](message)
-		if target, sender := manager.findAggregator(key, reference.Round); target != nil {
-			return target.HandleStripe(sender, reference, message)
+		if target, _ := manager.findAggregator(key, reference.Round); target != nil {
+			return target.HandleStripe(key, reference, message)
 		}
 	default:
 		return fmt.Errorf("message kind %d is unknown", message.Kind)

@@ -53,9 +53,9 @@ type roleManager struct {
 	roles *roles
 	// finishing is the aggregator of the previous round, while it may still produce that round's artifacts.
 	finishing *aggregator.Aggregator
-	// endedSum is this validator's shard sum of the latest published round, or nil.
-	endedSum    *aggregator.SentSum
-	normReports normReports
+	// endedStripes holds the stripes of the latest published round, or is nil.
+	endedStripes *aggregator.StripeServer
+	normReports  normReports
 }
 
 // startRoles takes up the roles of the current round, if this node is one of its validators.
@@ -203,7 +203,7 @@ func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
 func (manager *roleManager) retainAggregator() {
 	if manager.roles != nil {
 		manager.finishing = manager.roles.aggregator
-		manager.endedSum = manager.finishing.GetSentSum()
+		manager.endedStripes = manager.finishing.StripeServer
 	}
 }
 

@@ -152,8 +152,8 @@ type ShardSumDigest struct {
 	Digest     wire.Digest
 }
 
-// StripeReference is the header of wire.KindStripeDigest and of wire.KindStripe, whose body is the stripe. It states
-// that the sender has itself expanded that range of the sum of the masks.
+// StripeReference is the header of wire.KindStripeDigest, which states that the sender has itself unmasked that range
+// of the aggregate. In wire.KindStripeRequest and wire.KindStripe, whose body is the packed range, Digest is zero.
 type StripeReference struct {
 	_      struct{} `cbor:",toarray"`
 	Round  uint64

@@ -40,6 +40,7 @@ const (
 	KindEvents
 	KindQuery
 	KindArtifactQuery
+	KindStripeRequest
 )
 
 // Kinds on LanePayload.
@@ -59,7 +60,6 @@ const (
 	KindArtifact
 	KindStripe
 	KindHistory
-	KindPairSeeds
 	KindQueryAnswer
 	KindArtifactAnswer
 )

@@ -97,8 +97,7 @@ func TestMaskedUpdatesSumToThePlainSum(t *testing.T) {
 		}
 		field.AddVector(sum, ledger.GetMaskedUpdate(1, uint32(id)))
 	}
-	unmasking := requireValue(graph.NewUnmasking(isCredited, secrets, 1))
-	terms := unmasking.ListTerms([][]byte{requireValue(unmasking.ComputePairSeeds(0))})
+	terms := requireValue(graph.ListUnmaskingTerms(isCredited, secrets))
 	prg.NewMaskSet(terms).AddTo(sum, 0)
 	actual := make([]int32, parameterCount)
 	if field.LiftSigned(actual, sum); !slices.Equal(actual, expected) {

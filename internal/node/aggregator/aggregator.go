@@ -1,8 +1,8 @@
 // Package aggregator derives a round's aggregate and next model from its finalized batches and recovery messages.
 //
 // Three lines of work overlap and then meet: the sum of this validator's shards (shards.go), the masked
-// sum decoded from the shard sums (decode.go, sum_digests.go), and the sum of the masks (unmask.go, pair_seeds.go,
-// stripes.go).
+// sum decoded from the shard sums (decode.go, sum_digests.go), and the masks (unmask.go). Validators divide their
+// expansion (stripes.go) and exchange the unmasked parts (stripe_exchange.go).
 package aggregator
 
 import (
@@ -49,6 +49,7 @@ type Config struct {
 // Aggregator serves one round. It may outlive the round, to finish the artifacts that a quorum finished first.
 type Aggregator struct {
 	Config
+	StripeServer *StripeServer
 	// closure is nil until the close is finalized.
 	closure  *round.Closure
 	closedAt time.Time
@@ -56,9 +57,8 @@ type Aggregator struct {
 	jobCount   int
 	progressAt time.Time
 
-	ownSum    shardSummer
-	decoding  sumCollector
-	pairSeeds seedCollector
+	ownSum   shardSummer
+	decoding sumCollector
 	// pendingShares holds, by validator index, the first recovery message that arrived before it was ordered.
 	pendingShares [][]byte
 	// attemptedMessageCount recovery messages were ordered at the last attempt to recover the secrets, and
@@ -72,12 +72,14 @@ type Aggregator struct {
 	masks       *prg.MaskSet
 	stripes     []*stripe
 	isExpanding bool
-	// derivedAt is when masks was set. resumeAt is the end of the pause after the quota of stripes, once that has
-	// begun.
-	derivedAt, resumeAt time.Time
-	// expandedCounts holds, by index, the number of stripes that each other validator has announced.
-	expandedCounts []int
-	// maskedSum and the stripes add up to the aggregate. model is the round's model.
+	// unmaskingCount workers are adding maskedSum to a stripe.
+	unmaskingCount int
+	stripeFetcher  *transfer.Fetcher
+	// isFalseSource marks the validators that have sent another stripe than they announced.
+	isFalseSource map[identity.PublicKey]bool
+	// lateRequestCount counts the requests for stripes after the round's result.
+	lateRequestCount int
+	// maskedSum is nil until it is decoded. publish overwrites it. model is the round's model.
 	maskedSum      []uint32
 	model          inputArtifact
 	optimizerState inputArtifact
@@ -91,11 +93,10 @@ func New(config Config) *Aggregator {
 	var secret wire.Digest
 	config.Host.ReadRandom(secret[:])
 	aggregator := &Aggregator{
-		Config:         config,
-		pendingShares:  make([][]byte, validatorCount),
-		expandedCounts: make([]int, validatorCount),
-		stripes:        newStripes(config.State.Layout.ParameterCount, validatorCount),
-		pairSeeds:      newSeedCollector(validatorCount),
+		Config:        config,
+		pendingShares: make([][]byte, validatorCount),
+		stripes:       newStripes(config.State.Layout.ParameterCount),
+		isFalseSource: map[identity.PublicKey]bool{},
 		decoding: sumCollector{
 			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
 				return config.State.Layout.NewSumDecoder(secret)
@@ -106,6 +107,11 @@ func New(config Config) *Aggregator {
 	}
 	aggregator.decoding.sumFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSum))
 	aggregator.decoding.digestFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSumDigest))
+	aggregator.stripeFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindStripe))
+	aggregator.StripeServer = &StripeServer{
+		host: config.Host, roundNumber: config.State.Domain.Round, committee: config.State.Committee,
+		contents: make([][]byte, len(aggregator.stripes)), isServed: make([]bool, validatorCount),
+	}
 	aggregator.ownSum.fetcher = aggregator.newFetcher()
 	return aggregator
 }
@@ -120,31 +126,28 @@ func (aggregator *Aggregator) Update() {
 	}
 	aggregator.updateShardSum()
 	aggregator.updateCandidate()
+	aggregator.updateDecoding()
 	aggregator.updateSumRequests()
+	// A validator whose ledger lags fetches the stripes before it has executed the close.
+	hasStripes := aggregator.updateStripes()
 	if aggregator.closure == nil || aggregator.isPublishing {
 		return
 	}
-	aggregator.updateDecoding()
 	aggregator.updateUnmasking()
-	aggregator.updatePairSeeds()
 	hasInputs := aggregator.loadInputs()
 	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
 	hasSeed := aggregator.masks != nil
-	hasStripes := aggregator.updateStripes()
 	// The ledger records the release of the shares before the result that they open.
 	isReleaseOrdered := aggregator.State.CountRecoveryMessages() >= aggregator.State.Committee.GetThreshold()
-	if hasStripes && hasSeed && aggregator.maskedSum != nil && hasInputs && isReleaseOrdered {
+	if hasStripes && hasSeed && hasInputs && isReleaseOrdered {
 		aggregator.publish()
 	}
 }
 
-// IsMakingProgress reports whether the missing sums are on their way, or else work is running or ended within timeout.
+// IsMakingProgress reports whether a stripe is on its way, or work is running or has ended within timeout.
 func (aggregator *Aggregator) IsMakingProgress(timeout time.Duration) bool {
-	// k sums are half as large as the artifacts. Late ones cause work, which must not prolong the wait for the rest.
-	if collector := &aggregator.decoding; collector.isFetching {
-		return collector.sumFetcher.IsAwaiting(collector.fetch) || aggregator.isComputingSum()
-	}
-	return aggregator.jobCount > 0 || aggregator.Host.Now().Sub(aggregator.progressAt) < timeout
+	isWorking := aggregator.jobCount > 0 || aggregator.Host.Now().Sub(aggregator.progressAt) < timeout
+	return isWorking || aggregator.isFetchingStripes()
 }
 
 // submit hands a payload to the ledger, unless the round has ended.
@@ -160,7 +163,8 @@ func (aggregator *Aggregator) Abandon() { aggregator.isAbandoned = true }
 // publish computes the aggregate, the next model and its optimizer state, syncs them, and only then votes for them.
 func (aggregator *Aggregator) publish() {
 	aggregator.isPublishing = true
-	sum, maskParts := aggregator.maskedSum, aggregator.listStripeValues()
+	buffer, stripes, contents := aggregator.maskedSum, aggregator.stripes, aggregator.StripeServer.contents
+	parameterCount := aggregator.State.Layout.ParameterCount
 	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
 	aggregator.masks = nil
 	aggregator.model = inputArtifact{}
@@ -171,13 +175,13 @@ func (aggregator *Aggregator) publish() {
 	closure := aggregator.closure
 	result := protocol.Result{Seed: aggregator.seed}
 	aggregator.runWork(func() func() {
-		remainder := sum
-		for _, part := range maskParts {
-			field.AddVector(remainder[:len(part)], part)
-			remainder = remainder[len(part):]
+		if buffer == nil {
+			buffer = make([]uint32, parameterCount)
 		}
-		aggregate := field.AsVector[int32](field.AsBytes(sum))
-		field.LiftSigned(aggregate, sum)
+		aggregate := field.AsVector[int32](field.AsBytes(buffer))
+		parallel.ForEach(len(stripes), func(index int) {
+			unpackValues(aggregate[stripes[index].start:stripes[index].end], contents[index])
+		})
 		result.MetricSums = model.SumMetrics(aggregate[manifest.CountParameters():])
 		var next model.TrainingState
 		parallel.ForEach(2, func(index int) {

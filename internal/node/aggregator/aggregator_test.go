@@ -31,7 +31,8 @@ func TestSumIsExactWithGarbageCommittedWrongShardsAndWrongSums(t *testing.T) {
 			envelope.Message.Body = field.AsBytes(slices.Repeat([]uint32{7},
 				cluster.Workstations[0].Opening.GetLayout().GetShardLength()))
 		}
-		envelope.IsDropped = isFaulty(envelope.From) && len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		envelope.IsDropped = isFaulty(envelope.From) && isVote || isStripeMessage(envelope)
 	}
 	batch := cluster.MakeBatch(1, func(shards [][]uint32) {
 		shards[0] = make([]uint32, len(shards[0]))

@@ -28,9 +28,7 @@ type sumCollector struct {
 	// unannouncedAt is the last time at which fewer than k+f sums were announced.
 	unannouncedAt             time.Time
 	sumFetcher, digestFetcher *transfer.Fetcher
-	// isFetching reports that sums are missing for fetch.
-	fetch      sumFetch
-	isFetching bool
+	fetch                     sumFetch
 }
 
 // receivedSum is one validator's sum of its shards of the first batchCount batches.
@@ -43,6 +41,11 @@ type receivedSum struct {
 	sum, fingerprint []uint32
 }
 
+// needsMaskedSum is false once the round has its result, because all stripes are smaller than k shard sums.
+func (aggregator *Aggregator) needsMaskedSum() bool {
+	return aggregator.maskedSum == nil && aggregator.State.Result == nil && !aggregator.isPublishing
+}
+
 // HandleShardSum keeps the shard sum of validator from that covers the most batches. After the close, that must be all.
 func (aggregator *Aggregator) HandleShardSum(from identity.ValidatorIndex, batchCount int, body []byte) error {
 	collector := &aggregator.decoding
@@ -52,10 +55,9 @@ func (aggregator *Aggregator) HandleShardSum(from identity.ValidatorIndex, batch
 	received := &collector.received[from]
 	isUseful := batchCount > received.batchCount && received.earlyCount < maxEarlyCount
 	if aggregator.closure != nil {
-		isUseful = batchCount == len(aggregator.State.Batches) && batchCount != received.batchCount &&
-			aggregator.maskedSum == nil
+		isUseful = batchCount == len(aggregator.State.Batches) && batchCount != received.batchCount
 	}
-	if !isUseful {
+	if !isUseful || !aggregator.needsMaskedSum() {
 		return nil
 	}
 	if from != aggregator.Self && batchCount == len(aggregator.State.Batches) {
@@ -107,7 +109,7 @@ func (aggregator *Aggregator) hasReceived(index int) bool {
 // digests show that if the first k sums are right. Otherwise it takes the bytes of k+f right ones.
 func (aggregator *Aggregator) updateDecoding() {
 	collector, layout := &aggregator.decoding, aggregator.State.Layout
-	if collector.isDecoding || aggregator.maskedSum != nil {
+	if aggregator.closure == nil || collector.isDecoding || aggregator.maskedSum != nil {
 		return
 	}
 	sums, fingerprints, checkedCount := aggregator.listCheckedSums()

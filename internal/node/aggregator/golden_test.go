@@ -9,7 +9,7 @@ import (
 
 func TestGoldenVectors(t *testing.T) {
 	golden.Compare(t, golden.Vectors{
-		"hash/mask-stripe": hashStripe(*golden.NewSample[wire.Domain](), []byte{1}),
-		"hash/shard-sum":   hashShardSum(*golden.NewSample[wire.Domain](), []uint32{1}),
+		"hash/aggregate-stripe": hashStripe(*golden.NewSample[wire.Domain](), []byte{1}),
+		"hash/shard-sum":        hashShardSum(*golden.NewSample[wire.Domain](), []uint32{1}),
 	})
 }

@@ -10,13 +10,14 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-func TestValidatorWithoutItsShardsDecodesAfterThePeersHaveEndedTheRound(t *testing.T) {
+func TestValidatorWithoutShardsOrSumsFetchesOnlyStripesAfterThePeersHaveEndedTheRound(t *testing.T) {
 	const slow = 3
 	cluster := startSubmitPhase(t, 4, 1)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		kind := envelope.Message.Kind
-		envelope.IsDropped = envelope.To == slow && (kind == wire.KindShardDelivery || kind == wire.KindShardResponse)
-		if envelope.To == slow && kind != wire.KindAcknowledgement && kind != wire.KindShardSum {
+		isShard := kind == wire.KindShardDelivery || kind == wire.KindShardResponse || kind == wire.KindShardSum
+		envelope.IsDropped = envelope.To == slow && isShard
+		if envelope.To == slow && kind != wire.KindAcknowledgement && kind != wire.KindStripe {
 			envelope.Delay = 2500 * time.Millisecond
 		}
 		if kind == wire.KindArtifactRequest {
@@ -35,6 +36,7 @@ func TestLateSumsDoNotPostponeTheFetchOfTheModel(t *testing.T) {
 	cluster := startSubmitPhase(t, 3*faultyCount+1, 1)
 	var requestedAt time.Time
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = isStripeMessage(envelope)
 		if envelope.Message.Kind == wire.KindShardSum && envelope.To == victim {
 			envelope.Delay = time.Duration(envelope.From) * 900 * time.Millisecond
 			envelope.IsDropped = envelope.From == 0 || envelope.From >= faultyCount
@@ -48,6 +50,19 @@ func TestLateSumsDoNotPostponeTheFetchOfTheModel(t *testing.T) {
 	if delay := requestedAt.Sub(getFirstRoundStatistics(cluster.Validators[victim]).EndedAt); delay > maxDelay {
 		t.Errorf("the model was requested %v after the result, expected at most %v", delay, maxDelay)
 	}
+}
+
+func TestModelIsFetchedIfNoAnnouncerServesItsStripe(t *testing.T) {
+	const victim = 3
+	cluster := startSubmitPhase(t, 7, 1)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		kind := envelope.Message.Kind
+		envelope.IsDropped = envelope.To == victim && (kind == wire.KindShardSum || kind == wire.KindStripe)
+	}
+	cluster.Upload(cluster.Workstations...)
+	cluster.WaitUntil("the victim serves the model", func() bool {
+		return !getFirstRoundStatistics(cluster.Validators[victim]).ServedAt.IsZero()
+	})
 }
 
 func TestGatewayThatStaysBusyDoesNotPreventEarlySums(t *testing.T) {

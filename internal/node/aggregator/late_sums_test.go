@@ -16,6 +16,8 @@ func TestStaggeredSumsDoNotPostponeTheDownloadOfTheModel(t *testing.T) {
 	var sentAt, requestedAt time.Time
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		switch kind := envelope.Message.Kind; {
+		case isStripeMessage(envelope):
+			envelope.IsDropped = true
 		case kind == wire.KindShardSum && envelope.To == victim:
 			envelope.IsDropped = envelope.From >= faultyCount
 			envelope.Message.Body = make([]byte, len(envelope.Message.Body))

@@ -52,7 +52,8 @@ func TestAnnouncedSumsThatAreWithheldAreReplacedBeforeTheTimeout(t *testing.T) {
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 		isFaulty := slices.Contains([]int{12, 0, 1, 2}, envelope.From)
-		envelope.IsDropped = isFaulty && (isVote || envelope.Message.Kind == wire.KindShardSum)
+		isSum := envelope.Message.Kind == wire.KindShardSum
+		envelope.IsDropped = isFaulty && (isVote || isSum) || isStripeMessage(envelope)
 	}
 	cluster.Upload(cluster.Workstations...)
 	cluster.RequirePublished(cluster.Workstations...)
@@ -62,7 +63,7 @@ func TestAnnouncedSumsThatAreWithheldAreReplacedBeforeTheTimeout(t *testing.T) {
 	}
 }
 
-func TestStripeOfASilentValidatorHasAnotherSender(t *testing.T) {
+func TestStripeOfASilentValidatorHasAnotherSource(t *testing.T) {
 	const slow, silent = 1, 5
 	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
 		delayLedgerOf(slow, envelope)
@@ -94,26 +95,26 @@ func TestValidatorWhoseSumsArriveAfterTheResultDownloadsNoModel(t *testing.T) {
 	cluster.RunFor(2 * sumDelay)
 }
 
-func TestNoValidatorPausesForOneThatIsFarFromItsQuota(t *testing.T) {
-	const slow, stripeTime, tolerance = 5, 400 * time.Millisecond, 20 * time.Millisecond
-	var announcedAt []time.Time
-	cluster, credited := closeStripedRound(t, func(cluster *nodetest.Cluster, envelope *nodetest.Envelope) {
-		if envelope.From == slow && isStripeMessage(envelope) {
-			envelope.IsDropped = nodetest.Decode[protocol.StripeReference](envelope.Message.Header).Index != slow
+// Without a division of the missing announcements, a validator would expand about 2/3 of the stripes.
+func TestValidatorsDivideTheQuotasOfAdjacentSilentOnes(t *testing.T) {
+	const silentCount, validatorCount, stripeCount = 7, 22, 60
+	const minCount = stripeCount * (silentCount + 1)
+	cluster := nodetest.NewClusterOfSize(t, validatorCount, 1, stripeCount*stripeLength-1000)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Upload(cluster.Workstations[1:]...)
+	expandedCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From < silentCount && isStripeMessage(envelope)
+		if envelope.Message.Kind == wire.KindStripeDigest && envelope.To == 0 && !envelope.IsDropped {
+			expandedCount++
 		}
-		if envelope.Message.Kind == wire.KindStripeDigest && envelope.From == 4 && envelope.To == 0 {
-			announcedAt = append(announcedAt, cluster.GetTime())
-		}
-	})
+	}
 	for _, validator := range cluster.Validators {
-		validator.ExtraTimerWorkTime = stripeTime
+		validator.ExtraTimerWorkTime = 10 * nodetest.Latency
 	}
-	cluster.RequirePublished(credited...)
-	const quota = 3
-	if len(announcedAt) <= quota {
-		t.Fatalf("validator 4 expanded %d stripes, expected more than %d", len(announcedAt), quota)
-	}
-	if interval := announcedAt[quota].Sub(announcedAt[quota-1]); interval > stripeTime+tolerance {
-		t.Errorf("the first stripe beyond the quota took %v, expected %v", interval, stripeTime)
+	cluster.RequirePublished(cluster.Workstations[1:]...)
+	if maxCount := minCount * 6 / 5; expandedCount < minCount || expandedCount > maxCount {
+		t.Errorf("the validators expanded %d stripes, expected %d to %d", expandedCount, minCount, maxCount)
 	}
 }

@@ -44,7 +44,7 @@ func TestSubstituteIsAskedAgainAfterALateBatch(t *testing.T) {
 		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 		isWithheld := envelope.Message.Kind == wire.KindShardSum && envelope.From == withholder
 		// Without two votes, the result needs that of the victim.
-		envelope.IsDropped = isWithheld || isVote && envelope.From < victim
+		envelope.IsDropped = isWithheld || isVote && envelope.From < victim || isStripeMessage(envelope)
 	})
 	countRequests := func() int { return countMessages(cluster, wire.KindShardSumRequest, victim, 6) }
 	cluster.WaitUntil("an early request", func() bool { return countRequests() == 1 })

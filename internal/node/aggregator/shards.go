@@ -25,8 +25,24 @@ type shardSummer struct {
 	isEarlySumDue bool
 	isAdding      bool
 	// sent is the last of sentCount broadcast sums, or nil.
-	sent      *SentSum
+	sent      *sentSum
 	sentCount int
+}
+
+// sentSum is this validator's announced sum of its shards after the first batchCount batches.
+type sentSum struct {
+	batchCount int
+	message    wire.Message
+	transfer   wire.Transfer
+	// isSentTo is by validator index.
+	isSentTo []bool
+}
+
+func (summer *shardSummer) cancelSentSum() {
+	if summer.sent != nil {
+		summer.sent.transfer.Cancel()
+		summer.sent = nil
+	}
 }
 
 type headShard struct {
@@ -52,7 +68,7 @@ func (aggregator *Aggregator) newFetcher() *repair.Fetcher {
 }
 
 // updateShardSum gets the shard of each head from its gateway, or else repairs it. Once the round has its result,
-// nobody needs this validator's sum, and k sums of its peers cost it less than one repair.
+// nobody needs this validator's sum, and the stripes of its peers cost it less than one repair.
 func (aggregator *Aggregator) updateShardSum() {
 	summer := &aggregator.ownSum
 	isNeeded := aggregator.State.Result == nil
@@ -71,7 +87,9 @@ func (aggregator *Aggregator) updateShardSum() {
 		}
 	}
 	summer.fetcher.Update(repairs)
-	if isNeeded && aggregator.closure != nil && aggregator.GetSentSum() == nil {
+	if !isNeeded {
+		summer.cancelSentSum()
+	} else if aggregator.closure != nil && !aggregator.hasSentSum() {
 		aggregator.addAndBroadcastShards()
 	}
 }
@@ -111,7 +129,7 @@ func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
 	isIdle := now.Sub(summer.lastBatchAt) >= aggregator.TimeoutFactor.Scale(transfer.StallTimeout)
 	// The recipients' links may be slower than the own one.
 	lead := max(time.Duration(state.Membership.Settings.GracePeriod), aggregator.computeDispersalTime())
-	if !isIdle || deadline.Sub(now) > lead || aggregator.GetSentSum() != nil || summer.sentCount >= maxEarlyCount-1 {
+	if !isIdle || deadline.Sub(now) > lead || aggregator.hasSentSum() || summer.sentCount >= maxEarlyCount-1 {
 		return
 	}
 	// A busy gateway will probably make the sum obsolete. But those that hold the grace period open may be lying.

@@ -1,10 +1,9 @@
 package aggregator
 
 import (
-	"fmt"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -17,235 +16,159 @@ import (
 const (
 	// stripeAlignment is in elements. The mask generator is fastest on its multiples.
 	stripeAlignment = 4 * prg.TileLength
-	// After its quota a validator pauses once, for 1/pauseDivisor of the time that the quota took and at most maxPause.
-	// Its peers are then finishing theirs, and further expansions would mostly duplicate them.
-	pauseDivisor = 8
-	maxPause     = time.Second
+	// maxStripeCount weighs the announcements against the duplicated work at the end, which is one or two stripes.
+	maxStripeCount = 60
 )
 
-// stripe is a range of the sum of the masks. Validators share the expansion: each starts at a different stripe and
-// announces the digest of each one that it expands. A stripe is known once it is expanded locally, or once f+1
-// validators, and so an honest one, have announced the digest of the bytes that one of its senders sent.
-// Nobody depends on a peer: whatever is unknown after a short pause, a validator expands itself.
+// stripe is a range of the aggregate. Validators share the unmasking: each computes its quota of stripes and announces
+// their digests. A stripe is known once it is computed locally, or once f+1 validators, and so an honest one, have
+// announced the digest of its fetched content. Nobody waits for a peer: a validator computes whatever is unknown.
 type stripe struct {
-	start, end int
-	// announcements holds the first digest from each validator.
-	announcements map[int]wire.Digest
-	// offers holds the unverified content from the stripe's two senders, in order of arrival.
-	offers []*offer
-	// isSettled is set once the content has arrived or is declined.
-	isSettled bool
-	// isAccepted is set once values holds the offered content. It cancels an expansion in progress.
-	isAccepted atomic.Bool
-	// values is nil until the stripe is known.
-	values []uint32
+	index, start, end int
+	// masks is the range of the sum of the masks, from its expansion until a worker adds the masked sum to it.
+	masks      []uint32
+	isExpanded bool
+	// announcements holds the first digest from each validator, and sources their keys in order of arrival.
+	announcements map[identity.PublicKey]wire.Digest
+	sources       []identity.PublicKey
+	// digest is the one that the most validators, matchCount, have announced.
+	digest     wire.Digest
+	matchCount int
+	// fetched is nil unless a source has answered with content that may be right.
+	fetched *fetchedStripe
+	// isKnown cancels an expansion in progress.
+	isKnown atomic.Bool
 }
 
-// offer is one sender's content of a stripe. values is nil until digest is computed.
-type offer struct {
-	sender identity.ValidatorIndex
-	values []uint32
-	digest wire.Digest
-}
-
-func newStripes(parameterCount, validatorCount int) []*stripe {
-	length := (parameterCount + validatorCount*stripeAlignment - 1) / (validatorCount * stripeAlignment) *
-		stripeAlignment
+func newStripes(parameterCount int) []*stripe {
+	const unit = maxStripeCount * stripeAlignment
+	length := (parameterCount + unit - 1) / unit * stripeAlignment
 	var stripes []*stripe
 	for start := 0; start < parameterCount; start += length {
 		stripes = append(stripes, &stripe{
-			start: start, end: min(start+length, parameterCount), announcements: map[int]wire.Digest{},
+			index: len(stripes), start: start, end: min(start+length, parameterCount),
+			announcements: map[identity.PublicKey]wire.Digest{},
 		})
 	}
 	return stripes
 }
 
-// getFirstStripe returns the index of the stripe at which validator starts.
-func (aggregator *Aggregator) getFirstStripe(validator identity.ValidatorIndex) int {
-	return int(validator) * len(aggregator.stripes) / len(aggregator.State.Committee.Keys)
-}
-
-// getStripeSenders returns the lowest validator that starts at the stripe with index, and the lowest whose quota ends
-// with it. The latter sends the stripe only if the former has not announced it by then.
-func (aggregator *Aggregator) getStripeSenders(index int) (first, backup identity.ValidatorIndex) {
-	stripeCount := len(aggregator.stripes)
-	getLowestValidator := func(firstStripe int) identity.ValidatorIndex {
-		validatorCount := len(aggregator.State.Committee.Keys)
-		return identity.ValidatorIndex((firstStripe*validatorCount + stripeCount - 1) / stripeCount)
+// listUnknownStripes returns the unknown stripes of this validator's quota, and all others. The quotas of all
+// validators cover each stripe f+1 times.
+func (aggregator *Aggregator) listUnknownStripes() (own, others []*stripe) {
+	committee, stripeCount := aggregator.State.Committee, len(aggregator.stripes)
+	firstIndex := int(aggregator.Self) * stripeCount / len(committee.Keys)
+	for offset := range stripeCount {
+		switch part := aggregator.stripes[(firstIndex+offset)%stripeCount]; {
+		case part.isKnown.Load():
+		case offset*len(committee.Keys) < committee.GetThreshold()*stripeCount:
+			own = append(own, part)
+		default:
+			others = append(others, part)
+		}
 	}
-	backupStart := (index + stripeCount + 1 - aggregator.getStripeQuota()) % stripeCount
-	return getLowestValidator(index), getLowestValidator(backupStart)
+	return own, others
 }
 
-// updateStripes expands the next unknown stripe, and reports whether all are known.
+// countMissingAnnouncements returns 0 once the digest of part is proven.
+func (aggregator *Aggregator) countMissingAnnouncements(part *stripe) int {
+	return max(aggregator.State.Committee.GetThreshold()-part.matchCount, 0)
+}
+
+// updateStripes advances the unknown stripes, and reports whether all are known and no worker reads maskedSum.
 func (aggregator *Aggregator) updateStripes() (isComplete bool) {
-	for offset := range aggregator.stripes {
-		index := (aggregator.getFirstStripe(aggregator.Self) + offset) % len(aggregator.stripes)
-		if aggregator.stripes[index].values != nil {
-			continue
-		}
-		if aggregator.masks != nil && !aggregator.isExpanding &&
-			(offset < aggregator.getStripeQuota() || !aggregator.updatePause()) {
-			aggregator.expandStripe(index)
-		}
-		return false
-	}
-	aggregator.declineStripes()
-	return true
-}
-
-// declineStripes cancels the stripes that are still on their way, once all are known.
-func (aggregator *Aggregator) declineStripes() {
-	for index, part := range aggregator.stripes {
-		if first, _ := aggregator.getStripeSenders(index); !part.isSettled && first != aggregator.Self {
-			part.isSettled = true
-			aggregator.getInbox(wire.KindStripe).Decline(aggregator.State.Committee.Keys[first])
+	own, others := aggregator.listUnknownStripes()
+	if aggregator.masks != nil && !aggregator.isExpanding {
+		if part := aggregator.selectStripe(own, others); part != nil {
+			aggregator.expandStripe(part)
 		}
 	}
-}
-
-// getStripeQuota returns how many stripes each validator must expand so that every stripe has f+1 announcements.
-func (aggregator *Aggregator) getStripeQuota() int {
-	validatorCount := len(aggregator.State.Committee.Keys)
-	return (aggregator.State.Committee.GetThreshold()*len(aggregator.stripes) + validatorCount - 1) / validatorCount
-}
-
-// updatePause starts the pause at its first call, and reports whether it is in progress. There is none while a
-// validator has announced less than half its quota, because the others must then exceed their quotas anyway.
-func (aggregator *Aggregator) updatePause() (isPaused bool) {
-	now := aggregator.Host.Now()
-	if aggregator.resumeAt.IsZero() {
-		aggregator.resumeAt = now.Add(min(now.Sub(aggregator.derivedAt)/pauseDivisor, maxPause))
-	}
-	if !now.Before(aggregator.resumeAt) {
-		return false
-	}
-	for index, expandedCount := range aggregator.expandedCounts {
-		if index != int(aggregator.Self) && 2*expandedCount < aggregator.getStripeQuota() {
-			return false
+	for _, part := range aggregator.stripes {
+		if part.masks != nil && aggregator.maskedSum != nil {
+			aggregator.unmaskStripe(part)
 		}
 	}
-	aggregator.RequestUpdate(aggregator.resumeAt.Sub(now))
-	return true
+	aggregator.fetchStripes(own, others)
+	return len(own)+len(others)+aggregator.unmaskingCount == 0
 }
 
-func (aggregator *Aggregator) expandStripe(index int) {
-	part, masks, context := aggregator.stripes[index], aggregator.masks, aggregator.State.Context
+// selectStripe returns the next stripe to expand, or nil.
+func (aggregator *Aggregator) selectStripe(own, others []*stripe) *stripe {
+	for _, part := range own {
+		if !part.isExpanded && aggregator.countMissingAnnouncements(part) > 0 {
+			return part
+		}
+	}
+	// While the shard sums are in transit, nobody can announce a stripe. Only a repair leaves the time to expand all.
+	isEarly := aggregator.Host.Now().Sub(aggregator.closedAt) < aggregator.computeDispersalTime()
+	if aggregator.maskedSum == nil && (isEarly || aggregator.State.Result != nil) {
+		return nil
+	}
+	// Each missing announcement is equally likely, so that the validators divide the work of slow or silent peers.
+	var candidates []*stripe
+	var provenStripe *stripe
+	for _, part := range slices.Concat(own, others) {
+		if !part.isExpanded {
+			provenStripe = part
+			for range aggregator.countMissingAnnouncements(part) {
+				candidates = append(candidates, part)
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return provenStripe
+	}
+	var random [4]byte
+	aggregator.Host.ReadRandom(random[:])
+	return candidates[int(binary.LittleEndian.Uint32(random[:]))%len(candidates)]
+}
+
+func (aggregator *Aggregator) expandStripe(part *stripe) {
+	masks := aggregator.masks
 	aggregator.isExpanding = true
 	aggregator.runWork(func() func() {
 		values := field.NewAccumulator(part.end - part.start)
-		masks.AddToParallel(values, part.start, &part.isAccepted)
-		reference := protocol.StripeReference{
-			Round: context.Domain.Round, Index: index, Digest: hashStripe(context.Domain, field.AsBytes(values)),
-		}
+		masks.AddToParallel(values, part.start, &part.isKnown)
 		return func() {
 			aggregator.isExpanding = false
-			if part.isAccepted.Load() {
-				return // values may be incomplete.
-			}
-			part.values = values
-			part.offers = nil
-			self := context.Committee.Keys[aggregator.Self]
-			host.Broadcast(aggregator.Host, context.Committee.Keys, self,
-				wire.NewMessage(wire.KindStripeDigest, reference))
-			first, backup := aggregator.getStripeSenders(index)
-			isUnsent := part.announcements[int(first)] != reference.Digest
-			isSender := aggregator.Self == first || aggregator.Self == backup && isUnsent
-			if isSender && aggregator.State.Result == nil {
-				aggregator.sendStripe(reference)
+			// A canceled expansion leaves values incomplete.
+			if !part.isKnown.Load() {
+				part.masks = values
+				part.isExpanded = true
 			}
 		}
 	})
 }
 
-// sendStripe sends an expanded stripe to the validators that have not announced it. Those that have it in their quota
-// come last, because only a slow one needs it.
-func (aggregator *Aggregator) sendStripe(reference protocol.StripeReference) {
-	part, stripeCount := aggregator.stripes[reference.Index], len(aggregator.stripes)
-	message := wire.NewMessage(wire.KindStripe, reference).WithBody(field.AsBytes(part.values))
-	for index, key := range aggregator.State.Committee.Keys {
-		recipient := identity.ValidatorIndex(index)
-		_, hasAnnounced := part.announcements[index]
-		if hasAnnounced || recipient == aggregator.Self {
-			continue
-		}
-		priority := wire.PriorityRound
-		offset := (reference.Index + stripeCount - aggregator.getFirstStripe(recipient)) % stripeCount
-		if offset < aggregator.getStripeQuota() {
-			priority = wire.PrioritySpeculative
-		}
-		aggregator.Host.Send(key, message.WithPriority(priority))
-	}
-}
-
-func hashStripe(domain wire.Domain, data []byte) wire.Digest {
-	return domain.HashBulk("mask-stripe", data)
-}
-
-// HandleStripe records the digest that validator from announces, and with wire.KindStripe the content too.
-func (aggregator *Aggregator) HandleStripe(
-	from identity.ValidatorIndex, reference *protocol.StripeReference, message wire.Message,
-) error {
-	if reference.Index < 0 || reference.Index >= len(aggregator.stripes) {
-		return fmt.Errorf("stripe index is %d, expected below %d", reference.Index, len(aggregator.stripes))
-	}
-	if message.Kind == wire.KindStripeDigest {
-		aggregator.expandedCounts[from]++
-	}
-	part := aggregator.stripes[reference.Index]
-	part.isSettled = part.isSettled || message.Kind == wire.KindStripe
-	if part.values != nil {
-		return nil
-	}
-	if _, hasAnnounced := part.announcements[int(from)]; !hasAnnounced {
-		part.announcements[int(from)] = reference.Digest
-		aggregator.acceptOffer(part)
-	}
-	isRepeated := slices.ContainsFunc(part.offers, func(earlier *offer) bool { return earlier.sender == from })
-	if message.Kind != wire.KindStripe || isRepeated {
-		return nil
-	}
-	first, backup := aggregator.getStripeSenders(reference.Index)
-	expectedBytes := field.ElementSize * (part.end - part.start)
-	if len(message.Body) != expectedBytes || from != first && from != backup {
-		return fmt.Errorf("stripe %d has %d bytes from validator %d, expected %d from validator %d or %d",
-			reference.Index, len(message.Body), from, expectedBytes, first, backup)
-	}
-	offered := &offer{sender: from}
-	part.offers = append(part.offers, offered)
-	domain := aggregator.State.Domain
+// unmaskStripe adds the masked sum to the masks of part, and announces the result.
+func (aggregator *Aggregator) unmaskStripe(part *stripe) {
+	values, maskedSum, context := part.masks, aggregator.maskedSum, aggregator.State.Context
+	part.masks = nil
+	aggregator.unmaskingCount++
 	aggregator.runWork(func() func() {
-		digest := hashStripe(domain, message.Body)
+		field.AddVector(values, maskedSum[part.start:part.end])
+		signed := field.AsVector[int32](field.AsBytes(values))
+		field.LiftSigned(signed, values)
+		content := packValues(signed)
+		reference := protocol.StripeReference{
+			Round: context.Domain.Round, Index: part.index, Digest: hashStripe(context.Domain, content),
+		}
 		return func() {
-			offered.values = field.AsVector[uint32](message.Body)
-			offered.digest = digest
-			aggregator.acceptOffer(part)
+			aggregator.unmaskingCount--
+			aggregator.setStripeContent(part, content)
+			host.Broadcast(aggregator.Host, context.Committee.Keys, context.Committee.Keys[aggregator.Self],
+				wire.NewMessage(wire.KindStripeDigest, reference))
 		}
 	})
-	return nil
 }
 
-func (aggregator *Aggregator) acceptOffer(part *stripe) {
-	for _, offered := range part.offers {
-		matchCount := 0
-		for _, digest := range part.announcements {
-			if digest == offered.digest {
-				matchCount++
-			}
-		}
-		if part.values == nil && offered.values != nil && matchCount >= aggregator.State.Committee.GetThreshold() {
-			part.values = offered.values
-			part.isAccepted.Store(true)
-			aggregator.RequestUpdate(0)
-		}
-	}
+func (aggregator *Aggregator) setStripeContent(part *stripe, content []byte) {
+	aggregator.StripeServer.contents[part.index] = content
+	part.masks = nil
+	part.fetched = nil
+	part.isKnown.Store(true)
 }
 
-// listStripeValues returns the sum of the masks in parts, once all are known.
-func (aggregator *Aggregator) listStripeValues() [][]uint32 {
-	values := slices.Grow([][]uint32(nil), len(aggregator.stripes))
-	for _, part := range aggregator.stripes {
-		values = append(values, part.values)
-	}
-	return values
+func hashStripe(domain wire.Domain, content []byte) wire.Digest {
+	return domain.HashBulk("aggregate-stripe", content)
 }

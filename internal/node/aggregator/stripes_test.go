@@ -52,53 +52,45 @@ func TestValidatorSkipsStripesThatEnoughPeersAnnounce(t *testing.T) {
 	}
 }
 
-func TestStripeThatOnlyFaultyValidatorsAnnounceIsNotUsed(t *testing.T) {
+// closeWithWrongStripes requires an exact result with the vote of a slow validator, although the faulty validators 5
+// and 6 announce first and serve only zeros. If isAnnounced, they also announce the digest of the zeros.
+func closeWithWrongStripes(t *testing.T, isAnnounced bool) {
 	const slow, firstFaultyIndex = 3, 5
-	wrongStripe := make([]byte, 4*stripeLength)
+	// This is the packing of a stripe of zeros with 8 bits each.
+	wrongStripe := append([]byte{8}, make([]byte, stripeLength+8)...)
 	cluster, credited := closeStripedRound(t, func(cluster *nodetest.Cluster, envelope *nodetest.Envelope) {
 		delayLedgerOf(slow, envelope)
-		if envelope.From < firstFaultyIndex {
-			return
-		}
-		envelope.IsDropped = len(envelope.ListPayloads(protocol.PayloadResult)) > 0
-		if kind := envelope.Message.Kind; kind == wire.KindStripe || kind == wire.KindStripeDigest {
-			digest := cluster.Committee.GetDomain(1).HashBulk("mask-stripe", wrongStripe)
-			envelope.Message = wire.NewMessage(kind,
-				protocol.StripeReference{Round: 1, Index: firstFaultyIndex, Digest: digest})
-			if kind == wire.KindStripe {
-				envelope.Message.Body = wrongStripe
+		message := &envelope.Message
+		switch {
+		case envelope.From < firstFaultyIndex:
+			if message.Kind == wire.KindStripeDigest {
+				envelope.Delay = 10 * nodetest.Latency
 			}
+		case message.Kind == wire.KindStripe:
+			message.Body = wrongStripe
+		case message.Kind == wire.KindStripeDigest && isAnnounced:
+			reference := nodetest.Decode[protocol.StripeReference](message.Header)
+			reference.Digest = cluster.Committee.GetDomain(1).HashBulk("aggregate-stripe", wrongStripe)
+			*message = wire.NewMessage(message.Kind, reference)
+		default:
+			envelope.IsDropped = len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 		}
 	})
 	cluster.RequirePublished(credited...)
-	if countMessages(cluster, wire.KindStripe, firstFaultyIndex, slow) == 0 {
+	if countMessages(cluster, wire.KindStripe, firstFaultyIndex, 0) == 0 {
 		t.Fatal("the wrong stripe was never delivered")
+	}
+	if expandedCount := countMessages(cluster, wire.KindStripeDigest, slow, 0); expandedCount != 0 {
+		t.Errorf("the slow validator expanded %d of 7 stripes, expected 0", expandedCount)
 	}
 }
 
-func TestPairSeedsThatOnlyFaultyValidatorsAnnounceAreNotUsed(t *testing.T) {
-	const slow, firstFaultyIndex = 3, 5
-	// Part 6 has one seed, because its other member is the dropout. Validators 4 to 6 compute it.
-	wrongSeeds := make([]byte, 32)
-	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
-		delayLedgerOf(slow, envelope)
-		switch {
-		case envelope.Message.Kind != wire.KindPairSeeds:
-			isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
-			// The result needs the vote of the slow validator, which must expand every stripe from its own seeds.
-			envelope.IsDropped = isVote && envelope.From >= firstFaultyIndex || isStripeMessage(envelope)
-		case envelope.From == firstFaultyIndex-1:
-			envelope.IsDropped = true
-		case envelope.From >= firstFaultyIndex:
-			digest := wire.HashBytes(wrongSeeds)
-			envelope.Message = wire.NewMessage(wire.KindPairSeeds,
-				protocol.PairSeeds{Round: 1, Seeds: wrongSeeds, NextDigests: []wire.Digest{digest, digest}})
-		}
-	})
-	cluster.RequirePublished(credited...)
-	if countMessages(cluster, wire.KindPairSeeds, firstFaultyIndex+1, slow) == 0 {
-		t.Fatal("the wrong seeds were never delivered")
-	}
+func TestStripeThatOnlyFaultyValidatorsAnnounceIsNotUsed(t *testing.T) {
+	closeWithWrongStripes(t, true)
+}
+
+func TestStripeThatDiffersFromItsAnnouncementIsFetchedAgain(t *testing.T) {
+	closeWithWrongStripes(t, false)
 }
 
 func isStripeMessage(envelope *nodetest.Envelope) bool {
@@ -120,6 +112,9 @@ func TestCanceledExpansionIsNeitherUsedNorAnnounced(t *testing.T) {
 			return
 		}
 		envelope.Delay = 700 * time.Microsecond
+		if envelope.Message.Kind == wire.KindStripe {
+			return
+		}
 		reference, err := wire.Decode[protocol.StripeReference](envelope.Message.Header)
 		if err != nil {
 			t.Fatal(err)

@@ -25,14 +25,15 @@ func hashShardSum(domain wire.Domain, sum []uint32) wire.Digest {
 // bytes go only to this validator and the next k−1, so that each receives k sums.
 func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 	context, batchCount := aggregator.State.Context, len(aggregator.State.Batches)
-	if earlier := aggregator.ownSum.sent; earlier != nil {
-		earlier.transfer.Cancel()
-	}
-	sent := aggregator.newSentSum(sum)
-	aggregator.ownSum.sent = sent
-	aggregator.ownSum.sentCount++
+	summer := &aggregator.ownSum
+	summer.cancelSentSum()
+	sent := &sentSum{batchCount: batchCount, isSentTo: make([]bool, len(context.Committee.Keys))}
+	reference := protocol.ShardSumReference{Round: context.Domain.Round, BatchCount: batchCount}
+	sent.message = wire.NewMessage(wire.KindShardSum, reference).WithBody(field.AsBytes(sum))
+	summer.sent = sent
+	summer.sentCount++
 	for offset := range context.Layout.RowCount {
-		sent.sendCopy(context.Committee.Keys[(int(aggregator.Self)+offset)%len(context.Committee.Keys)])
+		aggregator.SendShardSum(identity.ValidatorIndex((int(aggregator.Self) + offset) % len(sent.isSentTo)))
 	}
 	aggregator.runWork(func() func() {
 		message := wire.NewMessage(wire.KindShardSumDigest, protocol.ShardSumDigest{
@@ -44,6 +45,19 @@ func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 			}
 		}
 	})
+}
+
+// hasSentSum reports whether this validator has announced its sum of all finalized batches.
+func (aggregator *Aggregator) hasSentSum() bool {
+	return aggregator.ownSum.sent != nil && aggregator.ownSum.sent.batchCount == len(aggregator.State.Batches)
+}
+
+// SendShardSum sends the announced sum of all finalized batches, if there is one.
+func (aggregator *Aggregator) SendShardSum(to identity.ValidatorIndex) {
+	if sent := aggregator.ownSum.sent; aggregator.hasSentSum() {
+		message := prioritizeFirst(sent.message.WithTransfer(&sent.transfer), &sent.isSentTo[to])
+		aggregator.Host.Send(aggregator.State.Committee.Keys[to], message)
+	}
 }
 
 // HandleShardSumDigest keeps the announcement of validator from that covers the most batches.
@@ -71,8 +85,8 @@ func (aggregator *Aggregator) updateCandidate() {
 	if collector.candidate != nil && collector.candidate.batchCount != batchCount {
 		collector.candidate = nil
 	}
-	isDue := aggregator.closure != nil || aggregator.GetSentSum() != nil
-	if !isDue || collector.candidate != nil || aggregator.maskedSum != nil {
+	isDue := aggregator.closure != nil || aggregator.hasSentSum()
+	if !isDue || collector.candidate != nil || !aggregator.needsMaskedSum() {
 		return
 	}
 	sums, _, checkedCount := aggregator.listCheckedSums()

@@ -45,7 +45,8 @@ func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
 	forgedCount := 0
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		from, message := envelope.From, &envelope.Message
-		envelope.IsDropped = isFaulty(from) && len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		envelope.IsDropped = isFaulty(from) && isVote || isStripeMessage(envelope)
 		switch {
 		case message.Kind == wire.KindShardSum && from == 1:
 			message.Body = field.AsBytes(sums[1])
@@ -85,6 +86,8 @@ func checkStaggeredSums(t *testing.T, intervalCounts []int) {
 		kind := envelope.Message.Kind
 		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 		switch {
+		case isStripeMessage(envelope):
+			envelope.IsDropped = true
 		case envelope.From < faultyCount && kind == wire.KindShardSum && envelope.To == victim:
 			envelope.Delay = time.Duration(intervalCounts[envelope.From]) * sumInterval
 		case envelope.From < faultyCount:

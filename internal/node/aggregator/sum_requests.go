@@ -36,7 +36,7 @@ func (aggregator *Aggregator) updateSumRequests() {
 	item.ID = collector.fetch
 	var sumItems, digestItems []transfer.Item
 	switch {
-	case aggregator.maskedSum != nil || collector.fetch.batchCount == 0:
+	case !aggregator.needsMaskedSum() || collector.fetch.batchCount == 0:
 	case collector.fetch.isRefuted:
 		// The sums that were still on their way when the candidate was complete have been declined.
 		item.PushedCount = 0
@@ -50,7 +50,6 @@ func (aggregator *Aggregator) updateSumRequests() {
 		}
 		sumItems = append(sumItems, item)
 	}
-	collector.isFetching = len(sumItems) > 0 && item.ReceivedCount < item.NeededCount
 	collector.sumFetcher.Update(sumItems...)
 	timeout := aggregator.TimeoutFactor.Scale(transfer.StallTimeout)
 	isAwaiting := collector.sumFetcher.IsAwaiting(collector.fetch)
@@ -59,7 +58,7 @@ func (aggregator *Aggregator) updateSumRequests() {
 	}
 	// An announcement may be lost. A validator that has no sum yet ignores the request, so this adds no load.
 	isClosed := aggregator.closure != nil && aggregator.Host.Now().Sub(aggregator.closedAt) >= timeout
-	isDecided := aggregator.maskedSum != nil || matchCount >= 2*threshold-1
+	isDecided := !aggregator.needsMaskedSum() || matchCount >= 2*threshold-1
 	if isClosed && !isAwaiting && !isDecided && !aggregator.isComputingSum() {
 		digestItems = append(digestItems, transfer.Item{
 			Request: item.Request, NeededCount: len(aggregator.State.Committee.Keys), Sources: unannounced,

@@ -5,7 +5,6 @@ import (
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -75,28 +74,26 @@ func (aggregator *Aggregator) updateUnmasking() {
 		}
 		return func() {
 			aggregator.Statistics.RecoveredAt = aggregator.Host.Now()
-			aggregator.announcePairSeeds(secrets)
+			aggregator.deriveMasks(secrets)
 		}
 	})
 }
 
-// logUnmaskingError reports an invalid mask key. A quorum verified every mask public key, so more than f validators are
-// Byzantine. No result is better than a wrong one.
-func (aggregator *Aggregator) logUnmaskingError(err error) {
-	aggregator.Logger.Error("cannot unmask the round", "round", aggregator.State.Domain.Round, "error", err)
-}
-
-func (aggregator *Aggregator) deriveMasks(unmasking *mask.Unmasking) {
-	pairSeeds := aggregator.pairSeeds.listSeeds(0, len(aggregator.pairSeeds.parts))
+func (aggregator *Aggregator) deriveMasks(secrets []escrow.Scalar) {
+	closure := aggregator.closure
 	aggregator.runWork(func() func() {
-		err := completeSeeds(pairSeeds, unmasking, 0, len(pairSeeds))
+		terms, err := closure.Roster.Graph.ListUnmaskingTerms(closure.IsCredited, secrets)
 		if err != nil {
-			return func() { aggregator.logUnmaskingError(err) }
+			// A quorum verified every mask public key, so more than f validators are Byzantine. No result is better
+			// than a wrong one.
+			return func() {
+				aggregator.Logger.Error("cannot unmask the round", "round", closure.Roster.Domain.Round, "error", err)
+			}
 		}
-		masks := prg.NewMaskSet(unmasking.ListTerms(pairSeeds))
+		masks, seed := prg.NewMaskSet(terms), closure.ComputeSeed(secrets)
 		return func() {
 			aggregator.masks = masks
-			aggregator.derivedAt = aggregator.Host.Now()
+			aggregator.seed = seed
 		}
 	})
 }

@@ -35,7 +35,8 @@ func TestArtifactsThatAllValidatorsLostDelayNoOther(t *testing.T) {
 			requested = append(requested, *nodetest.Decode[wire.Digest](envelope.Message.Header))
 		}
 		// Validator 3 cannot compute the next model, and so must fetch it.
-		envelope.IsDropped = envelope.To == 3 && envelope.Message.Kind == wire.KindShardSum
+		kind := envelope.Message.Kind
+		envelope.IsDropped = envelope.To == 3 && (kind == wire.KindShardSum || kind == wire.KindStripeDigest)
 	}
 	cluster.RunFor(10 * time.Second)
 	if count := len(requested); count == 0 || count > 21 {

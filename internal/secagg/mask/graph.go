@@ -1,7 +1,7 @@
 // Package mask derives a round's neighbor graph and the mask terms that cancel in the sum of its updates.
 //
 // A workstation adds a self mask and, for each neighbor, a pair mask that the neighbor subtracts. Neighbors are always
-// in different hospitals. The sum of the credited masked updates and the terms of an Unmasking is exactly the sum
+// in different hospitals. The sum of the credited masked updates and the unmasking terms is exactly the sum
 // of the credited updates. A second mask layer adds another pair mask on each edge, from independent keys.
 // The package has no I/O or clock.
 package mask

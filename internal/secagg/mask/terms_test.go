@@ -152,15 +152,15 @@ func TestInvalidKeysAndArgumentsReturnErrors(t *testing.T) {
 	graph := newTestGraph(members)
 	_, err := graph.GetNeighborhood(0).ListTerms(0, &secrets[1])
 	requireError("secrets of another member", err)
-	_, err = graph.NewUnmasking(isCredited, published[:1], 1)
+	_, err = graph.ListUnmaskingTerms(isCredited, published[:1])
 	requireError("too few secrets", err)
-	_, err = graph.NewUnmasking(isCredited, []escrow.Scalar{secrets[0][escrow.SelfMaskSeed], published[1]}, 1)
+	_, err = graph.ListUnmaskingTerms(isCredited, []escrow.Scalar{secrets[0][escrow.SelfMaskSeed], published[1]})
 	requireError("self-mask seed of a dropout", err)
 	for _, key := range []escrow.Point{{}, {1}, {2}} {
 		graph = newTestGraph([]Member{members[0], {members[1].Workstation, members[1].Hospital, key}})
 		_, err = graph.GetNeighborhood(0).ListTerms(0, &secrets[0])
 		requireError("masking with an invalid neighbor key", err)
-		_, err = requireValue(graph.NewUnmasking(isCredited, published, 1)).ComputePairSeeds(0)
+		_, err = graph.ListUnmaskingTerms(isCredited, published)
 		requireError("unmasking with an invalid neighbor key", err)
 	}
 }
@@ -199,10 +199,5 @@ func BenchmarkListUnmaskTerms(b *testing.B) {
 }
 
 func listUnmaskTerms(graph *Graph, isCredited []bool, secrets []escrow.Scalar) []prg.Term {
-	pairSeeds := make([][]byte, 7)
-	unmasking := requireValue(graph.NewUnmasking(isCredited, secrets, len(pairSeeds)))
-	for partIndex := range pairSeeds {
-		pairSeeds[partIndex] = requireValue(unmasking.ComputePairSeeds(partIndex))
-	}
-	return unmasking.ListTerms(pairSeeds)
+	return requireValue(graph.ListUnmaskingTerms(isCredited, secrets))
 }

@@ -12,21 +12,8 @@ import (
 	"tavora.example/fedledger/internal/secagg/prg"
 )
 
-// keyRangeLength is the number of members in one parallel task of NewUnmasking.
-const keyRangeLength = 64
-
-// Unmasking derives the terms that remove every mask from the sum of the credited masked updates. Nearly all its work
-// is the seeds of the edges between credited members and dropouts, which it divides into parts: the edges of the
-// credited member at a position belong to the part with index position % partCount. It is immutable.
-type Unmasking struct {
-	graph      *Graph
-	isCredited []bool
-	secrets    []escrow.Scalar
-	partCount  int
-	// maskKeys holds the key of each layer at the positions of the dropouts. dropoutNeighbors is set at all others.
-	maskKeys         [][]*publishedScalar
-	dropoutNeighbors [][]int
-}
+// memberRangeLength is the number of members in one parallel task, about a millisecond of work.
+const memberRangeLength = 16
 
 // SecretReference names one secret of the member at Position.
 type SecretReference struct {
@@ -51,8 +38,10 @@ func (graph *Graph) ListPublishedSecrets(isCredited []bool) []SecretReference {
 	return references
 }
 
-// NewUnmasking takes the secrets that ListPublishedSecrets names. partCount is positive.
-func (graph *Graph) NewUnmasking(isCredited []bool, secrets []escrow.Scalar, partCount int) (*Unmasking, error) {
+// ListUnmaskingTerms returns the terms that remove every mask from the sum of the credited masked updates: for each
+// credited member, the negated self mask and the pair masks that its neighbors among the dropouts would have added.
+// secrets are those that ListPublishedSecrets names. It uses all cores.
+func (graph *Graph) ListUnmaskingTerms(isCredited []bool, secrets []escrow.Scalar) ([]prg.Term, error) {
 	references := graph.ListPublishedSecrets(isCredited)
 	if len(isCredited) != len(graph.members) || len(secrets) != len(references) {
 		return nil, fmt.Errorf("len(isCredited)=%d and len(secrets)=%d, expected %d and %d",
@@ -66,7 +55,7 @@ func (graph *Graph) NewUnmasking(isCredited []bool, secrets []escrow.Scalar, par
 	}
 	maskKeys := make([][]*publishedScalar, len(isCredited))
 	errs := make([]error, len(isCredited))
-	parallel.ForEachRange(len(isCredited), keyRangeLength, func(start, end int) {
+	parallel.ForEachRange(len(isCredited), memberRangeLength, func(start, end int) {
 		for position := start; position < end; position++ {
 			for layer, key := range keysByPosition[position] {
 				_, err := graph.getMember(layer, position).decodeMaskKey(key)
@@ -78,10 +67,18 @@ func (graph *Graph) NewUnmasking(isCredited []bool, secrets []escrow.Scalar, par
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
-	return &Unmasking{
-		graph: graph, isCredited: isCredited, secrets: secrets, partCount: partCount,
-		maskKeys: maskKeys, dropoutNeighbors: graph.listDropoutNeighbors(isCredited),
-	}, nil
+	dropoutNeighbors := graph.listDropoutNeighbors(isCredited)
+	terms := make([][]prg.Term, len(isCredited))
+	parallel.ForEachRange(len(isCredited), memberRangeLength, func(start, end int) {
+		for position := start; position < end; position++ {
+			if isCredited[position] {
+				terms[position], errs[position] = graph.listDropoutTerms(position, dropoutNeighbors[position], maskKeys)
+				selfSeed := graph.context.deriveSelfSeed(graph.members[position].Workstation, secrets[position])
+				terms[position] = append(terms[position], prg.Term{Seed: selfSeed, IsNegative: true})
+			}
+		}
+	})
+	return slices.Concat(terms...), cmp.Or(errs...)
 }
 
 // listDropoutNeighbors returns, for each credited position, its neighbors that are not credited.
@@ -97,53 +94,26 @@ func (graph *Graph) listDropoutNeighbors(isCredited []bool) [][]int {
 	return dropouts
 }
 
-// ComputePairSeeds returns the concatenated seeds of the part with partIndex.
-func (unmasking *Unmasking) ComputePairSeeds(partIndex int) ([]byte, error) {
-	graph := unmasking.graph
-	var seeds []byte
+// listDropoutTerms returns the terms of dropouts for their edges to position. maskKeys is by position and layer.
+func (graph *Graph) listDropoutTerms(position int, dropouts []int, maskKeys [][]*publishedScalar) ([]prg.Term, error) {
+	if len(dropouts) == 0 {
+		return nil, nil
+	}
+	var terms []prg.Term
 	var table doublingTable
-	for position := partIndex; position < len(graph.members); position += unmasking.partCount {
-		dropouts := unmasking.dropoutNeighbors[position]
-		if len(dropouts) == 0 {
-			continue
+	for layer := range graph.countLayers() {
+		publicKey, err := graph.getMember(layer, position).DecodePublicKey()
+		if err != nil {
+			return nil, err
 		}
-		for layer := range graph.countLayers() {
-			publicKey, err := graph.getMember(layer, position).DecodePublicKey()
-			if err != nil {
-				return nil, err
-			}
-			table.setPoint(publicKey)
-			products := make([]*edwards25519.Point, len(dropouts))
-			for index, dropout := range dropouts {
-				products[index] = table.multiplyPoint(unmasking.maskKeys[dropout][layer])
-			}
-			for index, sharedPoint := range encodeSharedPoints(products) {
-				term := graph.derivePairTerm(dropouts[index], position, sharedPoint)
-				seeds = append(seeds, term.Seed[:]...)
-			}
+		table.setPoint(publicKey)
+		products := make([]*edwards25519.Point, len(dropouts))
+		for index, dropout := range dropouts {
+			products[index] = table.multiplyPoint(maskKeys[dropout][layer])
+		}
+		for index, sharedPoint := range encodeSharedPoints(products) {
+			terms = append(terms, graph.derivePairTerm(dropouts[index], position, sharedPoint))
 		}
 	}
-	return seeds, nil
-}
-
-// ListTerms returns, for each credited position, the negated self mask and the pair masks that its neighbors
-// among the dropouts would have added. pairSeeds holds the result of ComputePairSeeds for each part.
-func (unmasking *Unmasking) ListTerms(pairSeeds [][]byte) (terms []prg.Term) {
-	graph := unmasking.graph
-	for partIndex, seeds := range pairSeeds {
-		for position := partIndex; position < len(graph.members); position += unmasking.partCount {
-			if !unmasking.isCredited[position] {
-				continue
-			}
-			workstation := graph.members[position].Workstation
-			selfSeed := graph.context.deriveSelfSeed(workstation, unmasking.secrets[position])
-			terms = append(terms, prg.Term{Seed: selfSeed, IsNegative: true})
-			for _, dropout := range slices.Repeat(unmasking.dropoutNeighbors[position], graph.countLayers()) {
-				isNegative := IsPairMaskSubtracted(graph.members[dropout].Workstation, workstation)
-				terms = append(terms, prg.Term{Seed: prg.Seed(seeds), IsNegative: isNegative})
-				seeds = seeds[len(prg.Seed{}):]
-			}
-		}
-	}
-	return terms
+	return terms, nil
 }

@@ -50,7 +50,6 @@ func (faulty *faultyHost) getBatch(round uint64, manifest *protocol.BatchManifes
 // dataKinds lists the messages that serveData handles.
 var dataKinds = []wire.Kind{
 	wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindArtifact,
-	wire.KindPairSeeds,
 }
 
 // serveData handles the shards, shard sums and aggregates that peers need from this validator.
@@ -61,21 +60,9 @@ func (faulty *faultyHost) serveData(to identity.PublicKey, message wire.Message)
 	case len(message.Body) >= field.ElementSize && faulty.takeOpportunity(scenario.CorruptData):
 		faulty.countAction(scenario.CorruptData, "wrong_shards_and_sums")
 		faulty.Host.Send(to, corruptBody(message))
-	case message.Kind == wire.KindPairSeeds && faulty.isEnabled(scenario.CorruptData):
-		faulty.Host.Send(to, corruptPairSeeds(message))
 	default:
 		faulty.Host.Send(to, message)
 	}
-}
-
-// corruptPairSeeds sets the seeds of an announcement to zero.
-func corruptPairSeeds(message wire.Message) wire.Message {
-	announcement, err := wire.Decode[protocol.PairSeeds](message.Header)
-	if err != nil {
-		return message
-	}
-	clear(announcement.Seeds)
-	return wire.NewMessage(message.Kind, announcement)
 }
 
 // corruptBody changes one element of the body to another valid element.

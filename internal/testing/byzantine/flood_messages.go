@@ -73,6 +73,7 @@ func (adversary *Adversary) listFetchRequests(status *peers.Status, divisor int)
 			Epoch: status.Epoch, Size: 1, IsRetry: true,
 		}),
 		wire.NewMessage(wire.KindShardSumRequest, protocol.ShardSumReference{Round: status.Round}),
+		wire.NewMessage(wire.KindStripeRequest, protocol.StripeReference{Round: status.Round - 1}),
 		// Requests of one kind alternate, because a validator ignores the repetition of the last one.
 		wire.NewMessage(wire.KindArtifactRequest, adversary.genesis.Model),
 		wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}),

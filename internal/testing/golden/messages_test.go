@@ -88,7 +88,7 @@ var messageKinds = map[string]wire.Kind{
 	"ArtifactRequest":     wire.KindArtifactRequest,
 	"Decline":             wire.KindDecline,
 	"ShardSumDigest":      wire.KindShardSumDigest,
-	"PairSeeds":           wire.KindPairSeeds,
+	"StripeRequest":       wire.KindStripeRequest,
 	"StripeDigest":        wire.KindStripeDigest,
 	"HistoryRequest":      wire.KindHistoryRequest,
 	"CheckInDelivery":     wire.KindCheckInDelivery,

@@ -44,8 +44,11 @@ var aggregateBugs = []bug{{
 	original: "&& isReleaseOrdered {", replacement: "&& (isReleaseOrdered || true) {",
 	detectors: []string{"node/aggregator.TestUnmaskingDoesNotWaitForTheOrderOfTheSharesButTheVoteDoes"},
 }, {
-	name: "f announcements prove pair seeds", file: "node/aggregator/pair_seeds.go",
-	original:    "len(part.digests) == threshold &&",
-	replacement: "len(part.digests) == threshold-1 && part.offered != nil &&",
-	detectors:   []string{"node/aggregator.TestPairSeedsThatOnlyFaultyValidatorsAnnounceAreNotUsed"},
+	name: "f announcements prove a stripe", file: "node/aggregator/stripes.go",
+	original: "GetThreshold()-part.matchCount", replacement: "GetThreshold()-1-part.matchCount",
+	detectors: []string{"node/aggregator.TestStripeThatOnlyFaultyValidatorsAnnounceIsNotUsed"},
+}, {
+	name: "a stripe need not match its digest", file: "node/aggregator/stripe_exchange.go",
+	original: "if digest != part.announcements[from] {", replacement: "if digest == (wire.Digest{}) {",
+	detectors: []string{"node/aggregator.TestStripeThatDiffersFromItsAnnouncementIsFetchedAgain"},
 }}

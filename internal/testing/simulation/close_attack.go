@@ -64,7 +64,7 @@ func (attacker *closeAttacker) Send(to identity.PublicKey, message wire.Message)
 	case wire.KindShardResponse:
 		attacker.After(slowAnswerDelay, func() { attacker.Host.Send(to, message) })
 		return
-	case wire.KindShardSum, wire.KindShardSumDigest, wire.KindStripe, wire.KindStripeDigest, wire.KindPairSeeds:
+	case wire.KindShardSum, wire.KindShardSumDigest, wire.KindStripe, wire.KindStripeDigest:
 		return
 	}
 	attacker.Host.Send(to, message)

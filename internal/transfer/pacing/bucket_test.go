@@ -78,7 +78,7 @@ func TestConsensusMessagesTakeTheirRateUpToAHalf(t *testing.T) {
 func TestSenderCannotRaiseThePriorityOfItsKind(t *testing.T) {
 	network := newConfiguredNetwork(7)
 	network.fillLink(downlink, network.peers[1:], wire.PriorityQuorum)
-	network.sendEndlessly(network.peers[0], network.local, wire.KindPairSeeds, wire.PriorityUrgent)
+	network.sendEndlessly(network.peers[0], network.local, wire.KindShardResponse, wire.PriorityUrgent)
 	network.requireShare(t, downlink, network.peers[1:], 1)
 }
 

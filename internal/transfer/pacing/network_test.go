@@ -22,7 +22,7 @@ var messageTypes = wire.MessageTypes{
 	wire.KindShardDelivery:   {MaxPriority: wire.PriorityQuorum},
 	wire.KindCheckInDelivery: {MaxPriority: wire.PriorityQuorum},
 	urgentKind:               {MaxPriority: wire.PriorityUrgent},
-	wire.KindPairSeeds:       {MaxPriority: wire.PriorityRound},
+	wire.KindShardResponse:   {MaxPriority: wire.PriorityRound},
 }
 
 // network has one endpoint with a limited link, and peers with unlimited ones.
