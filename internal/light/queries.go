@@ -132,8 +132,8 @@ func (reader *reader) readEndedReceipt(roundNumber uint64, workstation identity.
 
 // readEntries reads the first entries from start to end.
 func (reader *reader) readEntries(start, end int64) *answer {
-	// About 150 KB take a tenth of a second on a slow link, and fit a member's share of a validator's memory.
-	const pageEntryCount = 256
+	// About 80 KB fit a member's share of a validator's memory.
+	const pageEntryCount = 128
 	request := protocol.Request{Operation: protocol.GetProvenEntries, Start: start, End: min(end, start+pageEntryCount)}
 	return reader.readOnce(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
 		return nil, verifyEntries(trust.GetVerifier(), response, request)

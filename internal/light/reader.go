@@ -17,8 +17,8 @@ import (
 // retention is how long the reader keeps an answer that nobody reads, so that a hospital's workstations share it.
 const retention = time.Minute
 
-// maxAnswerBytes holds the roster of the largest enrollment with two mask layers.
-const maxAnswerBytes = 8 << 20
+// rosterBytesPerWorkstation holds a member of a roster with two mask layers.
+const rosterBytesPerWorkstation = 128
 
 // errUnproven is the verdict on an answer that has no proof. The reader accepts it once f+1 validators have sent it.
 var errUnproven = errors.New("the answer has no proof")
@@ -145,14 +145,24 @@ func (reader *reader) newItem(needed *lookup) transfer.Item {
 	if len(sources) == 0 {
 		clear(needed.votes) // The true answer has changed during the vote.
 	}
-	sizeBytes := maxAnswerBytes
-	if reader.kind == wire.KindArtifactQuery {
-		sizeBytes = reader.light.context.MaxArtifactBytes
-	}
+	sizeBytes := reader.computeMaxAnswerBytes()
 	return transfer.Item{
-		ID: needed.id, Request: needed.message, SizeBytes: sizeBytes,
+		ID: needed.id, Request: needed.message.WithMaxAnswerBytes(sizeBytes), SizeBytes: sizeBytes,
 		NeededCount: 1, ReceivedCount: min(1, len(needed.isChecking)), Sources: sources,
 	}
+}
+
+// computeMaxAnswerBytes is tight, because a faulty source can fill the downlink with that much.
+func (reader *reader) computeMaxAnswerBytes() int {
+	context := reader.light.context
+	if reader.kind == wire.KindArtifactQuery {
+		return context.MaxArtifactBytes
+	}
+	rosterBytes := 0
+	for index := range context.Membership.Hospitals {
+		rosterBytes += rosterBytesPerWorkstation * context.Membership.Hospitals[index].Quota
+	}
+	return max(protocol.MaxEntriesBytes, rosterBytes)
 }
 
 // handleAnswer also verifies an answer that the fetcher has given up. Otherwise no read would ever end while all

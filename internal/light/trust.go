@@ -2,6 +2,7 @@ package light
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -25,13 +26,14 @@ type trust struct {
 	// confirmedAt is when the epoch was last known to be current. waitStart is zero unless the wait is in progress.
 	confirmedAt, waitStart time.Time
 	// polls describes the requests to the validators that claim a later epoch.
-	polls map[identity.PublicKey]poll
+	polls    map[identity.PublicKey]poll
+	polledAt time.Time
 }
 
 type poll struct {
-	query    wire.Digest
-	dueAt    time.Time
-	interval time.Duration
+	// query is zero once it is answered.
+	query  wire.Digest
+	sentAt time.Time
 }
 
 func loadTrust(config *node.Config, table *peers.Table, confirmedAt time.Time) (*trust, error) {
@@ -57,43 +59,65 @@ func (trust *trust) isConfirmed() bool {
 func (trust *trust) update(validators []auditlog.EpochValidator) {
 	now := trust.config.Host.Now()
 	connectedCount := 0
-	isLaterEpochClaimed := false
+	var claimants []identity.PublicKey
 	for _, validator := range validators {
+		trust.expirePoll(validator.Key, now)
 		if !trust.peers.IsConnectedAt(validator.Key, now) {
 			continue
 		}
 		connectedCount++
 		if trust.peers.GetStatus(validator.Key).Epoch > trust.verifier.GetEpoch() {
-			isLaterEpochClaimed = true
-			trust.pollValidator(validator.Key)
+			claimants = append(claimants, validator.Key)
 		}
 	}
+	isFollowing := trust.isConfirmed() && trust.peers.HasQuorum(trust.verifier.GetCommittee())
+	trust.pollClaimants(claimants, isFollowing)
 	// A wait that started with the process could end before the network is up.
 	if trust.isConfirmed() || connectedCount == 0 {
 		trust.waitStart = time.Time{}
 	} else if trust.waitStart.IsZero() {
 		trust.waitStart = now
 	}
-	isUnanimous := connectedCount == len(validators) && !isLaterEpochClaimed
+	isUnanimous := connectedCount == len(validators) && len(claimants) == 0
 	hasWaited := !trust.waitStart.IsZero() && now.Sub(trust.waitStart) >= trust.peers.GetContactTimeout()
-	if isUnanimous || hasWaited || trust.isConfirmed() && trust.peers.HasQuorum(trust.verifier.GetCommittee()) {
+	if isUnanimous || hasWaited || isFollowing {
 		trust.confirmedAt = now.Round(0) // The wall clock also counts the time for which the machine is suspended.
 	}
 }
 
-// pollValidator asks each claimant separately, so that faulty ones cannot delay an honest one. Its interval doubles,
-// so that a false claim costs little.
-func (trust *trust) pollValidator(key identity.PublicKey) {
+// pollClaimants asks all at once, so that faulty ones cannot delay an honest one. While the process follows a quorum,
+// later epochs come with the reader's answers. It then asks them in turn, so that false answers cannot fill its link.
+func (trust *trust) pollClaimants(claimants []identity.PublicKey, isFollowing bool) {
+	const turnInterval = time.Minute
 	now := trust.config.Host.Now()
-	last := trust.polls[key]
-	if now.Before(last.dueAt) {
-		return
+	slices.SortStableFunc(claimants, func(left, right identity.PublicKey) int {
+		return trust.polls[left].sentAt.Compare(trust.polls[right].sentAt)
+	})
+	for _, key := range claimants {
+		hasTurn := !isFollowing || now.Sub(trust.polledAt) >= turnInterval
+		if hasTurn && now.Sub(trust.polls[key].sentAt) >= transfer.StallTimeout {
+			trust.pollValidator(key, now)
+		}
 	}
+}
+
+func (trust *trust) pollValidator(key identity.PublicKey, now time.Time) {
+	// maxEpochBytes holds 500 epochs of 60 validators.
+	const maxEpochBytes = 8 << 20
+	trust.polledAt = now
 	request := protocol.Request{Operation: protocol.GetCheckpoint, KnownEpoch: trust.verifier.GetEpoch()}
 	query := wire.NewMessage(wire.KindQuery, protocol.Query{Client: trust.config.Key.GetPublicKey(), Request: request})
-	interval := min(max(transfer.StallTimeout, 2*last.interval), auditlog.TrustPeriod)
-	trust.polls[key] = poll{query: wire.HashBytes(query.Header), dueAt: now.Add(interval), interval: interval}
-	trust.config.Host.Send(key, query)
+	trust.polls[key] = poll{query: wire.HashBytes(query.Header), sentAt: now}
+	trust.config.Host.Send(key, query.WithMaxAnswerBytes(maxEpochBytes))
+}
+
+// expirePoll keeps a faulty claimant from saving its answer for a flood.
+func (trust *trust) expirePoll(key identity.PublicKey, now time.Time) {
+	last := trust.polls[key]
+	if last.query != (wire.Digest{}) && now.Sub(last.sentAt) > trust.peers.GetContactTimeout() {
+		trust.polls[key] = poll{sentAt: last.sentAt}
+		transfer.Inbox{Host: trust.config.Host, Kind: wire.KindQueryAnswer}.Decline(key)
+	}
 }
 
 // handleAnswer follows the epochs of an answer to a poll, and ignores any other answer.
@@ -126,10 +150,6 @@ func (trust *trust) followEpochs(proofs []auditlog.Proof) {
 	requireSaved(trust.config.TrustStore.SaveEpochs(extended.ListEpochProofs(0)))
 	trust.verifier = extended
 	trust.waitStart = time.Time{}
-	// An outstanding answer stays expected, because it may prove another branch.
-	for key, last := range trust.polls {
-		trust.polls[key] = poll{query: last.query}
-	}
 }
 
 func requireSaved(err error) {

@@ -4,12 +4,11 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
 )
 
 const (
-	// minShardBytes holds the stripe of a small model, which alignment makes longer than its shard.
-	minShardBytes = 1 << 20
 	// remoteDownloadBytes is what a remote workstation's download of the round's model counts as: half of its
 	// hospital's memory.
 	remoteDownloadBytes = 4 << 20
@@ -17,31 +16,8 @@ const (
 	logBytesPerWorkstation = 600
 )
 
-// Sizes holds what a validator's limits follow from in one round.
-type Sizes struct {
-	Round                           uint64
-	HospitalCount, WorkstationCount int
-	// ArtifactBytes bounds a retained model or aggregate, and ShardBytes a shard or a stripe.
-	ArtifactBytes, ShardBytes int
-	// MemberQuotas holds the quota of each hospital without a validator, by name.
-	MemberQuotas map[string]int
-}
-
-// GetSizes returns the sizes of the round.
-func (access *Access) GetSizes() Sizes {
-	context := access.context
-	memberQuotas := map[string]int{}
-	for _, member := range context.Membership.Hospitals[len(context.Committee.Keys):] {
-		memberQuotas[member.Name] = member.Quota
-	}
-	return Sizes{
-		MemberQuotas: memberQuotas,
-		Round:        context.Domain.Round, HospitalCount: len(context.Committee.Keys),
-		WorkstationCount: len(context.Membership.Workstations),
-		ArtifactBytes:    context.MaxArtifactBytes,
-		ShardBytes:       max(minShardBytes, 4*context.Layout.GetShardLength()),
-	}
-}
+// GetContext returns the round of access.
+func (access *Access) GetContext() *round.Context { return access.context }
 
 // GetHospital returns the name of the hospital whose workstation or gateway has key, or "" if there is none.
 func (access *Access) GetHospital(key identity.PublicKey) string {

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,8 +30,9 @@ const (
 	maxHandshakeCount = 4096
 	handshakeRate     = 2000
 	handshakeTimeout  = 30 * time.Second
-	// maxClientConnectionCount is per key. maxLaneConnectionCount allows a connection and its replacement.
-	maxClientConnectionCount = 32
+	// maxClientConnectionCount is per key, except for the operator's.
+	// maxLaneConnectionCount allows a connection and its replacement.
+	maxClientConnectionCount = 8
 	maxLaneConnectionCount   = 2
 	// keyConnectionRate and keyConnectionBurst limit the new connections of one key.
 	keyConnectionRate  = 100
@@ -55,7 +57,9 @@ type Connection struct {
 	// lane is wire.LaneCount for a client.
 	lane      wire.Lane
 	isReverse bool
-	// owner outlives its entry in Acceptor.keys, so that a removed key still returns its shared connections.
+	// writingBytes is the memory of the write in progress to a member's client.
+	writingBytes atomic.Int64
+	// owner outlives its entry in Acceptor.keys, so that the connections of a removed key are still counted out.
 	owner  *keyState
 	cancel context.CancelFunc
 }
@@ -76,6 +80,7 @@ type Acceptor struct {
 	versionWarnings rate.Sometimes
 	limitWarnings   rate.Sometimes
 	shares          descriptors.Shares
+	memberClients   evictingPool
 
 	mutex    sync.Mutex
 	isClient func(identity.PublicKey) bool
@@ -83,7 +88,7 @@ type Acceptor struct {
 	handshakes []*handshake
 	sources    map[netip.Prefix]*handshakeSource
 	keys       map[identity.PublicKey]*keyState
-	accounts   ratelimit.Accounts
+	accounts   *ratelimit.Accounts
 	// clients holds the clientCount connections of clients, oldest first.
 	clients     map[*ratelimit.Account][]*Connection
 	clientCount int
@@ -112,7 +117,9 @@ func NewAcceptor(config AcceptorConfig) *Acceptor {
 		keys:     map[identity.PublicKey]*keyState{},
 		clients:  map[*ratelimit.Account][]*Connection{},
 		shares:   descriptors.GetShares(),
+		accounts: ratelimit.NewAccounts(),
 	}
+	acceptor.memberClients.listHolders = acceptor.listMemberClients
 	acceptor.versionWarnings.Interval = time.Minute
 	acceptor.limitWarnings.Interval = time.Hour
 	acceptor.tlsConfig = newTLSConfig(config.Mesh.certificate, acceptor.verifyKey)
@@ -164,7 +171,7 @@ func (acceptor *Acceptor) SetPolicy(policy ratelimit.Policy) {
 	acceptor.config.Mesh.limitPolicy = policy
 	isNewRound := acceptor.accounts.SetPolicy(policy)
 	if isNewRound {
-		acceptor.config.Mesh.refundRound(policy.ShardBytes)
+		acceptor.config.Mesh.startRound(policy.ShardBytes)
 		for _, state := range acceptor.keys {
 			acceptor.accounts.RenewAllowance(state.limiter)
 		}
@@ -244,6 +251,9 @@ func (acceptor *Acceptor) serveSocket(ctx context.Context, pending *handshake, l
 	}
 	connection.SetReadTimeout(0)
 	if connection.lane == wire.LaneCount {
+		if connection.Limiter.Account.IsMember() {
+			acceptor.addMemberClient(connection)
+		}
 		return acceptor.config.ServeClient(ctx, connection)
 	}
 	if connection.isReverse {

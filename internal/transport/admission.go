@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,7 +20,7 @@ import (
 // upgrade runs the TLS handshake, answers the HTTP request, and fills in connection.
 func (acceptor *Acceptor) upgrade(connection *Connection) (err error) {
 	socket := connection.socket
-	limited := &handshakeSocket{bufferedSocket: socket}
+	limited := &limitedSocket{bufferedSocket: socket, remainingBytes: maxHandshakeBytes}
 	plaintext := tls.Server(limited, acceptor.tlsConfig)
 	if err := plaintext.Handshake(); err != nil {
 		// Closing with unread bytes would reset the connection, and the client could miss the alert.
@@ -34,10 +35,13 @@ func (acceptor *Acceptor) upgrade(connection *Connection) (err error) {
 	if err != nil {
 		return fmt.Errorf("read the upgrade request: %w", err)
 	}
-	limited.isUpgraded = true
+	limited.remainingBytes = math.MaxInt
 	upgraded := &stream{plaintext: plaintext, socket: socket}
 	connection.Reader, connection.Writer = NewFrameReader(upgraded), NewFrameWriter(upgraded)
 	status, err := acceptor.admitRequest(connection, request)
+	if err == nil && connection.Limiter.Account.IsMember() {
+		upgraded.plaintext = recordReader{plaintext, limited}
+	}
 	return errors.Join(err, writeUpgradeResponse(plaintext, status, err))
 }
 
@@ -95,23 +99,16 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 		return http.StatusTooManyRequests, fmt.Errorf("key %v opens more than %d connections a second",
 			connection.Key, keyConnectionRate)
 	}
+	connection.Limiter = state.limiter
 	if connection.isReverse {
 		return http.StatusSwitchingProtocols, nil // Its link keeps only the latest one.
 	}
-	connections := state.connections[connection.lane]
-	hasRoom := len(connections) < maxCount
-	if hasRoom && connection.lane == wire.LaneCount {
-		hasRoom = state.limiter.AddConnection(len(connections))
-	}
-	if !hasRoom {
-		// The new connection takes over the oldest one's part of the limit.
-		connections[0].Close()
-		acceptor.unlistConnectionLocked(connections[0])
+	connection.IsOperator = connection.Key == acceptor.config.Mesh.config.Key.GetPublicKey()
+	if connections := state.connections[connection.lane]; len(connections) >= maxCount && !connection.IsOperator {
+		acceptor.closeConnectionLocked(connections[0])
 	}
 	state.connections[connection.lane] = append(state.connections[connection.lane], connection)
 	connection.owner = state
-	connection.Limiter = state.limiter
-	connection.IsOperator = connection.Key == acceptor.config.Mesh.config.Key.GetPublicKey()
 	if connection.lane == wire.LaneCount {
 		acceptor.addClientLocked(connection)
 	}
@@ -131,14 +128,6 @@ func (acceptor *Acceptor) closeConnectionLocked(connection *Connection) {
 	if state == nil || !slices.Contains(state.connections[connection.lane], connection) {
 		return
 	}
-	acceptor.unlistConnectionLocked(connection)
-	if connection.lane == wire.LaneCount {
-		state.limiter.RemoveConnection(len(state.connections[connection.lane]))
-	}
-}
-
-func (acceptor *Acceptor) unlistConnectionLocked(connection *Connection) {
-	state := connection.owner
 	state.connections[connection.lane] = removeElement(state.connections[connection.lane], connection)
 	if connection.lane == wire.LaneCount {
 		acceptor.clients[state.limiter.Account] = removeElement(acceptor.clients[state.limiter.Account], connection)

@@ -36,6 +36,7 @@ type upgrader struct {
 	serverKey        identity.PublicKey
 	silenceTimeout   time.Duration
 	egressBytes      *atomic.Uint64
+	onRead           func(length int)
 	wrapRoundTripper func(http.RoundTripper) http.RoundTripper
 
 	socket atomic.Pointer[bufferedSocket]
@@ -141,6 +142,7 @@ func (upgrader *upgrader) connect(ctx context.Context, address string) (net.Conn
 		if err == nil {
 			socket := newBufferedSocket(connection)
 			socket.egressBytes = upgrader.egressBytes
+			socket.onRead = upgrader.onRead
 			socket.setTimeouts(upgrader.silenceTimeout, upgrader.silenceTimeout)
 			upgrader.socket.Store(socket)
 			return socket, nil

@@ -48,9 +48,7 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 		if link.sendingWork.WaitAndCharge(ctx, cost) != nil {
 			return
 		}
-		handled := newSignal()
-		link.mesh.deliverMessage(link.peer, request, link.sendingWork, handled.notify)
-		if handled.wait(ctx) != nil {
+		if link.mesh.deliverAndWait(link.peer, request, link.sendingWork) != nil {
 			return
 		}
 	}

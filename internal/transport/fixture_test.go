@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -90,6 +91,7 @@ func startTestValidator(
 		key: newTestKey(number).GetPublicKey(), address: listener.Addr().String(),
 		deliveries: make(chan delivery, 10_000), connected: make(chan identity.PublicKey, 1000),
 	}
+	spoolDirectory := t.TempDir()
 	var err error
 	validator.Mesh, err = NewMesh(MeshConfig{
 		Key: newTestKey(number), Logger: logger,
@@ -97,6 +99,10 @@ func startTestValidator(
 			validator.deliveries <- delivery{from, message, release}
 		},
 		HandleConnected: func(key identity.PublicKey) { validator.connected <- key },
+		NewSpoolFile: func() SpoolFile {
+			file, _ := os.CreateTemp(spoolDirectory, "") // A nil file fails its first write.
+			return file
+		},
 	})
 	requireSuccess(t, err)
 	validator.acceptor = NewAcceptor(AcceptorConfig{Mesh: validator.Mesh, ServeClient: serveClient, Logger: logger})

@@ -17,7 +17,7 @@ var (
 		wire.KindShardSum:        {Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyShard},
 		wire.KindCheckInProbe:    {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindShardProbe:      {Decode: wire.DecodeAs[any], Limits: testLimits},
-		wire.KindCheckInDelivery: {Decode: wire.DecodeAs[any], Limits: testLimits, ItemCost: time.Hour},
+		wire.KindCheckInDelivery: {Decode: wire.DecodeAs[any], Limits: testLimits, ItemCost: 4 * testMaxBodyBytes},
 		wire.KindArtifactRequest: {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindArtifact},
 		wire.KindArtifact: {
 			Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyArtifact, IsSolicited: true,
@@ -130,26 +130,4 @@ func TestSecondOldestLargeAnswerOfAKindIsClosed(t *testing.T) {
 	if expected := [4]bool{2: true}; isClosed != expected {
 		t.Errorf("isClosed = %v, expected %v", isClosed, expected)
 	}
-}
-
-func TestKeysOfOneHospitalShareTheirExtraConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		validator := startTestValidator(t, 1, serveEcho)
-		validator.acceptor.SetAccess(nil, 0, func(identity.PublicKey) bool { return true })
-		// Each key owns 4 connections, and all share 64 more.
-		for number, expected := range []int{32, 32, 12, 4} {
-			key := newTestKey(byte(10 + number))
-			for range maxClientConnectionCount {
-				client, err := Dialer{Key: key}.Dial(t.Context(), validator.address, validator.key)
-				requireSuccess(t, err)
-				t.Cleanup(client.Close)
-			}
-			validator.acceptor.mutex.Lock()
-			actual := len(validator.acceptor.keys[key.GetPublicKey()].connections[wire.LaneCount])
-			validator.acceptor.mutex.Unlock()
-			if actual != expected {
-				t.Errorf("key %d has %d connections, expected %d", number, actual, expected)
-			}
-		}
-	})
 }

@@ -3,7 +3,8 @@ package transport
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"crypto/tls"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -92,21 +93,30 @@ func (pending *handshake) waitForTurn(ctx context.Context, limiter *rate.Limiter
 	}
 }
 
-// handshakeSocket limits the bytes that TLS can read before the connection is upgraded.
-type handshakeSocket struct {
+// limitedSocket limits the bytes that TLS can read, and so buffer.
+type limitedSocket struct {
 	*bufferedSocket
-	readBytes  int
-	isUpgraded bool
+	remainingBytes int
 }
 
-func (socket *handshakeSocket) Read(buffer []byte) (int, error) {
-	if socket.isUpgraded {
-		return socket.bufferedSocket.Read(buffer)
+func (socket *limitedSocket) Read(buffer []byte) (int, error) {
+	if socket.remainingBytes == 0 {
+		return 0, errors.New("a handshake message or the upgrade request is too long")
 	}
-	if socket.readBytes == maxHandshakeBytes {
-		return 0, fmt.Errorf("the handshake and the upgrade request exceed %d bytes", maxHandshakeBytes)
-	}
-	count, err := socket.bufferedSocket.Read(buffer[:min(len(buffer), maxHandshakeBytes-socket.readBytes)])
-	socket.readBytes += count
+	count, err := socket.bufferedSocket.Read(buffer[:min(len(buffer), socket.remainingBytes)])
+	socket.remainingBytes -= count
 	return count, err
+}
+
+// recordReader gives each read one record. A member could otherwise begin a handshake message at any time, and so have
+// 256 KiB buffered on each of its connections.
+type recordReader struct {
+	*tls.Conn
+	socket *limitedSocket
+}
+
+func (reader recordReader) Read(buffer []byte) (int, error) {
+	// RFC 8446, section 5.2, allows a header of 5 bytes and an expansion of 256.
+	reader.socket.remainingBytes = 5 + tlsRecordSize + 256
+	return reader.Conn.Read(buffer)
 }

@@ -94,6 +94,7 @@ func (link *link) dialPath(ctx context.Context, path string) (io.ReadWriteCloser
 	upgrader := &upgrader{
 		certificate: link.mesh.certificate, serverKey: link.peer.key, egressBytes: &link.mesh.egressBytes,
 		silenceTimeout: link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout),
+		onRead:         func(length int) { link.peer.downlink.chargeRead(ctx, length) },
 	}
 	connection, err := upgrader.upgrade(ctx, *link.peer.address.Load(), path)
 	return connection, upgrader.socket.Load(), err

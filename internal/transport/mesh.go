@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -76,6 +77,8 @@ type MeshConfig struct {
 	// IsDialOnly is for a process that its peers list without an address. It gets their messages on
 	// wire.LaneConsensus, and on other lanes only the answers to its requests.
 	IsDialOnly bool
+	// NewSpoolFile takes a message that exceeds the receivePool.
+	NewSpoolFile func() SpoolFile
 }
 
 // Mesh exchanges messages with the other validators. Its Acceptor sets the peers and supplies incoming connections.
@@ -86,14 +89,16 @@ type Mesh struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
-	pacingPolicy PacingPolicy
 	limitPolicy  ratelimit.Policy
 	memberPool   *ratelimit.Work
+	memberQueues evictingPool
+	receivePool  receivePool
 	// wideArea carries the data of other hospitals, whose clients are remote. localArea carries that of the own one.
 	wideArea, localArea *pacing.Link
 	remoteClients       *pacing.Peer
 
 	peers         atomic.Pointer[map[identity.PublicKey]*peer]
+	roundStart    atomic.Pointer[time.Time]
 	maxBodyBytes  atomic.Int64
 	maxShardBytes atomic.Int64
 	egressBytes   atomic.Uint64
@@ -111,12 +116,19 @@ type peer struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	pacer    *pacing.Peer
-	// isLocal and isStandby are from the PacingPolicy at the start.
-	isLocal, isStandby bool
-	// memberHeaderBytes bounds the headers from the gateway of a member. It is 0 for any other peer.
-	memberHeaderBytes atomic.Int64
+	// isLocal is fixed at the start.
+	isLocal bool
+	// memberQuota is -1 unless the peer is a gateway of a member.
+	memberQuota atomic.Int64
+	// downlink is nil unless this process is a light gateway.
+	downlink *downlinkLimiter
 	// warnings keeps a faulty peer from filling the log.
 	warnings rate.Sometimes
+}
+
+func (peer *peer) getMemberQuota() (quota int, isMember bool) {
+	quota = int(peer.memberQuota.Load())
+	return quota, quota >= 0
 }
 
 // NewMesh returns a Mesh without peers. The caller must Close it.
@@ -125,7 +137,12 @@ func NewMesh(config MeshConfig) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	mesh := &Mesh{config: config, certificate: certificate, memberPool: ratelimit.NewMemberPool()}
+	mesh := &Mesh{
+		config: config, certificate: certificate, memberPool: ratelimit.NewWork(ratelimit.Share{}),
+		receivePool: newReceivePool(config.NewSpoolFile),
+	}
+	mesh.memberQueues.listHolders = mesh.listMemberQueues
+	mesh.roundStart.Store(new(time.Now()))
 	mesh.ctx, mesh.cancel = context.WithCancel(context.Background())
 	mesh.peers.Store(&map[identity.PublicKey]*peer{})
 	mesh.wideArea = pacing.NewLink(systemClock{}, config.Limits)
@@ -133,6 +150,9 @@ func NewMesh(config MeshConfig) (*Mesh, error) {
 	mesh.remoteClients = mesh.wideArea.NewPeer(false)
 	return mesh, nil
 }
+
+// Cancel begins what Close waits for. It may be called at any time.
+func (mesh *Mesh) Cancel() { mesh.cancel() }
 
 // Close ends all outgoing connections and waits for their goroutines. Acceptor.SetAccess must not run with it.
 func (mesh *Mesh) Close() {
@@ -165,12 +185,17 @@ func (mesh *Mesh) Send(to identity.PublicKey, message wire.Message) {
 		mesh.config.Logger.Error("dropped an oversized outgoing message", "kind", message.Kind, "cause", err)
 		return
 	}
-	if answerKind := mesh.config.MessageTypes[message.Kind].AnswerKind; answerKind != 0 {
+	answerKind := mesh.config.MessageTypes[message.Kind].AnswerKind
+	peer.downlink.recordSent(message, answerKind, cmp.Or(message.GetMaxAnswerBytes(), int(mesh.maxShardBytes.Load())))
+	if answerKind != 0 {
 		peer.expected.addAnswer(answerKind)
 		peer.links[answerKind.GetLane()].answerExpected.notify()
 	}
 	peer.links[lane].sendingWork.Charge(ratelimit.ComputeFrameCost(len(message.Header), len(message.Body)))
 	peer.links[lane].queue.push(message, max(limitsByLane[lane].maxQueuedBytes, 2*limits.MaxBodyBytes))
+	if _, isMember := peer.getMemberQuota(); isMember {
+		mesh.memberQueues.addBytes(mesh.countUnsharedBytes(message, time.Now()))
+	}
 }
 
 func (mesh *Mesh) getPeer(key identity.PublicKey) *peer { return (*mesh.peers.Load())[key] }
@@ -187,18 +212,15 @@ func (mesh *Mesh) getFrameLimits(lane wire.Lane) FrameLimits {
 func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes int) {
 	mesh.maxBodyBytes.Store(int64(maxBodyBytes))
 	previousPeers, peers := *mesh.peers.Load(), make(map[identity.PublicKey]*peer, len(addresses))
-	hospitalCount := mesh.pacingPolicy.countHospitals(addresses)
+	hospitalCount := mesh.countHospitals(addresses)
 	mesh.wideArea.SetValidatorCount(hospitalCount)
 	for key, address := range addresses {
 		share := ratelimit.ComputeShare(hospitalCount, maxBodyBytes)
-		if mesh.pacingPolicy.IsLocal[key] {
-			// A standby fetches every block from its own validator, which costs several times a peer's rate.
-			share = share.WithOwnHospitalRate()
-		}
-		var memberHeaderBytes int
-		if quota, isMember := mesh.limitPolicy.FindMemberQuota(key); isMember {
+		quota, isMember := mesh.limitPolicy.MemberQuotas[mesh.limitPolicy.FindHospital(key)]
+		if isMember {
 			share = share.DivideAmongMembers(len(mesh.limitPolicy.MemberQuotas), mesh.memberPool)
-			memberHeaderBytes = baseMemberHeaderBytes + quota*memberHeaderBytesPerWorkstation
+		} else {
+			quota = -1
 		}
 		if peers[key] = previousPeers[key]; peers[key] == nil {
 			peers[key] = mesh.startPeer(key, address, share)
@@ -206,7 +228,7 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 			peers[key].address.Store(&address)
 			peers[key].setShare(share)
 		}
-		peers[key].memberHeaderBytes.Store(int64(memberHeaderBytes))
+		peers[key].memberQuota.Store(int64(quota))
 	}
 	mesh.peers.Store(&peers)
 	for key, previous := range previousPeers {
@@ -216,12 +238,15 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 	}
 }
 
-// refundRound gives each peer the price of an honest round, so that the rate limits do not slow the rounds.
-func (mesh *Mesh) refundRound(shardBytes int) {
+// startRound gives each peer the price of an honest round, so that the rate limits do not slow the rounds.
+func (mesh *Mesh) startRound(shardBytes int) {
 	// A usual round sends a peer the shards of two batches, two shard sums and a stripe.
 	const shardCount = 5
 	mesh.wideArea.StartRound(shardBytes)
+	mesh.roundStart.Store(new(time.Now()))
+	mesh.memberQueues.evictHolders() // The last round's model now counts for each member that has not read it.
 	for _, peer := range *mesh.peers.Load() {
+		peer.downlink.startRound(mesh.limitPolicy.OwnQuota)
 		for lane, link := range peer.links {
 			amount := ratelimit.RoundCost
 			if link.lane == wire.LaneBulk {
@@ -234,6 +259,9 @@ func (mesh *Mesh) refundRound(shardBytes int) {
 }
 
 func (peer *peer) setShare(share ratelimit.Share) {
+	if peer.downlink != nil {
+		peer.downlink.work.SetShare(share)
+	}
 	for lane := range wire.LaneCount {
 		peer.limiters[lane].work.SetShare(share)
 		peer.links[lane].sendingWork.SetShare(share)
@@ -245,6 +273,10 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share rateli
 	started := &peer{key: key, ctx: ctx, cancel: cancel, warnings: rate.Sometimes{Interval: time.Minute}}
 	started.address.Store(&address)
 	mesh.startPacing(started)
+	if mesh.config.IsDialOnly && !started.isLocal {
+		started.downlink = &downlinkLimiter{work: ratelimit.NewWork(share), answers: map[wire.Kind]*answerAllowance{}}
+		started.downlink.startRound(mesh.limitPolicy.OwnQuota)
+	}
 	for lane := range wire.LaneCount {
 		started.links[lane] = &link{
 			mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount),

@@ -6,39 +6,32 @@ import (
 	"tavora.example/fedledger/internal/identity"
 )
 
-// PacingPolicy describes the peers that are not validators of other hospitals. Its zero value lists none.
-type PacingPolicy struct {
-	// IsStandby marks the peers that have no say in the rates, so that each hospital has one.
-	IsStandby map[identity.PublicKey]bool
-	// IsLocal marks the peers on the hospital's own network, whose data does not use the uplink.
-	IsLocal map[identity.PublicKey]bool
+// isLocalPeer reports whether key is on the hospital's own network, where data does not use the uplink.
+func (mesh *Mesh) isLocalPeer(key identity.PublicKey) bool {
+	return mesh.limitPolicy.OwnHospital != "" && mesh.limitPolicy.FindHospital(key) == mesh.limitPolicy.OwnHospital
 }
 
 // countHospitals counts the own hospital, and each other one whose validator is in addresses.
-func (policy PacingPolicy) countHospitals(addresses map[identity.PublicKey]string) int {
+func (mesh *Mesh) countHospitals(addresses map[identity.PublicKey]string) int {
 	count := 1
-	for key := range addresses {
-		if !policy.IsStandby[key] && !policy.IsLocal[key] {
+	for key, address := range addresses {
+		if address != "" && !mesh.isLocalPeer(key) {
 			count++
 		}
 	}
 	return count
 }
 
-// SetPacingPolicy applies from the next Acceptor.SetAccess, and must not run with that.
-func (mesh *Mesh) SetPacingPolicy(policy PacingPolicy) { mesh.pacingPolicy = policy }
-
 // isPacingOutdated reports whether key is a peer that would be paced differently if it started now.
-func (mesh *Mesh) isPacingOutdated(key identity.PublicKey, _ string) bool {
+func (mesh *Mesh) isPacingOutdated(key identity.PublicKey, address string) bool {
 	peer := mesh.getPeer(key)
-	policy := mesh.pacingPolicy
-	return peer != nil && (peer.isLocal != policy.IsLocal[key] || peer.isStandby != policy.IsStandby[key])
+	return peer != nil && (peer.isLocal != mesh.isLocalPeer(key) || (*peer.address.Load() == "") != (address == ""))
 }
 
 func (mesh *Mesh) startPacing(peer *peer) {
-	peer.isLocal = mesh.pacingPolicy.IsLocal[peer.key]
-	peer.isStandby = mesh.pacingPolicy.IsStandby[peer.key]
-	peer.pacer = mesh.wideArea.NewPeer(!peer.isStandby)
+	peer.isLocal = mesh.isLocalPeer(peer.key)
+	// A light gateway, which has no address, has no say in the rates.
+	peer.pacer = mesh.wideArea.NewPeer(*peer.address.Load() != "")
 	if peer.isLocal {
 		peer.pacer = mesh.localArea.NewPeer(false)
 	}

@@ -15,29 +15,17 @@ func TestStandbysDoNotReduceTheShareOfAPeer(t *testing.T) {
 		validator := startTestValidator(t, 0, nil)
 		address := listenInMemory(t).Addr().String()
 		addresses := map[identity.PublicKey]string{}
-		ownStandby := newTestKey(hospitalCount).GetPublicKey()
-		policy := PacingPolicy{
-			IsStandby: map[identity.PublicKey]bool{}, IsLocal: map[identity.PublicKey]bool{ownStandby: true},
+		for number := byte(1); number < hospitalCount; number++ {
+			addresses[newTestKey(number).GetPublicKey()] = address
+			addresses[newTestKey(hospitalCount+number).GetPublicKey()] = ""
 		}
-		for number := byte(1); number < 2*hospitalCount; number++ {
-			key := newTestKey(number).GetPublicKey()
-			addresses[key] = address
-			policy.IsStandby[key] = number >= hospitalCount
-		}
-		validator.SetPacingPolicy(policy)
 		// The burst is then 4 s.
 		validator.setPeers(addresses, 1e9)
-		for key, expected := range map[identity.PublicKey]time.Duration{
-			newTestKey(1).GetPublicKey(): 19 * 16 * time.Second,
-			ownStandby:                   16 * time.Second,
-		} {
-			work := validator.getPeer(key).links[wire.LanePayload].sendingWork
-			work.Charge(4 * time.Second)
-			work.Charge(4 * time.Second)
-			delay := work.GetDelay()
-			if (delay - expected).Abs() > time.Millisecond {
-				t.Errorf("a debt of 4s is repaid in %v, expected %v", delay, expected)
-			}
+		work := validator.getPeer(newTestKey(1).GetPublicKey()).links[wire.LanePayload].sendingWork
+		work.Charge(8 * time.Second)
+		const expected = 19 * 16 * time.Second
+		if delay := work.GetDelay(); (delay - expected).Abs() > time.Millisecond {
+			t.Errorf("a debt of 4s is repaid in %v, expected %v", delay, expected)
 		}
 	})
 }

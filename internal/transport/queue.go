@@ -26,7 +26,7 @@ type sendQueue struct {
 	entries    []*queueEntry
 	takenCount int
 	sizeBytes  int
-	// taken is the entry of the latest take, even if it has been dropped since.
+	// taken is the entry that is being written, even if it has been dropped since.
 	taken *queueEntry
 }
 
@@ -94,6 +94,7 @@ func (queue *sendQueue) dropOldest() {
 func (queue *sendQueue) take(sequence uint64) (message wire.Message, isFound bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	queue.taken = nil
 	if queue.takenCount > 0 {
 		queue.entries[queue.takenCount-1].isQueued = false
 	}
@@ -159,6 +160,7 @@ func (queue *sendQueue) rewind() {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	queue.takenCount = 0
+	queue.taken = nil
 	queue.entries = slices.DeleteFunc(queue.entries, func(entry *queueEntry) bool {
 		if entry.isQueued = entry.sendCount < maxSendCount; !entry.isQueued {
 			queue.releaseEntry(entry)
@@ -186,4 +188,15 @@ func (queue *sendQueue) getSizeBytes() int {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	return queue.sizeBytes
+}
+
+// listEntries returns all entries that hold memory. Only their message and queuedAt may be read.
+func (queue *sendQueue) listEntries() []*queueEntry {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	entries := slices.Clone(queue.entries)
+	if queue.taken != nil && !slices.Contains(entries, queue.taken) {
+		entries = append(entries, queue.taken)
+	}
+	return entries
 }

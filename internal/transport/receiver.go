@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/transfer/pacing"
@@ -23,11 +24,13 @@ func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 	peer.links[lane].redial.notify()
 	acknowledger := &acknowledger{interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval), due: newSignal()}
 	connection.socket.egressBytes = &mesh.egressBytes
+	limitRead := peer.downlink.limitReads(ctx, connection)
 	connection.socket.onRead = func(length int) {
 		if !peer.isLocal {
 			mesh.ingressBytes.Add(int64(length))
 		}
 		acknowledger.recordRead(length)
+		limitRead(length)
 	}
 	var writing sync.WaitGroup
 	defer writing.Wait()
@@ -83,6 +86,7 @@ func (receiver *receiver) receiveFrame(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	receiver.closeReplacedConnection(ctx)
 	receiver.acknowledger.isFrameLarge = announced.getSize() >= minLargeFrameBytes
 	cost := ratelimit.MessageCost + ratelimit.ComputeFrameCost(announced.headerLength, announced.bodyLength)
 	err = receiver.chargeWork(ctx, cost)
@@ -101,17 +105,32 @@ func (receiver *receiver) chargeWork(ctx context.Context, cost time.Duration) er
 	peer := receiver.peer
 	lane := receiver.connection.lane
 	work := peer.limiters[lane].work
-	for delay := work.GetDelay(); delay > 0; delay = work.GetDelay() {
+	if work.GetDelay() == 0 {
+		work.Charge(cost)
+		return nil
+	}
+	// An honest member often needs the pool.
+	if _, isMember := peer.getMemberQuota(); !isMember {
 		peer.warnings.Do(func() {
 			receiver.mesh.config.Logger.Warn("peer exceeds its rate limit", "peer", peer.key, "lane", lane)
 		})
-		err := receiver.pauseReading(ctx, delay, nil)
-		if err != nil {
-			return err
-		}
 	}
-	work.Charge(cost)
-	return nil
+	receiver.acknowledger.setKeepAlive(true)
+	defer receiver.acknowledger.setKeepAlive(false)
+	return work.WaitAndCharge(ctx, cost)
+}
+
+// closeReplacedConnection leaves a member one incomplete message on each lane. An honest sender has closed its old
+// connection before it uses a new one.
+func (receiver *receiver) closeReplacedConnection(ctx context.Context) {
+	connection := receiver.connection
+	if _, isMember := receiver.peer.getMemberQuota(); !isMember || ctx.Err() != nil {
+		return
+	}
+	replaced := receiver.peer.limiters[connection.lane].latest.Swap(connection)
+	if replaced != nil && replaced != connection {
+		replaced.Close()
+	}
 }
 
 // receiveContent reads the rest of a message, and hands it on or drops it.
@@ -137,12 +156,24 @@ func (receiver *receiver) receiveContent(ctx context.Context, announced announce
 		_, err := io.CopyN(io.Discard, source, int64(announced.getSize()))
 		return err
 	}
-	message, err := receiver.readContent(source, announced)
-	// The socket closes some time after ctx ends, so a removed peer's message can still arrive.
-	if err := cmp.Or(err, ctx.Err()); err != nil {
-		return err
+	handle := func(source io.Reader) error {
+		message, err := receiver.readContent(source, announced)
+		// The socket closes some time after ctx ends, so a removed peer's message can still arrive.
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		receiver.peer.downlink.recordReceived(message.Kind)
+		return receiver.routeMessage(ctx, message)
 	}
-	return receiver.routeMessage(ctx, message)
+	if receiver.isPooled(announced.getSize()) {
+		return receiver.mesh.receivePool.runWithMemory(ctx, source, announced.getSize(), handle)
+	}
+	return handle(source)
+}
+
+func (receiver *receiver) isPooled(sizeBytes int) bool {
+	_, isMember := receiver.peer.getMemberQuota()
+	return sizeBytes > maxUnpooledBytes && (isMember || receiver.mesh.config.IsDialOnly)
 }
 
 func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message) error {
@@ -164,7 +195,13 @@ func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message
 	}
 	inbound := peer.limiters[receiver.connection.lane]
 	sizeBytes := message.GetSize()
-	for !inbound.tryAcquire(sizeBytes, peer.memberHeaderBytes.Load() > 0) {
+	if receiver.isPooled(sizeBytes) {
+		receiver.acknowledger.setKeepAlive(true)
+		defer receiver.acknowledger.setKeepAlive(false)
+		return mesh.deliverAndWait(peer, message, inbound.work)
+	}
+	_, isMember := peer.getMemberQuota()
+	for !inbound.tryAcquire(sizeBytes, isMember) {
 		if err := receiver.pauseReading(ctx, receiver.acknowledger.interval, inbound.released); err != nil {
 			return err
 		}
@@ -190,10 +227,12 @@ func (receiver *receiver) pauseReading(ctx context.Context, delay time.Duration,
 func (receiver *receiver) admitMessage(announced announcement) bool {
 	types := receiver.mesh.config.MessageTypes
 	messageType, isKnown := types[announced.kind]
-	memberHeaderBytes := int(receiver.peer.memberHeaderBytes.Load())
+	quota, isMember := receiver.peer.getMemberQuota()
 	switch {
-	case memberHeaderBytes > 0 && announced.headerLength > memberHeaderBytes:
+	case isMember && announced.headerLength > baseMemberHeaderBytes+quota*memberHeaderBytesPerWorkstation:
 		return false
+	case isMember && messageType.AnswerKind != 0 && announced.getSize() > maxUnpooledBytes:
+		return false // A request waits outside the receivePool.
 	case types == nil:
 		return true
 	case !isKnown, announced.headerLength > messageType.Limits.MaxBytes:
@@ -239,11 +278,20 @@ func (mesh *Mesh) deliverMessage(peer *peer, message wire.Message, work *ratelim
 	mesh.config.HandleMessage(peer.key, message, release)
 }
 
+// deliverAndWait returns once message is handled or its sender is no longer a peer.
+func (mesh *Mesh) deliverAndWait(peer *peer, message wire.Message, work *ratelimit.Work) error {
+	handled := newSignal()
+	mesh.deliverMessage(peer, message, work, handled.notify)
+	return handled.wait(peer.ctx)
+}
+
 // inboundLimiter counts the work and the unhandled messages of one lane of one peer, across its connections.
 type inboundLimiter struct {
 	limits   laneLimits
 	work     *ratelimit.Work
 	released signal
+	// latest is the connection of a member's latest message.
+	latest atomic.Pointer[Connection]
 
 	mutex            sync.Mutex
 	count, sizeBytes int

@@ -28,7 +28,7 @@ func TestPeerThatOnlyDialsGetsMessagesAndAnswers(t *testing.T) {
 			t.Helper()
 			validator.Send(gateway.key, wire.NewMessage(wire.KindPeerStatus, step))
 			gateway.requireHeader(t, step)
-			gateway.Send(validator.key, wire.NewMessage(wire.KindArtifactRequest, step))
+			gateway.Send(validator.key, wire.NewMessage(wire.KindArtifactRequest, step).WithMaxAnswerBytes(len(body)))
 			validator.receiveMessage(t)
 			validator.Send(gateway.key, wire.NewMessage(wire.KindArtifact, step).WithBody(body))
 			if actual := gateway.receiveMessage(t).Body; !bytes.Equal(actual, body) {

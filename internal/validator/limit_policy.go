@@ -1,17 +1,40 @@
 package validator
 
 import (
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/ratelimit"
 )
 
-// newLimitPolicy returns the policy of the validator with key self in the round of access.
+// minShardBytes holds the stripe of a small model, which alignment makes longer than its shard.
+const minShardBytes = 1 << 20
+
+// newLimitPolicy returns the policy of the process with key self in the round of access.
 func newLimitPolicy(access *node.Access, self identity.PublicKey) ratelimit.Policy {
-	sizes := access.GetSizes()
-	return ratelimit.Policy{
-		Round: sizes.Round, HospitalCount: sizes.HospitalCount, WorkstationCount: sizes.WorkstationCount,
-		ArtifactBytes: sizes.ArtifactBytes, ShardBytes: sizes.ShardBytes,
-		GetHospital: access.GetHospital, OwnHospital: access.GetHospital(self), MemberQuotas: sizes.MemberQuotas,
+	context := access.GetContext()
+	policy := ratelimit.Policy{
+		Round: context.Domain.Round, HospitalCount: len(context.Committee.Keys), MaxBodyBytes: access.MaxBodyBytes,
+		ShardBytes:  max(minShardBytes, field.ElementSize*context.Layout.GetShardLength()),
+		GetHospital: access.GetHospital, OwnHospital: access.GetHospital(self), MemberQuotas: map[string]int{},
+	}
+	for _, hospital := range context.Membership.Hospitals {
+		if hospital.Name == policy.OwnHospital {
+			policy.OwnQuota = hospital.Quota
+		} else if hospital.IsMember {
+			policy.MemberQuotas[hospital.Name] = hospital.Quota
+		}
+	}
+	return policy
+}
+
+func newLinkLimits(settings config.Config) pacing.Limits {
+	const bytesPerMbit = 1e6 / 8
+	return pacing.Limits{
+		LinkRate:    host.Rate(settings.LinkMbitPerSecond) * bytesPerMbit,
+		MaxSendRate: host.Rate(settings.MaxSendMbitPerSecond) * bytesPerMbit,
 	}
 }

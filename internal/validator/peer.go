@@ -36,6 +36,8 @@ func (loop *eventLoop) connectMesh(
 	if err == nil {
 		loop.send = mesh.Send
 		loop.mesh = mesh
+		// A connection may wait for the loop to handle its message, which a stopped loop never does.
+		context.AfterFunc(loop.ctx, mesh.Cancel)
 	}
 	return mesh, err
 }

@@ -32,6 +32,9 @@ import (
 // maxWorkingSetBytes holds a round with 40 updates of 5,000,000 parameters. Further updates are spooled.
 const maxWorkingSetBytes = 1_000_000_000
 
+// messageSpoolReserveBytes is the disk space that spooled messages leave to the store and to updates.
+const messageSpoolReserveBytes = 1 << 30
+
 // Options selects a validator. Only Directory is required.
 type Options struct {
 	// Directory holds config.toml and keys/.
@@ -142,9 +145,13 @@ func runNode(
 	loop, logger := newEventLoop(ctx), nodeConfig.Logger
 	defer loop.stop(nil)
 	var core node.Core // Only the loop uses it.
+	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
+	// Messages have their own spool, so that faulty members cannot use up the files for updates.
+	messageSpool := spool.New(dataDirectory, logger)
 	meshConfig := transport.MeshConfig{
 		Key: nodeConfig.Key, Logger: logger, TimeoutFactor: settings.TimeoutFactor, Limits: newLinkLimits(settings),
-		IsDialOnly: options.IsLightGateway,
+		IsDialOnly:   options.IsLightGateway,
+		NewSpoolFile: func() transport.SpoolFile { return messageSpool.NewFile(messageSpoolReserveBytes) },
 	}
 	mesh, err := loop.connectMesh(meshConfig,
 		func(from identity.PublicKey, message wire.Message) {
@@ -176,14 +183,12 @@ func runNode(
 	if options.WrapHost != nil {
 		nodeConfig.Host = options.WrapHost(loop)
 	}
-	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
 	nodeConfig.ReadCPUTimes = readCPUTimes
 	nodeConfig.Spool = spool.New(dataDirectory, logger)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness
 	nodeConfig.SetAccess = func(access *node.Access) {
 		acceptor.SetPolicy(newLimitPolicy(access, nodeConfig.Key.GetPublicKey()))
-		mesh.SetPacingPolicy(newPacingPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		// The peak of a round includes its garbage, whose pages would otherwise be faulted in again in each round.
 		heap.Reserve(heap.AddGarbage(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes)))

@@ -83,6 +83,8 @@ type Message struct {
 	// priority and transfer tell the transport how to schedule an outgoing message.
 	priority Priority
 	transfer *Transfer
+	// maxAnswerBytes is what a light gateway reads at full rate in answer to this request.
+	maxAnswerBytes int
 }
 
 // NewMessage returns a message with the encoding of header and no body.

@@ -52,3 +52,12 @@ func (message Message) RecordEnded() {
 
 // GetSize returns the bytes of the header and the body.
 func (message Message) GetSize() int { return len(message.Header) + len(message.Body) }
+
+// WithMaxAnswerBytes returns a copy of a request that expects at most sizeBytes, instead of at most a shard.
+func (message Message) WithMaxAnswerBytes(sizeBytes int) Message {
+	message.maxAnswerBytes = sizeBytes
+	return message
+}
+
+// GetMaxAnswerBytes returns the argument of WithMaxAnswerBytes, or 0.
+func (message Message) GetMaxAnswerBytes() int { return message.maxAnswerBytes }

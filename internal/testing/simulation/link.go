@@ -91,8 +91,9 @@ func (process *process) GetProgress(from identity.PublicKey, kind wire.Kind) (to
 }
 
 func (process *process) setAccess(access *node.Access) {
-	if sizes := access.GetSizes(); process.access == nil || process.access.GetSizes().Round != sizes.Round {
-		threshold := identity.GetFaultLimit(sizes.HospitalCount) + 1
+	context := access.GetContext()
+	if process.access == nil || process.access.GetContext().Domain.Round != context.Domain.Round {
+		threshold := context.Committee.GetThreshold()
 		shardBytes := field.ElementSize * process.world.getUpdateLength() / threshold
 		process.getEndpoint().Link.StartRound(shardBytes * process.world.getBodyScale(wire.KindShardDelivery))
 	}

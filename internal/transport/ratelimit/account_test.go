@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // newAccounts returns those of 60 hospitals. The first byte of a key names its hospital.
 func newAccounts() *Accounts {
-	accounts := &Accounts{}
+	accounts := NewAccounts()
 	accounts.SetPolicy(Policy{
-		HospitalCount: 60, OwnHospital: "own",
+		HospitalCount: 60, MaxBodyBytes: 64 << 20, OwnHospital: "own",
 		GetHospital: func(key identity.PublicKey) string { return string(key[:1]) },
 	})
 	return accounts
@@ -52,8 +53,8 @@ func TestFloodingKeyDelaysNeitherColleaguesNorOtherHospitals(t *testing.T) {
 func TestDebtCarriesOverAndUnusedAllowanceDoesNot(t *testing.T) {
 	accounts := newAccounts()
 	idle, indebted := accounts.NewClient(identity.PublicKey{'a'}), accounts.NewClient(identity.PublicKey{'b'})
-	measureRequests(t, indebted, 1, 5*baseAllowance)
-	for client, expected := range map[*Client]time.Duration{idle: baseAllowance, indebted: -3 * baseAllowance} {
+	measureRequests(t, indebted, 1, 5*RoundCost)
+	for client, expected := range map[*Client]time.Duration{idle: RoundCost, indebted: -3 * RoundCost} {
 		accounts.RenewAllowance(client)
 		if actual := time.Duration(client.allowance.Load()); actual != expected {
 			t.Errorf("allowance = %v, expected %v", actual, expected)
@@ -88,15 +89,16 @@ func TestMemoryOfOneHospitalIsBoundedAndNotShared(t *testing.T) {
 	})
 }
 
-func TestOnlyOneDownloadAndOneUploadOfARoundAreFree(t *testing.T) {
+func TestOnlyOneModelRosterAndUploadOfARoundAreFree(t *testing.T) {
 	accounts := newAccounts()
 	client := accounts.NewClient(identity.PublicKey{'a'})
 	for range 2 {
-		for _, expected := range []time.Duration{0, time.Millisecond} {
-			client.PriceResponse(100, 0)
-			download, upload := client.PriceResponse(0, 1e6), client.PriceRequest(0, 1e6)-RequestCost
-			if download != expected || upload != expected {
-				t.Errorf("a download costs %v and an upload %v, expected %v", download, upload, expected)
+		for _, expected := range []time.Duration{0, 3 * time.Millisecond} {
+			client.PriceFrame(protocol.GetArtifact, 100, 0) // A refusal.
+			actual := client.PriceFrame(protocol.GetArtifact, 0, 1e6) + client.PriceFrame(protocol.GetRoster, 25e4, 0) +
+				client.PriceFrame(protocol.FinishUpload, 0, 1e6)
+			if actual != expected {
+				t.Errorf("they cost %v, expected %v", actual, expected)
 			}
 		}
 		accounts.RenewAllowance(client)

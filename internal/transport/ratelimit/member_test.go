@@ -2,24 +2,32 @@ package ratelimit
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // measureFlood returns the work that each of works gets in duration if all ask without pause, in this order.
 func measureFlood(works []*Work, duration time.Duration) (amounts []time.Duration, total time.Duration) {
 	amounts = make([]time.Duration, len(works))
-	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		for index, work := range works {
-			for work.GetDelay() == 0 {
-				work.Charge(time.Millisecond)
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	var flooders sync.WaitGroup
+	for index, work := range works {
+		flooders.Go(func() {
+			for work.WaitAndCharge(ctx, time.Millisecond) == nil {
 				amounts[index] += time.Millisecond
-				total += time.Millisecond
 			}
-		}
+		})
+		synctest.Wait()
+	}
+	flooders.Wait()
+	for _, amount := range amounts {
+		total += amount
 	}
 	return amounts, total
 }
@@ -27,7 +35,7 @@ func measureFlood(works []*Work, duration time.Duration) (amounts []time.Duratio
 func TestMembersShareOneFixedPoolOfWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const memberCount, duration = 1000, 20 * time.Second
-		share := ComputeShare(60, 0).DivideAmongMembers(memberCount, NewMemberPool())
+		share := ComputeShare(60, 64<<20).DivideAmongMembers(memberCount, NewWork(Share{}))
 		works := make([]*Work, memberCount)
 		for index := range works {
 			works[index] = NewWork(share)
@@ -58,7 +66,7 @@ func TestMembersShareOneFixedPoolOfResponseMemory(t *testing.T) {
 		for index := range memberCount {
 			policy.MemberQuotas[identity.PublicKey{byte(index)}.String()] = 1
 		}
-		var accounts Accounts
+		accounts := NewAccounts()
 		accounts.SetPolicy(policy)
 		var releases []func()
 		canReserve := func(index int) bool {
@@ -73,8 +81,8 @@ func TestMembersShareOneFixedPoolOfResponseMemory(t *testing.T) {
 		for index := range memberCount {
 			canReserve(index)
 		}
-		if len(releases) != 12 {
-			t.Fatalf("the members hold %d responses of 20 MiB, expected 12", len(releases))
+		if len(releases) != 6 {
+			t.Fatalf("the members hold %d responses of 20 MiB, expected 6", len(releases))
 		}
 		if !canReserve(memberCount) {
 			t.Error("the members block a hospital with a validator")
@@ -84,4 +92,15 @@ func TestMembersShareOneFixedPoolOfResponseMemory(t *testing.T) {
 			t.Error("released memory is not available to a member whose earlier request timed out")
 		}
 	})
+}
+
+func TestKeysOfAMemberGetNothingBeyondItsShare(t *testing.T) {
+	accounts := NewAccounts()
+	accounts.SetPolicy(Policy{
+		GetHospital: func(identity.PublicKey) string { return "member" }, MemberQuotas: map[string]int{"member": 40},
+	})
+	client := accounts.NewClient(identity.PublicKey{})
+	if cost := client.PriceFrame(protocol.GetArtifact, 0, 1e6); cost == 0 || client.allowance.Load() > 0 {
+		t.Errorf("a model costs %v with an allowance of %d ns, expected 1ms and 0", cost, client.allowance.Load())
+	}
 }

@@ -15,12 +15,11 @@ import (
 
 // Prices in processor time.
 const (
-	MessageCost   = 20 * time.Microsecond
-	RequestCost   = 100 * time.Microsecond
-	HandshakeCost = time.Millisecond
+	MessageCost = 20 * time.Microsecond
+	RequestCost = 100 * time.Microsecond
 	// FetchCost is that of a peer's request that reads the store, where one lookup can load a block of megabytes.
 	FetchCost = 2 * time.Millisecond
-	// RoundCost is that of the small messages that an honest validator sends a peer on one lane in a round.
+	// RoundCost is that of the small messages that an honest peer sends on one lane, or an honest client, in a round.
 	RoundCost = 5 * time.Millisecond
 	// ItemCost is that of decoding one CBOR item.
 	ItemCost = 100 * time.Nanosecond
@@ -34,8 +33,6 @@ const (
 	faultyCoreCount = 0.25
 	// minShareCount keeps one hospital of a small consortium from getting far more than it can honestly use.
 	minShareCount = 16
-	// minMemberBurst holds what the start of a round refunds.
-	minMemberBurst = 2 * RoundCost
 )
 
 // ComputeFrameCost returns the price of receiving or producing a frame, without that of its items.
@@ -46,19 +43,17 @@ func ComputeFrameCost(headerBytes, bodyBytes int) time.Duration {
 // Share is the size of a Work.
 type Share struct {
 	coreCount float64
-	// burst bounds the balance, and maxCharge one charge.
-	burst, maxCharge time.Duration
-	// pool, if not nil, takes over the debt of the Work while it has none itself.
+	// burst bounds the balance.
+	burst time.Duration
+	// pool, if not nil, pays the debts of those that wait for it, in turn.
 	pool *Work
 }
 
 // ComputeShare returns the share of one among hospitalCount hospitals. Its burst holds four bodies of maxBodyBytes.
 func ComputeShare(hospitalCount, maxBodyBytes int) Share {
-	const minBodyBytes = 64 << 20
-	burst := ComputeFrameCost(0, 4*max(maxBodyBytes, minBodyBytes))
 	return Share{
 		coreCount: faultyCoreCount / float64(max(minShareCount, identity.GetFaultLimit(hospitalCount))),
-		burst:     burst, maxCharge: burst,
+		burst:     ComputeFrameCost(0, 4*maxBodyBytes),
 	}
 }
 
@@ -73,14 +68,11 @@ func (share Share) WithOwnHospitalRate() Share {
 func (share Share) DivideAmongMembers(memberCount int, pool *Work) Share {
 	pool.SetShare(share.WithOwnHospitalRate())
 	coreCount := min(share.coreCount, faultyCoreCount/float64(memberCount))
-	share.burst = max(minMemberBurst, time.Duration(float64(share.burst)*coreCount/share.coreCount))
+	share.burst = time.Duration(float64(share.burst) * coreCount / share.coreCount)
 	share.coreCount = coreCount
 	share.pool = pool
 	return share
 }
-
-// NewMemberPool returns the argument of DivideAmongMembers.
-func NewMemberPool() *Work { return NewWork(ComputeShare(0, 0)) }
 
 // Work is a token bucket of processor time that can be overdrawn, because most prices are known only afterwards.
 // It is safe for concurrent use.
@@ -94,10 +86,8 @@ type Work struct {
 	updatedAt time.Time
 }
 
-// NewWork returns a full bucket.
-func NewWork(share Share) *Work {
-	return &Work{turn: make(chan struct{}, 1), share: share, balance: share.burst, updatedAt: time.Now()}
-}
+// NewWork returns a bucket that is full at its first use.
+func NewWork(share Share) *Work { return &Work{turn: make(chan struct{}, 1), share: share} }
 
 // SetShare changes the rate and the burst, and keeps any debt.
 func (work *Work) SetShare(share Share) {
@@ -114,39 +104,19 @@ func (work *Work) addToBalance(amount time.Duration) (delay time.Duration) {
 	burst := work.share.burst
 	earned := time.Duration(float64(now.Sub(work.updatedAt)) * work.share.coreCount)
 	work.balance = min(work.balance+earned, burst)
-	work.balance = min(work.balance+max(amount, -burst), burst)
+	work.balance = min(work.balance+amount, burst)
 	work.updatedAt = now
 	return time.Duration(math.Ceil(float64(max(0, -work.balance)) / work.share.coreCount))
 }
 
-// Charge takes cost, at most one burst, from the bucket.
+// Charge takes cost from the bucket.
 func (work *Work) Charge(cost time.Duration) { work.addToBalance(-cost) }
 
 // Refund puts amount into the bucket, up to its burst.
 func (work *Work) Refund(amount time.Duration) { work.addToBalance(amount) }
 
-// GetDelay returns the time after which the bucket may be out of debt, or 0 if it is.
-func (work *Work) GetDelay() time.Duration {
-	delay := work.addToBalance(0)
-	if delay == 0 {
-		return 0
-	}
-	work.mutex.Lock()
-	share := work.share
-	work.mutex.Unlock()
-	if share.pool == nil {
-		return delay
-	}
-	if poolDelay := share.pool.GetDelay(); poolDelay > 0 {
-		// A thousand waiters would otherwise all wake for each charge that the pool can take.
-		const minPollInterval = 100 * time.Millisecond
-		return min(delay, max(poolDelay, minPollInterval))
-	}
-	debt := time.Duration(math.Ceil(float64(delay) * share.coreCount))
-	share.pool.Charge(debt)
-	work.Refund(debt)
-	return 0
-}
+// GetDelay returns the time until the bucket has earned its debt.
+func (work *Work) GetDelay() time.Duration { return work.addToBalance(0) }
 
 // WaitAndCharge charges cost once the bucket is out of debt.
 func (work *Work) WaitAndCharge(ctx context.Context, cost time.Duration) error {
@@ -157,12 +127,26 @@ func (work *Work) WaitAndCharge(ctx context.Context, cost time.Duration) error {
 		return ctx.Err()
 	}
 	for delay := work.GetDelay(); delay > 0; delay = work.GetDelay() {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		work.waitForPayment(ctx, delay)
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
 	work.Charge(cost)
 	return nil
+}
+
+// waitForPayment returns after delay, in which the bucket earns its debt, or once the pool has paid that debt.
+func (work *Work) waitForPayment(ctx context.Context, delay time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, delay)
+	defer cancel()
+	work.mutex.Lock()
+	share := work.share
+	work.mutex.Unlock()
+	debt := time.Duration(math.Ceil(float64(delay) * share.coreCount))
+	if share.pool == nil {
+		<-ctx.Done()
+	} else if share.pool.WaitAndCharge(ctx, debt) == nil {
+		work.Refund(debt)
+	}
 }

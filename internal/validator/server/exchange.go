@@ -113,7 +113,7 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 				result.header = wire.Encode(response)
 			}
 			headerBytes := len(result.header) + response.ScannedBytes
-			exchange.charge(client.connection.Limiter.PriceResponse(headerBytes, len(response.Body)))
+			exchange.charge(client.connection.Limiter.PriceFrame(exchange.operation, headerBytes, len(response.Body)))
 			// A client that reads a byte now and then could otherwise keep the model of each round in memory.
 			client.closeTimer.Reset(timeouts.computeTransferTimeout(len(result.header) + len(response.Body)))
 			writer := client.connection.Writer

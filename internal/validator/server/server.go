@@ -145,13 +145,13 @@ func (client *client) serveRequest(ctx context.Context) error {
 	}
 	upload := client.exchange.waitForResponse()
 	client.closeTimer.Stop()
-	cost := client.connection.Limiter.PriceRequest(len(frame.Header), frame.BodyLength)
-	if client.exchange == nil {
-		cost += ratelimit.HandshakeCost
-	}
 	request, err := client.parseRequest(frame, upload)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errProtocol, err)
+	}
+	cost := ratelimit.RequestCost + ratelimit.ComputeFrameCost(len(frame.Header), 0)
+	if upload != nil {
+		cost += client.connection.Limiter.PriceFrame(request.Operation, 0, frame.BodyLength)
 	}
 	exchange := client.startExchange(ctx, request.Operation)
 	client.exchange = exchange
