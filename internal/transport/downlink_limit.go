@@ -21,8 +21,8 @@ const (
 )
 
 // downlinkLimiter keeps f validators from filling the link of a light gateway. The bytes that the gateway has not
-// caused itself are charged as time of the link. A validator in debt is not read, so its bytes wait behind TCP's receive
-// window. A nil limiter limits nothing.
+// caused itself are charged as time of the link. A validator in debt is not read, so its bytes wait behind TCP's
+// receive window. A nil limiter limits nothing.
 type downlinkLimiter struct {
 	work *ratelimit.Work
 

@@ -136,23 +136,35 @@ func TestMembersThatDoNotReadLoseOnlyTheirOwnMessages(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			validator, startRound := startValidatorWithMembers(t, nil)
 			var honest wire.Transfer
-			model := wire.NewMessage(wire.KindArtifact, 0).WithBody(make([]byte, 2*memberFloodBytes))
-			validator.Send(newMemberKey(0).GetPublicKey(), wire.NewMessage(wire.KindShardProbe, 0).WithTransfer(&honest))
+			probe := wire.NewMessage(wire.KindShardProbe, 0).WithTransfer(&honest)
+			validator.Send(newMemberKey(0).GetPublicKey(), probe)
 			requireBoundedFlood(t, 256<<20, func(index int) {
 				time.Sleep(time.Millisecond)
 				startRound()
 				validator.dialAsMember(t, index, GetLanePath(wire.LaneBulk)+reversePathSuffix)
 				validator.Send(newMemberKey(index).GetPublicKey(), newMessage())
 			})
-			// All downloads of the round's model share one copy.
-			for index := range faultyMemberCount {
-				validator.Send(newMemberKey(index).GetPublicKey(), model)
-			}
 			if !honest.IsPending() {
 				t.Error("the message to the honest member is dropped")
 			}
 		})
 	}
+}
+
+func TestDownloadsOfTheRoundsModelDoNotFillThePool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		validator, _ := startValidatorWithMembers(t, nil)
+		model := wire.NewMessage(wire.KindArtifact, 0).WithBody(make([]byte, memberFloodBytes))
+		var downloads [faultyMemberCount]wire.Transfer
+		for index := range downloads {
+			validator.Send(newMemberKey(index).GetPublicKey(), model.WithTransfer(&downloads[index]))
+		}
+		for index := range downloads {
+			if !downloads[index].IsPending() {
+				t.Fatalf("the download of member %d is dropped", index)
+			}
+		}
+	})
 }
 
 func TestClientsOfMembersShareOnePool(t *testing.T) {
