@@ -13,10 +13,10 @@ const (
 	defaultMemoryLimitBytes = 96e9
 	// An update is held by its workstation and by its gateway.
 	copiesPerUpdate = 2
-	// Updates get a quarter of the limit, and twice that in a stall. The rest is for the validators' shards, models
-	// and garbage.
-	memoryDivisor = 4
-	stallFactor   = 2
+	// Updates get half of the limit, and three quarters in a stall. The rest is for the validators' shards, models and
+	// garbage.
+	memoryDivisor = 2
+	stallFactor   = 1.5
 	// stallInterval is the time without any finished upload after which one more hospital is admitted.
 	stallInterval = 2 * time.Second
 )
@@ -66,7 +66,7 @@ func newAdmission(capacity int, countUploaders func(waveKey) int) *admission {
 	limiter.stallTimer = time.AfterFunc(time.Hour, func() {
 		limiter.mutex.Lock()
 		defer limiter.mutex.Unlock()
-		if len(limiter.queue) > 0 && limiter.activeCount < stallFactor*limiter.capacity {
+		if len(limiter.queue) > 0 && float64(limiter.activeCount) < stallFactor*float64(limiter.capacity) {
 			limiter.admitFirst()
 		}
 		limiter.admitWaves()

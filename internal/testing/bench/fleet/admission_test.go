@@ -52,7 +52,7 @@ func TestHospitalLargerThanTheCapacityIsAdmittedWhole(t *testing.T) {
 
 func TestStalledHospitalsHoldUpOthersForALimitedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, listAdmitted := startWaves(t, 4, 4, 2, 2, 2)
+		_, listAdmitted := startWaves(t, 8, 8, 2, 2, 2)
 		time.Sleep(stallInterval)
 		requireAdmitted(t, listAdmitted(), 0, 1)
 		time.Sleep(10 * stallInterval)
