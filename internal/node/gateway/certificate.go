@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -14,7 +15,8 @@ type certifier struct {
 	bundles *bundleList
 	slots   *slotCounter
 	// The next fields are what the gateway has spent of that quota.
-	certificateCount, remoteCertificateCount, remoteBytes int
+	certificateCounts map[custody.Account]int
+	remoteBytes       int
 }
 
 // listAnswers returns the acknowledgements that are not known to be forged, and the reasons of the refusals.
@@ -55,13 +57,9 @@ func (certifier *certifier) abandonBundle(sealed *bundle, refusal *protocol.Resp
 // It abandons sealed if the ledger quota is spent.
 func (certifier *certifier) submitCertificate(sealed *bundle, acknowledgements []protocol.Acknowledgement) {
 	outgoing := sealed.delivery
-	isRemote := certifier.isRemote(sealed.hospital)
-	isSpent := certifier.certificateCount >= maxCertificateCount
-	if isRemote {
-		isSpent = certifier.remoteCertificateCount >= maxRemoteCertificateCount ||
-			certifier.remoteBytes >= maxRemoteBytes
-	}
-	if isSpent {
+	account := certifier.getAccount(sealed.hospital)
+	if certifier.certificateCounts[account] >= maxCertificateCount ||
+		account.IsRemote && certifier.remoteBytes >= maxRemoteBytes {
 		certifier.abandonBundle(sealed, certifier.refuseAsExhausted())
 		return
 	}
@@ -70,11 +68,9 @@ func (certifier *certifier) submitCertificate(sealed *bundle, acknowledgements [
 		return
 	}
 	certificate := outgoing.encodeCertificate(acknowledgements)
-	if isRemote {
-		certifier.remoteCertificateCount++
+	certifier.certificateCounts[account]++
+	if account.IsRemote {
 		certifier.remoteBytes += len(certificate)
-	} else {
-		certifier.certificateCount++
 	}
 	outgoing.submitted = acknowledgements
 	outgoing.payloads = append(outgoing.payloads, certifier.Ledger.Submit(outgoing.payloadKind, certificate))

@@ -36,9 +36,8 @@ const (
 	// congestion control starved some of them for longer than all the others took (journal/failover.md).
 	maxRemoteUploadCount = 4
 
-	// A validator that spends its ledger quota gets no notice, share or vote ordered in that round. So the certificates
-	// of a phase stop at maxCertificateCount, and those for remote workstations at separate limits.
-	maxCertificateCount       = mempool.QuotaPayloadCount / 4
-	maxRemoteCertificateCount = mempool.QuotaPayloadCount / 8
-	maxRemoteBytes            = mempool.QuotaBodyBytes / 6
+	// A validator that spends its ledger quota gets no notice, share or vote ordered in that round. So its four
+	// accounts share three quarters of the payloads, and remote workstations get few of the bytes.
+	maxCertificateCount = mempool.QuotaPayloadCount * 3 / 16
+	maxRemoteBytes      = mempool.QuotaBodyBytes / 6
 )

@@ -48,7 +48,10 @@ func New(config Config) *Gateway {
 		environment: shared, members: members, bundles: bundles,
 		openSums: map[identity.HospitalIndex]*runningSum{}, hasJoinedSum: map[uint32]bool{},
 	}
-	certifier := &certifier{environment: shared, members: members, bundles: bundles, slots: slots}
+	certifier := &certifier{
+		environment: shared, members: members, bundles: bundles, slots: slots,
+		certificateCounts: map[custody.Account]int{},
+	}
 	deliverer := &deliverer{environment: shared, members: members, bundles: bundles, slots: slots, certifier: certifier}
 	sealer := &sealer{
 		environment: shared, members: members, bundles: bundles, slots: slots, storage: storage,

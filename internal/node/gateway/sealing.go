@@ -99,8 +99,6 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	// Every validator receives every batch, so the interval grows with the number of hospitals.
 	budget := max(1, sealer.getAccount(hospital).GetBudget(sealer.Round))
 	rule.interval = rule.interval * time.Duration(limit) / time.Duration(budget)
-	// A slow link takes whole intervals, so that it stays in step with the others whatever the error of its estimate.
-	rule.interval = max(rule.interval, rule.batchTime.Round(rule.interval))
 	last := sealer.bundles.findLastBatch(hospital)
 	rule.isDispersing = last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0
 	return rule

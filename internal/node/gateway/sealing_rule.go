@@ -63,16 +63,18 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 	}
 	sealTime = rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval) + rule.interval)
 	pauseEnd := waiting.lastRequestAt.Add(rule.computePause(waiting))
-	switch {
-	case waiting.arrivingCount > 0:
+	// After the first bundle a pause is a weak sign of the end. While there is time, it must not cause a batch that
+	// delays the one that is due next.
+	isPauseIgnored := waiting.hasBundle && pauseEnd.Add(rule.sendTime).After(sealTime) &&
+		sealTime.Add(rule.batchTime).Before(rule.graceEnd)
+	if waiting.arrivingCount > 0 {
 		// An upload that just misses this bundle would wait a whole interval, and might cost a batch of its own.
 		sealTime = sealTime.Add(stallTimeout)
-	case !waiting.hasBundle || pauseEnd.Add(rule.sendTime).Before(sealTime):
-		// After the first bundle a pause is a weak sign of the end, so it must not delay the bundle that is due next.
+	} else if !isPauseIgnored {
 		sealTime = getEarlier(sealTime, pauseEnd)
 	}
 	sealTime = getEarlier(sealTime, rule.getLatestSealTime(waiting.oldestReadyAt))
-	// During a dispersal, another batch would only queue on the link.
+	// During a dispersal another batch would only queue, so a slow link sets its own pace, without an estimate.
 	return getLater(sealTime, slotAt), !rule.isDispersing
 }
 

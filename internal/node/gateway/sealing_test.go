@@ -233,22 +233,18 @@ func computeRate(batchTime time.Duration) host.Rate {
 	return host.Rate(3 * shardBytes / batchTime.Seconds())
 }
 
-func TestSealingFollowsTheOwnUplinkAndTheDownlinksOfAQuorum(t *testing.T) {
-	slow := computeRate(12 * time.Second)
+func TestSealingFollowsTheCertificatesAndNotTheEstimatedRate(t *testing.T) {
 	for name, test := range map[string]struct {
-		rates         []host.LinkRates
-		expectedSizes []int
+		estimatedTime, actualTime time.Duration
+		expectedSizes             []int
 	}{
-		"own uplink":    {[]host.LinkRates{{Send: slow}}, []int{8, 6}},
-		"two downlinks": {[]host.LinkRates{{}, {Receive: slow}, {Receive: slow}}, []int{8, 6}},
-		"one downlink":  {[]host.LinkRates{{}, {Receive: 1}}, []int{3, 5, 6}},
+		"low estimate":  {30 * time.Second, nodetest.Latency, []int{5, 5, 4}},
+		"high estimate": {time.Second, 12 * time.Second, []int{5, 9}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startHospital(t)
-			for index, rates := range test.rates {
-				cluster.Validators[index].LinkRates = rates
-			}
-			cluster.RunFor(peers.IdleInterval)
+			cluster.Validators[0].LinkRates.Send = computeRate(test.estimatedTime)
+			delayAcknowledgements(cluster, test.actualTime)
 			runArrivals(cluster, listTimes(14, time.Second/2, time.Second))
 			requireBatchSizes(t, cluster, test.expectedSizes...)
 		})

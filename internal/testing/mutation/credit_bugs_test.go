@@ -15,7 +15,7 @@ var creditBugs = []bug{{
 	detectors: []string{"node/gateway.TestValidatorThatLacksTheParentGetsItForTheChild"},
 }, {
 	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",
-	original:    "certifier.certificateCount >= maxCertificateCount",
+	original:    "certifier.certificateCounts[account] >= maxCertificateCount",
 	replacement: "false",
 	detectors:   []string{"node/gateway.TestLargeBatchLimitCannotSpendTheLedgerQuota"},
 }, {
