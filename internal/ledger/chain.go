@@ -34,7 +34,7 @@ type chain struct {
 	undecided map[wire.Digest]*trackedBlock
 	// certified lists those up to the highest certified block. It is empty while one of them is missing.
 	certified []*trackedBlock
-	// proposed is the leader's block in the current view, or nil.
+	// proposed is the block of the current view, or nil.
 	proposed *trackedBlock
 	// required lists the blocks whose payloads the pool admits.
 	required []*trackedBlock

@@ -87,7 +87,7 @@ func (instance *instance) updatePacemaker() {
 	if lockView := replica.GetCertificates().Highest.Header.View; lockView > pacemaker.lockView {
 		pacemaker.lockView, pacemaker.hasProposal, pacemaker.stepSince = lockView, false, now
 	}
-	if instance.chain.proposed != nil && !pacemaker.hasProposal {
+	if replica.HasLeaderProposed() && !pacemaker.hasProposal {
 		pacemaker.hasProposal = true
 		pacemaker.stepSince = now
 		pacemaker.termFirstView = min(pacemaker.termFirstView, replica.GetView())

@@ -94,5 +94,8 @@ func (instance *instance) handlePong(sender int, pong *Pong) error {
 	meter := &instance.roundTrips
 	meter.roundTrips[sender] = max(instance.host.Now().Sub(meter.origin)-pong.Ping.SentAt+2*pong.SyncTime, 0)
 	meter.unansweredSince[sender] = time.Time{}
+	if sender == instance.replica.GetLeader() {
+		instance.checkLeaderRoundTrip(meter.roundTrips[sender])
+	}
 	return nil
 }

@@ -3,6 +3,8 @@ package ledger
 import "time"
 
 const (
+	// allowanceFactor makes the allowance 7.5 round trips, about twice the 3.5 of a payload that just misses a block.
+	allowanceFactor = 3
 	// overdueDrainFactor lets a leader keep payloads overdue for one part in this many of the time.
 	overdueDrainFactor = 16
 	// slowTermDrainTime is the time after which one slow term is forgotten. Faulty validators that slow down every
@@ -39,12 +41,12 @@ func (detector *slownessDetector) endTerm(hasCommit bool, now time.Time) {
 	*detector = slownessDetector{slowTerms: detector.slowTerms}
 }
 
-// getCommitAllowance returns the age from which a payload is overdue. It is commitTimeoutFactor view timeouts without
-// their configured minimum. It doubles after f+1 slow terms, since one of them had an honest leader.
+// getCommitAllowance returns the age from which a payload is overdue. It doubles after f+1 slow terms, since one of
+// them had an honest leader.
 func (instance *instance) getCommitAllowance(now time.Time) time.Duration {
 	level := instance.pacemaker.slowness.slowTerms.getLevel(now)
 	slowTermCount := int(level.Round(slowTermDrainTime) / slowTermDrainTime)
-	allowance := max(instance.getBaseTimeout(), commitTimeoutFactor*instance.getNetworkTimeout())
+	allowance := allowanceFactor * max(instance.getBaseTimeout()/4, instance.getNetworkTimeout())
 	return allowance << (slowTermCount / instance.committee.GetThreshold())
 }
 
@@ -62,5 +64,15 @@ func (instance *instance) checkLeaderSpeed(now time.Time) {
 	detector.overdueTime.addAmount(overdueDrainFactor*overdueTime, now)
 	if detector.overdueTime.getLevel(now) >= overdueDrainFactor*commitTimeoutFactor*instance.getBaseTimeout() {
 		instance.suspectLeader("slow commits")
+	}
+}
+
+// checkLeaderRoundTrip replaces a leader whose link or disk alone takes most of the allowance, before further commits
+// have waited for it. The pongs of the quorum to the same ping have arrived by now, or count with their age.
+func (instance *instance) checkLeaderRoundTrip(roundTrip time.Duration) {
+	now := instance.host.Now()
+	if roundTrip > instance.getCommitAllowance(now)*2/3 {
+		instance.pacemaker.slowness.overdueTime.addAmount(overdueDrainFactor*roundTrip, now) // The term counts as slow.
+		instance.suspectLeader("slow link or disk")
 	}
 }

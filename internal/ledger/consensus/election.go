@@ -31,12 +31,7 @@ func (replica *Replica) GetLeader() int {
 	return replica.getLeaderOf(replica.terms.Current, replica.current.view)
 }
 
-// getCollector returns the index of the validator that collects the votes of the current view.
-func (replica *Replica) getCollector() int {
-	return replica.getLeaderOf(replica.terms.Current, replica.current.view+1)
-}
-
-// GetAwaitedLeader returns the index of the validator whose proposal or certificate is due next.
+// GetAwaitedLeader returns the index of the validator whose proposal is due next.
 func (replica *Replica) GetAwaitedLeader() int {
 	return replica.getLeaderOf(replica.terms.Current, replica.getAwaitedView())
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 
 	"tavora.example/fedledger/internal/identity"
@@ -23,7 +24,6 @@ func (replica *Replica) Propose(references []safety.Reference) error {
 	}
 	proposal := &Proposal{Block: *block, Justification: justification, Signature: vote.Signature}
 	replica.current.proposals[replica.self], replica.current.proposerVote = proposal, &vote
-	replica.isCertificateUnsent = false
 	replica.sendSigned(replica.self, KindVote, vote)
 	replica.sendSigned(AllPeers, KindProposal, proposal)
 	return nil
@@ -71,9 +71,32 @@ func (replica *Replica) TakeBlocks() []*safety.Block {
 	return blocks
 }
 
-// GetProposedBlock returns the leader's block for the current view, or nil.
+// newImplicitProposal returns the empty block that would finalize the payloads of the previous view's block, or nil.
+// All validators derive it from the same certified header, so they vote for it without waiting for a leader.
+func (replica *Replica) newImplicitProposal() *Proposal {
+	justification := *replica.GetCertificates()
+	parent := justification.Highest.Header
+	if replica.self < 0 || justification.Timeout != nil || parent.View == 0 || parent.FinalizesAllPayloads() {
+		return nil
+	}
+	block := safety.NewBlock(replica.committee, parent, parent.View+1, nil)
+	return &Proposal{Block: *block, Justification: justification}
+}
+
+// HasLeaderProposed reports whether the leader's proposal for the current view has arrived.
+func (replica *Replica) HasLeaderProposed() bool {
+	return replica.current.proposals[replica.GetLeader()] != nil
+}
+
+// getProposal returns the proposal for which this validator may vote, or nil. The leader's overrides the implicit one,
+// so that the validators which have voted for that one time out, and the split view is skipped.
+func (replica *Replica) getProposal() *Proposal {
+	return cmp.Or(replica.current.proposals[replica.GetLeader()], replica.implicitProposal)
+}
+
+// GetProposedBlock returns the implicit block or the leader's block for the current view, or nil.
 func (replica *Replica) GetProposedBlock() *safety.Block {
-	if proposal := replica.current.proposals[replica.GetLeader()]; proposal != nil {
+	if proposal := replica.getProposal(); proposal != nil {
 		return &proposal.Block
 	}
 	return nil
@@ -83,11 +106,11 @@ func (replica *Replica) GetProposedBlock() *safety.Block {
 // it sends its timeout, which tells the leader that the view may need to be skipped.
 func (replica *Replica) ReviewProposal() bool {
 	leader := replica.GetLeader()
-	proposal := replica.current.proposals[leader]
+	proposal := replica.getProposal()
 	if proposal == nil || !replica.IsRecovered() {
 		return false
 	}
-	if replica.current.proposerVote == nil {
+	if replica.current.proposerVote == nil && replica.HasLeaderProposed() {
 		replica.current.proposerVote = &safety.Vote{
 			Header: proposal.Block.Header, Signer: identity.ValidatorIndex(leader), Signature: proposal.Signature,
 		}
@@ -104,13 +127,13 @@ func (replica *Replica) ReviewProposal() bool {
 // CastVote votes for the proposed block, after ReviewProposal returned true. The caller holds its valid payloads and
 // must store them and the block. A proposal that breaks a safety rule times the view out.
 func (replica *Replica) CastVote() error {
-	proposal := replica.current.proposals[replica.GetLeader()]
+	proposal := replica.getProposal()
 	vote, err := replica.rules.SignVote(&proposal.Block, &proposal.Justification)
 	if err != nil {
 		replica.TimeOutView()
 		return err
 	}
-	replica.sendSigned(replica.getCollector(), KindVote, vote)
+	replica.broadcastSigned(KindVote, vote)
 	return nil
 }
 

@@ -68,8 +68,8 @@ type Replica struct {
 	votes           map[uint64][]*recordedVote // by view, then by signer
 	current         viewState
 	viewChangeCount uint64
-	// isCertificateUnsent is true while only this validator holds the highest quorum certificate.
-	isCertificateUnsent bool
+	// implicitProposal is newImplicitProposal of the highest certificates.
+	implicitProposal *Proposal
 }
 
 // viewState is what a replica forgets when it leaves a view.
@@ -94,6 +94,7 @@ func NewReplica(config Config) *Replica {
 		votes: make(map[uint64][]*recordedVote),
 	}
 	replica.resetView()
+	replica.implicitProposal = replica.newImplicitProposal()
 	if replica.self >= 0 {
 		replica.requestedTerms[replica.self] = config.Terms.Requested
 		replica.recordAnswer(replica.self)
@@ -127,12 +128,8 @@ func (replica *Replica) HandleMessage(from int, message wire.Message) error {
 	return fmt.Errorf("%w: unknown kind %d", ErrInvalidMessage, message.Kind)
 }
 
-// TakeOutput returns and clears the pending effects. A new quorum certificate that no proposal carries is broadcast.
+// TakeOutput returns and clears the pending effects.
 func (replica *Replica) TakeOutput() Output {
-	if replica.isCertificateUnsent {
-		replica.isCertificateUnsent = false
-		replica.send(AllPeers, KindCertificates, replica.GetCertificates())
-	}
 	output := replica.output
 	output.State, replica.output = replica.rules.TakeState(), Output{}
 	return output
@@ -158,6 +155,8 @@ func (replica *Replica) AdoptCertificates(certificates *safety.Certificates) err
 	err := replica.rules.AdoptCertificates(certificates)
 	if highest := &replica.GetCertificates().Highest; highest.Header.View > lockView {
 		replica.recordCertificate(highest)
+	} else if replica.rules.GetView() == replica.current.view {
+		return err
 	}
 	if replica.rules.GetView() > replica.current.view {
 		if replica.GetCertificates().Timeout != nil {
@@ -165,6 +164,7 @@ func (replica *Replica) AdoptCertificates(certificates *safety.Certificates) err
 		}
 		replica.resetView()
 	}
+	replica.implicitProposal = replica.newImplicitProposal()
 	return err
 }
 
@@ -190,5 +190,12 @@ func (replica *Replica) send(to int, kind wire.Kind, value any) {
 func (replica *Replica) sendSigned(to int, kind wire.Kind, value any) wire.Message {
 	message := NewMessage(kind, replica.committee.Epoch, value)
 	replica.output.SignedMessages = append(replica.output.SignedMessages, Outgoing{to, message})
+	return message
+}
+
+// broadcastSigned is sendSigned to all validators, this one included.
+func (replica *Replica) broadcastSigned(kind wire.Kind, value any) wire.Message {
+	message := replica.sendSigned(AllPeers, kind, value)
+	replica.output.SignedMessages = append(replica.output.SignedMessages, Outgoing{replica.self, message})
 	return message
 }

@@ -28,7 +28,7 @@ func (replica *Replica) resendView(peer int) {
 		if replica.getVotes(current.view)[peer] == nil {
 			replica.sendSigned(peer, KindProposal, proposal)
 		}
-	case vote != nil && peer == replica.getCollector() && replica.IsRecovered():
+	case vote != nil && replica.IsRecovered():
 		// Before the restart rule is complete, the vote may come from an old disk and may never have been sent.
 		replica.sendSigned(peer, KindVote, vote)
 	}
@@ -37,7 +37,7 @@ func (replica *Replica) resendView(peer int) {
 func (replica *Replica) sendStatus(to int, isQuery bool) {
 	replica.send(to, KindStatus, Status{
 		RequestedTerm: replica.terms.Requested,
-		View:          replica.current.view,
+		View:          replica.rules.GetView(),
 		LockView:      replica.GetCertificates().Highest.Header.View,
 		CommitHeight:  replica.GetCommitHeight(),
 		IsQuery:       isQuery,
@@ -54,6 +54,8 @@ func (replica *Replica) handleStatus(from int, status *Status) error {
 	if status.IsQuery {
 		replica.sendStatus(from, false)
 		replica.resendView(from)
+	} else if status.LockView > certificates.Highest.Header.View {
+		replica.sendStatus(from, false) // The peer answers with its certificates.
 	}
 	return nil
 }

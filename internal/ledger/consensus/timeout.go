@@ -32,9 +32,7 @@ func (replica *Replica) TimeOutView() {
 			timeout.Votes = append(timeout.Votes, *vote)
 		}
 	}
-	message := replica.sendSigned(AllPeers, KindTimeout, timeout)
-	replica.output.SignedMessages = append(replica.output.SignedMessages, Outgoing{replica.self, message})
-	replica.current.ownTimeout = &message
+	replica.current.ownTimeout = new(replica.broadcastSigned(KindTimeout, timeout))
 }
 
 // IsViewContested reports whether any validator has timed out in the current view.

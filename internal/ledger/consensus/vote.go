@@ -10,7 +10,7 @@ import (
 // Votes are recorded for a window of views, one per signer and view, which bounds their memory.
 const (
 	pastViewCount   = 8 // to detect equivocation
-	futureViewCount = 2 // votes can overtake the proposal when leaders rotate
+	futureViewCount = 2 // votes can overtake those of the previous views
 )
 
 // recordedVote is the first vote of one signer in one view. A vote that came from its signer is verified only when
@@ -77,6 +77,11 @@ func (replica *Replica) recordCertificate(certificate *safety.QuorumCertificate)
 	if vote := replica.current.proposerVote; vote != nil && vote.Header.View == header.View && vote.Header != header {
 		replica.sendSigned(AllPeers, KindVote, vote)
 	}
+	// Faulty validators can complete a certificate for this validator alone. The others would then wait for a vote that
+	// it no longer casts, so its status makes them ask for the certificate.
+	if vote := replica.rules.GetState().LastVote; replica.self >= 0 && (vote == nil || vote.Header != header) {
+		replica.sendStatus(AllPeers, false)
+	}
 	for _, attestation := range certificate.Attestations {
 		replica.recordVote(&safety.Vote{
 			Header: header, Signer: attestation.Signer, Signature: attestation.Signature,
@@ -100,7 +105,6 @@ func (replica *Replica) formQuorumCertificate(header safety.Header) {
 		return
 	}
 	if replica.AdoptCertificates(&safety.Certificates{Highest: certificate}) == nil {
-		replica.isCertificateUnsent = replica.IsLeader()
 		return
 	}
 	for _, attestation := range certificate.Attestations {

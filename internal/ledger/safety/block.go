@@ -42,6 +42,11 @@ func (header Header) ComputeDigest(committee *identity.Committee) wire.Digest {
 // CommitsParent reports whether a quorum certificate of header finalizes its parent: the two-chain rule.
 func (header Header) CommitsParent() bool { return header.View == header.ParentView+1 }
 
+// FinalizesAllPayloads reports whether a quorum certificate of header finalizes every payload of its chain.
+func (header Header) FinalizesAllPayloads() bool {
+	return header.CommitsParent() && header.PayloadHeight < header.Height
+}
+
 // Reference names a payload in a block.
 type Reference struct {
 	_         struct{} `cbor:",toarray"`
@@ -100,7 +105,7 @@ func (block *Block) VerifyChild(committee *identity.Committee, parent Header) er
 	case view <= parent.View || NewBlock(committee, parent, view, block.References).Header != block.Header:
 		return fmt.Errorf("%w: view=%d: the header does not follow from the parent of view %d",
 			ErrInvalidBlock, view, parent.View)
-	case count == 0 && parent.CommitsParent() && parent.PayloadHeight < parent.Height:
+	case count == 0 && parent.FinalizesAllPayloads():
 		return fmt.Errorf("%w: view=%d: an empty block, although all payloads are finalized", ErrInvalidBlock, view)
 	}
 	return nil

@@ -10,8 +10,8 @@ var safetyBugs = []bug{{
 }, {
 	name:        "vote before the sync",
 	file:        "ledger/consensus/proposal.go",
-	original:    "replica.sendSigned(replica.getCollector(), KindVote, vote)",
-	replacement: "replica.send(replica.getCollector(), KindVote, vote)",
+	original:    "replica.broadcastSigned(KindVote, vote)",
+	replacement: "replica.send(AllPeers, KindVote, vote); replica.sendSigned(replica.self, KindVote, vote)",
 	detectors:   []string{"ledger.TestPowerLossAtEachStepOfACommit"},
 }, {
 	name: "no lock check", file: "ledger/safety/rules.go",
