@@ -35,6 +35,8 @@ type pacemaker struct {
 	termSince, stepSince, commitSince, contestedSince time.Time
 	retransmittedAt, recoveringAt, votedAt, workedAt  time.Time
 	watermark                                         watermark
+	// blockDueAt is the end of this leader's last wait for a quorum of payloads.
+	blockDueAt time.Time
 }
 
 // watermark tracks the time up to which the pool is current. A validator that lags judges the leader as of that time.
@@ -105,9 +107,13 @@ func (instance *instance) updatePacemaker() {
 	}
 	if !pacemaker.isTickScheduled && instance.needsTick() {
 		pacemaker.isTickScheduled = true
-		interval := instance.ledger.config.Options.ViewTimeout / ticksPerTimeout
+		interval := instance.getTickInterval()
 		instance.host.After(interval, instance.wrapEvent(func() { instance.handleTick(now.Add(interval)) }))
 	}
+}
+
+func (instance *instance) getTickInterval() time.Duration {
+	return instance.ledger.config.Options.ViewTimeout / ticksPerTimeout
 }
 
 func (instance *instance) needsTick() bool {

@@ -38,7 +38,7 @@ func (instance *instance) takeVotingTurn() bool {
 	const maxUnpacedViewCount = 8
 	pacemaker, now := &instance.pacemaker, instance.host.Now()
 	if instance.replica.GetView() > instance.replica.GetCertificates().Highest.Header.View+maxUnpacedViewCount &&
-		now.Sub(pacemaker.votedAt) < instance.ledger.config.Options.ViewTimeout/ticksPerTimeout {
+		now.Sub(pacemaker.votedAt) < instance.getTickInterval() {
 		return false
 	}
 	pacemaker.votedAt = now
@@ -63,6 +63,25 @@ func (instance *instance) hasUncommittedPayloads() bool {
 		instance.chain.getDecidedHeight())
 }
 
+// isBlockDue reports whether the pending payloads outside ordered need a block now. The first notices or votes of a
+// burst wait up to one tick for their quorum, because the others would wait three network delays behind their block.
+func (instance *instance) isBlockDue(ordered map[wire.Digest]bool) bool {
+	oldest := instance.pool.FindOldest(ordered)
+	if oldest == nil {
+		return false
+	}
+	dueAt := oldest.ArrivedAt.Add(instance.getTickInterval())
+	remaining := dueAt.Sub(instance.host.Now())
+	if remaining <= 0 || !instance.pool.IsShortOfQuorum(ordered, instance.committee.GetQuorum()) {
+		return true
+	}
+	if !dueAt.Equal(instance.pacemaker.blockDueAt) {
+		instance.pacemaker.blockDueAt = dueAt
+		instance.host.After(remaining, instance.advance)
+	}
+	return false
+}
+
 // proposeBlock proposes if this validator leads and a block is needed. It skips a view in which it cannot propose.
 func (instance *instance) proposeBlock() {
 	replica, chain := instance.replica, &instance.chain
@@ -70,11 +89,8 @@ func (instance *instance) proposeBlock() {
 		return
 	}
 	needsChild := instance.hasUncommittedPayloads()
-	if !needsChild && instance.pool.FindOldest(nil) == nil {
-		return
-	}
-	references := instance.pool.SelectReferences(instance.collectOrderedDigests())
-	if len(references) == 0 && !needsChild ||
+	ordered := instance.collectOrderedDigests()
+	if !needsChild && !instance.isBlockDue(ordered) ||
 		replica.GetCertificates().Highest.Header.Height < chain.getDecidedHeight() {
 		return
 	}
@@ -82,7 +98,7 @@ func (instance *instance) proposeBlock() {
 		replica.TimeOutView()
 		return
 	}
-	if err := replica.Propose(references); err != nil {
+	if err := replica.Propose(instance.pool.SelectReferences(ordered)); err != nil {
 		instance.logger.Error("own proposal refused", "error", err)
 		return
 	}

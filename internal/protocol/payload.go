@@ -38,6 +38,12 @@ func (kind PayloadKind) IsCertificate() bool {
 	return kind == PayloadCheckIns || kind == PayloadBatch
 }
 
+// NeedsQuorum reports whether all validators submit a payload of kind at about the same time, and the round waits for
+// q of them.
+func (kind PayloadKind) NeedsQuorum() bool {
+	return kind == PayloadRosterNotice || kind == PayloadDropoutNotice || kind == PayloadRecovery || kind == PayloadResult
+}
+
 // MaxPayloadBodyBytes holds a Recovery for the largest enrollment, with two shares of each workstation.
 const MaxPayloadBodyBytes = 4 << 20
 

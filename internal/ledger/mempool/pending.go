@@ -92,6 +92,24 @@ func (pool *Pool) SelectReferences(ordered map[wire.Digest]bool) []safety.Refere
 	return fillBlock(candidates)
 }
 
+// IsShortOfQuorum reports whether the signed pending payloads outside ordered all need a quorum of their kind, and
+// complete none.
+func (pool *Pool) IsShortOfQuorum(ordered map[wire.Digest]bool, quorum int) bool {
+	counts := maps.Clone(pool.finalizedCounts)
+	for entry := range pool.IteratePending() {
+		if entry.IsSigned {
+			counts[entry.Payload.Kind]++
+		}
+	}
+	for entry := range pool.IteratePending() {
+		kind := entry.Payload.Kind
+		if entry.IsSigned && !ordered[entry.Digest] && (!kind.NeedsQuorum() || counts[kind] >= quorum) {
+			return false
+		}
+	}
+	return true
+}
+
 type candidate struct {
 	entry *Entry
 	// rank is how many thousandths of its quota a member has spent with entry. It is zero for any other author.
@@ -127,6 +145,8 @@ func (pool *Pool) MarkFinalized(payload *protocol.Payload, digest wire.Digest, h
 		// Payloads of the ended round share one quota, because a leader can invent those of any light gateway.
 		charged = authorRound{round: payload.Round}
 		quota = ValidatorQuota
+	} else {
+		pool.finalizedCounts[payload.Kind]++
 	}
 	used := pool.authorUsage[charged]
 	isExpected := !used.isExhausted(quota)
@@ -158,6 +178,7 @@ func (pool *Pool) RecordFinalizedClaim(digest wire.Digest, peer, threshold int, 
 func (pool *Pool) SetRound(round uint64) {
 	if round != pool.round {
 		pool.round = round
+		clear(pool.finalizedCounts)
 		maps.DeleteFunc(pool.finalized, func(_ wire.Digest, record finalization) bool { return record.round+1 < round })
 		maps.DeleteFunc(pool.authorUsage, func(key authorRound, _ usage) bool { return key.round < round })
 	}

@@ -117,6 +117,8 @@ type Pool struct {
 	required    map[wire.Digest]uint32 // body sizes of the payloads that blocks need
 	finalized   map[wire.Digest]finalization
 	authorUsage map[authorRound]usage
+	// finalizedCounts covers the current round.
+	finalizedCounts map[protocol.PayloadKind]int
 }
 
 // NewPool returns the empty pool of validator self, which has no quota as a sender.
@@ -124,7 +126,7 @@ func NewPool(self int, round uint64) *Pool {
 	return &Pool{
 		GetQuota: func(*protocol.Payload) Quota { return ValidatorQuota },
 		self:     self, round: round, entries: make(map[wire.Digest]*Entry),
-		senderUsage: make(map[account]usage),
+		senderUsage: make(map[account]usage), finalizedCounts: make(map[protocol.PayloadKind]int),
 		finalized:   make(map[wire.Digest]finalization), authorUsage: make(map[authorRound]usage),
 	}
 }
