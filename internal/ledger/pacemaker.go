@@ -98,7 +98,9 @@ func (instance *instance) updatePacemaker() {
 		pacemaker.commitHeight = height
 		pacemaker.commitSince = now
 		// The timeouts that ended the previous term carry votes, which can complete a commit that came too late.
-		if replica.GetCertificates().GetCommitProof().Header.View >= pacemaker.termFirstView {
+		// The commit of an empty block takes only one step, so it does not show that the timeout suffices for both.
+		proof := replica.GetCertificates().GetCommitProof().Header
+		if proof.View >= pacemaker.termFirstView && proof.FinalizesAllPayloads() {
 			pacemaker.backoff.recordCommit(instance.ledger.config.Options.ViewTimeout)
 		}
 	}

@@ -92,10 +92,11 @@ func (instance *instance) handlePing(sender int, ping *Ping) error {
 // handlePong trusts the times in pong, because a faulty sender can choose its round trip by waiting anyway.
 func (instance *instance) handlePong(sender int, pong *Pong) error {
 	meter := &instance.roundTrips
-	meter.roundTrips[sender] = max(instance.host.Now().Sub(meter.origin)-pong.Ping.SentAt+2*pong.SyncTime, 0)
+	linkTime := instance.host.Now().Sub(meter.origin) - pong.Ping.SentAt
+	meter.roundTrips[sender] = max(linkTime+2*pong.SyncTime, 0)
 	meter.unansweredSince[sender] = time.Time{}
 	if sender == instance.replica.GetLeader() {
-		instance.checkLeaderRoundTrip(meter.roundTrips[sender])
+		instance.checkLeaderRoundTrip(linkTime)
 	}
 	return nil
 }

@@ -3,8 +3,6 @@ package ledger
 import "time"
 
 const (
-	// allowanceFactor makes the allowance 7.5 round trips, about twice the 3.5 of a payload that just misses a block.
-	allowanceFactor = 3
 	// overdueDrainFactor lets a leader keep payloads overdue for one part in this many of the time.
 	overdueDrainFactor = 16
 	// slowTermDrainTime is the time after which one slow term is forgotten. Faulty validators that slow down every
@@ -41,12 +39,12 @@ func (detector *slownessDetector) endTerm(hasCommit bool, now time.Time) {
 	*detector = slownessDetector{slowTerms: detector.slowTerms}
 }
 
-// getCommitAllowance returns the age from which a payload is overdue. It doubles after f+1 slow terms, since one of
-// them had an honest leader.
+// getCommitAllowance returns the age from which a payload is overdue. It is at least five round trips, of which a
+// payload that just misses a block needs 3.5. It doubles after f+1 slow terms, since one of them had an honest leader.
 func (instance *instance) getCommitAllowance(now time.Time) time.Duration {
 	level := instance.pacemaker.slowness.slowTerms.getLevel(now)
 	slowTermCount := int(level.Round(slowTermDrainTime) / slowTermDrainTime)
-	allowance := allowanceFactor * max(instance.getBaseTimeout()/4, instance.getNetworkTimeout())
+	allowance := max(instance.getBaseTimeout()*3/4, 2*instance.getNetworkTimeout())
 	return allowance << (slowTermCount / instance.committee.GetThreshold())
 }
 
@@ -67,12 +65,12 @@ func (instance *instance) checkLeaderSpeed(now time.Time) {
 	}
 }
 
-// checkLeaderRoundTrip replaces a leader whose link or disk alone takes most of the allowance, before further commits
+// checkLeaderRoundTrip replaces a leader whose link alone takes most of the allowance, before further commits
 // have waited for it. The pongs of the quorum to the same ping have arrived by now, or count with their age.
 func (instance *instance) checkLeaderRoundTrip(roundTrip time.Duration) {
 	now := instance.host.Now()
 	if roundTrip > instance.getCommitAllowance(now)*2/3 {
 		instance.pacemaker.slowness.overdueTime.addAmount(overdueDrainFactor*roundTrip, now) // The term counts as slow.
-		instance.suspectLeader("slow link or disk")
+		instance.suspectLeader("slow link")
 	}
 }
