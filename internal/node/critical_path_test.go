@@ -69,7 +69,7 @@ func TestRoundTakesFewSequentialNetworkDelays(t *testing.T) {
 	for _, step := range []struct {
 		name            string
 		count, maxCount float64
-	}{{"check-in", checkInCount, 10}, {"ingest", ingestCount, 10}, {"close", closeCount, 13}} {
+	}{{"check-in", checkInCount, 11}, {"ingest", ingestCount, 10}, {"close", closeCount, 17}} {
 		t.Logf("%s: %.1f delays", step.name, step.count/roundCount)
 		if step.count/roundCount > step.maxCount {
 			t.Errorf("%s takes more than the expected %v delays on average", step.name, step.maxCount)

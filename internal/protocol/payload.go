@@ -31,6 +31,7 @@ const (
 	PayloadFailureNotice                         // Notice
 	PayloadLayerShares                           // Recovery
 	PayloadFindings                              // Findings
+	PayloadEarlyNotice                           // Notice
 )
 
 // IsCertificate reports whether validators' signatures prove the body, so that execution ignores the author.
@@ -38,10 +39,11 @@ func (kind PayloadKind) IsCertificate() bool {
 	return kind == PayloadCheckIns || kind == PayloadBatch
 }
 
-// NeedsQuorum reports whether all validators submit a payload of kind at about the same time, and the round waits for
-// q of them.
+// NeedsQuorum reports whether all validators submit a payload of kind at about the same time, and a few of them
+// have no effect.
 func (kind PayloadKind) NeedsQuorum() bool {
-	return kind == PayloadRosterNotice || kind == PayloadDropoutNotice || kind == PayloadRecovery || kind == PayloadResult
+	return kind == PayloadEarlyNotice || kind == PayloadRosterNotice || kind == PayloadDropoutNotice ||
+		kind == PayloadRecovery || kind == PayloadResult
 }
 
 // MaxPayloadBodyBytes holds a Recovery for the largest enrollment, with two shares of each workstation.
@@ -88,7 +90,8 @@ type FinalizedBlock struct {
 
 // Notice states that its author's deadline has passed and that every certificate it knew then is finalized.
 // An idle notice states instead that a change has waited for the idle timeout with nobody checked in, and a failure
-// notice that the recovery phase is overdue and that there is a reason to end it.
+// notice that the recovery phase is overdue and that there is a reason to end it. An early notice is a roster
+// notice that counts only once every workstation has checked in.
 type Notice struct {
 	UnixMillis int64
 	// NormLevels is, in a dropout notice, the median of the reports of the author's own workstations.

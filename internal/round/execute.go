@@ -40,6 +40,10 @@ func (state *State) executePayload(payload *protocol.Payload) {
 	switch phase := state.Phase; {
 	case payload.Kind == protocol.PayloadCheckIns && phase == protocol.PhaseCheckIn:
 		state.admitCheckIns(decodeValidated[protocol.CheckInCertificate](payload))
+		state.sealCompleteRoster()
+	case payload.Kind == protocol.PayloadEarlyNotice && phase == protocol.PhaseCheckIn && !isInvestigating:
+		state.recordNotice(payload)
+		state.sealCompleteRoster()
 	case payload.Kind == protocol.PayloadLayerShares && isInvestigating:
 		state.Investigation.RecordShares(payload.Author, decodeValidated[protocol.Recovery](payload))
 	case payload.Kind == protocol.PayloadFindings && isInvestigating:
@@ -84,9 +88,20 @@ func decodeValidated[T any](payload *protocol.Payload) *T {
 	return body
 }
 
-// countNotice reports whether payload completes a quorum of notices. Their median, which f false clocks cannot
-// move outside the honest range, then becomes the agreed time.
+// sealCompleteRoster saves the commit of the roster notices, which would protect nobody from a censor.
+func (state *State) sealCompleteRoster() {
+	if state.IsNobodyMissing() && state.agreeOnTime(protocol.PayloadEarlyNotice) {
+		state.sealRoster()
+	}
+}
+
+// countNotice reports whether payload completes a quorum of notices.
 func (state *State) countNotice(payload *protocol.Payload) bool {
+	state.recordNotice(payload)
+	return state.agreeOnTime(payload.Kind)
+}
+
+func (state *State) recordNotice(payload *protocol.Payload) {
 	if state.noticeTimes[payload.Kind] == nil {
 		state.noticeTimes[payload.Kind] = map[identity.ValidatorIndex]int64{}
 	}
@@ -94,6 +109,12 @@ func (state *State) countNotice(payload *protocol.Payload) bool {
 	if _, isCounted := timesByAuthor[payload.Author]; !isCounted {
 		timesByAuthor[payload.Author] = decodeValidated[protocol.Notice](payload).UnixMillis
 	}
+}
+
+// agreeOnTime reports whether a quorum of notices of kind is recorded. Their median, which f false clocks cannot move
+// outside the honest range, then becomes the agreed time.
+func (state *State) agreeOnTime(kind protocol.PayloadKind) bool {
+	timesByAuthor := state.noticeTimes[kind]
 	if len(timesByAuthor) < state.Committee.GetQuorum() {
 		return false
 	}

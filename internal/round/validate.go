@@ -42,7 +42,7 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 			return protocol.VerifyAcknowledgements(committee, payload.Round, certificate.Manifest.ComputeDigest(domain),
 				certificate.Acknowledgements)
 		})
-	case protocol.PayloadRosterNotice, protocol.PayloadDropoutNotice,
+	case protocol.PayloadEarlyNotice, protocol.PayloadRosterNotice, protocol.PayloadDropoutNotice,
 		protocol.PayloadIdleNotice, protocol.PayloadFailureNotice:
 		return validateBody(payload, func(notice *protocol.Notice) error {
 			if notice.UnixMillis < 0 || notice.UnixMillis > auditlog.MaxUnixMillis {

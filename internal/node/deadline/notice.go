@@ -15,7 +15,11 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 		certificateKind, noticeKind = protocol.PayloadBatch, protocol.PayloadDropoutNotice
 	}
 	// The ledger ignores the notices of the check-in phase until the investigation of the previous round has ended.
-	if !timer.IsDue() || timer.submittedKind == noticeKind || timer.state.Investigation.IsOpen() {
+	if timer.submittedKind == noticeKind || timer.state.Investigation.IsOpen() {
+		return
+	}
+	if !timer.IsDue() {
+		timer.submitEarlyNotice()
 		return
 	}
 	if state := timer.state; !state.IsNobodyMissing() {
@@ -79,6 +83,16 @@ func (timer *Timer) pauseGracePeriod(elapsed time.Duration) {
 // getUsedGrace returns for how long the grace period has run.
 func (timer *Timer) getUsedGrace(now time.Time) time.Duration {
 	return now.Sub(timer.dueAt) - timer.gracePause
+}
+
+// submitEarlyNotice lets the last check-in seal the roster. With a round_period that would end no round sooner, and
+// the roster's time, which selects the upload deadline, would be too early.
+func (timer *Timer) submitEarlyNotice() {
+	state := timer.state
+	if timer.phase == protocol.PhaseCheckIn && len(state.CheckIns) > 0 && state.Membership.Settings.RoundPeriod == 0 &&
+		timer.submittedKind != protocol.PayloadEarlyNotice {
+		timer.submitNotice(protocol.PayloadEarlyNotice)
+	}
 }
 
 // SubmitIdleNotice asks to end a round in which nobody has checked in. It leaves the deadline as it is, because a

@@ -118,7 +118,7 @@ type faultyHost struct {
 	// The value is nil if none did.
 	replacements map[uint64]*consensus.Proposal
 	// reviewedView is the last view for which the adversary has decided on its proposal.
-	reviewedView, conflictView uint64
+	reviewedView uint64
 	hasEpochEnded              bool
 	// ownPayloads and batches belong to round.
 	round       uint64

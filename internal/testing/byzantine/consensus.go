@@ -116,29 +116,23 @@ func (faulty *faultyHost) sendTimeout(peer int, timeout *consensus.Timeout) {
 	faulty.sendEnvelope(peer, consensus.KindTimeout, timeout)
 }
 
-// sendVote, for an equivocator, also gives every other validator a version of the first vote of each view.
-func (faulty *faultyHost) sendVote(collector int, message wire.Message) {
+// sendVote, for an equivocator, gives peer one or both of two versions of an own vote.
+func (faulty *faultyHost) sendVote(peer int, message wire.Message) {
 	vote, isSent := faulty.replaceVote(*decodeEnvelope[safety.Vote](message))
 	if !isSent {
 		return
 	}
-	view := vote.Header.View
-	if vote.Signer != faulty.self || view <= faulty.conflictView || !faulty.takeOpportunity(scenario.Equivocate) {
-		faulty.sendEnvelope(collector, consensus.KindVote, vote)
-		return
+	isHonestSent, isConflictSent := true, false
+	if vote.Signer == faulty.self && faulty.takeOpportunity(scenario.Equivocate) {
+		isHonestSent, isConflictSent = selectVersions(peer, vote.Header.View)
 	}
-	faulty.conflictView = view
-	header := vote.Header
-	header.Contents = wire.HashBytes(header.Contents[:])
-	conflict := safety.NewVote(faulty.committee, faulty.key, header)
-	for peer := range faulty.committee.Keys {
-		isHonestSent, isConflictSent := selectVersions(peer, view)
-		if isHonestSent && peer != int(faulty.self) {
-			faulty.sendEnvelope(peer, consensus.KindVote, vote)
-		}
-		if isConflictSent && peer != int(faulty.self) {
-			faulty.sendEnvelope(peer, consensus.KindVote, conflict)
-			faulty.countAction(scenario.Equivocate, "conflicting_votes")
-		}
+	if isHonestSent {
+		faulty.sendEnvelope(peer, consensus.KindVote, vote)
+	}
+	if isConflictSent {
+		header := vote.Header
+		header.Contents = wire.HashBytes(header.Contents[:])
+		faulty.sendEnvelope(peer, consensus.KindVote, safety.NewVote(faulty.committee, faulty.key, header))
+		faulty.countAction(scenario.Equivocate, "conflicting_votes")
 	}
 }

@@ -44,7 +44,7 @@ func (faulty *faultyHost) sendPayloads(peer int, message wire.Message) {
 // rewritePayload returns the versions of an own payload that peer gets.
 func (faulty *faultyHost) rewritePayload(peer int, payload protocol.Payload) []protocol.Payload {
 	switch payload.Kind {
-	case protocol.PayloadRosterNotice, protocol.PayloadDropoutNotice:
+	case protocol.PayloadEarlyNotice, protocol.PayloadRosterNotice, protocol.PayloadDropoutNotice:
 		if faulty.takeOpportunity(scenario.Equivocate) {
 			return faulty.listNoticeVersions(peer, payload)
 		}

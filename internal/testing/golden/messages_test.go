@@ -146,6 +146,7 @@ func addPayloads(t *testing.T, vectors golden.Vectors) {
 	addPayload("Result", protocol.PayloadResult, new(protocol.Result))
 	addPayload("Equivocation", protocol.PayloadEquivocation, new(protocol.Equivocation))
 	addPayload("Governance", protocol.PayloadGovernance, new(governance.Submission))
+	addPayload("EarlyNotice", protocol.PayloadEarlyNotice, new(protocol.Notice))
 	addPayload("IdleNotice", protocol.PayloadIdleNotice, new(protocol.Notice))
 	addPayload("FailureNotice", protocol.PayloadFailureNotice, new(protocol.Notice))
 	requireComplete(t, kinds, func(kind protocol.PayloadKind) bool {

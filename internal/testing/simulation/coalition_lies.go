@@ -34,6 +34,7 @@ var bodyDecoders = map[protocol.PayloadKind]func([]byte) (any, error){
 	protocol.PayloadResult:        wire.DecodeAs[protocol.Result],
 	protocol.PayloadEquivocation:  wire.DecodeAs[protocol.Equivocation],
 	protocol.PayloadGovernance:    wire.DecodeAs[governance.Submission],
+	protocol.PayloadEarlyNotice:   wire.DecodeAs[protocol.Notice],
 	protocol.PayloadIdleNotice:    wire.DecodeAs[protocol.Notice],
 	protocol.PayloadFailureNotice: wire.DecodeAs[protocol.Notice],
 }

@@ -201,7 +201,7 @@ func (burst *burst) drawBody(bodyBytes int) (protocol.PayloadKind, []byte) {
 	const minRecoveryBytes = 32
 	if bodyBytes < minRecoveryBytes {
 		kind := drawElement(burst.random, protocol.PayloadRosterNotice, protocol.PayloadDropoutNotice,
-			protocol.PayloadIdleNotice, protocol.PayloadFailureNotice)
+			protocol.PayloadIdleNotice, protocol.PayloadFailureNotice, protocol.PayloadEarlyNotice)
 		return kind, wire.Encode(protocol.Notice{UnixMillis: int64(burst.payloadCount)})
 	}
 	recovery := protocol.Recovery{Shares: make([]byte, bodyBytes)}
