@@ -74,6 +74,17 @@ func TestViewThatTheLeaderSplitsIsSkipped(t *testing.T) {
 	}
 }
 
+// Exactly a quorum runs. Each has synced its vote for the implicit block, and does not count that vote after a restart.
+func TestImplicitViewEndsAfterItsVotersRestart(t *testing.T) {
+	cluster, order := startExactCluster(t, 4)
+	body := order[1].submitBody("data")
+	cluster.RunFor(cluster.latency * 7 / 2)
+	crashNodes(order)
+	cluster.RunFor(time.Second)
+	startNodes(order[:3])
+	cluster.requireExecuted(body, order[1], 3*DefaultViewTimeout)
+}
+
 func TestLeaderWaitsOneTickForAQuorumOfNotices(t *testing.T) {
 	const quorum = 5
 	for _, authorCount := range []int{quorum - 1, quorum} {

@@ -90,7 +90,11 @@ func (instance *instance) proposeBlock() {
 	}
 	needsChild := instance.hasUncommittedPayloads()
 	ordered := instance.collectOrderedDigests()
-	if !needsChild && !instance.isBlockDue(ordered) ||
+	if !needsChild && !instance.isBlockDue(ordered) {
+		return
+	}
+	references := instance.pool.SelectReferences(ordered)
+	if len(references) == 0 && !needsChild ||
 		replica.GetCertificates().Highest.Header.Height < chain.getDecidedHeight() {
 		return
 	}
@@ -98,7 +102,7 @@ func (instance *instance) proposeBlock() {
 		replica.TimeOutView()
 		return
 	}
-	if err := replica.Propose(instance.pool.SelectReferences(ordered)); err != nil {
+	if err := replica.Propose(references); err != nil {
 		instance.logger.Error("own proposal refused", "error", err)
 		return
 	}

@@ -183,6 +183,30 @@ func TestFalseClocksKeepTheAgreedTimeInTheHonestRange(t *testing.T) {
 	})
 }
 
+func TestEarlyNoticesSealOnlyACompleteRoster(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const unixMillis = 1000
+		state := newFixture(4)
+		var payloads []*protocol.Payload
+		for index := range 4 {
+			payloads = append(payloads, state.newGroup(index, 0, 1, 2))
+		}
+		for author := range state.Committee.GetQuorum() {
+			notice := protocol.Notice{UnixMillis: unixMillis}
+			payloads = append(payloads, newPayload(author, protocol.PayloadEarlyNotice, notice))
+		}
+		for index, payload := range rapid.Permutation(payloads).Draw(t, "order") {
+			if state.Roster != nil {
+				t.Fatalf("the roster is sealed after %d payloads, expected %d", index, len(payloads))
+			}
+			state.execute(payload)
+		}
+		if state.Roster == nil || state.UnixMillis != unixMillis {
+			t.Fatalf("phase=%v and UnixMillis=%d, expected a roster at %d", state.Phase, state.UnixMillis, unixMillis)
+		}
+	})
+}
+
 // FuzzExecutePayload requires that one author's valid payload never panics, ends a phase, or credits anyone twice.
 func FuzzExecutePayload(f *testing.F) {
 	state := newFixture(4)

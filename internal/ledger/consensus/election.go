@@ -84,8 +84,8 @@ func (replica *Replica) recordTermRequest(from int, term uint64) {
 	}
 	if elected := replica.getTermRequestedBy(replica.committee.GetQuorum()); elected > replica.terms.Current {
 		replica.terms.Current = elected
-		if replica.current.proposerVote != nil {
-			replica.TimeOutView() // The previous leader has used this view.
+		if replica.current.proposerVote != nil || replica.implicitProposal != nil {
+			replica.TimeOutView() // The view has a block already, which may never get a quorum.
 		}
 		replica.followTimeouts()
 	}

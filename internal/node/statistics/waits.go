@@ -39,15 +39,20 @@ func newPhaseProgress(state *round.State) *phaseProgress {
 
 func (progress *phaseProgress) updateCounts(state *round.State, now time.Time) {
 	for index, previousCount := range progress.missingCounts {
-		progress.missingCounts[index] = countMissing(state, identity.HospitalIndex(index))
+		progress.missingCounts[index] = progress.countMissing(state, identity.HospitalIndex(index))
 		if progress.missingCounts[index] < previousCount {
 			progress.activeAt[index] = now
 		}
 	}
 }
 
-func countMissing(state *round.State, hospital identity.HospitalIndex) int {
-	switch {
+func (progress *phaseProgress) countMissing(state *round.State, hospital identity.HospitalIndex) int {
+	switch previousCount := progress.missingCounts[hospital]; {
+	case progress.phase == protocol.PhaseCheckIn && state.Roster != nil:
+		// The block that seals the roster may hold the last check-ins.
+		return min(previousCount, state.Directory.GetEligibleCounts()[hospital]-state.CountExpected(hospital))
+	case state.Phase != progress.phase:
+		return previousCount
 	case state.Phase != protocol.PhaseRecovery:
 		return state.CountMissing(hospital)
 	case state.Committee.HasValidator(hospital) && !state.HasResultVote(hospital.GetValidator()):
@@ -88,9 +93,7 @@ func (recorder *Recorder) recordWaits(ledgerStatus ledger.Status, now time.Time)
 	if !ended.since.IsZero() && ledgerStatus.Leader != ended.ledgerStatus.Leader {
 		recorder.addWait(protocol.StepLeader, ended.ledgerStatus.Leader, now.Sub(ended.since))
 	}
-	if state.Phase == recorder.phase.phase {
-		recorder.phase.updateCounts(state, now)
-	}
+	recorder.phase.updateCounts(state, now)
 	if state.Phase != recorder.phase.phase || state.Result != nil {
 		recorder.addPhaseWaits(now)
 		recorder.phase = newPhaseProgress(state)

@@ -35,6 +35,18 @@ var livenessBugs = []bug{{
 	}},
 	detectors: []string{"testing/simulation.TestCoalitionWithPayloadsForOneVictim"},
 }, {
+	name: "a certificate stays with a validator that has not voted", file: "ledger/consensus/vote.go",
+	original: "replica.sendStatus(AllPeers, false)", replacement: "",
+	detectors: []string{"ledger.TestCertificateThatOneValidatorFormsReachesTheOthers"},
+}, {
+	name: "an implicit view outlasts its term", file: "ledger/consensus/election.go",
+	original: " || replica.implicitProposal != nil", replacement: "",
+	detectors: []string{"ledger.TestImplicitViewEndsAfterItsVotersRestart"},
+}, {
+	name: "early notices seal an incomplete roster", file: "round/execute.go",
+	original: "state.IsNobodyMissing() &&", replacement: "",
+	detectors: []string{"round.TestEarlyNoticesSealOnlyACompleteRoster"},
+}, {
 	name: "no bound on CBOR items", file: "wire/limits.go",
 	original: "itemCount == limits.MaxItemCount", replacement: "false",
 	detectors: []string{
