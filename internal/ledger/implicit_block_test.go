@@ -40,7 +40,9 @@ func TestCertificateThatOneValidatorFormsReachesTheOthers(t *testing.T) {
 		if to != late || message.Kind != KindPayloads {
 			return true
 		}
-		cluster.RunAfter(4*cluster.latency, func() { _ = to.ledger.HandleMessage(order[1].key.GetPublicKey(), *message) })
+		cluster.RunAfter(4*cluster.latency, func() {
+			_ = to.ledger.HandleMessage(order[1].key.GetPublicKey(), *message)
+		})
 		return false
 	}
 	cluster.requireCommit(order[1], 8*cluster.latency)

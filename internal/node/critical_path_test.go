@@ -51,15 +51,16 @@ func TestRoundTakesFewSequentialNetworkDelays(t *testing.T) {
 	cluster.RunFor(time.Second)
 	survivors := cluster.Workstations[1:]
 	var checkInCount, ingestCount, closeCount float64
-	for index := range time.Duration(roundCount) {
+	for index := range roundCount {
+		spread := time.Duration(index) * spreadStep
 		for _, workstation := range cluster.Workstations {
 			workstation.Prepare(workstation.Home)
 		}
-		checkInCount += measureStep(t, cluster, cluster.Workstations, index*spreadStep,
-			(*nodetest.Workstation).StartCheckIn, func() bool { return isPhaseCertified(cluster, protocol.PhaseSubmit) })
+		checkInCount += measureStep(t, cluster, cluster.Workstations, spread, (*nodetest.Workstation).StartCheckIn,
+			func() bool { return isPhaseCertified(cluster, protocol.PhaseSubmit) })
 		cluster.Mask(survivors...)
-		ingestCount += measureStep(t, cluster, survivors, index*spreadStep,
-			(*nodetest.Workstation).StartUpload, func() bool { return survivors[len(survivors)-1].Response != nil })
+		ingestCount += measureStep(t, cluster, survivors, spread, (*nodetest.Workstation).StartUpload,
+			func() bool { return survivors[len(survivors)-1].Response != nil })
 		hasDeadlinePassed = false
 		measureStep(t, cluster, nil, 0, nil, func() bool { return hasDeadlinePassed })
 		closeCount += measureStep(t, cluster, nil, 0, nil,

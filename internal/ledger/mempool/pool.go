@@ -127,7 +127,7 @@ func NewPool(self int, round uint64) *Pool {
 		GetQuota: func(*protocol.Payload) Quota { return ValidatorQuota },
 		self:     self, round: round, entries: make(map[wire.Digest]*Entry),
 		senderUsage: make(map[account]usage), finalizedCounts: make(map[protocol.PayloadKind]int),
-		finalized:   make(map[wire.Digest]finalization), authorUsage: make(map[authorRound]usage),
+		finalized: make(map[wire.Digest]finalization), authorUsage: make(map[authorRound]usage),
 	}
 }
 

@@ -118,8 +118,8 @@ type faultyHost struct {
 	// The value is nil if none did.
 	replacements map[uint64]*consensus.Proposal
 	// reviewedView is the last view for which the adversary has decided on its proposal.
-	reviewedView uint64
-	hasEpochEnded              bool
+	reviewedView  uint64
+	hasEpochEnded bool
 	// ownPayloads and batches belong to round.
 	round       uint64
 	ownPayloads map[wire.Digest]payloadSubstitute

@@ -7,13 +7,17 @@ var livenessBugs = []bug{{
 	original: "timer.source = instance.getProposer()",
 	replacement: "timer.source = instance.selectSource(timer, first.Header.Height, false)\n" +
 		"if timer.source == nil { timer.source = instance.getProposer() }",
-	detectors: []string{"testing/simulation.TestCoalitionWithFalseHeights"},
+	sweep: "testing/simulation.TestCoalitionWithFalseHeights",
 }, {
 	name:        "coalition: lagging voters tolerate a censor",
 	file:        "ledger/pacemaker.go",
 	original:    ">= takeoverTimeoutFactor*timeout:",
 	replacement: ">= takeoverTimeoutFactor*timeout && !instance.isFarBehind():",
 	companions: []bug{{
+		file:        "ledger/slow_leader.go",
+		original:    "if oldest == nil {",
+		replacement: "if oldest == nil || instance.isFarBehind() {",
+	}, {
 		file:        "ledger/voting.go",
 		original:    "|| !instance.hasCertifiedChain() ||",
 		replacement: "||",
@@ -22,7 +26,7 @@ var livenessBugs = []bug{{
 		original:    "instance.chain.required[len(instance.chain.decided):]",
 		replacement: "[]*trackedBlock{instance.chain.proposed}",
 	}},
-	detectors: []string{"testing/simulation.TestCoalitionWithACensorAndLaggingVoters"},
+	sweep: "testing/simulation.TestCoalitionWithACensorAndLaggingVoters",
 }, {
 	name:        "coalition: relayed payloads displace a sender's own",
 	file:        "ledger/mempool/pool.go",
@@ -33,7 +37,7 @@ var livenessBugs = []bug{{
 		original:    "if entry.IsOwn { index =",
 		replacement: "if false { index =",
 	}},
-	detectors: []string{"testing/simulation.TestCoalitionWithPayloadsForOneVictim"},
+	sweep: "testing/simulation.TestCoalitionWithPayloadsForOneVictim",
 }, {
 	name: "a certificate stays with a validator that has not voted", file: "ledger/consensus/vote.go",
 	original: "replica.sendStatus(AllPeers, false)", replacement: "",

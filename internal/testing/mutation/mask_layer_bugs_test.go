@@ -69,8 +69,8 @@ var maskLayerBugs = []bug{{
 	detectors:   []string{"node/investigator.TestFaultyValidatorsNeitherConvictNorAcquit"},
 }, {
 	name: "layers: roster does not wait for the verdicts", file: "round/execute.go",
-	original:    "phase == protocol.PhaseCheckIn && !isInvestigating",
-	replacement: "phase == protocol.PhaseCheckIn",
+	original:    "RosterNotice && phase == protocol.PhaseCheckIn && !isInvestigating",
+	replacement: "RosterNotice && phase == protocol.PhaseCheckIn",
 	detectors:   []string{"node/investigator.TestOnlyTheRosterWaitsForTheVerdicts"},
 }, {
 	name: "layers: flipped bit convicts a hospital", file: "secagg/layerproof/prover.go",

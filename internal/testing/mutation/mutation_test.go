@@ -22,6 +22,8 @@ var isEnabled = flag.Bool("mutations", false, "compile and test each mutation")
 
 var whiteSpace = regexp.MustCompile(`\s+`)
 
+var failedSeed = regexp.MustCompile(`--- FAIL: \w+(/seed=\d+) `)
+
 var failureMessage = regexp.MustCompile(`\w+_test\.go:\d+: .*|panic: .*`)
 
 var bugs = slices.Concat(
@@ -34,6 +36,8 @@ type bug struct {
 	name, file, original, replacement string
 	// detectors lists the tests that must each fail, as PACKAGE.TEST.
 	detectors []string
+	// sweep, if not empty, is a test with a subtest for each seed. The first to fail must pass without the bug.
+	sweep string
 	// companions are applied too, where two guards would each prevent the fault.
 	companions []bug
 }
@@ -108,8 +112,8 @@ func runCommandOnce(outputs *sync.Map, key string, command *exec.Cmd) string {
 	return getOutput.(func() string)()
 }
 
-// requireVerdict runs detector and requires its verdict, PASS or FAIL. A build error or a timeout gives neither.
-func (runner *testRunner) requireVerdict(t *testing.T, detector, verdict string) {
+// runDetector returns the output of detector, which may name a subtest.
+func (runner *testRunner) runDetector(detector string, testFlags ...string) string {
 	separator := strings.LastIndex(detector, ".")
 	directory, test := "../../"+detector[:separator], detector[separator+1:]
 	binaryPath := filepath.Join(runner.binaryDirectory, url.PathEscape(directory)+".test")
@@ -117,11 +121,30 @@ func (runner *testRunner) requireVerdict(t *testing.T, detector, verdict string)
 	build := exec.CommandContext(runner.ctx, "go", append(arguments, directory)...)
 	output := runCommandOnce(&runner.buildOutputs, directory, build)
 
+	pattern := "^" + strings.ReplaceAll(test, "/", "$/^") + "$"
 	run := exec.CommandContext(runner.ctx, binaryPath,
-		"-test.v", "-test.failfast", "-test.timeout=10m", "-test.run=^"+test+"$")
+		append(testFlags, "-test.v", "-test.failfast", "-test.timeout=10m", "-test.run="+pattern)...)
 	run.Dir = directory
-	output += runCommandOnce(&runner.runOutputs, detector, run)
-	if !strings.Contains(output, "\n--- "+verdict+": "+test+" (") {
+	return output + runCommandOnce(&runner.runOutputs, detector, run)
+}
+
+// searchSeeds requires a seed of sweep that fails with the runner's bug, and passes on unmutated.
+func (runner *testRunner) searchSeeds(t *testing.T, sweep string, unmutated *testRunner) {
+	const seedFlag = "-seed-count=100"
+	output := runner.runDetector(sweep, seedFlag)
+	match := failedSeed.FindStringSubmatch(output)
+	if match == nil {
+		t.Fatalf("%s: no seed fails, and the output ends with:\n%s", sweep, output[max(0, len(output)-2000):])
+	}
+	t.Logf("%s: %.200s", sweep, failureMessage.FindString(output))
+	unmutated.requireVerdict(t, sweep+match[1], "PASS", seedFlag)
+}
+
+// requireVerdict runs detector and requires its verdict, PASS or FAIL. A build error or a timeout gives neither.
+func (runner *testRunner) requireVerdict(t *testing.T, detector, verdict string, testFlags ...string) {
+	output := runner.runDetector(detector, testFlags...)
+	test := detector[strings.LastIndex(detector, ".")+1:]
+	if !strings.Contains(output, "--- "+verdict+": "+test+" (") {
 		t.Errorf("%s: expected verdict %s, but the output ends with:\n%s",
 			detector, verdict, output[max(0, len(output)-2000):])
 	} else if verdict == "FAIL" {
@@ -144,6 +167,9 @@ func TestBugsAreDetected(t *testing.T) {
 		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()
 			mutated := newTestRunner(t, "-overlay="+mutation.writeOverlay(t))
+			if mutation.sweep != "" {
+				mutated.searchSeeds(t, mutation.sweep, unmutated)
+			}
 			for _, detector := range mutation.detectors {
 				unmutated.requireVerdict(t, detector, "PASS")
 				mutated.requireVerdict(t, detector, "FAIL")

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -14,21 +15,22 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// distribution selects which validators get a payload of a burst.
-type distribution string
+// Distribution selects which validators get a payload of a burst.
+type Distribution string
 
+// Distributions.
 const (
-	toAll    distribution = "the same to all"
-	toEach   distribution = "a different one to each"
-	toVictim distribution = "to one victim"
-	// toQuorum reaches the coalition, and as few random other validators as complete a quorum.
-	toQuorum distribution = "to a random quorum"
+	ToAll    Distribution = "the same to all"
+	ToEach   Distribution = "a different one to each"
+	ToVictim Distribution = "to one victim"
+	// ToQuorum reaches the coalition, and as few random other validators as complete a quorum.
+	ToQuorum Distribution = "to a random quorum"
 )
 
 // burst is a series of valid payloads without any use, with which the members spend their ledger quotas.
 type burst struct {
 	*coalition
-	distribution distribution
+	distribution Distribution
 	round        uint64
 	// Each step sends one payload, and steps are interval apart. If that is 0, each author sends all its own at once.
 	interval time.Duration
@@ -47,10 +49,11 @@ func (coalition *coalition) startBurst(random *rand.Rand) {
 	world := coalition.world
 	started := &burst{
 		coalition:    coalition,
-		distribution: drawElement(random, toAll, toEach, toEach, toVictim, toVictim, toQuorum, toQuorum),
+		distribution: drawElement(random, ToAll, ToEach, ToEach, ToVictim, ToVictim, ToQuorum, ToQuorum),
 		round:        uint64(len(world.history.rounds)) + drawElement[uint64](random, 0, 0, 0, 0, 0, 0, 0, 1),
 	}
-	if started.distribution == toQuorum || random.IntN(8) == 0 {
+	started.distribution = cmp.Or(world.schedule.BurstDistribution, started.distribution)
+	if started.distribution == ToQuorum || random.IntN(8) == 0 {
 		started.interval = drawDuration(random, world.schedule.MaxLatency/4, 2*world.schedule.MaxLatency)
 	}
 	count := 1 + random.IntN(128)
@@ -77,7 +80,7 @@ func (coalition *coalition) startBurst(random *rand.Rand) {
 		started.sendNext()
 	}
 	round := world.history.getCurrentRound()
-	if started.distribution == toVictim && round.roster != nil && round.closedAt == 0 && random.IntN(4) > 0 {
+	if started.distribution == ToVictim && round.roster != nil && round.closedAt == 0 && random.IntN(4) > 0 {
 		coalition.plan.beginAimedBurst = begin
 	} else {
 		world.RunAfter(delay, begin)
@@ -119,7 +122,7 @@ func (burst *burst) enlargePayloads(random *rand.Rand) {
 		for index := range burst.authors {
 			burst.authors[index].bodyBytes = mempool.QuotaBodyBytes / mempool.QuotaPayloadCount
 		}
-	case burst.distribution == toEach:
+	case burst.distribution == ToEach:
 		first.bodyBytes = protocol.MaxPayloadBodyBytes / first.remainingCount
 	default:
 		first.bodyBytes = protocol.MaxPayloadBodyBytes >> drawElement(random, 0, 0, random.IntN(8))
@@ -135,7 +138,7 @@ func (burst *burst) sendNext() {
 	// A block with the payloads of two different quorums would get no certificate.
 	isLastPending := burst.sentAt > 0 && !burst.world.history.getCurrentRound().isOrdered[burst.lastDigest] &&
 		burst.world.Elapsed-burst.sentAt < 4*ledger.DefaultViewTimeout
-	if burst.distribution == toQuorum && (isLastPending || len(burst.world.result.CommitTimes) == 0) {
+	if burst.distribution == ToQuorum && (isLastPending || len(burst.world.result.CommitTimes) == 0) {
 		burst.world.RunAfter(burst.interval, burst.sendNext)
 		return
 	}
@@ -158,11 +161,11 @@ func (burst *burst) sendNext() {
 // drawRecipientGroups returns the sets of validators that get the same payloads.
 func (burst *burst) drawRecipientGroups() [][]*validator {
 	switch burst.distribution {
-	case toEach:
+	case ToEach:
 		return slices.Collect(slices.Chunk(burst.drawOthers(burst.random), 1))
-	case toVictim:
+	case ToVictim:
 		return [][]*validator{burst.plan.victims[:1]}
-	case toQuorum:
+	case ToQuorum:
 		others := burst.drawOthers(burst.random)
 		omittedCount := len(burst.world.validators) - burst.world.history.getCurrentCommittee().GetQuorum()
 		return [][]*validator{slices.Concat(burst.members, others[min(omittedCount, len(others)):])}

@@ -62,6 +62,9 @@ func (coalition *coalition) enterPhase() {
 	roundRandom := rand.New(rand.NewPCG(coalition.world.schedule.Seed, uint64(newMilestone(round, 0))))
 	burstPhase := drawElement(roundRandom, protocol.PhaseCheckIn, protocol.PhaseCheckIn,
 		protocol.PhaseSubmit, protocol.PhaseSubmit, protocol.PhaseRecovery)
+	if coalition.world.schedule.BurstDistribution != "" {
+		burstPhase = protocol.PhaseSubmit
+	}
 	if history.milestone == newMilestone(round, burstPhase) && random.Float64() < 2*coalition.plan.intensity {
 		coalition.startBurst(random)
 	}
@@ -70,6 +73,9 @@ func (coalition *coalition) enterPhase() {
 func (coalition *coalition) startPlan(random *rand.Rand) {
 	others := coalition.drawOthers(random)
 	intensity := drawElement(random, 0.05, 0.05, 0.4, 0.9, 0.9)
+	if coalition.world.schedule.BurstDistribution != "" {
+		intensity = 1
+	}
 	started := &plan{
 		intensity:         intensity,
 		victims:           others[:drawElement(random, 1, 1+random.IntN(len(others)))],
@@ -78,7 +84,7 @@ func (coalition *coalition) startPlan(random *rand.Rand) {
 		bodySeed:          random.Uint64(),
 		isCensoring:       random.Float64() < intensity,
 		servesNoPayloads:  random.Float64() < intensity,
-		withholdsPayloads: random.Float64() < intensity/3,
+		withholdsPayloads: random.Float64() < intensity/3 && intensity < 1, // It would end a member's term.
 	}
 	// A censor that has nothing else to propose is replaced at once, so most wait for a burst.
 	started.isCensorshipDeferred = random.IntN(5) > 0

@@ -31,6 +31,24 @@ func GenerateCoalitionSchedule(seed uint64, validatorCount int) *Schedule {
 	return schedule
 }
 
+// GenerateBurstSchedule draws a schedule without timed faults, in which f validators from firstIndex on use every
+// tactic that sends only valid messages.
+func GenerateBurstSchedule(seed uint64, validatorCount, firstIndex int, distribution Distribution) *Schedule {
+	const stream = 32
+	schedule := drawCoalition(seed, validatorCount, rand.New(rand.NewPCG(seed, stream)))
+	schedule.RoundCount = minCoalitionRoundCount
+	schedule.BurstDistribution = distribution
+	if distribution == ToQuorum {
+		schedule.MaxLatency = 10 * time.Millisecond // Blocks then come faster than a validator fetches their payloads.
+	}
+	for index := range schedule.Hospitals {
+		isColluding := index >= firstIndex && index < firstIndex+identity.GetFaultLimit(validatorCount)
+		schedule.Hospitals[index].IsColluding = isColluding
+		schedule.Hospitals[index].IsFirewalled = !isColluding
+	}
+	return schedule
+}
+
 // uniteFaultyNodes puts each node that counts as faulty into the coalition, with whatever else it does.
 func (schedule *Schedule) uniteFaultyNodes() {
 	for index := range schedule.Hospitals {

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -55,17 +56,23 @@ func TestFaultsOfTheLeaderDelayTheFirstCommit(t *testing.T) {
 	}
 }
 
-// runCoalitionSeeds replays schedules that a random search has found to fail with a bug of package mutation. If a
-// change of the product's timing makes them miss it, search again with that bug applied.
-func runCoalitionSeeds(t *testing.T, validatorCount int, seeds ...uint64) {
+var seedCount = flag.Uint64("seed-count", 2, "schedules for each distribution of the coalition's payloads")
+
+// sweepBursts has a subtest for each seed. Package mutation raises their number until its bug fails one, which takes
+// 2 to 10 seeds on average.
+func sweepBursts(t *testing.T, validatorCount, firstIndex int, distribution simulation.Distribution) {
 	t.Parallel()
-	for _, seed := range seeds {
-		runSchedule(t, simulation.GenerateCoalitionSchedule(seed, validatorCount))
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runSchedule(t, simulation.GenerateBurstSchedule(seed, validatorCount, firstIndex, distribution))
+		})
 	}
 }
 
-func TestCoalitionWithFalseHeights(t *testing.T) { runCoalitionSeeds(t, 10, 215, 273) }
+func TestCoalitionWithFalseHeights(t *testing.T) { sweepBursts(t, 10, 7, simulation.ToEach) }
 
-func TestCoalitionWithACensorAndLaggingVoters(t *testing.T) { runCoalitionSeeds(t, 10, 803) }
+func TestCoalitionWithACensorAndLaggingVoters(t *testing.T) {
+	sweepBursts(t, 16, 0, simulation.ToQuorum)
+}
 
-func TestCoalitionWithPayloadsForOneVictim(t *testing.T) { runCoalitionSeeds(t, 16, 185, 232) }
+func TestCoalitionWithPayloadsForOneVictim(t *testing.T) { sweepBursts(t, 16, 11, simulation.ToVictim) }

@@ -35,6 +35,8 @@ type Schedule struct {
 	UsesClientTimeouts bool
 	// RollsBackModel restores the first trained model once there is a second. It requires that Changes is empty.
 	RollsBackModel bool
+	// BurstDistribution, if not empty, is that of each burst of the coalition, whose plans then have full intensity.
+	BurstDistribution Distribution
 	// ShareKeyLifetime is that of node.Config.
 	ShareKeyLifetime time.Duration
 	Changes          []Change
