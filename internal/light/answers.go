@@ -20,7 +20,7 @@ func (session *Session) answerOpening() *protocol.Response {
 		return session.proveEndedRound(light.reader.readEndedOpening)
 	}
 	// The validators disconnect a revoked gateway, which must not offer its last round for ever.
-	if !light.peers.HasQuorum(view.Committee) {
+	if !light.hasQuorum {
 		return session.addEpochs(*protocol.Refuse(protocol.RefusalUnavailable, "the gateway hears no quorum"))
 	}
 	// The client's prefix is fetched while the process still enters the round, which saves a round trip.

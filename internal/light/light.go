@@ -42,6 +42,8 @@ type Node struct {
 	context *round.Context
 	// claimedRound is the latest round that f+1 validators had reached at the last update.
 	claimedRound uint64
+	// hasQuorum is counted once in an update, and not for each waiting workstation.
+	hasQuorum bool
 	// roles is nil until the validators have confirmed a round to this process.
 	roles *roles
 	// endedView is that of the round that the process followed before the current one, or nil.
@@ -89,6 +91,7 @@ func (light *Node) update() {
 	light.trust.update(light.validators)
 	light.updateRound()
 	light.updateAccess()
+	light.hasQuorum = light.peers.HasQuorum(light.context.Committee)
 	if light.roles != nil {
 		light.roles.update()
 		light.models.fetchModel(light.roles.view.Opening)
@@ -123,12 +126,17 @@ func (light *Node) updateRound() {
 			light.enterRound(fetched)
 		}
 	}
-	var position ledgerPosition
 	if light.roles != nil {
 		light.roles.applyEvents()
-		position = ledgerPosition{light.roles.view.Domain.Round, light.roles.eventCount}
 	}
-	light.follower.updateLag(position)
+	light.follower.updateLag(light.getLedgerPosition())
+}
+
+func (light *Node) getLedgerPosition() ledgerPosition {
+	if light.roles == nil {
+		return ledgerPosition{}
+	}
+	return ledgerPosition{light.roles.view.Domain.Round, light.roles.eventCount}
 }
 
 // enterRound starts the round of the fetched opening once its first event is confirmed.

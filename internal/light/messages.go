@@ -34,8 +34,7 @@ func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) e
 	case wire.KindPeerStatus:
 		light.recordPeerStatus(from, *wire.GetHeader[peers.Status](message))
 	case wire.KindEvents:
-		light.follower.recordReport(from, wire.GetHeader[round.EventReport](message))
-		light.updates.Request(0)
+		light.recordEvents(from, wire.GetHeader[round.EventReport](message))
 	case wire.KindQueryAnswer:
 		light.trust.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
 		light.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)
@@ -67,6 +66,20 @@ func (light *Node) routeToGateway(from identity.PublicKey, message wire.Message)
 	return nil
 }
 
+// recordEvents requests an update only for the report that confirms an event, and not for those of all n validators.
+func (light *Node) recordEvents(from identity.PublicKey, report *round.EventReport) {
+	next := light.getLedgerPosition()
+	if report.Round > next.round {
+		next = ledgerPosition{round: report.Round}
+	}
+	wasConfirmed := light.follower.findEvent(next.round, next.eventCount) != nil
+	light.follower.recordReport(from, report)
+	if !wasConfirmed && light.follower.findEvent(next.round, next.eventCount) != nil {
+		light.updates.Request(0)
+	}
+}
+
+// recordPeerStatus likewise requests no update for a round or a deadline that f+1 others have already stated.
 func (light *Node) recordPeerStatus(from identity.PublicKey, status peers.Status) {
 	previous := light.peers.GetStatus(from)
 	wasConnected := light.peers.IsConnected(from)
@@ -74,8 +87,9 @@ func (light *Node) recordPeerStatus(from identity.PublicKey, status peers.Status
 	if !wasConnected {
 		light.sendStatus(from, light.getPeerStatus())
 	}
-	if !wasConnected || status.Round != previous.Round || status.Echo.IsHeard != previous.Echo.IsHeard ||
-		status.IsDue != previous.IsDue || (status.Remaining > 0) != (previous.Remaining > 0) {
+	isNewRound := status.Round > light.claimedRound && light.follower.getClaimedRound() > light.claimedRound
+	isNewDeadline := light.roles != nil && light.roles.timer != nil && light.roles.timer.isAdvancedBy(status)
+	if !wasConnected || status.Echo.IsHeard != previous.Echo.IsHeard || isNewRound || isNewDeadline {
 		light.updates.Request(0)
 	}
 }

@@ -42,6 +42,15 @@ func (timer *timer) update() {
 	}
 }
 
+// isAdvancedBy reports whether the recorded status makes the next update start the timer or end it.
+func (timer *timer) isAdvancedBy(status peers.Status) bool {
+	if !timer.dueAt.IsZero() || timer.isStarted() && !status.IsDue {
+		return false
+	}
+	deadline, isFound := timer.peers.FindDeadline(timer.context.Committee, timer.context.Domain.Round, timer.phase)
+	return isFound && (!timer.isStarted() || !deadline.After(timer.host.Now()))
+}
+
 func (timer *timer) isStarted() bool { return !timer.start.IsZero() }
 
 func (timer *timer) getTimeout() time.Duration {
