@@ -34,10 +34,10 @@ var (
 	limitMutex sync.Mutex
 )
 
-// getAvailableBytes returns the memory limit of the process's control group, or the machine's memory if that is less.
+// getAvailableBytes returns the least of the machine's memory, the control group's limit and RLIMIT_DATA.
 var getAvailableBytes = sync.OnceValue(func() int64 {
 	availableBytes := uint64(math.MaxInt64)
-	for _, readLimit := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+	for _, readLimit := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem, readDataLimit} {
 		// An error means that the system has no such limit.
 		limitBytes, err := readLimit()
 		if err == nil {
