@@ -47,11 +47,16 @@ func (directory *logDirectory) pollSources(
 	var group sync.WaitGroup
 	for position, index := range rand.Perm(len(validators)) {
 		validator := validators[index]
-		client := apiclient.New(directory.genesis.parsed, transport.Dialer{Key: key}, validator.Address, validator.Key)
+		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, validator.Address, validator.Key)
+		// Each source proves the untrusted epochs by itself, so a forged chain cannot displace the true one.
+		client := apiclient.NewFromVerifier(directory.genesis.parsed, directory.trusted, endpoint)
 		source := &source{name: validator.Hospital, client: client}
 		sources[position] = source
-		// Each source proves the untrusted epochs by itself, so a forged chain cannot displace the true one.
-		group.Go(func() { source.err = source.fetchCheckpoint(ctx, directory.trusted.ListEpochProofs(0)) })
+		group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+			defer cancel()
+			source.checkpoint, source.head, source.err = client.GetCheckpoint(ctx)
+		})
 	}
 	group.Wait()
 	for _, source := range sources {
@@ -112,16 +117,6 @@ func selectValidators(
 		selected = append(selected, *validator)
 	}
 	return selected, nil
-}
-
-func (source *source) fetchCheckpoint(ctx context.Context, knownEpochs []auditlog.Proof) (err error) {
-	if err := source.client.GetTrust().FollowEpochs(knownEpochs); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	source.checkpoint, source.head, err = source.client.GetCheckpoint(ctx)
-	return err
 }
 
 // errRootMismatch reports a download whose entries all arrived, but do not give the root of the source's checkpoint.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/audit"
+	"tavora.example/fedledger/internal/durable/textfile"
 )
 
 const auditorKeyUsage = "directory with the identity.key of an enrolled auditor"
@@ -34,61 +36,31 @@ func newAuditCommand() *cobra.Command {
 		newAuditReceiptCommand(), newAuditCompressCommand(), newAuditWitnessCommand(), newAuditLogKeyCommand())
 }
 
-// auditAction returns the JSON form of a command's result, and a function that prints its text form.
-type auditAction[Input any] func(genesis *audit.Genesis, input Input) (result any, printText func() error, err error)
+// configureAuditCommand adds the flags and the output that all audit commands share.
+type auditAction func(genesis *audit.Genesis, arguments []string) (*report, error)
 
-// configureAuditCommand is configureWitnessedOutput for a command whose only argument is a copy of the log.
-func configureAuditCommand(command *cobra.Command, action auditAction[string]) *cobra.Command {
-	command.Use += " DIRECTORY"
-	command.Args = cobra.ExactArgs(1)
-	return configureWitnessedOutput(command, func(genesis *audit.Genesis, paths []string) (any, func() error, error) {
-		return action(genesis, paths[0])
-	})
-}
-
-// configureWitnessedOutput is configureAuditOutput with the flags that add witnesses to the root of trust.
-func configureWitnessedOutput(command *cobra.Command, action auditAction[[]string]) *cobra.Command {
-	var flags witnessFlags
-	flags.registerFlags(command)
-	return configureAuditOutput(command, func(genesis *audit.Genesis, arguments []string) (any, func() error, error) {
-		genesis, err := flags.requireWitnesses(command, genesis)
-		if err != nil {
-			return nil, nil, err
-		}
-		return action(genesis, arguments)
-	})
-}
-
-// configureAuditOutput adds the flags and the output that all audit commands share.
-func configureAuditOutput(command *cobra.Command, action auditAction[[]string]) *cobra.Command {
+// configureAuditCommand is configureReportCommand with a genesis file. A negative verdict has a JSON form too.
+func configureAuditCommand(command *cobra.Command, action auditAction) *cobra.Command {
 	genesisPath := command.Flags().String("genesis", "genesis.json",
 		"the ledger's genesis file, from a source that you trust")
-	isJSON := command.Flags().Bool("json", false, "print JSON")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		genesis, err := loadAuditFile("--genesis", *genesisPath, audit.ParseGenesis)
+	return configureReportCommand(command, func(arguments []string) (*report, error) {
+		genesis, err := textfile.ParseFile(*genesisPath, audit.ParseGenesis)
 		if err != nil {
-			return err
+			return nil, fmt.Errorf("--genesis: %w", err)
 		}
-		result, printText, err := action(genesis, arguments)
-		switch _, verdictName := classifyError(err); {
-		case verdictName != "" && *isJSON:
-			return errors.Join(err, writeJSON(command.OutOrStdout(),
-				map[string]string{"verdict": verdictName, "reason": err.Error()}))
-		case err != nil:
-			return err
-		case *isJSON:
-			return writeJSON(command.OutOrStdout(), result)
-		default:
-			return printText()
+		result, err := action(genesis, arguments)
+		if _, verdictName := classifyError(err); verdictName != "" {
+			result = &report{map[string]string{"verdict": verdictName, "reason": err.Error()}, func(io.Writer) {}}
 		}
-	}
-	return command
+		return result, err
+	})
 }
 
 func newAuditSyncCommand() *cobra.Command {
 	var options audit.SyncOptions
 	command := &cobra.Command{
-		Use:   "sync",
+		Use:   "sync DIRECTORY",
+		Args:  cobra.ExactArgs(1),
 		Short: "Copy the log from the validators, or bring a copy up to date",
 		Long: `Copy the log from the validators into DIRECTORY. An interrupted copy resumes. The local checkpoint
 only moves forward: a rollback (exit code 5) or a fork (6) is refused, and both checkpoints are saved in
@@ -97,17 +69,17 @@ DIRECTORY/conflicts.`,
 	command.Flags().StringVar(&options.KeyDirectory, "key-directory", ".", auditorKeyUsage)
 	command.Flags().StringArrayVar(&options.Validators, "validator", nil,
 		"ask only this validator: a hospital's name or KEY@HOST:PORT (repeatable)")
-	return configureAuditCommand(command, func(genesis *audit.Genesis, directory string) (any, func() error, error) {
-		result, err := audit.Sync(command.Context(), genesis, directory, options)
-		return result, func() error {
-			printFailures(command, result.Failures)
-			command.PrintErrf("trusting the validators of epoch %d and later; ", result.TrustedEpoch.Number)
-			command.PrintErrf("compare the fingerprint of epoch %d with a hospital's: %s\n",
-				result.LatestEpoch.Number, result.LatestEpoch.Fingerprint)
-			_, err := fmt.Fprintf(command.OutOrStdout(), "%d new entries from %s\ncheckpoint: %s\n",
-				result.NewEntryCount, result.Validator, result.Checkpoint)
-			return err
-		}, err
+	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
+		result, err := audit.Sync(command.Context(), genesis, paths[0], options)
+		if err != nil {
+			return nil, err
+		}
+		printFailures(command, result.Failures)
+		command.PrintErrf("trusting the validators of epoch %d and later; ", result.TrustedEpoch.Number)
+		command.PrintErrf("compare the fingerprint of epoch %d with a hospital's: %s\n",
+			result.LatestEpoch.Number, result.LatestEpoch.Fingerprint)
+		return newReport(result, "%d new entries from %s\ncheckpoint: %s",
+			result.NewEntryCount, result.Validator, result.Checkpoint), nil
 	})
 }
 
@@ -126,37 +98,38 @@ All commands read segments. 'verify' needs them all,
 and the others work without archived ones that they do not read.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return configureAuditOutput(command, func(genesis *audit.Genesis, arguments []string) (any, func() error, error) {
+	return configureAuditCommand(command, func(genesis *audit.Genesis, arguments []string) (*report, error) {
 		paths, err := audit.Compress(command.Context(), genesis, arguments[0])
-		return map[string][]string{"segments": append([]string{}, paths...)}, func() error {
-			_, err := fmt.Fprintln(command.OutOrStdout(), "new segments:", cmp.Or(strings.Join(paths, ", "), "none"))
-			return err
-		}, err
+		if err != nil {
+			return nil, err
+		}
+		return newReport(map[string][]string{"segments": append([]string{}, paths...)},
+			"new segments: %s", cmp.Or(strings.Join(paths, ", "), "none")), nil
 	})
 }
 
 func newAuditVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "verify",
+		Use:   "verify DIRECTORY",
+		Args:  cobra.ExactArgs(1),
 		Short: "Verify a copy of the log offline",
 		Long: `Verify the quorums across all changes of validators, the Merkle root, each workstation's own
 signature, one credit for each workstation and round, each round's counts, and the evidence for each verdict.
 
 Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 a witness has cosigned another log, 1 any other error.`,
 	}
-	return configureAuditCommand(command, func(genesis *audit.Genesis, directory string) (any, func() error, error) {
-		report, err := audit.Verify(command.Context(), genesis, directory)
+	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
+		verified, err := audit.Verify(command.Context(), genesis, paths[0])
+		if err != nil {
+			return nil, err
+		}
 		result := struct {
 			Verdict string `json:"verdict"`
 			*audit.Report
-		}{"valid", report}
-		return result, func() error {
-			_, err := fmt.Fprintf(command.OutOrStdout(),
-				"valid: %s, %d contributions; signed in epoch %d\ncheckpoint: %s\nwitnessed: %s\n",
-				describeRoundCounts(report), report.ContributionCount, report.Epoch, report.Checkpoint,
-				describeWitnessedEntries(report))
-			return err
-		}, err
+		}{"valid", verified}
+		return newReport(result, "valid: %s, %d contributions; signed in epoch %d\ncheckpoint: %s\nwitnessed: %s",
+			describeRoundCounts(verified), verified.ContributionCount, verified.Epoch, verified.Checkpoint,
+			describeWitnessedEntries(verified)), nil
 	})
 }
 

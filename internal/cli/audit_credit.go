@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,8 @@ import (
 
 func newAuditStatementCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "statement",
+		Use:   "statement DIRECTORY",
+		Args:  cobra.ExactArgs(1),
 		Short: "Verify a copy of the log and print each hospital's or workstation's credit as CSV",
 		Long: `Verify a copy of the log and print each hospital's credit as CSV. A round belongs to the --month, or the
 period [--from, --to), that holds the agreed time of its result. A time is a date (2027-01-31) in --time-zone, or
@@ -23,14 +25,14 @@ RFC 3339 (2027-01-31T12:00:00Z).`,
 	var flags periodFlags
 	flags.registerFlags(command)
 	isByWorkstation := command.Flags().Bool("by-workstation", false, "print one row for each workstation")
-	return configureAuditCommand(command, func(genesis *audit.Genesis, directory string) (any, func() error, error) {
+	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
 		period, err := flags.parsePeriod()
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		statement, err := audit.ComputeStatement(command.Context(), genesis, directory, period)
+		statement, err := audit.ComputeStatement(command.Context(), genesis, paths[0], period)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if !period.To.IsZero() && !statement.IsFinal {
 			command.PrintErrln("warning: the statement is not final until this copy has a round that ended after the " +
@@ -41,36 +43,40 @@ RFC 3339 (2027-01-31T12:00:00Z).`,
 			writeCSV = statement.WriteCSV
 			statement.Workstations = nil
 		}
-		return statement, func() error { return writeCSV(command.OutOrStdout()) }, nil
+		// The table's Flush reports a failed write.
+		return &report{statement, func(output io.Writer) { _ = writeCSV(output) }}, nil
 	})
 }
 
 func newAuditProveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "prove --workstation NAME --round NUMBER",
+		Use:   "prove --workstation NAME --round NUMBER DIRECTORY",
+		Args:  cobra.ExactArgs(1),
 		Short: "Show that a workstation was credited in a round, or that it was not",
 		Long: `Verify a copy of the log and show that a workstation was credited in a round, or that it was not. Both
 answers have exit code 0. With --json, the proof of a credit is a receipt that needs only a genesis file.`,
 	}
 	workstation := command.Flags().String("workstation", "", "the workstation's enrolled name")
 	round := command.Flags().Uint64("round", 0, "the round's number")
-	return configureAuditCommand(command, func(genesis *audit.Genesis, directory string) (any, func() error, error) {
+	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
 		if *workstation == "" || *round == 0 {
-			return nil, nil, errors.New("--workstation and --round are required, and rounds start at 1")
+			return nil, errors.New("--workstation and --round are required, and rounds start at 1")
 		}
-		proof, err := audit.ProveCredit(command.Context(), genesis, directory, *workstation, *round)
-		return proof, func() error { return writeCreditProof(command.OutOrStdout(), proof) }, err
+		proof, err := audit.ProveCredit(command.Context(), genesis, paths[0], *workstation, *round)
+		if err != nil {
+			return nil, err
+		}
+		return newCreditReport(proof), nil
 	})
 }
 
-func writeCreditProof(output io.Writer, proof *audit.CreditProof) error {
+func newCreditReport(proof *audit.CreditProof) *report {
 	answer, evidence := "credited", fmt.Sprintf("Entry %d credits it with %d samples:", proof.Index, proof.SampleCount)
 	if !proof.IsCredited {
 		answer, evidence = "not credited", fmt.Sprintf("None of the round's entries, %d to %d, credits it. The last "+
 			"is the result:", proof.FirstIndex, proof.Index)
 	}
-	_, err := fmt.Fprintf(output, "%s: %q of %q in round %d (%s)\n%s\n\n%s\n\n%s",
+	return newReport(proof, "%s: %q of %q in round %d (%s)\n%s\n\n%s\n\n%s",
 		answer, proof.Workstation, proof.Hospital, proof.Round,
-		cmp.Or(proof.Outcome, "in progress"), evidence, proof.Entry, proof.Proof)
-	return err
+		cmp.Or(proof.Outcome, "in progress"), evidence, proof.Entry, strings.TrimSuffix(proof.Proof, "\n"))
 }

@@ -10,6 +10,7 @@ import (
 
 	"tavora.example/fedledger/audit"
 	"tavora.example/fedledger/internal/agent"
+	"tavora.example/fedledger/internal/durable/textfile"
 )
 
 func newAuditReceiptCommand() *cobra.Command {
@@ -23,12 +24,12 @@ that it holds the receipt's entry, which decides a receipt of an ended epoch too
 Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed receipt, 1 any other error.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
-	return configureWitnessedOutput(command, func(genesis *audit.Genesis, paths []string) (any, func() error, error) {
-		receipt, err := loadAuditFile("FILE", paths[0], func(content []byte) (*audit.Receipt, error) {
+	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
+		receipt, err := textfile.ParseFile(paths[0], func(content []byte) (*audit.Receipt, error) {
 			return parseReceipt(paths[0], content)
 		})
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		result := struct {
 			Verdict string `json:"verdict"`
@@ -40,17 +41,18 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed re
 		} else {
 			result.ReceiptReport, err = audit.VerifyReceipt(genesis, receipt)
 		}
-		return result, func() error {
-			comparison := "not compared with a log"
-			if result.IsInLog {
-				comparison = "in the log, where the round is " + cmp.Or(result.Outcome, "in progress")
-			}
-			_, err := fmt.Fprintf(command.OutOrStdout(),
-				"valid: %q of %q is credited with %d samples in round %d\nentry %d, signed in epoch %d; %s\n",
-				result.Workstation, result.Hospital, result.SampleCount, result.Round, result.Index, result.Epoch,
-				comparison)
-			return err
-		}, err
+		if err != nil {
+			return nil, err
+		}
+
+		comparison := "not compared with a log"
+		if result.IsInLog {
+			comparison = "in the log, where the round is " + cmp.Or(result.Outcome, "in progress")
+		}
+		return newReport(result,
+			"valid: %q of %q is credited with %d samples in round %d\nentry %d, signed in epoch %d; %s",
+			result.Workstation, result.Hospital, result.SampleCount, result.Round, result.Index, result.Epoch,
+			comparison), nil
 	})
 }
 

@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,27 +15,25 @@ import (
 const (
 	demoValidatorCount          = 60
 	demoWorkstationsPerHospital = 40
+	// ownModelValidatorCount is small because every workstation runs the user's trainer on this machine.
+	ownModelValidatorCount = 4
 )
 
 func newDemoCommand() *cobra.Command {
 	var options demo.Options
+	var own demo.OwnModel
 	command := &cobra.Command{
-		Use:   "demo",
+		Use:   "demo [--model FILE [-- COMMAND...]]",
 		Short: "Train a diagnosis model on a whole consortium that runs on this machine",
 		Long: `Found a consortium, start one process for each hospital, and train a small diagnosis model on
 generated scans, with 5% dropouts. Each round's model is checked against the mean of the same updates,
-after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
-		Example: "  fedledger demo\n  fedledger demo --validators 4 --workstations 20 --malicious",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.ExecutablePath, err = os.Executable(); err != nil {
-				return err
-			}
-			if !command.Flags().Changed("workstations") {
-				options.WorkstationCount = demoWorkstationsPerHospital * (options.ValidatorCount + options.MemberCount)
-			}
-			return demo.Run(command.Context(), options, command.OutOrStdout(), command.ErrOrStderr())
-		},
+after clipping and up to their noise. Everything stops on exit or Ctrl-C.
+
+With --model, each workstation is an agent process that runs COMMAND, or without one waits for a trainer on its
+socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND which data to use.`,
+		Example: `  fedledger demo
+  fedledger demo --validators 4 --workstations 20 --malicious
+  fedledger demo --model model.safetensors --output trained.safetensors -- python train.py`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.ValidatorCount, "validators", demoValidatorCount,
@@ -49,6 +51,48 @@ after clipping and up to their noise. Everything stops on exit or Ctrl-C.`,
 		"one workstation sends garbage from round 2 on, until an investigation names its hospital")
 	flags.BoolVar(&options.HasTakeover, "takeover", false,
 		"one validator is killed in round 2, and its hospital's standby gateway takes over")
-	addOwnModelMode(command, &options)
+	modelPath := flags.String("model", "",
+		"train this safetensors file with the command after --, by default on 4 validators with one workstation each")
+	flags.StringVar(&own.OutputPath, "output", "", "with --model: write the trained model to this file")
+	flags.DurationVar(&own.Timeout, "training-timeout", 30*time.Minute,
+		"with --model: the time that a round allows for training")
+	loadModel := addManifestFlags(command)
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		hasModelFlag := slices.ContainsFunc([]string{"output", "tensor", "training-timeout"}, flags.Changed)
+		switch {
+		case len(arguments) > 0 && command.ArgsLenAtDash() != 0:
+			return fmt.Errorf("unexpected argument %q: the trainer's command must follow --", arguments[0])
+		case *modelPath == "" && (len(arguments) > 0 || hasModelFlag):
+			return errors.New("a command, --output, --tensor and --training-timeout need --model")
+		case *modelPath != "" && options.HasMaliciousWorkstation:
+			return errors.New("--malicious does not apply to --model, in which every workstation is a real agent")
+		case *modelPath != "" && flags.Changed("seed"):
+			return errors.New("--seed does not apply to --model: each trainer gets a fresh seed in each round")
+		}
+		return nil
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		workstationsPerHospital := demoWorkstationsPerHospital
+		if *modelPath != "" {
+			workstationsPerHospital = 1
+			if !flags.Changed("validators") {
+				options.ValidatorCount = ownModelValidatorCount
+			}
+		}
+		if !flags.Changed("workstations") {
+			options.WorkstationCount = workstationsPerHospital * (options.ValidatorCount + options.MemberCount)
+		}
+		if options.ExecutablePath, err = os.Executable(); err != nil {
+			return err
+		}
+		if *modelPath == "" {
+			return demo.Run(command.Context(), options, command.OutOrStdout(), command.ErrOrStderr())
+		}
+		if own.Manifest, own.Model, err = loadModel(*modelPath, nil); err != nil {
+			return err
+		}
+		own.Command = arguments
+		return demo.RunOwnModel(command.Context(), options, own, command.OutOrStdout())
+	}
 	return command
 }

@@ -33,9 +33,7 @@ func newEncryptionInitCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return &report{map[string]any{"recipient": recipient}, func(output io.Writer) {
-			fmt.Fprintln(output, recipient)
-		}}, nil
+		return newReport(map[string]any{"recipient": recipient}, "%s", recipient), nil
 	})
 }
 
@@ -76,10 +74,10 @@ func lockKeyDirectory(directory string) (keyDirectory string, unlock func(), err
 		unlock, err = durable.LockDirectory(directory, durable.ExclusiveLock)
 		return directory, unlock, err
 	}
-	configuration, err := config.Load(directory)
+	dataDirectory, err := config.LoadDataDirectory(directory)
 	if err != nil {
 		return "", nil, err
 	}
-	unlock, err = store.LockRecords(config.ResolvePath(directory, configuration.DataDirectory))
+	unlock, err = store.LockRecords(dataDirectory)
 	return keyDirectory, unlock, err
 }

@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"fmt"
-	"io"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/cli/founding"
-	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
 )
 
@@ -43,7 +40,6 @@ func newGatewayInitCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		application.Hospital = operator.NormalizeName(application.Hospital)
 		enrollment, err := founding.InitializeStandby(*directory, application)
 		if err != nil {
 			return nil, err
@@ -52,10 +48,9 @@ func newGatewayInitCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return &report{enrollment, func(table io.Writer) {
-			fmt.Fprintf(table, "the standby has key %v\nat the validator, run 'fedledger gateway enroll' with %s\n",
-				enrollment.Standby.Key.FormatWithChecksum(), filepath.Join(*directory, founding.StandbyFileName))
-		}}, nil
+		return newReport(enrollment,
+			"the standby has key %v\nat the validator, run 'fedledger gateway enroll' with %s",
+			enrollment.Standby.Key.FormatWithChecksum(), filepath.Join(*directory, founding.StandbyFileName)), nil
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/wire"
 )
 
 func newGenesisCommand() *cobra.Command {
@@ -123,9 +124,17 @@ func writeGenesis(path string, genesis *membership.Genesis) (*report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &report{map[string]any{"path": path, "fingerprint": fingerprint}, func(table io.Writer) {
-		fmt.Fprintf(table, "wrote %s with fingerprint %v\n", path, fingerprint)
-	}}, nil
+	return newReport(map[string]any{"path": path, "fingerprint": fingerprint},
+		"wrote %s with fingerprint %v", path, fingerprint), nil
+}
+
+func loadFingerprintedDraft(path string) (*membership.Genesis, wire.Digest, error) {
+	genesis, err := founding.LoadDraft(path)
+	if err != nil {
+		return nil, wire.Digest{}, err
+	}
+	fingerprint, err := founding.ComputeFingerprint(genesis)
+	return genesis, fingerprint, err
 }
 
 func newGenesisShowCommand() *cobra.Command {
@@ -133,11 +142,7 @@ func newGenesisShowCommand() *cobra.Command {
 		Use: "show FILE", Short: "Print the terms of a genesis file or its draft", Args: cobra.ExactArgs(1),
 	}
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
-		genesis, err := founding.LoadDraft(arguments[0])
-		if err != nil {
-			return nil, err
-		}
-		fingerprint, err := founding.ComputeFingerprint(genesis)
+		genesis, fingerprint, err := loadFingerprintedDraft(arguments[0])
 		if err != nil {
 			return nil, err
 		}
@@ -150,58 +155,15 @@ func newGenesisShowCommand() *cobra.Command {
 			"hospitals": hospitals, "enrolled_samples": enrolledSamples,
 		}
 		return &report{description, func(table io.Writer) {
-			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of "+
-				"%d\nworkstations\t%d\nmodel\t%v, %d averaged parameters\n",
+			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of %d\n"+
+				"workstations\t%d\nmodel\t%v, %d averaged parameters\n",
 				genesis.Name, fingerprint, isSigned, identity.GetQuorum(members.CountValidators()),
 				members.CountValidators(), len(members.Workstations),
 				genesis.Model, members.Manifest.CountParameters())
 			writeMembers(table, hospitals, enrolledSamples, members.Auditors, &members.Settings)
-			writeConfiguration(table, members.Configuration)
+			writeValues(table, "configuration", members.Configuration)
 		}}, nil
 	})
-}
-
-func sumSampleQuotas(hospitals []membership.Hospital) (total uint64) {
-	for _, hospital := range hospitals {
-		total += hospital.SampleQuota
-	}
-	return total
-}
-
-func formatSampleQuota(quota, total uint64) string {
-	return fmt.Sprintf("%d (%.1f%%)", quota, 100*float64(quota)/float64(total))
-}
-
-func writeMembers(
-	table io.Writer, hospitals []membership.Hospital, enrolledSamples map[string]uint64,
-	auditors []membership.Auditor, settings *membership.Settings,
-) {
-	totalQuota := sumSampleQuotas(hospitals)
-	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples")
-	for _, hospital := range hospitals {
-		var role string
-		if hospital.IsMember {
-			role = "\tmember"
-		}
-		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d%s\n",
-			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key.FormatWithChecksum(), hospital.Address,
-			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name], role)
-	}
-	if len(auditors) > 0 {
-		fmt.Fprintln(table, "\nauditor\tkey\treads")
-	}
-	for _, auditor := range auditors {
-		rights := "log, models and aggregates"
-		if auditor.IsLogOnly {
-			rights = "log"
-		}
-		fmt.Fprintf(table, "%s\t%v\t%s\n", auditor.Name, auditor.Key.FormatWithChecksum(), rights)
-	}
-	fmt.Fprintln(table, "\nsetting\tvalue")
-	values := settings.ListValues()
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		fmt.Fprintf(table, "%s\t%s\n", name, values[name])
-	}
 }
 
 func newGenesisFingerprintCommand() *cobra.Command {
@@ -210,16 +172,29 @@ func newGenesisFingerprintCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
-		genesis, err := founding.LoadDraft(arguments[0])
+		_, fingerprint, err := loadFingerprintedDraft(arguments[0])
 		if err != nil {
 			return nil, err
 		}
-		fingerprint, err := founding.ComputeFingerprint(genesis)
+		return newReport(map[string]any{"fingerprint": fingerprint}, "%v", fingerprint), nil
+	})
+}
+
+func newGenesisExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write the genesis file with the checkpoint of each change of validators so far",
+		Long: `Write the genesis file with the checkpoint of each change of validators that this validator has accepted.
+Give it to new hospitals, workstations and auditors: they then refuse whatever earlier validators sign.
+The fingerprint changes with the validators, and is the same at every hospital. The validator may be running.`,
+		Args: cobra.ExactArgs(1),
+	}
+	directory := addValidatorDirectoryFlag(command)
+	return configureReportCommand(command, func(arguments []string) (*report, error) {
+		genesis, err := founding.ExportGenesis(*directory)
 		if err != nil {
 			return nil, err
 		}
-		return &report{
-			map[string]any{"fingerprint": fingerprint}, func(table io.Writer) { fmt.Fprintln(table, fingerprint) },
-		}, nil
+		return replaceGenesis(arguments[0], genesis)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 )
 
 // addFingerprintFlag returns a function that loads a genesis file or draft and compares it with --fingerprint.
@@ -17,13 +18,9 @@ func addFingerprintFlag(command *cobra.Command) (load func(path string) (*member
 		"the fingerprint that the other hospitals have confirmed to you")
 	requireFlags(command, "fingerprint")
 	return func(path string) (*membership.Genesis, error) {
-		genesis, err := founding.LoadDraft(path)
+		genesis, actual, err := loadFingerprintedDraft(path)
 		if err != nil {
 			return nil, err
-		}
-		actual, err := founding.ComputeFingerprint(genesis)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		if !strings.EqualFold(actual.String(), strings.TrimSpace(*expected)) {
 			return nil, fmt.Errorf("%s has fingerprint %v, expected %s", path, actual, *expected)
@@ -34,7 +31,7 @@ func addFingerprintFlag(command *cobra.Command) (load func(path string) (*member
 
 // loadFirstModel returns the canonical file of the model at path, which must be the one that charter names.
 func loadFirstModel(path string, charter *membership.Charter) ([]byte, error) {
-	_, canonical, err := loadCanonicalModel(path, &charter.Membership.Manifest)
+	_, canonical, err := loadCanonicalModel(path, &charter.Membership.Manifest, model.InferOptions{})
 	if err != nil {
 		return nil, err
 	}

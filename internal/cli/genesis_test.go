@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 	"testing"
 
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/model"
 )
 
@@ -104,5 +107,34 @@ func TestFoundingCommandsNameTheMistake(t *testing.T) {
 			!strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error is %v, expected %q", test.commandLine, err, test.expected)
 		}
+	}
+}
+
+// 'hospital init' keeps a name as it is typed, so 'gateway init' must not compose its accents either.
+func TestStandbyProvesPossessionForTheExactHospitalName(t *testing.T) {
+	const name = "Zu\u0308rich"
+	t.Chdir(t.TempDir())
+	_, file := model.NewFlatModel(2)
+	writeTestFile(t, "model", string(file))
+	for index, name := range []string{name, "b", "c", "d"} {
+		requireCommandOutput(t, "hospital init --directory %d --address %[1]d.example:7400 --name %s", index, name)
+	}
+	requireCommandOutput(t, "genesis assemble --name test --model model 0/%s 1/%[1]s 2/%[1]s 3/%[1]s", "request.json")
+	sign := "genesis sign draft.json --model model --fingerprint " +
+		requireCommandOutput(t, "genesis fingerprint draft.json")
+	for index := range 4 {
+		writeTestFile(t, fmt.Sprint(index, ".json"), requireCommandOutput(t, "%s --directory %d", sign, index))
+	}
+	requireCommandOutput(t, "genesis combine draft.json 0.json 1.json 2.json 3.json")
+	requireCommandOutput(t, "gateway init --hospital %s --address standby.example:7400 --genesis genesis.json", name)
+
+	genesis, genesisErr := founding.LoadGenesis("genesis.json")
+	enrollment, standbyErr := founding.LoadStandby(founding.StandbyFileName)
+	if err := errors.Join(genesisErr, standbyErr); err != nil {
+		t.Fatal(err)
+	}
+	action := governance.Action{EnrollStandby: enrollment}
+	if err := action.EditOwnRecords(&genesis.Membership, name); err != nil {
+		t.Errorf("the ledger refuses the standby: %v", err)
 	}
 }

@@ -77,7 +77,7 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 			overview.Round, overview.Epoch, overview.Quorum, len(membership.ListValidators(overview.Hospitals)),
 			overview.IsPaused, overview.Model)
 		writeMembers(table, overview.Hospitals, overview.EnrolledSamples, overview.Auditors, &overview.Settings)
-		writeConfiguration(table, overview.Configuration)
+		writeValues(table, "configuration", overview.Configuration)
 		if len(overview.Proposals) > 0 {
 			fmt.Fprintln(table, "\nproposal\tproposer\tstate\tchange")
 		}
@@ -123,8 +123,7 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		}
 		if manifest := proposal.Change.Manifest; manifest != nil {
 			fmt.Fprintln(table)
-			// The caller's Flush reports a failure.
-			_ = modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model}.writeTable(table)
+			modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model}.writeTable(table)
 			writeManifestDifferences(table, description.ManifestDifferences)
 		}
 	}}, err

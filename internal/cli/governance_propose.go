@@ -13,24 +13,20 @@ import (
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/model"
 )
 
-// changeParser fills change, whose Kind is set, from a command's arguments. It returns the file of a proposed model,
-// whose rules carry over from current.
-type changeParser func(change *governance.Change, arguments []string, current *model.Manifest) ([]byte, error)
+// proposalDraft is the state of a command that proposes a change.
+type proposalDraft struct {
+	governance.Change
+	client *operator.Client
+	// modelFile is the file of a proposed model.
+	modelFile []byte
+}
+
+// changeParser completes draft, whose Kind is set, from a command's arguments.
+type changeParser func(ctx context.Context, draft *proposalDraft, arguments []string) error
 
 func newProposeCommand() *cobra.Command {
-	var loadModel modelLoader
-	modelCommand := newChangeCommand("model FILE", "Replace the global model and its manifest", governance.SetModel,
-		func(change *governance.Change, arguments []string, current *model.Manifest) ([]byte, error) {
-			manifest, file, err := loadModel(arguments[0], current)
-			if err == nil {
-				*change = governance.NewModelChange(manifest, file)
-			}
-			return file, err
-		})
-	loadModel = addManifestFlags(modelCommand)
 	return newGroupCommand("propose", "Propose a change, which counts as this hospital's approval",
 		newChangeCommand("add-hospital REQUEST", "Add the hospital of a request.json", governance.AddHospital,
 			parseHospitalRequest),
@@ -39,38 +35,59 @@ func newProposeCommand() *cobra.Command {
 		newChangeCommand("promote-member REQUEST", "Replace a member's gateway by the validator of a request.json",
 			governance.PromoteMember, parseHospitalRequest),
 		newChangeCommand("remove-hospital NAME", "Remove a hospital and revoke its workstations",
-			governance.RemoveHospital, parseNamedChange),
+			governance.RemoveHospital, parseChange),
 		newChangeCommand("suspend-hospital NAME", "Keep a hospital's workstations out of rounds; its validator "+
-			"still votes", governance.SuspendHospital, parseNamedChange),
-		newChangeCommand("resume-hospital NAME", "End a suspension", governance.ResumeHospital, parseNamedChange),
+			"still votes", governance.SuspendHospital, parseChange),
+		newChangeCommand("resume-hospital NAME", "End a suspension", governance.ResumeHospital, parseChange),
 		newChangeCommand("replace-key REQUEST", "Give a hospital the validator key and address of a new request.json",
 			governance.ReplaceKey, parseHospitalRequest),
 		newChangeCommand("address NAME HOST:PORT", "Change the address of a hospital's validator",
-			governance.SetAddress, parseNamedChange),
+			governance.SetAddress, parseChange),
 		newChangeCommand("quota NAME COUNT", "Change a hospital's quota of workstations", governance.SetQuota,
-			parseNamedChange),
+			parseChange),
 		newChangeCommand("sample-quota NAME COUNT", "Change the most samples that a hospital may claim in a round",
-			governance.SetSampleQuota, parseNamedChange),
-		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseSettingsChange),
+			governance.SetSampleQuota, parseChange),
+		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseChange),
 		newChangeCommand("configuration KEY=VALUE...", "Change what every trainer receives; KEY= removes a key",
-			governance.SetConfiguration, parseSettingsChange),
-		modelCommand,
-		newRollbackCommand(),
-		newChangeCommand("pin-model DIGEST", "Keep a model whatever its age", governance.PinModel, parsePinChange),
-		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parsePinChange),
-		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseNamedChange),
-		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseNamedChange),
+			governance.SetConfiguration, parseChange),
+		newProposeModelCommand(),
+		newChangeCommand("rollback ROUND|DIGEST|"+bestModelArgument,
+			"Restore a model of 'model list', with its rules and optimizer state", governance.RollBack, parseRollback),
+		newChangeCommand("pin-model DIGEST", "Keep a model whatever its age", governance.PinModel, parseChange),
+		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parseChange),
+		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseChange),
+		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseChange),
 		newAddAuditorCommand(),
-		newChangeCommand("remove-auditor NAME", "Remove an auditor", governance.RemoveAuditor, parseNamedChange),
+		newChangeCommand("remove-auditor NAME", "Remove an auditor", governance.RemoveAuditor, parseChange),
 	)
+}
+
+func newProposeModelCommand() *cobra.Command {
+	var loadModel modelLoader
+	command := newChangeCommand("model FILE", "Replace the global model and its manifest", governance.SetModel,
+		func(ctx context.Context, draft *proposalDraft, arguments []string) error {
+			overview, err := draft.client.GetOverview(ctx)
+			if err != nil {
+				return err
+			}
+			manifest, file, err := loadModel(arguments[0], overview.Manifest)
+			if err != nil {
+				return err
+			}
+			draft.Change = governance.NewModelChange(manifest, file)
+			draft.modelFile = file
+			return nil
+		})
+	loadModel = addManifestFlags(command)
+	return command
 }
 
 func newAddAuditorCommand() *cobra.Command {
 	var canReadModels bool
 	command := newChangeCommand("add-auditor NAME KEY", "Let an auditor read the log", governance.AddAuditor,
-		func(change *governance.Change, arguments []string, current *model.Manifest) ([]byte, error) {
-			change.CanReadModels = canReadModels
-			return parseNamedChange(change, arguments, current)
+		func(ctx context.Context, draft *proposalDraft, arguments []string) error {
+			draft.CanReadModels = canReadModels
+			return parseChange(ctx, draft, arguments)
 		})
 	command.Flags().BoolVar(&canReadModels, "models", false, "also let it download all models and aggregates")
 	return command
@@ -87,18 +104,12 @@ func newChangeCommand(usage, summary string, kind governance.Kind, parse changeP
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, arguments []string,
 	) (*report, error) {
-		motion := &governance.Motion{
-			Change: governance.Change{Kind: kind}, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli(),
-		}
-		overview, err := client.GetOverview(ctx)
-		if err != nil {
+		draft := &proposalDraft{Change: governance.Change{Kind: kind}, client: client}
+		if err := parse(ctx, draft, arguments); err != nil {
 			return nil, err
 		}
-		modelFile, err := parse(&motion.Change, arguments, overview.Manifest)
-		if err != nil {
-			return nil, err
-		}
-		outcome, err := client.Submit(ctx, &governance.Action{Propose: motion}, modelFile)
+		motion := &governance.Motion{Change: draft.Change, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli()}
+		outcome, err := client.Submit(ctx, &governance.Action{Propose: motion}, draft.modelFile)
 		if err != nil {
 			return nil, err
 		}
@@ -107,51 +118,51 @@ func newChangeCommand(usage, summary string, kind governance.Kind, parse changeP
 	})
 }
 
-// parseNamedChange reads a name and then the one value that the change's kind needs, as far as there are arguments.
-func parseNamedChange(change *governance.Change, arguments []string, _ *model.Manifest) (_ []byte, err error) {
-	if len(arguments) > 0 {
-		change.Name = arguments[0]
-	}
-	switch change.Kind {
+// parseChange is the changeParser of each kind whose arguments are the change's own values.
+func parseChange(_ context.Context, draft *proposalDraft, arguments []string) (err error) {
+	switch draft.Kind {
+	case governance.PauseTraining, governance.ResumeTraining:
+		return nil
+	case governance.SetSettings, governance.SetConfiguration:
+		draft.Settings, err = parseAssignments(arguments)
+		return err
+	case governance.PinModel, governance.UnpinModel:
+		if err := draft.Model.UnmarshalText([]byte(arguments[0])); err != nil {
+			return fmt.Errorf("the model's digest: %w", err)
+		}
+		return nil
 	case governance.SetAddress:
-		change.Address = arguments[1]
+		draft.Address = arguments[1]
 	case governance.SetQuota:
-		if change.Quota, err = strconv.Atoi(arguments[1]); err != nil {
-			return nil, fmt.Errorf("the quota is %q, expected a whole number", arguments[1])
+		if draft.Quota, err = strconv.Atoi(arguments[1]); err != nil {
+			return fmt.Errorf("the quota is %q, expected a whole number", arguments[1])
 		}
 	case governance.SetSampleQuota:
-		change.SampleQuota, err = strconv.ParseUint(arguments[1], 10, 64)
-		if err != nil {
-			return nil, fmt.Errorf("the sample quota is %q, expected a positive whole number", arguments[1])
+		if draft.SampleQuota, err = strconv.ParseUint(arguments[1], 10, 64); err != nil {
+			return fmt.Errorf("the sample quota is %q, expected a positive whole number", arguments[1])
 		}
 	case governance.AddAuditor:
-		var err error
-		change.Key, err = identity.ParsePublicKey(arguments[1])
-		if err != nil {
-			return nil, fmt.Errorf("the auditor's key: %w", err)
+		if draft.Key, err = identity.ParsePublicKey(arguments[1]); err != nil {
+			return fmt.Errorf("the auditor's key: %w", err)
 		}
 	}
-	return nil, nil
+	draft.Name = arguments[0]
+	return nil
 }
 
-func parseSettingsChange(change *governance.Change, arguments []string, _ *model.Manifest) (_ []byte, err error) {
-	change.Settings, err = parseAssignments(arguments)
-	return nil, err
-}
-
-func parseHospitalRequest(change *governance.Change, arguments []string, _ *model.Manifest) ([]byte, error) {
+func parseHospitalRequest(_ context.Context, draft *proposalDraft, arguments []string) error {
 	request, err := founding.LoadRequest(arguments[0])
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if count := len(request.Workstations); count > 0 {
-		return nil, fmt.Errorf("%s lists %d workstations, which only a founder's request may; run 'fedledger "+
+		return fmt.Errorf("%s lists %d workstations, which only a founder's request may; run 'fedledger "+
 			"hospital init' again without --workstations, and enroll them afterwards", arguments[0], count)
 	}
-	if change.Kind != governance.ReplaceKey && request.Hospital.IsMember != (change.Kind == governance.AddMember) {
-		return nil, fmt.Errorf("%s has member=%t; only add-member takes a request from 'hospital init --member', "+
+	if draft.Kind != governance.ReplaceKey && request.Hospital.IsMember != (draft.Kind == governance.AddMember) {
+		return fmt.Errorf("%s has member=%t; only add-member takes a request from 'hospital init --member', "+
 			"and it takes no other", arguments[0], request.Hospital.IsMember)
 	}
-	*change = governance.NewValidatorChange(change.Kind, request.Hospital, request.Signature)
-	return nil, nil
+	draft.Change = governance.NewValidatorChange(draft.Kind, request.Hospital, request.Signature)
+	return nil
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/spf13/cobra"
-
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
@@ -16,56 +14,37 @@ import (
 // bestModelArgument selects the best model where a round is expected.
 const bestModelArgument = "best"
 
-func newRollbackCommand() (command *cobra.Command) {
-	parse := func(change *governance.Change, arguments []string, _ *model.Manifest) ([]byte, error) {
-		flags := command.Flags()
-		options := modelSourceFlags{
-			directory:           new(flags.Lookup("directory").Value.String()),
-			ownValidatorAddress: flags.Lookup("validator-address").Value.String(),
-		}
-		timeout, err := flags.GetDuration("timeout")
-		if err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithTimeout(command.Context(), timeout)
-		defer cancel()
-		sources, err := options.listSources()
-		if err != nil {
-			return nil, err
-		}
-		defer sources[0].Close()
-		*change, err = sources[0].buildRollback(ctx, arguments[0])
-		return nil, err
-	}
-	return newChangeCommand("rollback ROUND|DIGEST|"+bestModelArgument,
-		"Restore a model of 'model list', with its rules and optimizer state", governance.RollBack, parse)
-}
-
-func (source *modelSource) buildRollback(ctx context.Context, argument string) (governance.Change, error) {
-	if err := source.fetchOpening(ctx); err != nil {
-		return governance.Change{}, err
-	}
-	round, digest, err := source.resolveRollbackArgument(ctx, argument)
+func parseRollback(ctx context.Context, draft *proposalDraft, arguments []string) error {
+	source, err := newOwnModelSource(draft.client)
 	if err != nil {
-		return governance.Change{}, err
+		return err
+	}
+	defer source.Close()
+	if err := source.fetchOpening(ctx); err != nil {
+		return err
+	}
+	round, digest, err := source.resolveRollbackArgument(ctx, arguments[0])
+	if err != nil {
+		return err
 	}
 	models, err := source.ListModels(ctx)
 	if err != nil {
-		return governance.Change{}, err
+		return err
 	}
 	target, err := selectRollbackTarget(models, round, digest)
 	if err != nil {
-		return governance.Change{}, err
+		return err
 	}
 	encoding, err := source.GetArtifact(ctx, target.Manifest)
 	if err != nil {
-		return governance.Change{}, err
+		return err
 	}
 	manifest, err := wire.Decode[model.Manifest](encoding)
 	if err != nil {
-		return governance.Change{}, err
+		return err
 	}
-	return governance.NewRollbackChange(target.GetReference(), manifest, target.Optimizer), nil
+	draft.Change = governance.NewRollbackChange(target.GetReference(), manifest, target.Optimizer)
+	return nil
 }
 
 func (source *modelSource) resolveRollbackArgument(

@@ -62,14 +62,11 @@ func newHospitalInitCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		for _, path := range keptPaths {
-			command.PrintErrf("%s exists and is unchanged\n", path)
-		}
-		return &report{request, func(table io.Writer) {
-			fmt.Fprintf(table, "hospital %q has key %v\nsend %s to the other hospitals\n",
-				application.Name, request.Hospital.Key.FormatWithChecksum(),
-				filepath.Join(*directory, founding.RequestFileName))
-		}}, nil
+		printKeptPaths(command, keptPaths...)
+		return newReport(request,
+			"hospital %q has key %v\nsend %s to the other hospitals",
+			application.Name, request.Hospital.Key.FormatWithChecksum(),
+			filepath.Join(*directory, founding.RequestFileName)), nil
 	})
 }
 
@@ -98,18 +95,17 @@ func configureOwnActionCommand(
 		}
 		firstRound := outcome.Round
 		if outcome.IsChangeWaiting {
-			if firstRound++; *waits {
+			firstRound++
+			if *waits {
 				err = client.WaitForRoundEnd(ctx, outcome.Round)
 			}
 		}
 		if actions[0].EnrollStandby != nil || actions[0].RevokeStandby {
-			return &report{map[string]any{"from_round": firstRound}, func(table io.Writer) {
-				fmt.Fprintf(table, "the standby gateway is %s from round %d on\n", verb, firstRound)
-			}}, err
+			return newReport(map[string]any{"from_round": firstRound},
+				"the standby gateway is %s from round %d on", verb, firstRound), err
 		}
-		return &report{map[string]any{"workstation_count": count, "from_round": firstRound}, func(table io.Writer) {
-			fmt.Fprintf(table, "%d workstations are %s from round %d on\n", count, verb, firstRound)
-		}}, err
+		return newReport(map[string]any{"workstation_count": count, "from_round": firstRound},
+			"%d workstations are %s from round %d on", count, verb, firstRound), err
 	})
 }
 
@@ -172,16 +168,13 @@ func newAuditorCommand() *cobra.Command {
 		configureReportCommand(command, func([]string) (*report, error) {
 			key, err := keyfile.CreateIdentity(*directory)
 			if errors.Is(err, fs.ErrExist) {
-				command.PrintErrf("%s exists and is unchanged\n", filepath.Join(*directory, keyfile.IdentityFileName))
+				printKeptPaths(command, filepath.Join(*directory, keyfile.IdentityFileName))
 				key, err = keyfile.LoadIdentity(*directory)
 			}
 			if err != nil {
 				return nil, err
 			}
-			return &report{
-				map[string]any{"key": key.GetPublicKey()}, func(table io.Writer) {
-					fmt.Fprintln(table, key.GetPublicKey().FormatWithChecksum())
-				},
-			}, nil
+			publicKey := key.GetPublicKey()
+			return newReport(map[string]any{"key": publicKey}, "%s", publicKey.FormatWithChecksum()), nil
 		}))
 }

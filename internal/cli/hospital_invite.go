@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 
@@ -40,7 +39,7 @@ It never replaces the key of an enrolled workstation.`,
 	) (*report, error) {
 		server := &invitation.Server{Progress: command.ErrOrStderr()}
 		server.Offer.MaxSampleCount = *maxSampleCount
-		hospital, err := configureInvitationServer(ctx, server, client, flags.Lookup("directory").Value.String(), names)
+		hospital, err := configureInvitationServer(ctx, server, client, names)
 		if err != nil {
 			return nil, err
 		}
@@ -63,15 +62,14 @@ It never replaces the key of an enrolled workstation.`,
 		if err := server.ServeInvitation(ctx, listener); err != nil {
 			return nil, err
 		}
-		return &report{map[string]any{"workstation_count": len(server.Names)}, func(output io.Writer) {
-			fmt.Fprintf(output, "%d workstations are enrolled from the next round on\n", len(server.Names))
-		}}, nil
+		return newReport(map[string]any{"workstation_count": len(server.Names)},
+			"%d workstations are enrolled from the next round on", len(server.Names)), nil
 	})
 }
 
 // configureInvitationServer completes server from the ledger, and returns the operator's hospital.
 func configureInvitationServer(
-	ctx context.Context, server *invitation.Server, client *operator.Client, directory string, names []string,
+	ctx context.Context, server *invitation.Server, client *operator.Client, names []string,
 ) (*membership.Hospital, error) {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
@@ -106,7 +104,7 @@ func configureInvitationServer(
 	if err := checkInvitationLimits(server, hospital, overview); err != nil {
 		return nil, err
 	}
-	return hospital, completeOffer(&server.Offer, hospital, directory)
+	return hospital, completeOffer(&server.Offer, hospital, client.Directory)
 }
 
 func fetchActiveKeys(ctx context.Context, client *operator.Client) (map[string]identity.PublicKey, error) {

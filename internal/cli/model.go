@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"text/tabwriter"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,29 +26,21 @@ type modelDescription struct {
 }
 
 func newModelInspectCommand() *cobra.Command {
-	var isJSON bool
-	command := &cobra.Command{
+	return configureReportCommand(&cobra.Command{
 		Use:   "inspect FILE",
 		Short: "List the tensors of a model with their default rules, or name what is wrong with the file",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			manifest, canonicalFile, err := loadCanonicalModel(arguments[0], nil)
-			if err != nil {
-				return err
-			}
-			description := modelDescription{manifest, manifest.CountParameters(), wire.HashBytes(canonicalFile)}
-			if isJSON {
-				return writeJSON(command.OutOrStdout(), description)
-			}
-			return description.writeTable(command.OutOrStdout())
-		},
-	}
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
-	return command
+	}, func(arguments []string) (*report, error) {
+		manifest, canonicalFile, err := loadCanonicalModel(arguments[0], nil, model.InferOptions{})
+		if err != nil {
+			return nil, err
+		}
+		description := modelDescription{manifest, manifest.CountParameters(), wire.HashBytes(canonicalFile)}
+		return &report{description, description.writeTable}, nil
+	})
 }
 
-func (description modelDescription) writeTable(output io.Writer) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+func (description modelDescription) writeTable(table io.Writer) {
 	fmt.Fprintln(table, "tensor\tdtype\tshape\telements\trule")
 	for _, spec := range description.Tensors {
 		rule := string(spec.Rule)
@@ -59,22 +51,46 @@ func (description modelDescription) writeTable(output io.Writer) error {
 	}
 	fmt.Fprintf(table, "\n%d tensors, %d averaged parameters, model digest %s\n",
 		len(description.Tensors), description.ParameterCount, description.Digest)
-	return table.Flush()
 }
 
-// loadCanonicalModel reads the model at path. With a nil manifest it infers the default one.
-func loadCanonicalModel(path string, manifest *model.Manifest) (_ *model.Manifest, canonicalFile []byte, err error) {
+// loadCanonicalModel reads the model at path. With a nil manifest it infers one under options.
+func loadCanonicalModel(
+	path string, manifest *model.Manifest, options model.InferOptions,
+) (*model.Manifest, []byte, error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	if manifest == nil {
-		if manifest, err = model.InferManifest(file, model.InferOptions{}); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", path, err)
-		}
+		manifest, err = model.InferManifest(file, options)
 	}
-	if canonicalFile, err = manifest.Canonicalize(file); err != nil {
+	if err == nil {
+		file, err = manifest.Canonicalize(file)
+	}
+	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return manifest, canonicalFile, nil
+	return manifest, file, nil
+}
+
+// modelLoader returns the manifest and the canonical file of the model at path. Rules carry over from
+// previous, unless that is nil.
+type modelLoader func(path string, previous *model.Manifest) (manifest *model.Manifest, file []byte, err error)
+
+// addManifestFlags returns a function that loads a model, with the overrides that --tensor gives.
+func addManifestFlags(command *cobra.Command) modelLoader {
+	overrides := command.Flags().StringArray("tensor", nil,
+		"`PATTERN=RULE` sets the matching tensors' rule (kept, averaged); repeatable, the last match wins")
+	return func(path string, previous *model.Manifest) (*model.Manifest, []byte, error) {
+		options := model.InferOptions{Previous: previous}
+		for _, text := range *overrides {
+			separator := strings.LastIndex(text, "=")
+			rule := model.Rule(text[separator+1:])
+			if separator <= 0 || rule != model.Kept && rule != model.Averaged {
+				return nil, nil, fmt.Errorf("--tensor is %q, expected PATTERN=kept or PATTERN=averaged", text)
+			}
+			options.Overrides = append(options.Overrides, model.Override{Pattern: text[:separator], Rule: rule})
+		}
+		return loadCanonicalModel(path, nil, options)
+	}
 }

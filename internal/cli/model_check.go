@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +22,6 @@ type updateReport struct {
 }
 
 func newModelCheckCommand() *cobra.Command {
-	var isJSON bool
 	var genesisPath string
 	var weight model.Weight
 	command := &cobra.Command{
@@ -34,23 +31,18 @@ func newModelCheckCommand() *cobra.Command {
 averaged tensor. Unless the genesis file fixes the norm limit, the limits are those that a ledger reaches if all
 updates are like this one. The exit code is 1 if a workstation would refuse the update.`,
 		Args: cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			report, err := reportModelUpdate(genesisPath, arguments[0], arguments[1], weight)
-			if err != nil {
-				return err
-			}
-			if isJSON {
-				return errors.Join(writeJSON(command.OutOrStdout(), report), report.refusal)
-			}
-			return errors.Join(report.writeTable(command.OutOrStdout()), report.refusal)
-		},
 	}
 	flags := command.Flags()
-	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	flags.StringVar(&genesisPath, "genesis", "", "take rules and settings from this genesis file, not the defaults")
 	flags.Uint64Var(&weight.SampleCount, "samples", 1250, "sample count of this workstation")
 	flags.Uint64Var(&weight.TotalSampleCount, "total-samples", 3_000_000, "sample count of all workstations in a round")
-	return command
+	return configureReportCommand(command, func(arguments []string) (*report, error) {
+		checked, err := reportModelUpdate(genesisPath, arguments[0], arguments[1], weight)
+		if err != nil {
+			return nil, err
+		}
+		return &report{checked, checked.writeTable}, checked.refusal
+	})
 }
 
 func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model.Weight) (*updateReport, error) {
@@ -64,7 +56,7 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 		manifest = &genesis.Membership.Manifest
 		settings = genesis.Membership.Settings
 	}
-	manifest, global, err := loadCanonicalModel(globalPath, manifest)
+	manifest, global, err := loadCanonicalModel(globalPath, manifest, model.InferOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -89,8 +81,7 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 	return report, nil
 }
 
-func (report *updateReport) writeTable(output io.Writer) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+func (report *updateReport) writeTable(table io.Writer) {
 	fmt.Fprintln(table, "tensor\telements\tmin difference\tmax difference\tresolution\tnoise\tnon-finite\tnorm\tlimit")
 	for _, tensor := range report.Tensors {
 		fmt.Fprintf(table, "%q\t%d\t%.3g\t%.3g\t%.2g\t%.2g\t%d\t%.3g\t%.3g\n", tensor.Name, tensor.ElementCount,
@@ -106,5 +97,4 @@ func (report *updateReport) writeTable(output io.Writer) error {
 			fmt.Fprintf(table, "%q is unchanged. If it is frozen, the rule kept saves its upload.\n", tensor.Name)
 		}
 	}
-	return table.Flush()
 }

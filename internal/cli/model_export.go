@@ -11,8 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/durable"
-	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -114,9 +112,8 @@ func newModelExportCommand() *cobra.Command {
 		if err := durable.WriteOutputFile(arguments[0], file); err != nil {
 			return nil, outputError{err}
 		}
-		return &report{map[string]any{"model_digest": digest, "size_bytes": len(file)}, func(table io.Writer) {
-			fmt.Fprintf(table, "saved model %v (%d bytes) as %s\n", digest, len(file), arguments[0])
-		}}, nil
+		return newReport(map[string]any{"model_digest": digest, "size_bytes": len(file)},
+			"saved model %v (%d bytes) as %s", digest, len(file), arguments[0]), nil
 	}
 	return configureModelCommand(command, exportModel)
 }
@@ -132,11 +129,4 @@ func (source *modelSource) findRoundModelDigest(ctx context.Context, round uint6
 		return source.opening.Model, nil
 	}
 	return source.GetOpeningModelDigest(ctx, round+1)
-}
-
-func parsePinChange(change *governance.Change, arguments []string, _ *model.Manifest) ([]byte, error) {
-	if err := change.Model.UnmarshalText([]byte(arguments[0])); err != nil {
-		return nil, fmt.Errorf("the model's digest: %w", err)
-	}
-	return nil, nil
 }

@@ -30,15 +30,12 @@ type modelSourceFlags struct {
 	directory                            *string
 	keyDirectory, genesisPath, validator string
 	timeout                              time.Duration
-	// ownValidatorAddress, if not empty, replaces the listen_address in directory.
-	ownValidatorAddress string
 }
 
 // modelSource is one validator with its latest certified opening.
 type modelSource struct {
 	*apiclient.Client
 	name    string
-	genesis *membership.Genesis
 	opening *submission.Opening
 }
 
@@ -120,50 +117,46 @@ func selectCurrentSources(sources []*modelSource) (current []*modelSource, err e
 	return current, nil
 }
 
+func newOwnModelSource(client *operator.Client) (*modelSource, error) {
+	reader, err := client.NewReader()
+	return &modelSource{Client: reader, name: "the hospital's validator"}, err
+}
+
 func (options modelSourceFlags) listSources() (sources []*modelSource, err error) {
-	if options.keyDirectory == "" {
-		if err := options.selectOwnValidator(); err != nil {
+	if options.keyDirectory == "" && options.validator == "" {
+		client, err := operator.NewClient(*options.directory, "")
+		if err != nil {
 			return nil, err
 		}
+		source, err := newOwnModelSource(client)
+		return []*modelSource{source}, err
 	}
-	key, keyErr := keyfile.LoadIdentity(options.keyDirectory)
+	key, keyErr := keyfile.LoadIdentity(cmp.Or(options.keyDirectory, config.GetKeyDirectory(*options.directory)))
 	selected, selectionErr := auditlog.ParseValidator(options.validator)
-	genesis, genesisErr := founding.LoadGenesis(options.genesisPath)
+	genesis, verifier, genesisErr := options.loadTrust()
 	if err := errors.Join(keyErr, selectionErr, genesisErr); err != nil {
 		return nil, err
 	}
-	verifier, err := auditlog.NewGenesisVerifier(genesis)
-	if err != nil {
-		return nil, err
-	}
-	trust := submission.NewTrustFromVerifier(verifier, genesis.Membership.Hospitals)
-	validators := trust.GetValidators()
+	validators := submission.NewTrustFromVerifier(verifier, genesis.Membership.Hospitals).GetValidators()
 	if selected != nil {
 		validators = []auditlog.EpochValidator{*selected}
 	}
 	for _, validator := range validators {
-		client := apiclient.New(genesis, transport.Dialer{Key: key}, validator.Address, validator.Key)
-		if err := client.GetTrust().FollowEpochs(trust.ListEpochProofs()); err != nil {
-			return nil, err
-		}
-		sources = append(sources, &modelSource{Client: client, name: validator.Hospital, genesis: genesis})
+		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, validator.Address, validator.Key)
+		client := apiclient.NewFromVerifier(genesis, verifier, endpoint)
+		sources = append(sources, &modelSource{Client: client, name: validator.Hospital})
 	}
 	return sources, nil
 }
 
-// selectOwnValidator takes the key, the genesis file and the address from the validator directory.
-func (options *modelSourceFlags) selectOwnValidator() error {
-	directory := *options.directory
-	configuration, err := config.Load(directory)
-	if err != nil {
-		return err
+func (options modelSourceFlags) loadTrust() (*membership.Genesis, *auditlog.Verifier, error) {
+	if options.keyDirectory == "" {
+		return founding.LoadTrust(*options.directory)
 	}
-	client, err := operator.NewClient(directory, options.ownValidatorAddress)
+	genesis, err := founding.LoadGenesis(options.genesisPath)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	options.keyDirectory = config.GetKeyDirectory(directory)
-	options.genesisPath = config.ResolvePath(directory, configuration.GenesisPath)
-	options.validator = cmp.Or(options.validator, client.FormatValidator())
-	return nil
+	verifier, err := auditlog.NewGenesisVerifier(genesis)
+	return genesis, verifier, err
 }

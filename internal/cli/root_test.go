@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"io"
 	"strings"
 	"testing"
 )
@@ -30,6 +32,19 @@ func TestCommandsReportVersionAndMistakes(t *testing.T) {
 		}
 		if !strings.Contains(output.String(), test.expectedOutput) {
 			t.Errorf("%s: output %q, expected %q", test.arguments, output.String(), test.expectedOutput)
+		}
+	}
+}
+
+func TestReportFailsIfItsOutputFails(t *testing.T) {
+	reader, writer := io.Pipe()
+	_ = reader.Close()
+	for _, flag := range []string{"--json=false", "--json"} {
+		root := NewRootCommand()
+		root.SetArgs([]string{"auditor", "init", "--directory", t.TempDir(), flag})
+		root.SetOut(writer)
+		if err := root.Execute(); !errors.Is(err, io.ErrClosedPipe) {
+			t.Errorf("with %s the error is %v, expected %v", flag, err, io.ErrClosedPipe)
 		}
 	}
 }

@@ -66,9 +66,8 @@ in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 		if err != nil {
 			return nil, err
 		}
-		return &report{contents, func(output io.Writer) {
-			fmt.Fprintf(output, "saved %v, in %s\n", contents, contents.Path)
-		}}, nil
+		return newReport(contents,
+			"saved %v, in %s", contents, contents.Path), nil
 	})
 }
 
@@ -91,9 +90,8 @@ func newValidatorVerifyCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return &report{contents, func(output io.Writer) {
-			fmt.Fprintf(output, "intact, with %d log entries up to round %d\n", contents.EntryCount, contents.Round)
-		}}, nil
+		return newReport(contents,
+			"intact, with %d log entries up to round %d", contents.EntryCount, contents.Round), nil
 	})
 }
 

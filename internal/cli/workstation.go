@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/agent"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -57,9 +61,7 @@ func newWorkstationInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for _, path := range keptPaths {
-				command.PrintErrf("%s exists and is unchanged\n", path)
-			}
+			printKeptPaths(command, keptPaths...)
 			return writeEnrollmentLine(command.OutOrStdout(), directory, name, configuration.Hospital, maxSampleCount)
 		},
 	}
@@ -98,4 +100,17 @@ func newWorkstationRunCommand() *cobra.Command {
 	addWorkstationDirectoryFlag(command, &options.Directory)
 	command.Flags().Uint64Var(&options.LastRound, "last-round", 0, "exit after this round; 0 for never")
 	return command
+}
+
+// writeEnrollmentLine writes the CSV line of the workstation in directory. With an empty hospital it has no proof.
+func writeEnrollmentLine(output io.Writer, directory agent.Directory, name, hospital string, maxCount uint32) error {
+	key, err := keyfile.LoadIdentity(string(directory))
+	if err != nil {
+		return err
+	}
+	fields := []string{name, key.GetPublicKey().FormatWithChecksum(), fmt.Sprint(maxCount)}
+	if hospital != "" {
+		fields = append(fields, fmt.Sprintf("%x", governance.ProvePossession(key, hospital)))
+	}
+	return csv.NewWriter(output).WriteAll([][]string{fields})
 }

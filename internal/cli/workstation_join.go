@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -64,10 +63,9 @@ func newWorkstationJoinCommand() *cobra.Command {
 			return nil, err
 		}
 		result := map[string]any{"name": name, "hospital": offer.Hospital, "key": key.GetPublicKey()}
-		return &report{result, func(output io.Writer) {
-			fmt.Fprintf(output, "hospital %q has enrolled %q with key %s\n",
-				offer.Hospital, name, key.GetPublicKey().FormatWithChecksum())
-		}}, nil
+		return newReport(result,
+			"hospital %q has enrolled %q with key %s",
+			offer.Hospital, name, key.GetPublicKey().FormatWithChecksum()), nil
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +58,7 @@ func writeWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 }
 
 func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, error]) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTable(output)
 	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\tclipping factor\tweight cap\treason")
 	for record, err := range records {
 		if err != nil {

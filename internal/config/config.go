@@ -78,42 +78,33 @@ func ResolvePath(directory, path string) string {
 
 // Validate names the first key whose value is invalid.
 func (config Config) Validate() error {
-	if config.Version != Version {
+	_, peerErr := auditlog.ParseValidator(config.BootstrapPeer)
+	pprofAddress, _ := netip.ParseAddrPort(config.PprofAddress) // A malformed one is no loopback address.
+	switch {
+	case config.Version != Version:
 		return fmt.Errorf("version is %d, expected %d", config.Version, Version)
-	}
-	if !isListenAddress(config.ListenAddress) {
+	case !isListenAddress(config.ListenAddress):
 		return fmt.Errorf("listen_address is %q, expected host:port or :port", config.ListenAddress)
-	}
-	if config.DashboardAddress != "" && !isListenAddress(config.DashboardAddress) {
+	case config.DashboardAddress != "" && !isListenAddress(config.DashboardAddress):
 		return fmt.Errorf("dashboard_address is %q, expected host:port, or '' to disable it", config.DashboardAddress)
-	}
-	if config.GenesisPath == "" {
+	case config.GenesisPath == "":
 		return errors.New("genesis_path is empty")
-	}
-	if _, err := auditlog.ParseValidator(config.BootstrapPeer); err != nil {
-		return fmt.Errorf("bootstrap_peer: %w", err)
-	}
-	if config.ShareKeyLifetime <= 0 {
+	case peerErr != nil:
+		return fmt.Errorf("bootstrap_peer: %w", peerErr)
+	case config.ShareKeyLifetime <= 0:
 		return fmt.Errorf("share_key_lifetime is %v, expected a positive duration such as '24h'",
 			config.ShareKeyLifetime)
-	}
-	if config.ScrubInterval <= 0 {
+	case config.ScrubInterval <= 0:
 		return fmt.Errorf("scrub_interval is %v, expected a positive duration such as '6h'", config.ScrubInterval)
-	}
-	if config.TimeoutFactor < 1 || config.TimeoutFactor > host.MaxTimeoutFactor {
+	case config.TimeoutFactor < 1 || config.TimeoutFactor > host.MaxTimeoutFactor:
 		return fmt.Errorf("timeout_factor is %d, expected 1 to %d", config.TimeoutFactor, host.MaxTimeoutFactor)
-	}
-	if config.LinkMbitPerSecond < 0 {
+	case config.LinkMbitPerSecond < 0:
 		return fmt.Errorf("link_mbit_s is %d, expected 0 or more", config.LinkMbitPerSecond)
-	}
-	if config.MaxSendMbitPerSecond < 0 {
+	case config.MaxSendMbitPerSecond < 0:
 		return fmt.Errorf("max_send_mbit_s is %d, expected 0 or more", config.MaxSendMbitPerSecond)
-	}
-	if config.DataDirectory == "" {
+	case config.DataDirectory == "":
 		return errors.New("data_directory is empty")
-	}
-	if address, err := netip.ParseAddrPort(config.PprofAddress); config.PprofAddress != "" &&
-		(err != nil || !address.Addr().IsLoopback()) {
+	case config.PprofAddress != "" && !pprofAddress.Addr().IsLoopback():
 		return fmt.Errorf("pprof_address is %q, expected a loopback address such as 127.0.0.1:6060",
 			config.PprofAddress)
 	}
@@ -124,6 +115,15 @@ func isListenAddress(address string) bool {
 	_, port, addressErr := net.SplitHostPort(address)
 	_, portErr := strconv.ParseUint(port, 10, 16)
 	return addressErr == nil && portErr == nil
+}
+
+// GetLocalAddress returns the address at which this machine reaches the valid listenAddress.
+func GetLocalAddress(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return net.JoinHostPort(host, port)
 }
 
 // Write creates directory if needed and replaces its config.toml.
@@ -158,6 +158,12 @@ func Load(directory string) (Config, error) {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return config, nil
+}
+
+// LoadDataDirectory returns the data directory of the validator in directory.
+func LoadDataDirectory(directory string) (string, error) {
+	config, err := Load(directory)
+	return ResolvePath(directory, config.DataDirectory), err
 }
 
 // DecodeFile parses the TOML content of path into destination. It accepts a byte order mark, refuses unknown keys,

@@ -2,11 +2,14 @@ package demo
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/workstation"
 )
@@ -41,7 +44,7 @@ func (member *member) submitGarbage(ctx context.Context) (*workstation.Receipt, 
 // followInvestigation prints the verdicts on round, and stops the workstations of guilty hospitals.
 func (fleet *fleet) followInvestigation(ctx context.Context, round uint64, output io.Writer) error {
 	fleet.progress.startStep(fmt.Sprintf("round %d: investigating", round), 0)
-	findings, err := waitForFindings(ctx, fleet.layout, round)
+	guiltyNames, err := waitForVerdicts(ctx, fleet.layout, round)
 	if err != nil {
 		return err
 	}
@@ -52,12 +55,12 @@ func (fleet *fleet) followInvestigation(ctx context.Context, round uint64, outpu
 	if attacker.isMalicious {
 		expectedNames = []string{localcluster.GetHospitalName(attacker.hospital)}
 	}
-	if !slices.Equal(findings.guiltyNames, expectedNames) {
-		return fmt.Errorf("the guilty hospitals are %v, expected %v", findings.guiltyNames, expectedNames)
+	if !slices.Equal(guiltyNames, expectedNames) {
+		return fmt.Errorf("the guilty hospitals are %v, expected %v", guiltyNames, expectedNames)
 	}
 	if attacker.isMalicious {
 		fmt.Fprintf(output, "       %s is found guilty and suspended. Its %s hid garbage in a false commitment.\n",
-			findings.guiltyNames[0], localcluster.GetWorkstationName(len(fleet.members)-1))
+			guiltyNames[0], localcluster.GetWorkstationName(len(fleet.members)-1))
 		fleet.removeHospital(attacker.hospital)
 	}
 	return nil
@@ -73,4 +76,36 @@ func (fleet *fleet) removeHospital(hospital int) {
 		}
 	}
 	fleet.members = remaining
+}
+
+// logPollInterval applies while validator 0 lacks a checkpoint that others have served to their workstations.
+const logPollInterval = 200 * time.Millisecond
+
+// waitForVerdicts reads the verified log as the auditor, until the investigation of round has ended.
+func waitForVerdicts(ctx context.Context, layout localcluster.Layout, round uint64) (guiltyNames []string, err error) {
+	client, err := layout.NewAuditorClient(0, checkInTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	hasEnded := false
+	visitEntry := func(text []byte) error {
+		var entry auditlog.Verdict // It has the header of the other type too.
+		if json.Unmarshal(text, &entry) == nil && entry.Round == round {
+			hasEnded = hasEnded || entry.Type == auditlog.TypeInvestigationEnd
+			if entry.Type == auditlog.TypeVerdict {
+				guiltyNames = append(guiltyNames, entry.Hospital)
+			}
+		}
+		return nil
+	}
+	for frontier := new(auditlog.Frontier); ; time.Sleep(logPollInterval) {
+		_, head, err := client.GetCheckpoint(ctx)
+		if err == nil {
+			err = client.ScanEntries(ctx, frontier, head, visitEntry)
+		}
+		if err != nil || hasEnded {
+			return guiltyNames, err
+		}
+	}
 }

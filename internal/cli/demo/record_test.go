@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/synthetic"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/testing/fedavg"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -25,7 +26,7 @@ func TestComparisonDetectsWrongModelAndWrongCount(t *testing.T) {
 		averagedCount, contributionCount int
 		expectedError                    string
 	}{{3, 3, ""}, {2, 3, "differs from the mean"}, {3, 4, "credits 4 workstations, but 3"}} {
-		nextModel, err := synthetic.AverageModels(trainedModels[:test.averagedCount])
+		nextModel, err := fedavg.AverageModels(trainedModels[:test.averagedCount])
 		if err != nil {
 			t.Fatal(err)
 		}

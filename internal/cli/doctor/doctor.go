@@ -54,8 +54,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	if err != nil {
 		return append(findings, Finding{"configuration", SeverityFailure, err.Error(),
 			"Run this command as the validator's user. Get a lost or damaged key back with 'fedledger validator " +
-				"restore', " +
-				"and the genesis file or the first model with 'fedledger genesis install'."})
+				"restore', and the genesis file or the first model with 'fedledger genesis install'."})
 	}
 	findings = append(findings, newSuccess("configuration", "%s, the keys and the genesis file of %q are valid",
 		configPath, nodeConfig.Genesis.Name))

@@ -15,7 +15,7 @@ import (
 const (
 	// One round of the largest batch limits writes about 0.6 GB of shards at 5 million parameters.
 	minAvailableBytes = 1 << 30
-	// The audit log grows by about 4 GB a month at 2,400 workstations.
+	// The audit log grows by about 1.4 GB a month at 2,400 workstations.
 	lowAvailableBytes = 10 << 30
 )
 
@@ -24,12 +24,8 @@ func checkKeyPermissions(keyDirectory string) (findings []Finding) {
 	const check = "key permissions"
 	entries, err := os.ReadDir(keyDirectory)
 	if err != nil {
-		return []Finding{
-			{
-				check, SeverityFailure, err.Error(),
-				"Run this command as the validator's user, or get the key back with 'fedledger validator restore'.",
-			},
-		}
+		return []Finding{{check, SeverityFailure, err.Error(),
+			"Run this command as the validator's user, or get the key back with 'fedledger validator restore'."}}
 	}
 	paths := []string{keyDirectory}
 	for _, entry := range entries {
@@ -53,8 +49,10 @@ func checkKeyPermissions(keyDirectory string) (findings []Finding) {
 // checkDisk examines dataDirectory, or its nearest parent if the validator has not created it yet.
 func checkDisk(dataDirectory string) []Finding {
 	directory := dataDirectory
-	for _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) &&
-		directory != filepath.Dir(directory); _, err = os.Stat(directory) {
+	for directory != filepath.Dir(directory) {
+		if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
 		directory = filepath.Dir(directory)
 	}
 	availableBytes, _, spaceErr := store.MeasureSpace(directory)
@@ -91,10 +89,8 @@ func gradeSpace(directory string, availableBytes uint64) Finding {
 
 func gradeWrite(directory string, duration time.Duration, err error) Finding {
 	if err != nil {
-		return Finding{
-			"disk write", SeverityFailure, err.Error(),
-			"Make data_directory a directory that the validator's user can write to, on a healthy disk.",
-		}
+		return Finding{"disk write", SeverityFailure, err.Error(),
+			"Make data_directory a directory that the validator's user can write to, on a healthy disk."}
 	}
 	finding := newSuccess("disk write", "a synced write in %s took %v", directory, duration.Round(100*time.Microsecond))
 	if duration > dashboard.MaxSyncTime {

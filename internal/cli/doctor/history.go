@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/cli/founding"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/trustfile"
 )
 
@@ -21,12 +20,11 @@ func checkHistory(directory string) Finding {
 			"other hospitals and the auditors. Then follow 'Two certified histories' in docs/trust.md.",
 			filepath.Join(directory, trustfile.ConflictFileName))}
 	}
-	genesis, err := founding.ExportGenesis(directory)
+	_, verifier, err := founding.LoadTrust(directory)
 	if err != nil {
 		return Finding{check, SeverityFailure, err.Error(), "Move " + trustfile.EpochsFileName + " away, and run " +
 			"'fedledger genesis install' with a file from another hospital's 'fedledger genesis export'."}
 	}
-	fingerprint, _ := founding.ComputeFingerprint(genesis) // ExportGenesis has verified the epochs.
-	epoch := membership.FirstEpoch + len(genesis.Epochs)
-	return newSuccess(check, "no conflict is known, and epoch %d is trusted, with fingerprint %v", epoch, fingerprint)
+	return newSuccess(check, "no conflict is known, and epoch %d is trusted, with fingerprint %v",
+		verifier.GetEpoch(), verifier.ComputeFingerprint())
 }

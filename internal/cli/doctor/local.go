@@ -9,6 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -36,7 +37,8 @@ func queryLocalValidator(ctx context.Context, directory string, genesis *members
 	local.hospitals = genesis.Membership.Hospitals
 	local.isMember = founding.IsMemberDirectory(directory)
 	client, err := operator.NewClient(directory, "")
-	if local.err = err; err != nil {
+	if err != nil {
+		local.err = err
 		return local
 	}
 	defer client.Close()
@@ -72,15 +74,11 @@ func checkLocalValidator(directory string, local localValidator) Finding {
 			"Start a peer that has the ledger, or restore a backup that has it with 'fedledger validator restore'. " +
 				"Only if the consortium has never run a round: 'fedledger validator allow-first-start'."}
 	case local.status.Hospital == "":
-		return Finding{
-			check, SeverityFailure, err.Error(),
-			"Send request.json to another hospital, for 'fedledger governance propose add-hospital' or 'replace-key'.",
-		}
+		return Finding{check, SeverityFailure, err.Error(),
+			"Send request.json to another hospital, for 'fedledger governance propose add-hospital' or 'replace-key'."}
 	default:
-		return Finding{
-			check, SeverityFailure, err.Error(),
-			"Fix the findings about peers, then wait with 'fedledger validator status --wait'.",
-		}
+		return Finding{check, SeverityFailure, err.Error(),
+			"Fix the findings about peers, then wait with 'fedledger validator status --wait'."}
 	}
 }
 
@@ -117,12 +115,9 @@ func checkDashboard(ctx context.Context, address string, key identity.PublicKey)
 	if address == "" {
 		return newSuccess(check, "dashboard_address is empty, so the dashboard, health checks and metrics are off")
 	}
-	host, port, _ := net.SplitHostPort(address) // config.Load has checked it.
+	host, _, _ := net.SplitHostPort(address) // config.Load has checked it.
 	isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host = "127.0.0.1"
-	}
-	url := "http://" + net.JoinHostPort(host, port)
+	url := "http://" + config.GetLocalAddress(address)
 	if err := requireDashboardKey(ctx, url, key); err != nil {
 		return Finding{
 			check, SeverityWarning, err.Error(), "Set dashboard_address to an unused port and restart the validator.",

@@ -147,10 +147,8 @@ func checkClock(probes []probe) Finding {
 		}
 	}
 	if len(offsets) == 0 {
-		return Finding{
-			check, SeverityWarning, "no peer answered, so the clock is unchecked",
-			"Fix the findings about peers and run this command again.",
-		}
+		return Finding{check, SeverityWarning, "no peer answered, so the clock is unchecked",
+			"Fix the findings about peers and run this command again."}
 	}
 	slices.Sort(offsets)
 	offset := offsets[len(offsets)/2]

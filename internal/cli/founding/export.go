@@ -20,23 +20,30 @@ func ComputeFingerprint(genesis *membership.Genesis) (wire.Digest, error) {
 	return verifier.ComputeFingerprint(), nil
 }
 
-// ExportGenesis returns the genesis file of the validator in directory, with all epochs that the validator has
-// accepted. The validator may be running.
-func ExportGenesis(directory string) (*membership.Genesis, error) {
+// LoadTrust returns the genesis file of the validator in directory, and the verifier of all epochs that the validator
+// has accepted.
+func LoadTrust(directory string) (*membership.Genesis, *auditlog.Verifier, error) {
 	configuration, err := config.Load(directory)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	genesis, err := LoadDraft(config.ResolvePath(directory, configuration.GenesisPath))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	proofs, err := mergeTrustedEpochs(directory, genesis)
+	verifier, err := mergeTrustedEpochs(directory, genesis)
+	return genesis, verifier, err
+}
+
+// ExportGenesis returns the genesis file of the validator in directory, with all epochs that the validator has
+// accepted. The validator may be running.
+func ExportGenesis(directory string) (*membership.Genesis, error) {
+	genesis, verifier, err := LoadTrust(directory)
 	if err != nil {
 		return nil, err
 	}
 	genesis.Epochs = nil
-	for _, proof := range proofs {
+	for _, proof := range verifier.ListEpochProofs(0) {
 		genesis.Epochs = append(genesis.Epochs, membership.EpochProof(proof))
 	}
 	return genesis, nil
@@ -44,15 +51,19 @@ func ExportGenesis(directory string) (*membership.Genesis, error) {
 
 // installEpochs makes the validator in directory trust the epochs of genesis from its next start.
 func installEpochs(directory string, genesis *membership.Genesis) error {
-	proofs, err := mergeTrustedEpochs(directory, genesis)
-	if err != nil || len(proofs) == 0 || len(proofs) > len(genesis.Epochs) {
+	verifier, err := mergeTrustedEpochs(directory, genesis)
+	if err != nil {
 		return err
+	}
+	proofs := verifier.ListEpochProofs(0)
+	if len(proofs) == 0 || len(proofs) > len(genesis.Epochs) {
+		return nil
 	}
 	return trustfile.Directory(directory).SaveEpochs(proofs)
 }
 
-// mergeTrustedEpochs returns the epoch proofs of genesis or those of directory, whichever reach further.
-func mergeTrustedEpochs(directory string, genesis *membership.Genesis) ([]auditlog.Proof, error) {
+// mergeTrustedEpochs follows the epochs of genesis or those of directory, whichever reach further.
+func mergeTrustedEpochs(directory string, genesis *membership.Genesis) (*auditlog.Verifier, error) {
 	verifier, err := auditlog.NewGenesisVerifier(genesis)
 	if err != nil {
 		return nil, err
@@ -66,5 +77,5 @@ func mergeTrustedEpochs(directory string, genesis *membership.Genesis) ([]auditl
 		path := filepath.Join(directory, trustfile.EpochsFileName)
 		return nil, fmt.Errorf("%s contradicts the genesis file: %w", path, err)
 	}
-	return verifier.ListEpochProofs(0), nil
+	return verifier, nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -24,35 +25,21 @@ type SignatureFile struct {
 
 // LoadDraft reads a genesis file that may still lack signatures.
 func LoadDraft(path string) (*membership.Genesis, error) {
-	return loadGenesisFile(path, membership.ParseDraft)
+	return textfile.ParseFile(path, membership.ParseDraft)
 }
 
 // LoadGenesis reads a genesis file that all founders have signed.
 func LoadGenesis(path string) (*membership.Genesis, error) {
-	return loadGenesisFile(path, membership.ParseGenesis)
-}
-
-func loadGenesisFile(path string, parse func([]byte) (*membership.Genesis, error)) (*membership.Genesis, error) {
-	data, err := textfile.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return genesis, nil
+	return textfile.ParseFile(path, membership.ParseGenesis)
 }
 
 // LoadSignature reads a signature file that is meant for charter. Complete verifies the signature.
 func LoadSignature(path string, charter *membership.Charter) (*SignatureFile, error) {
-	data, err := textfile.ReadFile(path)
+	file, err := textfile.ParseFile(path, func(content []byte) (*SignatureFile, error) {
+		return parseJSON[SignatureFile](content, "the output of 'fedledger genesis sign'")
+	})
 	if err != nil {
 		return nil, err
-	}
-	file := &SignatureFile{}
-	if err := decodeJSON(data, file); err != nil {
-		return nil, fmt.Errorf("%s: parse signature file (the output of 'fedledger genesis sign'): %w", path, err)
 	}
 	if expected := charter.ComputeLedgerID(); file.Version != SignatureVersion || file.Fingerprint != expected {
 		return nil, fmt.Errorf("%s has version %d and fingerprint %v, expected %d and %v",
@@ -61,9 +48,21 @@ func LoadSignature(path string, charter *membership.Charter) (*SignatureFile, er
 	return file, nil
 }
 
-// decodeJSON refuses unknown fields.
-func decodeJSON(data []byte, destination any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
+// parseJSON refuses unknown fields. Its error names the expected content with description.
+func parseJSON[T any](content []byte, description string) (*T, error) {
+	value := new(T)
+	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
-	return decoder.Decode(destination)
+	if err := decoder.Decode(value); err != nil {
+		return nil, fmt.Errorf("the file is not %s: %w", description, err)
+	}
+	return value, nil
+}
+
+func saveJSONFile(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", " ")
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(path, append(content, '\n'), 0o644)
 }

@@ -9,7 +9,6 @@ package founding
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -99,36 +98,19 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 	if err := request.Verify(); err != nil {
 		return nil, err
 	}
-	data, err := json.MarshalIndent(request, "", " ")
-	if err != nil {
-		return nil, err
-	}
-	return request, durable.ReplaceFile(filepath.Join(directory, RequestFileName), append(data, '\n'), 0o644)
+	return request, saveJSONFile(filepath.Join(directory, RequestFileName), request)
 }
 
 // LoadRequest reads and verifies a request file.
-func LoadRequest(path string) (*Request, error) {
-	data, err := textfile.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	request, err := ParseRequest(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return request, nil
-}
+func LoadRequest(path string) (*Request, error) { return textfile.ParseFile(path, ParseRequest) }
 
 // ParseRequest decodes and verifies the content of a request file.
-func ParseRequest(data []byte) (*Request, error) {
-	request := &Request{}
-	if err := decodeJSON(data, request); err != nil {
-		return nil, fmt.Errorf("parse request: %w", err)
-	}
-	if err := request.Verify(); err != nil {
+func ParseRequest(content []byte) (*Request, error) {
+	request, err := parseJSON[Request](content, "the "+RequestFileName+" of 'fedledger hospital init'")
+	if err != nil {
 		return nil, err
 	}
-	return request, nil
+	return request, request.Verify()
 }
 
 // Verify checks the signature, and that the request enrolls workstations for its own hospital only.

@@ -1,7 +1,6 @@
 package founding
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,7 +8,6 @@ import (
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/keyfile"
@@ -44,8 +42,6 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 	key, err := createIdentity(directory)
 	if errors.Is(err, fs.ErrExist) {
 		key, err = keyfile.LoadIdentity(keyDirectory)
-	} else if err == nil {
-		err = config.AllowFirstStart(directory)
 	}
 	if err != nil {
 		return nil, err
@@ -54,25 +50,14 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 	enrollment := &governance.StandbyEnrollment{
 		Standby: standby, PossessionProof: governance.ProvePossession(key, application.Hospital),
 	}
-	content, err := json.MarshalIndent(enrollment, "", " ")
-	if err != nil {
-		return nil, err
-	}
-	return enrollment, durable.ReplaceFile(filepath.Join(directory, StandbyFileName), append(content, '\n'), 0o644)
+	return enrollment, saveJSONFile(filepath.Join(directory, StandbyFileName), enrollment)
 }
 
 // LoadStandby reads the file that InitializeStandby wrote at path.
 func LoadStandby(path string) (*governance.StandbyEnrollment, error) {
-	content, err := textfile.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var enrollment governance.StandbyEnrollment
-	err = decodeJSON(content, &enrollment)
-	if err != nil {
-		return nil, fmt.Errorf("%s is not the %s of 'fedledger gateway init': %w", path, StandbyFileName, err)
-	}
-	return &enrollment, nil
+	return textfile.ParseFile(path, func(content []byte) (*governance.StandbyEnrollment, error) {
+		return parseJSON[governance.StandbyEnrollment](content, "the "+StandbyFileName+" of 'fedledger gateway init'")
+	})
 }
 
 // IsStandbyDirectory reports whether InitializeStandby has set up directory.

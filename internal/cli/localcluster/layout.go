@@ -3,13 +3,18 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/transport"
 )
 
 const modelFileName = "model.safetensors"
@@ -63,9 +68,17 @@ func (layout Layout) GetDataDirectory(index int) string {
 
 // LoadGenesis reads the genesis file.
 func (layout Layout) LoadGenesis() (*membership.Genesis, error) {
-	data, err := os.ReadFile(layout.GetGenesisPath())
-	if err != nil {
+	return founding.LoadGenesis(layout.GetGenesisPath())
+}
+
+// NewAuditorClient returns the auditor's client of the validator at index.
+func (layout Layout) NewAuditorClient(index int, silenceTimeout time.Duration) (*apiclient.Client, error) {
+	genesis, genesisErr := layout.LoadGenesis()
+	key, keyErr := keyfile.LoadIdentity(layout.GetAuditorDirectory())
+	if err := errors.Join(genesisErr, keyErr); err != nil {
 		return nil, err
 	}
-	return membership.ParseGenesis(data)
+	server := GetServer(genesis, index)
+	dialer := transport.Dialer{Key: key, SilenceTimeout: silenceTimeout}
+	return apiclient.New(genesis, dialer, server.Address, server.Key), nil
 }

@@ -25,7 +25,7 @@ func reservePorts(t *testing.T, count int) *Ports {
 
 func TestReservedPortIsUsableButNotReservableAgain(t *testing.T) {
 	address := reservePorts(t, 1).Addresses[0]
-	if err := (&Ports{}).reserve(address); err == nil {
+	if err := (&Ports{}).reserveAddress(address); err == nil {
 		t.Errorf("%s was reserved twice", address)
 	}
 	listener, err := net.Listen("tcp", address)

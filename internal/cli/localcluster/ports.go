@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -33,15 +34,13 @@ func ReservePorts(count int) (*Ports, error) {
 			return nil, fmt.Errorf("found %d free loopback ports, expected %d: %w",
 				len(ports.Addresses), count, lastError)
 		}
-		if err := ports.reserve(net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+(start+offset)%portCount))); err !=
-			nil {
-			lastError = err
-		}
+		port := firstPort + (start+offset)%portCount
+		lastError = cmp.Or(ports.reserveAddress(net.JoinHostPort("127.0.0.1", strconv.Itoa(port))), lastError)
 	}
 	return ports, nil
 }
 
-func (ports *Ports) reserve(address string) error {
+func (ports *Ports) reserveAddress(address string) error {
 	lock, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return err

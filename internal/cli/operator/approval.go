@@ -90,7 +90,7 @@ func (client *Client) WaitForPeers(ctx context.Context) error {
 func waitForExecution(ctx context.Context, isExecuted func() (bool, error)) error {
 	deadline := time.Now().Add(maxExecutionLag)
 	var queryErr error
-	pollErr := poll(ctx, func() error {
+	pollErr := pollUntilSuccess(ctx, func() error {
 		var isDone bool
 		isDone, queryErr = isExecuted()
 		if isDone || queryErr != nil || time.Now().After(deadline) {

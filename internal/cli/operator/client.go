@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -15,7 +14,6 @@ import (
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
@@ -27,7 +25,10 @@ var errNoAnswer = errors.New("no answer from the validator")
 
 // Client talks to one hospital's validator. It is not safe for concurrent use.
 type Client struct {
-	key      *identity.PrivateKey
+	// Directory is the validator directory.
+	Directory string
+
+	dialer   transport.Dialer
 	address  string
 	endpoint *apiclient.Endpoint
 	// member is nil unless the hospital has a gateway in place of a validator.
@@ -44,28 +45,29 @@ func NewClient(directory, address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	host, port, _ := net.SplitHostPort(configuration.ListenAddress) // Load has checked it.
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host = "127.0.0.1"
-	}
-	address = cmp.Or(address, net.JoinHostPort(host, port))
+	address = cmp.Or(address, config.GetLocalAddress(configuration.ListenAddress))
 	// The default timeout is short so that a workstation fails over early. An operator has no other validator to ask.
 	dialer := transport.Dialer{Key: key, SilenceTimeout: transport.StallTimeout}
 	endpoint := apiclient.NewEndpoint(dialer, address, key.GetPublicKey())
-	client := &Client{key: key, address: address, endpoint: endpoint}
+	client := &Client{Directory: directory, dialer: dialer, address: address, endpoint: endpoint}
 	if founding.IsMemberDirectory(directory) {
-		genesis, err := founding.ExportGenesis(directory)
+		gateway, err := client.NewReader()
 		if err != nil {
 			return nil, err
 		}
-		client.member = &memberClient{key: key, gateway: apiclient.New(genesis, dialer, address, key.GetPublicKey())}
+		client.member = &memberClient{key: key, gateway: gateway}
 	}
 	return client, nil
 }
 
-// FormatValidator returns the client's validator as KEY@HOST:PORT.
-func (client *Client) FormatValidator() string {
-	return client.key.GetPublicKey().String() + "@" + client.address
+// NewReader returns a client of the same validator that verifies what it reads. The caller closes it.
+func (client *Client) NewReader() (*apiclient.Client, error) {
+	genesis, verifier, err := founding.LoadTrust(client.Directory)
+	if err != nil {
+		return nil, err
+	}
+	endpoint := apiclient.NewEndpoint(client.dialer, client.address, client.dialer.Key.GetPublicKey())
+	return apiclient.NewFromVerifier(genesis, verifier, endpoint), nil
 }
 
 // Close closes the connection.
@@ -159,8 +161,8 @@ func (client *Client) Submit(
 	return response.Outcome, nil
 }
 
-// poll repeats check, which returns what is still missing, until it returns nil or ctx ends.
-func poll(ctx context.Context, check func() error) error {
+// pollUntilSuccess repeats check, which returns what is still missing, until it returns nil or ctx ends.
+func pollUntilSuccess(ctx context.Context, check func() error) error {
 	var missing error
 	for {
 		err := check()
@@ -170,10 +172,8 @@ func poll(ctx context.Context, check func() error) error {
 		if ctx.Err() == nil || missing == nil {
 			missing = err
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), missing)
+		if cause := waitForDelay(ctx, pollInterval); cause != nil {
+			return fmt.Errorf("%w: %w", cause, missing)
 		}
 	}
 }
@@ -183,7 +183,7 @@ func poll(ctx context.Context, check func() error) error {
 func (client *Client) WaitUntilReady(ctx context.Context, publishedCount int) (status *protocol.Status, err error) {
 	var firstRound uint64
 	published := map[uint64]bool{}
-	err = poll(ctx, func() (err error) {
+	err = pollUntilSuccess(ctx, func() (err error) {
 		if status, err = client.GetStatus(ctx); err != nil {
 			return err
 		}
@@ -207,7 +207,7 @@ func (client *Client) WaitUntilReady(ctx context.Context, publishedCount int) (s
 
 // WaitForRoundEnd waits until round has ended.
 func (client *Client) WaitForRoundEnd(ctx context.Context, round uint64) error {
-	return poll(ctx, func() error {
+	return pollUntilSuccess(ctx, func() error {
 		status, err := client.GetStatus(ctx)
 		if err == nil && status.Round <= round {
 			return fmt.Errorf("round %d is still in progress", status.Round)
@@ -237,7 +237,7 @@ func (client *Client) GetProposal(
 		return nil
 	}
 	if waitsForDecision {
-		err = poll(ctx, check)
+		err = pollUntilSuccess(ctx, check)
 	} else {
 		err = check()
 	}

@@ -83,8 +83,8 @@ func TestOnlyTheHospitalActsThroughItsValidator(t *testing.T) {
 	requireNoError(t, err)
 	workstationKey, err := keyfile.LoadIdentity(layout.GetWorkstationDirectory(0))
 	requireNoError(t, err)
-	for _, key := range []*identity.PrivateKey{other.key, auditorKey, workstationKey} {
-		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, own.address, own.key.GetPublicKey())
+	for _, key := range []*identity.PrivateKey{other.dialer.Key, auditorKey, workstationKey} {
+		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, own.address, own.dialer.Key.GetPublicKey())
 		_, err = (&Client{endpoint: endpoint}).Submit(ctx,
 			newProposal(governance.Change{Kind: governance.PauseTraining}), nil)
 		requireError(t, err, "needs the validator's own key")

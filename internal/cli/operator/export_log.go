@@ -27,11 +27,10 @@ type LogExport struct {
 // ExportLog writes the certified log of the validator in directory to outputDirectory, in the format of package audit.
 // It needs no key and no network, and the validator may be running.
 func ExportLog(ctx context.Context, directory, outputDirectory string) (*LogExport, error) {
-	configuration, err := config.Load(directory)
+	dataDirectory, err := config.LoadDataDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
 	view, err := openCurrentView(dataDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dataDirectory, err)

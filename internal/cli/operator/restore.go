@@ -96,26 +96,17 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	if !hasData {
 		return BackupContents{}, nil
 	}
-	contents, err := readRestoredContents(directory)
-	contents.LostSegmentCount = lostSegmentCount
-	return contents, err
-}
-
-func readRestoredContents(directory string) (BackupContents, error) {
-	configuration, err := config.Load(directory)
-	if err != nil {
-		return BackupContents{}, err
-	}
-	view, err := store.OpenView(config.ResolvePath(directory, configuration.DataDirectory))
+	view, err := store.OpenView(dataDirectory)
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("open the restored data: %w", err)
 	}
 	defer view.Close()
-	return readBackupContents(view)
+	contents, err := readBackupContents(view)
+	contents.LostSegmentCount = lostSegmentCount
+	return contents, err
 }
 
-// extractFile creates path, for the owner of directory, from the file name in archive,
-// and the data directory. It leaves out the segments.
+// extractFile creates path, for the owner of directory, from the file name in archive.
 func extractFile(archive *zip.Reader, name, directory, path string) error {
 	if !fs.ValidPath(name) {
 		return fmt.Errorf("file name %q leaves the archive's root", name)
@@ -136,7 +127,8 @@ func extractFile(archive *zip.Reader, name, directory, path string) error {
 	})
 }
 
-// planRestore checks every checksum and destination, and returns the paths to create by their names in archive.
+// planRestore checks every checksum and destination, and returns the paths to create by their names in archive,
+// and the data directory. It leaves out the segments.
 func planRestore(archive *zip.Reader, directory string) (map[string]string, string, error) {
 	configuration := config.GetDefault()
 	content, err := fs.ReadFile(archive, config.FileName)

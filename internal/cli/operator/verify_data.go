@@ -18,11 +18,11 @@ import (
 
 // VerifyData reads all data of the validator in directory, which may be running, and hashes its whole log.
 func VerifyData(ctx context.Context, directory string) (BackupContents, error) {
-	configuration, err := config.Load(directory)
+	dataDirectory, err := config.LoadDataDirectory(directory)
 	if err != nil {
 		return BackupContents{}, err
 	}
-	view, err := openCurrentView(config.ResolvePath(directory, configuration.DataDirectory))
+	view, err := openCurrentView(dataDirectory)
 	if err != nil {
 		return BackupContents{}, err
 	}

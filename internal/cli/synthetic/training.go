@@ -84,22 +84,6 @@ func (network *network) countCorrectDiagnoses(scans []scan) (count int) {
 	return count
 }
 
-// AverageModels is plain federated averaging, without quantization. All workstations have SampleCount scans, so the
-// weights are equal.
-func AverageModels(trainedFiles [][]byte) ([]byte, error) {
-	means, err := computeMeans(trainedFiles)
-	if err != nil {
-		return nil, err
-	}
-	average := new(network)
-	for tensorIndex, tensor := range average.getTensors() {
-		for index, mean := range means[tensorIndex] {
-			tensor.values[index] = float32(mean)
-		}
-	}
-	return average.encode(), nil
-}
-
 // Deviation is the L2 distance of a model from the mean of the clipped updates, with the most that noise and rounding
 // can explain.
 type Deviation struct {
@@ -120,8 +104,8 @@ func CompareWithAverage(global, next []byte, updates []ClippedUpdate, encoding m
 	if count < 1 || count > encoding.MemberCount {
 		return Deviation{}, fmt.Errorf("len(updates)=%d, expected 1 to %d", count, encoding.MemberCount)
 	}
-	globalTensors, globalErr := computeMeans([][]byte{global})
-	nextTensors, nextErr := computeMeans([][]byte{next})
+	globalValues, globalErr := decodeParameters(global)
+	nextValues, nextErr := decodeParameters(next)
 	if err := errors.Join(globalErr, nextErr); err != nil {
 		return Deviation{}, err
 	}
@@ -129,7 +113,7 @@ func CompareWithAverage(global, next []byte, updates []ClippedUpdate, encoding m
 	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(encoding.MemberCount)}
 	// Under this limit, ReportUpdate gives the noise before clipping.
 	unclipped := model.Encoding{NormLimit: model.MaxNormLimit, NoiseRatio: encoding.NoiseRatio, MemberCount: count}
-	expected := slices.Concat(globalTensors...)
+	expected := slices.Clone(globalValues)
 	// Both are means over the updates: of the noise's squared norm, and of its largest variance in any coordinate.
 	var squaredNoiseNorm, maxVariance float64
 	for _, update := range updates {
@@ -137,15 +121,15 @@ func CompareWithAverage(global, next []byte, updates []ClippedUpdate, encoding m
 		if err != nil {
 			return Deviation{}, err
 		}
-		remaining := expected
+		trainedValues := requireValue(decodeParameters(update.Trained))
+		index := 0
 		maxDeviation := 0.0
-		for tensorIndex, trained := range requireValue(computeMeans([][]byte{update.Trained})) {
-			report := reports[tensorIndex]
+		for _, report := range reports {
 			factor := cmp.Or(update.TensorFactors[report.Name], 1)
-			for index, value := range trained {
-				remaining[index] += factor * (value - globalTensors[tensorIndex][index]) / float64(count)
+			for range report.ElementCount {
+				expected[index] += factor * (trainedValues[index] - globalValues[index]) / float64(count)
+				index++
 			}
-			remaining = remaining[len(trained):]
 			termNorm := encoding.NoiseRatio * factor * report.Norm
 			squaredNoiseNorm += 2 * termNorm * termNorm / float64(count)
 			maxDeviation = max(maxDeviation, factor*report.NoiseDeviation)
@@ -153,7 +137,6 @@ func CompareWithAverage(global, next []byte, updates []ClippedUpdate, encoding m
 		maxVariance += maxDeviation * maxDeviation / float64(count)
 	}
 	weight.SampleCount = uint64(count)
-	nextValues := slices.Concat(nextTensors...)
 	magnitude := max(slices.Max(nextValues), -slices.Min(nextValues))
 	rootLength := math.Sqrt(float64(len(expected)))
 	roundingBound := rootLength * manifest.GetRoundingBound(0, encoding, weight, count, magnitude)
@@ -173,25 +156,16 @@ func computeDistance(left, right []float64) float64 {
 	return math.Sqrt(sum)
 }
 
-// computeMeans returns the mean of each coordinate, by tensor in manifest order.
-func computeMeans(trainedFiles [][]byte) ([][]float64, error) {
-	if len(trainedFiles) == 0 {
-		return nil, errors.New("len(trainedFiles)=0, expected at least 1")
+// decodeParameters returns the parameters of file in manifest order.
+func decodeParameters(file []byte) (parameters []float64, err error) {
+	network, err := decodeNetwork(file)
+	if err != nil {
+		return nil, err
 	}
-	var means [][]float64
-	for _, tensor := range new(network).getTensors() {
-		means = append(means, make([]float64, len(tensor.values)))
-	}
-	for fileIndex, file := range trainedFiles {
-		network, err := decodeNetwork(file)
-		if err != nil {
-			return nil, fmt.Errorf("trainedFiles[%d]: %w", fileIndex, err)
-		}
-		for tensorIndex, tensor := range network.getTensors() {
-			for index, value := range tensor.values {
-				means[tensorIndex][index] += float64(value) / float64(len(trainedFiles))
-			}
+	for _, tensor := range network.getTensors() {
+		for _, value := range tensor.values {
+			parameters = append(parameters, float64(value))
 		}
 	}
-	return means, nil
+	return parameters, nil
 }

@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/testing/fedavg"
 )
 
 var isFullCount = flag.Bool("full-count", false, "train with 60 hospitals of 40 workstations (minutes of CPU time)")
@@ -115,7 +116,7 @@ func TestClippingAndNoiseCostAtMostOnePoint(t *testing.T) {
 	const roundCount = 8
 	plain, encoded := newFederation(), newFederation()
 	for index := range roundCount {
-		plain.global = requireValue(AverageModels(slices.Concat(plain.trainLocally(index + 1)...)))
+		plain.global = requireValue(fedavg.AverageModels(slices.Concat(plain.trainLocally(index + 1)...)))
 		t.Logf("round %d: plain accuracy %.3f",
 			index+1, requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)))
 	}
@@ -179,7 +180,7 @@ func TestCompareWithAverageDetectsMissingUpdate(t *testing.T) {
 	trainedFiles := [][]byte{global, requireValue(TrainLocal(global, 0, 0, 0))}
 	updates := []ClippedUpdate{{Trained: trainedFiles[0]}, {Trained: trainedFiles[1]}}
 	for count := 1; count <= 2; count++ {
-		next := requireValue(AverageModels(trainedFiles[:count]))
+		next := requireValue(fedavg.AverageModels(trainedFiles[:count]))
 		encoding := model.Encoding{NormLimit: 64, MemberCount: 2}
 		deviation := requireValue(CompareWithAverage(global, next, updates, encoding))
 		if (deviation.Distance <= deviation.Bound) != (count == 2) {

@@ -29,6 +29,11 @@ func New(genesis *membership.Genesis, dialer transport.Dialer, address string, s
 	return &Client{endpoint: NewEndpoint(dialer, address, serverKey), trust: trust}
 }
 
+// NewFromVerifier returns a client of endpoint that has followed the epochs of verifier, which starts at genesis.
+func NewFromVerifier(genesis *membership.Genesis, verifier *auditlog.Verifier, endpoint *Endpoint) *Client {
+	return &Client{endpoint: endpoint, trust: submission.NewTrustFromVerifier(verifier, genesis.Membership.Hospitals)}
+}
+
 // Close closes the idle connection now, and that of each call when the call ends.
 func (client *Client) Close() { client.endpoint.Close() }
 

@@ -31,3 +31,16 @@ func ReadFile(path string) ([]byte, error) {
 	}
 	return content, errors.Join(err, file.Close())
 }
+
+// ParseFile passes the result of ReadFile to parse, and adds path to its error.
+func ParseFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
+	content, err := ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}

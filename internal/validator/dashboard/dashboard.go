@@ -28,10 +28,9 @@ const KeyHeader = "Fedledger-Validator-Key"
 const inspectionTimeout = 5 * time.Second
 
 // contentSecurityPolicy allows the page's own files and API only. Trusted Types make every HTML sink throw.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src " +
-	"'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types " +
-	"'none'"
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+	"require-trusted-types-for 'script'; trusted-types 'none'"
 
 //go:embed assets
 var assets embed.FS

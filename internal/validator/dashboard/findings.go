@@ -11,7 +11,6 @@ import (
 type finding struct {
 	Round    uint64 `json:"round"`
 	Hospital string `json:"hospital"`
-	Status   string `json:"status"`
 }
 
 func (sink metricSink) addNormMetrics(inspection *node.Inspection, results []roundResult) {

@@ -98,7 +98,7 @@ type history struct {
 	summaries map[uint64]*roundSummary
 }
 
-func (history *history) summarize(inspection *node.Inspection) recentRounds {
+func (history *history) summarizeRounds(inspection *node.Inspection) recentRounds {
 	results, credits, indexes := []roundResult{}, []hospitalCredit{}, map[string]int{}
 	getCredit := func(hospital string) *hospitalCredit {
 		if _, isListed := indexes[hospital]; !isListed {
@@ -112,7 +112,7 @@ func (history *history) summarize(inspection *node.Inspection) recentRounds {
 	summaries := history.loadSummaries(inspection.Log, inspection.Status.Round-1)
 	findings := []finding{}
 	for _, hospital := range inspection.GuiltyHospitals {
-		findings = append(findings, finding{inspection.Status.Round - 1, hospital, auditlog.VerdictGuilty})
+		findings = append(findings, finding{inspection.Status.Round - 1, hospital})
 	}
 	for _, summary := range summaries {
 		findings = append(findings, summary.findings...)
@@ -172,19 +172,17 @@ func summarizeRound(entries [][]byte) *roundSummary {
 		if json.Unmarshal(entry, &fields) != nil {
 			return nil
 		}
-		if fields.Type == auditlog.TypeRoundOpen {
+		switch {
+		case fields.Type == auditlog.TypeRoundOpen:
 			summary.openingModel = fields.ModelDigest
-		}
-		if fields.Type == auditlog.TypeContribution {
+		case fields.Type == auditlog.TypeContribution:
 			credit := summary.creditsByHospital[fields.Hospital]
 			credit.contributionCount++
 			credit.sampleCount += fields.SampleCount
 			summary.creditsByHospital[fields.Hospital] = credit
-		}
-		if fields.Verdict == auditlog.VerdictGuilty {
-			summary.findings = append(summary.findings, finding{fields.Round, fields.Hospital, fields.Verdict})
-		}
-		if fields.Type == auditlog.TypeRoundResult {
+		case fields.Verdict == auditlog.VerdictGuilty:
+			summary.findings = append(summary.findings, finding{fields.Round, fields.Hospital})
+		case fields.Type == auditlog.TypeRoundResult:
 			var result auditlog.RoundResult
 			err := errors.Join(json.Unmarshal(entry, &result), json.Unmarshal(entry, &summary.result))
 			if err != nil {

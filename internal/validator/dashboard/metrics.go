@@ -36,7 +36,7 @@ func GetProgramVersion() string {
 func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) {
 	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(collector{inspection, handler.DataDirectory, handler.history.summarize(inspection)})
+		registry.MustRegister(collector{inspection, handler.DataDirectory, handler.history.summarizeRounds(inspection)})
 		return promhttp.HandlerFor(prometheus.Gatherers{getProcessRegistry(), registry},
 			promhttp.HandlerOpts{DisableCompression: true})
 	})

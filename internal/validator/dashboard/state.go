@@ -59,7 +59,7 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 			}
 		}
 		body.Evaluation = newEvaluationState(inspection)
-		body.recentRounds = handler.history.summarize(inspection)
+		body.recentRounds = handler.history.summarizeRounds(inspection)
 		body.Notices = listNotices(inspection, body.Results, body.Own)
 		body.Missing = listMissing(inspection, selectRound(request.URL.Query().Get("round"), body.Results))
 		body.RepeatedDropouts = listRepeatedDropouts(inspection)

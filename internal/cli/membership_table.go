@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"tavora.example/fedledger/internal/membership"
+)
+
+func sumSampleQuotas(hospitals []membership.Hospital) (total uint64) {
+	for _, hospital := range hospitals {
+		total += hospital.SampleQuota
+	}
+	return total
+}
+
+func formatSampleQuota(quota, total uint64) string {
+	return fmt.Sprintf("%d (%.1f%%)", quota, 100*float64(quota)/float64(total))
+}
+
+func writeMembers(
+	table io.Writer, hospitals []membership.Hospital, enrolledSamples map[string]uint64,
+	auditors []membership.Auditor, settings *membership.Settings,
+) {
+	totalQuota := sumSampleQuotas(hospitals)
+	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples")
+	for _, hospital := range hospitals {
+		var role string
+		if hospital.IsMember {
+			role = "\tmember"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d%s\n",
+			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key.FormatWithChecksum(), hospital.Address,
+			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name], role)
+	}
+	if len(auditors) > 0 {
+		fmt.Fprintln(table, "\nauditor\tkey\treads")
+	}
+	for _, auditor := range auditors {
+		rights := "log, models and aggregates"
+		if auditor.IsLogOnly {
+			rights = "log"
+		}
+		fmt.Fprintf(table, "%s\t%v\t%s\n", auditor.Name, auditor.Key.FormatWithChecksum(), rights)
+	}
+	writeValues(table, "setting", settings.ListValues())
+}
+
+func writeValues(table io.Writer, title string, values map[string]string) {
+	if len(values) > 0 {
+		fmt.Fprintf(table, "\n%s\tvalue\n", title)
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		fmt.Fprintf(table, "%s\t%s\n", name, values[name])
+	}
+}
