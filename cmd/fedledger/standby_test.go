@@ -65,7 +65,7 @@ func removeLastHospital(ctx context.Context, t *testing.T, layout localcluster.L
 		requireNoError(t, err)
 		t.Cleanup(client.Close)
 		if index == 1 {
-			_, err = client.Submit(ctx, &governance.Action{Propose: &proposal.Motion}, nil)
+			_, err = client.SubmitAction(ctx, &governance.Action{Propose: &proposal.Motion}, nil)
 		} else {
 			err = client.ApproveProposal(ctx, proposal.ID, new(proposal.ComputeDigest()))
 		}

@@ -174,7 +174,7 @@ func (cluster *testCluster) submitAction(index int, action governance.Action) *g
 	client := cluster.newOperator(index)
 	_, err := client.WaitUntilReady(cluster.t.Context(), 0)
 	requireNoError(cluster.t, err)
-	outcome, err := client.Submit(cluster.t.Context(), &action, nil)
+	outcome, err := client.SubmitAction(cluster.t.Context(), &action, nil)
 	requireNoError(cluster.t, err)
 	return outcome
 }

@@ -67,7 +67,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 			}
 		}
 		terms.FoundedAt = time.Now()
-		draft, err := founding.Assemble(terms, requests)
+		draft, err := founding.AssembleDraft(terms, requests)
 		if err != nil {
 			return nil, err
 		}

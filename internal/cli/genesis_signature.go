@@ -87,7 +87,7 @@ func newGenesisCombineCommand() *cobra.Command {
 			}
 			signatures[file.Hospital] = file.Signature
 		}
-		genesis, err := founding.Complete(&draft.Charter, signatures)
+		genesis, err := founding.CombineSignatures(&draft.Charter, signatures)
 		if err != nil {
 			return nil, err
 		}

@@ -109,7 +109,7 @@ func newChangeCommand(usage, summary string, kind governance.Kind, parse changeP
 			return nil, err
 		}
 		motion := &governance.Motion{Change: draft.Change, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli()}
-		outcome, err := client.Submit(ctx, &governance.Action{Propose: motion}, draft.modelFile)
+		outcome, err := client.SubmitAction(ctx, &governance.Action{Propose: motion}, draft.modelFile)
 		if err != nil {
 			return nil, err
 		}

@@ -32,7 +32,7 @@ func newApproveCommand() *cobra.Command {
 func newWithdrawCommand() *cobra.Command {
 	command := &cobra.Command{Use: "withdraw ID", Short: "Withdraw a proposal of this hospital"}
 	return configureVoteCommand(command, func(ctx context.Context, client *operator.Client, id uint64) error {
-		_, err := client.Submit(ctx, &governance.Action{Withdraw: id}, nil)
+		_, err := client.SubmitAction(ctx, &governance.Action{Withdraw: id}, nil)
 		return err
 	})
 }

@@ -86,7 +86,7 @@ func configureOwnActionCommand(
 		}
 		var outcome *governance.Outcome
 		for index := range actions {
-			if outcome, err = client.Submit(ctx, &actions[index], nil); err != nil && index > 0 {
+			if outcome, err = client.SubmitAction(ctx, &actions[index], nil); err != nil && index > 0 {
 				return nil, fmt.Errorf("the first %d workstations are %s, but not the rest: %w",
 					index*governance.MaxWorkstationsPerAction, verb, err)
 			} else if err != nil {

@@ -98,7 +98,7 @@ func configureInvitationServer(
 		return fetchActiveKeys(ctx, client)
 	}
 	server.SubmitEnrollment = func(ctx context.Context, enrollment governance.Enrollment) error {
-		_, err := client.Submit(ctx, &governance.Action{Enroll: []governance.Enrollment{enrollment}}, nil)
+		_, err := client.SubmitAction(ctx, &governance.Action{Enroll: []governance.Enrollment{enrollment}}, nil)
 		return err
 	}
 	if err := checkInvitationLimits(server, hospital, overview); err != nil {

@@ -21,7 +21,7 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	defer file.discard()
+	defer file.discardFile()
 	previous, err := os.Lstat(path)
 	if err == nil && previous.Mode().IsRegular() {
 		err = errors.Join(file.Chmod(previous.Mode().Perm()), copyOwner(path, file.Chown))
@@ -35,7 +35,7 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	return file.commit()
+	return file.commitFile()
 }
 
 // WriteOutputFile is ReplaceFile for a path that a user gave. It writes through a symbolic link, device or pipe, such
@@ -68,7 +68,7 @@ func createFile(path string, mode fs.FileMode, write func(partialFile) error) er
 	if err != nil {
 		return err
 	}
-	defer file.discard()
+	defer file.discardFile()
 	// After this step, each earlier call has either renamed its file, which the check below sees, or lost it.
 	file.removeOtherPartialFiles()
 	err = requireAbsence(path)
@@ -81,7 +81,7 @@ func createFile(path string, mode fs.FileMode, write func(partialFile) error) er
 	if err != nil {
 		return err
 	}
-	return file.commit()
+	return file.commitFile()
 }
 
 func requireAbsence(path string) error {
@@ -112,7 +112,7 @@ func createPartialFile(path string, mode fs.FileMode) (partialFile, error) {
 	file := partialFile{File: handle, finalPath: path}
 	err = restrictAccess(partialPath, mode)
 	if err != nil {
-		file.discard()
+		file.discardFile()
 	}
 	return file, err
 }
@@ -132,7 +132,7 @@ func (file partialFile) removeOtherPartialFiles() {
 	}
 }
 
-func (file partialFile) commit() error {
+func (file partialFile) commitFile() error {
 	err := errors.Join(file.Sync(), file.Close())
 	if err != nil {
 		return err
@@ -140,8 +140,8 @@ func (file partialFile) commit() error {
 	return RenameFile(file.Name(), file.finalPath)
 }
 
-// discard has no effect after commit.
-func (file partialFile) discard() {
+// discardFile has no effect after commitFile.
+func (file partialFile) discardFile() {
 	_ = file.Close()
 	_ = os.Remove(file.Name())
 }

@@ -108,7 +108,7 @@ func (action *Action) Validate() error {
 		return fmt.Errorf("expiry is %d ms, expected 0 to %d",
 			action.Propose.ExpiresUnixMillis, int64(auditlog.MaxUnixMillis))
 	default:
-		return action.Propose.Change.validate()
+		return action.Propose.Change.validateFields()
 	}
 }
 

@@ -35,8 +35,8 @@ type Boundary struct {
 	ApplyChange func(members *membership.Membership, change *Change) (changed *membership.Membership, reason string)
 }
 
-// Finish ends the round. Its arguments are those of Boundary.
-func (executor *Executor) Finish(unixMillis int64, isIdle bool) *Transition {
+// FinishRound ends the round. Its arguments are those of Boundary.
+func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition {
 	boundary := &Boundary{
 		Round: executor.round, State: executor.state, Current: executor.current, Next: executor.next,
 		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: applyApprovedChange,

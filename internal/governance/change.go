@@ -99,8 +99,9 @@ func (change *Change) CheckModel(file []byte) error {
 	return nil
 }
 
-// describe returns change in words, and a copy with only the fields that those words state or the stated key signs.
-func (change *Change) describe() (text string, stated Change) {
+// describeFields returns change in words, and a copy with only the fields that those words state or the stated key
+// signs.
+func (change *Change) describeFields() (text string, stated Change) {
 	stated = Change{Kind: change.Kind, Name: change.Name}
 	switch change.Kind {
 	case AddHospital, AddMember:
@@ -180,17 +181,17 @@ func (change *Change) describeSettings() string {
 
 // String returns change in words.
 func (change Change) String() string {
-	text, _ := change.describe()
+	text, _ := change.describeFields()
 	return text
 }
 
-func (change Change) validate() error {
+func (change Change) validateFields() error {
 	manifest := change.Manifest
 	if change.ReplacesModel() {
 		change.Manifest = nil
 	}
 	encoding := wire.Encode(change)
-	switch text, stated := change.describe(); {
+	switch text, stated := change.describeFields(); {
 	case len(encoding) > maxChangeBytes:
 		return fmt.Errorf("change has %d bytes, expected at most %d", len(encoding), maxChangeBytes)
 	case text == "":

@@ -23,6 +23,6 @@ func (change *Change) applyConfiguration(members *membership.Membership) (err er
 	if len(change.Settings) == 0 {
 		return errors.New("the change names no configuration key")
 	}
-	members.Configuration, err = members.Configuration.Merge(change.Settings)
+	members.Configuration, err = members.Configuration.MergeChanges(change.Settings)
 	return err
 }

@@ -54,15 +54,15 @@ func (executor *Executor) FindOutcome(
 // GetNextMembership returns the membership with the hospitals' own changes so far. The caller must not modify it.
 func (executor *Executor) GetNextMembership() *membership.Membership { return executor.next }
 
-// ListOpenProposals returns the open proposals. The result is valid until the next Execute.
+// ListOpenProposals returns the open proposals. The result is valid until the next ExecuteSubmission.
 func (executor *Executor) ListOpenProposals() []Proposal { return executor.state.Open }
 
 func (executor *Executor) isApproved(proposal Proposal) bool {
 	return proposal.IsApproved(executor.current)
 }
 
-// Execute applies submission, whose action has passed Validate, and returns the entries to append to the log.
-func (executor *Executor) Execute(hospital identity.HospitalIndex, submission *Submission) (entries []any) {
+// ExecuteSubmission applies submission, whose action has passed Validate, and returns the entries to append to the log.
+func (executor *Executor) ExecuteSubmission(hospital identity.HospitalIndex, submission *Submission) (entries []any) {
 	if count := executor.actionCounts[hospital]; submission.Index != count || count == MaxActionsPerRound {
 		return nil
 	}
@@ -78,8 +78,8 @@ func (executor *Executor) Execute(hospital identity.HospitalIndex, submission *S
 	return entries
 }
 
-// Check returns the reason why the round would refuse action now, or nil.
-func (executor *Executor) Check(hospital identity.HospitalIndex, action *Action) error {
+// CheckAction returns the reason why the round would refuse action now, or nil.
+func (executor *Executor) CheckAction(hospital identity.HospitalIndex, action *Action) error {
 	if err := action.Validate(); err != nil {
 		return err
 	}
@@ -248,7 +248,7 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 	return overview
 }
 
-// SuspendHospitals suspends those of names that are members, without a vote. It precedes Finish.
+// SuspendHospitals suspends those of names that are members, without a vote. It precedes FinishRound.
 func (executor *Executor) SuspendHospitals(names []string) {
 	for _, name := range names {
 		if index := membership.FindHospital(executor.next.Hospitals, name); index >= 0 {

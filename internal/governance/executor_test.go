@@ -186,9 +186,9 @@ func TestOpenProposalsAreBoundedAndExpire(t *testing.T) {
 func TestReplayedSubmissionHasNoEffect(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	enrollment := &Submission{Action: newEnrollAction("stolen", "stolen")}
-	ledger.executor.Execute(0, enrollment)
+	ledger.executor.ExecuteSubmission(0, enrollment)
 	ledger.requireAccepted(0, Action{Revoke: []string{"stolen"}})
-	ledger.executor.Execute(0, enrollment)
+	ledger.executor.ExecuteSubmission(0, enrollment)
 	if workstation := ledger.finishRound().Membership.Workstations[4]; !workstation.IsRevoked {
 		t.Errorf("workstation is %+v after a replay of its enrollment, expected it revoked", workstation)
 	}
@@ -200,7 +200,8 @@ func TestExhaustedActionsEndTheRound(t *testing.T) {
 		ledger.requireRefused(0, ledger.newApproval(1), "not open")
 	}
 	excess := &Submission{Index: MaxActionsPerRound, Action: newProposeAction(Change{Kind: PauseTraining})}
-	if entries := ledger.executor.Execute(0, excess); len(entries) != 0 || !ledger.executor.IsChangeWaiting() {
+	entries := ledger.executor.ExecuteSubmission(0, excess)
+	if len(entries) != 0 || !ledger.executor.IsChangeWaiting() {
 		t.Errorf("entries are %v, expected none and a waiting change", entries)
 	}
 }
@@ -251,7 +252,7 @@ func TestIdleTimeoutBacksOffWithoutAQuorum(t *testing.T) {
 	}
 	for count := range 100 {
 		requireTimeout(min(time.Second<<min(count, 6), time.Duration(ledger.members.Settings.CheckInTimeout)))
-		ledger.executor = NewExecutor(1, ledger.executor.Finish(0, true).State, ledger.members)
+		ledger.executor = NewExecutor(1, ledger.executor.FinishRound(0, true).State, ledger.members)
 	}
 	ledger.proposeChange(Change{Kind: PauseTraining}, 0, 1, 2)
 	requireTimeout(time.Second)

@@ -83,7 +83,7 @@ func newTestLedger(t failer, hospitalCount int) *testLedger {
 // submit executes action, after its validation and a round trip through the wire format.
 func (ledger *testLedger) submit(hospital int, action Action) Outcome {
 	ledger.t.Helper()
-	checkErr := ledger.executor.Check(identity.HospitalIndex(hospital), &action)
+	checkErr := ledger.executor.CheckAction(identity.HospitalIndex(hospital), &action)
 	if err := action.Validate(); err != nil {
 		return Outcome{Refusal: err.Error()}
 	}
@@ -96,7 +96,8 @@ func (ledger *testLedger) submit(hospital int, action Action) Outcome {
 	if err != nil {
 		ledger.t.Fatalf("decode a submission: %v", err)
 	}
-	ledger.entries = append(ledger.entries, ledger.executor.Execute(identity.HospitalIndex(hospital), submission)...)
+	ledger.entries = append(ledger.entries,
+		ledger.executor.ExecuteSubmission(identity.HospitalIndex(hospital), submission)...)
 	outcome, isFound := ledger.executor.FindOutcome(identity.HospitalIndex(hospital), submission.Nonce)
 	if !isFound || (checkErr == nil) != (outcome.Refusal == "") {
 		ledger.t.Fatalf("outcome is %+v (found: %t), but Check returned %v", outcome, isFound, checkErr)
@@ -140,7 +141,7 @@ func (ledger *testLedger) proposeChange(change Change, hospitals ...int) (id uin
 func (ledger *testLedger) finishRound() *Transition {
 	ledger.t.Helper()
 	inputs := wire.Encode([]any{ledger.members, ledger.state})
-	transition := ledger.executor.Finish(ledger.unixMillis, false)
+	transition := ledger.executor.FinishRound(ledger.unixMillis, false)
 	if !bytes.Equal(inputs, wire.Encode([]any{ledger.members, ledger.state})) {
 		ledger.t.Fatalf("Finish has modified the state or the membership of its own round")
 	}

@@ -20,7 +20,7 @@ func TestRollbackNeedsARetainedModelWithItsOwnManifest(t *testing.T) {
 	ledger.requireRefused(0, newProposeAction(wrongRound), "has no retained model")
 	wrongManifest := valid
 	wrongManifest.Manifest = otherManifest
-	if wrongManifest.validate() == nil {
+	if wrongManifest.validateFields() == nil {
 		t.Error("a manifest that differs from its digest is valid")
 	}
 	wrongManifest.ManifestDigest = wire.HashBytes(wire.Encode(otherManifest))

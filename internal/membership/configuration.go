@@ -18,8 +18,8 @@ var identifierPattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_./@-]{0,63}$`)
 // them. It is immutable.
 type Configuration map[string]string
 
-// Merge returns a copy of configuration with changes. An empty value removes its key.
-func (configuration Configuration) Merge(changes map[string]string) (Configuration, error) {
+// MergeChanges returns a copy of configuration with changes. An empty value removes its key.
+func (configuration Configuration) MergeChanges(changes map[string]string) (Configuration, error) {
 	merged := Configuration{}
 	maps.Copy(merged, configuration)
 	for _, key := range slices.Sorted(maps.Keys(changes)) {

@@ -46,12 +46,12 @@ func TestLearningRateDoesNotCarryOverToAnotherAlgorithm(t *testing.T) {
 
 func TestConfigurationIsMergedAndValidated(t *testing.T) {
 	original := Configuration{"epochs": "1", "rate": "0.1"}
-	merged, err := original.Merge(map[string]string{"epochs": "", "note": "größer"})
+	merged, err := original.MergeChanges(map[string]string{"epochs": "", "note": "größer"})
 	if err != nil || merged.Validate() != nil || len(original) != 2 ||
 		!maps.Equal(merged, Configuration{"rate": "0.1", "note": "größer"}) {
 		t.Errorf("merged=%v, original=%v, err=%v; expected a changed copy", merged, original, err)
 	}
-	if _, err := original.Merge(map[string]string{"absent": ""}); err == nil {
+	if _, err := original.MergeChanges(map[string]string{"absent": ""}); err == nil {
 		t.Error("the removal of an absent key has no error")
 	}
 	for _, invalid := range []Configuration{

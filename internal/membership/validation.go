@@ -90,7 +90,7 @@ func (membership *Membership) ValidateRecords() error {
 				other, hospital.Name, len(prefix))
 		}
 		hospitalsByPrefix[prefix] = hospital.Name
-		if err := hospital.validate(enrolledCounts[hospital.Name]); err != nil {
+		if err := hospital.validateRecord(enrolledCounts[hospital.Name]); err != nil {
 			return fmt.Errorf("hospital %q: %w", hospital.Name, err)
 		}
 		err := seen.addStandby(hospital)
@@ -111,7 +111,7 @@ func (membership *Membership) ValidateRecords() error {
 	return membership.CheckSampleQuotas()
 }
 
-func (hospital *Hospital) validate(enrolledCount int) error {
+func (hospital *Hospital) validateRecord(enrolledCount int) error {
 	if err := ValidateAddress(hospital.Address); err != nil {
 		return err
 	}

@@ -128,7 +128,7 @@ func (session *Session) startOperatorTask() error {
 		return fmt.Errorf("operation %d needs an action, and the validator alone rotates its share key",
 			request.Operation)
 	}
-	if err := executor.Check(node.roleManager.roles.self.GetHospital(), action); err != nil {
+	if err := executor.CheckAction(node.roleManager.roles.self.GetHospital(), action); err != nil {
 		return err
 	}
 	var change *governance.Change

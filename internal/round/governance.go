@@ -30,7 +30,7 @@ func (snapshot *Snapshot) getMaxArtifactBytes() int {
 }
 
 func (state *State) executeGovernance(payload *protocol.Payload) {
-	for _, entry := range state.Governance.Execute(payload.Author.GetGateway().GetHospital(),
+	for _, entry := range state.Governance.ExecuteSubmission(payload.Author.GetGateway().GetHospital(),
 		decodeValidated[governance.Submission](payload)) {
 		state.appendEntry(entry)
 	}
@@ -39,7 +39,7 @@ func (state *State) executeGovernance(payload *protocol.Payload) {
 // applyGovernance gives next the membership that follows the ended round, and logs the changes.
 func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Change) {
 	state.Governance.SuspendHospitals(state.ListGuiltyHospitals())
-	transition := state.Governance.Finish(state.UnixMillis, len(state.CheckIns) == 0)
+	transition := state.Governance.FinishRound(state.UnixMillis, len(state.CheckIns) == 0)
 	next.Membership, next.Governance = *transition.Membership, transition.State
 	if transition.Replacement != nil {
 		next.Model = transition.Replacement.Model

@@ -30,9 +30,9 @@ type Terms struct {
 	Configuration membership.Configuration
 }
 
-// Assemble returns an unsigned genesis file. Hospitals and workstations are numbered in the order of requests, except
-// that members follow the hospitals with a validator.
-func Assemble(terms Terms, requests []*Request) (*membership.Genesis, error) {
+// AssembleDraft returns an unsigned genesis file. Hospitals and workstations are numbered in the order of requests,
+// except that members follow the hospitals with a validator.
+func AssembleDraft(terms Terms, requests []*Request) (*membership.Genesis, error) {
 	members := membership.Membership{
 		Auditors: terms.Auditors, Settings: terms.Settings, Manifest: *terms.Manifest,
 		Configuration: terms.Configuration,
@@ -124,8 +124,10 @@ func checkOwnRequest(directory string, charter *membership.Charter) (*Request, e
 	return request, nil
 }
 
-// Complete returns the genesis file of charter. signatures must hold that of every hospital, by name.
-func Complete(charter *membership.Charter, signatures map[string]identity.Signature) (*membership.Genesis, error) {
+// CombineSignatures returns the genesis file of charter. signatures must hold that of every hospital, by name.
+func CombineSignatures(
+	charter *membership.Charter, signatures map[string]identity.Signature,
+) (*membership.Genesis, error) {
 	genesis := &membership.Genesis{Charter: *charter, Signatures: maps.Clone(signatures)}
 	for name := range signatures {
 		if membership.FindHospital(charter.Membership.Hospitals, name) < 0 {

@@ -33,7 +33,7 @@ func LoadGenesis(path string) (*membership.Genesis, error) {
 	return textfile.ParseFile(path, membership.ParseGenesis)
 }
 
-// LoadSignature reads a signature file that is meant for charter. Complete verifies the signature.
+// LoadSignature reads a signature file that is meant for charter. CombineSignatures verifies the signature.
 func LoadSignature(path string, charter *membership.Charter) (*SignatureFile, error) {
 	file, err := textfile.ParseFile(path, func(content []byte) (*SignatureFile, error) {
 		return parseJSON[SignatureFile](content, "the output of 'fedledger genesis sign'")

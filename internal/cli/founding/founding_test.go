@@ -57,17 +57,17 @@ func createFounders(t testing.TB) (directories []string, requests []*Request, te
 
 func TestFoundingFromSeparateDirectories(t *testing.T) {
 	directories, requests, terms := createFounders(t)
-	draft, err := Assemble(terms, requests)
+	draft, err := AssembleDraft(terms, requests)
 	requireNoError(t, err)
 	signatures := map[string]identity.Signature{}
 	for _, directory := range directories {
-		_, err := Complete(&draft.Charter, signatures)
+		_, err := CombineSignatures(&draft.Charter, signatures)
 		requireError(t, err, "is missing")
 		name, signature, err := SignDraft(directory, &draft.Charter)
 		requireNoError(t, err)
 		signatures[name] = signature
 	}
-	genesis, err := Complete(&draft.Charter, signatures)
+	genesis, err := CombineSignatures(&draft.Charter, signatures)
 	requireNoError(t, err)
 	requireNoError(t, InstallGenesis(directories[0], genesis))
 	content, err := os.ReadFile(filepath.Join(directories[0], config.GetDefault().GenesisPath))
@@ -101,7 +101,7 @@ func TestHospitalRefusesAChangedRequest(t *testing.T) {
 			members.Workstations[1].Hospital = members.Hospitals[0].Name
 		},
 	} {
-		draft, err := Assemble(terms, requests)
+		draft, err := AssembleDraft(terms, requests)
 		requireNoError(t, err)
 		change(&draft.Membership)
 		if _, _, err := SignDraft(directories[0], &draft.Charter); err == nil ||
@@ -118,7 +118,7 @@ func TestSignRefusesAWrongDate(t *testing.T) {
 		time.Minute: true, -60 * day: true, time.Hour: false, -365 * day: false,
 	} {
 		terms.FoundedAt = time.Now().Add(offset)
-		draft, err := Assemble(terms, requests)
+		draft, err := AssembleDraft(terms, requests)
 		requireNoError(t, err)
 		_, _, err = SignDraft(directories[0], &draft.Charter)
 		if isValid {
@@ -131,15 +131,15 @@ func TestSignRefusesAWrongDate(t *testing.T) {
 
 func TestAssembleRefusesBadInput(t *testing.T) {
 	_, requests, terms := createFounders(t)
-	_, err := Assemble(terms, append(slices.Clone(requests), requests[0]))
+	_, err := AssembleDraft(terms, append(slices.Clone(requests), requests[0]))
 	requireError(t, err, "listed twice")
-	_, err = Assemble(terms, requests[1:])
+	_, err = AssembleDraft(terms, requests[1:])
 	requireError(t, err, "the number of hospitals is 3")
 	_, terms.Model = model.NewFlatModel(4)
-	_, err = Assemble(terms, requests)
+	_, err = AssembleDraft(terms, requests)
 	requireError(t, err, "first model")
 	requests[2].Hospital.Quota++
-	_, err = Assemble(terms, requests)
+	_, err = AssembleDraft(terms, requests)
 	requireError(t, err, "changed after it was signed")
 }
 

@@ -1,10 +1,10 @@
 // Package founding creates a genesis file without a trusted party and without moving a secret key.
 //
 //  1. Each hospital runs CreateKeys and CreateRequest in its own validator directory, and sends the public request.
-//  2. Anyone runs Assemble over the requests, and sends the draft.
+//  2. Anyone runs AssembleDraft over the requests, and sends the draft.
 //  3. Each hospital compares the draft's ledger ID with the others out of band, runs SignDraft, and sends the
 //     signature.
-//  4. Anyone runs Complete, and each hospital runs InstallGenesis.
+//  4. Anyone runs CombineSignatures, and each hospital runs InstallGenesis.
 package founding
 
 import (

@@ -61,7 +61,7 @@ func Found(layout Layout, consortium Consortium) (*membership.Genesis, error) {
 		return nil, err
 	}
 	consortium.Settings.MaxSampleCount = max(consortium.Settings.MaxSampleCount, int(consortium.MaxSampleCount))
-	draft, err := founding.Assemble(founding.Terms{
+	draft, err := founding.AssembleDraft(founding.Terms{
 		Name:      consortium.Name,
 		FoundedAt: time.Now(),
 		Settings:  consortium.Settings,
@@ -153,7 +153,7 @@ func collectSignatures(layout Layout, charter *membership.Charter) (*membership.
 	for index, signature := range signatures {
 		signaturesByName[GetHospitalName(index)] = signature
 	}
-	return founding.Complete(charter, signaturesByName)
+	return founding.CombineSignatures(charter, signaturesByName)
 }
 
 // forEachHospital visits all indexes concurrently, so that their disk syncs overlap.

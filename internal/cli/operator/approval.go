@@ -24,7 +24,7 @@ func (client *Client) ApproveProposal(ctx context.Context, id uint64, digest *wi
 	}
 	action, err := buildApproval(ctx, status.Hospital, id, digest, client.getOverview)
 	if err == nil {
-		_, err = client.Submit(ctx, action, nil)
+		_, err = client.SubmitAction(ctx, action, nil)
 	}
 	return err
 }

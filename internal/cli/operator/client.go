@@ -78,8 +78,10 @@ func (client *Client) Close() {
 	}
 }
 
-// call sends request with body, which may be nil. A refusal is returned as a *protocol.Refusal.
-func (client *Client) call(ctx context.Context, request protocol.Request, body []byte) (*protocol.Response, error) {
+// sendRequest sends request with body, which may be nil. A refusal is returned as a *protocol.Refusal.
+func (client *Client) sendRequest(
+	ctx context.Context, request protocol.Request, body []byte,
+) (*protocol.Response, error) {
 	switch {
 	case client.member == nil, request.Operation == protocol.GetStatus:
 	case request.Operation == protocol.GetGovernance:
@@ -103,7 +105,7 @@ func (client *Client) call(ctx context.Context, request protocol.Request, body [
 
 // GetStatus returns the validator's view of the ledger, also while it catches up.
 func (client *Client) GetStatus(ctx context.Context) (*protocol.Status, error) {
-	response, err := client.call(ctx, protocol.Request{Operation: protocol.GetStatus}, nil)
+	response, err := client.sendRequest(ctx, protocol.Request{Operation: protocol.GetStatus}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +118,8 @@ func (client *Client) GetOverview(ctx context.Context) (*governance.Overview, er
 }
 
 func (client *Client) getOverview(ctx context.Context, proposalID uint64) (*governance.Overview, error) {
-	response, err := client.call(ctx, protocol.Request{Operation: protocol.GetGovernance, Proposal: proposalID}, nil)
+	request := protocol.Request{Operation: protocol.GetGovernance, Proposal: proposalID}
+	response, err := client.sendRequest(ctx, request, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -125,15 +128,15 @@ func (client *Client) getOverview(ctx context.Context, proposalID uint64) (*gove
 
 // GetProposedModel returns the checked file of the open proposal id.
 func (client *Client) GetProposedModel(ctx context.Context, id uint64) ([]byte, error) {
-	response, err := client.call(ctx, protocol.Request{Operation: protocol.GetProposedModel, Proposal: id}, nil)
+	response, err := client.sendRequest(ctx, protocol.Request{Operation: protocol.GetProposedModel, Proposal: id}, nil)
 	if err != nil {
 		return nil, err
 	}
 	return response.Body, nil
 }
 
-// Submit waits until the ledger has executed action. modelFile is the canonical file of a proposed model, or nil.
-func (client *Client) Submit(
+// SubmitAction waits until the ledger has executed action. modelFile is the canonical file of a proposed model, or nil.
+func (client *Client) SubmitAction(
 	ctx context.Context, action *governance.Action, modelFile []byte,
 ) (*governance.Outcome, error) {
 	if err := action.Validate(); err != nil {
@@ -141,13 +144,13 @@ func (client *Client) Submit(
 	}
 	request := protocol.Request{Operation: protocol.SubmitAction, Action: action}
 	if modelFile != nil {
-		if _, err := client.call(ctx, protocol.Request{Operation: protocol.BeginModelUpload, Action: action},
+		if _, err := client.sendRequest(ctx, protocol.Request{Operation: protocol.BeginModelUpload, Action: action},
 			nil); err != nil {
 			return nil, err
 		}
 		request = protocol.Request{Operation: protocol.FinishUpload}
 	}
-	response, err := client.call(ctx, request, modelFile)
+	response, err := client.sendRequest(ctx, request, modelFile)
 	if errors.Is(err, errNoAnswer) {
 		return nil, fmt.Errorf("%w; the ledger may still execute the action, and 'fedledger governance show' tells",
 			err)

@@ -85,7 +85,7 @@ func TestOnlyTheHospitalActsThroughItsValidator(t *testing.T) {
 	requireNoError(t, err)
 	for _, key := range []*identity.PrivateKey{other.dialer.Key, auditorKey, workstationKey} {
 		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, own.address, own.dialer.Key.GetPublicKey())
-		_, err = (&Client{endpoint: endpoint}).Submit(ctx,
+		_, err = (&Client{endpoint: endpoint}).SubmitAction(ctx,
 			newProposal(governance.Change{Kind: governance.PauseTraining}), nil)
 		requireError(t, err, "needs the validator's own key")
 		endpoint.Close()
@@ -94,11 +94,11 @@ func TestOnlyTheHospitalActsThroughItsValidator(t *testing.T) {
 	manifest, file := model.NewFlatModel(3)
 	proposal := newProposal(governance.NewModelChange(manifest, file))
 	otherFile := append(slices.Clone(file[:len(file)-1]), 1)
-	_, err = own.Submit(ctx, proposal, nil)
+	_, err = own.SubmitAction(ctx, proposal, nil)
 	requireError(t, err, "does not fit the action")
-	_, err = own.Submit(ctx, proposal, otherFile)
+	_, err = own.SubmitAction(ctx, proposal, otherFile)
 	requireError(t, err, "expected a canonical file")
-	_, err = own.call(ctx, protocol.Request{Operation: protocol.SubmitAction}, nil)
+	_, err = own.sendRequest(ctx, protocol.Request{Operation: protocol.SubmitAction}, nil)
 	requireError(t, err, "needs an action")
 	overview, err := own.GetOverview(ctx)
 	if requireNoError(t, err); len(overview.Proposals) != 0 {
@@ -114,7 +114,7 @@ func replaceKeysUntilRound(
 		enrollment := governance.Enrollment{
 			Name: localcluster.GetWorkstationName(hospital), Key: key, MaxSampleCount: 1,
 		}
-		if outcome, err := client.Submit(ctx, &governance.Action{Enroll: []governance.Enrollment{enrollment}},
+		if outcome, err := client.SubmitAction(ctx, &governance.Action{Enroll: []governance.Enrollment{enrollment}},
 			nil); err != nil || outcome.Round >= round {
 			return err
 		}
@@ -136,7 +136,7 @@ func TestConcurrentActionsExecuteOnceAcrossRounds(t *testing.T) {
 				err := replaceKeysUntilRound(ctx, client, hospital, key, uint64(step+2))
 				var outcome *governance.Outcome
 				if key[0]++; err == nil {
-					outcome, err = client.Submit(ctx, newProposal(governance.Change{
+					outcome, err = client.SubmitAction(ctx, newProposal(governance.Change{
 						Kind: governance.AddAuditor, Name: fmt.Sprint(index, "-", step), Key: key,
 					}), nil)
 				}
@@ -153,7 +153,7 @@ func TestConcurrentActionsExecuteOnceAcrossRounds(t *testing.T) {
 	}
 	operators.Wait()
 	client := connectOperator(ctx, t, layout, 0)
-	outcome, err := client.Submit(ctx, newProposal(governance.Change{Kind: governance.PauseTraining}), nil)
+	outcome, err := client.SubmitAction(ctx, newProposal(governance.Change{Kind: governance.PauseTraining}), nil)
 	if requireNoError(t, err); outcome.Proposal != 1+connectionsPerHospital*membership.MinValidators*actionCount {
 		t.Errorf("the last proposal has ID %d, expected one proposal for each action", outcome.Proposal)
 	}
@@ -175,7 +175,7 @@ func TestEarlyApprovalCountsOnlyWithTheProposalsDigest(t *testing.T) {
 	requireError(t, connectOperator(ctx, t, layout, 1).ApproveProposal(ctx, expected.ID, nil), "is not open")
 	withWrongDigest := startApproval(2, wire.Digest{1})
 	withDigest := startApproval(3, expected.ComputeDigest())
-	_, err := proposer.Submit(ctx, action, nil)
+	_, err := proposer.SubmitAction(ctx, action, nil)
 	requireNoError(t, errors.Join(err, <-withDigest))
 	requireError(t, <-withWrongDigest, "proposal 1 has digest")
 	overview, err := connectOperator(ctx, t, layout, 3).GetOverview(ctx)

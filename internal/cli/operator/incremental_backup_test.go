@@ -25,7 +25,7 @@ func appendSegment(disk *store.Disk) {
 	}
 	end := segment.ComputeEnd(frontier.Size)
 	log.Append(frontier, slices.Repeat([][]byte{fmt.Appendf(nil, `{"end":%d}`, end)}, int(end-frontier.Size)))
-	log.Seal(end - segment.EntryCount)
+	log.SealSegment(end - segment.EntryCount)
 	disk.WriteSynced(new(store.Batch))
 }
 

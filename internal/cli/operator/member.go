@@ -29,7 +29,7 @@ const (
 
 var errNoAgreement = errors.New("too few validators give the same answer")
 
-// memberClient makes the governance requests of a hospital without a validator. It believes what f+1 validators answer.
+// memberClient makes the governance requests of a hospital without a validator. It accepts what f+1 validators answer.
 type memberClient struct {
 	key *identity.PrivateKey
 	// gateway is the member's own, which proves who the validators are.

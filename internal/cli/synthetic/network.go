@@ -41,7 +41,7 @@ func (network *network) getTensors() []parameterTensor {
 
 // NewModel returns the manifest and the canonical file of the untrained diagnosis model. Both are constant.
 func NewModel() (*model.Manifest, []byte) {
-	return newManifest(), newNetwork().encode()
+	return newManifest(), newNetwork().encodeFile()
 }
 
 func newManifest() *model.Manifest {
@@ -78,8 +78,8 @@ func decodeNetwork(file []byte) (*network, error) {
 	return network, nil
 }
 
-// encode returns the network as a safetensors file, which is canonical unless a parameter is not finite.
-func (network *network) encode() []byte {
+// encodeFile returns the network as a safetensors file, which is canonical unless a parameter is not finite.
+func (network *network) encodeFile() []byte {
 	file := &safetensors.File{}
 	for _, tensor := range network.getTensors() {
 		data := requireValue(binary.Append(nil, binary.LittleEndian, tensor.values))

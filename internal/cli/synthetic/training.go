@@ -36,7 +36,7 @@ func TrainLocal(global []byte, hospital, workstation int, seed uint64) ([]byte, 
 	for range epochsPerRound {
 		network.trainEpoch(scans, random)
 	}
-	trained := requireValue(safetensors.Parse(network.encode()))
+	trained := requireValue(safetensors.Parse(network.encodeFile()))
 	trained.Metadata = map[string]string{model.MetricKeyPrefix + "accuracy": fmt.Sprint(accuracy)}
 	return safetensors.Encode(trained)
 }
@@ -52,7 +52,7 @@ func TrainAlone(hospital, workstationCount, roundCount int, seed uint64) []byte 
 	for range roundCount * epochsPerRound {
 		network.trainEpoch(scans, random)
 	}
-	return network.encode()
+	return network.encodeFile()
 }
 
 // MeasureAccuracy returns the fraction of correct diagnoses on held-out scans, drawn equally from the hospitals

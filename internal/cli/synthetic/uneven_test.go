@@ -22,7 +22,7 @@ func (federation *federation) trainUnevenly(scans [][]scan, weightCap, roundNumb
 		network := *global
 		network.trainEpoch(scans[index], newRandom(shuffleStream, uint64(roundNumber), uint64(index)))
 		weight := model.Weight{SampleCount: uint64(min(len(scans[index]), weightCap)), TotalSampleCount: totalCount}
-		models[index] = trainedModel{network.encode(), index / federation.workstationCount, weight}
+		models[index] = trainedModel{network.encodeFile(), index / federation.workstationCount, weight}
 	})
 	return models
 }
@@ -38,7 +38,7 @@ func averageByWeight(models []trainedModel) []byte {
 			}
 		}
 	}
-	return average.encode()
+	return average.encodeFile()
 }
 
 // Sample counts are log-normal, from 4 to 860. The plain average has no weight cap.

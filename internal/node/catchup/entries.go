@@ -52,7 +52,7 @@ func (service *Service) handleEntries(from identity.PublicKey, excerpt *logstore
 		return
 	}
 	service.checkAnswer(&service.entries, from, size, func() (func(), error) {
-		err := service.Log.Backfill(excerpt, head)
+		err := service.Log.BackfillEntries(excerpt, head)
 		if err != nil {
 			return nil, err
 		}

@@ -29,7 +29,7 @@ func (service *Service) updateSegments() {
 }
 
 func (service *Service) sealSegment(start int64) {
-	damagedCount := service.Log.Seal(start)
+	damagedCount := service.Log.SealSegment(start)
 	if damagedCount > 0 {
 		service.Logger.Warn("log entries are damaged; fetching them from peers", "count", damagedCount, "start", start)
 	}

@@ -63,9 +63,9 @@ func (log *Log) ReadExcerpt(start, treeSize int64) (*Excerpt, error) {
 	return &Excerpt{start, entries, auditlog.ConvertHashes[wire.Digest](proof), frontier.Hashes}, err
 }
 
-// Backfill stores the entries of excerpt from FindBackfillStart on, if they are part of the log with the Size and Root
-// of trusted. The excerpt must have been read with trusted.Size as its tree size.
-func (log *Log) Backfill(excerpt *Excerpt, trusted auditlog.Head) error {
+// BackfillEntries stores the entries of excerpt from FindBackfillStart on, if they are part of the log with the Size
+// and Root of trusted. The excerpt must have been read with trusted.Size as its tree size.
+func (log *Log) BackfillEntries(excerpt *Excerpt, trusted auditlog.Head) error {
 	if excerpt == nil || len(excerpt.Entries) == 0 {
 		return fmt.Errorf("%w: it has no entries", ErrInvalidExcerpt)
 	}

@@ -25,7 +25,7 @@ func (log *Log) FindBackfillStart(treeSize int64) int64 {
 }
 
 // storeFetched collects a wholly absent segment in memory, and writes it directly. As records its entries would take
-// three times the space, and would arrive faster than Seal moves them.
+// three times the space, and would arrive faster than SealSegment moves them.
 func (log *Log) storeFetched(run fetchedRun, treeSize int64) {
 	if pending := log.pending.Load(); pending != nil && pending.end.Size == run.start.Size {
 		run = fetchedRun{pending.start, run.end, slices.Concat(pending.entries, run.entries)}

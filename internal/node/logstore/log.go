@@ -1,10 +1,11 @@
 // Package logstore keeps the entries and Merkle hashes of the audit log in a store.Store and proves entries.
 //
 // A validator that joins from a snapshot lacks the entries before it. The log then has a gap, the entries after the
-// gap are provable all the same, and Backfill closes the gap from peers. All methods are safe for concurrent use.
+// gap are provable all the same, and BackfillEntries closes the gap from peers. All methods are safe for concurrent
+// use.
 //
-// New entries are records, until Seal moves them to a segment. Of a segment, the records keep only the rounds and the
-// hashes from its root upwards. Tables, with big-endian numbers:
+// New entries are records, until SealSegment moves them to a segment. Of a segment, the records keep only the rounds
+// and the hashes from its root upwards. Tables, with big-endian numbers:
 //
 //	logstore/v1/entry/INDEX  the entry
 //	logstore/v1/hash/INDEX   the hash at a tlog storage index
@@ -87,7 +88,7 @@ func (log *Log) Append(frontier auditlog.Frontier, entries [][]byte) {
 	batch := newEntryBatch(frontier, entries)
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
-	log.writeRanges(batch, log.ranges.Load().add(frontier.Size, frontier.Size+int64(len(entries))))
+	log.writeRanges(batch, log.ranges.Load().addRange(frontier.Size, frontier.Size+int64(len(entries))))
 }
 
 // writeRanges writes batch together with ranges. The caller holds writeMutex.
@@ -142,7 +143,7 @@ func (log *Log) readWhile(start, end int64, isIncluded func(entry []byte) bool) 
 	}
 	for previous := int64(-1); previous < index && index < end; {
 		previous = index
-		// The records come first, because Seal may delete them at any time.
+		// The records come first, because SealSegment may delete them at any time.
 		log.store.Scan(newEntryKey(index), newEntryKey(end), func(key, entry []byte) bool {
 			// After a lost record, each later entry would otherwise be returned under a wrong index.
 			return bytes.Equal(key, newEntryKey(index)) && addEntry(entry)

@@ -100,7 +100,7 @@ func TestAnyPatternOfGapsIsProvableAndBackfilled(t *testing.T) {
 			}
 			treeSize := rapid.IntRange(start+1, size).Draw(t, "treeSize")
 			excerpt, err := peer.ReadExcerpt(int64(start), int64(treeSize))
-			if err := errors.Join(err, log.Backfill(excerpt, all.getHead(treeSize))); err != nil {
+			if err := errors.Join(err, log.BackfillEntries(excerpt, all.getHead(treeSize))); err != nil {
 				t.Fatal(err)
 			}
 			copy(isStored[start:treeSize], slices.Repeat([]bool{true}, treeSize-start))
@@ -133,7 +133,7 @@ func TestBackfillRefusesFalseExcerpts(t *testing.T) {
 			t.Fatalf("ReadExcerpt failed with %v or does not have the 35 entries that reach 2 MiB", err)
 		}
 		falsify(excerpt)
-		if err := log.Backfill(excerpt, all.getHead(size)); !errors.Is(err, ErrInvalidExcerpt) ||
+		if err := log.BackfillEntries(excerpt, all.getHead(size)); !errors.Is(err, ErrInvalidExcerpt) ||
 			log.GetCompleteSize() != 3 {
 			t.Errorf("%s: error is %v and complete size %d, expected ErrInvalidExcerpt and 3",
 				name, err, log.GetCompleteSize())
@@ -158,7 +158,7 @@ func TestBackfillDuringAppend(t *testing.T) {
 	})
 	for index := range joinSize {
 		excerpt, err := peer.ReadExcerpt(int64(index), int64(index+1))
-		if err := errors.Join(err, log.Backfill(excerpt, all.getHead(index+1))); err != nil {
+		if err := errors.Join(err, log.BackfillEntries(excerpt, all.getHead(index+1))); err != nil {
 			t.Error(err)
 		}
 	}

@@ -14,8 +14,8 @@ type indexRange struct {
 // rangeSet is an immutable, sorted list of ranges with a gap between any two.
 type rangeSet []indexRange
 
-// add returns the union of ranges and [start, end).
-func (ranges rangeSet) add(start, end int64) rangeSet {
+// addRange returns the union of ranges and [start, end).
+func (ranges rangeSet) addRange(start, end int64) rangeSet {
 	var before, after rangeSet
 	for _, existing := range ranges {
 		switch {
@@ -50,8 +50,8 @@ func (ranges rangeSet) findStart(start int64) int64 {
 	return math.MaxInt64
 }
 
-// remove returns ranges without [start, end).
-func (ranges rangeSet) remove(start, end int64) rangeSet {
+// removeRange returns ranges without [start, end).
+func (ranges rangeSet) removeRange(start, end int64) rangeSet {
 	var remaining rangeSet
 	for _, existing := range ranges {
 		if existing.Start < start {

@@ -84,7 +84,8 @@ func (log *Log) hasRoundIndex(index int64, entry []byte) bool {
 	return isFound
 }
 
-// DiscardDamaged turns the damaged entries in [start, end) into gaps, which Backfill closes, and returns their count.
+// DiscardDamaged turns the damaged entries in [start, end) into gaps, which BackfillEntries closes, and returns their
+// count.
 func (log *Log) DiscardDamaged(start, end int64) int {
 	log.segmentMutex.Lock()
 	defer log.segmentMutex.Unlock()
@@ -100,7 +101,7 @@ func (log *Log) discardDamaged(start, end int64) int {
 	defer log.writeMutex.Unlock()
 	ranges := *log.ranges.Load()
 	for _, index := range damaged {
-		ranges = ranges.remove(index, index+1)
+		ranges = ranges.removeRange(index, index+1)
 	}
 	log.writeRanges(new(store.Batch), ranges)
 	return len(damaged)

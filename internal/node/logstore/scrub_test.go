@@ -44,7 +44,7 @@ func TestEachDamagedRecordIsFoundAndRefilled(t *testing.T) {
 			}
 			log := New(records)
 			excerpt, err := peer.ReadExcerpt(log.GetCompleteSize(), size)
-			err = errors.Join(err, log.Backfill(excerpt, all.getHead(size)), log.VerifyRoot(all.getHead(size)))
+			err = errors.Join(err, log.BackfillEntries(excerpt, all.getHead(size)), log.VerifyRoot(all.getHead(size)))
 			if actual, _ := records.Get(key); err != nil || !bytes.Equal(actual, value) || log.CountMissing() > 0 {
 				t.Fatalf("record %q is not refilled: %v", key, err)
 			}

@@ -20,12 +20,12 @@ func (log *Log) FindUnsealed(limit int64) (start int64, isFound bool) {
 	return start, start+segment.EntryCount <= min(log.GetCompleteSize(), limit)
 }
 
-// Seal moves the entries of a segment that FindUnsealed has returned from the records to a file. The records remain
-// until that file is durable, so a crash at any point loses nothing. Data of formats 1 and 2, which has all entries in
-// the records, is migrated by the same steps, and each frees more space than it takes.
+// SealSegment moves the entries of a segment that FindUnsealed has returned from the records to a file. The records
+// remain until that file is durable, so a crash at any point loses nothing. Data of formats 1 and 2, which has all
+// entries in the records, is migrated by the same steps, and each frees more space than it takes.
 //
-// Seal returns the number of entries that it has turned into gaps instead, because they are damaged.
-func (log *Log) Seal(start int64) (damagedCount int) {
+// SealSegment returns the number of entries that it has turned into gaps instead, because they are damaged.
+func (log *Log) SealSegment(start int64) (damagedCount int) {
 	log.segmentMutex.Lock()
 	defer log.segmentMutex.Unlock()
 	end := start + segment.EntryCount
@@ -90,9 +90,9 @@ func (log *Log) registerSegments(start int64, indexes []*segment.Index) {
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
 	// A reader that misses the records must find the segment, so this precedes their deletion.
-	sealed := log.sealed.Load().add(start, end)
+	sealed := log.sealed.Load().addRange(start, end)
 	log.sealed.Store(&sealed)
-	log.writeRanges(batch.Set(store.NewKey(sealedTable), wire.Encode(sealed)), log.ranges.Load().add(start, end))
+	log.writeRanges(batch.Set(store.NewKey(sealedTable), wire.Encode(sealed)), log.ranges.Load().addRange(start, end))
 }
 
 // getRootIndex returns the tlog storage index of the root of the segment at start.

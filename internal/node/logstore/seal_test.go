@@ -50,7 +50,7 @@ var getLongLog = sync.OnceValue(func() *longLog {
 
 func sealAll(log *Log) {
 	for start, isFound := log.FindUnsealed(longLogSize); isFound; start, isFound = log.FindUnsealed(longLogSize) {
-		log.Seal(start)
+		log.SealSegment(start)
 	}
 }
 
@@ -72,7 +72,7 @@ func (long *longLog) refillLog(t *testing.T, log, peer *Log) (fetchedCount int) 
 	t.Helper()
 	for log.GetCompleteSize() < longLogSize {
 		excerpt, err := peer.ReadExcerpt(log.FindBackfillStart(longLogSize), longLogSize)
-		if err := errors.Join(err, log.Backfill(excerpt, long.head)); err != nil {
+		if err := errors.Join(err, log.BackfillEntries(excerpt, long.head)); err != nil {
 			t.Fatal(err)
 		}
 		fetchedCount += len(excerpt.Entries)
@@ -142,7 +142,7 @@ func TestSealKeepsEntriesReadableAndSurvivesAPowerLossAfterEachStep(t *testing.T
 			crashed[len(crashed)-1].CrashKeeping(keptCount)
 		}
 	}})
-	log.Seal(0)
+	log.SealSegment(0)
 	if len(crashed) < 3 {
 		t.Fatalf("Seal has %d crash states, expected at least 3", len(crashed))
 	}
@@ -251,7 +251,7 @@ func TestBackfillRefusesFalseStartHashes(t *testing.T) {
 	} {
 		excerpt, _ := New(long.sealed).ReadExcerpt(sealedSize, longLogSize)
 		falsify(excerpt)
-		if err := New(records).Backfill(excerpt, long.head); !errors.Is(err, ErrInvalidExcerpt) {
+		if err := New(records).BackfillEntries(excerpt, long.head); !errors.Is(err, ErrInvalidExcerpt) {
 			t.Errorf("%s start hashes give %v, expected ErrInvalidExcerpt", name, err)
 		}
 	}

@@ -122,8 +122,8 @@ func (log *Log) TakeDamagedSegment() (start int64, isFound bool) {
 }
 
 // UnsealDamaged returns the damage of the segment at start, if it has any. It has then moved the intact tiles back to
-// the records and turned the others into gaps, so that Backfill and Seal replace the file. Validators that have lost
-// different tiles of one segment thus complete each other.
+// the records and turned the others into gaps, so that BackfillEntries and SealSegment replace the file. Validators
+// that have lost different tiles of one segment thus complete each other.
 func (log *Log) UnsealDamaged(start int64) (damage error) {
 	log.segmentMutex.Lock()
 	defer log.segmentMutex.Unlock()
@@ -138,11 +138,11 @@ func (log *Log) UnsealDamaged(start int64) (damage error) {
 	for tile := 0; indexError == nil && tile < len(reader.Tiles); tile++ {
 		if content, err := reader.ReadTile(tile); err == nil {
 			log.store.Write(newEntryBatch(content.Start, content.Entries))
-			intactRanges = intactRanges.add(content.Start.Size, content.Start.Size+segment.TileEntryCount)
+			intactRanges = intactRanges.addRange(content.Start.Size, content.Start.Size+segment.TileEntryCount)
 		}
 	}
 	log.unregisterSegment(start, intactRanges)
-	// A file without a usable index stays until Seal replaces it, because zstd can still read its entries.
+	// A file without a usable index stays until SealSegment replaces it, because zstd can still read its entries.
 	if indexError == nil {
 		log.store.WriteSynced(new(store.Batch))
 		log.store.DeleteSegment(segment.FormatName(start))
@@ -154,12 +154,12 @@ func (log *Log) unregisterSegment(start int64, intactRanges rangeSet) {
 	log.writeMutex.Lock()
 	defer log.writeMutex.Unlock()
 	end := start + segment.EntryCount
-	log.unregistered.Store(new(log.listUnregistered().remove(start, end)))
-	ranges := log.ranges.Load().remove(start, end)
+	log.unregistered.Store(new(log.listUnregistered().removeRange(start, end)))
+	ranges := log.ranges.Load().removeRange(start, end)
 	for _, intact := range intactRanges {
-		ranges = ranges.add(intact.Start, intact.End)
+		ranges = ranges.addRange(intact.Start, intact.End)
 	}
-	sealed := log.sealed.Load().remove(start, end)
+	sealed := log.sealed.Load().removeRange(start, end)
 	log.writeRanges(new(store.Batch).Set(store.NewKey(sealedTable), wire.Encode(sealed)), ranges)
 	log.sealed.Store(&sealed)
 }

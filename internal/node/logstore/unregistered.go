@@ -19,7 +19,7 @@ func (log *Log) listUnregistered() rangeSet {
 			end := start + segment.EntryCount
 			// A segment whose last entry is stored is registered, or is damaged and a crash has undone its deletion.
 			if isValid && start%segment.EntryCount == 0 && log.ranges.Load().findEnd(end-1) < end {
-				ranges = ranges.add(start, end)
+				ranges = ranges.addRange(start, end)
 			}
 		}
 		log.unregistered.CompareAndSwap(nil, &ranges)
@@ -34,7 +34,7 @@ func (log *Log) registerSegmentsBefore(frontier auditlog.Frontier) {
 	var indexes []*segment.Index
 	for frontier.Size%segment.EntryCount == 0 && unregistered.findEnd(frontier.Size-1) >= frontier.Size {
 		start := frontier.Size - segment.EntryCount
-		unregistered = unregistered.remove(start, frontier.Size)
+		unregistered = unregistered.removeRange(start, frontier.Size)
 		reader, err := segment.Open(log.GetSegmentFile(start), start)
 		if err != nil {
 			break
