@@ -134,14 +134,15 @@ step_collect() {
 	until [[ -e result/exit-code ]]; do sleep 1; done
 	grep -Ev '^(  |validator )' "$output/merge.log"
 	cp "$plan/scenario.json" split result
-	tar -czf "$output/result.tar.gz" -C result .
+	# The receipts repeat checkpoints at distances beyond the window of gzip.
+	XZ_OPT=-3 tar -cJf "$output/result.tar.xz" -C result .
 }
 
 check_run() {
 	local result=$1 directory path
 	mkdir -p "$result/logs"
 	for directory in "${@:2}"; do
-		[[ ! -e $directory/result.tar.gz ]] || tar -xzf "$directory/result.tar.gz" -C "$result"
+		[[ ! -e $directory/result.tar.xz ]] || tar -xf "$directory/result.tar.xz" -C "$result"
 		for path in "$directory"/validator-*.log.gz; do gzip -dc "$path" >"$result/logs/$(basename "$path" .gz)"; done
 	done
 	promisecheck --split "$(<"$result/split")" "$result/scenario.json" "$result"
