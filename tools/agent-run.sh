@@ -5,30 +5,41 @@
 #   agent-run.sh machine PLAN INDEX DATA_DIRECTORY OUTPUT_DIRECTORY STEP [ARGUMENT...]
 #   agent-run.sh check OUTPUT_DIRECTORY...
 #
-# Each function step_NAME below is a STEP. FEDLEDGER selects another binary, as for an upgrade.
+# FEDLEDGER selects another binary, as for an upgrade. Each function step_NAME below is a STEP. For two rounds, finish
+# each line on all machines before the next, and then run the step audit on one:
+#
+#   install; start_validator; wait_until_ready
+#   start_agents 3m; wait_for_round 3; collect 1 2
 set -euo pipefail
 
 binary_directory=$(realpath "$(dirname "$0")/../bin")
 fedledger=$(realpath "${FEDLEDGER:-$binary_directory/fedledger}")
 trainer=$binary_directory/trainer
 
+# create_hospital INDEX AGENT_COUNT ADDRESS
+create_hospital() {
+	local index=$1 agent_count=$2 number name
+	mkdir "$index"
+	for ((number = index * agent_count; number < (index + 1) * agent_count; number++)); do
+		name=workstation-$number
+		"$fedledger" workstation init --directory "$index/$name" --name "$name" --hospital "hospital-$index" \
+			--genesis ../genesis.json --sample-count 1250 --max-sample-count 1250
+	done >"$index/workstations.csv"
+	"$fedledger" hospital init --directory "$index/validator" --name "hospital-$index" \
+		--address "$3" --workstations "$index/workstations.csv" >/dev/null
+}
+
 prepare_plan() {
-	local agent_count=$2 addresses index number name
+	local addresses index
 	IFS=, read -ra addresses <<<"$4"
 	mkdir "$1"
 	cd "$1"
 	echo "$3" >parameter-count
 	"$trainer" create "$3" >model.safetensors
 	for index in "${!addresses[@]}"; do
-		mkdir "$index"
-		for ((number = index * agent_count; number < (index + 1) * agent_count; number++)); do
-			name=workstation-$number
-			"$fedledger" workstation init --directory "$index/$name" --name "$name" --hospital "hospital-$index" \
-				--genesis ../genesis.json --sample-count 1250 --max-sample-count 1250
-		done >"$index/workstations.csv"
-		"$fedledger" hospital init --directory "$index/validator" --name "hospital-$index" \
-			--address "${addresses[index]}" --workstations "$index/workstations.csv" >/dev/null
+		create_hospital "$index" "$2" "${addresses[index]}" &
 	done
+	wait # genesis assemble fails if a request is missing.
 	"$fedledger" genesis assemble --name agents --model model.safetensors "${@:5}" \
 		--auditor "auditor=$("$fedledger" auditor init --directory auditor)" \
 		$(printf '%s/validator/request.json ' "${!addresses[@]}") >/dev/null

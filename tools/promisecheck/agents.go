@@ -40,7 +40,7 @@ type agentStatus struct {
 	Rounds []struct {
 		Round           int
 		Outcome, Reason string
-		Receipt         historyLine
+		Receipt         provenEntry
 	}
 }
 

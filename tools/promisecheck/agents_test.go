@@ -28,6 +28,7 @@ func (run *fixture) runAgentChecker(t *testing.T) (exitCode int, output string) 
 		}}),
 	}
 	for index, healthyRounds := range [][]int{{1}, {1}, {1}, {1}, nil} {
+		history[index]["workstation"] = formatWorkstationName(index)
 		files["statement.csv"] += fmt.Sprintf("hospital-%d,%d\n", index, len(healthyRounds))
 		files[fmt.Sprint(index, "/checkpoint")] = checkpoint
 		files[fmt.Sprint(index, "/summary.json")] = formatSummary(index, trainerStep, healthyRounds...)

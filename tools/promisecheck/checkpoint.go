@@ -74,14 +74,14 @@ func (store hashStore) formatProof(index, size int64, checkpoint string) (string
 	return text + "\n" + checkpoint, err
 }
 
-func (check *checker) verifyReceipt(log *replayedLog, line historyLine, index int) error {
-	_, checkpoint, _ := strings.Cut(line.Proof, "\n\n")
+func (check *checker) verifyReceipt(log *replayedLog, receipt provenEntry, index int) error {
+	_, checkpoint, _ := strings.Cut(receipt.Proof, "\n\n")
 	size, err := log.verifyCheckpoint(checkpoint, len(check.entries))
 	if err != nil {
 		return err
 	}
-	if proof, err := log.hashes.formatProof(int64(index), size, checkpoint); err != nil || proof != line.Proof ||
-		line.Entry != string(check.entries[index]) {
+	if proof, err := log.hashes.formatProof(int64(index), size, checkpoint); err != nil || proof != receipt.Proof ||
+		receipt.Entry != string(check.entries[index]) {
 		return fmt.Errorf("it does not prove entry %d under the checkpoint of size %d", index, size)
 	}
 	return nil

@@ -56,7 +56,7 @@ func (check *checker) checkHistory(log *replayedLog) {
 		check.checkSettledOutcome(line, hospital, isCredited)
 		hasReceipt := line.Outcome == "finalized"
 		if hasReceipt && check.require(promiseReceipt, isCredited, "%s has no entry in the final log", subject) {
-			err := check.verifyReceipt(log, line, index)
+			err := check.verifyReceipt(log, line.provenEntry, index)
 			check.require(promiseReceipt, err == nil, "%s: %v", subject, err)
 		}
 		penaltyRound, hasPenalty := penaltyRounds[formatHospitalName(hospital)]

@@ -94,12 +94,15 @@ type faultPeriod struct {
 	EndedAt       time.Time `json:"ended_at"`
 }
 
+type provenEntry struct{ Entry, Proof string }
+
 type historyLine struct {
-	Round, Workstation    int
-	Outcome, Entry, Proof string
-	ReadyAt               float64 `json:"ready_at"`
-	VerifiedAt            float64 `json:"verified_at"`
-	SettledOutcome        string  `json:"settled_outcome"`
+	provenEntry
+	Round, Workstation int
+	Outcome            string
+	ReadyAt            float64 `json:"ready_at"`
+	VerifiedAt         float64 `json:"verified_at"`
+	SettledOutcome     string  `json:"settled_outcome"`
 }
 
 type export struct {
