@@ -106,7 +106,6 @@ func New(config Config) *Aggregator {
 		},
 	}
 	aggregator.decoding.sumFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSum))
-	aggregator.decoding.digestFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSumDigest))
 	aggregator.stripeFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindStripe))
 	aggregator.StripeServer = &StripeServer{
 		host: config.Host, roundNumber: config.State.Domain.Round, committee: config.State.Committee,
@@ -130,11 +129,12 @@ func (aggregator *Aggregator) Update() {
 	aggregator.updateSumRequests()
 	// A validator whose ledger lags fetches the stripes before it has executed the close.
 	hasStripes := aggregator.updateStripes()
-	if aggregator.closure == nil || aggregator.isPublishing {
+	if aggregator.closure == nil || aggregator.isPublishing || aggregator.decoding.isComputing() {
 		return
 	}
 	aggregator.updateUnmasking()
-	hasInputs := aggregator.loadInputs()
+	// The shard sums are as large as the model, so that is read only once they are no longer needed.
+	hasInputs := (aggregator.maskedSum != nil || hasStripes) && aggregator.loadInputs()
 	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
 	hasSeed := aggregator.masks != nil
 	// The ledger records the release of the shares before the result that they open.
@@ -163,7 +163,7 @@ func (aggregator *Aggregator) Abandon() { aggregator.isAbandoned = true }
 // publish computes the aggregate, the next model and its optimizer state, syncs them, and only then votes for them.
 func (aggregator *Aggregator) publish() {
 	aggregator.isPublishing = true
-	buffer, stripes, contents := aggregator.maskedSum, aggregator.stripes, aggregator.StripeServer.contents
+	buffer, stripes, contents := aggregator.takeVector(), aggregator.stripes, aggregator.StripeServer.contents
 	parameterCount := aggregator.State.Layout.ParameterCount
 	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
 	aggregator.masks = nil

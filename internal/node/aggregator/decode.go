@@ -26,9 +26,9 @@ type sumCollector struct {
 	attemptedCount int
 	isDecoding     bool
 	// unannouncedAt is the last time at which fewer than k+f sums were announced.
-	unannouncedAt             time.Time
-	sumFetcher, digestFetcher *transfer.Fetcher
-	fetch                     sumFetch
+	unannouncedAt time.Time
+	sumFetcher    *transfer.Fetcher
+	fetch         sumFetch
 }
 
 // receivedSum is one validator's sum of its shards of the first batchCount batches.
@@ -62,21 +62,12 @@ func (aggregator *Aggregator) HandleShardSum(from identity.ValidatorIndex, batch
 	}
 	if from != aggregator.Self && batchCount == len(aggregator.State.Batches) {
 		collector.sumFetcher.HandleAnswer(aggregator.State.Committee.Keys[from], collector.fetch)
-		collector.digestFetcher.HandleAnswer(aggregator.State.Committee.Keys[from], nil)
 	}
 	*received = receivedSum{batchCount: batchCount, earlyCount: received.earlyCount + 1, isChecking: true}
 	sum, getDecoder := field.AsVector[uint32](body), collector.getDecoder
-	isAnnounced := collector.announcements[from].BatchCount >= batchCount
-	domain := aggregator.State.Domain
 	aggregator.runWork(func() func() {
 		fingerprint, err := getDecoder().Fingerprint(sum)
-		// The sum takes the place of an announcement that is lost.
-		var implied protocol.ShardSumDigest
-		if !isAnnounced {
-			implied = protocol.ShardSumDigest{BatchCount: batchCount, Digest: hashShardSum(domain, sum)}
-		}
 		return func() {
-			aggregator.HandleShardSumDigest(from, &implied)
 			received.isChecking = false
 			if err == nil && received.batchCount == batchCount && aggregator.maskedSum == nil {
 				received.sum, received.fingerprint = sum, fingerprint
@@ -140,8 +131,27 @@ func (aggregator *Aggregator) updateDecoding() {
 func (aggregator *Aggregator) setMaskedSum(maskedSum []uint32) {
 	aggregator.maskedSum = maskedSum
 	aggregator.Statistics.DecodedAt = aggregator.Host.Now()
-	aggregator.decoding.candidate = nil
-	clear(aggregator.decoding.received)
+	aggregator.decoding.releaseSums()
+}
+
+// isComputing reports whether a worker is filling a vector of the model's size.
+func (collector *sumCollector) isComputing() bool {
+	return collector.isDecoding || collector.candidate != nil && collector.candidate.digests == nil
+}
+
+// takeVector ends the decoding, and returns the memory of its result for reuse, or nil.
+func (aggregator *Aggregator) takeVector() []uint32 {
+	vector := aggregator.maskedSum
+	if aggregator.decoding.candidate != nil {
+		vector = aggregator.decoding.candidate.maskedSum
+	}
+	aggregator.decoding.releaseSums()
+	return vector
+}
+
+func (collector *sumCollector) releaseSums() {
+	collector.candidate = nil
+	clear(collector.received)
 }
 
 // decodeConsistent returns the vector of the codeword on which k+f of shards lie, or nil.

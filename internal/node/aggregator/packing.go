@@ -24,7 +24,7 @@ func packValues(values []int32) []byte {
 		word |= uint64(value) & valueMask << (bitIndex % 8)
 		binary.LittleEndian.PutUint64(packed[bitIndex/8:], word)
 		// Only the incomplete byte stays in word.
-		word >>= (bitIndex%8 + bitCount) &^ 7
+		word >>= (bitIndex%8 + bitCount) & 56
 		bitIndex += bitCount
 	}
 	return packed
@@ -33,9 +33,10 @@ func packValues(values []int32) []byte {
 // unpackValues fills values from packed, which is the result of packValues for as many values.
 func unpackValues(values []int32, packed []byte) {
 	bitCount := uint(packed[0])
+	unusedCount := (32 - bitCount) % 32
 	for index := range values {
 		bitIndex := 8 + uint(index)*bitCount
 		word := binary.LittleEndian.Uint64(packed[bitIndex/8:]) >> (bitIndex % 8)
-		values[index] = int32(word) << (32 - bitCount) >> (32 - bitCount)
+		values[index] = int32(word) << unusedCount >> unusedCount
 	}
 }

@@ -36,6 +36,9 @@ type sentSum struct {
 	transfer   wire.Transfer
 	// isSentTo is by validator index.
 	isSentTo []bool
+	// announcement is empty until a worker has hashed the sum.
+	announcement wire.Message
+	repeatAt     time.Time
 }
 
 func (summer *shardSummer) cancelSentSum() {
@@ -87,9 +90,13 @@ func (aggregator *Aggregator) updateShardSum() {
 		}
 	}
 	summer.fetcher.Update(repairs)
-	if !isNeeded {
+	switch {
+	case !isNeeded:
 		summer.cancelSentSum()
-	} else if aggregator.closure != nil && !aggregator.hasSentSum() {
+	case aggregator.closure == nil:
+	case aggregator.hasSentSum():
+		aggregator.announceSum()
+	default:
 		aggregator.addAndBroadcastShards()
 	}
 }

@@ -78,10 +78,14 @@ func (aggregator *Aggregator) fetchStripes(own, others []*stripe) {
 func (aggregator *Aggregator) listStripeSources(part *stripe) []identity.PublicKey {
 	firstIndex := int(aggregator.Self) % len(part.sources)
 	sources := slices.Concat(part.sources[firstIndex:], part.sources[:firstIndex])
-	isProven := aggregator.countMissingAnnouncements(part) == 0
 	return slices.DeleteFunc(sources, func(source identity.PublicKey) bool {
-		return aggregator.isFalseSource[source] || isProven && part.announcements[source] != part.digest
+		return aggregator.isUnusableSource(part, source)
 	})
+}
+
+func (aggregator *Aggregator) isUnusableSource(part *stripe, source identity.PublicKey) bool {
+	isRefuted := aggregator.countMissingAnnouncements(part) == 0 && part.announcements[source] != part.digest
+	return isRefuted || aggregator.isFalseSource[source]
 }
 
 // isFetchingStripes reports whether a stripe is on its way. Peers that have restarted answer no request, so after one
@@ -108,7 +112,11 @@ func (aggregator *Aggregator) HandleStripe(
 	part := aggregator.stripes[reference.Index]
 	if message.Kind == wire.KindStripeDigest {
 		aggregator.addAnnouncement(part, from, reference.Digest)
-	} else if aggregator.stripeFetcher.HandleAnswer(from, part.index) && part.fetched == nil {
+		return nil
+	}
+	// An answer is useful even if it is so late that the fetcher has declined it.
+	aggregator.stripeFetcher.HandleAnswer(from, part.index)
+	if part.fetched == nil && !part.isKnown.Load() && !aggregator.isUnusableSource(part, from) {
 		aggregator.checkContent(part, from, message.Body)
 	}
 	return nil

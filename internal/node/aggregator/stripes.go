@@ -13,12 +13,9 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// stripeAlignment is in elements. The mask generator is fastest on its multiples.
-	stripeAlignment = 4 * prg.TileLength
-	// maxStripeCount weighs the announcements against the duplicated work at the end, which is one or two stripes.
-	maxStripeCount = 60
-)
+// maxStripeCount weighs the announcements against the duplicated work at the end, which is one or two stripes. With
+// the most validators, a stripe is still smaller than a shard.
+const maxStripeCount = 64
 
 // stripe is a range of the aggregate. Validators share the unmasking: each computes its quota of stripes and announces
 // their digests. A stripe is known once it is computed locally, or once f+1 validators, and so an honest one, have
@@ -41,8 +38,8 @@ type stripe struct {
 }
 
 func newStripes(parameterCount int) []*stripe {
-	const unit = maxStripeCount * stripeAlignment
-	length := (parameterCount + unit - 1) / unit * stripeAlignment
+	const unit = maxStripeCount * prg.TileLength
+	length := (parameterCount + unit - 1) / unit * prg.TileLength
 	var stripes []*stripe
 	for start := 0; start < parameterCount; start += length {
 		stripes = append(stripes, &stripe{
@@ -58,10 +55,11 @@ func newStripes(parameterCount int) []*stripe {
 func (aggregator *Aggregator) listUnknownStripes() (own, others []*stripe) {
 	committee, stripeCount := aggregator.State.Committee, len(aggregator.stripes)
 	firstIndex := int(aggregator.Self) * stripeCount / len(committee.Keys)
+	endIndex := (int(aggregator.Self) + committee.GetThreshold()) * stripeCount / len(committee.Keys)
 	for offset := range stripeCount {
 		switch part := aggregator.stripes[(firstIndex+offset)%stripeCount]; {
 		case part.isKnown.Load():
-		case offset*len(committee.Keys) < committee.GetThreshold()*stripeCount:
+		case firstIndex+offset < endIndex:
 			own = append(own, part)
 		default:
 			others = append(others, part)

@@ -10,8 +10,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// With 7 validators, a model of this size has 7 stripes, the last one shorter.
-const stripeLength, stripedParameterCount = 16384, 6*16384 + 1001
+// A model of this size has 7 stripes, the last one shorter.
+const stripeLength, stripedParameterCount = 4096, 6*4096 + 1001
 
 // closeStripedRound returns a cluster that has only its close left, and the credited workstations. One drops out.
 func closeStripedRound(

@@ -2,9 +2,9 @@ package aggregator
 
 import (
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -15,10 +15,6 @@ type candidate struct {
 	maskedSum  []uint32
 	// digests is by validator index, and nil until a worker has computed it.
 	digests []wire.Digest
-}
-
-func hashShardSum(domain wire.Domain, sum []uint32) wire.Digest {
-	return domain.HashBulk("shard-sum", field.AsBytes(sum))
 }
 
 // broadcastShardSum announces sum, which covers all finalized batches and no longer changes, to every validator. Its
@@ -40,11 +36,22 @@ func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 			Round: context.Domain.Round, BatchCount: batchCount, Digest: hashShardSum(context.Domain, sum),
 		})
 		return func() {
-			for _, key := range context.Committee.Keys {
-				aggregator.Host.Send(key, message)
-			}
+			sent.announcement = message
+			aggregator.announceSum()
 		}
 	})
+}
+
+// announceSum broadcasts the digest of the sent sum. It repeats that after the close, since peers may have lost it.
+func (aggregator *Aggregator) announceSum() {
+	sent, now := aggregator.ownSum.sent, aggregator.Host.Now()
+	if sent == nil || sent.announcement.Header == nil || now.Before(sent.repeatAt) {
+		return
+	}
+	sent.repeatAt = now.Add(aggregator.TimeoutFactor.Scale(transfer.StallTimeout))
+	for _, key := range aggregator.State.Committee.Keys {
+		aggregator.Host.Send(key, sent.announcement)
+	}
 }
 
 // hasSentSum reports whether this validator has announced its sum of all finalized batches.
@@ -65,7 +72,6 @@ func (aggregator *Aggregator) HandleShardSumDigest(from identity.ValidatorIndex,
 	if announced.BatchCount > aggregator.decoding.announcements[from].BatchCount {
 		aggregator.decoding.announcements[from] = *announced
 		if aggregator.closure != nil && aggregator.hasAnnounced(int(from)) {
-			aggregator.decoding.digestFetcher.HandleAnswer(aggregator.State.Committee.Keys[from], nil)
 			aggregator.RequestUpdate(0)
 		}
 	}
@@ -96,13 +102,7 @@ func (aggregator *Aggregator) updateCandidate() {
 	result := &candidate{batchCount: batchCount}
 	collector.candidate = result
 	aggregator.runWork(func() func() {
-		// Every shard is interpolated from the same k sums. The digest of a further received sum would match its
-		// announcement without lying on the codeword.
-		digests := make([]wire.Digest, len(sums))
-		parallel.ForEach(len(sums), func(index int) {
-			digests[index] = hashShardSum(context.Domain, context.Layout.RepairShard(sums, index))
-		})
-		maskedSum := context.Layout.Decode(sums)
+		maskedSum, digests := decodeCodeword(context.Domain, context.Layout, sums)
 		return func() {
 			result.maskedSum = maskedSum
 			result.digests = digests

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/node/aggregator"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -26,9 +27,14 @@ func TestHealthyValidatorReceivesOnlyTheSumsThatItDecodes(t *testing.T) {
 	}
 }
 
-func TestSumIsDecodedWithoutDigests(t *testing.T) {
-	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
-		envelope.IsDropped = envelope.Message.Kind == wire.KindShardSumDigest
+func TestDigestsThatAreLostUntilAfterTheCloseAreRepeated(t *testing.T) {
+	var lossEndsAt time.Time
+	cluster, credited := closeStripedRound(t, func(cluster *nodetest.Cluster, envelope *nodetest.Envelope) {
+		if lossEndsAt.IsZero() && len(envelope.ListPayloads(protocol.PayloadRecovery)) > 0 {
+			lossEndsAt = cluster.GetTime().Add(5 * time.Second)
+		}
+		isLost := lossEndsAt.IsZero() || cluster.GetTime().Before(lossEndsAt)
+		envelope.IsDropped = envelope.Message.Kind == wire.KindShardSumDigest && isLost
 	})
 	cluster.RequirePublished(credited...)
 }
@@ -42,7 +48,7 @@ func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
 	layout := cluster.Workstations[0].Opening.GetLayout()
 	sums := make([][]uint32, layout.ShardCount)
 	sums[1] = slices.Repeat([]uint32{7}, layout.GetShardLength())
-	forgedCount := 0
+	forgers := map[int]bool{}
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		from, message := envelope.From, &envelope.Message
 		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
@@ -57,15 +63,15 @@ func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			forged := field.AsBytes(layout.RepairShard(sums, from))
-			announced.Digest = cluster.Committee.GetDomain(1).HashBulk("shard-sum", forged)
+			forged := layout.RepairShard(sums, from)
+			announced.Digest = aggregator.HashShardSum(cluster.Committee.GetDomain(1), forged)
 			*message = wire.NewMessage(message.Kind, announced)
-			forgedCount++
+			forgers[from] = true
 		}
 	}
 	cluster.RequirePublished(credited...)
-	if forgedCount != 2 {
-		t.Errorf("%d digests were forged, expected 2", forgedCount)
+	if len(forgers) != 2 {
+		t.Errorf("%d validators forged a digest, expected 2", len(forgers))
 	}
 }
 
@@ -92,7 +98,7 @@ func checkStaggeredSums(t *testing.T, intervalCounts []int) {
 			envelope.Delay = time.Duration(intervalCounts[envelope.From]) * sumInterval
 		case envelope.From < faultyCount:
 			envelope.IsDropped = isVote
-		case envelope.From == victim && kind == wire.KindShardSumDigest:
+		case envelope.From == victim && kind == wire.KindShardSumDigest && announcedAt.IsZero():
 			announcedAt = cluster.GetTime()
 		case envelope.From == victim && isVote:
 			votedAt = cluster.GetTime()

@@ -1,9 +1,6 @@
 package aggregator
 
 import (
-	"slices"
-
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
@@ -29,12 +26,12 @@ func (aggregator *Aggregator) getShardSize() int {
 func (aggregator *Aggregator) updateSumRequests() {
 	collector := &aggregator.decoding
 	threshold := aggregator.State.Layout.RowCount
-	item, unannounced := aggregator.newSumItem()
+	item := aggregator.newSumItem()
 	_, _, checkedCount := aggregator.listCheckedSums()
-	matchCount, mismatchCount := aggregator.countAnnouncements()
+	_, mismatchCount := aggregator.countAnnouncements()
 	collector.fetch = sumFetch{batchCount: len(aggregator.State.Batches), isRefuted: mismatchCount >= threshold}
 	item.ID = collector.fetch
-	var sumItems, digestItems []transfer.Item
+	var sumItems []transfer.Item
 	switch {
 	case !aggregator.needsMaskedSum() || collector.fetch.batchCount == 0:
 	case collector.fetch.isRefuted:
@@ -51,33 +48,15 @@ func (aggregator *Aggregator) updateSumRequests() {
 		sumItems = append(sumItems, item)
 	}
 	collector.sumFetcher.Update(sumItems...)
-	timeout := aggregator.TimeoutFactor.Scale(transfer.StallTimeout)
-	isAwaiting := collector.sumFetcher.IsAwaiting(collector.fetch)
-	if isAwaiting {
-		aggregator.RequestUpdate(timeout / 16)
+	if collector.sumFetcher.IsAwaiting(collector.fetch) {
+		aggregator.RequestUpdate(aggregator.TimeoutFactor.Scale(transfer.StallTimeout) / 16)
 	}
-	// An announcement may be lost. A validator that has no sum yet ignores the request, so this adds no load.
-	isClosed := aggregator.closure != nil && aggregator.Host.Now().Sub(aggregator.closedAt) >= timeout
-	isDecided := !aggregator.needsMaskedSum() || matchCount >= 2*threshold-1
-	if isClosed && !isAwaiting && !isDecided && !aggregator.isComputingSum() {
-		digestItems = append(digestItems, transfer.Item{
-			Request: item.Request, NeededCount: len(aggregator.State.Committee.Keys), Sources: unannounced,
-		})
-	}
-	collector.digestFetcher.Update(digestItems...)
 }
 
-// isComputingSum reports whether a worker may be about to find the masked sum in the sums that have arrived.
-func (aggregator *Aggregator) isComputingSum() bool {
-	collector := &aggregator.decoding
-	return collector.isDecoding || collector.candidate != nil && collector.candidate.digests == nil ||
-		slices.ContainsFunc(collector.received, func(received receivedSum) bool { return received.isChecking })
-}
-
-// newSumItem returns the fetch of k sums from the nearest announcers, and the validators that have announced none.
-func (aggregator *Aggregator) newSumItem() (item transfer.Item, unannounced []identity.PublicKey) {
+// newSumItem returns the fetch of k sums from the nearest announcers.
+func (aggregator *Aggregator) newSumItem() transfer.Item {
 	state := aggregator.State
-	item = transfer.Item{
+	item := transfer.Item{
 		Request:     wire.NewMessage(wire.KindShardSumRequest, protocol.ShardSumReference{Round: state.Domain.Round}),
 		SizeBytes:   aggregator.getShardSize(),
 		NeededCount: state.Layout.RowCount,
@@ -89,16 +68,14 @@ func (aggregator *Aggregator) newSumItem() (item transfer.Item, unannounced []id
 			if received.isChecking || received.sum != nil {
 				item.ReceivedCount++
 			}
-		case !aggregator.hasAnnounced(index):
-			unannounced = append(unannounced, state.Committee.Keys[index])
-		default:
+		case aggregator.hasAnnounced(index):
 			item.Sources = append(item.Sources, state.Committee.Keys[index])
 			if distance < state.Layout.RowCount {
 				item.PushedCount++
 			}
 		}
 	}
-	return item, unannounced
+	return item
 }
 
 // getPredecessor returns the index of the validator at distance before this one.

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/round/investigation"
@@ -41,11 +42,14 @@ func (custodian *Custodian) ReleaseShares(closure *round.Closure, use func(*prot
 			index.addRecord(stored)
 		}
 		roster := closure.Roster
-		recovery := &protocol.Recovery{}
-		for _, reference := range roster.Graph.ListPublishedSecrets(closure.IsCredited) {
-			shares := index[roster.CheckIns[reference.Position].ComputeDigest(roster.Domain)]
-			recovery.Shares = append(recovery.Shares, shares[reference.Secret][:]...)
-		}
+		references := roster.Graph.ListPublishedSecrets(closure.IsCredited)
+		recovery := &protocol.Recovery{Shares: make([]byte, len(references)*escrow.ScalarLength)}
+		parallel.ForEachRange(len(references), 256, func(start, end int) {
+			for offset, reference := range references[start:end] {
+				shares := index[roster.CheckIns[reference.Position].ComputeDigest(roster.Domain)]
+				copy(recovery.Shares[(start+offset)*escrow.ScalarLength:], shares[reference.Secret][:])
+			}
+		})
 		return func() { use(recovery) }
 	})
 }

@@ -1,0 +1,4 @@
+package aggregator
+
+// HashShardSum lets a test forge an announcement.
+var HashShardSum = hashShardSum
