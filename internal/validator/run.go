@@ -193,12 +193,15 @@ func runNode(
 		// The peak of a round includes its garbage, whose pages would otherwise be faulted in again in each round.
 		heap.Reserve(heap.AddGarbage(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes)))
 	}
+	if options.IsLightGateway {
+		core = light.New(nodeConfig)
+	} else {
+		core = node.New(nodeConfig)
+	}
+	// The closures and the dashboard would keep the model, and share keys after their deletion, in memory.
+	nodeConfig.InitialModel = nil
+	nodeConfig.ShareKeys = nil
 	loop.post(classUrgent, func() {
-		if options.IsLightGateway {
-			core = light.New(nodeConfig)
-		} else {
-			core = node.New(nodeConfig)
-		}
 		if err := core.Start(); err != nil {
 			loop.stop(fmt.Errorf("start validator: %w", err))
 			return

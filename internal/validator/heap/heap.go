@@ -84,8 +84,9 @@ func updateLimit() {
 	debug.SetMemoryLimit(min(limitBytes, getAvailableBytes()/5*4))
 }
 
-// AddGarbage returns the size that a heap with liveBytes reaches before a collection, apart from the slack.
-func AddGarbage(liveBytes int64) int64 { return liveBytes + liveBytes/garbageDivisor }
+// AddGarbage returns the size that a heap with liveBytes reaches before a collection, apart from the slack. A heap
+// beyond a gigabyte consists of vectors, which a collection does not scan, so they earn no further garbage.
+func AddGarbage(liveBytes int64) int64 { return liveBytes + min(liveBytes, 1<<30)/garbageDivisor }
 
 // Reserve lets the heap keep sizeBytes. The first call also faults that memory and most of the slack in, and takes
 // up to a few seconds for each gigabyte. Without Manage it does nothing.
