@@ -123,6 +123,10 @@ func (aggregator *Aggregator) updateHeads() {
 		summer.heads = slices.DeleteFunc(summer.heads, func(head *headShard) bool {
 			return head.batch.Digest == parent
 		})
+		// The earlier heads have waited behind this batch, so that time does not count against their gateways.
+		for _, head := range summer.heads {
+			head.delivery = nil
+		}
 		summer.heads = append(summer.heads, &headShard{batch: batch})
 	}
 }
