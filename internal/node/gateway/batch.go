@@ -60,7 +60,7 @@ func (batch *batch) startPreparation() {
 		commitment.Members = append(commitment.Members, entry)
 	}
 	// The worker reads the running sum, so later updates start another.
-	delete(sealer.storage.openSums, batch.hospital)
+	sealer.storage.sealRunningSum(batch.hospital, updates)
 	sealer.runWork(func() func() {
 		sum, err := sumUpdates(sealer.Round.Layout, parentSum, updates)
 		if err != nil {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"hash/crc32"
 	"io"
 	"sync/atomic"
 	"time"
@@ -21,13 +20,12 @@ type Upload struct {
 	receivedBytes  atomic.Int64
 	// isReleased is set once the gateway has dropped the member, and isReading during ReadFrom.
 	isReleased, isReading atomic.Bool
-	// isSpooling is set during each write to file.
+	// isSpooling is set during each write to the update's file.
 	isSpooling atomic.Bool
-	// file is nil if the update is kept in memory.
-	file SpoolFile
 
-	// update is nil until all bytes are read. refusal is set instead if a value is invalid or file has failed.
-	update  *maskedUpdate
+	update *maskedUpdate
+	// isRead is set once all bytes are read. refusal is set instead if a value is invalid or the file has failed.
+	isRead  bool
 	refusal *protocol.Response
 
 	// startedAt, observedBytes and observedAt belong to the event loop.
@@ -53,16 +51,17 @@ func (upload *Upload) ReadFrom(reader io.Reader) (int64, error) {
 	return count, err
 }
 
-// readUpdate sets upload.update or upload.refusal, unless source fails.
+// readUpdate sets upload.isRead or upload.refusal, unless source fails.
 func (upload *Upload) readUpdate(source io.Reader) error {
 	// The gateway may have given the memory of a released upload to another.
 	if upload.isReleased.Load() {
 		return errReleased
 	}
-	update := &maskedUpdate{file: upload.file}
+	update := upload.update
+	var values []uint32
 	var buffer *chunkBuffer
 	if update.file == nil {
-		update.values = make([]uint32, upload.parameterCount)
+		values = make([]uint32, upload.parameterCount)
 	} else {
 		buffer = chunkBuffers.Get().(*chunkBuffer)
 		defer chunkBuffers.Put(buffer)
@@ -72,7 +71,7 @@ func (upload *Upload) readUpdate(source io.Reader) error {
 		start := index * uploadChunkLength
 		var chunk []uint32
 		if update.file == nil {
-			chunk = getChunk(update.values, index)
+			chunk = getChunk(values, index)
 		} else {
 			chunk = buffer[:min(uploadChunkLength, upload.parameterCount-start)]
 		}
@@ -88,27 +87,20 @@ func (upload *Upload) readUpdate(source io.Reader) error {
 		if _, err := hasher.Write(content); err != nil {
 			return err
 		}
-		upload.isSpooling.Store(update.file != nil)
-		upload.refusal = update.spoolChunk(content)
+		if update.file == nil {
+			continue
+		}
+		upload.isSpooling.Store(true)
+		err := update.spoolChunk(chunk)
 		upload.isSpooling.Store(false)
-		if upload.refusal != nil {
+		if err != nil {
+			upload.refusal = refuseAsSpoolFailure(err)
 			return nil
 		}
 	}
+	update.values = values
 	update.digest = hasher.GetDigest()
-	upload.update = update
-	return nil
-}
-
-// spoolChunk appends content to the file of update, if it has one, and returns a refusal if that fails.
-func (update *maskedUpdate) spoolChunk(content []byte) *protocol.Response {
-	if update.file == nil {
-		return nil
-	}
-	if _, err := update.file.Write(content); err != nil {
-		return refuseAsSpoolFailure(err)
-	}
-	update.checksums = append(update.checksums, crc32.Checksum(content, checksumTable))
+	upload.isRead = true
 	return nil
 }
 

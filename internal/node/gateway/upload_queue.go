@@ -29,12 +29,12 @@ func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Respon
 	switch {
 	case member.state == memberUploading && member.upload.refusal != nil:
 		gateway.members.dropMember(member, member.upload.refusal)
-	case member.state != memberUploading || member.upload.update == nil:
+	case member.state != memberUploading || !member.upload.isRead:
 		gateway.members.dropMember(member,
 			protocol.Refuse(protocol.RefusalInvalid,
 				"FinishUpload must follow BeginUpload once, with the whole update"))
 	default:
-		gateway.storage.addToRunningSum(member)
+		gateway.storage.completeUpdate(member)
 		gateway.members.markReady(member)
 	}
 	gateway.RequestUpdate(0)
@@ -95,6 +95,7 @@ func (gateway *Gateway) startQueuedUploads() {
 func (gateway *Gateway) startUpload(member *Member) {
 	member.setState(memberUploading)
 	member.upload = &Upload{
+		update:         &maskedUpdate{},
 		domain:         gateway.Round.Domain,
 		parameterCount: gateway.Round.Layout.ParameterCount,
 		stallTimeout:   gateway.TimeoutFactor.Scale(stallTimeout),

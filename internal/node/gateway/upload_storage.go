@@ -38,7 +38,7 @@ type uploadStorage struct {
 
 func (storage *uploadStorage) releaseAll() {
 	for _, upload := range storage.uploads {
-		storage.deleteFile(upload)
+		storage.deleteFile(upload.update)
 	}
 	storage.uploads = nil
 	clear(storage.openSums)
@@ -59,13 +59,17 @@ func (storage *uploadStorage) assignStorage(member *Member) {
 	capacity := storage.UpdateMemoryBytes / updateBytes
 	freeCount := capacity - reservedCount
 	for _, upload := range storage.uploads {
-		if upload.file == nil {
+		if upload.update.file == nil {
 			freeCount--
 		}
 	}
 	if freeCount <= 0 {
 		reservedBytes := max(0, reservedCount-capacity) * updateBytes
-		member.upload.file = storage.Spool.NewFile(minFreeDiskBytes + storage.computeBlobBytes() + reservedBytes)
+		member.upload.update.file = storage.Spool.NewFile(minFreeDiskBytes + storage.computeBlobBytes() + reservedBytes)
+		// Sealing reads the incomplete updates of a sum back, so their number is bounded. Others join once complete.
+		if storage.countIncompleteUpdates(member.hospital) < maxOwnUploadCount {
+			storage.joinOpenSum(member)
+		}
 	}
 	storage.uploads = append(storage.uploads, member.upload)
 }
@@ -78,22 +82,61 @@ func (storage *uploadStorage) computeBlobBytes() int64 {
 	return field.ElementSize * int64(chainCount*layout.GetShardLength()+3*layout.ParameterCount)
 }
 
-// addToRunningSum starts to add the update of member, if it is spooled, while its file is still in the page cache.
-func (storage *uploadStorage) addToRunningSum(member *Member) {
-	update := member.upload.update
-	// A running sum keeps the files of dropped members, so a workstation that repeats its upload could fill the disk.
-	if update.file == nil || storage.hasJoinedSum[member.workstation] {
+func (storage *uploadStorage) countIncompleteUpdates(hospital identity.HospitalIndex) (count int) {
+	if sum := storage.openSums[hospital]; sum != nil {
+		for _, update := range sum.updates {
+			if !update.isComplete {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// completeUpdate records that all bytes of the update of member are read.
+func (storage *uploadStorage) completeUpdate(member *Member) {
+	member.upload.update.isComplete = true
+	if member.upload.update.file != nil {
+		storage.joinOpenSum(member)
+	}
+}
+
+func (storage *uploadStorage) joinOpenSum(member *Member) {
+	// A dropped update keeps its file until it is subtracted, so repeated uploads could fill the disk.
+	if storage.hasJoinedSum[member.workstation] {
 		return
 	}
 	storage.hasJoinedSum[member.workstation] = true
 	if storage.openSums[member.hospital] == nil {
 		storage.openSums[member.hospital] = newRunningSum(storage.Round.Layout.ParameterCount)
 	}
-	storage.openSums[member.hospital].includeUpdate(update)
+	storage.startMove(member.upload.update, storage.openSums[member.hospital])
+}
+
+func (storage *uploadStorage) startMove(update *maskedUpdate, target *runningSum) {
+	move := update.assignSum(target)
 	storage.Host.Go(func() func() {
-		_ = update.finishAddition() // sumUpdates gets the same error.
+		move()
 		return nil
 	})
+}
+
+// sealRunningSum separates the updates of a new batch from the others in the open sum of hospital. It must precede
+// sumUpdates. The smaller part moves to a new sum, so a batch reads at most its own size from the disk.
+func (storage *uploadStorage) sealRunningSum(hospital identity.HospitalIndex, batch []*maskedUpdate) {
+	open := storage.openSums[hospital]
+	if open == nil {
+		return
+	}
+	target := newRunningSum(storage.Round.Layout.ParameterCount)
+	moved, others := open.partitionUpdates(batch)
+	if len(others) < len(moved) {
+		moved = others
+		storage.openSums[hospital] = target
+	}
+	for _, update := range moved {
+		storage.startMove(update, target)
+	}
 }
 
 // releaseUnusedStorage frees the memory and the files of the uploads that no member, batch or connection needs.
@@ -105,25 +148,33 @@ func (storage *uploadStorage) releaseUnusedStorage() {
 	isSumNeeded := map[*runningSum]bool{}
 	for _, upload := range storage.listSummableUploads() {
 		isNeeded[upload] = true
-		isSumNeeded[upload.update.runningSum] = upload.update.runningSum != nil
+		sum := upload.update.assignedSum.Load()
+		isSumNeeded[sum] = sum != nil
 	}
 	maps.DeleteFunc(storage.openSums, func(_ identity.HospitalIndex, sum *runningSum) bool { return !isSumNeeded[sum] })
+	openSums := slices.Collect(maps.Values(storage.openSums))
+	for _, upload := range storage.uploads {
+		// Subtracting a dropped update now spares the next batch that wait.
+		if upload.isReleased.Load() && slices.Contains(openSums, upload.update.assignedSum.Load()) {
+			storage.startMove(upload.update, nil)
+		}
+	}
 	storage.uploads = slices.DeleteFunc(storage.uploads, func(upload *Upload) bool {
 		// A connection that is blocked in a read still holds its buffer, and may yet write upload.update.
 		if !upload.isReleased.Load() || upload.isReading.Load() || isNeeded[upload] ||
-			upload.update != nil && isSumNeeded[upload.update.runningSum] {
+			isSumNeeded[upload.update.assignedSum.Load()] {
 			return false
 		}
+		storage.deleteFile(upload.update)
 		upload.update = nil // An idle session may still point to upload.
-		storage.deleteFile(upload)
 		return true
 	})
 }
 
-// listSummableUploads returns the complete uploads that a worker reads or may yet read.
+// listSummableUploads returns the uploads that a worker reads or may yet read.
 func (storage *uploadStorage) listSummableUploads() (uploads []*Upload) {
 	for _, member := range storage.members.admitted {
-		if member.state == memberReady || member.state == memberSealed {
+		if member.upload != nil {
 			uploads = append(uploads, member.upload)
 		}
 	}
@@ -134,10 +185,11 @@ func (storage *uploadStorage) listSummableUploads() (uploads []*Upload) {
 }
 
 // deleteFile uses a worker, because the kernel takes milliseconds to free the pages of a large file.
-func (storage *uploadStorage) deleteFile(upload *Upload) {
-	if upload.file != nil {
+func (storage *uploadStorage) deleteFile(update *maskedUpdate) {
+	if update.file != nil {
 		storage.Host.Go(func() func() {
-			_ = upload.file.Close() // Its content is not needed.
+			update.moveToAssignedSum() // The sum that it is leaving may still be needed.
+			_ = update.file.Close()    // Its content is not needed.
 			return nil
 		})
 	}

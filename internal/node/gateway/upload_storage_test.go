@@ -83,12 +83,67 @@ func TestUpdatesBeyondTheMemoryAreSummedOnArrivalAndDeletedWhenFinalized(t *test
 	cluster.RequirePublished(cluster.Workstations...)
 }
 
+// interruptingReader calls interrupt in place of its only read.
+type interruptingReader struct{ interrupt func() }
+
+func (reader interruptingReader) Read([]byte) (int, error) {
+	reader.interrupt()
+	return 0, io.EOF
+}
+
+// readWithInterruption passes the update of workstation to session, and calls interrupt after its first chunk.
+func readWithInterruption(session nodetest.Session, workstation *nodetest.Workstation, interrupt func()) error {
+	content := field.AsBytes(workstation.Update.GetVector())
+	_, err := session.GetUpload().ReadFrom(io.MultiReader(bytes.NewReader(content[:len(content)/2]),
+		interruptingReader{interrupt}, bytes.NewReader(content[len(content)/2:])))
+	return err
+}
+
+func TestUploadInProgressIsInNoBatchUntilItIsComplete(t *testing.T) {
+	// With one other spooled update, that one moves to a new running sum. With more, the incomplete one does.
+	for _, spooledCount := range []int{1, 4} {
+		cluster, spool, own := startSpooling(t)
+		others := own[1:][:residentUpdateCount+spooledCount]
+		startUploads(cluster, others...)
+		session := openUploadSession(cluster, own[0])
+		cluster.RequireNoError(readWithInterruption(session, own[0], func() { cluster.RequireSuccess(others...) }))
+		spool.OpenFiles[len(spool.OpenFiles)-1].Content = nil // Sealing must not read it again.
+		finish := protocol.Request{Operation: protocol.FinishUpload, Round: 1}
+		session.HandleRequest(&finish, func(response *protocol.Response) {
+			request, err := own[0].Update.Countersign(response.Commitment)
+			cluster.RequireNoError(err)
+			session.HandleRequest(&request, func(*protocol.Response) {})
+		})
+		cluster.Upload(cluster.Workstations[1+len(others):]...)
+		cluster.RequirePublished(cluster.Workstations...)
+	}
+}
+
+func TestAbandonedUploadLeavesTheSumEvenIfItsFileIsCorrupt(t *testing.T) {
+	for _, flippedBits := range []byte{0, 1} {
+		cluster, spool, own := startSpooling(t)
+		startUploads(cluster, own[1:]...)
+		session := openUploadSession(cluster, own[0])
+		cluster.RunFor(time.Millisecond)
+		cluster.RequireNoError(readWithInterruption(session, own[0], func() {
+			spool.OpenFiles[len(spool.OpenFiles)-1].Content[0] ^= flippedBits
+			session.Close()
+			cluster.RequireSuccess(own[1:]...)
+		}))
+		cluster.Upload(cluster.Workstations[len(own):]...)
+		cluster.RequirePublished(cluster.Workstations[1:]...)
+		requireOpenFileCount(t, spool, 0)
+	}
+}
+
 func TestSpooledUploadAllocatesNoVector(t *testing.T) {
 	cluster, spool, _ := startSpooling(t)
+	// The first upload of a hospital allocates its running sum.
+	startUploads(cluster, cluster.Workstations[spooledHospitalSize+1])
 	remote := cluster.Workstations[spooledHospitalSize]
 	upload := openUploadSession(cluster, remote).GetUpload()
 	source := bytes.NewReader(field.AsBytes(remote.Update.GetVector()))
-	spool.OpenFiles[0].Content = make([]byte, 0, spooledUpdateBytes)
+	spool.OpenFiles[1].Content = make([]byte, 0, spooledUpdateBytes)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := upload.ReadFrom(source)
@@ -150,14 +205,14 @@ func TestReplacedUploadCountsAsMemoryWhileItsConnectionIsBlocked(t *testing.T) {
 	requireOpenFileCount(t, spool, 1)
 }
 
-func TestRepeatedUploadsOfAWorkstationHoldTwoFilesAndCountOnce(t *testing.T) {
+func TestRepeatedUploadsOfAWorkstationHoldOneFileAndCountOnce(t *testing.T) {
 	cluster, spool, own := startSpooling(t)
 	startUploads(cluster, own[1:]...)
 	initialCount := len(spool.OpenFiles)
 	for range 4 {
 		startUploads(cluster, own[len(own)-1])
 	}
-	requireOpenFileCount(t, spool, initialCount+1)
+	requireOpenFileCount(t, spool, initialCount)
 	cluster.Upload(slices.Concat(own[:1], cluster.Workstations[len(own):])...)
 	cluster.RequirePublished(cluster.Workstations...)
 }

@@ -17,10 +17,10 @@ func (file observedFile) Write(content []byte) (int, error) {
 }
 
 func TestOldUploadCountsTowardTheLimitOnlyWhileItWaitsForTheSpool(t *testing.T) {
-	upload := &Upload{parameterCount: 1, stallTimeout: stallTimeout}
+	upload := &Upload{update: &maskedUpdate{}, parameterCount: 1, stallTimeout: stallTimeout}
 	now := upload.startedAt.Add(stallTimeout)
 	var isCountedInWrite bool
-	upload.file = observedFile{onWrite: func() { isCountedInWrite = upload.isLimitedByGateway(now) }}
+	upload.update.file = observedFile{onWrite: func() { isCountedInWrite = upload.isLimitedByGateway(now) }}
 	_, err := upload.ReadFrom(bytes.NewReader(make([]byte, upload.GetSizeBytes())))
 	if err != nil {
 		t.Fatal(err)
