@@ -103,7 +103,7 @@ func (socket *timedSocket) resumeReadTimeout(suspensionCount uint64) {
 func (socket *timedSocket) Read(buffer []byte) (int, error) {
 	for attempt := 0; ; attempt++ {
 		timeout := socket.setReadDeadline(attempt)
-		count, err := readSocket(socket.Conn, buffer)
+		count, err := socket.Conn.Read(buffer)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			if socket.onRead != nil {
 				socket.onRead(count)
@@ -120,7 +120,7 @@ func (socket *timedSocket) Write(data []byte) (totalCount int, err error) {
 	defer socket.resumeReadTimeout(socket.suspensionCount.Load())
 	for attempt := 0; ; attempt++ {
 		timeout := socket.setWriteDeadline(attempt)
-		count, err := writeSocket(socket.Conn, data[totalCount:])
+		count, err := socket.Conn.Write(data[totalCount:])
 		totalCount += count
 		if socket.egressBytes != nil {
 			socket.egressBytes.Add(uint64(count))
