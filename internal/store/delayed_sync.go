@@ -14,7 +14,7 @@ type delayedSync struct {
 	isScheduled atomic.Bool
 	// syncedBatchCount is at most the number of the latest synced batch.
 	syncedBatchCount atomic.Uint64
-	// mutex guards isStopped, and keeps Pebble open during a sync or the start of an idle flush.
+	// mutex guards isStopped, and keeps Pebble open during a sync.
 	mutex     sync.Mutex
 	isStopped bool
 }

@@ -50,7 +50,6 @@ type Disk struct {
 	batchMutex  sync.Mutex
 	batchCount  atomic.Uint64
 	delayedSync delayedSync
-	idleFlush   idleFlush
 	rollback    error
 
 	blobDirectory string
@@ -259,7 +258,6 @@ func (disk *Disk) commit(batch *Batch, options *pebble.WriteOptions) error {
 	for _, change := range batch.operations {
 		sizeBytes += operationOverheadBytes + len(change.Key) + len(change.Value) + len(change.End)
 	}
-	disk.scheduleFlush(sizeBytes, options.Sync)
 	changes := disk.database.NewBatchWithSize(sizeBytes)
 	var err error
 	for _, change := range batch.operations {

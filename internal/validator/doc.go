@@ -54,7 +54,6 @@
 //   - logstore.Log.segmentMutex, then writeMutex: Sealing, repair and refill; the order of stored ranges. Shared by:
 //     Workers; also the loop.
 //   - dashboard.history.mutex: Cached round summaries. Shared by: HTTP handlers.
-//   - store.idleFlush.mutex: The timer of the next flush. Shared by: Writers and that timer.
 //   - heap.limitMutex: The memory limit. Shared by: The loop and the runtime's cleanup goroutine.
 //   - In prg.MaskSet.AddToParallel: One chunk of the vector each. Shared by: That call's workers.
 //   - In submission: Trust, Participation, Update: Verified epochs; a round's secrets; the masked prefix. Shared by:
