@@ -55,6 +55,8 @@
 //     Workers; also the loop.
 //   - dashboard.history.mutex: Cached round summaries. Shared by: HTTP handlers.
 //   - heap.limitMutex: The memory limit. Shared by: The loop and the runtime's cleanup goroutine.
+//   - gateway.maskedUpdate.mutex, then runningSum.chunkMutexes: The sum that includes a spooled update; one chunk of a
+//     sum each. Shared by: The upload's goroutine and workers.
 //   - In prg.MaskSet.AddToParallel: One chunk of the vector each. Shared by: That call's workers.
 //   - In submission: Trust, Participation, Update: Verified epochs; a round's secrets; the masked prefix. Shared by:
 //     Concurrent attempts.
