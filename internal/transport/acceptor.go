@@ -254,6 +254,7 @@ func (acceptor *Acceptor) serveSocket(ctx context.Context, pending *handshake, l
 		if connection.Limiter.Account.IsMember() {
 			acceptor.addMemberClient(connection)
 		}
+		limitUnsentBytes(socket.Conn)
 		return acceptor.config.ServeClient(ctx, connection)
 	}
 	if connection.isReverse {

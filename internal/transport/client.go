@@ -72,6 +72,8 @@ func (dialer Dialer) Dial(ctx context.Context, address string, serverKey identit
 		address: address, body: body, socket: upgrader.socket.Load(),
 		reader: NewFrameReader(body), writer: NewFrameWriter(body), silenceTimeout: silenceTimeout,
 	}
+	// Bytes that wait in a full send buffer leave the cache before they are sent (journal/update-cpu.md).
+	limitUnsentBytes(client.socket.Conn)
 	client.SetMaxResponseBodyBytes(DefaultMaxResponseBodyBytes)
 	return client, nil
 }

@@ -16,7 +16,6 @@ func (connection *Connection) GetBulkWriter(ctx context.Context) *FrameWriter {
 	if !connection.Limiter.Account.IsRemote() {
 		return connection.Writer
 	}
-	limitUnsentBytes(connection.socket.Conn)
 	return NewFrameWriter(remoteWriter{
 		ctx: ctx, remoteClients: connection.remoteClients, destination: connection.Writer.destination,
 	})
