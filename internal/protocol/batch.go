@@ -116,6 +116,9 @@ func (manifest *BatchManifest) GetCumulativeFingerprint() []uint32 {
 }
 
 // ShardDelivery is the header of wire.KindShardDelivery, whose body is the receiver's shard.
+//
+// A gateway may split it, so that the shard crosses the link while the members countersign: a draft has only Round,
+// Manifest.Commitment.Root and the body, and the whole header follows without a body.
 type ShardDelivery struct {
 	Round    uint64
 	Manifest BatchManifest
@@ -123,6 +126,9 @@ type ShardDelivery struct {
 	// Evidence is needed for an acknowledgement of Manifest.Layers. It may be nil once the batch is finalized.
 	Evidence *layerproof.BatchEvidence `cbor:",omitempty"`
 }
+
+// IsDraft reports whether the manifest is in another message.
+func (delivery *ShardDelivery) IsDraft() bool { return len(delivery.Manifest.Commitment.Members) == 0 }
 
 // BatchCertificate proves that enough shards of a batch are stored to rebuild it.
 type BatchCertificate struct {

@@ -50,6 +50,8 @@ type recipient struct {
 	part           wire.Message
 	transfer       *wire.Transfer
 	isAcknowledged bool
+	// priority is that of the first copy of part.
+	priority wire.Priority
 	// isProbed permits one more copy of part.
 	isProbed bool
 	probedAt time.Time
@@ -84,7 +86,21 @@ func (disperser *Disperser) Start() {
 			neededCount--
 			part = part.WithPriority(wire.PriorityQuorum)
 		}
+		disperser.recipients[index].priority = part.GetPriority()
 		dispersal.Host.Send(committee.Keys[index], part)
+	}
+}
+
+// Complete follows a Start with drafts, which have the bodies of parts and provisional headers. It sends the headers
+// alone. Any further copy is a whole part.
+func (disperser *Disperser) Complete(parts []wire.Message, probe wire.Message) {
+	dispersal := &disperser.dispersal
+	dispersal.Probe = probe
+	disperser.probedAt = dispersal.Host.Now()
+	for index, part := range parts {
+		target := &disperser.recipients[index]
+		target.part.Header = part.Header
+		dispersal.Host.Send(dispersal.Committee.Keys[index], target.part.WithBody(nil).WithPriority(target.priority))
 	}
 }
 

@@ -40,8 +40,9 @@ type Custodian struct {
 	liveBatches   []*holding
 	updatedHeight uint64
 	// invalidCounts counts the deliveries that failed verification. An honest gateway makes none.
-	invalidCounts  map[Account]int
-	repairAccounts map[identity.GatewayIndex]repairAccount
+	invalidCounts   map[Account]int
+	repairAccounts  map[identity.GatewayIndex]repairAccount
+	splitDeliveries map[identity.GatewayIndex]splitDelivery
 	// unsynced holds the verified records that wait for the segment in progress, if isSyncing.
 	unsynced  []*record
 	isSyncing bool
@@ -64,7 +65,10 @@ type holding struct {
 
 // New returns the custodian of config.State, with what an earlier process stored for that round.
 func New(config Config) *Custodian {
-	custodian := &Custodian{Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[Account]int{}}
+	custodian := &Custodian{
+		Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[Account]int{},
+		splitDeliveries: map[identity.GatewayIndex]splitDelivery{},
+	}
 	visitRecords(config.Store, config.State.Domain.Round, func(stored *record) {
 		held := &holding{subject: stored.Subject, account: stored.Account, stored: stored}
 		custodian.holdings[stored.Subject] = held

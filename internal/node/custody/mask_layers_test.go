@@ -45,7 +45,9 @@ func TestBatchWithoutValidEvidenceIsNotAcknowledged(t *testing.T) {
 			cluster.Intercept = func(envelope *nodetest.Envelope) {
 				if message := &envelope.Message; message.Kind == wire.KindShardDelivery {
 					delivery := nodetest.Decode[protocol.ShardDelivery](message.Header)
-					alter(delivery)
+					if !delivery.IsDraft() {
+						alter(delivery)
+					}
 					message.Header = wire.Encode(delivery)
 				}
 			}

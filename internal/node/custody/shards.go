@@ -15,13 +15,18 @@ import (
 func (custodian *Custodian) HandleShard(
 	from identity.GatewayIndex, delivery *protocol.ShardDelivery, shard []byte,
 ) error {
-	state, manifest := custodian.State, &delivery.Manifest
+	state := custodian.State
 	if delivery.Round > state.Domain.Round || delivery.Round == state.Domain.Round && state.Roster == nil {
 		return ErrEarly
 	}
 	if delivery.Round < state.Domain.Round {
 		return nil
 	}
+	delivery, shard = custodian.joinDelivery(from, delivery, shard)
+	if delivery == nil {
+		return nil
+	}
+	manifest := &delivery.Manifest
 	if manifest.Commitment.Gateway != from {
 		return fmt.Errorf("batch names gateway %d, expected its sender %d", manifest.Commitment.Gateway, from)
 	}

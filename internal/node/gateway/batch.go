@@ -75,7 +75,8 @@ func (batch *batch) startPreparation() {
 			batch.sum = encoded.sum
 			batch.committedAt = sealer.Host.Now()
 			batch.progressAt = batch.committedAt
-			// The gateway projects the sum while the members project their updates, so the shards wait for it once.
+			sealer.deliverer.startDraftDelivery(batch.bundle, encoded)
+			// The gateway projects the sum while the members project their updates, so the manifest waits only once.
 			sealer.runWork(func() func() {
 				encoded.getProjections()
 				return func() {}

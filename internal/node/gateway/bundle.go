@@ -3,6 +3,7 @@ package gateway
 import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transfer"
 )
 
 // bundle is a check-in group or a batch, from sealing until its delivery ends.
@@ -14,6 +15,8 @@ type bundle struct {
 	content content
 	// parent is the batch that this one extends, or nil. A validator acknowledges a child only if it holds the parent.
 	parent *bundle
+	// draftDisperser, if not nil, has started to send the shards before bundleDelivering.
+	draftDisperser *transfer.Disperser
 	// delivery is set from bundleDelivering on.
 	delivery *delivery
 }

@@ -12,10 +12,16 @@ type bundleList struct {
 	*environment
 	// live holds the bundles that have not ended, in order of sealing.
 	live []*bundle
+	// hasWastedDraft is set once a batch is discarded between the start of its shards and that of its manifest.
+	hasWastedDraft bool
 }
 
 // endBundle discards sealed. Its remaining members wait to be sealed again.
 func (list *bundleList) endBundle(sealed *bundle) {
+	if sealed.draftDisperser != nil && !sealed.isDelivered() {
+		sealed.draftDisperser.Cancel()
+		list.hasWastedDraft = true
+	}
 	sealed.setState(bundleEnded)
 	sealed.parent = nil
 	sealed.releaseMembers()

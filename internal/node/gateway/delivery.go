@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -63,27 +64,59 @@ type deliverer struct {
 	certifier *certifier
 }
 
+// startDraftDelivery sends the shards of sealed while its members countersign. A validator keeps one draft of this
+// gateway, so only the own chain has them. Faulty workstations can make the link carry at most one in vain.
+func (deliverer *deliverer) startDraftDelivery(sealed *bundle, encoded *draft) {
+	if deliverer.bundles.hasWastedDraft || deliverer.isRemote(sealed.hospital) ||
+		!deliverer.Round.Committee.HasValidator(deliverer.Hospital) {
+		return
+	}
+	header := protocol.ShardDelivery{Round: deliverer.Round.Domain.Round}
+	header.Manifest.Commitment.Root = encoded.commitment.Root
+	message := wire.NewMessage(wire.KindShardDelivery, header)
+	var parts []wire.Message
+	for _, shard := range encoded.shards {
+		parts = append(parts, message.WithBody(field.AsBytes(shard)))
+	}
+	sealed.draftDisperser = deliverer.newDisperser(parts, wire.Message{})
+	sealed.draftDisperser.Start()
+}
+
 func (deliverer *deliverer) startDelivery(sealed *bundle, outgoing *delivery) {
 	outgoing.startedAt = deliverer.Host.Now()
 	sealed.setState(bundleDelivering)
 	sealed.delivery = outgoing
 	deliverer.slots.chargeDelivery(sealed.hospital, outgoing.subject)
-	deliverer.createDisperser(outgoing)
-	outgoing.disperser.Start()
+	if sealed.draftDisperser == nil {
+		deliverer.createDisperser(outgoing)
+		outgoing.disperser.Start()
+		return
+	}
+	outgoing.disperser = sealed.draftDisperser
+	outgoing.disperser.Complete(outgoing.parts, deliverer.newProbe(outgoing))
+	outgoing.parts = nil
 }
 
 func (deliverer *deliverer) createDisperser(outgoing *delivery) {
+	outgoing.disperser = deliverer.newDisperser(outgoing.parts, deliverer.newProbe(outgoing))
+	outgoing.parts = nil
+}
+
+func (deliverer *deliverer) newProbe(outgoing *delivery) wire.Message {
 	probe := protocol.DeliveryProbe{Round: deliverer.Round.Domain.Round, Subject: outgoing.subject}
-	outgoing.disperser = transfer.NewDisperser(transfer.Dispersal{
+	return wire.NewMessage(outgoing.probeKind, probe)
+}
+
+func (deliverer *deliverer) newDisperser(parts []wire.Message, probe wire.Message) *transfer.Disperser {
+	return transfer.NewDisperser(transfer.Dispersal{
 		Host:          deliverer.Host,
 		TimeoutFactor: deliverer.TimeoutFactor,
 		Committee:     deliverer.Round.Committee,
 		IsConnected:   deliverer.Peers.IsReachable,
 		FirstIndex:    int(deliverer.Hospital),
-		Parts:         outgoing.parts,
-		Probe:         wire.NewMessage(outgoing.probeKind, probe),
+		Parts:         parts,
+		Probe:         probe,
 	})
-	outgoing.parts = nil
 }
 
 // HandleReply records the answer of validator from to a delivery or a probe.

@@ -124,6 +124,8 @@ type faultyHost struct {
 	round       uint64
 	ownPayloads map[wire.Digest]payloadSubstitute
 	batches     map[wire.Digest]*batchState
+	// draftShards holds the body of the latest draft for each peer.
+	draftShards map[int][]byte
 	// unsentFlood holds the costly messages of the current round, in the order in which they are sent.
 	unsentFlood []wire.Message
 }
@@ -133,6 +135,7 @@ func (adversary *Adversary) WrapHost(inner host.Host) host.Host {
 	return &faultyHost{
 		Host: inner, Adversary: adversary, replacements: map[uint64]*consensus.Proposal{},
 		ownPayloads: map[wire.Digest]payloadSubstitute{}, batches: map[wire.Digest]*batchState{},
+		draftShards: map[int][]byte{},
 	}
 }
 

@@ -73,7 +73,24 @@ func corruptBody(message wire.Message) wire.Message {
 	return message.WithBody(body)
 }
 
+// sendShardDelivery holds a draft back until its manifest follows, because the behaviors alter whole deliveries.
 func (faulty *faultyHost) sendShardDelivery(peer int, message wire.Message) {
+	behaviors := []scenario.ValidatorFaultKind{scenario.WithholdData, scenario.CorruptData, scenario.CommitGarbage}
+	isAltered := slices.ContainsFunc(behaviors, faulty.isEnabled)
+	if decodeOwn[protocol.ShardDelivery](message.Header).IsDraft() {
+		faulty.draftShards[peer] = message.Body
+		if !isAltered {
+			faulty.sendTo(peer, message)
+		}
+		return
+	}
+	if !isAltered {
+		faulty.sendTo(peer, message)
+		return
+	}
+	if len(message.Body) == 0 {
+		message = message.WithBody(faulty.draftShards[peer])
+	}
 	switch {
 	case faulty.takeOpportunity(scenario.WithholdData):
 		faulty.deliverToFewest(peer, message)

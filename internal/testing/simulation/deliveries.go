@@ -46,26 +46,38 @@ func (history *history) noteBatch(message wire.Message) (wire.Digest, *identity.
 	return subject, committee
 }
 
-// noteShardDelivery records whether the validator has received its true shard of the batch in message. A batch whose
-// parent was never sent has none.
+// committedShard is a shard with the root under which it is sent.
+type committedShard struct {
+	root  wire.Digest
+	shard string
+}
+
+// noteShardDelivery records the shard in message, and the validator's true shard of the batch in it. A message may
+// have only one of the two. A batch whose parent was never sent has no true shard.
 func (validator *validator) noteShardDelivery(message wire.Message) {
+	delivery, err := wire.Decode[protocol.ShardDelivery](message.Header)
+	if err != nil {
+		return
+	}
+	root := delivery.Manifest.Commitment.Root
+	validator.receivedShards[committedShard{root, string(message.Body)}] = true
 	subject, committee := validator.world.history.noteBatch(message)
 	if committee == nil {
 		return
 	}
+	expected := committedShard{root: root}
 	shards := validator.world.history.batchShards[subject]
-	index := committee.FindIndex(validator.key.GetPublicKey())
-	if shards != nil && index >= 0 && bytes.Equal(message.Body, field.AsBytes(shards[index])) {
-		validator.trueShards[subject] = message.Body
-	} else if validator.trueShards[subject] == nil {
-		validator.trueShards[subject] = nil
+	if index := committee.FindIndex(validator.key.GetPublicKey()); shards != nil && index >= 0 {
+		expected.shard = string(field.AsBytes(shards[index]))
 	}
+	validator.trueShards[subject] = expected
 }
 
 // checkAcknowledgement requires that the subject is synced and, for a batch, the validator's true shard with it.
 func (process *process) checkAcknowledgement(subject wire.Digest) {
-	shard, isBatch := process.trueShards[subject]
-	if isBatch && shard == nil {
+	expected, isBatch := process.trueShards[subject]
+	shard := []byte(expected.shard)
+	if isBatch && (len(shard) == 0 || !process.receivedShards[expected]) {
 		process.world.fail("validator %d acknowledges a shard that is not of the sum of the members' updates",
 			process.index)
 	}

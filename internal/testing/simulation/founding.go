@@ -74,8 +74,9 @@ func (world *world) addValidator(
 ) *validator {
 	added := &validator{
 		world: world, index: len(world.validators), hospital: hospital, name: name, key: key, firstShareKey: shareKey,
-		shareKeys: []*escrow.PrivateShareKey{shareKey}, trueShards: map[wire.Digest][]byte{},
-		disk: memorystore.New(),
+		shareKeys: []*escrow.PrivateShareKey{shareKey}, trueShards: map[wire.Digest]committedShard{},
+		receivedShards: map[committedShard]bool{},
+		disk:           memorystore.New(),
 	}
 	world.validators = append(world.validators, added)
 	world.validatorsByKey[key.GetPublicKey()] = append(world.validatorsByKey[key.GetPublicKey()], added)

@@ -39,8 +39,9 @@ type validator struct {
 	backups []*memorystore.Store
 	// syncedBlobs holds the content of each blob that any process of this validator has written.
 	syncedBlobs [][]byte
-	// trueShards has an element for each batch that was delivered, which is nil unless the true shard was.
-	trueShards map[wire.Digest][]byte
+	// trueShards has an element for each batch that was delivered, and receivedShards for each body.
+	trueShards     map[wire.Digest]committedShard
+	receivedShards map[committedShard]bool
 	// site is nil, except for a standby gateway, where it is the validator of its hospital.
 	site *validator
 	// isCutOff is the side of the validator in a flapping partition.
