@@ -39,6 +39,11 @@ type projections struct {
 func newDraft(context *round.Context, commitment protocol.BatchCommitment, sum []uint32) *draft {
 	encoded := &draft{commitment: &commitment, sum: sum}
 	encoded.shards = context.Layout.Encode(encoded.sum)
+	if !context.Committee.IsLightGateway(commitment.Gateway) {
+		// The validator keeps its own shard until the round ends, and a shard may share the memory of the whole sum.
+		self := commitment.Gateway.GetHospital().GetValidator()
+		encoded.shards[self] = slices.Clone(encoded.shards[self])
+	}
 	encoded.tree = dispersal.CommitShards(context.Domain, encoded.shards)
 	encoded.commitment.Root = encoded.tree.GetRoot()
 	encoded.challenge = encoded.commitment.ComputeChallenge(context.Domain)
