@@ -104,7 +104,12 @@ func (history *history) checkEpoch(entry *auditlog.Epoch) {
 		next.Keys = slices.Delete(next.Keys, position, position+1)
 	}
 	if change.Joining >= 0 {
-		next.Keys = slices.Insert(next.Keys, position, world.validators[change.Joining].key.GetPublicKey())
+		joining := world.validators[change.Joining]
+		next.Keys = slices.Insert(next.Keys, position, joining.key.GetPublicKey())
+		// Its first contact is now. Like a founder with a stale genesis file, it then waits for proofs of later epochs.
+		if delay := world.schedule.getStartDelay(); delay > 0 {
+			joining.disturbedUntil = max(joining.disturbedUntil, world.Elapsed+delay)
+		}
 	}
 	if entry.Epoch != next.Epoch || !slices.EqualFunc(entry.Validators, next.Keys, func(
 		listed auditlog.EpochValidator, key identity.PublicKey,
