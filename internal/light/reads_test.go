@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/transfer"
@@ -76,4 +77,37 @@ func TestValidatorThatAnswersSlowlyIsNotAskedFirstAgain(t *testing.T) {
 	}
 	fixture.CheckIn(fixture.Workstations...)
 	fixture.Mask(fixture.own...)
+}
+
+func TestProofsBeyondTheQuotaAreBuiltAsBulkResponses(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	fixture.RunRound(fixture.Workstations...)
+	for count, expected := range map[int64]bool{hospitalSize: false, hospitalSize + 1: true} {
+		session := fixture.Validators[0].Node.OpenSession(fixture.member.Key.GetPublicKey())
+		isBulk := false
+		session.ReserveMemory = func(size protocol.ResponseSize, _ func()) { isBulk = size.IsBulk }
+		session.HandleRequest(&protocol.Request{Operation: protocol.GetProofs, End: count}, nil)
+		if isBulk != expected {
+			t.Errorf("IsBulk is %t for %d proofs, expected %t", isBulk, count, expected)
+		}
+	}
+}
+
+func TestFalseClaimOfALaterEpochIsPolledOnceAMinute(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	pollCount := 0
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		switch message := envelope.Message; {
+		case message.Kind == wire.KindPeerStatus && envelope.From == 3 && envelope.To == memberIndex:
+			status := nodetest.Decode[peers.Status](message.Header)
+			status.Epoch++
+			envelope.Message = wire.NewMessage(message.Kind, status)
+		case message.Kind == wire.KindQuery && envelope.To == 3:
+			pollCount++
+		}
+	}
+	fixture.RunFor(90 * time.Second)
+	if pollCount != 2 {
+		t.Errorf("the claimant gets %d polls, expected 2", pollCount)
+	}
 }

@@ -120,6 +120,11 @@ func (session *Session) answerProofs() {
 	if !node.isCertified(request.End - 1) {
 		return
 	}
+	// The price of a query covers the receipts of a batch, but not the thousand proofs that a faulty gateway asks for.
+	gateway, _ := node.state.FindGateway(session.key)
+	if request.End-request.Start > int64(node.state.Membership.Hospitals[gateway.GetHospital()].Quota) {
+		session.expectBulkResponse(protocol.MaxEntriesBytes)
+	}
 	session.respondFromWorker(func(checkpoint string) *protocol.Response {
 		response := &protocol.Response{Checkpoint: checkpoint}
 		for index := request.Start; index < request.End; index++ {

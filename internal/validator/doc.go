@@ -43,6 +43,7 @@
 //     Connections and the loop.
 //   - In transport: queue.go, sender.go, receiver.go, fetch.go: One lane's messages and counters. Shared by: That
 //     lane's goroutines and the loop.
+//   - transport.downlinkLimiter.mutex: What one validator may send a light gateway. Shared by: Readers and the loop.
 //   - pacing.Link.mutex: Rates, tokens and transfers in progress. Shared by: Its timers and all connections.
 //   - transport.bufferedSocket.writeMutex, then timedSocket.mutex: One socket's write buffer and timeouts. Shared by:
 //     Its reader and writer.
