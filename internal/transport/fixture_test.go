@@ -178,7 +178,10 @@ func startRelay(t testing.TB, target string, chunkDelay time.Duration) *relay {
 	started := &relay{address: listener.Addr().String(), chunkDelay: chunkDelay}
 	started.target.Store(&target)
 	// The virtual clock stops with the test, so each forward must first wake up and find its connection closed.
-	t.Cleanup(func() { time.Sleep(2 * chunkDelay) })
+	t.Cleanup(func() {
+		_ = listener.Close() // A redial would start another forward.
+		time.Sleep(2 * chunkDelay)
+	})
 	go func() {
 		for {
 			source, err := listener.Accept()

@@ -11,6 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -147,7 +148,7 @@ func runNode(
 	var core node.Core // Only the loop uses it.
 	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
 	// Messages have their own spool, so that faulty members cannot use up the files for updates.
-	messageSpool := spool.New(dataDirectory, logger)
+	messageSpool := spool.New(dataDirectory, descriptors.GetShares().MessageFiles, logger)
 	meshConfig := transport.MeshConfig{
 		Key: nodeConfig.Key, Logger: logger, TimeoutFactor: settings.TimeoutFactor, Limits: newLinkLimits(settings),
 		IsDialOnly:   options.IsLightGateway,
@@ -184,7 +185,7 @@ func runNode(
 		nodeConfig.Host = options.WrapHost(loop)
 	}
 	nodeConfig.ReadCPUTimes = readCPUTimes
-	nodeConfig.Spool = spool.New(dataDirectory, logger)
+	nodeConfig.Spool = spool.New(dataDirectory, descriptors.GetShares().SpoolFiles, logger)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness
 	nodeConfig.SetAccess = func(access *node.Access) {

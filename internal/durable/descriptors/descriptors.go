@@ -2,14 +2,15 @@
 // write of the store fail.
 package descriptors
 
-// Shares holds the most descriptors for each use. Together they leave about a fifth of Limit to blobs, key files, the
+// Shares holds the most descriptors for each use. Together they leave about an eighth of Limit to blobs, key files, the
 // scrub and the runtime.
 type Shares struct {
 	// Limit is RLIMIT_NOFILE.
 	Limit int
 	// Clients and Peers are for authenticated connections, and Handshakes for the others.
 	Clients, Peers, Handshakes int
-	SpoolFiles                 int
+	// SpoolFiles is for updates, and MessageFiles for the messages of members.
+	SpoolFiles, MessageFiles int
 	// RecordFiles is for the tables and logs of the database.
 	RecordFiles int
 	// HTTPConnections applies to the dashboard, and again to the profiler.
@@ -21,7 +22,7 @@ func GetShares() Shares {
 	limit := getLimit()
 	return Shares{
 		Limit: limit, Clients: limit / 4, Peers: limit / 4, Handshakes: limit / 8, SpoolFiles: limit / 8,
-		RecordFiles: limit / 32, HTTPConnections: limit / 64,
+		MessageFiles: limit / 16, RecordFiles: limit / 32, HTTPConnections: limit / 64,
 	}
 }
 

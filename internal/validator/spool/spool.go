@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/store"
 )
 
@@ -32,11 +31,11 @@ type Spool struct {
 }
 
 // New returns a Spool on the file system of directory, which must exist.
-func New(directory string, logger *slog.Logger) *Spool {
+func New(directory string, maxFileCount int, logger *slog.Logger) *Spool {
 	return &Spool{
 		directory: directory, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
 		writeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
-		fileSlots:  make(chan struct{}, descriptors.GetShares().SpoolFiles),
+		fileSlots:  make(chan struct{}, maxFileCount),
 	}
 }
 
