@@ -15,7 +15,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [The whole validator runs on one event loop](one-event-loop.md) | |
 | [Keeping curve25519-voi](signature-library.md) | |
 | [Execution that no Go release can change](toolchain-independence.md) | |
-| [The upgrade from protocols 1 and 2](upgrade-path.md) | |
+| [The upgrade from protocols 1 and 2](upgrade-path.md) | The separate copy of the governance edits, by [product-size.md](product-size.md) |
 | [A wrong agreed time](wrong-agreed-time.md) | |
 
 ## Rounds
@@ -127,6 +127,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A model review of noise, votes, unmasking and replaced tests](review-of-noise-and-replaced-tests.md) | |
 | [A model review of backoff, readiness and early repair](review-of-backoff-and-early-repair.md) | |
 | [A model review of the vote rule, mask layers, limits, members and changed tests](review-of-layers-limits-and-members.md) | |
+| [The size of the product](product-size.md) | |
 | [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md); unbounded decoding and handshakes, by [flood-budgets.md](flood-budgets.md); idle memory, by [update-spool.md](update-spool.md); the seed of `LocalDpMod`, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | `store.Memory` in the product, by [review-of-operator-paths.md](review-of-operator-paths.md) |
 | [The time of the tests](test-time.md) | The order of the race detector's runs, by [tests-in-virtual-time.md](tests-in-virtual-time.md) |
