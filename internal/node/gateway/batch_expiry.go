@@ -7,10 +7,10 @@ func (batch *batch) computeExpiry() time.Time {
 	sealer := batch.sealer
 	minTimeout := sealer.TimeoutFactor.Scale(maxLag + sealer.Round.GetEvidenceTime())
 	timeout := sealer.TimeoutFactor.Scale(responseTimeout + sealer.Round.GetEvidenceTime())
+	expiresAt := batch.extendTimeout(timeout)
 	if batch.isDelayedByFailedMembers() {
-		timeout = minTimeout
+		expiresAt = batch.progressAt.Add(minTimeout)
 	}
-	expiresAt := batch.progressAt.Add(timeout)
 	if !sealer.isDue() || batch.firstSignedAt.IsZero() {
 		return expiresAt
 	}
@@ -20,6 +20,23 @@ func (batch *batch) computeExpiry() time.Time {
 	attemptsEnd := dueAt.Add(sealer.getGracePeriod() / 2)
 	start := getLater(dueAt, batch.firstSignedAt)
 	return getEarlier(expiresAt, start.Add(max(minTimeout, attemptsEnd.Sub(start)/2)))
+}
+
+// extendTimeout returns the end of timeout times the number of silent members for each one that has signed. When most
+// are silent the likely cause is overload, which dropping them would increase, since they then upload again. The
+// extension ends one timeout before the cutoff, so that faulty members cost the others only time.
+func (batch *batch) extendTimeout(timeout time.Duration) time.Time {
+	sealer := batch.sealer
+	silentCount := 0
+	for _, countersignature := range batch.countersignatures {
+		if countersignature == nil {
+			silentCount++
+		}
+	}
+	extended := timeout * time.Duration(silentCount/(1+len(batch.members)-silentCount))
+	_, deadline := sealer.Timer.GetWindow()
+	cutoff := deadline.Add(-ComputeCutoffLead(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers))
+	return batch.progressAt.Add(max(timeout, min(extended, cutoff.Sub(batch.progressAt)-timeout)))
 }
 
 // isDelayedByFailedMembers reports whether the batch has members without a failure in this phase, and all have signed.

@@ -79,3 +79,26 @@ func TestMemberThatFailedDoesNotDelayTheOthersAgain(t *testing.T) {
 	startDelayedUpload(cluster, silent, func(int) time.Duration { return 2 * time.Second })
 	cluster.RequireSuccess(silent)
 }
+
+func TestOverloadedMembersAreNotDroppedTogether(t *testing.T) {
+	cluster := startHospital(t)
+	members := cluster.Workstations[:hospitalSize]
+	for _, member := range members {
+		startDelayedUpload(cluster, member, func(int) time.Duration { return 20 * time.Second })
+	}
+	cluster.RequireSuccess(members...)
+	requireBatchSizes(t, cluster, hospitalSize)
+}
+
+func TestSilentMajorityCostsTheOthersNoCredit(t *testing.T) {
+	cluster := startHospital(t)
+	deadline := cluster.GetTime().Add(cluster.Workstations[0].FetchRoster(cluster.Validators[0]).Remaining)
+	for _, member := range cluster.Workstations[1:hospitalSize] {
+		startDelayedUpload(cluster, member, func(int) time.Duration { return -1 })
+	}
+	cluster.RunFor(5 * time.Second)
+	cluster.Upload(cluster.Workstations[0])
+	if delay := cluster.GetTime().Sub(deadline); delay > 0 {
+		t.Errorf("the receipt came %v after the deadline, expected it before", delay)
+	}
+}

@@ -35,13 +35,12 @@ func (group *group) startPreparation() {
 		requests = append(requests, member.checkIn)
 	}
 	hintBytesPerCheckIn := len(sealer.Round.Committee.Keys) * len(header.CheckIns[0].Commitments)
-	// Without hints a check-in costs each validator twice the time (journal/share-escrow.md). They stop once they would
-	// have held a slow link for responseTimeout.
-	maxHintedCount := int(responseTimeout / host.ComputeSlowLinkTime(hintBytesPerCheckIn))
+	// Without hints a check-in costs each validator twice the time (journal/share-escrow.md), but below 200 Mbit/s they
+	// take longer on the link than they save. They stop once they could have held it for responseTimeout.
+	const minHintRate host.Rate = 25e6
+	maxHintedCount := int(responseTimeout / minHintRate.ComputeTime(hintBytesPerCheckIn))
 	hintedCount := min(len(requests), maxHintedCount-sealer.hintedCount)
 	sealer.hintedCount += hintedCount
-	// Below 200 Mbit/s, hints take longer on the link than they save.
-	const minHintRate = 25e6
 	sendRate := sealer.Host.GetLinkRates().Send
 	hintedCounts := make([]int, len(sealer.Round.Committee.Keys))
 	for index, key := range sealer.Round.Committee.Keys {
