@@ -12,8 +12,6 @@ const (
 	responseTimeout = 3 * time.Second
 	// maxLag is how much later than its fastest peers a punctual workstation or validator may be.
 	maxLag = 250 * time.Millisecond
-	// stallTimeout is how long an upload or a delivery may make no progress before it counts as stalled.
-	stallTimeout = time.Second
 	// minSealInterval holds on fast links too, because each batch also costs every validator a sync and a certificate
 	// (journal/sealing-rule.md).
 	minSealInterval = 5250 * time.Millisecond
@@ -30,7 +28,7 @@ const (
 	minFreeDiskBytes = 256 << 20
 
 	// maxOwnUploadCount uploads of the own hospital compete for the processor, so that heartbeats are not late. After
-	// stallTimeout one counts only while it waits for the spool, and not for its own link (journal/update-spool.md).
+	// StallTimeout one counts only while it waits for the spool, and not for its own link (journal/update-spool.md).
 	maxOwnUploadCount = 64
 	// maxRemoteUploadCount uploads of a remote hospital run at once at each of its gateways. When 38 shared one link,
 	// congestion control starved some of them for longer than all the others took (journal/failover.md).

@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/transfer"
+)
 
 // history describes all that one hospital has sent in a phase.
 type history struct {
@@ -69,7 +73,7 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 		sealTime.Add(rule.batchTime).Before(rule.graceEnd)
 	if waiting.arrivingCount > 0 {
 		// An upload that just misses this bundle would wait a whole interval, and might cost a batch of its own.
-		sealTime = sealTime.Add(stallTimeout)
+		sealTime = sealTime.Add(transfer.StallTimeout)
 	} else if !isPauseIgnored {
 		sealTime = getEarlier(sealTime, pauseEnd)
 	}

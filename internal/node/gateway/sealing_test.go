@@ -179,6 +179,31 @@ func TestSealingRule(t *testing.T) {
 	}
 }
 
+func TestGatewayAmongManyHospitals(t *testing.T) {
+	const memberCount, workstationCount = 236, 16
+	for name, test := range map[string]struct {
+		times         []time.Duration
+		expectedSizes []int
+	}{
+		"two pauses": {append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}},
+		"slow burst": {listTimes(15, 0, time.Second), []int{15}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := nodetest.NewClusterWithMembers(t, 4, memberCount, workstationCount, nodetest.ParameterCount,
+				usePhaseLength(35*time.Second),
+				func(settings *membership.Settings) { settings.MinSurvivorFraction = 0.01 })
+			cluster.CheckIn(cluster.Workstations[:4*workstationCount]...)
+			cluster.Mask(cluster.Workstations[:workstationCount]...)
+			lastArrival := cluster.GetTime().Add(slices.Max(test.times))
+			runArrivals(cluster, test.times)
+			if delay := cluster.GetTime().Sub(lastArrival); delay > 1500*time.Millisecond {
+				t.Errorf("the last receipt came %v after the last update, expected at most 1.5s", delay)
+			}
+			requireBatchSizes(t, cluster, test.expectedSizes...)
+		})
+	}
+}
+
 func beginUpload(workstation *nodetest.Workstation, gateway *nodetest.Validator) {
 	request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}
 	gateway.Node.OpenSession(workstation.Key.GetPublicKey()).HandleRequest(&request, func(*protocol.Response) {})

@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/transfer"
 )
 
 // BeginUpload admits a workstation that is on the roster and not credited, and returns nil if it refuses it at once.
@@ -98,7 +99,7 @@ func (gateway *Gateway) startUpload(member *Member) {
 		update:         &maskedUpdate{},
 		domain:         gateway.Round.Domain,
 		parameterCount: gateway.Round.Layout.ParameterCount,
-		stallTimeout:   gateway.TimeoutFactor.Scale(stallTimeout),
+		stallTimeout:   gateway.TimeoutFactor.Scale(transfer.StallTimeout),
 		startedAt:      gateway.Host.Now(),
 		observedAt:     gateway.Host.Now(),
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"testing"
+	"time"
 )
 
 // observedFile calls onWrite during each write.
@@ -17,8 +18,8 @@ func (file observedFile) Write(content []byte) (int, error) {
 }
 
 func TestOldUploadCountsTowardTheLimitOnlyWhileItWaitsForTheSpool(t *testing.T) {
-	upload := &Upload{update: &maskedUpdate{}, parameterCount: 1, stallTimeout: stallTimeout}
-	now := upload.startedAt.Add(stallTimeout)
+	upload := &Upload{update: &maskedUpdate{}, parameterCount: 1, stallTimeout: time.Second}
+	now := upload.startedAt.Add(upload.stallTimeout)
 	var isCountedInWrite bool
 	upload.update.file = observedFile{onWrite: func() { isCountedInWrite = upload.isLimitedByGateway(now) }}
 	_, err := upload.ReadFrom(bytes.NewReader(make([]byte, upload.GetSizeBytes())))
