@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
+	"tavora.example/fedledger/internal/testing/ratednet"
 	"tavora.example/fedledger/internal/testing/virtualtime"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -70,8 +71,8 @@ type node struct {
 	isByzantine bool
 	// alterMessage may change an outgoing message, and returns false to drop it.
 	alterMessage func(to *node, message *wire.Message) bool
-	// downlink is nil unless limitDownlink has been called for the node.
-	downlink *sharedDownlink
+	// endpoint is nil before limitLinks.
+	endpoint *ratednet.Endpoint
 	// extraLatency is added to each message to or from the node.
 	extraLatency time.Duration
 	// heightOffset falsifies the height in heartbeats.

@@ -5,7 +5,9 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/testing/ratednet"
 	"tavora.example/fedledger/internal/testing/virtualtime"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -53,21 +55,55 @@ func (process *process) Send(to identity.PublicKey, message wire.Message) {
 		if sender.alterMessage != nil && !sender.alterMessage(receiver, &altered) {
 			continue
 		}
-		cluster.transmit(sender, receiver, func() {
+		deliver := func() {
+			if receiver.process == nil || altered.Kind == wire.KindDecline { // That kind is for the transport.
+				return
+			}
 			if err := receiver.ledger.HandleMessage(sender.key.GetPublicKey(), altered); err != nil &&
 				!sender.isByzantine {
 				cluster.test.Fatalf("node %d rejected a message of honest node %d: %v",
 					receiver.index, sender.index, err)
 			}
-		})
+		}
+		if sender.endpoint == nil {
+			cluster.transmit(sender, receiver, deliver)
+		} else {
+			sender.endpoint.Send(receiver.endpoint, altered, altered.GetSize(), cluster.latency, deliver)
+		}
 	}
 }
 
-func (process *process) GetProgress(from identity.PublicKey, _ wire.Kind) (progress host.Progress) {
-	if link := process.node.downlink; link != nil {
-		progress.ReceivedBytes = link.totalBytes[process.node.cluster.nodesByKey[from][0].index]
+// limitLinks gives each node a link with the product's pacing. weak has another rate than the others. Unless
+// isRateKnown, the nodes start from host.InitialRate.
+func (cluster *cluster) limitLinks(mbitPerSecond int, weak *node, weakMbitPerSecond int, isRateKnown bool) {
+	for _, node := range cluster.nodes {
+		bytesPerSecond := mbitPerSecond * 125_000
+		if node == weak {
+			bytesPerSecond = weakMbitPerSecond * 125_000
+		}
+		config := ratednet.Config{
+			Clock: &cluster.Clock, Site: ratednet.NewSite(bytesPerSecond), ValidatorCount: cluster.validatorCount,
+			IsValidator: true, MessageTypes: ListMessageTypes(), Latency: cluster.latency,
+		}
+		if isRateKnown {
+			config.Limits = pacing.Limits{LinkRate: host.Rate(bytesPerSecond)}
+		}
+		node.endpoint = ratednet.NewEndpoint(config)
 	}
-	return progress
+}
+
+func (process *process) GetProgress(from identity.PublicKey, kind wire.Kind) host.Progress {
+	if process.node.endpoint == nil {
+		return host.Progress{}
+	}
+	return process.node.endpoint.GetProgress(process.node.cluster.nodesByKey[from][0].endpoint, kind)
+}
+
+func (process *process) GetLinkRates() host.LinkRates {
+	if process.node.endpoint == nil {
+		return process.Host.GetLinkRates()
+	}
+	return process.node.endpoint.Link.GetRates()
 }
 
 func (process *process) ReadRandom(buffer []byte) {

@@ -200,37 +200,3 @@ func TestPruneBoundsTheDisk(t *testing.T) {
 		t.Fatalf("replay after pruning reached height %d, expected %d", target.state.height, cluster.getHeight())
 	}
 }
-
-// Responses take as long as on a link of 100 Mbit/s. The validator must not request them again meanwhile.
-func TestCatchUpOnASlowLinkDownloadsOnce(t *testing.T) {
-	const payloadCount, bodyBytes = 16, 1 << 20
-	cluster := startCluster(t, 7, Options{})
-	target := cluster.getLastLeader()
-	crashNodes([]*node{target})
-	for index := range payloadCount {
-		cluster.nodes[index%6].ledger.Submit(protocol.PayloadRecovery, append(make([]byte, bodyBytes), byte(index)))
-		cluster.RunFor(200 * time.Millisecond)
-	}
-	var sentBytes int
-	var linkFreeAt time.Duration
-	for _, peer := range cluster.nodes {
-		peer.alterMessage = func(to *node, message *wire.Message) bool {
-			if message.Kind != KindPayloads {
-				return true
-			}
-			sentBytes += len(message.Header)
-			linkFreeAt = max(linkFreeAt, cluster.Elapsed) + time.Duration(len(message.Header))*80*time.Nanosecond
-			cluster.RunAfter(linkFreeAt-cluster.Elapsed, func() {
-				if err := to.ledger.HandleMessage(peer.key.GetPublicKey(), *message); err != nil {
-					t.Fatal(err)
-				}
-			})
-			return false
-		}
-	}
-	startNodes([]*node{target})
-	cluster.requireCaughtUp(target, time.Minute)
-	if t.Logf("downloaded %d MiB", sentBytes>>20); sentBytes > payloadCount*bodyBytes*3/2 {
-		t.Fatalf("peers sent %d bytes for %d missing bytes", sentBytes, payloadCount*bodyBytes)
-	}
-}
