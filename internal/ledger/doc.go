@@ -12,7 +12,8 @@
 //   - There is no new proposal or certificate: T.
 //   - There is no commit: 4T.
 //   - A valid payload is in no certified block: 4T, and 2T into the term.
-//   - Payloads wait for their commit longer than 10R, or 400 ms if that is more: 1.6 s of such excess.
+//   - Payloads wait for their commit longer than 5R, or 300 ms if that is more: 1.6 s of such excess.
+//   - The leader's answer to a ping takes two thirds of that time: At once.
 //   - The leader's block breaks a voting rule, repeats a payload or exceeds a quota, or its equivocation is
 //     finalized: At once.
 //

@@ -6,57 +6,79 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/safety"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // pipelineDepth is how many blocks can be in transit to a validator that is not behind.
 const pipelineDepth = 4
 
-// fetcher requests missing blocks and payloads. It asks another peer each time, so a peer that answers wrongly, stalls
-// or answers slowly costs one retry interval in each turn through the peers.
+// fetcher fetches the blocks and payloads that the chain lacks.
 type fetcher struct {
 	// missingBlock is a certified block that is needed and not held.
 	missingBlock     *Locator
-	blocks, payloads fetchTimer
-	window           fetchWindow
+	blocks, payloads chainFetch
+	// blockAnswerCount identifies the item of blocks, so a request that changes keeps its turn through the sources.
+	blockAnswerCount int
+	// parts holds the items of payloads.
+	parts []payloadPart
 }
 
-// fetchTimer paces the requests for one missing item.
-type fetchTimer struct {
-	isWaiting    bool
-	item         Locator
-	requestedAt  time.Time
-	attemptCount int
-	// source got the last request. It is nil before the first, and if no peer was alive.
-	source *peer
+// chainFetch is a transfer.Fetcher with the times that decide when it runs.
+type chainFetch struct {
+	requests    *transfer.Fetcher
+	isRequested bool
+	// Data of the block at height is missing since missingSince, which is zero if none is.
+	height                  uint64
+	missingSince, updatedAt time.Time
 }
 
-// isDue reports whether to request item now. The first request waits for initialDelay, as the item is usually in
-// transit.
-func (timer *fetchTimer) isDue(item Locator, now time.Time, initialDelay, retryInterval time.Duration) bool {
-	if !timer.isWaiting || timer.item != item {
-		*timer = fetchTimer{isWaiting: true, item: item, requestedAt: now}
+func (fetch *chainFetch) updateItems(items ...transfer.Item) {
+	fetch.isRequested = len(items) > 0
+	fetch.requests.Update(items...)
+}
+
+func (fetch *chainFetch) stopFetch() {
+	fetch.updateItems()
+	*fetch = chainFetch{requests: fetch.requests}
+}
+
+// handleAnswer lets the next request follow an awaited answer at once.
+func (fetch *chainFetch) handleAnswer(from identity.PublicKey, id any) {
+	wasAwaited := fetch.requests.HandleAnswer(from, id)
+	if wasAwaited {
+		fetch.updatedAt = time.Time{}
 	}
-	if timer.attemptCount == 0 {
-		retryInterval = initialDelay
+}
+
+func (instance *instance) newFetcher(answerKind wire.Kind) *transfer.Fetcher {
+	inbox := transfer.Inbox{Host: fetchHost{instance.host, instance}, Kind: answerKind}
+	inbox.GetTimeout = instance.getStallTimeout
+	return transfer.NewFetcher(inbox)
+}
+
+// getStallTimeout lets a validator replace a source that withholds its answer before it suspects the leader. It
+// follows a long round trip, or each request would be declined before its first byte.
+func (instance *instance) getStallTimeout() time.Duration {
+	return max(instance.getBaseTimeout()/2, min(instance.roundTrips.peak*5/4, transfer.StallTimeout))
+}
+
+// isFetchDue reports whether fetch, which lacks data of the block at height, needs an update in this event. A first
+// request waits, because the data is usually in transit.
+func (instance *instance) isFetchDue(fetch *chainFetch, height uint64) bool {
+	now := instance.host.Now()
+	if fetch.missingSince.IsZero() || !fetch.isRequested && fetch.height != height {
+		fetch.missingSince = now
 	}
-	if now.Sub(timer.requestedAt) < retryInterval {
+	fetch.height = height
+	isInTransit := now.Sub(fetch.missingSince) < instance.getStallTimeout()/2 && !instance.isFarBehind()
+	if !fetch.isRequested && isInTransit || now.Sub(fetch.updatedAt) < instance.getTickInterval()/2 {
 		return false
 	}
-	timer.requestedAt = now
-	timer.attemptCount++
+	fetch.updatedAt = now
 	return true
-}
-
-func (instance *instance) fetchMissing() {
-	now, timeout := instance.host.Now(), instance.getBaseTimeout()
-	initialDelay := timeout / 4
-	if instance.isFarBehind() {
-		initialDelay = 0
-	}
-	instance.fetchBlocks(now, initialDelay, timeout/2)
-	instance.fetchPayloads(now, initialDelay, timeout/2)
-	instance.requestOffers(now)
 }
 
 // isFarBehind reports whether the missing data is too old to be in transit.
@@ -65,60 +87,66 @@ func (instance *instance) isFarBehind() bool {
 		instance.chain.getDecidedHeight()) > instance.chain.executed.Height+pipelineDepth
 }
 
-func (instance *instance) fetchBlocks(now time.Time, initialDelay, retryInterval time.Duration) {
+func (instance *instance) fetchBlocks() {
 	fetcher, request := &instance.fetcher, BlockRequest{Height: instance.chain.getDecidedHeight()}
 	isAhead := func(peer *peer) bool { return peer.hasExecuted(instance.committee.Epoch, request.Height+1) }
 	if len(instance.chain.decided) > payloadWindow ||
 		fetcher.missingBlock == nil && !slices.ContainsFunc(instance.ledger.peers.order, isAhead) {
-		fetcher.blocks.isWaiting = false
+		fetcher.blocks.stopFetch()
 		return
 	}
 	if fetcher.missingBlock != nil {
 		request.Missing = *fetcher.missingBlock
 	}
-	if fetcher.blocks.isDue(Locator{Height: request.Height}, now, initialDelay, retryInterval) {
-		fetcher.blocks.source = instance.selectSource(&fetcher.blocks, request.Height+1, fetcher.missingBlock != nil)
-		if source := fetcher.blocks.source; source != nil {
-			instance.send(source.key, KindBlockRequest, request)
-		}
+	if instance.isFetchDue(&fetcher.blocks, request.Height+1) {
+		fetcher.blocks.updateItems(transfer.Item{
+			ID:          fetcher.blockAnswerCount,
+			Request:     consensus.NewMessage(KindBlockRequest, instance.committee.Epoch, request),
+			SizeBytes:   maxMessageBodyBytes,
+			NeededCount: 1,
+			Sources:     instance.listSources(request.Height+1, fetcher.missingBlock != nil),
+		})
 	}
 }
 
-// getProposer returns the peer whose proposal is under review, or nil.
-func (instance *instance) getProposer() *peer {
-	if instance.chain.proposed == nil {
-		return nil
-	}
-	return instance.ledger.peers.byKey[instance.committee.Keys[instance.replica.GetLeader()]]
+func (fetcher *fetcher) noteBlocks(from identity.PublicKey) {
+	fetcher.blocks.handleAnswer(from, fetcher.blockAnswerCount)
+	fetcher.blockAnswerCount++
 }
 
-// selectSource returns the peer for the due request of timer, which is for the block at height or its payloads, or nil.
-// If isCertified, the signers of the highest certificate take turns. A claim of height adds only the claimant's own
-// turn, so false claims cannot displace an honest source.
-func (instance *instance) selectSource(timer *fetchTimer, height uint64, isCertified bool) *peer {
-	// The proposer gets every second retry, so that withholding signers do not cost an honest leader its term.
-	proposer := instance.getProposer()
-	if isCertified && timer.attemptCount > 1 && proposer != nil && proposer != timer.source {
-		return proposer
-	}
-	committee := instance.committee
+func (instance *instance) getLeaderKey() identity.PublicKey {
+	return instance.committee.Keys[instance.replica.GetLeader()]
+}
+
+// listSources returns the peers to ask, in turn, for the block at height or its payloads. If isCertified, those are the
+// signers of the highest certificate. A claim of height adds only the claimant's own turn, so false claims cannot
+// displace an honest source.
+func (instance *instance) listSources(height uint64, isCertified bool) []identity.PublicKey {
+	committee, now := instance.committee, instance.host.Now()
 	isSigner := map[identity.PublicKey]bool{}
 	for _, attestation := range instance.replica.GetCertificates().Highest.Attestations {
 		isSigner[committee.Keys[attestation.Signer]] = true
 	}
-	// The honest signers may be down, or may have started from a snapshot.
-	asksAll := timer.attemptCount > committee.GetThreshold()
-	now := instance.host.Now()
-	return instance.ledger.peers.takeNext(func(peer *peer) bool {
-		isHolder := peer.hasExecuted(committee.Epoch, height) || isCertified && (asksAll || isSigner[peer.key])
-		// The fault limit does not cover light gateways, so none of them gets a turn.
-		return isHolder && peer.isAlive(now) && !instance.isLightGateway(instance.findAuthor(peer.key))
-	})
+	var holders, leaders, others []identity.PublicKey
+	for _, peer := range instance.ledger.peers.order {
+		switch {
+		case !peer.isAlive(now) || instance.isLightGateway(instance.findAuthor(peer.key)):
+			// The fault limit does not cover light gateways, so none of them gets a turn.
+		case isCertified && peer.key == instance.getLeaderKey():
+			leaders = append(leaders, peer.key)
+		case peer.hasExecuted(committee.Epoch, height) || isCertified && isSigner[peer.key]:
+			holders = append(holders, peer.key)
+		case isCertified:
+			others = append(others, peer.key) // The honest signers may be down, or may have started from a snapshot.
+		}
+	}
+	// The leader is second, so that withholding signers do not cost an honest one its term.
+	return slices.Concat(slices.Insert(holders, min(1, len(holders)), leaders...), others)
 }
 
 func (instance *instance) handleBlocks(from identity.PublicKey, response *Blocks) error {
 	if response.Proof == nil {
-		return instance.handleMissingBlock(response.Blocks)
+		return instance.handleMissingBlock(from, response.Blocks)
 	}
 	decidedHeight := instance.chain.getDecidedHeight()
 	blocks := slices.DeleteFunc(response.Blocks, func(block safety.Block) bool {
@@ -138,6 +166,7 @@ func (instance *instance) handleBlocks(from identity.PublicKey, response *Blocks
 	if !isAppended {
 		return nil
 	}
+	instance.fetcher.noteBlocks(from)
 	if source := instance.ledger.peers.byKey[from]; !source.hasExecuted(instance.committee.Epoch,
 		instance.chain.getDecidedHeight()) {
 		source.recordClaim(instance.committee.Epoch, instance.chain.getDecidedHeight())
@@ -162,14 +191,14 @@ func (instance *instance) verifyFinalizedBlocks(blocks []safety.Block, proof *sa
 	return proof.Verify(instance.committee)
 }
 
-func (instance *instance) handleMissingBlock(blocks []safety.Block) error {
+func (instance *instance) handleMissingBlock(from identity.PublicKey, blocks []safety.Block) error {
 	if len(blocks) != 1 {
 		return fmt.Errorf("%w: %d blocks without a commit proof, expected 1", ErrInvalidMessage, len(blocks))
 	}
 	if missing := instance.fetcher.missingBlock; missing != nil &&
 		instance.archive.isIntact(&blocks[0], missing.Digest) {
 		instance.trackBlock(&blocks[0])
-		instance.fetcher.blocks.attemptCount, instance.fetcher.blocks.requestedAt = 0, time.Time{}
+		instance.fetcher.noteBlocks(from)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,11 +13,9 @@ import (
 
 func TestCatchingUpDoesNotOverloadTheDownlink(t *testing.T) {
 	const validatorCount, backlogBytes = 10, 16 << 20
-	for _, testCase := range []struct {
-		mbitPerSecond, payloadBytes, withholderCount int
-		maxCopyCount                                 float64
-	}{
-		{100, 1 << 20, 0, 1.5}, {40, 200 << 10, 0, 4}, {5, 200 << 10, 0, 4}, {20, 2 << 20, 0, 4}, {100, 200 << 10, 3, 4},
+	const maxCopyCount = 1.5
+	for _, testCase := range []struct{ mbitPerSecond, payloadBytes, withholderCount int }{
+		{100, 1 << 20, 0}, {40, 200 << 10, 0}, {5, 200 << 10, 0}, {20, 2 << 20, 0}, {100, 200 << 10, 3},
 	} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			t.Parallel()
@@ -42,9 +41,9 @@ func TestCatchingUpDoesNotOverloadTheDownlink(t *testing.T) {
 			})
 			copyCount := float64(link.TotalBytes) / backlogBytes
 			t.Logf("%.1f copies in %v; one takes %v", copyCount, cluster.Elapsed-startedAt, linkTime)
-			if !hasCaughtUp || copyCount > testCase.maxCopyCount {
+			if !hasCaughtUp || copyCount > maxCopyCount {
 				t.Errorf("the height is %d after %.1f copies, expected %d after at most %v",
-					lagging.state.height, copyCount, cluster.getHeight(), testCase.maxCopyCount)
+					lagging.state.height, copyCount, cluster.getHeight(), maxCopyCount)
 			}
 		})
 	}
@@ -78,11 +77,47 @@ func TestWeakValidatorGetsABurstOnceAndDelaysNobody(t *testing.T) {
 				})
 				burstTimes = append(burstTimes, cluster.Elapsed-startedAt)
 				cluster.requireCaughtUp(weak, time.Minute)
-				t.Logf("weak %v", cluster.Elapsed-startedAt)
 			}
 			cluster.RunFor(5 * time.Second)
 			copyCount := float64(weak.endpoint.Site.Downlink.TotalBytes) / (burstCount * burstBytes)
 			t.Logf("%.2f copies, burstTimes=%v, term %d", copyCount, burstTimes, observer.getTerm())
+			const maxCopyCount = 1.4
+			linkTime := burstBytes * time.Second / time.Duration(testCase.mbitPerSecond*125_000)
+			maxTime := linkTime*5/4 + 7*cluster.latency
+			if copyCount > maxCopyCount || slices.Max(burstTimes[1:]) > maxTime {
+				t.Errorf("expected at most %v copies, and %v for each burst after the first", maxCopyCount, maxTime)
+			}
 		})
+	}
+}
+
+func TestLargePayloadIsFetchedOverALongRoundTrip(t *testing.T) {
+	cluster := startCluster(t, 10, Options{})
+	lagging := cluster.getLastLeader()
+	crashNodes([]*node{lagging})
+	cluster.requireExecuted(cluster.nodes[1].submitBody(strings.Repeat("x", 2<<20)), cluster.nodes[1], time.Second)
+	cluster.latency = 300 * time.Millisecond
+	cluster.limitLinks(20, nil, 0, true)
+	startNodes([]*node{lagging})
+	cluster.requireCaughtUp(lagging, 20*time.Second)
+}
+
+// The ledger has no quorum. Five validators announce a payload that takes the receiver's link 3.4 s.
+func TestAnnouncedPayloadDoesNotOverloadTheDownlink(t *testing.T) {
+	const bodyBytes, maxCopyCount = 2 << 20, 1.5
+	cluster := startCluster(t, 10, Options{})
+	order := cluster.listNextLeaders(10)
+	author, receiver := order[0], order[9]
+	cluster.limitLinks(1000, receiver, 5, true)
+	payload := author.signPayload(1, strings.Repeat("x", bodyBytes))
+	for _, holder := range order[4:9] {
+		author.sendValue(holder, KindPayloads, []protocol.Payload{payload})
+	}
+	crashNodes(order[:4])
+	cluster.RunFor(20 * time.Second)
+	isPending := receiver.ledger.IsPending(payload.ComputeDigest(author.state.committee.Ledger))
+	if copyCount := float64(receiver.endpoint.Site.Downlink.TotalBytes) / bodyBytes; !isPending ||
+		copyCount > maxCopyCount {
+		t.Errorf("isPending=%t after %.1f copies, expected true after at most %v", isPending, copyCount, maxCopyCount)
 	}
 }

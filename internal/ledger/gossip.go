@@ -27,12 +27,11 @@ const (
 // its digest to all peers, so the leader can fetch it, and the others can replace a leader that leaves it out.
 type gossip struct {
 	unsent []*protocol.Payload
-	// offers holds, for each peer, the digests of its last inventory that are still to be requested.
-	offers      [][]wire.Digest
-	offerCursor int
-	// backoffs covers only the digests that the last pass over offers has seen, which bounds its size.
-	backoffs    map[wire.Digest]offerBackoff
-	requestedAt time.Time
+	// offers holds, for each peer, the digests of its last inventory that are still to be fetched.
+	offers [][]wire.Digest
+	// fetches covers only the digests that were in offers at fetchedAt, which bounds its size.
+	fetches     map[wire.Digest]*offerFetch
+	fetchedAt   time.Time
 	announcedAt time.Time
 }
 
@@ -83,7 +82,10 @@ func (instance *instance) broadcastSubmissions() {
 	}
 	// Validators send their large payloads at about the same time, and votes wait for them. Pings behind those payloads
 	// extend the timeout by that wait.
-	if host.ComputeSlowLinkTime(sentBytes) > instance.ledger.config.Options.ViewTimeout/2 && instance.self >= 0 {
+	rates := instance.host.GetLinkRates()
+	isLong := rates.Send.ComputeTime(sentBytes) > instance.getStallTimeout() ||
+		!rates.IsSendMeasured && sentBytes > maxMessageBodyBytes
+	if isLong && instance.self >= 0 {
 		instance.sendPings(instance.host.Now())
 	}
 }
@@ -197,52 +199,4 @@ func (instance *instance) isPayloadKnown(digest wire.Digest) bool {
 func (instance *instance) isAuthorCopyUnverified(digest wire.Digest) bool {
 	entry := instance.pool.GetEntry(digest)
 	return entry != nil && entry.HasUnverifiedCopyFrom(int(entry.Payload.Author))
-}
-
-func (gossip *gossip) hasOffers() bool {
-	return slices.ContainsFunc(gossip.offers, func(digests []wire.Digest) bool { return len(digests) > 0 })
-}
-
-// requestOffers asks one peer for each unknown payload. Peers take turns, so one that stalls cannot hide a payload.
-func (instance *instance) requestOffers(now time.Time) {
-	gossip := &instance.gossip
-	if !gossip.hasOffers() || now.Sub(gossip.requestedAt) < instance.getBaseTimeout()/2 {
-		return
-	}
-	isRequested, start := make(map[wire.Digest]bool), gossip.offerCursor
-	earlierBackoffs := gossip.backoffs
-	gossip.backoffs = map[wire.Digest]offerBackoff{}
-	for offset := range gossip.offers {
-		peer := (start + offset) % len(gossip.offers)
-		var locators []Locator
-		isFirst := len(isRequested) == 0
-		gossip.offers[peer] = slices.DeleteFunc(gossip.offers[peer], func(digest wire.Digest) bool {
-			if isRequested[digest] {
-				return false
-			}
-			if instance.isAuthorCopyUnverified(digest) {
-				gossip.requestedAt = now // The offer is examined again after one interval.
-				return false
-			}
-			if instance.isPayloadKnown(digest) {
-				return true
-			}
-			backoff := earlierBackoffs[digest]
-			isDue := backoff.admitPeer(peer, now)
-			if isDue {
-				backoff.recordRequest(peer, instance.committee, now)
-				isRequested[digest] = true
-				locators = append(locators, Locator{Digest: digest})
-			}
-			gossip.backoffs[digest] = backoff
-			gossip.requestedAt = now
-			return isRequested[digest]
-		})
-		if len(locators) > 0 {
-			instance.send(instance.getAuthorKey(peer), KindPayloadRequest, locators)
-			if isFirst {
-				gossip.offerCursor = peer + 1
-			}
-		}
-	}
 }

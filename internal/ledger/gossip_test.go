@@ -12,44 +12,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// countOfferRequests returns how often a validator requests a payload that announcerCount of its peers announce for a
-// minute, and that never arrives.
-func countOfferRequests(t *testing.T, announcerCount int) (requestCount int) {
-	const announcementInterval = 100 * time.Millisecond
-	cluster := startCluster(t, 7, Options{})
-	receiver := cluster.nodes[6]
-	receiver.alterMessage = func(_ *node, message *wire.Message) bool {
-		if message.Kind == KindPayloadRequest {
-			requestCount++
-		}
-		return true
-	}
-	epoch := receiver.ledger.instance.committee.Epoch
-	for range time.Minute / announcementInterval {
-		for _, announcer := range cluster.nodes[:announcerCount] {
-			message := consensus.NewMessage(KindInventory, epoch, Inventory{Digests: []wire.Digest{{1}}})
-			err := receiver.ledger.HandleMessage(announcer.key.GetPublicKey(), message)
-			if err != nil {
-				t.Fatal(err)
-			}
-		}
-		cluster.RunFor(announcementInterval)
-	}
-	return requestCount
-}
-
-func TestOfferRequestsBackOffOnlyAfterAnHonestValidatorWasAsked(t *testing.T) {
-	const faultyCount, minCount, maxCount = 2, 10, 30
-	if count := countOfferRequests(t, faultyCount+1); count < minCount || count > maxCount {
-		t.Errorf("%d requests went to f+1 validators, expected %d to %d", count, minCount, maxCount)
-	}
-	if count := countOfferRequests(t, faultyCount); count < 4*maxCount {
-		t.Errorf("%d requests went to f validators, expected at least %d", count, 4*maxCount)
-	}
-}
-
-// Validators 0 and 1 are faulty and answer no request. The new digests of the first move offerCursor to the second,
-// which repeats the announcement of the honest validator 2. The answers of that one are lost.
+// Validators 0 and 1 are faulty and answer no request. The first announces new digests, and the second
+// repeats the announcement of the honest validator 2. The answers of that one are lost.
 func TestFaultyAnnouncersCannotTakeEveryRetryOfAnOffer(t *testing.T) {
 	const announcementInterval = 100 * time.Millisecond
 	const minRequestCount = 5
@@ -74,7 +38,7 @@ func TestFaultyAnnouncersCannotTakeEveryRetryOfAnOffer(t *testing.T) {
 		cluster.RunFor(announcementInterval)
 	}
 	offered := wire.Digest{1}
-	for range 2 * maxOfferDelay / announcementInterval {
+	for range 8 * time.Second / announcementInterval {
 		announceDigests(offered, offered, offered)
 	}
 	requestCount = 0

@@ -29,6 +29,7 @@ type instance struct {
 	pacemaker  pacemaker
 	roundTrips roundTripMeter
 	fetcher    fetcher
+	burst      burstDetector
 	gossip     gossip
 	validation validationQueue
 	accuser    accuser
@@ -65,10 +66,13 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 		round:       config.Application.GetRound(),
 		chain:       newChain(start),
 		roundTrips:  newRoundTripMeter(len(committee.Keys), config.Host.Now()),
+		burst:       burstDetector{arrivals: make([]arrival, len(committee.Keys))},
 		gossip:      gossip{offers: make([][]wire.Digest, len(committee.Keys))},
 		accuser:     accuser{cases: make([]accusation, len(committee.Keys))},
 	}
 	ledger.instance = instance
+	instance.fetcher.blocks.requests = instance.newFetcher(KindBlocks)
+	instance.fetcher.payloads.requests = instance.newFetcher(KindPayloads)
 	instance.pool = mempool.NewPool(instance.self, instance.round)
 	instance.pool.GetQuota = instance.getQuota
 	if previous != nil && previous.committee.Epoch == committee.Epoch {
@@ -141,7 +145,9 @@ func (instance *instance) advance() {
 	instance.voteOnProposal()
 	instance.proposeBlock()
 	instance.startValidation()
-	instance.fetchMissing()
+	instance.fetchBlocks()
+	instance.fetchPayloads()
+	instance.fetchOffers()
 	instance.performOutput(storedCount)
 	instance.updatePacemaker()
 	instance.updateReadiness()

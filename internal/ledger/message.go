@@ -77,6 +77,7 @@ func (instance *instance) handleMessage(from identity.PublicKey, message wire.Me
 	case KindBlocks:
 		return consensus.Dispatch(message, epoch, from, instance.handleBlocks)
 	case KindPayloads:
+		defer instance.notePayloads(from)
 		return consensus.Dispatch(message, epoch, sender, instance.handlePayloads)
 	}
 	switch {

@@ -123,8 +123,8 @@ func (instance *instance) needsTick() bool {
 		return true
 	}
 	fetcher := &instance.fetcher
-	return instance.pacemaker.hasWork || fetcher.blocks.isWaiting || fetcher.payloads.isWaiting ||
-		instance.gossip.hasOffers() || instance.accuser.hasOpenCase()
+	return instance.pacemaker.hasWork || !fetcher.blocks.missingSince.IsZero() ||
+		!fetcher.payloads.missingSince.IsZero() || instance.gossip.hasOffers() || instance.accuser.hasOpenCase()
 }
 
 func (instance *instance) observeTerms(now time.Time) {
@@ -148,6 +148,8 @@ func (instance *instance) handleTick(dueAt time.Time) {
 	pacemaker, now := &instance.pacemaker, instance.host.Now()
 	pacemaker.isTickScheduled = false
 	pacemaker.localDelay.addSample(now.Sub(dueAt), now)
+	instance.roundTrips.updatePeak(instance.committee.GetQuorum(), now, instance.ledger.config.Options.ViewTimeout)
+	instance.detectBurst(now)
 	instance.submitAccusations(now)
 	instance.queueDeferredSignatures(now.Add(-instance.getBaseTimeout()))
 	if !pacemaker.hasWork {

@@ -43,7 +43,7 @@ func (peer *peer) isAlive(now time.Time) bool {
 // peerTable holds the validators, of any epoch, that the transport has admitted.
 type peerTable struct {
 	byKey map[identity.PublicKey]*peer
-	// order is the queue of the sources of fetches. It starts as a different permutation on each node, or all nodes
+	// order is the order of the sources of fetches. It is a different permutation on each node, or all nodes
 	// would ask one validator for a block's payloads at the same time.
 	order []*peer
 }
@@ -61,22 +61,4 @@ func (table *peerTable) notePeer(self, key identity.PublicKey, now time.Time) *p
 	}
 	known.heardAt = now
 	return known
-}
-
-// movePeer gives moved the position index in the order, unless it has been forgotten.
-func (table *peerTable) movePeer(moved *peer, index int) {
-	if previous := slices.Index(table.order, moved); previous >= 0 {
-		table.order = slices.Insert(slices.Delete(table.order, previous, previous+1), index, moved)
-	}
-}
-
-// takeNext returns the first peer in the order that matches, or nil, and moves it to the end.
-func (table *peerTable) takeNext(matches func(*peer) bool) *peer {
-	index := slices.IndexFunc(table.order, matches)
-	if index < 0 {
-		return nil
-	}
-	next := table.order[index]
-	table.movePeer(next, len(table.order)-1)
-	return next
 }

@@ -17,7 +17,7 @@ func TestStandbysAskDifferentPeersFirst(t *testing.T) {
 		for validator := range byte(validatorCount) {
 			table.notePeer(identity.PublicKey{standby, 1}, identity.PublicKey{validator}, time.Time{})
 		}
-		requestCounts[table.takeNext(func(*peer) bool { return true }).key]++
+		requestCounts[table.order[0].key]++
 	}
 	if count := slices.Max(slices.Collect(maps.Values(requestCounts))); count > 4 {
 		t.Errorf("%d of %d standbys ask the same validator, expected at most 4", count, standbyCount)

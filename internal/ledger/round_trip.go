@@ -59,15 +59,14 @@ func (meter *roundTripMeter) getQuorumRoundTrip(quorum int, now time.Time) time.
 	return roundTrips[quorum-1]
 }
 
-// getRecentRoundTrip returns the highest quorum round trip of the last holdTime. The next pong after a queue has
+// updatePeak makes peak the highest quorum round trip of the last holdTime. The next pong after a queue has
 // drained is fast, but the leader's step that waited for that queue is still in progress.
-func (meter *roundTripMeter) getRecentRoundTrip(quorum int, now time.Time, holdTime time.Duration) time.Duration {
+func (meter *roundTripMeter) updatePeak(quorum int, now time.Time, holdTime time.Duration) {
 	current := meter.getQuorumRoundTrip(quorum, now)
 	if current >= meter.peak || now.Sub(meter.peakAt) >= holdTime {
 		meter.peak = current
 		meter.peakAt = now
 	}
-	return meter.peak
 }
 
 func (instance *instance) sendPings(now time.Time) {

@@ -71,7 +71,8 @@ func (instance *instance) getBaseTimeout() time.Duration {
 // getNetworkTimeout returns the time for the two round trips of a step that needs a fetch, and a quarter more.
 func (instance *instance) getNetworkTimeout() time.Duration {
 	holdTime := instance.ledger.config.Options.ViewTimeout
-	return instance.roundTrips.getRecentRoundTrip(instance.committee.GetQuorum(), instance.host.Now(), holdTime) * 5 / 2
+	instance.roundTrips.updatePeak(instance.committee.GetQuorum(), instance.host.Now(), holdTime)
+	return instance.roundTrips.peak * 5 / 2
 }
 
 // getViewTimeout returns the time that the leader has for one step.

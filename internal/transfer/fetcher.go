@@ -74,13 +74,17 @@ func NewFetcher(inbox Inbox) *Fetcher {
 // that it has sent.
 func (fetcher *Fetcher) Update(items ...Item) (sentCount int) {
 	fetcher.setItems(items)
+	requestedCount := 0
+	for _, work := range fetcher.fetches {
+		requestedCount += min(len(work.requests), 1)
+	}
 	for _, work := range fetcher.fetches {
 		work.askedCount = max(work.askedCount, work.ReceivedCount+len(work.requests))
 		fetcher.expectPushes(work)
 		for _, outstanding := range work.requests {
 			// Each answer frees a share of the link. Each failure lowers the expected rate, since all sources may be
 			// slower than the own link.
-			outstanding.Update(max(work.NeededCount, work.askedCount) - work.ReceivedCount)
+			outstanding.Update(max(max(work.NeededCount, work.askedCount)-work.ReceivedCount, requestedCount))
 		}
 		sentCount += fetcher.askSources(work, 0) + fetcher.repeatRequests(work)
 	}
@@ -137,7 +141,7 @@ func (fetcher *Fetcher) getSource(key identity.PublicKey) *source {
 // isOverdue is stricter than the Watch for one of several sources that has not begun although another has finished.
 func (fetcher *Fetcher) isOverdue(outstanding *request) bool {
 	isBehind := outstanding.fetch.NeededCount > 1 && fetcher.hasAnswer && outstanding.receivedBytes == 0
-	return outstanding.IsOverdue() || isBehind && outstanding.hasLag(StallTimeout/4)
+	return outstanding.IsOverdue() || isBehind && outstanding.lag >= fetcher.inbox.getStallTimeout()/4
 }
 
 func (fetcher *Fetcher) listOverdue(work *fetch) (overdue []*request) {
@@ -196,7 +200,7 @@ func (fetcher *Fetcher) askSources(work *fetch, redundantCount int) (sentCount i
 
 // selectSource prefers the idle source that was asked for work the longest ago, or never.
 func (fetcher *Fetcher) selectSource(work *fetch) (selected identity.PublicKey, isFound bool) {
-	latest := fetcher.inbox.Host.Now().Add(-fetcher.inbox.TimeoutFactor.Scale(StallTimeout))
+	latest := fetcher.inbox.Host.Now().Add(-fetcher.inbox.getStallTimeout())
 	for _, key := range work.Sources {
 		candidate := fetcher.getSource(key)
 		if candidate.outstanding != nil {
@@ -218,7 +222,7 @@ func (fetcher *Fetcher) repeatRequests(work *fetch) (sentCount int) {
 	now := fetcher.inbox.Host.Now()
 	for _, outstanding := range work.requests {
 		asked := fetcher.getSource(outstanding.from)
-		interval := fetcher.inbox.TimeoutFactor.Scale(2 * StallTimeout << asked.doublingCount)
+		interval := 2 * fetcher.inbox.getStallTimeout() << asked.doublingCount
 		isSilent := outstanding.IsOverdue() && outstanding.countLiveBytes() == 0
 		if isSilent && min(now.Sub(work.askedAt[outstanding.from]), now.Sub(fetcher.receivedAt)) >= interval {
 			asked.doublingCount = min(asked.doublingCount+1, maxDoublingCount)

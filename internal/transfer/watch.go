@@ -13,6 +13,15 @@ type Inbox struct {
 	Host          host.Host
 	TimeoutFactor host.TimeoutFactor
 	Kind          wire.Kind
+	// GetTimeout, if not nil, replaces StallTimeout.
+	GetTimeout func() time.Duration
+}
+
+func (inbox Inbox) getStallTimeout() time.Duration {
+	if inbox.GetTimeout != nil {
+		return inbox.GetTimeout()
+	}
+	return inbox.TimeoutFactor.Scale(StallTimeout)
 }
 
 // Decline makes from cancel the messages that it has queued for inbox.
@@ -68,13 +77,9 @@ func (watch *Watch) Update(shareCount int) {
 // in a long queue.
 func (watch *Watch) IsOverdue() bool {
 	if watch.receivedBytes > 0 {
-		return watch.hasLag(2 * StallTimeout)
+		return watch.lag >= 2*watch.inbox.getStallTimeout()
 	}
-	return watch.hasLag(StallTimeout)
-}
-
-func (watch *Watch) hasLag(timeout time.Duration) bool {
-	return watch.lag >= watch.inbox.TimeoutFactor.Scale(timeout)
+	return watch.lag >= watch.inbox.getStallTimeout()
 }
 
 // countLiveBytes returns the received bytes of a message that still grows, and otherwise 0.

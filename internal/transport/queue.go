@@ -141,7 +141,7 @@ func (queue *sendQueue) cancelKind(kind wire.Kind) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for _, entry := range queue.entries {
-		entry.isCanceled = entry.isCanceled || entry.message.Kind == kind
+		entry.isCanceled = entry.isCanceled || entry.message.IsDeclinedBy(kind)
 	}
 	queue.nonEmpty.notify()
 }

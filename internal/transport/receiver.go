@@ -182,7 +182,7 @@ func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message
 	if message.Kind == wire.KindDecline {
 		kind, err := wire.DecodeHeader[wire.Kind](message)
 		if err == nil {
-			peer.links[wire.LaneBulk].queue.cancelKind(*kind)
+			peer.links[kind.GetLane()].queue.cancelKind(*kind)
 		}
 		return nil
 	}

@@ -28,3 +28,8 @@ func (message Message) WithPriority(priority Priority) Message {
 
 // GetPriority returns the priority of an outgoing message.
 func (message Message) GetPriority() Priority { return message.priority }
+
+// IsDeclinedBy reports whether a KindDecline of kind cancels message. An urgent broadcast answers no request.
+func (message Message) IsDeclinedBy(kind Kind) bool {
+	return message.Kind == kind && message.priority < PriorityUrgent
+}

@@ -4,9 +4,9 @@ package mutation
 var livenessBugs = []bug{{
 	name:     "coalition: a claimed height displaces the proposer as a source",
 	file:     "ledger/fetch_payloads.go",
-	original: "timer.source = instance.getProposer()",
-	replacement: "timer.source = instance.selectSource(timer, first.Header.Height, false)\n" +
-		"if timer.source == nil { timer.source = instance.getProposer() }",
+	original: "if !part.isProposed {",
+	replacement: "if claimants := instance.listSources(part.locators[0].Height, false); claimants != nil " +
+		"{ sources = claimants }\nif !part.isProposed {",
 	sweep: "testing/simulation.TestCoalitionWithFalseHeights",
 }, {
 	name:        "coalition: lagging voters tolerate a censor",
@@ -61,13 +61,17 @@ var livenessBugs = []bug{{
 	original: "!messageType.IsSolicited ||", replacement: "true ||",
 	detectors: []string{"transport.TestMessagesBeyondTheirTypeNeverReachTheHandler"},
 }, {
-	name: "a repeated fetch keeps its size", file: "ledger/fetch_payloads.go",
-	original: "maxResponseBodyBytes>>window.halvingCount", replacement: "maxResponseBodyBytes",
+	name: "a fetch times out behind other payloads", file: "ledger/downlink.go",
+	original: " || isCatchingUp {", replacement: " || isCatchingUp && false {",
 	detectors: []string{"ledger.TestCatchingUpDoesNotOverloadTheDownlink"},
 }, {
-	name: "a repeated fetch keeps its timeout", file: "ledger/fetch_payloads.go",
-	original: "<<window.doublingCount", replacement: "",
-	detectors: []string{"ledger.TestCatchingUpDoesNotOverloadTheDownlink"},
+	name: "payloads in transit are fetched", file: "ledger/downlink.go",
+	original: "if isFull &&", replacement: "if false && isFull &&",
+	detectors: []string{"ledger.TestWeakValidatorGetsABurstOnceAndDelaysNobody"},
+}, {
+	name: "a fetch ignores the round trip", file: "ledger/fetch.go",
+	original: "instance.roundTrips.peak*5/4", replacement: "0",
+	detectors: []string{"ledger.TestLargePayloadIsFetchedOverALongRoundTrip"},
 }, {
 	name: "check-in ends without a validator that catches up", file: "node/session.go",
 	original: "session.recordUnreadiness()", replacement: "",
@@ -86,14 +90,9 @@ var livenessBugs = []bug{{
 	replacement: "answers.reads",
 	detectors:   []string{"transport.TestLargeAnswerCompletesOnADownlinkThatItsCopiesShare"},
 }, {
-	name: "overload: faulty announcers start the backoff", file: "ledger/offer_backoff.go",
-	original:    "peer < len(committee.Keys) &&",
-	replacement: "peer < len(committee.Keys) ||",
-	detectors:   []string{"ledger.TestOfferRequestsBackOffOnlyAfterAnHonestValidatorWasAsked"},
-}, {
-	name: "overload: a faulty announcer takes every retry", file: "ledger/offer_backoff.go",
-	original:    "now.After(backoff.dueAt)",
-	replacement: "true",
+	name: "overload: a faulty announcer takes every retry", file: "ledger/fetch_offers.go",
+	original:    "Sources: fetch.sources,",
+	replacement: "Sources: fetch.sources[:1],",
 	detectors:   []string{"ledger.TestFaultyAnnouncersCannotTakeEveryRetryOfAnOffer"},
 }, {
 	name: "overload: one claim of a later phase ends readiness", file: "node/peers/peers.go",

@@ -84,7 +84,7 @@ func (opened *connection) pushTransfer(added *transfer) {
 
 func (opened *connection) cancelKind(kind wire.Kind) {
 	for _, queued := range opened.queue {
-		queued.isCanceled = queued.isCanceled || queued.message.Kind == kind
+		queued.isCanceled = queued.isCanceled || queued.message.IsDeclinedBy(kind)
 	}
 	opened.advanceQueue()
 }

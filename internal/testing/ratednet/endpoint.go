@@ -113,6 +113,6 @@ func (endpoint *Endpoint) getConnection(to *Endpoint, lane wire.Lane) *connectio
 func (endpoint *Endpoint) handleDecline(from *Endpoint, message wire.Message) {
 	kind, err := wire.DecodeHeader[wire.Kind](message)
 	if err == nil {
-		endpoint.getConnection(from, wire.LaneBulk).cancelKind(*kind)
+		endpoint.getConnection(from, kind.GetLane()).cancelKind(*kind)
 	}
 }

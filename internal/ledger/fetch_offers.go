@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// offerFetch fetches the unknown payloads that one peer was the first to announce. Each has its own transfer.Fetcher,
+// so the digests that a faulty peer invents keep no honest source from serving the other fetches.
+type offerFetch struct {
+	requests  *transfer.Fetcher
+	startedAt time.Time
+	// locators lists the payloads that are still unknown, and sources all peers that announce any of them.
+	locators []Locator
+	sources  []identity.PublicKey
+	// isExpired is set once each source has had its turn. Its payloads then wait for their next announcement.
+	isExpired bool
+}
+
+func (gossip *gossip) hasOffers() bool {
+	return slices.ContainsFunc(gossip.offers, func(digests []wire.Digest) bool { return len(digests) > 0 })
+}
+
+// fetchOffers fetches the payloads that peers have announced.
+func (instance *instance) fetchOffers() {
+	gossip, now := &instance.gossip, instance.host.Now()
+	if now.Sub(gossip.fetchedAt) < instance.getTickInterval()/2 || !gossip.hasOffers() {
+		return
+	}
+	gossip.fetchedAt = now
+	for _, fetch := range instance.assignOffers() {
+		item := transfer.Item{
+			ID:          fetch,
+			Request:     consensus.NewMessage(KindPayloadRequest, instance.committee.Epoch, fetch.locators),
+			SizeBytes:   maxResponseBodyBytes,
+			NeededCount: 1,
+			Sources:     fetch.sources,
+		}
+		fetch.requests.Update(item)
+		lifetime := maxRetryInterval + time.Duration(len(fetch.sources))*instance.getStallTimeout()
+		fetch.isExpired = now.Sub(fetch.startedAt) >= lifetime && !fetch.requests.IsReceiving(fetch)
+	}
+}
+
+// assignOffers drops the obsolete offers, gives each of the others a fetch, and returns those fetches.
+func (instance *instance) assignOffers() (fetches []*offerFetch) {
+	gossip := &instance.gossip
+	previous := gossip.fetches
+	gossip.fetches = map[wire.Digest]*offerFetch{}
+	for _, fetch := range previous {
+		fetch.locators = nil
+		fetch.sources = nil
+	}
+	isObsolete := func(digest wire.Digest) bool {
+		return instance.isPayloadKnown(digest) || previous[digest] != nil && previous[digest].isExpired
+	}
+	for peer := range gossip.offers {
+		if !instance.isLightGateway(peer) {
+			peer = (instance.self + peer) % len(instance.committee.Keys) // Each validator prefers other sources.
+		}
+		gossip.offers[peer] = slices.DeleteFunc(gossip.offers[peer], isObsolete)
+		if len(gossip.offers[peer]) == 0 {
+			continue
+		}
+		key := instance.getAuthorKey(peer)
+		var added *offerFetch
+		if !instance.isBurstArriving() {
+			added = &offerFetch{requests: instance.newFetcher(KindPayloads), startedAt: instance.host.Now()}
+		}
+		for _, digest := range gossip.offers[peer] {
+			fetch := cmp.Or(gossip.fetches[digest], previous[digest], added)
+			if fetch == nil || instance.isAuthorCopyUnverified(digest) {
+				continue
+			}
+			if len(fetch.sources) == 0 {
+				fetches = append(fetches, fetch)
+			}
+			if len(fetch.sources) == 0 || fetch.sources[len(fetch.sources)-1] != key {
+				fetch.sources = append(fetch.sources, key)
+			}
+			if gossip.fetches[digest] == nil {
+				gossip.fetches[digest] = fetch
+				fetch.locators = append(fetch.locators, Locator{Digest: digest})
+			}
+		}
+	}
+	return fetches
+}
