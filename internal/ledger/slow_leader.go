@@ -45,7 +45,7 @@ func (instance *instance) getCommitAllowance(now time.Time) time.Duration {
 	level := instance.pacemaker.slowness.slowTerms.getLevel(now)
 	slowTermCount := int(level.Round(slowTermDrainTime) / slowTermDrainTime)
 	allowance := max(instance.getBaseTimeout()*3/4, 2*instance.getNetworkTimeout())
-	return allowance << (slowTermCount / instance.committee.GetThreshold())
+	return allowance << max(slowTermCount/instance.committee.GetThreshold(), instance.pacemaker.backoff.failureExponent)
 }
 
 func (instance *instance) checkLeaderSpeed(now time.Time) {
