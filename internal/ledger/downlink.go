@@ -22,15 +22,6 @@ func (view fetchHost) GetProgress(from identity.PublicKey, kind wire.Kind) host.
 	return progress
 }
 
-// GetLinkRates lowers the initial guess, beside which all sources of a restarted validator could seem to trickle.
-func (view fetchHost) GetLinkRates() host.LinkRates {
-	rates := view.Host.GetLinkRates()
-	if rates.Receive == host.InitialRate {
-		rates.Receive /= 10
-	}
-	return rates
-}
-
 // burstDetector finds that the payloads of many validators fill the downlink. A missing payload is then most likely
 // among them, and its fetch would add a copy to the link that delays it.
 type burstDetector struct {

@@ -102,7 +102,7 @@ func (instance *instance) fetchBlocks() {
 		fetcher.blocks.updateItems(transfer.Item{
 			ID:          fetcher.blockAnswerCount,
 			Request:     consensus.NewMessage(KindBlockRequest, instance.committee.Epoch, request),
-			SizeBytes:   maxMessageBodyBytes,
+			SizeBytes:   maxBlocksBytes,
 			NeededCount: 1,
 			Sources:     instance.listSources(request.Height+1, fetcher.missingBlock != nil),
 		})

@@ -193,7 +193,8 @@ func (instance *instance) checkLeader(now time.Time) {
 	switch {
 	case stepWait >= timeout:
 		instance.suspectLeader("no progress")
-	case stepWait >= instance.getBaseTimeout()/2<<pacemaker.backoff.failureExponent && !instance.isCandidate(replica.GetAwaitedLeader()):
+	case stepWait >= instance.getBaseTimeout()/2<<pacemaker.backoff.failureExponent &&
+		!instance.isCandidate(replica.GetAwaitedLeader()):
 		instance.suspectLeader("not heard from")
 	case now.Sub(pacemaker.commitSince) >= commitTimeoutFactor*timeout:
 		instance.suspectLeader("no commit")

@@ -45,7 +45,9 @@ func (instance *instance) getCommitAllowance(now time.Time) time.Duration {
 	level := instance.pacemaker.slowness.slowTerms.getLevel(now)
 	slowTermCount := int(level.Round(slowTermDrainTime) / slowTermDrainTime)
 	allowance := max(instance.getBaseTimeout()*3/4, 2*instance.getNetworkTimeout())
-	return allowance << max(slowTermCount/instance.committee.GetThreshold(), instance.pacemaker.backoff.failureExponent)
+	// A term that ends before its first commit counts as failed, and not as slow.
+	failureExponent := instance.pacemaker.backoff.failureExponent
+	return allowance << max(slowTermCount/instance.committee.GetThreshold(), failureExponent)
 }
 
 func (instance *instance) checkLeaderSpeed(now time.Time) {
