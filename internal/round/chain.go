@@ -8,9 +8,18 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// MaxRemoteChainCount is the number of other hospitals for which one gateway may have a chain in a round. A faulty
+// MaxRemoteChainCount is the most hospitals besides its own for which a validator may have a chain in a round. A faulty
 // gateway can force the repair of each of its heads, so this is a factor of the close bound.
 const MaxRemoteChainCount = 2
+
+// GetRemoteChainLimit returns that number for gateway. A standby's chain takes the place of one, so no hospital has
+// more than 1 + MaxRemoteChainCount heads.
+func (context *Context) GetRemoteChainLimit(gateway identity.GatewayIndex) int {
+	if context.Membership.Hospitals[gateway.GetHospital()].Standby.IsEnrolled() {
+		return MaxRemoteChainCount - 1
+	}
+	return MaxRemoteChainCount
+}
 
 // ChainView is what the ledger has decided about the chains of a round.
 //
@@ -119,5 +128,5 @@ func (state *State) exceedsRemoteChains(commitment *protocol.BatchCommitment) bo
 			count++
 		}
 	}
-	return count >= MaxRemoteChainCount
+	return count >= state.GetRemoteChainLimit(commitment.Gateway)
 }

@@ -80,3 +80,14 @@ func TestLedgerAcceptsOnlyAChildOfTheHead(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyTakesOneRemoteChainOfItsValidator(t *testing.T) {
+	state := newFixtureInPhase(protocol.PhaseSubmit)
+	state.Membership.Hospitals[0].Standby.Key = identity.PublicKey{1}
+	for workstation := range 4 {
+		state.execute(state.newBatch(workstation)) // Each is of gateway 0.
+	}
+	if count := state.CountCredits(); count != 2 {
+		t.Errorf("%d batches are accepted, expected those of the own and of one remote hospital", count)
+	}
+}

@@ -55,7 +55,7 @@ func (gateway *Gateway) hasChainFor(hospital identity.HospitalIndex) bool {
 			otherCount++
 		}
 	}
-	return otherCount < round.MaxRemoteChainCount
+	return otherCount < gateway.Round.GetRemoteChainLimit(gateway.Index)
 }
 
 func (gateway *Gateway) isChainInUse(hospital identity.HospitalIndex) bool {

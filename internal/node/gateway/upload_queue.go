@@ -54,7 +54,7 @@ func (member *Member) isArriving(now time.Time) bool {
 func (gateway *Gateway) findRemoteUploadRefusal(hospital identity.HospitalIndex) *protocol.Response {
 	if !gateway.hasChainFor(hospital) {
 		return refuseAsUnavailable("the gateway serves %d other remote hospitals in this round",
-			round.MaxRemoteChainCount)
+			gateway.Round.GetRemoteChainLimit(gateway.Index))
 	}
 	unfinishedCount := 0
 	for _, member := range gateway.members.admitted {

@@ -3,7 +3,7 @@ package mutation
 // deadlineBugs can end a phase too early or hold it open, which costs credit.
 var deadlineBugs = []bug{{
 	name: "chain count has no limit", file: "round/chain.go",
-	original: "return count >= MaxRemoteChainCount", replacement: "return false",
+	original: "return count >= state.GetRemoteChainLimit(commitment.Gateway)", replacement: "return false",
 	detectors: []string{"round.TestLedgerAcceptsOnlyAChildOfTheHead"},
 }, {
 	name: "notice does not wait for known certificates", file: "node/deadline/notice.go",

@@ -59,7 +59,7 @@ func (world *world) computeBounds() bounds {
 	schedule := world.schedule
 	validatorCount := world.history.getCurrentRound().hospitalCount
 	threshold := identity.GetFaultLimit(validatorCount) + 1
-	headCount := (validatorCount - identity.GetQuorum(validatorCount)) * (2 + round.MaxRemoteChainCount)
+	headCount := (validatorCount - identity.GetQuorum(validatorCount)) * (1 + round.MaxRemoteChainCount)
 	headCount += len(schedule.Members)
 	modelBytes := field.ElementSize * world.getUpdateLength() * max(1, schedule.BodyScale)
 	computeTransferTime := func(sizeBytes int) time.Duration {
