@@ -48,6 +48,22 @@ func TestCertificateThatOneValidatorFormsReachesTheOthers(t *testing.T) {
 	cluster.requireCommit(order[1], 8*cluster.latency)
 }
 
+func TestValidatorThatCannotVoteIsSentNoCertificates(t *testing.T) {
+	cluster, order := startExactCluster(t, 7)
+	lagging := order[6]
+	lagging.extraLatency = cluster.latency
+	for _, sender := range order[:6] {
+		sender.alterMessage = func(to *node, message *wire.Message) bool {
+			if message.Kind == consensus.KindCertificates {
+				t.Errorf("node %d sends node %d certificates that it can form itself", sender.index, to.index)
+			}
+			return to != lagging || message.Kind != KindPayloads
+		}
+	}
+	order[1].submitBody("data")
+	cluster.RunFor(DefaultViewTimeout / 2)
+}
+
 // The faulty leader proposes a block in the view of the implicit one, to a validator that has not voted yet.
 func TestViewThatTheLeaderSplitsIsSkipped(t *testing.T) {
 	cluster, order := startExactCluster(t, 4)

@@ -68,6 +68,8 @@ type Status struct {
 	CommitHeight  uint64
 	// IsQuery asks for the receiver's status and for its messages of the current view.
 	IsQuery bool
+	// IsOffer asks for nothing. Its sender often lags, and n copies of a certificate would add to that.
+	IsOffer bool
 }
 
 // Nonce ties the answers of the restart rule to one start.

@@ -37,7 +37,7 @@ func (replica *Replica) resendView(peer int) {
 func (replica *Replica) sendStatus(to int, isQuery bool) {
 	replica.send(to, KindStatus, Status{
 		RequestedTerm: replica.terms.Requested,
-		View:          replica.rules.GetView(),
+		View:          replica.current.view,
 		LockView:      replica.GetCertificates().Highest.Header.View,
 		CommitHeight:  replica.GetCommitHeight(),
 		IsQuery:       isQuery,
@@ -47,6 +47,12 @@ func (replica *Replica) sendStatus(to int, isQuery bool) {
 func (replica *Replica) handleStatus(from int, status *Status) error {
 	replica.recordTermRequest(from, status.RequestedTerm)
 	certificates := replica.GetCertificates()
+	if status.IsOffer {
+		if status.LockView > certificates.Highest.Header.View {
+			replica.sendStatus(from, false) // The peer answers with its certificates.
+		}
+		return nil
+	}
 	if status.View < replica.current.view || status.LockView < certificates.Highest.Header.View ||
 		status.CommitHeight < replica.GetCommitHeight() {
 		replica.send(from, KindCertificates, certificates)
@@ -54,8 +60,6 @@ func (replica *Replica) handleStatus(from int, status *Status) error {
 	if status.IsQuery {
 		replica.sendStatus(from, false)
 		replica.resendView(from)
-	} else if status.LockView > certificates.Highest.Header.View {
-		replica.sendStatus(from, false) // The peer answers with its certificates.
 	}
 	return nil
 }

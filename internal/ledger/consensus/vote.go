@@ -80,7 +80,7 @@ func (replica *Replica) recordCertificate(certificate *safety.QuorumCertificate)
 	// Faulty validators can complete a certificate for this validator alone. The others would then wait for a vote that
 	// it no longer casts, so its status makes them ask for the certificate.
 	if vote := replica.rules.GetState().LastVote; replica.self >= 0 && (vote == nil || vote.Header != header) {
-		replica.sendStatus(AllPeers, false)
+		replica.send(AllPeers, KindStatus, Status{LockView: header.View, IsOffer: true})
 	}
 	for _, attestation := range certificate.Attestations {
 		replica.recordVote(&safety.Vote{

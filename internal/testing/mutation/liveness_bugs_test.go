@@ -40,7 +40,7 @@ var livenessBugs = []bug{{
 	sweep: "testing/simulation.TestCoalitionWithPayloadsForOneVictim",
 }, {
 	name: "a certificate stays with a validator that has not voted", file: "ledger/consensus/vote.go",
-	original: "replica.sendStatus(AllPeers, false)", replacement: "",
+	original: "LockView: header.View,", replacement: "",
 	detectors: []string{"ledger.TestCertificateThatOneValidatorFormsReachesTheOthers"},
 }, {
 	name: "an implicit view outlasts its term", file: "ledger/consensus/election.go",
