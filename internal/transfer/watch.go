@@ -13,6 +13,8 @@ type Inbox struct {
 	Host          host.Host
 	TimeoutFactor host.TimeoutFactor
 	Kind          wire.Kind
+	// PrecedingKind, if not 0, is that of a message that may be ahead on the connection. Its bytes count as progress.
+	PrecedingKind wire.Kind
 	// GetTimeout, if not nil, replaces StallTimeout.
 	GetTimeout func() time.Duration
 }
@@ -22,6 +24,14 @@ func (inbox Inbox) getStallTimeout() time.Duration {
 		return inbox.GetTimeout()
 	}
 	return inbox.TimeoutFactor.Scale(StallTimeout)
+}
+
+func (inbox Inbox) getProgress(from identity.PublicKey) host.Progress {
+	progress := inbox.Host.GetProgress(from, inbox.Kind)
+	if inbox.PrecedingKind != 0 {
+		progress.ReceivedBytes += inbox.Host.GetProgress(from, inbox.PrecedingKind).ReceivedBytes
+	}
+	return progress
 }
 
 // Decline makes from cancel the messages that it has queued for inbox.
@@ -50,7 +60,7 @@ type Watch struct {
 func (inbox Inbox) NewWatch(from identity.PublicKey, sizeBytes int) *Watch {
 	return &Watch{
 		inbox: inbox, from: from, sizeBytes: sizeBytes, updatedAt: inbox.Host.Now(),
-		startBytes: inbox.Host.GetProgress(from, inbox.Kind).ReceivedBytes,
+		startBytes: inbox.getProgress(from).ReceivedBytes,
 	}
 }
 
@@ -59,7 +69,7 @@ func (inbox Inbox) NewWatch(from identity.PublicKey, sizeBytes int) *Watch {
 func (watch *Watch) Update(shareCount int) {
 	inbox := watch.inbox
 	now := inbox.Host.Now()
-	progress := inbox.Host.GetProgress(watch.from, inbox.Kind)
+	progress := inbox.getProgress(watch.from)
 	if !progress.IsDownlinkFull {
 		watch.lag += now.Sub(watch.updatedAt)
 	}

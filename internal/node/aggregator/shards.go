@@ -207,7 +207,11 @@ func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
 		return false
 	}
 	if head.delivery == nil {
-		head.delivery = aggregator.getInbox(wire.KindShardDelivery).NewWatch(gateway, aggregator.getShardSize())
+		// A connection carries one message at a time, so the shard may wait for a stripe of the previous round.
+		inbox := aggregator.getInbox(wire.KindShardDelivery)
+		inbox.PrecedingKind = wire.KindStripe
+		stripeBytes := field.ElementSize * aggregator.stripes[0].end
+		head.delivery = inbox.NewWatch(gateway, stripeBytes+aggregator.getShardSize())
 	}
 	head.delivery.Update(state.Layout.RowCount)
 	return isDue && head.delivery.IsOverdue() && !aggregator.Custodian.IsHeld(head.batch.Digest)
