@@ -32,17 +32,18 @@ func (server *StripeServer) HandleRequest(from identity.PublicKey, request *prot
 	if content != nil && validatorIndex >= 0 {
 		reference := protocol.StripeReference{Round: request.Round, Index: request.Index}
 		message := wire.NewMessage(wire.KindStripe, reference).WithBody(content)
-		server.host.Send(from, prioritizeFirst(message, &server.isServed[validatorIndex]))
+		// Below the next round's shards, a late stripe would block its connection until they have all been sent.
+		server.host.Send(from, prioritizeFirst(message, wire.PriorityQuorum, &server.isServed[validatorIndex]))
 	}
 }
 
 // prioritizeFirst gives priority only to the first message that passes with isServed, because a peer can ask at will.
-func prioritizeFirst(message wire.Message, isServed *bool) wire.Message {
+func prioritizeFirst(message wire.Message, priority wire.Priority, isServed *bool) wire.Message {
 	if *isServed {
 		return message
 	}
 	*isServed = true
-	return message.WithPriority(wire.PriorityRound)
+	return message.WithPriority(priority)
 }
 
 // fetchedStripe is the answer of source. content is nil until it has matched the digest that source announced.

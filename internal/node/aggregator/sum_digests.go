@@ -62,7 +62,7 @@ func (aggregator *Aggregator) hasSentSum() bool {
 // SendShardSum sends the announced sum of all finalized batches, if there is one.
 func (aggregator *Aggregator) SendShardSum(to identity.ValidatorIndex) {
 	if sent := aggregator.ownSum.sent; aggregator.hasSentSum() {
-		message := prioritizeFirst(sent.message.WithTransfer(&sent.transfer), &sent.isSentTo[to])
+		message := prioritizeFirst(sent.message.WithTransfer(&sent.transfer), wire.PriorityRound, &sent.isSentTo[to])
 		aggregator.Host.Send(aggregator.State.Committee.Keys[to], message)
 	}
 }
