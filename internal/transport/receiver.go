@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
@@ -200,26 +202,21 @@ func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message
 		defer receiver.acknowledger.setKeepAlive(false)
 		return mesh.deliverAndWait(peer, message, inbound.work)
 	}
-	_, isMember := peer.getMemberQuota()
-	for !inbound.tryAcquire(sizeBytes, isMember) {
-		if err := receiver.pauseReading(ctx, receiver.acknowledger.interval, inbound.released); err != nil {
+	limits := limitsByLane[receiver.connection.lane]
+	weight := int64(min(max(sizeBytes, limits.maxPendingBytes/limits.maxPendingCount), limits.maxPendingBytes))
+	if _, isMember := peer.getMemberQuota(); isMember {
+		weight = int64(limits.maxPendingBytes) // A member has one message at a time.
+	}
+	if !inbound.pending.TryAcquire(weight) {
+		receiver.acknowledger.setKeepAlive(true)
+		defer receiver.acknowledger.setKeepAlive(false)
+		err := inbound.pending.Acquire(ctx, weight)
+		if err != nil {
 			return err
 		}
 	}
-	mesh.deliverMessage(peer, message, inbound.work, func() { inbound.release(sizeBytes) })
+	mesh.deliverMessage(peer, message, inbound.work, func() { inbound.pending.Release(weight) })
 	return nil
-}
-
-// pauseReading tells the peer that the link is alive although it carries nothing. It returns after delay, when the
-// next heartbeat is due or when resumed is notified, whichever is first.
-func (receiver *receiver) pauseReading(ctx context.Context, delay time.Duration, resumed signal) error {
-	receiver.acknowledger.recordProgress(0)
-	select {
-	case <-resumed:
-	case <-time.After(min(delay, receiver.acknowledger.interval)):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 // admitMessage reports whether a message is worth memory. A peer that sends any other need not be faulty, because it
@@ -287,37 +284,14 @@ func (mesh *Mesh) deliverAndWait(peer *peer, message wire.Message, work *ratelim
 
 // inboundLimiter counts the work and the unhandled messages of one lane of one peer, across its connections.
 type inboundLimiter struct {
-	limits   laneLimits
-	work     *ratelimit.Work
-	released signal
+	work    *ratelimit.Work
+	pending *semaphore.Weighted
 	// latest is the connection of a member's latest message.
 	latest atomic.Pointer[Connection]
-
-	mutex            sync.Mutex
-	count, sizeBytes int
 }
 
 func newInboundLimiter(limits laneLimits, share ratelimit.Share) *inboundLimiter {
-	return &inboundLimiter{limits: limits, work: ratelimit.NewWork(share), released: newSignal()}
-}
-
-// tryAcquire admits a message of any size while the limit is not used up. A member has one message at a time.
-func (inbound *inboundLimiter) tryAcquire(sizeBytes int, isMember bool) bool {
-	inbound.mutex.Lock()
-	defer inbound.mutex.Unlock()
-	if inbound.count >= inbound.limits.maxPendingCount || inbound.sizeBytes >= inbound.limits.maxPendingBytes ||
-		isMember && inbound.count > 0 {
-		return false
+	return &inboundLimiter{
+		work: ratelimit.NewWork(share), pending: semaphore.NewWeighted(int64(limits.maxPendingBytes)),
 	}
-	inbound.count++
-	inbound.sizeBytes += sizeBytes
-	return true
-}
-
-func (inbound *inboundLimiter) release(sizeBytes int) {
-	inbound.mutex.Lock()
-	defer inbound.mutex.Unlock()
-	inbound.count--
-	inbound.sizeBytes -= sizeBytes
-	inbound.released.notify()
 }
