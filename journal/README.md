@@ -63,6 +63,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Failover](failover.md) | The standby that followed the ledger, by [light-gateway.md](light-gateway.md) |
 | [The light gateway](light-gateway.md) | |
 | [Member hospitals](member-hospitals.md) | |
+| [One pool of memory for all members](member-memory.md) | |
 | [The workstation's CPU from trained model to receipt](workstation-masking-cost.md) | Recognizing a repeat, by [clipping-and-noise.md](clipping-and-noise.md) |
 
 ## Governance and trust

@@ -55,7 +55,54 @@ A member of 40 workstations with 5,000,000 parameters, beside 28 validators, ove
 0.25 s, got all 80 credits of two rounds under the default timeouts. Its last receipts took 62 and 54 s. It ran with
 `GOMAXPROCS=2` and the working set of 500 MB that a 1 GB machine gives, and used 658 MB and 3 to 6 core-seconds a round.
 
+That run enforced no memory limit. The next one did: `prlimit --data=1000000000`, which the product now also reads, and `taskset` on
+2 cores, beside 18 validators. Unlike a control group, that limit counts no socket buffers and no file pages. All 120 credits of three rounds arrived,
+the last after 46, 43 and 38 s, with a peak of 648 MB. Beside 60 validators the machine was overloaded: the first round credited all 40
+with 674 MB, and the run was cut off in the second.
+
+## Floods of the downlink
+
+The gateway read whatever a validator sent, up to a work budget of about 3 MB/s. It also accepted 32 MB for each query, and polled each
+validator that claimed a later epoch.
+
+| Option | Result |
+|---|---|
+| Pay for a frame before reading it | Rejected on paper: f validators save up and send 4 MB each at check-in |
+| Delay each read beyond what the gateway has asked for | Chosen. f validators get a quarter of 10 Mbit/s. In a test, one flooder's 30 s fell from 31.5 MB to under 1 MB |
+| The same on the connection for answers | Built, then replaced by closing it: an honest second copy of a model would have taken 20 minutes |
+| Validators push later epochs in pages | Rejected on paper: a forged chain could overtake the honest one, and no conflict would show |
+
+Over real TCP, 4 of 13 validators sent a 10 Mbit/s member up to 3 MB/s each; one round for each version. **The old version also
+credited all 40,** because its first model comes with the genesis file. Its download of the aggregate had not ended after 60 s, and the new
+one's took at most 22 s. No process can stop a host that sends packets regardless of TCP's window.
+
+## A model review
+
+| Fault | Test that failed first |
+|---|---|
+| Log entries from one validator were passed on unverified. They now lead from a proven frontier to a certified prefix; f+1 equal copies would have cost 20 times the bytes | `TestGatewayPassesOnOnlyCertifiedEntries` |
+| A checkpoint was passed on with any entries and padding | `TestCheckpointIsPassedOnWithoutUnverifiedFields` |
+| While all validators took 3 s to answer, no read ever ended: each answer had been given up after 2 s. A slow source also stayed the first | `TestValidatorThatAnswersSlowlyIsNotAskedFirstAgain` |
+| A query for 1,024 proofs was priced like one read, on any number of cores | `TestProofsBeyondTheQuotaAreBuiltAsBulkResponses` |
+
+4,500 schedules with members or standbys then had 4 failures (seeds 499 twice, 604 and 2094), all with one cause that needs no light gateway. A validator that
+joins with a stale genesis file, while another is down, waits 5 s for later epochs. The simulator's bound allowed that wait only to
+founders. The wait is a safety rule, so the bound changed, and another model checked that. Those seeds and a sweep of 4,000 schedules then passed.
+
+## Processor time
+
+Each validator's report of an event or a deadline caused an update, and each waiting workstation counted the quorum again. Now only
+the report that completes f+1 does. These are shares of the gateways' profiles, one run each; the totals moved by −12 to +16% with the machine's load.
+
+| Updates and message handling | Before | After |
+|---|---|---|
+| `members`, 7 validators | 15.3% | 13.7% |
+| 60 validators, members of 40, 20,000 parameters | 24.1% | 17.5% |
+
+The latter gateway takes about 0.45 core-seconds a round in all. Checkpoint signatures, a suspect, take under 2%. Socket writes take 20%,
+to n peers as at a validator. In `members`, handshakes take 5%, because the connection for answers ends after 5 idle seconds; that is its only test of liveness, so it stays.
+
 ## Open
 
-The gateway reads whatever a validator sends on the consensus lane, up to that peer's work budget of about 3 MB/s. So one
-flooding validator can fill a 10 Mbit/s link, as any host could that knows the member's address.
+- A faulty workstation can keep its own hospital's gateway querying, on 8 connections.
+- `light/session.go` still repeats about 40 lines of `node/session.go`.
