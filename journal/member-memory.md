@@ -31,6 +31,7 @@ The growth of the live heap in `transport`'s tests, with both ends of the connec
 | Does not read an answer of 8 MiB | 811 | 151 |
 
 The test of clients first measured the in-memory network's own buffers, about 400 MiB. It now counts the responses.
+A message of 1 MB passes through the spool in 1.9 ms; written in aligned TLS records, and so with direct I/O, it took 11.9 ms.
 A queue also kept the last message that it had written, so each idle link could pin a model.
 
 ## Rules removed from the rate limits

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"io"
 
@@ -47,7 +49,10 @@ func (pool receivePool) runWithMemory(
 	}
 	file := pool.newFile()
 	defer func() { _ = file.Close() }()
-	_, err := io.CopyN(file, source, int64(sizeBytes))
+	// Writes of an odd size go to the page cache. Aligned ones would each wait for the disk.
+	writer := bufio.NewWriterSize(file, 2*tlsRecordSize-1)
+	_, err := io.CopyN(writer, source, int64(sizeBytes))
+	err = cmp.Or(err, writer.Flush())
 	if err == nil {
 		err = pool.loading.Acquire(ctx, reservedBytes)
 	}
