@@ -48,9 +48,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 		node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
 			"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
 			"reason", state.Result.AbortReason, "waits", node.recorder.GetCurrentRound().Waits)
-		if state.Result.Outcome == auditlog.OutcomePublished {
-			node.roleManager.retainAggregator()
-		}
+		node.roleManager.retainAggregator(next)
 		node.logDecisions(next)
 	} else if next.Version == round.SnapshotVersion {
 		node.Logger.Info("the ledger is upgraded", "protocol", wire.Version, "round", next.Domain.Round)
@@ -93,6 +91,7 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 	if node.roleManager.roles != nil {
 		node.roleManager.roles.aggregator.Abandon()
 	}
+	node.roleManager.retainAggregator(snapshot)
 	node.certifier.JumpToSnapshot(verifier)
 	node.snapshots.invalidateSnapshot()
 	node.openRound(snapshot)

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/node/investigator"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -52,7 +53,8 @@ type roleManager struct {
 	// roles is nil while the validator catches up, and outside the committee.
 	roles *roles
 	// finishing is the aggregator of the previous round, while it may still produce that round's artifacts.
-	finishing *aggregator.Aggregator
+	finishing        *aggregator.Aggregator
+	finishingDigests []wire.Digest
 	// endedStripes holds the stripes of the latest published round, or is nil.
 	endedStripes *aggregator.StripeServer
 	normReports  normReports
@@ -198,11 +200,15 @@ func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
 	return true
 }
 
-// retainAggregator keeps that of a published round, which the votes of other validators may have ended before this one
-// has computed its artifacts.
-func (manager *roleManager) retainAggregator() {
-	if manager.roles != nil {
+// retainAggregator keeps that of the current round if next lists it as the last published one, because the votes of
+// other validators may have ended it before this one has computed its artifacts.
+func (manager *roleManager) retainAggregator(next *round.Snapshot) {
+	if manager.roles == nil || len(next.Published) == 0 {
+		return
+	}
+	if published := next.Published[len(next.Published)-1]; published.Round == manager.state.Domain.Round {
 		manager.finishing = manager.roles.aggregator
+		manager.finishingDigests = []wire.Digest{published.Aggregate, published.Model, next.OptimizerState}
 		manager.endedStripes = manager.finishing.StripeServer
 	}
 }
@@ -217,8 +223,7 @@ func (manager *roleManager) updateFinishing() []wire.Digest {
 		manager.finishing = nil
 		return nil
 	}
-	result := manager.finishing.State.Result
-	return []wire.Digest{result.AggregateDigest, result.ModelDigest, result.OptimizerStateDigest}
+	return manager.finishingDigests
 }
 
 func (manager *roleManager) stopRoles() {

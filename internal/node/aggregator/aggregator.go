@@ -12,16 +12,13 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/deadline"
 	"tavora.example/fedledger/internal/node/peers"
-	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/dispersal"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
@@ -66,7 +63,7 @@ type Aggregator struct {
 	attemptedMessageCount int
 	hasNewShares          bool
 	isRecovering          bool
-	// seed is protocol.Result.Seed. It is set before masks.
+	// seed is protocol.Result.Seed. It is set together with masks.
 	seed wire.Digest
 	// masks is nil until the secrets are recovered. isExpanding is set while a stripe of their sum is being expanded.
 	masks       *prg.MaskSet
@@ -84,7 +81,9 @@ type Aggregator struct {
 	model          inputArtifact
 	optimizerState inputArtifact
 	isPublishing   bool
-	isAbandoned    bool
+	// vote is set from the sync of its artifacts until its submission.
+	vote        *protocol.Result
+	isAbandoned bool
 }
 
 // New returns the aggregator of config.State.
@@ -117,7 +116,7 @@ func New(config Config) *Aggregator {
 
 // Update starts whatever the ledger's state and the finished work now allow.
 func (aggregator *Aggregator) Update() {
-	if aggregator.closure == nil && aggregator.State.Result == nil {
+	if aggregator.closure == nil {
 		if aggregator.closure = aggregator.State.GetClosure(); aggregator.closure != nil {
 			aggregator.closedAt = aggregator.Host.Now()
 			aggregator.releaseShares()
@@ -129,19 +128,15 @@ func (aggregator *Aggregator) Update() {
 	aggregator.updateSumRequests()
 	// A validator whose ledger lags fetches the stripes before it has executed the close.
 	hasStripes := aggregator.updateStripes()
-	if aggregator.closure == nil || aggregator.isPublishing || aggregator.decoding.isComputing() {
-		return
+	if aggregator.closure != nil {
+		aggregator.updateUnmasking()
+		aggregator.updateResult(hasStripes)
 	}
-	aggregator.updateUnmasking()
-	// The shard sums are as large as the model, so that is read only once they are no longer needed.
-	hasInputs := (aggregator.maskedSum != nil || hasStripes) && aggregator.loadInputs()
-	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
-	hasSeed := aggregator.masks != nil
-	// The ledger records the release of the shares before the result that they open.
-	isReleaseOrdered := aggregator.State.CountRecoveryMessages() >= aggregator.State.Committee.GetThreshold()
-	if hasStripes && hasSeed && hasInputs && isReleaseOrdered {
-		aggregator.publish()
-	}
+}
+
+// hasEnded reports whether the ledger has gone on to a later round. Only the artifacts are then still of use.
+func (aggregator *Aggregator) hasEnded() bool {
+	return aggregator.State.Result != nil || aggregator.isAbandoned
 }
 
 // IsMakingProgress reports whether a stripe is on its way, or work is running or has ended within timeout.
@@ -152,70 +147,13 @@ func (aggregator *Aggregator) IsMakingProgress(timeout time.Duration) bool {
 
 // submit hands a payload to the ledger, unless the round has ended.
 func (aggregator *Aggregator) submit(kind protocol.PayloadKind, body any) {
-	if aggregator.State.Result == nil && !aggregator.isAbandoned {
+	if !aggregator.hasEnded() {
 		aggregator.Ledger.Submit(kind, wire.Encode(body))
 	}
 }
 
 // Abandon stops all submissions, when a snapshot has replaced the round.
 func (aggregator *Aggregator) Abandon() { aggregator.isAbandoned = true }
-
-// publish computes the aggregate, the next model and its optimizer state, syncs them, and only then votes for them.
-func (aggregator *Aggregator) publish() {
-	aggregator.isPublishing = true
-	buffer, stripes, contents := aggregator.takeVector(), aggregator.stripes, aggregator.StripeServer.contents
-	parameterCount := aggregator.State.Layout.ParameterCount
-	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
-	aggregator.masks = nil
-	aggregator.model = inputArtifact{}
-	aggregator.optimizerState = inputArtifact{}
-	optimizer := aggregator.State.Membership.Settings.GetOptimizer()
-	manifest := &aggregator.State.Membership.Manifest
-	encoding := aggregator.State.GetEncoding()
-	closure := aggregator.closure
-	result := protocol.Result{Seed: aggregator.seed}
-	aggregator.runWork(func() func() {
-		if buffer == nil {
-			buffer = make([]uint32, parameterCount)
-		}
-		aggregate := field.AsVector[int32](field.AsBytes(buffer))
-		parallel.ForEach(len(stripes), func(index int) {
-			unpackValues(aggregate[stripes[index].start:stripes[index].end], contents[index])
-		})
-		result.MetricSums = model.SumMetrics(aggregate[manifest.CountParameters():])
-		var next model.TrainingState
-		parallel.ForEach(2, func(index int) {
-			if index == 0 {
-				result.Aggregate = wire.HashBytes(field.AsBytes(aggregate))
-				return
-			}
-			test := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
-			result.AggregateNorm = test.Norm
-			next, result.IsModelApplied = manifest.ApplyOptimizer(optimizer, current, aggregate, encoding,
-				closure.Weight, test)
-			result.Model = wire.HashBytes(next.Model)
-			if result.IsModelApplied && next.OptimizerState != nil {
-				result.OptimizerState = wire.HashBytes(next.OptimizerState)
-			}
-		})
-		return func() {
-			aggregator.Statistics.UnmaskedAt = aggregator.Host.Now()
-			endJob, unsyncedCount := aggregator.beginJob(), 2
-			vote := func() {
-				if unsyncedCount--; unsyncedCount == 0 {
-					aggregator.submit(protocol.PayloadResult, result)
-					endJob()
-				}
-			}
-			if result.OptimizerState != (wire.Digest{}) {
-				unsyncedCount++
-				aggregator.Artifacts.Write(result.OptimizerState, next.OptimizerState, vote)
-			}
-			aggregator.Artifacts.Write(result.Aggregate, field.AsBytes(aggregate), vote)
-			aggregator.Artifacts.Write(result.Model, next.Model, vote)
-		}
-	})
-}
 
 func (aggregator *Aggregator) beginJob() (endJob func()) {
 	aggregator.jobCount++

@@ -43,7 +43,7 @@ type receivedSum struct {
 
 // needsMaskedSum is false once the round has its result, because all stripes are smaller than k shard sums.
 func (aggregator *Aggregator) needsMaskedSum() bool {
-	return aggregator.maskedSum == nil && aggregator.State.Result == nil && !aggregator.isPublishing
+	return aggregator.maskedSum == nil && !aggregator.hasEnded() && !aggregator.isPublishing
 }
 
 // HandleShardSum keeps the shard sum of validator from that covers the most batches. After the close, that must be all.

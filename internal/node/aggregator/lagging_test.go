@@ -1,6 +1,7 @@
 package aggregator_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +29,42 @@ func TestValidatorWithoutShardsOrSumsFetchesOnlyStripesAfterThePeersHaveEndedThe
 	cluster.WaitUntil("the slow validator serves the model", func() bool {
 		return !getFirstRoundStatistics(cluster.Validators[slow]).ServedAt.IsZero()
 	})
+}
+
+// The ledger of the slow validator halts, and then either executes the close together with the result, or is replaced
+// by a snapshot after the close.
+func TestValidatorWhoseLedgerHaltsDownloadsNoArtifact(t *testing.T) {
+	const slow = 3
+	for name, needsSnapshot := range map[string]bool{"blocks": false, "snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startSubmitPhase(t, 4, 1)
+			cluster.Upload(cluster.Workstations[1:]...)
+			getStatus := cluster.Validators[slow].Node.GetStatus
+			cluster.Intercept = func(envelope *nodetest.Envelope) {
+				kind := envelope.Message.Kind
+				if kind == wire.KindArtifactRequest {
+					t.Errorf("validator %d requests an artifact", envelope.From)
+				}
+				isHalted := cluster.Validators[0].Node.GetStatus().Round == 1
+				if needsSnapshot {
+					isHalted = getStatus().Phase == protocol.PhaseRecovery
+				}
+				isBlocked := kind.IsLedger() && isHalted || kind == wire.KindSnapshot && !needsSnapshot
+				envelope.IsDropped = envelope.To == slow && (isBlocked || kind == wire.KindShardSum)
+				if envelope.To == slow && kind == wire.KindStripe && needsSnapshot {
+					envelope.Delay = 3500 * time.Millisecond
+				}
+			}
+			cluster.WaitUntil("round 2 at the slow validator", func() bool { return getStatus().Round == 2 })
+			cluster.RunFor(10 * time.Second)
+			hasSnapshot := slices.ContainsFunc(cluster.Delivered, func(envelope nodetest.Envelope) bool {
+				return envelope.Message.Kind == wire.KindSnapshot
+			})
+			if hasSnapshot != needsSnapshot {
+				t.Errorf("hasSnapshot is %t, expected %t", hasSnapshot, needsSnapshot)
+			}
+		})
+	}
 }
 
 // Each faulty validator's sum arrives just before the aggregator would count as idle.

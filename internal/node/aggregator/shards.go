@@ -74,7 +74,7 @@ func (aggregator *Aggregator) newFetcher() *repair.Fetcher {
 // nobody needs this validator's sum, and the stripes of its peers cost it less than one repair.
 func (aggregator *Aggregator) updateShardSum() {
 	summer := &aggregator.ownSum
-	isNeeded := aggregator.State.Result == nil
+	isNeeded := !aggregator.hasEnded()
 	aggregator.updateHeads()
 	var repairs []*round.Batch
 	for _, head := range summer.heads {

@@ -70,7 +70,7 @@ func (aggregator *Aggregator) fetchStripes(own, others []*stripe) {
 		}
 	}
 	sentCount := aggregator.stripeFetcher.Update(items...)
-	if aggregator.State.Result != nil {
+	if aggregator.hasEnded() {
 		aggregator.lateRequestCount += sentCount
 	}
 }

@@ -99,7 +99,7 @@ func (aggregator *Aggregator) selectStripe(own, others []*stripe) *stripe {
 	}
 	// While the shard sums are in transit, nobody can announce a stripe. Only a repair leaves the time to expand all.
 	isEarly := aggregator.Host.Now().Sub(aggregator.closedAt) < aggregator.computeDispersalTime()
-	if aggregator.maskedSum == nil && (isEarly || aggregator.State.Result != nil) {
+	if aggregator.maskedSum == nil && (isEarly || aggregator.hasEnded()) {
 		return nil
 	}
 	// Each missing announcement is equally likely, so that the validators divide the work of slow or silent peers.

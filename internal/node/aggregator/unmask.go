@@ -10,7 +10,7 @@ import (
 )
 
 func (aggregator *Aggregator) releaseShares() {
-	if aggregator.State.Result == nil && aggregator.State.RecoveryMessages[aggregator.Self] == nil {
+	if !aggregator.hasEnded() && aggregator.State.RecoveryMessages[aggregator.Self] == nil {
 		aggregator.Custodian.ReleaseShares(aggregator.closure, func(recovery *protocol.Recovery) {
 			aggregator.submit(protocol.PayloadRecovery, recovery)
 		})

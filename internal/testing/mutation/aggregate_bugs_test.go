@@ -28,7 +28,7 @@ var aggregateBugs = []bug{{
 		"protocol.TestEachFieldIsSigned", "node/custody.TestShardsOfTwoCodewordsAreNotCertifiedTogether",
 	},
 }, {
-	name: "a result vote without the seed", file: "node/aggregator/aggregator.go",
+	name: "a result vote without the seed", file: "node/aggregator/result.go",
 	original: "hasSeed := aggregator.masks != nil", replacement: "hasSeed := true",
 	detectors: []string{"node/aggregator.TestValidatorThatExpandsNoStripeVotesForTheSameSeed"},
 }, {
@@ -40,7 +40,7 @@ var aggregateBugs = []bug{{
 	original: "matchCount >= 2*layout.RowCount-1", replacement: "matchCount >= 2*layout.RowCount-2",
 	detectors: []string{"node/aggregator.TestWrongCodewordWithOneDigestTooFewIsRejected"},
 }, {
-	name: "the result vote precedes the ordered shares", file: "node/aggregator/aggregator.go",
+	name: "the result vote precedes the ordered shares", file: "node/aggregator/result.go",
 	original: "&& isReleaseOrdered {", replacement: "&& (isReleaseOrdered || true) {",
 	detectors: []string{"node/aggregator.TestUnmaskingDoesNotWaitForTheOrderOfTheSharesButTheVoteDoes"},
 }, {
