@@ -98,7 +98,9 @@ func Reserve(sizeBytes int64) {
 	isFirst := reserveBytes.Swap(sizeBytes) == 0
 	updateLimit()
 	if isFirst && sizeBytes >= touchSizeBytes {
-		touchMemory(int(min(sizeBytes+slackBytes*7/8, GetMaxReserveBytes())))
+		// What the heap already holds, such as the first model, becomes part of the reserve.
+		heldBytes := readMetric("/memory/classes/heap/objects:bytes")
+		touchMemory(int(max(min(sizeBytes+slackBytes*7/8, GetMaxReserveBytes())-heldBytes, touchSizeBytes)))
 		runtime.GC()
 	}
 }
