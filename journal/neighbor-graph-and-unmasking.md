@@ -64,3 +64,17 @@ general addition because the ristretto255 package has no doubling (130 against 1
 `ListMaskTerms` uses a secret key, so it keeps the constant-time multiplication: 3.8-5.2 ms for 59 neighbors, and
 6.0-8.5 ms on average in the skewed roster. Both functions check each mask key against the roster, for one base
 multiplication, because a wrong key would otherwise corrupt the aggregate silently.
+
+## A ring by size
+
+Two adjacent hospitals have as many edges as the larger one has members, so a random ring of uneven hospitals wastes edges. Privacy and the
+abort rule hold for every order. The ring therefore sorts the hospitals by their size on the roster, along both of its halves, and the seed only breaks ties.
+
+| `six-hundred` | Mean degree | Largest degree |
+|---|---|---|
+| Random order | 82.2 | 787 |
+| By size | 64.9 | 164 |
+
+That is 21% fewer masks for the workstations and 17% fewer for the validators. The price lies beyond the fault limit: a hospital
+chooses its position by its size, so 37 faulty ones can surround another and abort each round, where a random order needed hundreds.
+Likewise 24 of them, with control over who drops out, could be all of its credited neighbors. Small hospitals that fail together are also adjacent now.

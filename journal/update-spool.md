@@ -145,3 +145,19 @@ that quarter.
 One run of three rounds each on the same machines, a few unrelated commits apart: the busiest validator used 15.9, 10.8 and
 10.9 core-seconds before, and 8.8, 9.2 and 9.1 after. `round_s` was 4.43, 3.62 and 3.72 s against 3.94, 3.62 and 3.92 s, so
 only the first round gains: with dropouts, the decoder runs before the deadline. Peak memory stayed at 1.4 to 1.5 GB.
+
+## Copies of a large model
+
+Heap profiles at 100,000,000 parameters showed, in models of 400 MB:
+
+| Memory | Size | Change |
+|---|---|---|
+| The reserve: 8 models and a quarter for garbage | 10 | 6 models, and at most 256 MiB of garbage |
+| The first model, through the dashboard's copy of the configuration | 1 | Released. So are the share keys in that copy, which outlived their deletion |
+| A new aggregate, beside a decoded sum that came too late | 1 | Its memory is reused |
+| The previous model, beside the shard sums | 1 | It is read after the decoding |
+| All shards of the candidate, as garbage | 2.3 | One tile at a time |
+
+7 hospitals of 3 on one machine, 7422ea2 against b769145, three alternating runs of two rounds: a validator's peak fell from 4.55, 4.98 and
+4.89 GB to 3.22 GB in each. `round_s` was 30.8 to 35.6 s before and 30.4 to 34.0 s after; the shared disk limits it. Two later changes are not in those runs:
+the reserve counts the first model, and a gateway copies its own shard, which had kept the batch's whole sum alive.
