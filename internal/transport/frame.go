@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/hugepage"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -175,7 +176,7 @@ func readAligned(source io.Reader, sizeBytes int) ([]byte, error) {
 		return nil, nil
 	}
 	// The runtime packs only allocations under 16 bytes.
-	data := make([]byte, sizeBytes, max(sizeBytes, 16))
+	data := hugepage.MakeSlice[byte](max(sizeBytes, 16))[:sizeBytes]
 	_, err := io.ReadFull(source, data)
 	return data, err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"tavora.example/fedledger/internal/hugepage"
 	"tavora.example/fedledger/internal/parallel"
 )
 
@@ -106,8 +107,8 @@ func Reserve(sizeBytes int64) {
 }
 
 func touchMemory(sizeBytes int) {
-	memory, pageSize := make([]byte, sizeBytes), os.Getpagesize()
-	adviseHugePages(memory)
+	memory := hugepage.MakeSlice[byte](sizeBytes)
+	pageSize := os.Getpagesize()
 	parallel.ForEachRange(sizeBytes, touchSizeBytes, func(start, end int) {
 		for offset := start; offset < end; offset += pageSize {
 			memory[offset] = 1
