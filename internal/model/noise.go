@@ -33,6 +33,24 @@ var getQuantileTable = sync.OnceValue(func() *quantileTable {
 	return table
 })
 
+// loadCells sets the cells of words up to the first word in a tail, and returns their number. Inlined beside the call
+// that handles a tail, the loop would spill its registers for each word.
+//
+//go:noinline
+func (table *quantileTable) loadCells(cells []quantileCell, words []uint32) int {
+	cells = cells[:len(words)]
+	inner := table[tailCellCount : cellCount-tailCellCount]
+	for index, word := range words {
+		// The unsigned subtraction wraps around, so one comparison finds both tails.
+		position := uint(word/cellWidth) - tailCellCount
+		if position >= uint(len(inner)) {
+			return index
+		}
+		cells[index] = inner[position]
+	}
+	return len(words)
+}
+
 // computeNormalQuantile maps a uniform word to a standard normal value.
 func computeNormalQuantile(word uint32) float64 {
 	return float64(math.Sqrt2 * math.Erfinv(float64(2*int64(word)+1-1<<32)/(1<<32)))
@@ -63,12 +81,10 @@ func (source *noiseSource) multiplyByNormals(values []float64, deviation float64
 	table := getQuantileTable()
 	words := source.drawWords(len(values))[:len(values)]
 	cells := source.cells[:len(words)]
-	for index, word := range words {
-		cell := word / cellWidth
-		cells[index] = table[cell]
-		// The unsigned subtraction wraps around, so one comparison finds both tails.
-		if cell-tailCellCount >= cellCount-2*tailCellCount {
-			values[index] *= computeNormalQuantile(word)
+	for index := 0; index < len(words); index++ {
+		index += table.loadCells(cells[index:], words[index:])
+		if index < len(words) {
+			values[index] *= computeNormalQuantile(words[index])
 			cells[index] = quantileCell{start: 1}
 		}
 	}
