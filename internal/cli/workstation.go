@@ -4,6 +4,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"os"
+	"runtime"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -78,6 +80,10 @@ func newWorkstationInitCommand() *cobra.Command {
 	return command
 }
 
+// maxAgentThreadCount leaves the other cores to clinical work. Only encoding and sketching could use them, and waking
+// them for that and for each garbage collection costs a seventh of a round's processor time (journal/update-cpu.md).
+const maxAgentThreadCount = 2
+
 func newWorkstationRunCommand() *cobra.Command {
 	var options agent.Options
 	command := &cobra.Command{
@@ -92,6 +98,9 @@ func newWorkstationRunCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
 				return errors.New("the trainer's command must follow --")
+			}
+			if os.Getenv("GOMAXPROCS") == "" {
+				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxAgentThreadCount))
 			}
 			options.Command, options.Stdout, options.Stderr = arguments, command.OutOrStdout(), command.ErrOrStderr()
 			return explainPermissionError(agent.Run(command.Context(), options), string(options.Directory))
