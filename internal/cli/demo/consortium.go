@@ -167,7 +167,11 @@ func describeConsortium(options Options, task task, addresses []string) localclu
 		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{
 			Address: address, WorkstationCount: options.countWorkstations(hospital),
 			IsMember:  hospital >= options.ValidatorCount,
-			Configure: func(configuration *config.Config) { configuration.TimeoutFactor = task.timeoutFactor },
+			Configure: func(configuration *config.Config) {
+				configuration.TimeoutFactor = task.timeoutFactor
+				// The validators share a loopback interface, and would otherwise start by pacing it at 1 Gbit/s.
+				configuration.LinkMbitPerSecond = 20_000
+			},
 		})
 	}
 	return consortium
