@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"tavora.example/fedledger/internal/client/submission"
-	"tavora.example/fedledger/internal/hugepage"
 	"tavora.example/fedledger/internal/model"
 )
 
@@ -21,7 +20,7 @@ func takeBuffer(length int) *[]int32 {
 	if buffer, isFound := bufferPool.Get().(*[]int32); isFound && len(*buffer) == length {
 		return buffer
 	}
-	return new(hugepage.MakeSlice[int32](length))
+	return new(make([]int32, length))
 }
 
 // Clipping states how far Mask has scaled an update down. A factor of 1 leaves it unchanged.

@@ -6,8 +6,6 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
-
-	"tavora.example/fedledger/internal/hugepage"
 )
 
 // task is what a trainer receives in one round.
@@ -44,7 +42,7 @@ func (task task) readTrainedFile(reader io.Reader, sizeBytes int64) ([]byte, err
 		return nil, fmt.Errorf("the trained file has %d bytes, expected 0 to %d for a model of %d bytes",
 			sizeBytes, limit, len(task.model))
 	}
-	trained := hugepage.MakeSlice[byte](int(sizeBytes))
+	trained := make([]byte, sizeBytes)
 	if count, err := io.ReadFull(reader, trained); err != nil {
 		return nil, fmt.Errorf("the trained file ended after %d of %d bytes: %w", count, sizeBytes, err)
 	}

@@ -20,7 +20,6 @@ import (
 	"sync"
 	"time"
 
-	"tavora.example/fedledger/internal/hugepage"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -176,7 +175,7 @@ func readAligned(source io.Reader, sizeBytes int) ([]byte, error) {
 		return nil, nil
 	}
 	// The runtime packs only allocations under 16 bytes.
-	data := hugepage.MakeSlice[byte](max(sizeBytes, 16))[:sizeBytes]
+	data := make([]byte, sizeBytes, max(sizeBytes, 16))
 	_, err := io.ReadFull(source, data)
 	return data, err
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"tavora.example/fedledger/internal/hugepage"
 	"tavora.example/fedledger/internal/parallel"
 )
 
@@ -107,8 +106,8 @@ func Reserve(sizeBytes int64) {
 }
 
 func touchMemory(sizeBytes int) {
-	memory := hugepage.MakeSlice[byte](sizeBytes)
-	pageSize := os.Getpagesize()
+	memory, pageSize := make([]byte, sizeBytes), os.Getpagesize()
+	adviseHugePages(memory)
 	parallel.ForEachRange(sizeBytes, touchSizeBytes, func(start, end int) {
 		for offset := start; offset < end; offset += pageSize {
 			memory[offset] = 1
