@@ -89,12 +89,7 @@ func NewFrameReader(source io.Reader) *FrameReader { return &FrameReader{source:
 // ReadFrame reads the next frame up to its body. It checks limits before it allocates. The previous body must have
 // been read to its end.
 func (reader *FrameReader) ReadFrame(limits FrameLimits) (Frame, error) {
-	return reader.ReadFrameWithin(func() FrameLimits { return limits })
-}
-
-// ReadFrameWithin is ReadFrame for limits that may change until the frame begins to arrive.
-func (reader *FrameReader) ReadFrameWithin(getLimits func() FrameLimits) (Frame, error) {
-	frame, headerLength, err := reader.readPrefix(getLimits)
+	frame, headerLength, err := reader.readPrefix(func() FrameLimits { return limits })
 	if err == nil {
 		frame.Header, err = reader.readHeader(headerLength)
 	}

@@ -137,9 +137,8 @@ func (client *client) post(event func()) {
 // serveRequest reads one request and hands it to the loop. It does not wait for the response, so that the next read
 // notices at once if the connection drops.
 func (client *client) serveRequest(ctx context.Context) error {
-	frame, err := client.connection.Reader.ReadFrameWithin(func() transport.FrameLimits {
-		return transport.FrameLimits{MaxHeaderBytes: client.getRequestLimits().MaxBytes, MaxBodyBytes: math.MaxInt32}
-	})
+	limits := transport.FrameLimits{MaxHeaderBytes: client.getRequestLimits().MaxBytes, MaxBodyBytes: math.MaxInt32}
+	frame, err := client.connection.Reader.ReadFrame(limits)
 	if err != nil {
 		return err
 	}
