@@ -166,7 +166,7 @@ func describeConsortium(options Options, task task, addresses []string) localclu
 	for hospital, address := range addresses {
 		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{
 			Address: address, WorkstationCount: options.countWorkstations(hospital),
-			IsMember:  hospital >= options.ValidatorCount,
+			IsMember: hospital >= options.ValidatorCount,
 			Configure: func(configuration *config.Config) {
 				configuration.TimeoutFactor = task.timeoutFactor
 				// The validators share a loopback interface, and would otherwise start by pacing it at 1 Gbit/s.
