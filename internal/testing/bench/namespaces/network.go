@@ -26,6 +26,7 @@ const coreAddress = "10.205.0.1"
 type network struct {
 	prefix     string
 	namespaces []string
+	tunnels    []*os.File
 	// err is the first failure of runCommand, which then runs no further command.
 	err error
 }
@@ -45,16 +46,42 @@ func newNetwork(input *scenario.Scenario, congestionControl string) (*network, e
 		links.connect(core, router, fmt.Sprint("wan", hospital), fmt.Sprint("10.204.", hospital), congestionControl)
 		links.runCommand("ip -n %s route add 10.203.%d.0/24 via 10.204.%[2]d.2", core, hospital)
 		if link := input.FindLink(hospital); link != nil {
-			for _, device := range []string{"lan", "wan"} {
-				links.runCommand("tc -n %s qdisc add dev %s%d root tbf rate %gmbit burst 128kb latency %gs",
-					router, device, hospital, link.MbitPerSecond, link.Queue)
-			}
+			links.shapeLink(router, hospital, link)
 		}
 	}
 	if links.err != nil {
 		return nil, errors.Join(links.err, links.deleteNamespaces())
 	}
 	return links, nil
+}
+
+// shapeLink puts both delays of link on the uplink, which gives the same round trips with half the copies.
+func (links *network) shapeLink(router string, hospital int, link *scenario.Link) {
+	uplink := fmt.Sprint("wan", hospital)
+	if link.Delay > 0 {
+		uplink = fmt.Sprint("delay", hospital)
+		source := links.addTunnel(router, uplink)
+		destination := links.addTunnel(links.getCoreName(), uplink)
+		links.runCommand("ip -n %s route replace default dev %s", router, uplink)
+		go copyWithDelay(destination, source, 2*link.Delay.GetDuration())
+	}
+	for _, device := range []string{fmt.Sprint("lan", hospital), uplink} {
+		links.runCommand("tc -n %s qdisc add dev %s root tbf rate %gmbit burst 70kb latency %gs",
+			router, device, link.MbitPerSecond, link.Queue)
+	}
+}
+
+func (links *network) addTunnel(namespace, device string) *os.File {
+	if links.err != nil {
+		return nil
+	}
+	temporaryName := fmt.Sprint("delay-", os.Getpid())
+	var tunnel *os.File
+	if tunnel, links.err = openTunnel(temporaryName); links.err == nil {
+		links.tunnels = append(links.tunnels, tunnel)
+	}
+	links.runCommand("ip link set %s netns %s name %s txqueuelen 10000 up", temporaryName, namespace, device)
+	return tunnel
 }
 
 func getSiteAddress(hospital int) string { return fmt.Sprintf("10.203.%d.2", hospital) }
@@ -69,7 +96,8 @@ func (links *network) addNamespace(name string) string {
 		links.namespaces = append(links.namespaces, name)
 	}
 	links.runCommand("ip -n %s link set lo up", name)
-	links.runCommand("ip netns exec %s sysctl -w net.ipv4.ip_forward=1", name)
+	links.runCommand("ip netns exec %s sysctl -w net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0 "+
+		"net.ipv4.conf.default.rp_filter=0", name)
 	return name
 }
 
@@ -98,6 +126,9 @@ func runCommandLine(line string) error {
 }
 
 func (links *network) deleteNamespaces() (err error) {
+	for _, tunnel := range links.tunnels {
+		err = errors.Join(err, tunnel.Close())
+	}
 	for _, name := range links.namespaces {
 		err = errors.Join(err, runCommandLine("ip netns delete "+name))
 	}

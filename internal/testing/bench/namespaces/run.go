@@ -35,7 +35,7 @@ type Options struct {
 	Summary   io.Writer
 }
 
-// Run executes input with the rates and queues of its links in the kernel. It adds no delay to them. It returns an
+// Run executes input with the rates and queues of its links in the kernel. It returns an
 // error if the run or one of its checks fails.
 func Run(ctx context.Context, input *scenario.Scenario, options Options) (err error) {
 	links, err := newNetwork(input, options.CongestionControl)
