@@ -37,7 +37,9 @@ type sender struct {
 	sentCount, receivedCount uint64
 	// lastProgressAt is the last heartbeat, or the first write after all earlier ones were acknowledged.
 	lastProgressAt time.Time
-	silenceTimer   *time.Timer
+	// messageStartedAt is since when the oldest unacknowledged message has been in transit.
+	messageStartedAt time.Time
+	silenceTimer     *time.Timer
 }
 
 func startSender(connection io.ReadWriteCloser, link *link, silenceTimeout time.Duration) *sender {
@@ -75,7 +77,13 @@ func (sender *sender) isHealthy() bool {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
 	isHeartbeatOwed := sender.receivedCount < sender.sentCount
-	return !sender.hasEnded() && (!isHeartbeatOwed || time.Since(sender.lastProgressAt) < sender.silenceTimeout)
+	return !sender.hasEnded() && (!isHeartbeatOwed || time.Since(sender.lastProgressAt) < sender.getSilenceTimeout())
+}
+
+// getSilenceTimeout includes the time that a new connection would take to repeat the progress of the current message.
+// Otherwise, retransmission timeouts on a congested link would keep restarting its longest transfers.
+func (sender *sender) getSilenceTimeout() time.Duration {
+	return sender.silenceTimeout + sender.lastProgressAt.Sub(sender.messageStartedAt)
 }
 
 func (sender *sender) writeMessages(connection io.Writer) (err error) {
@@ -112,6 +120,7 @@ func (sender *sender) recordSend() {
 	defer sender.mutex.Unlock()
 	if sender.receivedCount >= sender.sentCount {
 		sender.lastProgressAt = time.Now()
+		sender.messageStartedAt = sender.lastProgressAt
 		sender.silenceTimer.Reset(sender.silenceTimeout)
 	}
 	sender.sentCount++
@@ -150,10 +159,14 @@ func (sender *sender) handleReply(frame Frame) error {
 func (sender *sender) recordHeartbeat(receivedCount uint64) {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	sender.receivedCount, sender.lastProgressAt = receivedCount, time.Now()
+	sender.lastProgressAt = time.Now()
+	if receivedCount > sender.receivedCount {
+		sender.messageStartedAt = sender.lastProgressAt
+	}
+	sender.receivedCount = receivedCount
 	if receivedCount >= sender.sentCount {
 		sender.silenceTimer.Stop()
 	} else {
-		sender.silenceTimer.Reset(sender.silenceTimeout)
+		sender.silenceTimer.Reset(sender.getSilenceTimeout())
 	}
 }

@@ -3,6 +3,7 @@ package ratednet
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,19 +12,20 @@ import (
 )
 
 const (
-	// A connection's turn on the slower link of its route lasts 1/segmentRate seconds, or one minimal chunk.
-	segmentRate = 400
+	// A connection's turn on the slower link of its route lasts 1/segmentRate seconds, or for minTurnBytes.
+	segmentRate  = 400
+	minTurnBytes = 16 << 10
 	// grantBytes includes the headers of a packet.
 	grantBytes = 130
 )
 
 type transfer struct {
-	message              wire.Message
-	sizeBytes, sentBytes int
-	latency              time.Duration
-	deliver              func()
-	offer                pacing.Offer
-	isCanceled           bool
+	message                      wire.Message
+	sizeBytes, sentBytes         int
+	latency                      time.Duration
+	deliver                      func()
+	offer                        pacing.Offer
+	isCanceled, isChunkRequested bool
 }
 
 func (queued *transfer) isWithdrawn() bool { return queued.isCanceled || queued.message.IsCanceled() }
@@ -114,7 +116,12 @@ func (opened *connection) advanceQueue() {
 }
 
 func (opened *connection) requestChunk() {
-	if !opened.isSending && opened.current != nil {
+	unsentBytes := 0
+	for _, unsent := range opened.socket {
+		unsentBytes += unsent.sizeBytes
+	}
+	if unsentBytes < pacing.MaxUnsentBytes && opened.current != nil && !opened.current.isChunkRequested {
+		opened.current.isChunkRequested = true
 		opened.outflow.RequestChunk()
 	}
 }
@@ -140,7 +147,9 @@ func (opened *connection) writeChunk(written *transfer, chunk pacing.Chunk) {
 			})
 		}
 	})
+	written.isChunkRequested = false
 	opened.advanceQueue()
+	opened.requestChunk()
 }
 
 // frame has the callbacks for the arrival of the first and the last of sizeBytes.
@@ -152,20 +161,14 @@ type frame struct {
 func (opened *connection) writeFrame(sizeBytes int, onStart, onEnd func()) {
 	opened.socket = append(opened.socket, &frame{sizeBytes, onStart, onEnd})
 	if !opened.isSending {
-		opened.sendSegment()
+		opened.sendTurn()
 	}
 }
 
-// sendSegment lets the connections of a link take turns, as TCP does.
-func (opened *connection) sendSegment() {
-	route := opened.route
+// sendSegment returns how much of maxBytes it has sent.
+func (opened *connection) sendSegment(maxBytes int) int {
 	oldest := opened.socket[0]
-	segment := frame{oldest.sizeBytes, oldest.onStart, oldest.onEnd}
-	for _, queue := range []*Queue{&route.From.Uplink, &route.To.Downlink} {
-		if queue.BytesPerSecond > 0 {
-			segment.sizeBytes = min(segment.sizeBytes, max(queue.BytesPerSecond/segmentRate, pacing.MinChunkBytes))
-		}
-	}
+	segment := frame{min(oldest.sizeBytes, maxBytes), oldest.onStart, oldest.onEnd}
 	oldest.sizeBytes -= segment.sizeBytes
 	oldest.onStart = func() {}
 	if oldest.sizeBytes > 0 {
@@ -174,16 +177,30 @@ func (opened *connection) sendSegment() {
 		opened.socket = opened.socket[1:]
 	}
 	opened.inFlight = append(opened.inFlight, segment)
-	route.transferBytes(segment.sizeBytes, opened.scheduleArrival)
+	opened.route.transferBytes(segment.sizeBytes, opened.scheduleArrival)
+	return segment.sizeBytes
+}
+
+// sendTurn lets the connections of a link take turns, as TCP does. Their share does not depend on their chunks' size.
+func (opened *connection) sendTurn() {
+	route := opened.route
+	turnBytes := math.MaxInt
+	for _, queue := range []*Queue{&route.From.Uplink, &route.To.Downlink} {
+		if queue.BytesPerSecond > 0 {
+			turnBytes = min(turnBytes, max(queue.BytesPerSecond/segmentRate, minTurnBytes))
+		}
+	}
+	for turnBytes > 0 && len(opened.socket) > 0 {
+		turnBytes -= opened.sendSegment(turnBytes)
+	}
 	now := route.Clock.Elapsed
 	opened.isSending = true
 	route.runAt(max(route.From.Uplink.getRoomTime(now), route.To.Downlink.getRoomTime(now)), func() {
 		opened.isSending = false
 		if len(opened.socket) > 0 {
-			opened.sendSegment()
-		} else {
-			opened.requestChunk()
+			opened.sendTurn()
 		}
+		opened.requestChunk()
 	})
 }
 

@@ -12,10 +12,10 @@ import (
 const (
 	// A chunk lasts chunkTime at the rate of its bucket.
 	chunkTime = 2 * time.Millisecond
-	// MinChunkBytes is one TLS record.
-	MinChunkBytes = 16 << 10
-	// wakeUpDelay is how much unused time the uplink makes up for, since a busy process wakes late.
-	wakeUpDelay = 10 * time.Millisecond
+	// Larger chunks than MinChunkBytes overflow the queue of a link of 25 Mbit/s.
+	MinChunkBytes = 8 << 10
+	// targetQueue keeps the uplink busy while a busy process wakes late. Shallow queues drop packets from about 50 ms.
+	targetQueue = 15 * time.Millisecond
 	// roundTripTime is how far grants run ahead of the data. A longer round trip delays a burst of transfers once.
 	roundTripTime = 50 * time.Millisecond
 	// defaultShareDivisor reserves a sixteenth of a full link for wire.PriorityDefault, which includes the ledger's
@@ -34,7 +34,7 @@ type flow struct {
 	// countReadyBytes returns the size of the next admission, or 0 while the flow waits for its peer or its socket.
 	countReadyBytes func() int
 	onAdmitted      func(sizeBytes int)
-	// onOverload makes room for the bytes of the flow that wait in the network.
+	// onOverload, if not nil, withdraws the admitted bytes that have not been sent.
 	onOverload func()
 }
 
@@ -44,6 +44,7 @@ func (active *flow) getClass() int { return int(active.priority - wire.PriorityS
 type bucket struct {
 	link      *Link
 	estimator estimator
+	sampler   sampler
 	// fixedRate and maxRate are 0 unless they are configured.
 	fixedRate, maxRate host.Rate
 	burstTime          time.Duration
@@ -65,16 +66,49 @@ type bucket struct {
 	isTimerSet bool
 }
 
-func newBucket(link *Link, linkRate, maxRate host.Rate, burstTime time.Duration) *bucket {
+func newBucket(link *Link, linkRate, maxRate host.Rate, burstTime, queueTime time.Duration) *bucket {
 	return &bucket{
-		link: link, estimator: newEstimator(), fixedRate: host.UsableShare * linkRate, maxRate: maxRate,
+		link: link, estimator: newEstimator(queueTime), fixedRate: host.UsableShare * linkRate, maxRate: maxRate,
 		burstTime: burstTime,
 	}
 }
 
 func (bucket *bucket) getRate() host.Rate {
-	rate := cmp.Or(bucket.fixedRate, bucket.estimator.rate)
+	return bucket.applyLimits(bucket.estimator.getRate(bucket.refilledAt))
+}
+
+func (bucket *bucket) getCapacity() host.Rate {
+	return bucket.applyLimits(bucket.estimator.getCapacity())
+}
+
+func (bucket *bucket) applyLimits(estimate host.Rate) host.Rate {
+	rate := cmp.Or(bucket.fixedRate, estimate)
 	return min(rate, cmp.Or(bucket.maxRate, rate))
+}
+
+// recordArrival takes the arrival that follows previous on a connection of peer.
+func (bucket *bucket) recordArrival(peer *Peer, account *account, previous, arrival Arrival) {
+	if !peer.isValidator || bucket.fixedRate != 0 {
+		return
+	}
+	bucket.refillTokens()
+	now := bucket.refilledAt
+	previousRate := bucket.getRate()
+	bucket.sampler.recordArrival(now, &account.path, previous, arrival)
+	added, isClosed := bucket.sampler.closeSample(now, bucket.link.validatorCount)
+	if !isClosed {
+		return
+	}
+	// A change of the rate shows once each validator has had a chunk, and a round trip has passed.
+	turnTime := bucket.getCapacity().ComputeTime(bucket.link.validatorCount * bucket.getChunkSize())
+	bucket.estimator.addSample(now, added, 2*max(turnTime, sampleTime+roundTripTime))
+	for _, active := range bucket.flows {
+		// The grants of a rate that was far too high would overflow the link for many seconds.
+		if bucket.getRate() < previousRate/2 && active.onOverload != nil {
+			active.onOverload()
+		}
+	}
+	bucket.link.uplink.estimator.assumeSymmetry(&bucket.link.downlink.estimator)
 }
 
 func (bucket *bucket) countBytes(duration time.Duration) int {

@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -10,105 +9,129 @@ import (
 
 // journal/pacing.md gives the measurements behind these values.
 const (
-	// A throughput is remembered for memoryTime of use and for memoryCount samples. Behind a long queue, TCP's slow
-	// start takes that many.
-	memoryTime  = time.Second
-	memoryCount = 4
-	// usedFactor is the fraction of the rate from which a throughput counts as all of it. It is also the fraction of
-	// the throughput that is used after an overload, so that the queue drains.
+	// The capacity is a moving average over memoryTime.
+	memoryTime = 400 * time.Millisecond
+	// After probeCount samples without a queue, the rate exceeds the capacity by half.
+	probeCount = 8
+	// usedFactor is the fraction of a rate from which a throughput counts as all of it.
 	usedFactor = 0.9
-	// A rate that is fully used doubles within about doublingTime of its last reduction. It
-	// passes the throughput of the overload slowly, after about 5 s.
-	doublingTime = 8 * time.Second
-	// A queue ends the growth only after minGrowthTime, so that jitter cannot keep a rate low.
-	minGrowthTime = 4500 * time.Millisecond
-	// A throughput below overloadFactor of the rate comes with a backlog, and with losses that distort the samples. The
-	// growth then goes on from fastGrowthTime, at a quarter in each second.
-	overloadFactor = 0.8
-	fastGrowthTime = 7 * time.Second
-	// minRate, of 1 Mbit/s, keeps the samples that raise a rate again from taking minutes.
-	minRate host.Rate = 125_000
+	// A queue alone leaves minShare of the highest capacity. Loss-based traffic would otherwise take the link.
+	minShare = 0.65
+	// floorGain applies in each sample whose queue has outlasted that share.
+	floorGain = 1.012
 )
 
-// estimator derives the rate of one direction from its throughput. Only a link that holds back data lowers the rate for
-// good. A queue merely ends its growth early, and only as long as that drains the queue. So jitter and the queues of
-// other traffic cost nothing while the data still gets through.
+// estimator derives the capacity of one direction from its throughput, and varies the rate around it to keep a queue of
+// targetQueue. Only a link that holds back data lowers the rate below floor.
 type estimator struct {
-	rate       host.Rate
-	isMeasured bool
-	// recent holds the latest samples that the link or the rate limited, oldest first.
-	recent []sample
-	// growthTime is for how long the rate has been fully used since its last reduction.
-	growthTime time.Duration
-	// hasDrained reports a sample without a queue since that reduction.
-	hasDrained bool
-	// paths lists those that have an arrival in the open sample.
-	paths []*path
+	targetQueue     time.Duration
+	capacity, floor host.Rate
+	isMeasured      bool
+	// rate applies until expiresAt.
+	rate      host.Rate
+	expiresAt time.Time
+	// emptyCount consecutive samples have used the rate without building a queue.
+	emptyCount int
+	// shortfall is what the link has held back of floor, in units of memoryTime, at shortThroughputs.
+	shortfall        host.Rate
+	shortThroughputs []host.Rate
+	hasLoweredFloor  bool
 }
 
-func newEstimator() estimator {
-	// The initial rate counts as a throughput, so that a short stall of the process does not replace it.
-	return estimator{rate: host.InitialRate, recent: []sample{{throughput: host.InitialRate}}}
+func newEstimator(targetQueue time.Duration) estimator {
+	created := estimator{targetQueue: targetQueue}
+	created.setCapacity(host.InitialRate)
+	return created
 }
 
-// addSample reports an overload, which has left a backlog in the network.
-func (estimator *estimator) addSample(added sample) (isOverloaded bool) {
-	estimator.hasDrained = estimator.hasDrained || !added.isQueued
-	isRateUsed := added.throughput >= usedFactor*estimator.rate
-	if !isRateUsed && !added.isLinkLimited {
-		return false // There was too little to send, which says nothing about the link.
+func (estimator *estimator) getCapacity() host.Rate { return max(estimator.capacity, estimator.floor) }
+
+func (estimator *estimator) setCapacity(capacity host.Rate) {
+	estimator.capacity = capacity
+	estimator.floor = minShare * capacity
+}
+
+func (estimator *estimator) getRate(now time.Time) host.Rate {
+	if now.Before(estimator.expiresAt) {
+		return estimator.rate
 	}
-	peak := estimator.rememberSample(added)
+	return estimator.getCapacity()
+}
+
+// addSample spreads the correction of the queue over reactionTime, so that its effect shows before it overshoots.
+func (estimator *estimator) addSample(now time.Time, added sample, reactionTime time.Duration) {
+	// A lower rate would delay the samples that raise it again by minutes.
+	added.throughput = max(added.throughput, MinChunkBytes/host.Rate(sampleTime.Seconds()))
+	if estimator.isMeasured && now.Sub(estimator.expiresAt) > time.Minute {
+		// The traffic against which floor has risen may have ended.
+		estimator.floor = min(estimator.floor, minShare*estimator.getCapacity())
+	}
+	estimator.updateCapacity(added, added.throughput >= usedFactor*min(estimator.capacity, estimator.getRate(now)))
+	gain := 1 + host.Rate(estimator.targetQueue-added.queue)/host.Rate(reactionTime)
+	// This term finds a link that has become much faster, and is negligible for the first samples.
+	gain += 1 / host.Rate(int(2)<<max(probeCount-estimator.emptyCount, 0))
+	estimator.updateFloor(added, gain*estimator.capacity < estimator.floor)
+	estimator.rate = max(gain*estimator.capacity, estimator.floor)
+	estimator.expiresAt = now.Add(2*reactionTime + added.queue)
+}
+
+func (estimator *estimator) updateCapacity(added sample, isRateUsed bool) {
+	if !isRateUsed && added.queue <= 2*estimator.targetQueue {
+		return // There was too little to send, which says nothing about the link.
+	}
+	estimator.emptyCount++
+	if added.queue >= estimator.targetQueue/2 {
+		estimator.emptyCount = 0
+	}
+	estimator.isMeasured = estimator.isMeasured || added.throughput >= estimator.floor
+	// A process that has stalled reads a burst of any rate.
+	estimator.capacity += (min(added.throughput, estimator.capacity/minShare) - estimator.capacity) * added.getWeight()
+}
+
+func (estimator *estimator) updateFloor(added sample, isAtFloor bool) {
+	share := added.throughput / estimator.floor
+	estimator.shortfall += (usedFactor - share) * added.getWeight()
+	estimator.shortThroughputs = append(estimator.shortThroughputs, added.throughput)
 	switch {
-	case peak < usedFactor*estimator.rate:
-		isOverloaded = peak < overloadFactor*estimator.rate
-		estimator.reduceRate(usedFactor * peak)
-		if isOverloaded {
-			estimator.growthTime = fastGrowthTime
-		}
-	case !isRateUsed:
-	case added.isQueued && estimator.hasDrained && estimator.growthTime >= minGrowthTime:
-		// The queue may be jitter, so it takes back no more than the growth, unless the throughput is lower too.
-		reducedRate := estimator.rate * max(1/estimator.computeGain(), usedFactor)
-		estimator.reduceRate(min(reducedRate, (1+usedFactor)/2*peak))
-	default:
-		estimator.raiseRate(min(added.duration, time.Second))
+	case added.queue <= 2*estimator.targetQueue:
+		estimator.shortfall = 0
+	case estimator.shortfall > 1:
+		estimator.shortfall = 0
+		estimator.lowerFloor()
+	case isAtFloor && usedFactor*estimator.capacity < estimator.floor && estimator.shortfall < 1-usedFactor:
+		// An own queue would drain at a throughput above the rate, so this is jitter or the queue of other traffic.
+		estimator.floor *= floorGain
 	}
-	return isOverloaded
-}
-
-// rememberSample returns the highest throughput of the last memoryTime.
-func (estimator *estimator) rememberSample(added sample) (peak host.Rate) {
-	estimator.recent = append(estimator.recent, added)
-	var age time.Duration
-	for index, earlier := range slices.Backward(estimator.recent) {
-		peak = max(peak, earlier.throughput)
-		age += earlier.duration
-		if age >= memoryTime && len(estimator.recent)-index >= memoryCount || age >= memoryCount*memoryTime {
-			estimator.recent = estimator.recent[index:]
-			break
-		}
+	if estimator.shortfall <= 0 {
+		estimator.shortfall = 0
+		estimator.shortThroughputs = nil
 	}
-	return peak
+	if estimator.shortfall == 0 && estimator.emptyCount == 0 {
+		// A capacity that lasts only until the other users of the link return must not raise floor much.
+		estimator.floor += max(minShare*estimator.capacity-estimator.floor, 0) * added.getWeight() / 2
+	}
 }
 
-func (estimator *estimator) reduceRate(rate host.Rate) {
-	estimator.rate = max(rate, minRate)
-	estimator.growthTime = 0
-	estimator.hasDrained = false
+// lowerFloor takes only the first throughput as it is, because losses stall TCP for a second at times.
+func (estimator *estimator) lowerFloor() {
+	throughputs := estimator.shortThroughputs
+	estimator.floor = min(minShare*estimator.floor, slices.Max(throughputs))
+	if !estimator.isMeasured {
+		estimator.setCapacity((slices.Min(throughputs) + slices.Max(throughputs)) / 2)
+	}
 	estimator.isMeasured = true
+	estimator.hasLoweredFloor = true
 }
 
-// computeGain returns the factor by which the rate has grown since its last reduction.
-func (estimator *estimator) computeGain() host.Rate {
-	return host.Rate(1 + (math.Exp2(estimator.growthTime.Seconds())-1)/math.Exp2(doublingTime.Seconds()))
-}
-
-func (estimator *estimator) raiseRate(duration time.Duration) {
-	// Faster growth would overshoot the link by so much that the next reduction starts it again.
-	estimator.growthTime = min(estimator.growthTime, fastGrowthTime)
-	estimator.rate /= estimator.computeGain()
-	estimator.growthTime += duration
-	estimator.rate *= estimator.computeGain()
-	estimator.isMeasured = true
+// assumeSymmetry gives an uplink the floor of its downlink until it falls short of that. The check-ins measure only the
+// downlink, and beside another upload only the downlink shows the rate of the link.
+func (estimator *estimator) assumeSymmetry(downlink *estimator) {
+	if estimator.hasLoweredFloor || !downlink.hasLoweredFloor {
+		return
+	}
+	if !estimator.isMeasured {
+		estimator.isMeasured = true
+		estimator.setCapacity(downlink.capacity)
+	}
+	estimator.floor = downlink.floor
 }

@@ -50,7 +50,6 @@ func (peer *Peer) NewInflow(onGrant func(Grant)) *Inflow {
 		return min(downlink.getChunkSize(), inflow.sizeBytes-inflow.admittedBytes)
 	}
 	inflow.onAdmitted = func(int) { inflow.sendGrant() }
-	// Withdrawn bytes that the sender has already written become debt when they arrive.
 	inflow.onOverload = func() {
 		inflow.admittedBytes = inflow.receivedBytes
 		inflow.sendGrant()
@@ -67,14 +66,18 @@ func (inflow *Inflow) isWindowFull() bool {
 	return inflow.admittedBytes-inflow.receivedBytes >= windowBytes
 }
 
+// getPrefixSize lets the prefixes of half the validators fill the link until their first grants take effect.
+func (link *Link) getPrefixSize() int {
+	return link.downlink.countBytes(2*roundTripTime) / link.validatorCount
+}
+
 func (inflow *Inflow) sendGrant() {
-	link := inflow.peer.link
+	peer := inflow.peer
+	peer.inflow = inflow
+	peer.statedPrefixBytes = peer.link.getPrefixSize()
 	inflow.onGrant(Grant{
-		Sequence:     inflow.sequence,
-		GrantedBytes: inflow.admittedBytes,
-		// The prefixes of half the validators fill the link until their first grants take effect.
-		PrefixBytes: link.downlink.countBytes(2*roundTripTime) / link.validatorCount,
-		Arrival:     inflow.reported,
+		Sequence: inflow.sequence, GrantedBytes: inflow.admittedBytes, PrefixBytes: peer.statedPrefixBytes,
+		Arrival: inflow.reported,
 	})
 }
 
@@ -139,12 +142,9 @@ func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
 	link := inflow.peer.link
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	if chunk.Stamp.Wait == WaitForGrant && inflow.isWindowFull() {
-		chunk.Stamp.Wait = WaitForNetwork
-	}
 	inflow.receivedBytes += chunk.SizeBytes
 	inflow.peer.receivedBytes[inflow.kind] += chunk.SizeBytes
-	inflow.chargeUngranted(inflow.receivedBytes)
+	inflow.admittedBytes = max(inflow.admittedBytes, inflow.receivedBytes)
 
 	arrival := Arrival{Sequence: inflow.sequence, Stamp: chunk.Stamp, ArrivedAt: link.clock.Now().UnixNano()}
 	// A burst of short messages mostly measures TCP's slow start, and a sender's socket takes one whole. It serves only

@@ -50,8 +50,9 @@ type quota struct{ totalBytes, urgentBytes int }
 // NewLink returns a link without peers.
 func NewLink(clock Clock, limits Limits) *Link {
 	link := &Link{clock: clock, validatorCount: 1}
-	link.uplink = newBucket(link, limits.LinkRate, limits.MaxSendRate, wakeUpDelay)
-	link.downlink = newBucket(link, limits.LinkRate, 0, roundTripTime)
+	link.uplink = newBucket(link, limits.LinkRate, limits.MaxSendRate, 2*targetQueue, targetQueue)
+	// A receiver cannot tell the queues of its senders from its own.
+	link.downlink = newBucket(link, limits.LinkRate, 0, roundTripTime, targetQueue*4/3)
 	link.StartRound(0)
 	return link
 }
@@ -79,8 +80,8 @@ func (link *Link) GetRates() host.LinkRates {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	return host.LinkRates{
-		Send:              link.uplink.getRate(),
-		Receive:           link.downlink.getRate(),
+		Send:              link.uplink.getCapacity(),
+		Receive:           link.downlink.getCapacity(),
 		IsSendMeasured:    link.uplink.estimator.isMeasured,
 		IsReceiveMeasured: link.downlink.estimator.isMeasured,
 	}
@@ -93,6 +94,9 @@ type Peer struct {
 	uplink, downlink account
 	// prefixBytes is what the peer lets the next message send before a grant, as of its latest on any connection.
 	prefixBytes int
+	// inflow has stated statedPrefixBytes to the peer.
+	inflow            *Inflow
+	statedPrefixBytes int
 	// used was offered in round.
 	round         uint64
 	used          quota
@@ -108,7 +112,7 @@ type account struct {
 
 // NewPeer returns a peer of link. Only validators have a say in the rates.
 func (link *Link) NewPeer(isValidator bool) *Peer {
-	return &Peer{link: link, isValidator: isValidator, prefixBytes: MinChunkBytes, receivedBytes: map[wire.Kind]int{}}
+	return &Peer{link: link, isValidator: isValidator, prefixBytes: maxUnofferedBytes, receivedBytes: map[wire.Kind]int{}}
 }
 
 // GetProgress implements host.Host.GetProgress.
@@ -149,4 +153,8 @@ func (peer *Peer) ChargeReceived(sizeBytes int) {
 	peer.link.mutex.Lock()
 	defer peer.link.mutex.Unlock()
 	peer.link.downlink.addDebt(sizeBytes)
+	// An idle peer would otherwise begin its next message with the prefix of a rate that was far too high.
+	if peer.link.getPrefixSize() < peer.statedPrefixBytes/2 {
+		peer.inflow.sendGrant()
+	}
 }

@@ -1,13 +1,12 @@
 package pacing
 
-import (
-	"time"
-
-	"tavora.example/fedledger/internal/wire"
-)
+import "tavora.example/fedledger/internal/wire"
 
 // minChunkCount gives the estimator several arrivals of each message, even if the rate is far too high.
 const minChunkCount = 8
+
+// maxUnofferedBytes is one TLS record.
+const maxUnofferedBytes = 2 * MinChunkBytes
 
 // MaxUnsentBytes is what the socket of an Outflow should hold beyond the data in flight.
 const MaxUnsentBytes = 64 << 10
@@ -30,19 +29,7 @@ type Stamp struct {
 	SentAt int64
 	// Position counts the bytes that the sender had written to all its peers.
 	Position int
-	Wait     Wait
 }
-
-// Wait says what a sender has waited for since its previous chunk.
-type Wait uint8
-
-// Causes of a wait.
-const (
-	WaitForTokens Wait = iota
-	WaitForGrant
-	// WaitForNetwork means that the socket was full, or that the receiver's whole window was in transit.
-	WaitForNetwork
-)
 
 // Chunk permits the write of the next SizeBytes of a message.
 type Chunk struct {
@@ -51,7 +38,7 @@ type Chunk struct {
 }
 
 // NeedsOffer reports whether a message of sizeBytes is sent in chunks. A smaller one is sent whole, with no grant.
-func NeedsOffer(sizeBytes int) bool { return sizeBytes > MinChunkBytes }
+func NeedsOffer(sizeBytes int) bool { return sizeBytes > maxUnofferedBytes }
 
 // Outflow paces the messages of one outgoing connection, one at a time.
 type Outflow struct {
@@ -61,9 +48,6 @@ type Outflow struct {
 	grantedBytes int
 	isWritable   bool
 	lastArrival  Arrival
-	// admittedAt is the time of the previous chunk, and wait describes the time since.
-	admittedAt time.Time
-	wait       Wait
 }
 
 // NewOutflow returns a flow that calls onChunk once for each RequestChunk, unless End comes first.
@@ -80,16 +64,8 @@ func (peer *Peer) NewOutflow(onChunk func(Chunk)) *Outflow {
 	}
 	outflow.onAdmitted = func(sizeBytes int) {
 		outflow.isWritable = false
-		outflow.admittedAt = link.clock.Now()
-		stamp := Stamp{
-			SentAt: outflow.admittedAt.UnixNano(), Position: link.uplink.totalBytes - sizeBytes, Wait: outflow.wait,
-		}
+		stamp := Stamp{SentAt: link.clock.Now().UnixNano(), Position: link.uplink.totalBytes - sizeBytes}
 		onChunk(Chunk{Stamp: stamp, SizeBytes: sizeBytes})
-	}
-	outflow.onOverload = func() {
-		if !outflow.isWritable {
-			link.uplink.debt = min(link.uplink.debt+MaxUnsentBytes, float64(link.uplink.getRate()))
-		}
 	}
 	return outflow
 }
@@ -117,14 +93,6 @@ func (outflow *Outflow) RequestChunk() {
 	link := outflow.peer.link
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	switch {
-	case link.clock.Now().Sub(outflow.admittedAt) > maxQueueTime:
-		outflow.wait = WaitForNetwork
-	case outflow.admittedBytes == outflow.grantedBytes:
-		outflow.wait = WaitForGrant
-	default:
-		outflow.wait = WaitForTokens
-	}
 	outflow.isWritable = true
 	link.uplink.admitFlows()
 }
