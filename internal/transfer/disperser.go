@@ -6,6 +6,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type Dispersal struct {
 	TimeoutFactor host.TimeoutFactor
 	Committee     *identity.Committee
 	IsConnected   func(validator identity.PublicKey) bool
+	// GetReceiveRate returns the rate that a validator states for its downlink.
+	GetReceiveRate func(validator identity.PublicKey) host.Rate
 	// FirstIndex is the first validator of the quorum that has priority. It should differ between senders, so that
 	// each validator is in equally many quorums.
 	FirstIndex int
@@ -72,23 +75,41 @@ func NewDisperser(dispersal Dispersal) *Disperser {
 	return disperser
 }
 
-// Start sends each validator its part. The first q connected ones and a few more have priority, since a certificate
-// needs no more. Whatever rate one of those leaves unused goes to the others, so a slow validator holds up nothing.
+// Start sends each validator its part. A quorum and a few more have priority, since a certificate needs no more.
+// Whatever rate one of those leaves unused goes to the others.
 func (disperser *Disperser) Start() {
 	dispersal := &disperser.dispersal
-	committee := dispersal.Committee
 	disperser.probedAt = dispersal.Host.Now()
-	neededCount := committee.GetQuorum() + countRedundantTransfers(committee.GetThreshold())
-	for offset := range disperser.recipients {
-		index := (dispersal.FirstIndex + offset) % len(disperser.recipients)
-		part := disperser.recipients[index].part
-		if neededCount > 0 && dispersal.IsConnected(committee.Keys[index]) {
-			neededCount--
-			part = part.WithPriority(wire.PriorityQuorum)
+	neededCount := dispersal.Committee.GetQuorum() + countRedundantTransfers(dispersal.Committee.GetThreshold())
+	for rank, index := range disperser.rankRecipients() {
+		target := &disperser.recipients[index]
+		target.priority = target.part.GetPriority()
+		if rank < neededCount && disperser.isConnected(index) {
+			target.priority = wire.PriorityQuorum
 		}
-		disperser.recipients[index].priority = part.GetPriority()
-		dispersal.Host.Send(committee.Keys[index], part)
+		dispersal.Host.Send(dispersal.Committee.Keys[index], target.part.WithPriority(target.priority))
 	}
+}
+
+// rankRecipients starts at FirstIndex, but puts disconnected validators last, and before them those whose downlink is
+// much slower than that of a quorum.
+func (disperser *Disperser) rankRecipients() []int {
+	dispersal := &disperser.dispersal
+	keys := dispersal.Committee.Keys
+	indexes := make([]int, len(keys))
+	rates := make([]host.Rate, len(keys))
+	for index, key := range keys {
+		indexes[index] = (dispersal.FirstIndex + index) % len(keys)
+		if disperser.isConnected(index) {
+			rates[index] = dispersal.GetReceiveRate(key)
+		}
+	}
+	// Smaller differences are errors of measurement, and must not concentrate all quorums on the same validators.
+	sufficientRate := max(slices.Sorted(slices.Values(rates))[len(keys)-dispersal.Committee.GetQuorum()]*2/3, 1)
+	slices.SortStableFunc(indexes, func(left, right int) int {
+		return cmp.Compare(min(rates[right], sufficientRate), min(rates[left], sufficientRate))
+	})
+	return indexes
 }
 
 // Complete follows a Start with drafts, which have the bodies of parts and provisional headers. It sends the headers

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
@@ -15,9 +16,10 @@ func (cluster *cluster) disperse() (disperser *transfer.Disperser, probeCount in
 	part := wire.Message{Kind: wire.KindShardDelivery, Body: []byte{0}}
 	disperser = transfer.NewDisperser(transfer.Dispersal{
 		Host: cluster.validators[0], Committee: &identity.Committee{Keys: cluster.keys},
-		IsConnected: func(identity.PublicKey) bool { return true },
-		Parts:       slices.Repeat([]wire.Message{part}, validatorCount),
-		Probe:       wire.Message{Kind: wire.KindShardProbe},
+		GetReceiveRate: func(identity.PublicKey) host.Rate { return host.InitialRate },
+		IsConnected:    func(identity.PublicKey) bool { return true },
+		Parts:          slices.Repeat([]wire.Message{part}, validatorCount),
+		Probe:          wire.Message{Kind: wire.KindShardProbe},
 	})
 	acknowledgedCount := 0
 	for index, recipient := range cluster.validators {

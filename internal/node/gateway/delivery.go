@@ -109,13 +109,14 @@ func (deliverer *deliverer) newProbe(outgoing *delivery) wire.Message {
 
 func (deliverer *deliverer) newDisperser(parts []wire.Message, probe wire.Message) *transfer.Disperser {
 	return transfer.NewDisperser(transfer.Dispersal{
-		Host:          deliverer.Host,
-		TimeoutFactor: deliverer.TimeoutFactor,
-		Committee:     deliverer.Round.Committee,
-		IsConnected:   deliverer.Peers.IsReachable,
-		FirstIndex:    int(deliverer.Hospital),
-		Parts:         parts,
-		Probe:         probe,
+		Host:           deliverer.Host,
+		TimeoutFactor:  deliverer.TimeoutFactor,
+		Committee:      deliverer.Round.Committee,
+		IsConnected:    deliverer.Peers.IsReachable,
+		GetReceiveRate: deliverer.Peers.GetReceiveRate,
+		FirstIndex:     int(deliverer.Hospital),
+		Parts:          parts,
+		Probe:          probe,
 	})
 }
 

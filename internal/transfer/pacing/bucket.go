@@ -54,8 +54,8 @@ type bucket struct {
 	refilledAt time.Time
 	// debt holds the bytes that used the link without an admission and are not yet paid for.
 	debt float64
-	// totalBytes counts all admitted bytes and all debt.
-	totalBytes int
+	// totalBytes counts all admitted bytes and all debt. It was sampledBytes at the latest change of the estimate.
+	totalBytes, sampledBytes int
 
 	flows        []*flow
 	virtualTimes [classCount]int
@@ -99,6 +99,7 @@ func (bucket *bucket) recordArrival(peer *Peer, account *account, previous, arri
 	if !isClosed {
 		return
 	}
+	bucket.sampledBytes = bucket.totalBytes
 	// A change of the rate shows once each validator has had a chunk, and a round trip has passed.
 	turnTime := bucket.getCapacity().ComputeTime(bucket.link.validatorCount * bucket.getChunkSize())
 	bucket.estimator.addSample(now, added, 2*max(turnTime, sampleTime+roundTripTime))

@@ -223,3 +223,39 @@ func TestRateRecoversSoonFromALowFirstEstimate(t *testing.T) {
 		}
 	})
 }
+
+func TestLowDownlinkEstimateExpiresWhileFewPeersSend(t *testing.T) {
+	network := newNetwork(60, 25*mbit, pacing.Limits{})
+	for _, peer := range network.peers {
+		peer.Send(network.local, network.newMessage(urgentKind, wire.PriorityQuorum), shardBytes, latency, func() {})
+	}
+	network.RunFor(time.Minute)
+	network.getQueue(downlink).BytesPerSecond = 300 * mbit
+	for _, peer := range network.peers[:10] {
+		network.sendEndlessly(peer, network.local, wire.KindShardDelivery, wire.PriorityQuorum)
+	}
+	network.RunFor(15 * time.Second)
+	if share, _ := network.measureShare(downlink, network.peers, 5*time.Second); share < 0.9 {
+		t.Errorf("data has %.2f of the link, expected at least 0.9", share)
+	}
+}
+
+func TestFirstBatchFollowsTheRateOfTheFirstCheckIn(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		network := newNetwork(60, 25*mbit, pacing.Limits{})
+		for _, step := range []struct {
+			kind      wire.Kind
+			sizeBytes int
+		}{{wire.KindCheckInDelivery, 120_000}, {wire.KindPeerStatus, 100}} {
+			for _, peer := range network.peers {
+				message := network.newMessage(step.kind, wire.PriorityQuorum)
+				peer.Send(network.local, message, step.sizeBytes, latency, func() {})
+			}
+			network.RunFor(5 * time.Second)
+		}
+		network.fillLink(selected, network.peers, wire.PriorityQuorum)
+		if _, maxDelay := network.measureShare(selected, network.peers, 10*time.Second); maxDelay > shortQueue {
+			t.Errorf("the queue reached %v, expected at most %v", maxDelay, shortQueue)
+		}
+	})
+}

@@ -158,6 +158,7 @@ func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
 		link.downlink.recordArrival(inflow.peer, inflow.account, inflow.lastArrival, arrival)
 	}
 	inflow.lastArrival = arrival
+	link.expireDownlinkEstimate()
 	// Until the whole message is granted, the arrival is reported with the next grant.
 	if isLong && inflow.admittedBytes == inflow.sizeBytes {
 		inflow.sendGrant()

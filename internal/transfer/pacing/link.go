@@ -87,6 +87,17 @@ func (link *Link) GetRates() host.LinkRates {
 	}
 }
 
+// expireDownlinkEstimate doubles an estimate that has had no sample for longer than the close of a round. Members, or
+// fewer validators than a quorum, would otherwise get a low one for good.
+func (link *Link) expireDownlinkEstimate() {
+	downlink := link.downlink
+	if downlink.totalBytes-downlink.sampledBytes > link.quota.totalBytes {
+		downlink.sampledBytes = downlink.totalBytes
+		capacity := downlink.estimator.getCapacity()
+		downlink.estimator.capacity = max(capacity, min(2*capacity, host.InitialRate))
+	}
+}
+
 // Peer is one party on a Link. All its flows together get one turn, so it gains nothing by using several connections.
 type Peer struct {
 	link             *Link
