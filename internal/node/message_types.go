@@ -70,10 +70,10 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindCheckInDelivery: wire.PriorityUrgent,
 		wire.KindShardDelivery:   wire.PriorityQuorum,
 		wire.KindShardResponse:   wire.PriorityRound,
-		wire.KindShardSum:        wire.PriorityUrgent,
-		wire.KindArtifact:        wire.PriorityUrgent,
+		wire.KindShardSum:        wire.PriorityModel,
+		wire.KindArtifact:        wire.PriorityModel,
 		wire.KindQueryAnswer:     wire.PriorityUrgent,
-		wire.KindStripe:          wire.PriorityUrgent,
+		wire.KindStripe:          wire.PriorityModel,
 	} {
 		messageType := types[kind]
 		messageType.MaxPriority = priority

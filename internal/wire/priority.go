@@ -15,8 +15,9 @@ const (
 	PriorityRound
 	// PriorityQuorum is for the parts of a delivery that its certificate needs.
 	PriorityQuorum
-	// PriorityUrgent is for an author's broadcast of its payloads, for which votes wait. A receiver also gives it to
-	// what it needs for the next model.
+	// PriorityModel is what a receiver gives the data from which it derives the next model.
+	PriorityModel
+	// PriorityUrgent is for an author's broadcast of its payloads, for which votes wait.
 	PriorityUrgent
 )
 

@@ -54,8 +54,10 @@ type bucket struct {
 	refilledAt time.Time
 	// debt holds the bytes that used the link without an admission and are not yet paid for.
 	debt float64
-	// totalBytes counts all admitted bytes and all debt. It was sampledBytes at the latest change of the estimate.
-	totalBytes, sampledBytes int
+	// totalBytes counts all admitted bytes and all debt.
+	totalBytes int
+	// staleness is the number of the peers' quotas that has arrived since the latest sample.
+	staleness float64
 
 	flows        []*flow
 	virtualTimes [classCount]int
@@ -66,15 +68,18 @@ type bucket struct {
 	isTimerSet bool
 }
 
-func newBucket(link *Link, linkRate, maxRate host.Rate, burstTime, queueTime time.Duration) *bucket {
+func newBucket(link *Link, linkRate, maxRate host.Rate, burstTime time.Duration) *bucket {
 	return &bucket{
-		link: link, estimator: newEstimator(queueTime), fixedRate: host.UsableShare * linkRate, maxRate: maxRate,
+		link: link, estimator: newEstimator(), fixedRate: host.UsableShare * linkRate, maxRate: maxRate,
 		burstTime: burstTime,
 	}
 }
 
+// getRate gives up an estimate that has had no sample for longer than the close of a round. Members, or fewer
+// validators than a quorum, would otherwise get a low one for good.
 func (bucket *bucket) getRate() host.Rate {
-	return bucket.applyLimits(bucket.estimator.getRate(bucket.refilledAt))
+	rate := bucket.estimator.getRate(bucket.refilledAt)
+	return bucket.applyLimits(max(rate, min(rate*host.Rate(bucket.staleness*bucket.staleness), host.InitialRate)))
 }
 
 func (bucket *bucket) getCapacity() host.Rate {
@@ -99,7 +104,7 @@ func (bucket *bucket) recordArrival(peer *Peer, account *account, previous, arri
 	if !isClosed {
 		return
 	}
-	bucket.sampledBytes = bucket.totalBytes
+	bucket.staleness = 0
 	// A change of the rate shows once each validator has had a chunk, and a round trip has passed.
 	turnTime := bucket.getCapacity().ComputeTime(bucket.link.validatorCount * bucket.getChunkSize())
 	bucket.estimator.addSample(now, added, 2*max(turnTime, sampleTime+roundTripTime))

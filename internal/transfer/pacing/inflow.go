@@ -90,10 +90,12 @@ func (inflow *Inflow) Begin(offer Offer, kind wire.Kind, messageType wire.Messag
 	inflow.kind = kind
 	inflow.sequence = offer.Sequence
 	inflow.sizeBytes = sizeBytes
-	inflow.admittedBytes = 0
 	inflow.receivedBytes = 0
 	inflow.priority = peer.chargeQuota(offer, messageType, sizeBytes)
-	inflow.chargeUngranted(offer.PrefixBytes)
+	// The sender writes the prefix without a grant.
+	inflow.admittedBytes = max(min(offer.PrefixBytes, sizeBytes), 0)
+	link.downlink.addDebt(inflow.admittedBytes)
+	inflow.account.finishTags[inflow.getClass()] = link.downlink.getStartTag(&inflow.flow) + inflow.admittedBytes
 	link.downlink.flows = append(link.downlink.flows, &inflow.flow)
 	link.downlink.admitFlows()
 }
@@ -108,7 +110,7 @@ func (peer *Peer) chargeQuota(offer Offer, messageType wire.MessageType, sizeByt
 	}
 	priority := messageType.MaxPriority
 	// What is urgent for the receiver need not be for the sender.
-	if priority < wire.PriorityUrgent {
+	if priority <= wire.PriorityQuorum {
 		priority = max(min(offer.Priority, priority), wire.PrioritySpeculative)
 	}
 	if messageType.IsSolicited {
@@ -118,23 +120,11 @@ func (peer *Peer) chargeQuota(offer Offer, messageType wire.MessageType, sizeByt
 	if peer.used.totalBytes > link.quota.totalBytes {
 		return wire.PrioritySpeculative
 	}
-	if priority == wire.PriorityUrgent && peer.used.urgentBytes+sizeBytes <= link.quota.urgentBytes {
+	if priority > wire.PriorityQuorum && peer.used.urgentBytes+sizeBytes <= link.quota.urgentBytes {
 		peer.used.urgentBytes += sizeBytes
 		return priority
 	}
 	return min(priority, wire.PriorityQuorum)
-}
-
-// chargeUngranted accounts for the first endBytes of the message, which the sender writes with or without a grant.
-func (inflow *Inflow) chargeUngranted(endBytes int) {
-	endBytes = min(endBytes, inflow.sizeBytes)
-	if endBytes > inflow.admittedBytes {
-		downlink := inflow.peer.link.downlink
-		sizeBytes := endBytes - inflow.admittedBytes
-		downlink.addDebt(sizeBytes)
-		inflow.account.finishTags[inflow.getClass()] = downlink.getStartTag(&inflow.flow) + sizeBytes
-		inflow.admittedBytes = endBytes
-	}
 }
 
 // HandleChunk is called when the stamp of a chunk arrives. position counts the bytes that have arrived from all peers.
@@ -147,18 +137,15 @@ func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
 	inflow.admittedBytes = max(inflow.admittedBytes, inflow.receivedBytes)
 
 	arrival := Arrival{Sequence: inflow.sequence, Stamp: chunk.Stamp, ArrivedAt: link.clock.Now().UnixNano()}
-	// A burst of short messages mostly measures TCP's slow start, and a sender's socket takes one whole. It serves only
-	// as the first estimate of a downlink, which faster senders would otherwise overflow for long.
+	// A sender's socket takes a short message whole, so it does not measure the uplink.
 	isLong := inflow.sizeBytes > minWindowBytes
 	if isLong {
 		inflow.reported = arrival
 	}
 	arrival.Stamp.Position = position
-	if isLong || !link.downlink.estimator.isMeasured {
-		link.downlink.recordArrival(inflow.peer, inflow.account, inflow.lastArrival, arrival)
-	}
+	link.downlink.recordArrival(inflow.peer, inflow.account, inflow.lastArrival, arrival)
 	inflow.lastArrival = arrival
-	link.expireDownlinkEstimate()
+	link.downlink.staleness += float64(chunk.SizeBytes) / float64(link.quota.totalBytes)
 	// Until the whole message is granted, the arrival is reported with the next grant.
 	if isLong && inflow.admittedBytes == inflow.sizeBytes {
 		inflow.sendGrant()

@@ -50,9 +50,8 @@ type quota struct{ totalBytes, urgentBytes int }
 // NewLink returns a link without peers.
 func NewLink(clock Clock, limits Limits) *Link {
 	link := &Link{clock: clock, validatorCount: 1}
-	link.uplink = newBucket(link, limits.LinkRate, limits.MaxSendRate, 2*targetQueue, targetQueue)
-	// A receiver cannot tell the queues of its senders from its own.
-	link.downlink = newBucket(link, limits.LinkRate, 0, roundTripTime, targetQueue*4/3)
+	link.uplink = newBucket(link, limits.LinkRate, limits.MaxSendRate, 2*targetQueue)
+	link.downlink = newBucket(link, limits.LinkRate, 0, roundTripTime)
 	link.StartRound(0)
 	return link
 }
@@ -84,17 +83,6 @@ func (link *Link) GetRates() host.LinkRates {
 		Receive:           link.downlink.getCapacity(),
 		IsSendMeasured:    link.uplink.estimator.isMeasured,
 		IsReceiveMeasured: link.downlink.estimator.isMeasured,
-	}
-}
-
-// expireDownlinkEstimate doubles an estimate that has had no sample for longer than the close of a round. Members, or
-// fewer validators than a quorum, would otherwise get a low one for good.
-func (link *Link) expireDownlinkEstimate() {
-	downlink := link.downlink
-	if downlink.totalBytes-downlink.sampledBytes > link.quota.totalBytes {
-		downlink.sampledBytes = downlink.totalBytes
-		capacity := downlink.estimator.getCapacity()
-		downlink.estimator.capacity = max(capacity, min(2*capacity, host.InitialRate))
 	}
 }
 

@@ -32,6 +32,8 @@ type sample struct {
 	queue time.Duration
 }
 
+func (added sample) isQueued() bool { return added.queue > 2*targetQueue }
+
 func (added sample) getWeight() host.Rate {
 	return min(host.Rate(added.duration)/host.Rate(memoryTime), 1)
 }
@@ -112,5 +114,7 @@ func computeMedian(paths []*path, faultLimit int) (median sample, isDecided bool
 	middle := len(paths) / 2
 	// A queue delays all paths, and a busy receiver only its own. Faulty ones can hide no more than targetQueue.
 	queue := max(queues[middle/4], queues[middle]-targetQueue)
-	return sample{throughput: throughputs[middle], duration: durations[middle], queue: queue}, isDecided
+	// A lower rate would delay the samples that raise it again by minutes.
+	throughput := max(throughputs[middle], MinChunkBytes/host.Rate(sampleTime.Seconds()))
+	return sample{throughput: throughput, duration: durations[middle], queue: queue}, isDecided
 }
