@@ -56,8 +56,6 @@ type bucket struct {
 	debt float64
 	// totalBytes counts all admitted bytes and all debt.
 	totalBytes int
-	// staleness is the number of the peers' quotas that has arrived since the latest sample.
-	staleness float64
 
 	flows        []*flow
 	virtualTimes [classCount]int
@@ -75,11 +73,8 @@ func newBucket(link *Link, linkRate, maxRate host.Rate, burstTime time.Duration)
 	}
 }
 
-// getRate gives up an estimate that has had no sample for longer than the close of a round. Members, or fewer
-// validators than a quorum, would otherwise get a low one for good.
 func (bucket *bucket) getRate() host.Rate {
-	rate := bucket.estimator.getRate(bucket.refilledAt)
-	return bucket.applyLimits(max(rate, min(rate*host.Rate(bucket.staleness*bucket.staleness), host.InitialRate)))
+	return bucket.applyLimits(bucket.estimator.getRate(bucket.refilledAt))
 }
 
 func (bucket *bucket) getCapacity() host.Rate {
@@ -104,7 +99,6 @@ func (bucket *bucket) recordArrival(peer *Peer, account *account, previous, arri
 	if !isClosed {
 		return
 	}
-	bucket.staleness = 0
 	// A change of the rate shows once each validator has had a chunk, and a round trip has passed.
 	turnTime := bucket.getCapacity().ComputeTime(bucket.link.validatorCount * bucket.getChunkSize())
 	bucket.estimator.addSample(now, added, 2*max(turnTime, sampleTime+roundTripTime))

@@ -25,6 +25,9 @@ type estimator struct {
 	expiresAt time.Time
 	// probeGain doubles with each sample that uses the rate without building a queue. It finds a much faster link.
 	probeGain host.Rate
+	// position bytes had arrived at positionAt.
+	position   int
+	positionAt time.Time
 }
 
 func newEstimator() estimator {
@@ -76,6 +79,22 @@ func (estimator *estimator) updateCapacity(added sample) {
 	estimator.isMeasured = estimator.isMeasured || added.throughput >= estimator.floor.getRate()
 	// A process that has stalled reads a burst of any rate.
 	estimator.capacity += (min(added.throughput, estimator.capacity/minShare) - estimator.capacity) * added.getWeight()
+}
+
+// recordPosition raises the capacity of a downlink that delivers all of it while too few validators send for a sample.
+// Faulty peers cannot deliver more than the link carries.
+func (estimator *estimator) recordPosition(now time.Time, position int) {
+	elapsed := now.Sub(estimator.positionAt)
+	if elapsed < memoryTime {
+		return
+	}
+	capacity := estimator.getCapacity()
+	if now.After(estimator.expiresAt) {
+		throughput := host.Rate(float64(position-estimator.position) / elapsed.Seconds())
+		estimator.capacity = max(estimator.capacity, min(throughput, capacity)*2/(1+usedFactor))
+	}
+	estimator.position = position
+	estimator.positionAt = now
 }
 
 // assumeSymmetry gives an uplink the floor of its downlink until it falls short of that. The check-ins measure only the

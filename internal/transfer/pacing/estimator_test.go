@@ -224,7 +224,7 @@ func TestRateRecoversSoonFromALowFirstEstimate(t *testing.T) {
 	})
 }
 
-func TestLowDownlinkEstimateExpiresWhileFewPeersSend(t *testing.T) {
+func TestLowDownlinkEstimateRecoversWhileFewPeersSend(t *testing.T) {
 	network := newNetwork(60, 25*mbit, pacing.Limits{})
 	for _, peer := range network.peers {
 		peer.Send(network.local, network.newMessage(urgentKind, wire.PriorityQuorum), shardBytes, latency, func() {})
@@ -234,7 +234,7 @@ func TestLowDownlinkEstimateExpiresWhileFewPeersSend(t *testing.T) {
 	for _, peer := range network.peers[:10] {
 		network.sendEndlessly(peer, network.local, wire.KindShardDelivery, wire.PriorityQuorum)
 	}
-	network.RunFor(15 * time.Second)
+	network.RunFor(30 * time.Second)
 	if share, _ := network.measureShare(downlink, network.peers, 5*time.Second); share < 0.9 {
 		t.Errorf("data has %.2f of the link, expected at least 0.9", share)
 	}

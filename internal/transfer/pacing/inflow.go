@@ -145,7 +145,7 @@ func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
 	arrival.Stamp.Position = position
 	link.downlink.recordArrival(inflow.peer, inflow.account, inflow.lastArrival, arrival)
 	inflow.lastArrival = arrival
-	link.downlink.staleness += float64(chunk.SizeBytes) / float64(link.quota.totalBytes)
+	link.downlink.estimator.recordPosition(link.clock.Now(), position)
 	// Until the whole message is granted, the arrival is reported with the next grant.
 	if isLong && inflow.admittedBytes == inflow.sizeBytes {
 		inflow.sendGrant()

@@ -44,9 +44,8 @@ type path struct {
 	// sizeBytes have passed the link in duration, between chunks of the open sample.
 	sizeBytes int
 	duration  time.Duration
-	// A transit time includes the offset between the two clocks. minTransit is the least of the open sample, and
-	// baseTransit the least of all.
-	minTransit, baseTransit time.Duration
+	// A transit time includes the offset between the two clocks. transit is the latest, and baseTransit the least.
+	transit, baseTransit time.Duration
 	// recordedAt is zero before the first arrival.
 	recordedAt time.Time
 }
@@ -70,12 +69,13 @@ func (sampler *sampler) recordArrival(now time.Time, measured *path, previous, a
 		return // The link may have been idle between two messages.
 	}
 	if measured.duration == 0 {
-		measured.minTransit = transit
 		sampler.paths = append(sampler.paths, measured)
 	}
-	measured.minTransit = min(measured.minTransit, transit)
+	measured.transit = transit
 	measured.sizeBytes += arrival.Stamp.Position - previous.Stamp.Position
-	measured.duration += time.Duration(max(arrival.ArrivedAt-previous.ArrivedAt, 1))
+	// Forged times must not wrap duration to 0, which would list the path again.
+	interval := min(max(time.Duration(arrival.ArrivedAt-previous.ArrivedAt), 1), time.Hour)
+	measured.duration = min(measured.duration+interval, time.Hour)
 }
 
 // closeSample waits for q−1 paths, which exist whenever the ledger runs.
@@ -103,7 +103,7 @@ func computeMedian(paths []*path, faultLimit int) (median sample, isDecided bool
 	for _, measured := range paths {
 		throughputs = append(throughputs, host.Rate(float64(measured.sizeBytes)/measured.duration.Seconds()))
 		durations = append(durations, measured.duration)
-		queues = append(queues, max(measured.minTransit-measured.baseTransit, 0))
+		queues = append(queues, max(measured.transit-measured.baseTransit, 0))
 	}
 	slices.Sort(throughputs)
 	slices.Sort(durations)
