@@ -192,14 +192,6 @@ func (disperser *Disperser) MayAcknowledge(index int) bool {
 	return disperser.isConnected(index) && disperser.recipients[index].resendCount < maxResendCount
 }
 
-// CountSentBytes returns the bytes of all parts that have left the process.
-func (disperser *Disperser) CountSentBytes() (sizeBytes int) {
-	for _, target := range disperser.recipients {
-		sizeBytes += target.transfer.CountSentBytes()
-	}
-	return sizeBytes
-}
-
 // Cancel withdraws all that has not been sent, for good.
 func (disperser *Disperser) Cancel() {
 	for _, target := range disperser.recipients {

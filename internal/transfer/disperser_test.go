@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/testing/ratednet"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -16,10 +17,12 @@ func (cluster *cluster) disperse() (disperser *transfer.Disperser, probeCount in
 	part := wire.Message{Kind: wire.KindShardDelivery, Body: []byte{0}}
 	disperser = transfer.NewDisperser(transfer.Dispersal{
 		Host: cluster.validators[0], Committee: &identity.Committee{Keys: cluster.keys},
-		GetReceiveRate: func(identity.PublicKey) host.Rate { return host.InitialRate },
-		IsConnected:    func(identity.PublicKey) bool { return true },
-		Parts:          slices.Repeat([]wire.Message{part}, validatorCount),
-		Probe:          wire.Message{Kind: wire.KindShardProbe},
+		GetReceiveRate: func(key identity.PublicKey) host.Rate {
+			return cluster.validators[key[0]].GetLinkRates().Receive
+		},
+		IsConnected: func(identity.PublicKey) bool { return true },
+		Parts:       slices.Repeat([]wire.Message{part}, validatorCount),
+		Probe:       wire.Message{Kind: wire.KindShardProbe},
 	})
 	acknowledgedCount := 0
 	for index, recipient := range cluster.validators {
@@ -48,10 +51,11 @@ func TestQuorumGetsItsPartsFirstAndOnceOnAnyLink(t *testing.T) {
 			t.Errorf("a quorum took %v and %d probes, expected at most %v and 0", cluster.Elapsed, probeCount, maxTime)
 		}
 		disperser.Cancel()
-		expected := disperser.CountSentBytes()
+		uplink := &cluster.validators[0].endpoint.Site.Uplink
+		limit := uplink.TotalBytes + shardBytes // The sockets hold less.
 		cluster.RunFor(time.Minute)
-		if actual := disperser.CountSentBytes(); actual != expected {
-			t.Errorf("%d bytes were sent, expected the %d before the cancellation", actual, expected)
+		if uplink.TotalBytes > limit {
+			t.Errorf("%d bytes were sent despite the cancellation, expected at most %d", uplink.TotalBytes, limit)
 		}
 	}
 }
@@ -60,6 +64,20 @@ func TestValidatorsThatTrickleDoNotHoldADispersal(t *testing.T) {
 	cluster := newCluster(100*mbit, true)
 	for _, trickling := range cluster.validators[1 : 1+faultLimit] {
 		trickling.setLinkRate(10_000)
+	}
+	const maxTime = 4 * time.Second
+	cluster.disperse()
+	if cluster.Elapsed > maxTime {
+		t.Errorf("a quorum took %v, expected at most %v", cluster.Elapsed, maxTime)
+	}
+}
+
+func TestSlowDownlinksAreNotInTheFirstQuorum(t *testing.T) {
+	cluster := newCluster(100*mbit, true)
+	for _, slow := range cluster.validators[1:6] {
+		config := slow.endpoint.Config
+		config.Limits.LinkRate = mbit
+		slow.endpoint = ratednet.NewEndpoint(config)
 	}
 	const maxTime = 4 * time.Second
 	cluster.disperse()

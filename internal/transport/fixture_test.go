@@ -169,6 +169,8 @@ type relay struct {
 	target      atomic.Pointer[string]
 	generation  atomic.Int64 // Odd during a partition.
 	acceptCount atomic.Int64
+	// nextDelay holds up the next bytes once, as a retransmission timeout does.
+	nextDelay atomic.Int64
 	// chunkDelay is the time for each 4 KiB toward the target.
 	chunkDelay time.Duration
 }
@@ -210,6 +212,9 @@ func (relay *relay) heal()      { relay.generation.Add(1) }
 func (relay *relay) forward(destination io.WriteCloser, source io.Reader, generation int64, chunkDelay time.Duration) {
 	for buffer := make([]byte, 4<<10); ; time.Sleep(chunkDelay) {
 		count, err := source.Read(buffer)
+		if chunkDelay > 0 && count == len(buffer) {
+			time.Sleep(time.Duration(relay.nextDelay.Swap(0)))
+		}
 		if relay.generation.Load() != generation {
 			return
 		}

@@ -115,6 +115,20 @@ func TestSlowTransferKeepsItsConnection(t *testing.T) {
 	})
 }
 
+func TestStallShorterThanTheProgressDoesNotRestartATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bodyBytes = 4 << 20
+		first, second, link := startTestPair(t, 10*time.Millisecond)
+		first.Send(second.key, wire.NewMessage(wire.KindShardDelivery, 0).WithBody(make([]byte, bodyBytes)))
+		time.Sleep(5 * time.Second)
+		link.nextDelay.Store(int64(2 * acknowledgementTimeout))
+		second.receiveMessage(t)
+		if actual, limit := first.GetEgressBytes(), uint64(bodyBytes*9/8); actual > limit {
+			t.Errorf("the sender wrote %d bytes, expected at most %d", actual, limit)
+		}
+	})
+}
+
 func TestUnhandledMessagesStallOnlyTheirLane(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, link := startTestPair(t, 0)

@@ -83,7 +83,7 @@ func (sender *sender) isHealthy() bool {
 // getSilenceTimeout includes the time that a new connection would take to repeat the progress of the current message.
 // Otherwise, retransmission timeouts on a congested link would keep restarting its longest transfers.
 func (sender *sender) getSilenceTimeout() time.Duration {
-	return sender.silenceTimeout + sender.lastProgressAt.Sub(sender.messageStartedAt)
+	return sender.silenceTimeout + min(sender.lastProgressAt.Sub(sender.messageStartedAt), maxUnreachableAge)
 }
 
 func (sender *sender) writeMessages(connection io.Writer) (err error) {

@@ -12,7 +12,7 @@ import (
 const (
 	// A chunk lasts chunkTime at the rate of its bucket.
 	chunkTime = 2 * time.Millisecond
-	// Larger chunks than MinChunkBytes overflow the queue of a link of 25 Mbit/s.
+	// MinChunkBytes is half a TLS record. Whole ones overflow the queue of a link of 25 Mbit/s.
 	MinChunkBytes = 8 << 10
 	// targetQueue keeps the uplink busy while a busy process wakes late. Shallow queues drop packets from about 50 ms.
 	targetQueue = 15 * time.Millisecond

@@ -51,7 +51,8 @@ func TestOnePeerCannotRaiseTheRateBetweenRounds(t *testing.T) {
 			network.RunFor(time.Second)
 		}
 		for _, peer := range network.peers {
-			peer.Send(network.local, network.newMessage(wire.KindPeerStatus, wire.PriorityQuorum), 100, latency, func() {})
+			status := network.newMessage(wire.KindPeerStatus, wire.PriorityQuorum)
+			peer.Send(network.local, status, 100, latency, func() {})
 		}
 		network.RunFor(time.Minute)
 		network.fillLink(downlink, network.peers, wire.PriorityQuorum)

@@ -3,7 +3,8 @@
 //
 // Each direction has a token bucket (bucket.go). That of the uplink admits the chunks that an Outflow writes. That of
 // the downlink admits the grants with which an Inflow lets its sender write them. Tokens refill with time, so a peer
-// that stalls occupies nothing. Both rates follow from the throughput of the chunks themselves (estimator.go).
+// that stalls occupies nothing. The chunks themselves measure the link (sample.go). Each rate keeps a short queue
+// (estimator.go), as far as that leaves it a share against other traffic (floor.go).
 //
 // The package does no I/O and reads only the Clock that it is given, so the transport and the simulator both run it.
 package pacing
@@ -111,7 +112,9 @@ type account struct {
 
 // NewPeer returns a peer of link. Only validators have a say in the rates.
 func (link *Link) NewPeer(isValidator bool) *Peer {
-	return &Peer{link: link, isValidator: isValidator, prefixBytes: maxUnofferedBytes, receivedBytes: map[wire.Kind]int{}}
+	return &Peer{
+		link: link, isValidator: isValidator, prefixBytes: maxUnofferedBytes, receivedBytes: map[wire.Kind]int{},
+	}
 }
 
 // GetProgress implements host.Host.GetProgress.
