@@ -74,6 +74,11 @@ func (instance *instance) broadcastSubmissions() {
 		return !instance.pool.IsPending(payload.ComputeDigest(instance.committee.Ledger))
 	})
 	instance.gossip.unsent = nil
+	if abbreviate := instance.ledger.config.Abbreviate; abbreviate != nil {
+		for index, payload := range payloads {
+			payloads[index] = abbreviate(payload)
+		}
+	}
 	sentBytes := 0
 	for _, message := range encodePayloads(instance.committee.Epoch, payloads) {
 		message = message.WithPriority(wire.PriorityUrgent)

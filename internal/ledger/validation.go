@@ -48,6 +48,12 @@ func (instance *instance) handlePayloads(sender int, payloads *[]protocol.Payloa
 		return err
 	}
 	for _, payload := range *payloads { // Each entry has its own copy, so it does not keep the whole list alive.
+		if expand := instance.ledger.config.Expand; expand != nil && sender == int(payload.Author) {
+			isExpanded := expand(&payload)
+			if !isExpanded {
+				continue
+			}
+		}
 		if err := instance.checkPayload(&payload); err != nil {
 			return err
 		}

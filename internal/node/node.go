@@ -149,6 +149,8 @@ func (node *Node) Start() error {
 		GetHospitals: func() []membership.Hospital { return node.state.Membership.Hospitals },
 		OnFork:       node.history.haltOnFork,
 		OnValidated:  node.roleManager.handleValidPayload,
+		Abbreviate:   node.roleManager.abbreviatePayload,
+		Expand:       node.roleManager.expandPayload,
 	})
 	node.recorder = statistics.NewRecorder(statistics.Config{
 		Host: node.Host, Peers: node.peers, GetLedgerStatus: node.ledger.GetStatus, ReadCPUTimes: node.ReadCPUTimes,

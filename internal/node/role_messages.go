@@ -99,3 +99,15 @@ func (manager *roleManager) handleValidPayload(payload *protocol.Payload) {
 		manager.roles.aggregator.HandlePendingRecovery(payload)
 	}
 }
+
+func (manager *roleManager) abbreviatePayload(payload *protocol.Payload) *protocol.Payload {
+	if payload.Kind != protocol.PayloadCheckIns || manager.roles == nil {
+		return payload
+	}
+	return manager.roles.custodian.AbbreviateCertificate(payload)
+}
+
+func (manager *roleManager) expandPayload(payload *protocol.Payload) bool {
+	return payload.Kind != protocol.PayloadCheckInReference ||
+		manager.roles != nil && manager.roles.custodian.ExpandCertificate(payload)
+}

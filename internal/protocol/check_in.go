@@ -64,6 +64,12 @@ type CheckInCertificate struct {
 	Acknowledgements []Acknowledgement
 }
 
+// CheckInReference is a CheckInCertificate for the validators that have received its group, whose digest is Subject.
+type CheckInReference struct {
+	Subject          wire.Digest
+	Acknowledgements []Acknowledgement
+}
+
 // CountAcceptances returns how many acknowledgements accept the check-in at position.
 func CountAcceptances(acknowledgements []Acknowledgement, position int) int {
 	count := 0

@@ -32,6 +32,8 @@ const (
 	PayloadLayerShares                           // Recovery
 	PayloadFindings                              // Findings
 	PayloadEarlyNotice                           // Notice
+	// PayloadCheckInReference is a short form of PayloadCheckIns, with that one's signature. It is never ordered.
+	PayloadCheckInReference // CheckInReference
 )
 
 // IsCertificate reports whether validators' signatures prove the body, so that execution ignores the author.

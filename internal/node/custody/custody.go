@@ -54,6 +54,8 @@ type holding struct {
 	subject wire.Digest
 	account Account
 	stored  *record
+	// group is set from the delivery of check-ins until their first certificate.
+	group *protocol.CheckInGroup
 
 	// The other fields describe a batch. unverified is set while its shard waits for that of its parent.
 	commitment *protocol.BatchCommitment

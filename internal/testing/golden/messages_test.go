@@ -147,6 +147,7 @@ func addPayloads(t *testing.T, vectors golden.Vectors) {
 	addPayload("Equivocation", protocol.PayloadEquivocation, new(protocol.Equivocation))
 	addPayload("Governance", protocol.PayloadGovernance, new(governance.Submission))
 	addPayload("EarlyNotice", protocol.PayloadEarlyNotice, new(protocol.Notice))
+	addPayload("CheckInReference", protocol.PayloadCheckInReference, new(protocol.CheckInReference))
 	addPayload("IdleNotice", protocol.PayloadIdleNotice, new(protocol.Notice))
 	addPayload("FailureNotice", protocol.PayloadFailureNotice, new(protocol.Notice))
 	requireComplete(t, kinds, func(kind protocol.PayloadKind) bool {
