@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -119,5 +120,26 @@ func TestAnnouncedPayloadDoesNotOverloadTheDownlink(t *testing.T) {
 	if copyCount := float64(receiver.endpoint.Site.Downlink.TotalBytes) / bodyBytes; !isPending ||
 		copyCount > maxCopyCount {
 		t.Errorf("isPending=%t after %.1f copies, expected true after at most %v", isPending, copyCount, maxCopyCount)
+	}
+}
+
+func TestLargeProposalCrossesASlowLinkOnce(t *testing.T) {
+	cluster := startCluster(t, 7, Options{})
+	order := cluster.listNextLeaders(7)
+	cluster.limitLinks(100, nil, 0, false)
+	order[0].endpoint.Site.Uplink.BytesPerSecond = 125_000
+	proposalCount := 0
+	order[0].alterMessage = func(_ *node, message *wire.Message) bool {
+		if message.Kind == consensus.KindProposal && message.GetSize() > 16<<10 {
+			proposalCount++
+		}
+		return true
+	}
+	for index := range 1200 {
+		order[1+index%6].submitBody("data")
+	}
+	cluster.RunFor(10 * time.Second)
+	if proposalCount != 6 {
+		t.Errorf("the leader has sent %d large proposals, expected one to each of its 6 peers", proposalCount)
 	}
 }

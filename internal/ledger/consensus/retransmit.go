@@ -1,5 +1,9 @@
 package consensus
 
+// maxResentReferenceCount exempts the proposals that take a slow link seconds. Their copies would hold up the leader's
+// heartbeats until its gateway seems dead, whereas a lost proposal costs only a term.
+const maxResentReferenceCount = 256
+
 // Retransmit repeats this validator's messages of the current view and asks all peers for theirs.
 // The caller invokes it at the start, and periodically while it waits for progress.
 func (replica *Replica) Retransmit() {
@@ -25,7 +29,7 @@ func (replica *Replica) resendView(peer int) {
 	case current.ownTimeout != nil:
 		replica.output.SignedMessages = append(replica.output.SignedMessages, Outgoing{peer, *current.ownTimeout})
 	case proposal != nil:
-		if replica.getVotes(current.view)[peer] == nil {
+		if replica.getVotes(current.view)[peer] == nil && len(proposal.Block.References) <= maxResentReferenceCount {
 			replica.sendSigned(peer, KindProposal, proposal)
 		}
 	case vote != nil && replica.IsRecovered():

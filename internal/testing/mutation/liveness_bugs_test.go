@@ -69,6 +69,10 @@ var livenessBugs = []bug{{
 	original: "if isFull &&", replacement: "if false && isFull &&",
 	detectors: []string{"ledger.TestWeakValidatorGetsABurstOnceAndDelaysNobody"},
 }, {
+	name: "a large proposal is repeated", file: "ledger/consensus/retransmit.go",
+	original: "maxResentReferenceCount = 256", replacement: "maxResentReferenceCount = 4096",
+	detectors: []string{"ledger.TestLargeProposalCrossesASlowLinkOnce"},
+}, {
 	name: "a fetch ignores the round trip", file: "ledger/fetch.go",
 	original: "instance.roundTrips.peak*5/4", replacement: "0",
 	detectors: []string{"ledger.TestLargePayloadIsFetchedOverALongRoundTrip"},
