@@ -12,7 +12,15 @@ import (
 // fetchHost is the downlink as the ledger's fetches see it.
 type fetchHost struct {
 	host.Host
-	instance *instance
+	instance    *instance
+	isSizeKnown bool
+}
+
+// Send declines no answer of unknown size. An honest, long one is overdue as soon as one that a faulty source pads.
+func (view fetchHost) Send(to identity.PublicKey, message wire.Message) {
+	if view.isSizeKnown || message.Kind != wire.KindDecline {
+		view.Host.Send(to, message)
+	}
 }
 
 // GetProgress counts only payloads toward a full downlink. Shards can fill it for minutes, but payloads overtake them.

@@ -15,6 +15,10 @@ import (
 // pipelineDepth is how many blocks can be in transit to a validator that is not behind.
 const pipelineDepth = 4
 
+// assumedAnswerBytes is how much of an answer of unknown size counts as progress. With the largest possible size,
+// f sources that send padding could hold a fetch for minutes.
+const assumedAnswerBytes = 32 << 10
+
 // fetcher fetches the blocks and payloads that the chain lacks.
 type fetcher struct {
 	// missingBlock is a certified block that is needed and not held.
@@ -53,8 +57,8 @@ func (fetch *chainFetch) handleAnswer(from identity.PublicKey, id any) {
 	}
 }
 
-func (instance *instance) newFetcher(answerKind wire.Kind) *transfer.Fetcher {
-	inbox := transfer.Inbox{Host: fetchHost{instance.host, instance}, Kind: answerKind}
+func (instance *instance) newFetcher(answerKind wire.Kind, isSizeKnown bool) *transfer.Fetcher {
+	inbox := transfer.Inbox{Host: fetchHost{instance.host, instance, isSizeKnown}, Kind: answerKind}
 	inbox.GetTimeout = instance.getStallTimeout
 	return transfer.NewFetcher(inbox)
 }
@@ -102,7 +106,7 @@ func (instance *instance) fetchBlocks() {
 		fetcher.blocks.updateItems(transfer.Item{
 			ID:          fetcher.blockAnswerCount,
 			Request:     consensus.NewMessage(KindBlockRequest, instance.committee.Epoch, request),
-			SizeBytes:   maxBlocksBytes,
+			SizeBytes:   assumedAnswerBytes,
 			NeededCount: 1,
 			Sources:     instance.listSources(request.Height+1, fetcher.missingBlock != nil),
 		})

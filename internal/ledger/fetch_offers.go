@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -14,8 +15,10 @@ import (
 // offerFetch fetches the unknown payloads that one peer was the first to announce. Each has its own transfer.Fetcher,
 // so the digests that a faulty peer invents keep no honest source from serving the other fetches.
 type offerFetch struct {
-	requests  *transfer.Fetcher
-	startedAt time.Time
+	requests     *transfer.Fetcher
+	startedAt    time.Time
+	requestCount int
+	hasBegun     bool
 	// locators lists the payloads that are still unknown, and sources all peers that announce any of them.
 	locators []Locator
 	sources  []identity.PublicKey
@@ -38,13 +41,18 @@ func (instance *instance) fetchOffers() {
 		item := transfer.Item{
 			ID:          fetch,
 			Request:     consensus.NewMessage(KindPayloadRequest, instance.committee.Epoch, fetch.locators),
-			SizeBytes:   maxResponseBodyBytes,
+			SizeBytes:   assumedAnswerBytes,
 			NeededCount: 1,
 			Sources:     fetch.sources,
 		}
-		fetch.requests.Update(item)
-		lifetime := maxRetryInterval + time.Duration(len(fetch.sources))*instance.getStallTimeout()
-		fetch.isExpired = now.Sub(fetch.startedAt) >= lifetime && !fetch.requests.IsReceiving(fetch)
+		// All sources together get the time of the largest payload, so that a slow link carries only one copy.
+		maxPayloadTime := transfer.ComputeLinkTime(instance.host, protocol.MaxPayloadBodyBytes)
+		if fetch.hasBegun && now.Sub(fetch.startedAt) < maxPayloadTime {
+			continue
+		}
+		fetch.requestCount += fetch.requests.Update(item)
+		fetch.hasBegun = fetch.requests.IsReceiving(fetch)
+		fetch.isExpired = fetch.requestCount > len(fetch.sources)
 	}
 }
 
@@ -71,7 +79,7 @@ func (instance *instance) assignOffers() (fetches []*offerFetch) {
 		key := instance.getAuthorKey(peer)
 		var added *offerFetch
 		if !instance.isBurstArriving() {
-			added = &offerFetch{requests: instance.newFetcher(KindPayloads), startedAt: instance.host.Now()}
+			added = &offerFetch{requests: instance.newFetcher(KindPayloads, false), startedAt: instance.host.Now()}
 		}
 		for _, digest := range gossip.offers[peer] {
 			fetch := cmp.Or(gossip.fetches[digest], previous[digest], added)

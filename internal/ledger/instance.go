@@ -71,8 +71,8 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 		accuser:     accuser{cases: make([]accusation, len(committee.Keys))},
 	}
 	ledger.instance = instance
-	instance.fetcher.blocks.requests = instance.newFetcher(KindBlocks)
-	instance.fetcher.payloads.requests = instance.newFetcher(KindPayloads)
+	instance.fetcher.blocks.requests = instance.newFetcher(KindBlocks, false)
+	instance.fetcher.payloads.requests = instance.newFetcher(KindPayloads, true)
 	instance.pool = mempool.NewPool(instance.self, instance.round)
 	instance.pool.GetQuota = instance.getQuota
 	if previous != nil && previous.committee.Epoch == committee.Epoch {

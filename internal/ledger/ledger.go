@@ -56,8 +56,8 @@ type Config struct {
 	OnFork func(proof *safety.QuorumCertificate)
 	// OnValidated, if not nil, receives each valid payload, which may never be finalized. It must not call the Ledger.
 	OnValidated func(payload *protocol.Payload)
-	// Abbreviate, if not nil, returns the form in which an own payload is broadcast. Expand then restores a payload from
-	// its author in place, before any check. If it reports false, the payload is fetched like a lost one.
+	// Abbreviate, if not nil, returns the form in which an own payload is broadcast. Expand then restores a payload
+	// from its author in place, before any check. If it reports false, the payload is fetched like a lost one.
 	Abbreviate func(payload *protocol.Payload) *protocol.Payload
 	Expand     func(payload *protocol.Payload) bool
 }

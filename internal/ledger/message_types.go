@@ -9,9 +9,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// maxBlocksBytes is a whole frame, because a response of blocks runs to the next commit proof, however far that is.
-const maxBlocksBytes = 16 << 20
-
 // ListMessageTypes returns the types of the messages for which wire.Kind.IsLedger holds.
 func ListMessageTypes() wire.MessageTypes {
 	const itemsPerPayload, itemsPerLocator = 7, 3
@@ -22,7 +19,8 @@ func ListMessageTypes() wire.MessageTypes {
 	payloads := wire.Limits{
 		MaxBytes: protocol.MaxPayloadBodyBytes + 1<<10, MaxItemCount: 8 + itemsPerPayload*maxListLength,
 	}
-	blocks := wire.Limits{MaxBytes: maxBlocksBytes, MaxItemCount: 3 << 19}
+	// A response of blocks runs to the next commit proof, however far that is, so it may fill a frame with references.
+	blocks := wire.Limits{MaxBytes: 16 << 20, MaxItemCount: 3 << 19}
 	return wire.MessageTypes{
 		consensus.KindProposal:         {Decode: decodeHeader[consensus.Proposal], Limits: list},
 		consensus.KindVote:             {Decode: decodeHeader[safety.Vote], Limits: certificates},
