@@ -125,10 +125,12 @@ func TestRemoteClientsCannotSpendTheLedgerQuotaOfAGateway(t *testing.T) {
 	remotes[0].Prepare(target)
 	// The gateway cannot check the shares, so it certifies each group. The other validators' answers are scripted.
 	sizesByDigest := map[wire.Digest]int{}
+	groups := map[wire.Digest]protocol.CheckInGroup{}
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		if envelope.Message.Kind == wire.KindCheckInDelivery {
-			subject := nodetest.Decode[protocol.CheckInDelivery](envelope.Message.Header).
-				Group.ComputeDigest(cluster.Committee.GetDomain(1))
+			group := nodetest.Decode[protocol.CheckInDelivery](envelope.Message.Header).Group
+			subject := group.ComputeDigest(cluster.Committee.GetDomain(1))
+			groups[subject] = group
 			reply := protocol.DeliveryReply{
 				Subject: subject, Acknowledgement: new(cluster.Validators[envelope.To].Acknowledge(1, subject, nil)),
 			}
@@ -136,6 +138,13 @@ func TestRemoteClientsCannotSpendTheLedgerQuotaOfAGateway(t *testing.T) {
 		} else if envelope.To == 1 {
 			for _, payload := range envelope.ListPayloads(protocol.PayloadCheckIns) {
 				sizesByDigest[wire.HashBytes(payload.Body)] = len(payload.Body)
+			}
+			for _, payload := range envelope.ListPayloads(protocol.PayloadCheckInReference) {
+				reference := nodetest.Decode[protocol.CheckInReference](payload.Body)
+				body := wire.Encode(protocol.CheckInCertificate{
+					Group: groups[reference.Subject], Acknowledgements: reference.Acknowledgements,
+				})
+				sizesByDigest[wire.HashBytes(body)] = len(body)
 			}
 		}
 		envelope.IsDropped = envelope.Message.Kind != wire.KindPeerStatus

@@ -73,6 +73,14 @@ var livenessBugs = []bug{{
 	original: "maxResentReferenceCount = 256", replacement: "maxResentReferenceCount = 4096",
 	detectors: []string{"ledger.TestLargeProposalCrossesASlowLinkOnce"},
 }, {
+	name: "padding earns an announcer time", file: "ledger/fetch.go",
+	original: "assumedAnswerBytes = 32 << 10", replacement: "assumedAnswerBytes = 8 << 20",
+	detectors: []string{"ledger.TestFaultyAnnouncersGainLittleByTrickling"},
+}, {
+	name: "any validator uses up a delivered group", file: "node/custody/abbreviation.go",
+	original: " || held.account.Gateway != payload.Author.GetGateway()", replacement: "",
+	detectors: []string{"node/custody.TestFaultyValidatorCannotUseUpTheGroupOfAnother"},
+}, {
 	name: "a fetch ignores the round trip", file: "ledger/fetch.go",
 	original: "instance.roundTrips.peak*5/4", replacement: "0",
 	detectors: []string{"ledger.TestLargePayloadIsFetchedOverALongRoundTrip"},

@@ -31,7 +31,9 @@ func (current *participation) addGarbage(world *world, buffer []int32) {
 	round.poisoning = &poisoning{source: current.workstation}
 	current.plaintext[0] += garbageValue
 	if round.opening.MaskLayerCount > 1 {
-		round.poisoning.falseLayers = drawElement(world.random, nil, []int{0}, []int{1}, []int{0, 1})
+		// The choices take turns, so that a few seeds cover them all whatever the product's timing.
+		choices := [][]int{nil, {0}, {1}, {0, 1}}
+		round.poisoning.falseLayers = choices[(world.schedule.Seed+current.round)%uint64(len(choices))]
 	}
 	falseLayers := round.poisoning.falseLayers
 	if falseLayers == nil && round.opening.MaskLayerCount > 1 {
