@@ -11,6 +11,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Stable leader or rotation](stable-leader-or-rotation.md) | |
 | [Leader election and timeouts](leader-election-and-timeouts.md) | The backoff for slow terms, by [pacing.md](pacing.md#view-timeout) |
 | [Payload dissemination](payload-dissemination.md) | The limit of 32 digests for awaited certificates, by [second-review-of-epochs-and-stalls.md](second-review-of-epochs-and-stalls.md) |
+| [A commit in four network delays](four-delay-commit.md) | |
 | [Finality in real processes](finality-in-processes.md) | |
 | [The whole validator runs on one event loop](one-event-loop.md) | |
 | [Keeping curve25519-voi](signature-library.md) | |

@@ -80,3 +80,19 @@ Still open:
   tried: nothing would reduce the rate again, and the queue would delay votes.
 - Sources now send 185,874 answers (166,851 under the earlier attack), against 53,199 before. The victims receive about 23,000 whole shards.
   The cause is not isolated.
+
+## Three heads for each hospital
+
+Under a flood of requests the bound was 299 s at 100 Mbit/s, against a target of 270. A hospital could have four heads: its validator's, its
+standby's and two of remote hospitals. A standby now takes one of the remote chains, so B is 60 and the bound 261 s, or 216 s without a flood.
+That halves the remote chains only at hospitals with a standby. Where all have one, a hospital needs another's gateway only after both of its own have failed.
+
+| Option that lost, on paper | Gain | Reason |
+|---|---|---|
+| One remote chain everywhere | The same | It halves the capacity for failover where there are no standbys |
+| A sixty-fourth of the link for floods | 10 s | The ledger's fetches share that class |
+| A third of the ledger quota | 16 s | Not enough, and the largest enrollments need the quota |
+| Counting the notices as parallel to the repair | 20 s | A faulty leader can order the withheld heads together with the notices |
+
+**Not fixed.** The flood's term assumes one claimed head for each honest hospital. Liars whose workstations start two remote chains at each of 20 honest
+gateways can claim 60, which gives 333 s (371 s before).

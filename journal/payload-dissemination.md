@@ -77,3 +77,50 @@ dependence on commits: a group's second certificate waited for the first to be f
 **Not fixed.** A validator that alone gets a liar's quota uploads it to every peer, and as a leader it may lose its term meanwhile.
 With 2 liars of 7, distinct quotas for each validator and simulated uplinks of 100 Mbit/s, the next commit took 9.4 to 11.7 s
 (9.7 to 15.0 s before). Proposing large payloads only with a proof of availability would end that, at a round trip more.
+
+## Fetches on the transfer layer
+
+The ledger had two retry loops and two backoffs of its own, and assumed 100 Mbit/s. On 60 machines a validator with 25 Mbit/s received 9 MB
+for 3.4 MB of certificates, because it fetched what was already in transit. All fetches now use `transfer.Fetcher`, with a timeout of T/2.
+These are copies of the needed bytes on paced links in virtual time, for one seed:
+
+| Case | Before | After |
+|---|---|---|
+| A burst of 4.6 MB to 25 Mbit/s, 31 validators | 1.54 | 1.01 |
+| The same to a leader with 50 Mbit/s | 1.91 | 1.31 |
+| A backlog of 16 MiB at an unknown rate, 60 validators: 100 Mbit/s | 1.0 in 1.9 s | 1.1 in 1.5 s |
+| 40 Mbit/s | 1.2 in 4.2 s | 1.0 in 3.5 s |
+| 5 Mbit/s | 2.6 in 77 s | 1.1 in 30 s |
+| 20 Mbit/s, payloads of 2 MiB | Over 4.1 in 27 s | 1.9 in 12 s |
+| 100 Mbit/s, three withholders | 1.0 in 1.9 s | 1.0 in **2.7 s** |
+
+| Attempt | Result |
+|---|---|
+| One request at a time, as before | 2.2 to over 4 copies. One sender never measures the link, so beside the initial rate every source seems to trickle. Parts of 128 KiB from many sources fill it instead |
+| No timeout while the downlink is full, as for shards | Not built: a repair fills it for minutes, and one withholder would stall the ledger for that long. Timeouts pause only while f+1 validators send payloads |
+| A short timeout also for whether an answer is alive | The most advanced answer was declined: 12 copies and no end at 5 Mbit/s |
+| A tenth of the initial rate until it is measured | No gain; removed |
+| The largest possible size for an answer of unknown size | A model review showed that 5 announcers which send padding hold a payload for 22 s. With 32 KiB and no cancellation it is 2.3 s; the old loop took 1.0 s |
+
+## Check-in certificates without their groups
+
+A certificate repeats its group, which is 57 kB for 40 workstations and has just crossed the same connection. The author's broadcast now names the group, and
+the receiver rebuilds the certificate. A validator without the group fetches the whole payload as it would a lost one.
+Check-in of 60 hospitals of 40, on paced links of known rates in virtual time, with 1 ms for any job:
+
+| Links | Until the roster | Bytes into one hospital |
+|---|---|---|
+| 100 Mbit/s | 0.88 to 0.56 s | 7.6 to 4.3 MB |
+| 300 Mbit/s, and that hospital 25 | 1.96 to 1.15 s; there 2.9 to 1.8 s | 8.2 to 5.1 MB |
+| 1 Gbit/s, with hints | 0.335 to 0.31 s | 10.6 to 7.3 MB |
+
+Ordering only digests would save the same bytes, and disk space too. But recovery needs all commitments to identify a wrong share, so they would
+need their own storage and fetch. Light gateways still send whole certificates. Hints already stop below 200 Mbit/s, except in a first round, before any rate is measured.
+
+The simulator's certificates are below the threshold of 8 KiB. With a threshold of 0, 600 schedules passed once.
+
+## A leader with 1 Mbit/s
+
+`fedledger-simulate --coalition --links --validators 10` cost a hospital its credit in 3 of the first 150 schedules. In those that we traced it had
+1 Mbit/s. Mostly it led while liars sent 1,100 tiny payloads: its proposals are not paced, they held up its heartbeats for 3 s, and each retransmission for as long again. Large
+proposals are no longer repeated, which leaves 1 of 150. **Not fixed:** in seed 22 the first broadcast and its block responses suffice.
