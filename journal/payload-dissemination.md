@@ -115,7 +115,7 @@ Check-in of 60 hospitals of 40, on paced links of known rates in virtual time, w
 | 1 Gbit/s, with hints | 0.335 to 0.31 s | 10.6 to 7.3 MB |
 
 Ordering only digests would save the same bytes, and disk space too. But recovery needs all commitments to identify a wrong share, so they would
-need their own storage and fetch. Light gateways still send whole certificates. Hints already stop below 200 Mbit/s, except in a first round, before any rate is measured.
+need their own storage and fetch. Hints already stop below 200 Mbit/s, except in a first round, before any rate is measured.
 
 The simulator's certificates are below the threshold of 8 KiB. With a threshold of 0, 600 schedules passed once.
 

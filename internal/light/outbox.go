@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/transfer"
@@ -51,9 +52,13 @@ func (outbox *outbox) Submit(kind protocol.PayloadKind, body []byte) wire.Digest
 	} else {
 		entry.group, _ = wire.Decode[protocol.CheckInCertificate](body)
 		entry.subject = entry.group.Group.ComputeDigest(domain)
+		if outbox.findEntry(entry.subject) == nil {
+			payload = custody.AbbreviatePayload(payload, entry.subject, entry.group)
+		}
 	}
 	outbox.entries = append(outbox.entries, entry)
-	outbox.broadcast(entry.message.WithPriority(wire.PriorityUrgent))
+	message := consensus.NewMessage(ledger.KindPayloads, domain.Epoch, []protocol.Payload{payload})
+	outbox.broadcast(message.WithPriority(wire.PriorityUrgent))
 	return entry.digest
 }
 
@@ -113,9 +118,16 @@ func (outbox *outbox) handleRequest(from identity.PublicKey, locators []ledger.L
 
 // findBatch returns the submitted certificate of the batch with digest subject, or nil.
 func (outbox *outbox) findBatch(subject wire.Digest) *protocol.BatchCertificate {
+	if entry := outbox.findEntry(subject); entry != nil {
+		return entry.batch
+	}
+	return nil
+}
+
+func (outbox *outbox) findEntry(subject wire.Digest) *outboxEntry {
 	for _, entry := range outbox.entries {
 		if entry.subject == subject {
-			return entry.batch
+			return entry
 		}
 	}
 	return nil

@@ -11,27 +11,30 @@ import (
 // minAbbreviatedBytes exempts the certificates whose transfer costs less than the fetch after a missed delivery.
 const minAbbreviatedBytes = 8 << 10
 
-// AbbreviateCertificate returns the broadcast form of an own payload of kind protocol.PayloadCheckIns.
+// AbbreviatePayload returns the broadcast form of payload, whose body is the first certificate of the group subject.
+func AbbreviatePayload(
+	payload protocol.Payload, subject wire.Digest, certificate *protocol.CheckInCertificate,
+) protocol.Payload {
+	if len(payload.Body) >= minAbbreviatedBytes {
+		reference := protocol.CheckInReference{Subject: subject, Acknowledgements: certificate.Acknowledgements}
+		payload.Kind = protocol.PayloadCheckInReference
+		payload.Body = wire.Encode(reference)
+	}
+	return payload
+}
+
+// AbbreviateCertificate abbreviates an own protocol.PayloadCheckIns if this validator could expand it too.
 func (custodian *Custodian) AbbreviateCertificate(payload *protocol.Payload) *protocol.Payload {
-	certificate, err := wire.Decode[protocol.CheckInCertificate](payload.Body)
-	if err != nil || len(payload.Body) < minAbbreviatedBytes {
-		return payload
-	}
-	reference := protocol.CheckInReference{
-		Subject:          certificate.Group.ComputeDigest(custodian.State.Domain),
-		Acknowledgements: certificate.Acknowledgements,
-	}
-	group := custodian.takeGroup(payload, reference.Subject)
+	certificate, _ := wire.Decode[protocol.CheckInCertificate](payload.Body) // Package gateway has just encoded it.
+	subject := certificate.Group.ComputeDigest(custodian.State.Domain)
+	group := custodian.takeGroup(payload, subject)
 	if group == nil {
 		return payload
 	}
-	abbreviated := *payload
-	abbreviated.Kind = protocol.PayloadCheckInReference
-	abbreviated.Body = wire.Encode(reference)
-	return &abbreviated
+	return new(AbbreviatePayload(*payload, subject, certificate))
 }
 
-// ExpandCertificate undoes AbbreviateCertificate, and reports whether it could.
+// ExpandCertificate undoes AbbreviatePayload, and reports whether it could.
 func (custodian *Custodian) ExpandCertificate(payload *protocol.Payload) bool {
 	reference, err := wire.DecodeWithin[protocol.CheckInReference](payload.Body, payload.Kind.GetBodyLimits())
 	if err != nil {
@@ -44,6 +47,15 @@ func (custodian *Custodian) ExpandCertificate(payload *protocol.Payload) bool {
 	payload.Kind = protocol.PayloadCheckIns
 	payload.Body = wire.Encode(protocol.CheckInCertificate{Group: *group, Acknowledgements: reference.Acknowledgements})
 	return true
+}
+
+// keepGroup keeps at most one check-in for each workstation of the gateway's hospital, which bounds the memory.
+func (custodian *Custodian) keepGroup(held *holding, group protocol.CheckInGroup) {
+	custodian.deliveredCounts[group.Gateway] += len(group.CheckIns)
+	hospital := &custodian.State.Membership.Hospitals[group.Gateway.GetHospital()]
+	if custodian.deliveredCounts[group.Gateway] <= hospital.Quota {
+		held.group = &group
+	}
 }
 
 // takeGroup returns the group that the author of payload has delivered, or nil. It returns each only once, so a faulty

@@ -57,3 +57,14 @@ func TestFaultyValidatorCannotUseUpTheGroupOfAnother(t *testing.T) {
 		t.Errorf("validators %v have received whole certificates, expected none", actual)
 	}
 }
+
+func TestMemberSendsItsGroupOnce(t *testing.T) {
+	cluster := nodetest.NewClusterWithMembers(t, 4, 1, largeGroupSize, nodetest.ParameterCount)
+	member := cluster.Validators[4]
+	member.Start()
+	cluster.WaitUntil("the member's readiness", member.Core.IsReady)
+	cluster.CheckIn(cluster.Workstations[4*largeGroupSize:]...)
+	if actual := listCertificateRecipients(cluster); len(actual) > 0 {
+		t.Errorf("validators %v have received whole certificates, expected none", actual)
+	}
+}

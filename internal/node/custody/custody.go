@@ -43,6 +43,8 @@ type Custodian struct {
 	invalidCounts   map[Account]int
 	repairAccounts  map[identity.GatewayIndex]repairAccount
 	splitDeliveries map[identity.GatewayIndex]splitDelivery
+	// deliveredCounts counts the check-ins from each gateway.
+	deliveredCounts map[identity.GatewayIndex]int
 	// unsynced holds the verified records that wait for the segment in progress, if isSyncing.
 	unsynced  []*record
 	isSyncing bool
@@ -71,6 +73,7 @@ func New(config Config) *Custodian {
 		Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[Account]int{},
 		splitDeliveries: map[identity.GatewayIndex]splitDelivery{},
 	}
+	custodian.deliveredCounts = map[identity.GatewayIndex]int{}
 	visitRecords(config.Store, config.State.Domain.Round, func(stored *record) {
 		held := &holding{subject: stored.Subject, account: stored.Account, stored: stored}
 		custodian.holdings[stored.Subject] = held

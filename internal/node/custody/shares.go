@@ -41,9 +41,7 @@ func (custodian *Custodian) HandleCheckIns(from identity.GatewayIndex, delivery 
 	}
 	held := custodian.reserveSlot(account, group.ComputeDigest(state.Domain))
 	if held != nil {
-		if !state.Committee.IsLightGateway(from) { // That sends whole certificates.
-			held.group = new(*group) // The copy does not keep the ciphertexts alive.
-		}
+		custodian.keepGroup(held, *group)
 		custodian.verifyAndStore(held, func() (*record, error) { return custodian.openShares(delivery) })
 	}
 	return nil

@@ -94,7 +94,7 @@ var livenessBugs = []bug{{
 	detectors: []string{"ledger.TestLeadersThatProposeAndStallCannotRaiseTheTimeout"},
 }, {
 	name: "faulty validators set the throughput", file: "transfer/pacing/sample.go",
-	original: "throughputs[middle]", replacement: "throughputs[count-1]",
+	original: "throughputs[middle]", replacement: "throughputs[len(paths)-1]",
 	detectors: []string{"transfer/pacing.TestFaultyPeersCannotChangeTheRate"},
 }, {
 	name: "overload: the oldest download is closed", file: "transport/fetch.go",
