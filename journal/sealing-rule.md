@@ -2,10 +2,15 @@
 
 A gateway must decide when to seal a batch without knowing whether a missing workstation is slow or gone. The first
 policy rationed six batches with ten constants. Cumulative batches made that unnecessary, and the rule of the second
-part replaced it.
+part replaced it. The later parts change its last slot, its interval and the delivery.
 
 - [When a gateway seals](#when-a-gateway-seals)
 - [A sealing rule with two constants](#a-sealing-rule-with-two-constants)
+- [Slots that accrue with time](#slots-that-accrue-with-time)
+- [Slow links](#slow-links)
+- [Shards before the manifest](#shards-before-the-manifest)
+- [Countersignatures under overload](#countersignatures-under-overload)
+- [Constants that stayed](#constants-that-stayed)
 
 ## When a gateway seals
 
@@ -119,3 +124,94 @@ Only sealing lost mechanisms. The rest of the reduction merges constants that ha
 
 The [update spool](update-spool.md) then added minFreeDiskBytes, minFreeDiskVectorCount and maxOwnUploadCount. That makes 14,
 one more than the target. minFreeDiskVectorCount is now derived from the round's layout, which leaves 13.
+
+## Slots that accrue with time
+
+### Problem
+
+Among 600 hospitals a gateway had 3 slots and kept the last for the deadline. Two pauses, or two multiples of its interval, made the rest
+wait for it, and `six-hundred` took [52.6 s](sixty-machine-runs.md#protocol-3). One number was both the usual cost and the hard limit.
+
+### Decision
+
+- **The limit stays at 12.** A faulty member could already make a validator store 15 shards, because rejections return slots. That
+  total is unchanged, so a member now has 3 returns instead of 12. It can cause 12 failed verifications instead of 3, and its ledger quota
+  rises from 16 to 28 payloads: from 354 to 436 KB with 40 workstations.
+- **Half of the slots accrue evenly** over the phase and its grace period. A ready update waits for a slot at most a sixth of that time. One
+  that is ready in the last sixth can still wait for the deadline, if its gateway has used 11. Only the gateway applies this, so no clocks must agree.
+- **The interval grows with the hospitals,** up to fourfold, which keeps the usual cost at 3 batches.
+- **A pause is at most a twelfth of that time.** The estimate for a hospital of 5 with 3 dropouts exceeded its whole burst.
+
+One gateway among 240 hospitals in virtual time, with a deadline of 35 s (`TestGatewayAmongManyHospitals`). Last update to last receipt:
+
+| Arrivals | Before | After |
+|---|---|---|
+| A burst, then one after 2 s and one after 4 s | 31.0 s | 0.58 s |
+| One a second for 15 s | 1.26 s, 2 batches | 1.25 s, 1 batch |
+
+| Rejected | Why |
+|---|---|
+| All slots accrue evenly | A pause that splits a burst would cost a twelfth of the phase: 47 s by default |
+| Accrual for full batches too | Tried: with `max_batch_size` 4 a receipt took 16 s, and waiting cannot enlarge a full batch |
+| Workstations announce an update before they mask it | They already do, since masking runs during the upload |
+
+The runner also admitted only 150 updates on a 32 GB machine until their receipts, so `six-hundred` ran as about three waves. It admits 300 now.
+That changes the benchmark and not the product, and its gain was not timed alone.
+
+## Slow links
+
+- **Certificates pace the batches.** The interval and a minimal gap followed the estimated uplink. At 25 Mbit/s a low estimate left the link idle
+  after the first certificate, and the second batch missed the close. Both terms are deleted.
+- **After the first batch, a pause seals only if that batch would leave the link before the next multiple of the interval.**
+
+I guessed that a batch out of step caused the 8 s of ingest in `stragglers`. That was wrong, or a small part. The simulator was given the scenario's arrivals,
+hospitals of 40 and a fixed round trip of 40 ms, by a patch that is not kept. With 15 validators, the rule on pauses and a rounded interval moved the worse of two rounds
+from 5.1 to 5.1 s at 100 Mbit/s, from 6.0 to 5.6 s at 80, and from 8.4 to 7.5 s at 65.
+
+A trace of 60 machines at 100 Mbit/s, with an ingest of 7.2 and 7.7 s, showed where the time went:
+
+| Step of the last batch | Seconds |
+|---|---|
+| Last update to the multiple of the interval | 1.0 |
+| Sum and encoding, median | 0.04 |
+| Sealing to the acknowledgement of half of the quorum | 3.9; at most 4.1 |
+| Sealing to the certificate | 4.5; at most 6.1 |
+| Certificate to finalization | 0.5 to 1.3 on a full link, and about 0.3 on an idle one |
+
+SPARE
+
+Not built: sealing on every pause, and replacing that batch by a sibling when another update arrives. It would gain at most 0.75 s of the first row,
+and adds countersignatures and stored shards.
+
+## Shards before the manifest
+
+One hospital of 40 on 8 cores of a busy machine, with the full model, four rounds. The last upload ended 0.70 to 0.90 s after the roster. The pause
+added 0 to 0.06 s, the sum and encoding 0.06 to 0.09 s, and the countersignatures 0.06 to 0.09 s.
+
+A validator's or standby's gateway now sends the shards with the commitment's root alone, and the manifest behind them. A validator keeps one unverified half
+for each such gateway, and checks the joined delivery as before. Members send whole deliveries, because a half for each would take 540 MB. After one discarded draft a gateway
+does so too, so faulty workstations cannot fill its link. Ingest in the simulator, with 15 validators, in two rounds:
+
+| Link, and time to countersign | Before | After |
+|---|---|---|
+| 1 Gbit/s, 75 ms | 0.89, 0.90 s | 0.82, 0.81 s |
+| 1 Gbit/s, 600 ms as with two mask layers | 1.47, 1.42 s | 1.06, 1.07 s |
+| 100 Mbit/s and `stragglers`, 75 ms | 4.82, 4.88 s | 4.79, 4.77 s |
+
+`TestEquallySlowLinksCauseNoRepair` failed once with this change. Its schedule repaired in 5 of 8 seeds without the change and in 6 with it.
+
+Not built: sending columns during the uploads. It fixes the members before their uploads end, and needs a layout by columns. It could hide 0.3 to 0.45 s, which is the time from the last
+request to the last byte, but only where all workstations begin within one upload of each other, as in the runner.
+A group or a batch has two network delays and one synced file before its certificate, and none of them can go.
+
+## Countersignatures under overload
+
+In an overloaded run with two mask layers, whole batches missed the timeout of 3 s, uploaded again and computed their evidence again, until a round aborted.
+The timeout is now multiplied by the number of silent members for each one that has signed, up to one timeout before the cutoff. A hospital whose workstations are mostly
+faulty thus delays its own receipts, but loses no credit. In virtual time, 40 members that take 20 s now make one batch. The overloaded run was not repeated for this change.
+
+## Constants that stayed
+
+The gateway has 13 named constants instead of 15; the aim was 10. Own and remote certificates share one limit, now 72 for each account, and uploads use the transfer layer's stall timeout.
+Two more could go only at a cost. Without `receiptMargin`, a gateway whose disk hangs would keep its workstations until the deadline. Without `minHintRate`, hints cost either
+0.24 s at 100 Mbit/s, or their absence each validator 0.5 core-seconds for 2,400 workstations.
