@@ -33,6 +33,8 @@ type Dispersal struct {
 	// FirstIndex is the first validator of the quorum that has priority. It should differ between senders, so that
 	// each validator is in equally many quorums.
 	FirstIndex int
+	// HoldsSpareParts makes the parts without priority wait for ReleaseSpareParts.
+	HoldsSpareParts bool
 	// Parts is by validator index.
 	Parts []wire.Message
 	// Probe asks a validator to acknowledge its part again, or to report it missing.
@@ -44,15 +46,17 @@ type Disperser struct {
 	dispersal  Dispersal
 	recipients []recipient
 	probedAt   time.Time
+	// busyAt is when more parts were last in transit than faulty or slow validators explain.
+	busyAt time.Time
 	// recoveredCount validators have acknowledged after maxResendCount copies.
 	recoveredCount int
 }
 
 type recipient struct {
 	// part is dropped once the validator has acknowledged.
-	part           wire.Message
-	transfer       *wire.Transfer
-	isAcknowledged bool
+	part                   wire.Message
+	transfer               *wire.Transfer
+	isAcknowledged, isHeld bool
 	// priority is that of the first copy of part.
 	priority wire.Priority
 	// isProbed permits one more copy of part.
@@ -80,6 +84,7 @@ func NewDisperser(dispersal Dispersal) *Disperser {
 func (disperser *Disperser) Start() {
 	dispersal := &disperser.dispersal
 	disperser.probedAt = dispersal.Host.Now()
+	disperser.busyAt = disperser.probedAt
 	neededCount := dispersal.Committee.GetQuorum() + countRedundantTransfers(dispersal.Committee.GetThreshold())
 	for rank, index := range disperser.rankRecipients() {
 		target := &disperser.recipients[index]
@@ -87,8 +92,30 @@ func (disperser *Disperser) Start() {
 		if rank < neededCount && disperser.isConnected(index) {
 			target.priority = wire.PriorityQuorum
 		}
-		dispersal.Host.Send(dispersal.Committee.Keys[index], target.part.WithPriority(target.priority))
+		target.isHeld = dispersal.HoldsSpareParts && target.priority != wire.PriorityQuorum
+		disperser.sendFirstCopy(index, target.part)
 	}
+}
+
+func (disperser *Disperser) sendFirstCopy(index int, message wire.Message) {
+	if target := &disperser.recipients[index]; !target.isHeld {
+		disperser.dispersal.Host.Send(disperser.dispersal.Committee.Keys[index], message.WithPriority(target.priority))
+	}
+}
+
+// ReleaseSpareParts sends the parts that Start has held back. Further calls do nothing.
+func (disperser *Disperser) ReleaseSpareParts() {
+	for index := range disperser.recipients {
+		if target := &disperser.recipients[index]; target.isHeld {
+			target.isHeld = false
+			disperser.sendFirstCopy(index, target.part)
+		}
+	}
+}
+
+// IsIdle reports whether at most n−q parts have been in transit for StallTimeout, as of the last Update.
+func (disperser *Disperser) IsIdle() bool {
+	return disperser.dispersal.Host.Now().Sub(disperser.busyAt) >= disperser.dispersal.TimeoutFactor.Scale(StallTimeout)
 }
 
 // rankRecipients starts at FirstIndex, but puts disconnected validators last, and before them those whose downlink is
@@ -121,7 +148,7 @@ func (disperser *Disperser) Complete(parts []wire.Message, probe wire.Message) {
 	for index, part := range parts {
 		target := &disperser.recipients[index]
 		target.part.Header = part.Header
-		dispersal.Host.Send(dispersal.Committee.Keys[index], target.part.WithBody(nil).WithPriority(target.priority))
+		disperser.sendFirstCopy(index, target.part.WithBody(nil))
 	}
 }
 
@@ -133,6 +160,15 @@ func countRedundantTransfers(threshold int) int { return threshold / 8 }
 func (disperser *Disperser) Update() {
 	dispersal := &disperser.dispersal
 	now := dispersal.Host.Now()
+	pendingCount := 0
+	for _, target := range disperser.recipients {
+		if target.transfer.IsPending() {
+			pendingCount++
+		}
+	}
+	if pendingCount > len(disperser.recipients)-dispersal.Committee.GetQuorum() {
+		disperser.busyAt = now
+	}
 	if now.Sub(disperser.probedAt) < dispersal.TimeoutFactor.Scale(StallTimeout) {
 		return
 	}
@@ -148,7 +184,7 @@ func (disperser *Disperser) selectProbeTargets() []int {
 	var indexes, repeatIndexes []int
 	for index, target := range disperser.recipients {
 		switch {
-		case target.isAcknowledged || target.transfer.IsPending() || !disperser.isConnected(index):
+		case target.isAcknowledged || target.isHeld || target.transfer.IsPending() || !disperser.isConnected(index):
 		case target.resendCount < maxResendCount:
 			indexes = append(indexes, index)
 		default:

@@ -26,7 +26,6 @@ func (batch *batch) computeExpiry() time.Time {
 // are silent the likely cause is overload, which dropping them would increase, since they then upload again. The
 // extension ends one timeout before the cutoff, so that faulty members cost the others only time.
 func (batch *batch) extendTimeout(timeout time.Duration) time.Time {
-	sealer := batch.sealer
 	silentCount := 0
 	for _, countersignature := range batch.countersignatures {
 		if countersignature == nil {
@@ -34,8 +33,7 @@ func (batch *batch) extendTimeout(timeout time.Duration) time.Time {
 		}
 	}
 	extended := timeout * time.Duration(silentCount/(1+len(batch.members)-silentCount))
-	_, deadline := sealer.Timer.GetWindow()
-	cutoff := deadline.Add(-ComputeCutoffLead(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers))
+	cutoff := batch.sealer.computeCutoff()
 	return batch.progressAt.Add(max(timeout, min(extended, cutoff.Sub(batch.progressAt)-timeout)))
 }
 

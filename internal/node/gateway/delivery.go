@@ -109,14 +109,15 @@ func (deliverer *deliverer) newProbe(outgoing *delivery) wire.Message {
 
 func (deliverer *deliverer) newDisperser(parts []wire.Message, probe wire.Message) *transfer.Disperser {
 	return transfer.NewDisperser(transfer.Dispersal{
-		Host:           deliverer.Host,
-		TimeoutFactor:  deliverer.TimeoutFactor,
-		Committee:      deliverer.Round.Committee,
-		IsConnected:    deliverer.Peers.IsReachable,
-		GetReceiveRate: deliverer.Peers.GetReceiveRate,
-		FirstIndex:     int(deliverer.Hospital),
-		Parts:          parts,
-		Probe:          probe,
+		Host:            deliverer.Host,
+		TimeoutFactor:   deliverer.TimeoutFactor,
+		Committee:       deliverer.Round.Committee,
+		IsConnected:     deliverer.Peers.IsReachable,
+		GetReceiveRate:  deliverer.Peers.GetReceiveRate,
+		FirstIndex:      int(deliverer.Hospital),
+		HoldsSpareParts: deliverer.mayHoldSpareShards(),
+		Parts:           parts,
+		Probe:           probe,
 	})
 }
 
@@ -168,6 +169,9 @@ func (deliverer *deliverer) updateDelivery(sealed *bundle) {
 	}
 	if sealed.state != bundleEnded && deliverer.isOffered(sealed) {
 		outgoing.disperser.Update()
+	}
+	if sealed.state != bundleEnded {
+		deliverer.updateSpareShards(sealed)
 	}
 }
 

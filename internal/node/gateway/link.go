@@ -31,3 +31,8 @@ func ComputeCutoffLead(context *round.Context, sendRate host.Rate, peers Peers) 
 	batchTime := computeBatchTime(context, sendRate, peers)
 	return max(batchTime, 2*batchTime-time.Duration(context.Membership.Settings.GracePeriod))
 }
+
+func (environment *environment) computeCutoff() time.Time {
+	_, deadline := environment.Timer.GetWindow()
+	return deadline.Add(-ComputeCutoffLead(environment.Round, environment.Host.GetLinkRates().Send, environment.Peers))
+}
