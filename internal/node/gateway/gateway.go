@@ -77,6 +77,12 @@ func (gateway *Gateway) Close() {
 	for _, member := range gateway.members.admitted {
 		member.markDropped(refusal)
 	}
+	for _, sealed := range gateway.bundles.live {
+		if sealed.isDelivered() {
+			// The batch may have become a head since the last Update.
+			sealed.delivery.disperser.ReleaseSpareParts()
+		}
+	}
 	gateway.storage.releaseAll()
 	gateway.members.admitted = nil
 	gateway.bundles.live = nil
