@@ -23,7 +23,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
-| [Sealing batches](sealing-rule.md) | |
+| [Sealing and delivering batches](sealing-rule.md) | |
 | [The close bound and cumulative batches](close-bound.md) | |
 | [Deadlines and notices](deadline-notices.md) | |
 | [An exit from recovery](failed-rounds.md) | The close bound of 24 minutes, by [close-bound.md](close-bound.md); the rule for repeated updates, by [clipping-and-noise.md](clipping-and-noise.md) |

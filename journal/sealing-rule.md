@@ -158,6 +158,10 @@ One gateway among 240 hospitals in virtual time, with a deadline of 35 s (`TestG
 The runner also admitted only 150 updates on a 32 GB machine until their receipts, so `six-hundred` ran as about three waves. It admits 300 now.
 That changes the benchmark and not the product, and its gain was not timed alone.
 
+One run on 60 machines, with other changes too, then had 657 batches and a median ingest of 16 s. On four machines, uploads ended after 9 to 13 s, the link took about 4 s because
+ten gateways sealed together, and the commit up to 2 s. The worst ingest was still 31 s: one machine lost 37 core-seconds to steal, its validator fell behind, and its
+workstations failed over after 22 s. Their remote batches waited about 4 s for the deadline, because a remote gateway counts those at other gateways as missing.
+
 ## Slow links
 
 - **Certificates pace the batches.** The interval and a minimal gap followed the estimated uplink. At 25 Mbit/s a low estimate left the link idle
@@ -178,7 +182,19 @@ A trace of 60 machines at 100 Mbit/s, with an ingest of 7.2 and 7.7 s, showed wh
 | Sealing to the certificate | 4.5; at most 6.1 |
 | Certificate to finalization | 0.5 to 1.3 on a full link, and about 0.3 on an idle one |
 
-SPARE
+As the quorum's transfers ended, the 18 spare shards started on idle connections. At those moments retransmissions rose, estimates fell from about 92 to 65 Mbit/s,
+and leaders were replaced. Three of four sets of spare shards were then superseded.
+
+Where a batch takes over a second, **spare shards now wait** until their batch is finalized and no further update waits. They leave at once after the cutoff, and when
+the quorum has not answered a second after most transfers ended. So validators that are connected and silent cost such a batch that second. With 30 simulated validators at
+100 Mbit/s, in two rounds of two seeds:
+
+| Spare shards | Ingest | Receipt p99 | A validator's mean egress |
+|---|---|---|---|
+| At a lower priority | 5.02, 5.22, 4.95, 4.84 s | 8.9 to 9.2 s | 253 MB |
+| **Held** | 4.49, 4.60, 4.46, 4.51 s | 8.7 to 9.2 s | 214 MB |
+
+The simulator loses no packets, so it does not show whether the long tail goes too.
 
 Not built: sealing on every pause, and replacing that batch by a sibling when another update arrives. It would gain at most 0.75 s of the first row,
 and adds countersignatures and stored shards.
