@@ -34,7 +34,9 @@ readonly parts='
 	2000   100  --validators 4 --links
 	3000   100  --validators 5
 	9000   100  --validators 4
-	60000  200  --validators 4 --short'
+	57000  200  --validators 4 --short
+	2000   50   --validators 4 --members
+	1000   30   --validators 7 --members'
 
 # list_chunks prints the first seed, the number of seeds and the flags of each process. No two share a seed.
 list_chunks() {
