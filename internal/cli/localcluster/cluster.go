@@ -92,6 +92,23 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 // holds the end of that validator's log.
 func (cluster *Cluster) GetContext() context.Context { return cluster.ctx }
 
+// countCompetitors returns among how many processes the one at index divides the cores. A validator does not count
+// light gateways, because those are idle while it verifies shares and unmasks.
+func (cluster *Cluster) countCompetitors(index int) (count int) {
+	isLight := func(index int) bool {
+		return founding.IsLightGateway(cluster.options.Layout.GetValidatorDirectory(index))
+	}
+	if isLight(index) {
+		return len(cluster.options.Indexes)
+	}
+	for _, other := range cluster.options.Indexes {
+		if !isLight(other) {
+			count++
+		}
+	}
+	return max(count, 1)
+}
+
 // StartValidator starts the validator at index, whose previous process must have ended.
 // GOMAXPROCS in the environment overrides the validator's share of the cores.
 func (cluster *Cluster) StartValidator(index int) error {
@@ -101,7 +118,7 @@ func (cluster *Cluster) StartValidator(index int) error {
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		coreCount := runtime.GOMAXPROCS(0)
-		threadCount := min(coreCount, max(minThreadCount, coreCount/len(cluster.options.Indexes)))
+		threadCount := min(coreCount, max(minThreadCount, coreCount/cluster.countCompetitors(index)))
 		command.Env = append(command.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount))
 	}
 	cluster.mutex.Lock()
