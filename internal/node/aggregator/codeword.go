@@ -27,8 +27,7 @@ func hashTileDigests(domain wire.Domain, tileDigests []wire.Digest) wire.Digest 
 	return domain.Hash("shard-sum", tileDigests)
 }
 
-// decodeCodeword returns the vector and the digests of the shards of the codeword through the first k of sums. The
-// digest of a further received sum would match its announcement without lying on that codeword.
+// decodeCodeword returns the vector and the digests of the shards of the codeword through the first k of sums.
 func decodeCodeword(domain wire.Domain, layout dispersal.Layout, sums [][]uint32) ([]uint32, []wire.Digest) {
 	shardLength := layout.GetShardLength()
 	tileCount := (shardLength + prg.TileLength - 1) / prg.TileLength

@@ -20,11 +20,9 @@ type sumCollector struct {
 	getDecoder    func() *dispersal.SumDecoder
 	received      []receivedSum
 	announcements []protocol.ShardSumDigest
-	// candidate is nil until k sums have arrived.
-	candidate *candidate
-	// attemptedCount sums of all batches had a fingerprint at the last attempt to decode.
-	attemptedCount int
-	isDecoding     bool
+	// candidate is nil until k sums have arrived. hasNewSums is set if received has changed since it was chosen.
+	candidate  *candidate
+	hasNewSums bool
 	// unannouncedAt is the last time at which fewer than k+f sums were announced.
 	unannouncedAt time.Time
 	sumFetcher    *transfer.Fetcher
@@ -69,6 +67,7 @@ func (aggregator *Aggregator) HandleShardSum(from identity.ValidatorIndex, batch
 		fingerprint, err := getDecoder().Fingerprint(sum)
 		return func() {
 			received.isChecking = false
+			collector.hasNewSums = true
 			if err == nil && received.batchCount == batchCount && aggregator.maskedSum == nil {
 				received.sum, received.fingerprint = sum, fingerprint
 			}
@@ -96,47 +95,20 @@ func (aggregator *Aggregator) hasReceived(index int) bool {
 	return aggregator.decoding.received[index].batchCount == len(aggregator.State.Batches)
 }
 
-// updateDecoding accepts the masked sum once k+f shard sums lie on one codeword, of which k are then honest. Their
-// digests show that if the first k sums are right. Otherwise it takes the bytes of k+f right ones.
+// updateDecoding accepts the candidate once k+f validators have announced its shards, of which k are then honest.
 func (aggregator *Aggregator) updateDecoding() {
-	collector, layout := &aggregator.decoding, aggregator.State.Layout
-	if aggregator.closure == nil || collector.isDecoding || aggregator.maskedSum != nil {
-		return
-	}
-	sums, fingerprints, checkedCount := aggregator.listCheckedSums()
+	layout := aggregator.State.Layout
 	matchCount, _ := aggregator.countAnnouncements()
-	if matchCount >= 2*layout.RowCount-1 {
-		aggregator.setMaskedSum(collector.candidate.maskedSum)
-		return
+	if aggregator.closure != nil && matchCount >= 2*layout.RowCount-1 {
+		aggregator.maskedSum = aggregator.decoding.candidate.maskedSum
+		aggregator.Statistics.DecodedAt = aggregator.Host.Now()
+		aggregator.decoding.releaseSums()
 	}
-	if collector.candidate != nil && collector.candidate.digests == nil {
-		return
-	}
-	if checkedCount < 2*layout.RowCount-1 || checkedCount == collector.attemptedCount {
-		return
-	}
-	collector.isDecoding, collector.attemptedCount = true, checkedCount
-	getDecoder := collector.getDecoder
-	aggregator.runWork(func() func() {
-		maskedSum := decodeConsistent(layout, getDecoder(), sums, fingerprints)
-		return func() {
-			collector.isDecoding = false
-			if maskedSum != nil {
-				aggregator.setMaskedSum(maskedSum)
-			}
-		}
-	})
-}
-
-func (aggregator *Aggregator) setMaskedSum(maskedSum []uint32) {
-	aggregator.maskedSum = maskedSum
-	aggregator.Statistics.DecodedAt = aggregator.Host.Now()
-	aggregator.decoding.releaseSums()
 }
 
 // isComputing reports whether a worker is filling a vector of the model's size.
 func (collector *sumCollector) isComputing() bool {
-	return collector.isDecoding || collector.candidate != nil && collector.candidate.digests == nil
+	return collector.candidate != nil && collector.candidate.digests == nil
 }
 
 // takeVector ends the decoding, and returns the memory of its result for reuse, or nil.
@@ -152,19 +124,4 @@ func (aggregator *Aggregator) takeVector() []uint32 {
 func (collector *sumCollector) releaseSums() {
 	collector.candidate = nil
 	clear(collector.received)
-}
-
-// decodeConsistent returns the vector of the codeword on which k+f of shards lie, or nil.
-func decodeConsistent(
-	layout dispersal.Layout, decoder *dispersal.SumDecoder, shards, fingerprints [][]uint32,
-) []uint32 {
-	indexes, isFound := decoder.FindConsistent(fingerprints)
-	if !isFound {
-		return nil
-	}
-	consistent := make([][]uint32, len(shards))
-	for _, index := range indexes {
-		consistent[index] = shards[index]
-	}
-	return layout.Decode(consistent)
 }

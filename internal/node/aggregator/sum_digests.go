@@ -1,6 +1,8 @@
 package aggregator
 
 import (
+	"slices"
+
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -8,11 +10,13 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// candidate is the codeword through the first k shard sums. It is the right one if k+f validators have announced the
+// candidate is the codeword through k shard sums. It is the right one if k+f validators have announced the
 // digests of its shards, because k of those are honest and k shards determine a codeword.
 type candidate struct {
 	batchCount int
-	maskedSum  []uint32
+	// basis lists the senders of those sums.
+	basis     []int
+	maskedSum []uint32
 	// digests is by validator index, and nil until a worker has computed it.
 	digests []wire.Digest
 }
@@ -82,8 +86,8 @@ func (aggregator *Aggregator) hasAnnounced(index int) bool {
 	return aggregator.decoding.announcements[index].BatchCount == len(aggregator.State.Batches)
 }
 
-// updateCandidate computes the candidate once k sums of all batches have arrived. Before the close it does so only for
-// the batches of this validator's own early sums.
+// updateCandidate computes the candidate once k sums of all batches have arrived, and again if further sums
+// expose one of those as wrong. Before the close it does so only for the batches of this validator's own early sums.
 func (aggregator *Aggregator) updateCandidate() {
 	collector := &aggregator.decoding
 	context := aggregator.State.Context
@@ -92,15 +96,30 @@ func (aggregator *Aggregator) updateCandidate() {
 		collector.candidate = nil
 	}
 	isDue := aggregator.closure != nil || aggregator.hasSentSum()
-	if !isDue || collector.candidate != nil || !aggregator.needsMaskedSum() {
+	if !isDue || collector.isComputing() || !aggregator.needsMaskedSum() {
 		return
 	}
-	sums, _, checkedCount := aggregator.listCheckedSums()
-	if checkedCount < context.Layout.RowCount {
+	checkedSums, fingerprints, checkedCount := aggregator.listCheckedSums()
+	rowCount, previous := context.Layout.RowCount, collector.candidate
+	if checkedCount < rowCount || previous != nil && !collector.hasNewSums {
+		return
+	}
+	collector.hasNewSums = false
+	// Two further sums locate each wrong one. The choice needs no proof, because the digests decide.
+	consistent, isFound := collector.getDecoder().FindConsistent(fingerprints, (checkedCount+rowCount+1)/2)
+	isWrong := func(index int) bool { return isFound && !slices.Contains(consistent, index) }
+	if previous != nil && !slices.ContainsFunc(previous.basis, isWrong) {
 		return
 	}
 	result := &candidate{batchCount: batchCount}
 	collector.candidate = result
+	sums := make([][]uint32, len(checkedSums))
+	for index, sum := range checkedSums {
+		if sum != nil && !isWrong(index) && len(result.basis) < rowCount {
+			sums[index] = sum
+			result.basis = append(result.basis, index)
+		}
+	}
 	aggregator.runWork(func() func() {
 		maskedSum, digests := decodeCodeword(context.Domain, context.Layout, sums)
 		return func() {

@@ -75,6 +75,25 @@ func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
 	}
 }
 
+// Only 7 validators deliver right sums, which is k+2. The other right sums are announced, but never arrive.
+func TestOneWrongSumIsCorrectedWithoutTheSumsOfSlowValidators(t *testing.T) {
+	const liar, firstSlowIndex = 0, 8
+	cluster := startSubmitPhase(t, 13, 1)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		message := &envelope.Message
+		isSum := message.Kind == wire.KindShardSum
+		if isSum && envelope.From == liar {
+			message.Body = make([]byte, len(message.Body))
+		}
+		// The result needs the votes of validators 1 to 4, whose first candidate includes the wrong sum.
+		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		envelope.IsDropped = isStripeMessage(envelope) || isSum && envelope.From >= firstSlowIndex ||
+			isVote && envelope.From > firstSlowIndex
+	}
+	cluster.Upload(cluster.Workstations...)
+	cluster.RequirePublished(cluster.Workstations...)
+}
+
 // The regular senders of the victim are all faulty, and each sum arrives just before the transfers would count as idle.
 func TestStaggeredSumsPostponeTheRequestOnlyOnce(t *testing.T) {
 	checkStaggeredSums(t, []int{1, 2, 3, 4})

@@ -29,7 +29,9 @@ func (aggregator *Aggregator) updateSumRequests() {
 	item := aggregator.newSumItem()
 	_, _, checkedCount := aggregator.listCheckedSums()
 	_, mismatchCount := aggregator.countAnnouncements()
-	collector.fetch = sumFetch{batchCount: len(aggregator.State.Batches), isRefuted: mismatchCount >= threshold}
+	// The next candidate may be wrong too, so the sums in transit go on while it is computed.
+	isRefuted := mismatchCount >= threshold || collector.fetch.isRefuted && collector.isComputing()
+	collector.fetch = sumFetch{batchCount: len(aggregator.State.Batches), isRefuted: isRefuted}
 	item.ID = collector.fetch
 	var sumItems []transfer.Item
 	switch {

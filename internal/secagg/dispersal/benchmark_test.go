@@ -30,5 +30,5 @@ func BenchmarkFullSize(b *testing.B) {
 	runBenchmark("RepairShard", func() { layout.RepairShard(parity, 30) })
 	runBenchmark("FingerprintVector", func() { layout.FingerprintVector(challenge, vector) })
 	runBenchmark("MatchesFingerprint", func() { layout.MatchesFingerprint(challenge, 59, shards[59], fingerprint) })
-	runBenchmark("FindConsistent", func() { decoder.FindConsistent(fingerprints) })
+	runBenchmark("FindConsistent", func() { decoder.FindConsistent(fingerprints, 39) })
 }

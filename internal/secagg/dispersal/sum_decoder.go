@@ -27,17 +27,16 @@ func (decoder *SumDecoder) Fingerprint(shard []uint32) ([]uint32, error) {
 	return decoder.layout.projectRows(decoder.coefficients, shard), nil
 }
 
-// FindConsistent returns, in increasing order, all indexes whose shards lie on a codeword that k+f = 2k−1 of them
-// share. fingerprints holds results of Fingerprint, indexed by validator and nil where absent. If at most f are wrong,
-// it succeeds exactly when k+f are right, and the codeword is the right one because k honest shards lie on it.
-func (decoder *SumDecoder) FindConsistent(fingerprints [][]uint32) (indexes []int, isFound bool) {
+// FindConsistent returns, in increasing order, all indexes whose shards lie on a codeword that requiredCount ≥ k of
+// them share. fingerprints holds results of Fingerprint, indexed by validator and nil where absent. If e are wrong, and
+// at least k+e and requiredCount are right, it finds exactly the right ones.
+func (decoder *SumDecoder) FindConsistent(fingerprints [][]uint32, requiredCount int) (indexes []int, isFound bool) {
 	rowCount, projectionCount := decoder.layout.RowCount, decoder.layout.getProjectionCount()
-	requiredCount := 2*rowCount - 1
 	present := findPresent(fingerprints, projectionCount)
 	if len(present) < requiredCount {
 		return nil, false
 	}
-	// With e ≤ f errors and k+f right values there are k+2e values, so each column has a unique nearest codeword.
+	// With e errors and k+e right values there are k+2e values, so each column has a unique nearest codeword.
 	// An error can vanish in some columns, so the errors of all columns are excluded.
 	candidates := slices.Clone(present)
 	for _, syndromes := range computeSyndromes(newBasis(present), fingerprints, len(present)-rowCount) {

@@ -48,10 +48,11 @@ func checkFindConsistent(t *rapid.T) {
 	}
 
 	var expected []int
-	if correctCount >= 2*rowCount-1 {
+	requiredCount := rapid.SampledFrom([]int{rowCount + errorCount, 2*rowCount - 1}).Draw(t, "requiredCount")
+	if correctCount >= requiredCount {
 		expected = slices.Sorted(slices.Values(correct))
 	}
-	actual, isFound := layout.NewSumDecoder(wire.Digest{1}).FindConsistent(fingerprints)
+	actual, isFound := layout.NewSumDecoder(wire.Digest{1}).FindConsistent(fingerprints, requiredCount)
 	if isFound != (expected != nil) || !slices.Equal(actual, expected) {
 		t.Fatalf("indexes=%v, isFound=%t, expected %v", actual, isFound, expected)
 	}
@@ -72,7 +73,7 @@ func TestFindConsistentFailsWithTooManyErrors(t *testing.T) {
 		for index := range errorCount {
 			fingerprints[index] = generateVector(uint64(index+2), layout.getProjectionCount())
 		}
-		if indexes, isFound := layout.NewSumDecoder(wire.Digest{1}).FindConsistent(fingerprints); isFound {
+		if indexes, isFound := layout.NewSumDecoder(wire.Digest{1}).FindConsistent(fingerprints, 39); isFound {
 			t.Errorf("errorCount=%d: found %v, expected none", errorCount, indexes)
 		}
 	}
@@ -91,7 +92,7 @@ func TestSumDecoderExcludesAlteredShards(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	indexes, _ := decoder.FindConsistent(fingerprints)
+	indexes, _ := decoder.FindConsistent(fingerprints, 39)
 	if expected := listIndexes(58)[19:]; !slices.Equal(indexes, expected) {
 		t.Fatalf("indexes=%v, expected %v", indexes, expected)
 	}
