@@ -72,7 +72,17 @@ Each mask is expanded by f+1 of 60 validators. A Zen 5 thread gives 22 GB/s when
 | `six-hundred`, [ring by size](neighbor-graph-and-unmasking.md#a-ring-by-size) | 97,000 | 645 GB | 3.7 s | About 2.0 | 0.37 s |
 
 **Wrong guess:** that the 10 s of `six-hundred` were pair seeds. A part of 50 KB did exceed their limit of 48 KiB, but all of them take
-only 0.3 s. The key stream dominates, and only its amount and its balance could change.
+only 0.3 s. **Second wrong guess:** that the number of masks explained the rest. With 17% fewer, unmasking still took 8.5 s against 4.2 s for
+`ten-times`, and `vmstat` showed half of the machine idle. The runner had divided the cores among a validator and its nine members, so the
+validator ran with `GOMAXPROCS=4`, as did each one beside a standby. That is now fixed, and is a gain of the measurement, not of the product.
+
+On 60 machines of 8 cores at 1 Gbit/s, with the changes below and a faster commit, but before that fix (one run; seconds at the median validator):
+
+| Round | Notices | Secrets | Unmasking | Result | `close_s` | Before |
+|---|---|---|---|---|---|---|
+| `full-size`, four rounds | 0.11 | 0.08 | 0.57 to 0.70 | 0.16 to 0.22 | 1.03, 0.96, 0.98, 1.10 | 1.21 to 1.30 |
+| `ten-times` | 0.14 | 0.62 | 4.16 | 0.22 | 5.17 | 5.93 |
+| `six-hundred` | 1.37, with a late batch | 0.96 | 8.56 | 0.26 | 12.03 | 11.54, 13.01 |
 
 ### Who expands the last stripes
 
@@ -122,6 +132,11 @@ In round 1 it took the next snapshot with nearly all stripes in hand, discarded 
 - A validator that lacked announcements 1 s after the close asked all those peers for their sums: 41 MB on the slowest link. Senders now repeat their digests.
 - The digests of the 60 shards came from 60 interpolations. Interpolating the rows and extending them by finite differences, one tile at a time,
   takes 108 core-ms instead of 508 (`BenchmarkDecodeCodeword`, single runs on a loaded machine). Tiles without the differences took 359.
+
+With liars on the far network, the close took 7.0 and 4.8 s, and the sum was decoded 2.3 and 1.3 s after it. One wrong sum made a validator wait for the
+bytes of k+f right ones. Those had to include slow validators, which then each sent their sum to 47 peers and fell 3 to 4 s behind the ledger.
+A validator now locates e wrong sums among k+2e, decodes again, and needs only the digests of the others. That also removes the second rule of acceptance.
+An [earlier pass](close-critical-path.md#what-was-not-built) had rejected this on equal links. It is tested, but not timed.
 
 ### Not built
 

@@ -161,3 +161,7 @@ Heap profiles at 100,000,000 parameters showed, in models of 400 MB:
 7 hospitals of 3 on one machine, 7422ea2 against b769145, three alternating runs of two rounds: a validator's peak fell from 4.55, 4.98 and
 4.89 GB to 3.22 GB in each. `round_s` was 30.8 to 35.6 s before and 30.4 to 34.0 s after; the shared disk limits it. Two later changes are not in those runs:
 the reserve counts the first model, and a gateway copies its own shard, which had kept the batch's whole sum alive.
+
+**Several batches still need 5 GB.** Those runs had one batch for each hospital. With 7 hospitals of 5, arrivals over 70 s and both later changes, one validator
+peaked at 4.97 GB on a loaded machine. Its gateway held three cumulative sums (the head and two batches in progress), the shards of two, and two running sums.
+Sealing only after the previous batch is finalized would save about 1 GB, but a leader could then delay the parent past the grace period.
