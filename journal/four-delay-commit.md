@@ -61,5 +61,5 @@ A suspicion lasts for the whole term. On 60 machines at 100 Mbit/s, those of sin
 ## The mutation tests of the coalition
 
 Their pinned seeds stopped failing with each change of the timing, and only 1 in 70 to 1,000 random schedules fails. `GenerateBurstSchedule` fixes
-the tactics: with the three bugs, 4 of 18, 5 of 12 and 2 of 18 seeds fail. `make test-mutations` searches up to 100 seeds for the first, and requires that it passes
+the tactics: with the three bugs, 4 of 18, 5 of 12 and 2 of 18 seeds failed. After the change of the fetches, the searches took 1, 21 and 8 seeds. `make test-mutations` searches up to 100 seeds for the first, and requires that it passes
 without the bug. The second bug now also disables the check for slow commits, which otherwise replaces the censor too.

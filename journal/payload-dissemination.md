@@ -90,8 +90,8 @@ These are copies of the needed bytes on paced links in virtual time, for one see
 | The same to a leader with 50 Mbit/s | 1.91 | 1.31 |
 | A backlog of 16 MiB at an unknown rate, 60 validators: 100 Mbit/s | 1.0 in 1.9 s | 1.1 in 1.5 s |
 | 40 Mbit/s | 1.2 in 4.2 s | 1.0 in 3.5 s |
-| 5 Mbit/s | 2.6 in 77 s | 1.1 in 30 s |
-| 20 Mbit/s, payloads of 2 MiB | Over 4.1 in 27 s | 1.9 in 12 s |
+| 5 Mbit/s | 2.6 in 77 s | 1.1 in 29 s |
+| 20 Mbit/s, payloads of 2 MiB | Over 4.1 in 27 s | 2.0 in 13 s |
 | 100 Mbit/s, three withholders | 1.0 in 1.9 s | 1.0 in **2.7 s** |
 
 | Attempt | Result |
@@ -99,6 +99,7 @@ These are copies of the needed bytes on paced links in virtual time, for one see
 | One request at a time, as before | 2.2 to over 4 copies. One sender never measures the link, so beside the initial rate every source seems to trickle. Parts of 128 KiB from many sources fill it instead |
 | No timeout while the downlink is full, as for shards | Not built: a repair fills it for minutes, and one withholder would stall the ledger for that long. Timeouts pause only while f+1 validators send payloads |
 | A short timeout also for whether an answer is alive | The most advanced answer was declined: 12 copies and no end at 5 Mbit/s |
+| The same short window for those senders while catching up | Over 8 copies of the payloads of 2 MiB, but 1.7 s with withholders |
 | A tenth of the initial rate until it is measured | No gain; removed |
 | The largest possible size for an answer of unknown size | A model review showed that 5 announcers which send padding hold a payload for 22 s. With 32 KiB and no cancellation it is 2.3 s; the old loop took 1.0 s |
 

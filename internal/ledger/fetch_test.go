@@ -14,7 +14,7 @@ import (
 
 func TestCatchingUpDoesNotOverloadTheDownlink(t *testing.T) {
 	const validatorCount, backlogBytes = 10, 16 << 20
-	const maxCopyCount = 1.5
+	const maxCopyCount = 1.2
 	for _, testCase := range []struct{ mbitPerSecond, payloadBytes, withholderCount int }{
 		{100, 1 << 20, 0}, {40, 200 << 10, 0}, {5, 200 << 10, 0}, {20, 2 << 20, 0}, {100, 200 << 10, 3},
 	} {
@@ -101,6 +101,9 @@ func TestLargePayloadIsFetchedOverALongRoundTrip(t *testing.T) {
 	cluster.limitLinks(20, nil, 0, true)
 	startNodes([]*node{lagging})
 	cluster.requireCaughtUp(lagging, 20*time.Second)
+	if actual := lagging.endpoint.Site.Downlink.TotalBytes; actual > 3<<20 {
+		t.Errorf("%d bytes have arrived, expected one copy of 2 MiB", actual)
+	}
 }
 
 // The ledger has no quorum. Five validators announce a payload that takes the receiver's link 3.4 s.

@@ -59,7 +59,7 @@ func TestFaultsOfTheLeaderDelayTheFirstCommit(t *testing.T) {
 var seedCount = flag.Uint64("seed-count", 2, "schedules for each distribution of the coalition's payloads")
 
 // sweepBursts has a subtest for each seed from firstSeed on, which once failed with a bug of package mutation. That
-// package raises their number until its bug fails one, which takes 2 to 10 seeds on average.
+// package raises their number until its bug fails one, which takes up to about 20 seeds.
 func sweepBursts(t *testing.T, firstSeed uint64, validatorCount, firstIndex int, distribution simulation.Distribution) {
 	t.Parallel()
 	for seed := firstSeed; seed < firstSeed+*seedCount; seed++ {
@@ -72,9 +72,9 @@ func sweepBursts(t *testing.T, firstSeed uint64, validatorCount, firstIndex int,
 func TestCoalitionWithFalseHeights(t *testing.T) { sweepBursts(t, 2, 10, 7, simulation.ToEach) }
 
 func TestCoalitionWithACensorAndLaggingVoters(t *testing.T) {
-	sweepBursts(t, 2, 16, 0, simulation.ToQuorum)
+	sweepBursts(t, 22, 16, 0, simulation.ToQuorum)
 }
 
 func TestCoalitionWithPayloadsForOneVictim(t *testing.T) {
-	sweepBursts(t, 5, 16, 11, simulation.ToVictim)
+	sweepBursts(t, 12, 16, 11, simulation.ToVictim)
 }
