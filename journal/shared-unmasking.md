@@ -137,6 +137,8 @@ With liars on the far network, the close took 7.0 and 4.8 s, and the sum was dec
 bytes of k+f right ones. Those had to include slow validators, which then each sent their sum to 47 peers and fell 3 to 4 s behind the ledger.
 A validator now locates e wrong sums among k+2e, decodes again, and needs only the digests of the others. That also removes the second rule of acceptance.
 An [earlier pass](close-critical-path.md#what-was-not-built) had rejected this on equal links. It is tested, but not timed.
+A model review found that its first version could stall a round for good: the candidate remembered only its senders, so a liar that replaced its wrong
+sum by the right one made a wrong candidate look consistent. 960 simulated schedules had not found that. It now remembers their fingerprints too.
 
 ### Not built
 

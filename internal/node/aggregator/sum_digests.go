@@ -14,9 +14,10 @@ import (
 // digests of its shards, because k of those are honest and k shards determine a codeword.
 type candidate struct {
 	batchCount int
-	// basis lists the senders of those sums.
-	basis     []int
-	maskedSum []uint32
+	// basis lists the senders of those sums. fingerprints is by validator index, as of that choice.
+	fingerprints [][]uint32
+	basis        []int
+	maskedSum    []uint32
 	// digests is by validator index, and nil until a worker has computed it.
 	digests []wire.Digest
 }
@@ -108,10 +109,14 @@ func (aggregator *Aggregator) updateCandidate() {
 	// Two further sums locate each wrong one. The choice needs no proof, because the digests decide.
 	consistent, isFound := collector.getDecoder().FindConsistent(fingerprints, (checkedCount+rowCount+1)/2)
 	isWrong := func(index int) bool { return isFound && !slices.Contains(consistent, index) }
-	if previous != nil && !slices.ContainsFunc(previous.basis, isWrong) {
+	// A faulty validator can withdraw the wrong sum in the basis, and then send the right one.
+	isStale := func(index int) bool {
+		return isWrong(index) || !slices.Equal(previous.fingerprints[index], fingerprints[index])
+	}
+	if previous != nil && !slices.ContainsFunc(previous.basis, isStale) {
 		return
 	}
-	result := &candidate{batchCount: batchCount}
+	result := &candidate{batchCount: batchCount, fingerprints: fingerprints}
 	collector.candidate = result
 	sums := make([][]uint32, len(checkedSums))
 	for index, sum := range checkedSums {
