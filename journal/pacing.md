@@ -1,10 +1,67 @@
 # Pacing and rate control
 
-Bulk data must not delay votes. The second part has the first design and today's. The first part has the traces that
-corrected the rate control in between.
+Bulk data must not delay votes. The first part has today's rate control. The last has the transfer layer under it, and the two
+earlier controllers. The second has the traces that corrected the first of those.
 
+- [Regulating the queue](#regulating-the-queue)
 - [What traces showed about the rate control](#what-traces-showed-about-the-rate-control)
 - [Pacing bulk data](#pacing-bulk-data)
+
+## Regulating the queue
+
+### Problem
+
+With [the throughput estimate](#the-estimate), the hospital with 25 Mbit/s still lost credit, and `stragglers` had lost 2 s. A traced run
+on 60 machines of 2 to 4 cores, with links of 100, 50 and 25 Mbit/s and two uploads, showed why:
+
+- The first estimate of an uplink took 4 to 6 s, in which a third of the packets were lost.
+- A rate 5% above the link's never counted as an overload. The sockets filled, and losses of 25 to 50% lasted for 15 s.
+- Those losses silenced connections for 1.7 s. Each was then replaced, and its shard began again.
+- Healthy links fell to 45 to 70 Mbit/s, and took 8 s to recover.
+- A peer that had been idle since the check-in still sent the prefix of 1 Gbit/s: 11 MB from all of them.
+
+### Method
+
+The virtual network loses nothing, so it showed none of this. 60 validators in network namespaces, which now have delays,
+overloaded 32 shared cores. So a throwaway program ran one `Mesh` behind an emulated link, and 59 in a second process: real TCP, MTU 1,500,
+40 ms, and a queue of 60 ms that drops. After a check-in, both directions carried 2 to 5 dispersals at once. The figures are the seconds
+until 39 shards had left, in one or two runs on a loaded machine. The link alone needs 3.5 s at 100 Mbit/s, and 14.5 s at 25.
+
+| Design | 100 Mbit/s | 25 Mbit/s | Beside a BBR upload | What was wrong |
+|---|---|---|---|---|
+| The throughput estimate | 3.8 to 6.4 | 25, 36 | 6.8 to 9.5 | See above |
+| Rate = peak throughput · (1 + (15 ms − queue)/T) | 3.7 to 4.9 | 18 | 6.6 to 8.8 | Samples took seconds under loss. Draining from the latest throughput left 0.05 of a link with 200 ms of jitter |
+| Shorter samples; a queue that does not fall is another's | 3.5 to 4.4 | 16, 22 | 6.4 to 8.2 | An own backlog was taken for another's, and stayed |
+| A floor that moves by 1% a sample; prefixes are restated | 3.6 to 4.0 | 15 | 8.3 to 17.7 | The floor sank as fast as the rate yielded: known fault 30 again |
+| The floor only rises, or falls on a shortfall | 3.6 to 4.1 | 15 to 21 | 7.7 to 19.2 | On a clean link it rose past the capacity. Samples from a few stalled connections set it to 14 Mbit/s |
+| Today's | 3.6 to 3.9 | 14.9 to 15.0 | 6.5 to 8.0 | |
+
+Beside a CUBIC upload today's takes 4.4 to 5.0 s (before: 4.1 to 5.9), and behind its queue of 1 s, 7.2 to 9.6 s (7.1 to 9.1). So it gains nothing there.
+
+| Part of today's design | Evidence |
+|---|---|
+| A mean of the throughput, not its peak | Bursts after a loss held the peak at 26.8 Mbit/s on a link that carries 22.5 |
+| Chunks of 8 KiB | With 16 KiB, 25 Mbit/s lost 13 to 17% of its packets instead of 2 to 4%, and took 16 to 20 s. The floor differed slightly too |
+| A floor of two thirds | Beside a BBR upload, fixed rates of 55, 65, 75 and 85 Mbit/s all took 6.0 to 7.5 s. The first lost 4% of its packets, and the others 10% |
+| The floor's gain is kept apart, and decays | On 60 machines a single floor rose to 312 Mbit/s on a link of 300, and to 27 on one of 25 |
+| The uplink starts from the downlink's rate | A check-in measures only the downlink |
+| The queue is a low quantile, at most 15 ms below the median | 12 ms of scheduling noise at the receivers made a dispersal take 4.9 to 6.1 s |
+| A connection's silence may last as long as its message has made progress, up to 10 s more | In virtual time, a stall of 3.4 s cost 1.4 MB of a 4 MiB message before, and nothing now |
+| Slow downlinks are not in a dispersal's first quorum | In virtual time, five of them made a quorum take 5.05 s instead of under 4 |
+| Payloads precede sums and stripes on a downlink | They had a fifth of the link at 25 Mbit/s. That validator fell 20 s behind, and its workstations went to other gateways through the same link |
+
+Nothing tells an own queue from another's except how it answers to the rate, so the floor has a range, from 0.9 to 1.2 of the capacity, in
+which it rises until the link falls short. It costs losses for some seconds. The constants were chosen so that the tests of `pacing` pass, and
+two are close: jitter gets 0.82 of the link for a limit of 0.8, and several variants got 0.43 beside a queue of 1 s for a limit of 0.45.
+That figure depended on the size of a chunk, because the virtual socket took one at a time. It now takes 64 KiB, like the product's. A model review
+checked that change; no limit changed.
+
+That review found two faults. Forged arrival times wrapped a path's duration to 0, so that one peer filled a whole sample and set any rate. And
+doubling a downlink's estimate after 36 MB without a sample let one peer raise it. It now grows only by what the link delivers, which is slower, so
+its new test waits 30 s instead of 15. Before that, a test had shown that a neutral sample in place of an undecided one let one liar of four raise the rate without end.
+
+**Rates are still not stored.** The first check-in measures a validator's link. A light gateway receives no check-ins, so its first batch
+after a start runs as plain TCP.
 
 ## What traces showed about the rate control
 
