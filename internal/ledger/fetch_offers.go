@@ -15,15 +15,14 @@ import (
 // offerFetch fetches the unknown payloads that one peer was the first to announce. Each has its own transfer.Fetcher,
 // so the digests that a faulty peer invents keep no honest source from serving the other fetches.
 type offerFetch struct {
-	requests     *transfer.Fetcher
-	startedAt    time.Time
-	requestCount int
-	hasBegun     bool
+	requests  *transfer.Fetcher
+	startedAt time.Time
+	hasBegun  bool
+	// hasAskedAll is true while each source has had its turn.
+	hasAskedAll bool
 	// locators lists the payloads that are still unknown, and sources all peers that announce any of them.
 	locators []Locator
 	sources  []identity.PublicKey
-	// isExpired is set once each source has had its turn. Its payloads then wait for their next announcement.
-	isExpired bool
 }
 
 func (gossip *gossip) hasOffers() bool {
@@ -50,9 +49,26 @@ func (instance *instance) fetchOffers() {
 		if fetch.hasBegun && now.Sub(fetch.startedAt) < maxPayloadTime {
 			continue
 		}
-		fetch.requestCount += fetch.requests.Update(item)
+		sentCount := fetch.requests.Update(item)
 		fetch.hasBegun = fetch.requests.IsReceiving(fetch)
-		fetch.isExpired = fetch.requestCount > len(fetch.sources)
+		// A new fetch starts with the first source again, so faulty announcers must not be able to end one earlier.
+		hasAskedAll := fetch.requests.HasAskedAll(fetch)
+		if fetch.hasAskedAll && hasAskedAll && sentCount > 0 {
+			gossip.dropOffers(fetch)
+		}
+		fetch.hasAskedAll = hasAskedAll
+	}
+}
+
+// dropOffers makes the payloads of fetch wait for their next announcement.
+func (gossip *gossip) dropOffers(fetch *offerFetch) {
+	isDropped := map[wire.Digest]bool{}
+	for _, locator := range fetch.locators {
+		isDropped[locator.Digest] = true
+		delete(gossip.fetches, locator.Digest)
+	}
+	for peer, digests := range gossip.offers {
+		gossip.offers[peer] = slices.DeleteFunc(digests, func(digest wire.Digest) bool { return isDropped[digest] })
 	}
 }
 
@@ -65,14 +81,11 @@ func (instance *instance) assignOffers() (fetches []*offerFetch) {
 		fetch.locators = nil
 		fetch.sources = nil
 	}
-	isObsolete := func(digest wire.Digest) bool {
-		return instance.isPayloadKnown(digest) || previous[digest] != nil && previous[digest].isExpired
-	}
 	for peer := range gossip.offers {
 		if !instance.isLightGateway(peer) {
 			peer = (instance.self + peer) % len(instance.committee.Keys) // Each validator prefers other sources.
 		}
-		gossip.offers[peer] = slices.DeleteFunc(gossip.offers[peer], isObsolete)
+		gossip.offers[peer] = slices.DeleteFunc(gossip.offers[peer], instance.isPayloadKnown)
 		if len(gossip.offers[peer]) == 0 {
 			continue
 		}

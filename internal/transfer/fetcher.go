@@ -271,6 +271,14 @@ func (fetcher *Fetcher) IsAwaiting(id any) bool {
 	return work != nil && len(fetcher.listOverdue(work)) < len(work.requests)
 }
 
+// HasAskedAll reports whether each source of the item with id has had a request for it.
+func (fetcher *Fetcher) HasAskedAll(id any) bool {
+	work := fetcher.findFetch(id)
+	return work != nil && !slices.ContainsFunc(work.Sources, func(key identity.PublicKey) bool {
+		return work.askedAt[key].IsZero()
+	})
+}
+
 // IsReceiving reports whether an answer for the item with id is arriving, however slowly.
 func (fetcher *Fetcher) IsReceiving(id any) bool {
 	work := fetcher.findFetch(id)
