@@ -185,6 +185,7 @@ func (deliverer *deliverer) updateAcceptedDelivery(sealed *bundle) {
 		deliverer.finalizeBundle(sealed)
 	}
 	if !deliverer.isOffered(sealed) && !deliverer.mayBeExtended(sealed) {
+		sealed.delivery.disperser.ReleaseSpareParts()
 		deliverer.bundles.endBundle(sealed)
 	}
 }

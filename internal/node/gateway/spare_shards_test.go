@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -42,5 +43,31 @@ func TestSlowLinkCarriesSpareShardsOnlyWhenTheyAreNeeded(t *testing.T) {
 					shardCount, maxWait, test.expectedCount)
 			}
 		})
+	}
+}
+
+// The stalled upload holds the spare shards beyond the grace period, and its credit then ends the chain.
+func TestSpareShardsAreSentWhenAnotherGatewayCreditsTheLastWorkstation(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 2, func(settings *membership.Settings) {
+		settings.SubmitTimeout = membership.Duration(time.Minute)
+	})
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Validators[0].LinkRates.Send = computeRate(6 * time.Second)
+	stalled := cluster.Workstations[1]
+	openUploadSession(cluster, stalled)
+	cluster.Upload(cluster.Workstations[0])
+	cluster.RunFor(time.Duration(cluster.Genesis.Membership.Settings.GracePeriod) + time.Second)
+	shardCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardDelivery && envelope.From == 0 && envelope.To == 3 {
+			shardCount++
+		}
+	}
+	stalled.StartUpload(cluster.Validators[1])
+	cluster.RequireSuccess(stalled)
+	cluster.RunFor(time.Second)
+	if shardCount != 1 {
+		t.Errorf("validator 3 got %d shards of the head, expected 1", shardCount)
 	}
 }
