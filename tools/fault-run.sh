@@ -41,7 +41,11 @@ prepare_plan() {
 
 join_list() { (IFS=, && echo "$*"); }
 
-step_wait_for_phase() { fedledger-bench wait --plan "$plan" --index "$index" --round "$1" --phase "$2"; }
+# wait_for_phase VALIDATOR ROUND PHASE
+wait_for_phase() { fedledger-bench wait --plan "$plan" --index "$1" --round "$2" --phase "$3"; }
+
+# Only one machine waits, because a validator keeps few connections of the one key that all of them use.
+step_wait_for_phase() { ((index > 0)) || wait_for_phase $((validator_count - 2)) "$@"; }
 
 # start_runner NAME ENDPOINT FLAG...
 start_runner() {
@@ -80,14 +84,14 @@ merge_parts() {
 
 # stop_in_phase ROUND PHASE DELAY_SECONDS stops the validator, so that a later power cut finds it in that phase.
 stop_in_phase() {
-	step_wait_for_phase "$1" "$2"
+	wait_for_phase "$index" "$1" "$2"
 	sleep "$3"
 	kill -STOP "$(<"$output/pids")"
 }
 
 approve_removal() {
 	local flags=(--directory "own/hospitals/$index" --timeout 2m) attempt
-	step_wait_for_phase "$removal_round" submit
+	wait_for_phase "$index" "$removal_round" submit
 	if ((index == faulty_count)); then
 		fedledger governance propose remove-hospital "hospital-$((faulty_count - 1))" "${flags[@]}"
 		return

@@ -98,7 +98,8 @@ func (check *checker) checkExports(log *replayedLog) {
 		if !isExported {
 			check.require(promiseOneLog, !isMember || slices.Contains(check.assumedFaulty, validator) ||
 				check.hasFault(validator, func(period faultPeriod) bool {
-					return period.EndedAt.IsZero() || !period.isOutage()
+					// An outside outage is only what one client saw, so it needs --assume-faulty.
+					return period.EndedAt.IsZero() && period.ScenarioIndex >= 0 || !period.isOutage()
 				}), "validator %d is honest and up at the end, but its log is absent", validator)
 			continue
 		}

@@ -9,9 +9,6 @@ import (
 	"tavora.example/fedledger/internal/testing/bench/monitor"
 )
 
-// followedValidatorCount lets WaitForPhase return although the first validator lags and the ledger has stalled.
-const followedValidatorCount = 3
-
 func (source *plan) newTarget(index int) monitor.Target {
 	client := source.newClient(index)
 	return monitor.Target{
@@ -22,7 +19,7 @@ func (source *plan) newTarget(index int) monitor.Target {
 	}
 }
 
-// WaitForPhase returns once the validator at index, or one of the next, has reached or passed position.
+// WaitForPhase returns once the validator at index, or the next one, has reached or passed position.
 func WaitForPhase(ctx context.Context, planDirectory string, index int, position monitor.Position) error {
 	source, err := loadPlan(planDirectory)
 	if err != nil {
@@ -33,7 +30,7 @@ func WaitForPhase(ctx context.Context, planDirectory string, index int, position
 		return fmt.Errorf("the validator index is %d, expected 0 to %d", index, validatorCount-1)
 	}
 	var targets []monitor.Target
-	for offset := range followedValidatorCount {
+	for offset := range referenceCount {
 		targets = append(targets, source.newTarget((index+offset)%validatorCount))
 	}
 	progress := monitor.New(targets, time.Now())

@@ -178,21 +178,6 @@ func (source *plan) newClient(validator int) *apiclient.Endpoint {
 	return apiclient.NewEndpoint(transport.Dialer{Key: source.auditorKey}, hospital.Address, hospital.Key)
 }
 
-// listReferences returns two validators that no fault lists, or else two whose faults end. One may be the leader when
-// it fails.
-func (source *plan) listReferences() []int {
-	if len(source.scenario.ValidatorFaults) == 0 {
-		return nil
-	}
-	candidates := slices.DeleteFunc(source.scenario.ListValidators(), source.scenario.IsListedAsFaulty)
-	if len(candidates) == 0 {
-		candidates = slices.DeleteFunc(source.scenario.ListValidators(), func(index int) bool {
-			return !source.isRestartExpected(index)
-		})
-	}
-	return candidates[max(0, len(candidates)-2):]
-}
-
 // computeStallTimeout returns a time that no phase of a working round can exceed.
 func (source *plan) computeStallTimeout() time.Duration {
 	settings := source.genesis.Membership.Settings

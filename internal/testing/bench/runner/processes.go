@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/testing/bench/fleet"
 	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/record"
@@ -19,6 +18,8 @@ import (
 const (
 	// standbyPortOffset is the default distance from a validator's port to that of its standby.
 	standbyPortOffset = 1000
+	// referenceCount allows for one followed validator that lags, or that fails as the leader.
+	referenceCount = 2
 	// downloadDelay lets the other machines finish the last round before the model download loads their links.
 	downloadDelay = 2 * time.Second
 )
@@ -58,15 +59,28 @@ func (site *site) listProcesses() []int {
 	return localcluster.ListProcesses(site.plan.genesis, site.hospitals)
 }
 
-// listReferences returns the validators that show the progress while the local ones are down. Any f external
-// validators may be killed without the scenario saying so, so a machine then follows the f that come after its own.
+// listReferences returns the validators that show the progress while the local ones are down: those that no fault
+// lists, or else those whose faults end. All machines use one key, of which a validator keeps few connections, so
+// each machine follows other validators.
 func (site *site) listReferences() (references []int) {
-	if !site.isExternal {
-		return site.plan.listReferences()
+	input := site.plan.scenario
+	if len(input.ValidatorFaults) == 0 && !site.isExternal {
+		return nil
 	}
-	count := site.plan.scenario.CountValidators()
-	for offset := range identity.GetFaultLimit(count) {
-		references = append(references, (site.hospitals[0]+1+offset)%count)
+	candidates := slices.DeleteFunc(input.ListValidators(), input.IsListedAsFaulty)
+	if len(candidates) == 0 {
+		candidates = slices.DeleteFunc(input.ListValidators(), func(index int) bool {
+			return !site.plan.isRestartExpected(index)
+		})
+	}
+	first := site.hospitals[0] + 1
+	if slices.ContainsFunc(input.ValidatorFaults, func(fault scenario.ValidatorFault) bool {
+		return fault.Validators.IsLeader
+	}) {
+		first = max(0, len(candidates)-referenceCount) // All machines must agree on the leader.
+	}
+	for offset := range min(referenceCount, len(candidates)) {
+		references = append(references, candidates[(first+offset)%len(candidates)])
 	}
 	return references
 }
