@@ -129,6 +129,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A model review of noise, votes, unmasking and replaced tests](review-of-noise-and-replaced-tests.md) | |
 | [A model review of backoff, readiness and early repair](review-of-backoff-and-early-repair.md) | |
 | [A model review of the vote rule, mask layers, limits, members and changed tests](review-of-layers-limits-and-members.md) | |
+| [A model review of the commit path, fetches, stripes and pacing](review-of-the-critical-path.md) | |
 | [The size of the product](product-size.md) | |
 | [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md); unbounded decoding and handshakes, by [flood-budgets.md](flood-budgets.md); idle memory, by [update-spool.md](update-spool.md); the seed of `LocalDpMod`, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | `store.Memory` in the product, by [review-of-operator-paths.md](review-of-operator-paths.md) |
