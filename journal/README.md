@@ -93,7 +93,8 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Damaged storage: batch markers, a view and quarantine](storage-damage.md) | Fetching the whole log again, by [log-segments.md](log-segments.md) |
 | [The log as immutable segments](log-segments.md) | |
 | [Faults of the host: name servers, descriptors and file owners](host-faults.md) | |
-| [A gateway's memory](update-spool.md) | |
+| [A gateway's memory](update-spool.md) | Reading each spooled update back, by [update-cpu.md](update-cpu.md) |
+| [The processor time of one update](update-cpu.md) | |
 | [Invitations, encrypted keys and supplied files](hospital-setup.md) | |
 | [The dashboard and the metrics](dashboard-and-metrics.md) | |
 
@@ -103,7 +104,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 |---|---|
 | [Baseline](baseline.md) | |
 | [The scenario runner](scenario-runner.md) | Six batches a round, by [sealing-rule.md](sealing-rule.md); all updates in memory, by [update-spool.md](update-spool.md) |
-| [The processor time of a round with a small model](round-cpu.md) | |
+| [The processor time of a round with a small model](round-cpu.md) | Raw system calls and the idle flush, by [update-cpu.md](update-cpu.md) |
 | [Protocol 2 against the release on one machine](one-machine-runs.md) | The figures of fa33e7c, by its own runs of ff063b4 |
 | [Protocol 2 on 60 machines](sixty-machine-runs.md) | |
 | [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |
