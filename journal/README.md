@@ -139,3 +139,4 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [The cost of a million schedules](simulator-cost.md) | |
 | [Liars that coordinate](coalition.md) | |
 | [Schedules and scenarios on the final protocol](final-check.md) | |
+| [200,000 schedules](final-sweep.md) | |
