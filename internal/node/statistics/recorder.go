@@ -106,6 +106,8 @@ func (recorder *Recorder) OpenRound(state *round.State) {
 	recorder.records = appendBounded(records, opened, retainedRecordCount)
 	recorder.state = state
 	recorder.phase = newPhaseProgress(state)
+	// A snapshot opens a round without a block, and the index of the awaited leader may be from another committee.
+	recorder.blockWait = blockWait{}
 }
 
 // RecordBlock notes what the last executed block has changed.
