@@ -207,11 +207,11 @@ func (cluster *dashboardCluster) requireStandbyStatesShown() {
 	rounds := cluster.sendCheckIns(1, 2, 3, 4, 5, 6)
 	cluster.submitUpdates(rounds)
 	requireNoError(cluster.t, cluster.StartValidator(0))
-	cluster.waitForText("#readiness", "Standby serving")
+	cluster.waitForText("#problem", "Standby serving")
 	cluster.waitForText("#standby", fmt.Sprint("2 of this hospital's workstations in round ", rounds[0].GetNumber()))
 	cluster.requirePageOfStandby()
 	cluster.GetProcess(localcluster.GetStandbyIndex(0)).Kill()
-	cluster.waitForText("#readiness", "Standby down")
+	cluster.waitForText("#problem", "Standby down")
 }
 
 func TestDashboardShowsEachStateOfARunningLedger(t *testing.T) {
@@ -227,7 +227,7 @@ func TestDashboardShowsEachStateOfARunningLedger(t *testing.T) {
 	cluster.requireCreditOfStatement()
 
 	cluster.applyChange("pause")
-	cluster.waitForText("#readiness", "Paused")
+	cluster.waitForText("#problem", "Paused")
 	cluster.waitForText("#own-workstations", "paused")
 	cluster.runCommand(0, "hospital", "revoke", localcluster.GetWorkstationName(0), "--wait")
 	cluster.applyChange("resume")

@@ -136,3 +136,12 @@ func TestVerifyTablesFindsAFlippedBitInDeletedRecords(t *testing.T) {
 		findFileData(t, files, recordDirectoryName, ".sst")[50_000] ^= 1
 	}
 }
+
+// The loss of the batch that deletes a marker leaves that marker beside the latest one.
+func TestLostBatchBeforeTheLatestIsDetected(t *testing.T) {
+	files, _ := createStoppedStore(t)
+	disk := openTestDisk(t, files)
+	requireNoError(t, disk.database.Set(NewKey(markerTable, 5), nil, nil))
+	closeTestDisk(t, disk)
+	requireQuarantine(t, files, "batch 6 lost")
+}

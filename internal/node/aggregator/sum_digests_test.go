@@ -58,6 +58,8 @@ func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
 			message.Body = field.AsBytes(sums[1])
 		case message.Kind == wire.KindShardSum && from <= victim:
 			sums[from] = field.AsVector[uint32](message.Body)
+		case message.Kind == wire.KindShardSum && envelope.To == victim:
+			envelope.Delay += 8 * time.Second // The sums that correct the codeword arrive after the close.
 		case message.Kind == wire.KindShardSumDigest && isFaulty(from) && envelope.To == victim:
 			announced, err := wire.Decode[protocol.ShardSumDigest](message.Header)
 			if err != nil {

@@ -37,7 +37,7 @@ var privacyBugs = []bug{{
 	detectors: []string{"secagg/escrow.TestAlteredCiphertextDoesNotDecrypt"},
 }, {
 	name: "no noise by default", file: "membership/encoding.go",
-	original: "defaultNoiseRatio      = 0.5", replacement: "defaultNoiseRatio = 0",
+	original: "defaultNoiseRatio      = 0.5", replacement: "defaultNoiseRatio = 0.0",
 	detectors: []string{"testing/privacy.TestDifferencingAfterARollback"},
 }, {
 	name: "countersignatures are unlimited", file: "../workstation/update.go",

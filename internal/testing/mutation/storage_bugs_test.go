@@ -8,7 +8,7 @@ var storageBugs = []bug{{
 }, {
 	name: "missing batches go unnoticed", file: "store/batch_number.go",
 	original: "if numbers[0] != 1 || len(numbers) != 2 {", replacement: "if false {",
-	detectors: []string{"store.TestNoDamagedFileLosesRecordsSilently"},
+	detectors: []string{"store.TestLostBatchBeforeTheLatestIsDetected"},
 }, {
 	name: "the scrub ignores hashes", file: "node/logstore/scrub.go",
 	original: "isFound && hasConsistentHashes(index, entry, hashes)", replacement: "isFound",
