@@ -96,7 +96,8 @@ func (session *Session) findResponse() *protocol.Response {
 	unreadiness := light.describeUnreadiness()
 	_, isWorkstation := light.context.Directory.FindWorkstation(session.key)
 	// The workstation may reach no other gateway, so the heartbeats ask the validators to keep check-in open for it.
-	if isWorkstation && (unreadiness != "" || light.follower.hasLagged(transfer.StallTimeout)) {
+	isFailedProbe := request.Operation == protocol.GetStatus && !light.IsReady()
+	if isWorkstation && (unreadiness != "" || isFailedProbe || light.follower.hasLagged(transfer.StallTimeout)) {
 		light.workstationRefusedAt = light.Host.Now()
 	}
 	switch {

@@ -116,7 +116,7 @@ func (node *Node) describeUnreadiness() string {
 // recordUnreadiness notes a request of an own workstation that finds the node not ready. That workstation may reach no
 // other gateway, so the node's heartbeats then ask the validators to keep check-in open for the grace period.
 func (session *Session) recordUnreadiness() {
-	if node := session.node; !node.hasCaughtUp() && session.isOwnWorkstation() {
+	if node := session.node; session.isOwnWorkstation() && !node.IsReady() {
 		node.lag.recordWaitingWorkstation()
 	}
 }

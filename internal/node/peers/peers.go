@@ -23,6 +23,9 @@ const (
 	busyTimeout = 3 * time.Second
 	// overdueTimeout is how long after its last heartbeat a peer's next one is overdue.
 	overdueTimeout = IdleInterval + time.Second
+	// reorderWindow is for how long a positive Echo.IsHeard overrides a negative one. It is below the interval of
+	// periodic heartbeats, so that those still report a failed link.
+	reorderWindow = BusyInterval / 2
 )
 
 // Status is the header of wire.KindPeerStatus.
@@ -57,6 +60,8 @@ func (status Status) AnnouncesWork(round uint64, phase protocol.Phase) bool {
 type record struct {
 	status     Status
 	receivedAt time.Time
+	// echoedAt is when the last heartbeat with Echo.IsHeard arrived.
+	echoedAt time.Time
 }
 
 // Table holds the latest status of each peer.
@@ -74,7 +79,13 @@ func NewTable(host host.Host, self identity.PublicKey, timeoutFactor host.Timeou
 
 // Record stores a heartbeat from peer.
 func (table *Table) Record(peer identity.PublicKey, status Status) {
-	table.records[peer] = record{status, table.host.Now()}
+	now, echoedAt := table.host.Now(), table.records[peer].echoedAt
+	if status.Echo.IsHeard {
+		echoedAt = now
+	}
+	// A peer greets before it has heard this process, and its reply to this process's greeting may arrive first.
+	status.Echo.IsHeard = now.Sub(echoedAt) < table.timeoutFactor.Scale(reorderWindow)
+	table.records[peer] = record{status: status, receivedAt: now, echoedAt: echoedAt}
 }
 
 // Forget drops the status of peer.
