@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
@@ -100,6 +102,7 @@ func (connection *connection) call(request protocol.Request, body []byte) *proto
 		return failure
 	}
 	var response *protocol.Response
+	knownEpoch := connection.client.trust.GetEpoch()
 	connection.send(request, body, func(received *protocol.Response) {
 		// As with TCP, a response outlasts an interruption that is shorter than heartbeatTimeout.
 		response = received
@@ -119,12 +122,28 @@ func (connection *connection) call(request protocol.Request, body []byte) *proto
 			if connection.onHeartbeat != nil {
 				connection.onHeartbeat(connection.process.node.IsReady())
 			}
+		case connection.attempt != nil && connection.isProofOutdated(response, knownEpoch):
+			// The real client verifies a proof within its attempt, so it also asks again.
+			connection.count("failover: outdated proofs")
+			return failure
 		case connection.attempt != nil && connection.client.trust.FollowEpochs(response.Epochs) != nil:
 			connection.fail("validator %d sends a workstation invalid epochs", connection.process.index)
 		default:
 			return response
 		}
 	}
+}
+
+// isProofOutdated reports whether the proof of response is valid in knownEpoch, that of its request, and a concurrent
+// operation has since learned of the end of that epoch.
+func (connection *connection) isProofOutdated(response *protocol.Response, knownEpoch uint64) bool {
+	verifier := connection.client.trust.GetVerifier()
+	if response.Proof == nil || verifier.GetEpoch() == knownEpoch {
+		return false
+	}
+	_, currentErr := verifier.VerifyCheckpoint(response.Proof.GetCheckpoint())
+	_, _, earlierErr := verifier.Rewind(knownEpoch).VerifyProof(*response.Proof)
+	return errors.Is(currentErr, auditlog.ErrEndedEpoch) && earlierErr == nil
 }
 
 func (connection *connection) cancel() {
