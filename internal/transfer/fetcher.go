@@ -222,6 +222,10 @@ func (fetcher *Fetcher) repeatRequests(work *fetch) (sentCount int) {
 	now := fetcher.inbox.Host.Now()
 	for _, outstanding := range work.requests {
 		asked := fetcher.getSource(outstanding.from)
+		// The answer of an unreachable source is lost, not late. A backoff would outlast the partition.
+		if isReachable := fetcher.inbox.IsReachable; isReachable != nil && !isReachable(outstanding.from) {
+			asked.doublingCount = 0
+		}
 		interval := 2 * fetcher.inbox.getStallTimeout() << asked.doublingCount
 		isSilent := outstanding.IsOverdue() && outstanding.countLiveBytes() == 0
 		if isSilent && min(now.Sub(work.askedAt[outstanding.from]), now.Sub(fetcher.receivedAt)) >= interval {

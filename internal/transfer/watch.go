@@ -17,6 +17,8 @@ type Inbox struct {
 	PrecedingKind wire.Kind
 	// GetTimeout, if not nil, replaces StallTimeout.
 	GetTimeout func() time.Duration
+	// IsReachable, if not nil, reports whether messages have recently passed to and from a source.
+	IsReachable func(source identity.PublicKey) bool
 }
 
 func (inbox Inbox) getStallTimeout() time.Duration {

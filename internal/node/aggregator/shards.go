@@ -64,6 +64,7 @@ func (aggregator *Aggregator) newFetcher() *repair.Fetcher {
 		Host:          aggregator.Host,
 		Round:         aggregator.State.Context,
 		TimeoutFactor: aggregator.TimeoutFactor,
+		IsReachable:   aggregator.Peers.IsReachable,
 		FirstIndex:    int(aggregator.Self),
 		RunWork:       aggregator.runWork,
 		UseShards:     aggregator.rebuildShard,

@@ -14,7 +14,10 @@ type sumFetch struct {
 }
 
 func (aggregator *Aggregator) getInbox(kind wire.Kind) transfer.Inbox {
-	return transfer.Inbox{Host: aggregator.Host, TimeoutFactor: aggregator.TimeoutFactor, Kind: kind}
+	return transfer.Inbox{
+		Host: aggregator.Host, TimeoutFactor: aggregator.TimeoutFactor, Kind: kind,
+		IsReachable: aggregator.Peers.IsReachable,
+	}
 }
 
 func (aggregator *Aggregator) getShardSize() int {

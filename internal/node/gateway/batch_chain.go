@@ -68,6 +68,7 @@ func (gateway *Gateway) newFetcher() *repair.Fetcher {
 		Host:          gateway.Host,
 		Round:         gateway.Round,
 		TimeoutFactor: gateway.TimeoutFactor,
+		IsReachable:   gateway.Peers.IsReachable,
 		FirstIndex:    int(gateway.Hospital),
 		RunWork:       gateway.runWork,
 		UseShards:     gateway.restoreHead,

@@ -19,6 +19,8 @@ type Config struct {
 	Host          host.Host
 	Round         *round.Context
 	TimeoutFactor host.TimeoutFactor
+	// IsReachable is that of transfer.Inbox.
+	IsReachable func(source identity.PublicKey) bool
 	// FirstIndex is the validator that is asked first. It should differ between processes, to spread their load.
 	FirstIndex int
 	// RunWork is Host.Go, followed by a call of Fetcher.Update.
@@ -52,7 +54,10 @@ type collection struct {
 
 // NewFetcher returns a fetcher with no batch.
 func NewFetcher(config Config) *Fetcher {
-	inbox := transfer.Inbox{Host: config.Host, TimeoutFactor: config.TimeoutFactor, Kind: wire.KindShardResponse}
+	inbox := transfer.Inbox{
+		Host: config.Host, TimeoutFactor: config.TimeoutFactor, Kind: wire.KindShardResponse,
+		IsReachable: config.IsReachable,
+	}
 	return &Fetcher{
 		Config:      config,
 		requests:    transfer.NewFetcher(inbox),
