@@ -24,3 +24,22 @@ the heartbeats do not show, such as a partition shorter than their 5 s timeout, 
 ## Updates without credit
 
 ## Updates without a receipt
+
+The messages "no receipt" and "no credit" did not separate the causes. Printing each term of `IsReady` at each status request did.
+In all 31 such coalition schedules the own validator was not ready after the first start.
+
+| Schedules | False term | Result |
+|---|---|---|
+| 18, such as 7378 and 109253 | `IsHeardByQuorum`, for up to 2 s, after a reordered greeting. The workstation failed over to a colluder, which withheld the batch | False for at most 20 ms since 472ac6e |
+| 13, such as 51091 and 117339 | The ledger's readiness, for 2 to 9 s: the wait for later epochs | See the previous section |
+
+A first fix ignored a negative echo only for 2 s after a peer became reachable. It missed a peer's restart, and was dropped for 472ac6e.
+It also let 9 of the 13 pass by timing alone, with their ledgers still not ready for 6 s: a passing seed is no evidence of a fix.
+
+**Open: 39964.** The colluders withhold their heartbeats, so a validator whose state is one trust period old waits 0.7 s for their epochs. Its
+workstation fails over to a colluder meanwhile, and waits `grace_period` (10 s) there in a phase of 4 s. The wait protects against the keys of an ended
+epoch, so it stays. Credit after such a failover is not promised, but the check counts that hospital as healthy. The check is unchanged.
+
+**"verify a receipt"** (139195 and 49795) was an error of the simulated client. One operation learned of epoch 2 while the answer to another, with a
+checkpoint of epoch 1, was pending. The real client verifies within its attempt and asks again; the simulated one failed the schedule. It now asks again
+too, but only if the proof is valid in the epoch that its request stated. Both seeds take that path once, and pass.
