@@ -21,6 +21,27 @@ the heartbeats do not show, such as a partition shorter than their 5 s timeout, 
 
 ## Check-ins after a stall
 
+13 schedules with `--stalls` failed. Early notices and abbreviated certificates were wrong guesses: a gateway that had caught up failed
+its workstations' probes for seconds, so they checked in late or, in seed 103848, failed over to a faulty hospital. There were two causes.
+
+1. A process that starts greets each peer with `Echo.IsHeard` false, and answers the peer's greeting with true. In the reverse order, false
+   stayed until the next heartbeat, up to 2 s. The stalling validators send no echo, so one such link made the gateway not ready, and
+   each restart of a peer could repeat it. Now a true echo overrides a false one for 500 ms. That can delay the detection of a one-way
+   partition by one heartbeat, and a greeting that is more than 500 ms late still has the old effect. Ignoring a false echo only after a
+   peer becomes reachable would miss a quick restart. Sequence numbers would be exact, but need a new field and an order across restarts.
+2. A failed probe kept check-in open only while the gateway was catching up. Now every failed probe of an own workstation does, also at
+   a light gateway. A gateway that can send but gets no echo can therefore cost the grace period in a round with a missing workstation.
+
+| Fixes | Of the 13 seeds, fail |
+|---|---|
+| None | 13 |
+| 1 alone | 0 |
+| 2 alone | 1 (103848) |
+| Both | 0 |
+
+Each fix has a test in `node/readiness_test.go` that fails without it. With both, none of 6,100 schedules with `--stalls` failed: seeds
+124500 to 125999 with 4 validators, 103400 to 103999 with 7, and 300000 to 301999 with both sizes.
+
 ## Updates without credit
 
 ## Updates without a receipt
