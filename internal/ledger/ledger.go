@@ -140,6 +140,16 @@ func (ledger *Ledger) NotePeer(from identity.PublicKey, epoch, height uint64) {
 	}
 }
 
+// ResumeMessages tells the ledger that its owner has stopped dropping its messages. The dropped requests and pings
+// reached no peer, so the ledger discards the round trips that they suggest, and retransmits at once.
+func (ledger *Ledger) ResumeMessages() {
+	instance := ledger.instance
+	clear(instance.roundTrips.unansweredSince)
+	instance.roundTrips.peak = 0
+	instance.replica.Retransmit()
+	instance.advance()
+}
+
 // Submit signs a payload for the current round, broadcasts it, and retries until it is finalized or its round ends.
 // It is idempotent and keeps body. If the epoch ends first, the payload is signed again and gets a new digest.
 // Without the key of a validator, Submit does nothing and returns the zero digest.

@@ -196,7 +196,11 @@ func (node *Node) update() {
 	node.updateAccess()
 	computedDigests := node.roleManager.updateFinishing()
 	node.certifier.RetrySignatures()
+	wasReturning := node.catchup.IsReturning()
 	node.catchup.Update(computedDigests)
+	if wasReturning && !node.catchup.IsReturning() {
+		node.ledger.ResumeMessages()
+	}
 	node.updateStatistics()
 	node.waiting.answerRequests()
 	node.heartbeats.sendHeartbeat()

@@ -12,14 +12,18 @@ func (replica *Replica) Retransmit() {
 	}
 	replica.sendStatus(AllPeers, true)
 	for peer := range replica.committee.Keys {
-		if peer == replica.self {
-			continue
+		if peer != replica.self {
+			replica.resendMessages(peer)
 		}
-		if !replica.IsRecovered() && !replica.hasAnswered[peer] {
-			replica.send(peer, KindRecoveryRequest, replica.config.Nonce)
-		}
-		replica.resendView(peer)
 	}
+}
+
+// resendMessages sends peer the recovery request that it has not answered, and the latest message of the view.
+func (replica *Replica) resendMessages(peer int) {
+	if replica.self >= 0 && !replica.IsRecovered() && !replica.hasAnswered[peer] {
+		replica.send(peer, KindRecoveryRequest, replica.config.Nonce)
+	}
+	replica.resendView(peer)
 }
 
 // resendView sends peer the latest of this validator's messages in the current view that peer may need.
@@ -63,7 +67,7 @@ func (replica *Replica) handleStatus(from int, status *Status) error {
 	}
 	if status.IsQuery {
 		replica.sendStatus(from, false)
-		replica.resendView(from)
+		replica.resendMessages(from)
 	}
 	return nil
 }
