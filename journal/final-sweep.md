@@ -44,6 +44,30 @@ Each fix has a test in `node/readiness_test.go` that fails without it. With both
 
 ## Updates without credit
 
+In 11 coalition schedules, such as seed 108277 with 4 validators, the victim started with a state older than the trust period, and
+a colluder sent it no heartbeat. It therefore dropped the ledger's messages for 5 s, as designed, while the others ran a check-in of
+4 s with a grace period of 3 s. The bug was what followed: the ledger took the dropped messages for a slow network. Our first guess,
+a fault in the fetch of payloads, was wrong.
+
+| Version | The victim's first block | Failures of the 11 |
+|---|---|---|
+| aa8d687: the restart rule waits for a retransmission that has backed off | 5.8 to 6.7 s | 11 |
+| Retransmit when the wait ends; a recovering peer answers with its own request | 5.8 to 8.2 s | 7 |
+| **Also discard the unanswered pings**, which made each silent source cost 1 s instead of 0.2 s | 5.0 to 5.4 s | 1 |
+
+Restarting the fetch of blocks as well gained nothing. Two tests in `catchup/returning_test.go` fail without these changes.
+
+Still open:
+
+- Seed 94897 with 7 validators. The victim is 515 blocks behind after its wait, and executes about 150 a second, because
+  sources that withhold payloads keep getting a turn. It is not ready by the end of the grace period. The guarantees promise no
+  credit then, but the oracle counts a returning validator as healthy. We left the oracle as it is, since it found this bug.
+  A fetcher that remembers failed sources from one batch of blocks to the next should shorten such a catch-up.
+- With the second version, two tests failed for reasons that the third does not remove. In `TestHealthyGatewaysCauseNoRemoteUpload` a
+  workstation checked in at another gateway 81 ms after the cold start, and uploaded there. In `TestSplitBelowQuorumStallsAndResumes`
+  a validator executed a block 2.5 s into the split, after a fetch from its own side. It had received no message from the other
+  side later than 6 ms after the split, so the votes preceded it, but the test allows only 200 ms for that.
+
 ## Updates without a receipt
 
 The messages "no receipt" and "no credit" did not separate the causes. Printing each term of `IsReady` at each status request did.
