@@ -139,4 +139,5 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [The cost of a million schedules](simulator-cost.md) | |
 | [Liars that coordinate](coalition.md) | |
 | [Schedules and scenarios on the final protocol](final-check.md) | |
+| [Scripted runs with real agents and power cuts](scripted-fault-runs.md) | |
 | [200,000 schedules](final-sweep.md) | |

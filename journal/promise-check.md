@@ -380,7 +380,7 @@ broke no promise. Seven passed at once, and these did not:
 |---|---|---|
 | `standby-crashes`, `standby-liars`, `garbage-standbys` | The runner panicked in its report | It indexed the validators with a member's index. Fixed, and all three then passed |
 | `lying-members` | The outside checker missed an equivocation entry | The scenario was wrong: its only equivocator was a member, which has no proposal or vote. Validator 0 now equivocates too, and it passes |
-| `all-crash` | The outside checker refused `close_s` = 0 in round 3. The other two passed | The report has no validator's times for that round. All seven are killed as the next one opens, before the runner has read them. Not fixed: it loses a measurement only |
+| `all-crash` | The outside checker refused `close_s` = 0 in round 3. The other two passed | The report has no validator's times for that round. All seven are killed as the next one opens, before the runner has read them. It loses a measurement only; fixed later |
 
 ### Model review of the light gateway and failover
 
