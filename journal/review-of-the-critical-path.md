@@ -57,7 +57,8 @@ One guess was not confirmed: an author's copies with a wrong signature did not k
 Read: the commit path and the ledger's fetches; early notices; abbreviated certificates; batch slots, sealing, split deliveries
 and spare shards; the ring; stripes and decoding; running sums; members' pools and the light gateway's reads; pacing; the noise's
 loop; and the governance rules that the migration now shares. `make test-upgrade` passed at acbe444 from both releases.
-No change touched how a workstation draws or keeps its keys and masks.
+No change touched how a workstation draws or keeps its keys and masks. The fixes of the [final sweep](final-sweep.md), up to a612cb3,
+and their change to the simulated client were read too, with no finding.
 
 Not read: most of the changes to `cli`, the dashboard, `node/logstore` and the heap's limits; the renaming in 81395bd; the last
 parts of e5a5d32; the removal of the raw socket calls; the benchmark runner, `tools` and `python`. Nothing ran on real links or under the race detector.
