@@ -141,3 +141,4 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Schedules and scenarios on the final protocol](final-check.md) | |
 | [Scripted runs with real agents and power cuts](scripted-fault-runs.md) | |
 | [200,000 schedules](final-sweep.md) | |
+| [Final runs on 60 machines](final-runs.md) | |

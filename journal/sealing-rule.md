@@ -194,7 +194,8 @@ the quorum has not answered a second after most transfers ended. So validators t
 | At a lower priority | 5.02, 5.22, 4.95, 4.84 s | 8.9 to 9.2 s | 253 MB |
 | **Held** | 4.49, 4.60, 4.46, 4.51 s | 8.7 to 9.2 s | 214 MB |
 
-The simulator loses no packets, so it does not show whether the long tail goes too.
+The simulator loses no packets, so it does not show whether the long tail goes too. On [60 machines](final-runs.md#slow-links), ingest took 5.3, 7.4 and 7.4 s:
+one to three hospitals still ended about 2 s after the others.
 
 Not built: sealing on every pause, and replacing that batch by a sibling when another update arrives. It would gain at most 0.75 s of the first row,
 and adds countersignatures and stored shards.
