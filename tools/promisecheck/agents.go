@@ -18,7 +18,8 @@ const (
 	// trainerStep is the mean that tools/trainer adds to a parameter.
 	trainerStep = 1e-4
 	// maxModelDeviation counts standard deviations. The trainer's spread, the noise and the rounding together have one
-	// of about trainerStep in each parameter of an update.
+	// of about trainerStep in each parameter of an update, if the norm limit is near the update's norm. Under the first
+	// limit, a small model's rounding is far coarser, so give such a run a fixed norm_limit.
 	maxModelDeviation = 8
 )
 
