@@ -26,6 +26,15 @@ shared links, a slow leader, a one-way partition, a split, three power cuts and 
 - The audit did not wait for the other machines. The hospital with 25 Mbit/s then recorded a checkpoint of 3,379 entries, one more than
   the audited copy, so that one checkpoint could not be compared.
 
+It was repeated twice on one machine, with 60 validators, 240 agents and SIGKILL in place of the power cut:
+
+1. With the audit last, all checkpoints agreed. The cut hit round 4 again. **The model's mean was also outside its tolerance,** by a fault of the
+   check: under the first norm limit of 1, an update's rounding had 16 times the assumed standard deviation. Against the spread measured in each
+   round's change of the model, the six rounds were off by 2.0, 1.5, 0.0, 0.8, 0.4 and 0.6 standard errors.
+2. With the cut declared in round 4 and `norm_limit` fixed at 0.125, all 14 checks passed. The check itself is unchanged.
+
+In none of the three did the interrupted round have credits yet, so they do not test that it keeps them.
+
 ## Fast links
 
 8 cores, 1 Gbit/s and MTU 60,000. The first six runs alternated on one set of machines. All are checked.
@@ -92,3 +101,6 @@ In the last `stragglers` run the receipt p99 was 9.3 s, and a validator sent at 
 The machine time ended before `close-bound`, `large-model` and the series of 60 to 1,000 hospitals, and before gray, far and the slow
 links could be repeated on a612cb3. A queue of 1 s was not run. `close-bound` on one machine filled its 22 GB of free disk in round 1.
 
+On one machine without link limits, a612cb3 passed the outside checker with `mixed-links`, and with `standby-liars`, `standby-skewed-liars` and
+`standby-skewed-silent` reduced to 50,000 parameters. At full size `standby-skewed-liars` never became ready there. The 120 processes of
+`standby-skewed-silent` had taken 97 of 125 GB within seconds, and were stopped.
