@@ -104,3 +104,6 @@ links could be repeated on a612cb3. A queue of 1 s was not run. `close-bound` on
 On one machine without link limits, a612cb3 passed the outside checker with `mixed-links`, and with `standby-liars`, `standby-skewed-liars` and
 `standby-skewed-silent` reduced to 50,000 parameters. At full size `standby-skewed-liars` never became ready there. The 120 processes of
 `standby-skewed-silent` had taken 97 of 125 GB within seconds, and were stopped.
+
+The small shared scenarios then ran there three at a time. `members`, `byzantine`, `smoke` and `too-few-survivors` passed.
+**`two-giants` and `garbage` aborted a round, and in `crashes` a healthy hospital's workstation got no receipt.** `skewed` was cut off, and `full-count` did not start.
