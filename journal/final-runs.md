@@ -107,3 +107,7 @@ On one machine without link limits, a612cb3 passed the outside checker with `mix
 
 The small shared scenarios then ran there three at a time. `members`, `byzantine`, `smoke` and `too-few-survivors` passed.
 **`two-giants` and `garbage` aborted a round, and in `crashes` a healthy hospital's workstation got no receipt.** `skewed` was cut off, and `full-count` did not start.
+The load average was about 300. Alone, `two-giants` passed, and `crashes` was not repeated.
+
+**`garbage` also failed alone.** Round 10 aborted, because workstation 4 had credited neighbors in 23 other hospitals, and needs 24.
+The scenario had passed on 0f0af69. This is not diagnosed.
