@@ -110,4 +110,5 @@ The small shared scenarios then ran there three at a time. `members`, `byzantine
 The load average was about 300. Alone, `two-giants` passed, and `crashes` was not repeated.
 
 **`garbage` also failed alone.** Round 10 aborted, because workstation 4 had credited neighbors in 23 other hospitals, and needs 24.
-The scenario had passed on 0f0af69. This is not diagnosed.
+Only 275 of 580 were credited: ingest took 6.8, 9.3 and 20.8 s in rounds 8 to 10, for a deadline of 12 s. The scenario had passed on 0f0af69.
+The slowdown is not diagnosed.
