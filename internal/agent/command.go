@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,14 +13,21 @@ import (
 	"tavora.example/fedledger/internal/agent/processtree"
 )
 
-const maxStderrTailBytes = 500
+const (
+	maxStderrTailBytes = 500
+	inputFileName      = "global.safetensors"
+	outputFileName     = "trained.safetensors"
+)
 
 // commandTrainer runs a command once a round, with safetensors files in and out.
 type commandTrainer struct {
-	options                          Options
-	inputPath, outputPath, statePath string
+	options Options
+	// directory is absolute, because the command may change its working directory.
+	directory Directory
 	// previous holds the processes of the latest run, which may still be ending. It is nil before the first.
 	previous *processtree.Tree
+	// cleanup holds the call of removeFiles for that run.
+	cleanup sync.WaitGroup
 }
 
 func newCommandTrainer(options Options) (*commandTrainer, error) {
@@ -29,39 +35,42 @@ func newCommandTrainer(options Options) (*commandTrainer, error) {
 		return nil, fmt.Errorf("trainer command: %w", err)
 	}
 	absolutePath, err := filepath.Abs(string(options.Directory))
-	directory := Directory(absolutePath)
-	return &commandTrainer{
-		options:    options,
-		inputPath:  filepath.Join(directory.getExchangePath(), "global.safetensors"),
-		outputPath: filepath.Join(directory.getExchangePath(), "trained.safetensors"),
-		statePath:  directory.getStatePath(),
-	}, err
+	return &commandTrainer{options: options, directory: Directory(absolutePath)}, err
 }
 
 func (*commandTrainer) waitUntilAvailable(context.Context) (bool, error) { return false, nil }
 func (*commandTrainer) reportOutcome(uint64)                             {}
-func (trainer *commandTrainer) close()                                   { trainer.waitForPreviousRun() }
+func (trainer *commandTrainer) close()                                   { trainer.cleanup.Wait() }
 
-func (trainer *commandTrainer) waitForPreviousRun() {
+// removeFiles empties the exchange directory once no process of the latest run can write to it.
+func (trainer *commandTrainer) removeFiles() {
 	if trainer.previous != nil {
 		<-trainer.previous.GetEnded()
+	}
+	// After an error, the next run or the agent's end repeats the removal.
+	entries, _ := os.ReadDir(trainer.directory.getExchangePath())
+	for _, entry := range entries {
+		_ = os.RemoveAll(filepath.Join(trainer.directory.getExchangePath(), entry.Name()))
 	}
 }
 
 func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []byte, err error) {
 	// The previous run ends beside this round's check-in. Until then it may hold the GPU and write its output.
-	trainer.waitForPreviousRun()
-	// On Windows the removal fails while a descendant has a file open. The next round or the agent's end repeats it.
-	defer func() { _ = errors.Join(os.RemoveAll(trainer.inputPath), os.RemoveAll(trainer.outputPath)) }()
-	err = errors.Join(os.RemoveAll(trainer.inputPath), os.RemoveAll(trainer.outputPath),
-		os.WriteFile(trainer.inputPath, task.model, 0o600))
+	trainer.cleanup.Wait()
+	// Each run has its own paths, because the command of a killed agent may still write to its own.
+	runDirectory, err := os.MkdirTemp(trainer.directory.getExchangePath(), "run-")
 	if err != nil {
 		return nil, err
 	}
-	if err := trainer.runCommand(ctx, task); err != nil {
+	defer trainer.cleanup.Go(trainer.removeFiles)
+	err = os.WriteFile(filepath.Join(runDirectory, inputFileName), task.model, 0o600)
+	if err != nil {
 		return nil, err
 	}
-	file, err := os.Open(trainer.outputPath)
+	if err := trainer.runCommand(ctx, task, runDirectory); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(filepath.Join(runDirectory, outputFileName))
 	if err != nil {
 		return nil, fmt.Errorf("the command exited with status 0 but did not write $FEDLEDGER_OUTPUT: %w", err)
 	}
@@ -74,17 +83,19 @@ func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []
 }
 
 // runCommand returns once the command has exited or ctx has ended. All its processes then end in the background.
-func (trainer *commandTrainer) runCommand(ctx context.Context, task task) error {
+func (trainer *commandTrainer) runCommand(ctx context.Context, task task, runDirectory string) error {
 	environment := append(os.Environ(),
-		"FEDLEDGER_INPUT="+trainer.inputPath, "FEDLEDGER_OUTPUT="+trainer.outputPath,
+		"FEDLEDGER_INPUT="+filepath.Join(runDirectory, inputFileName),
+		"FEDLEDGER_OUTPUT="+filepath.Join(runDirectory, outputFileName),
 		fmt.Sprint("FEDLEDGER_ROUND=", task.round), fmt.Sprint("FEDLEDGER_SEED=", task.seed),
-		fmt.Sprint("FEDLEDGER_DEADLINE=", task.deadline.Unix()), "FEDLEDGER_STATE_DIRECTORY="+trainer.statePath)
+		fmt.Sprint("FEDLEDGER_DEADLINE=", task.deadline.Unix()),
+		"FEDLEDGER_STATE_DIRECTORY="+trainer.directory.getStatePath())
 	for _, field := range task.studyFields {
 		environment = append(environment, field.variable+"="+field.value)
 	}
 	var stderrTail tailWriter
 	tree, err := processtree.Start(processtree.Command{
-		Arguments: trainer.options.Command, Environment: environment,
+		Arguments: trainer.options.Command, Environment: environment, OutputDirectory: runDirectory,
 		Stdout: trainer.options.Stdout, Stderr: io.MultiWriter(&stderrTail, trainer.options.Stderr),
 	})
 	if err != nil {

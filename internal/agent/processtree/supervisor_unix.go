@@ -10,11 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 )
 
 const (
-	// supervisorName is the supervisor's argument 0. The others are the command's.
+	// supervisorName is the supervisor's argument 0. Command.OutputDirectory and Command.Arguments follow.
 	supervisorName = "fedledger-supervisor"
 	// reportDescriptor is the pipe on which the supervisor states how the command ended.
 	reportDescriptor = 3
@@ -23,15 +24,15 @@ const (
 
 // The check is here and not in main, so that it holds for every program that can call Start.
 func init() {
-	if len(os.Args) > 1 && os.Args[0] == supervisorName {
-		runSupervisor(os.Args[1:])
+	if len(os.Args) > 2 && os.Args[0] == supervisorName {
+		runSupervisor(os.Args[1], os.Args[2:])
 		os.Exit(0)
 	}
 }
 
 // runSupervisor runs a command until it exits or standard input ends, as it does when the parent dies. It then ends
 // all descendants.
-func runSupervisor(arguments []string) {
+func runSupervisor(outputDirectory string, arguments []string) {
 	syscall.CloseOnExec(reportDescriptor)
 	report := os.NewFile(reportDescriptor, "report")
 	signaled, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
@@ -50,14 +51,19 @@ func runSupervisor(arguments []string) {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		cancel()
 	}()
+	var hasExited atomic.Bool
 	go reapChildren(func(processID int, status syscall.WaitStatus) {
 		if processID == command.Process.Pid {
+			hasExited.Store(true)
 			fmt.Fprint(report, describeStatus(status))
 			_ = report.Close()
 			cancel()
 		}
 	})
 	<-ctx.Done()
+	if !hasExited.Load() {
+		defer func() { _ = os.RemoveAll(outputDirectory) }() // No caller may be left to receive an error.
+	}
 	tracker := descendantTracker{rootID: command.Process.Pid, known: map[processKey]bool{}}
 	tracker.sendSignal(syscall.SIGTERM)
 	pollUntil(gracePeriod, func() bool { return tracker.sendSignal(0) == 0 })

@@ -24,6 +24,8 @@ type Command struct {
 	Arguments      []string
 	Environment    []string
 	Stdout, Stderr io.Writer
+	// OutputDirectory is deleted on Unix after a command that was interrupted, also if the calling process has died.
+	OutputDirectory string
 }
 
 // Tree is a started command with its descendants.
