@@ -142,3 +142,17 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Scripted runs with real agents and power cuts](scripted-fault-runs.md) | |
 | [200,000 schedules](final-sweep.md) | |
 | [Final runs on 60 machines](final-runs.md) | |
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, its fix and its test.
+
+| Entry | Superseded |
+|---|---|
+| [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
+| [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
+| [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
+| [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
+| [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
+| [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
+| [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |

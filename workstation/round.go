@@ -64,6 +64,11 @@ func (round *Round) GetSchedule() (submitTimeout, roundPeriod time.Duration) {
 	return time.Duration(round.opening.Settings.SubmitTimeout), time.Duration(round.opening.Settings.RoundPeriod)
 }
 
+// GetCheckInTimeout returns how long check-in stays open after the round's first finalized check-in.
+func (round *Round) GetCheckInTimeout() time.Duration {
+	return time.Duration(round.opening.Settings.CheckInTimeout)
+}
+
 // GetCutoffLead returns how long before the end of uploads an update should be submitted, so that it can cross the
 // hospital's link in time. The gateway states it, and still accepts later updates.
 func (round *Round) GetCutoffLead() time.Duration {

@@ -157,15 +157,19 @@ func newAgent(options Options) (*agent, error) {
 // runRounds takes part in rounds, and beside that completes the records of earlier ones.
 func (agent *agent) runRounds(ctx context.Context) error {
 	agent.backlog.added = make(chan struct{}, 1)
-	previousRound, err := agent.loadLastRecord()
+	lastRecord, err := agent.loadLastRecord()
 	if err != nil {
 		return err
+	}
+	if agent.canResume(lastRecord) {
+		// The backlog must not write a record that a participation may replace.
+		agent.backlog.removeRound(lastRecord.Round)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	finished := make(chan struct{})
 	group.Go(func() error { return agent.runBacklog(groupContext, finished) })
 	group.Go(func() error {
-		if err := agent.runRoundsAfter(groupContext, previousRound); err != nil {
+		if err := agent.runRoundsAfter(groupContext, lastRecord); err != nil {
 			return err
 		}
 		close(finished)
@@ -176,21 +180,31 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	return err
 }
 
-func (agent *agent) runRoundsAfter(ctx context.Context, previousRound uint64) error {
-	lastRound := cmp.Or(agent.LastRound, ^uint64(0))
+func (agent *agent) getLastRound() uint64 { return cmp.Or(agent.LastRound, ^uint64(0)) }
+
+func (agent *agent) canResume(record *Record) bool {
+	return record.Round > 0 && record.Round <= agent.getLastRound() && record.Result == nil && record.Receipt == nil
+}
+
+func (agent *agent) runRoundsAfter(ctx context.Context, lastRecord *Record) error {
+	if agent.canResume(lastRecord) {
+		if err := agent.resumeRound(ctx, lastRecord); err != nil {
+			return err
+		}
+	}
+	previousRound := lastRecord.Round
+	lastRound := agent.getLastRound()
 	if previousRound == lastRound && slices.Contains(agent.backlog.listRounds(), lastRound) {
 		_, err := agent.waitForResult(ctx, lastRound)
 		return err
 	}
 	for previousRound < lastRound {
-		round, err := retryRefused(ctx, agent.logger, func() (*workstation.Round, error) {
-			return agent.client.WaitForRound(ctx, previousRound+1)
-		})
+		round, err := agent.waitForRound(ctx, previousRound+1)
 		if err != nil {
 			return err
 		}
 		if previousRound = round.GetNumber(); previousRound <= lastRound {
-			if err := agent.runRound(ctx, round); err != nil {
+			if err := agent.runRound(ctx, round, nil); err != nil {
 				return err
 			}
 		}
@@ -198,29 +212,31 @@ func (agent *agent) runRoundsAfter(ctx context.Context, previousRound uint64) er
 	return nil
 }
 
-// loadLastRecord returns the last round of an earlier process, or 0, and adds its incomplete records to the backlog.
-func (agent *agent) loadLastRecord() (uint64, error) {
+// loadLastRecord returns the last record of an earlier process, or one of round 0, and adds the incomplete records to
+// the backlog.
+func (agent *agent) loadLastRecord() (*Record, error) {
 	rounds, err := agent.Directory.listRecordRounds()
 	if len(rounds) == 0 {
-		return 0, err
+		return &Record{}, err
 	}
-	lastRound := rounds[len(rounds)-1]
+	var lastRecord *Record
 	for _, round := range slices.Backward(rounds) {
 		record, err := agent.Directory.LoadRecord(round)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
+		lastRecord = cmp.Or(lastRecord, record)
 		if !record.isDamaged {
-			return lastRound, agent.resumeFromRecord(record)
+			return lastRecord, agent.resumeFromRecord(record)
 		}
 		agent.logger.Warn("the record is damaged; fetching it from the ledger", "round", round)
 		err = agent.Directory.copyDamagedRecord(round)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		agent.backlog.addRounds(round)
 	}
-	return lastRound, nil
+	return lastRecord, nil
 }
 
 func (agent *agent) resumeFromRecord(record *Record) error {
@@ -231,10 +247,16 @@ func (agent *agent) resumeFromRecord(record *Record) error {
 	agent.reportedSampleCount = record.ReportedSampleCount
 	agent.backlog.addRounds(record.PendingRounds...)
 	if record.Result == nil {
-		agent.logger.Info("waiting for the end of the round that the restart interrupted", "round", record.Round)
+		agent.logger.Info("continuing the round that the restart interrupted", "round", record.Round)
 		agent.backlog.addRounds(record.Round)
 	}
 	return nil
+}
+
+func (agent *agent) waitForRound(ctx context.Context, minRound uint64) (*workstation.Round, error) {
+	return retryRefused(ctx, agent.logger, func() (*workstation.Round, error) {
+		return agent.client.WaitForRound(ctx, minRound)
+	})
 }
 
 func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstation.Result, error) {

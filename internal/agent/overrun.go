@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -8,11 +9,21 @@ import (
 // reportedOverrunCount is the number of consecutive overruns from which the cause is unlikely to be one slow run.
 const reportedOverrunCount = 3
 
-// recordOverrun counts a round that ended during training, and returns its error. Once no run fits, it names the fix.
-func (work *participation) recordOverrun(available time.Duration) error {
+// Errors of a task that no trainer has fetched from the socket.
+var (
+	errTaskNotRequested = errors.New("the trainer did not ask for the task")
+	errTaskWithheld     = errors.New("the trainer returned from a late run without enough time for this task")
+)
+
+// recordOverrun counts a run that cause has ended with trainErr, and returns the round's error. Once no run fits, it
+// names the fix.
+func (work *participation) recordOverrun(cause, trainErr error, available time.Duration) error {
+	if errors.Is(trainErr, errTaskNotRequested) || errors.Is(trainErr, errTaskWithheld) {
+		return fmt.Errorf("%w, and %w", cause, trainErr)
+	}
 	available = available.Round(100 * time.Millisecond)
-	err := fmt.Errorf("%w before the trainer returned a model, after %v", errRoundEnded, available)
-	if work.uploadDeadline.Load() == nil {
+	err := fmt.Errorf("%w before the trainer returned a model, after %v", cause, available)
+	if errors.Is(cause, errRoundEnded) && work.uploadDeadline.Load() == nil {
 		return err // A round that aborts without a roster says nothing about the trainer.
 	}
 	work.overrunCount++
@@ -30,27 +41,38 @@ func (work *participation) recordOverrun(available time.Duration) error {
 // runTimer measures the runs of a trainer on the socket.
 type runTimer struct {
 	// round is that of the run in progress, or 0.
-	round     uint64
-	startedAt time.Time
-	// durations holds those of the last two runs that returned a model, in time or not.
+	round               uint64
+	startedAt, deadline time.Time
+	// durations holds those of the last two runs that returned a model, in time or not. A run that stopped at its
+	// task's deadline has 0, because it would also have stopped at an earlier one.
 	durations [2]time.Duration
+	// wasLate reports that the last model came after the end of its task.
+	wasLate bool
 }
 
-func (timer *runTimer) startRun(round uint64) {
-	timer.round = round
+func (timer *runTimer) startRun(task task) {
+	timer.round = task.round
 	timer.startedAt = time.Now()
+	timer.deadline = task.deadline.Truncate(time.Second) // The trainer gets whole seconds.
 }
 
-func (timer *runTimer) finishRun(round uint64) {
-	if round != 0 && round == timer.round {
-		timer.round = 0
-		timer.durations = [2]time.Duration{timer.durations[1], time.Since(timer.startedAt)}
+func (timer *runTimer) finishRun(round uint64, isLate bool) {
+	if round == 0 || round != timer.round {
+		return
 	}
+	duration := time.Since(timer.startedAt)
+	if time.Since(timer.deadline).Abs() < duration/20 {
+		duration = 0
+	}
+	timer.round = 0
+	timer.durations = [2]time.Duration{timer.durations[1], duration}
+	timer.wasLate = isLate
 }
 
-// canFinish reports whether a run that starts now is expected to end before uploadDeadline, which is nil until the
-// roster is sealed. It takes the shorter duration, so one slow run does not change the estimate.
+// canFinish reports whether a run that starts now may end before uploadDeadline, which is nil until the roster is
+// sealed. Only a late run shows that the trainer may not adapt to the available time. The estimate is the shorter
+// duration, so one slow run does not change it.
 func (timer *runTimer) canFinish(uploadDeadline *time.Time) bool {
 	expected := min(timer.durations[0], timer.durations[1])
-	return uploadDeadline == nil || expected == 0 || expected < time.Until(*uploadDeadline)
+	return !timer.wasLate || uploadDeadline == nil || expected == 0 || expected < time.Until(*uploadDeadline)
 }

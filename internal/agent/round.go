@@ -21,6 +21,7 @@ const SampleCountKey = "fedledger.sample_count"
 
 var (
 	errRoundEnded = errors.New("the round ended")
+	errRunTimeout = errors.New("the duration of a round passed")
 	// errOutcomeUnknown reports a round that ended during the submission, which it may or may not have credited.
 	errOutcomeUnknown = errors.New("the round ended before the receipt arrived")
 )
@@ -30,16 +31,26 @@ type participation struct {
 	*agent
 	round  *workstation.Round
 	record *Record
+	// earlierRecord is what an earlier process has recorded of this round, or nil.
+	earlierRecord *Record
+	startedAt     time.Time
+	// agentContext ends when the agent stops.
+	agentContext context.Context
 	// roundContext ends with the certified result. One validator's deadline could be false, or move in an outage.
 	roundContext context.Context
 	// uploadDeadline is that of the round's task.
 	uploadDeadline atomic.Pointer[time.Time]
 	// weightCap may be read once waitForRoster has returned.
 	weightCap uint64
+	// checkedInCount is the sample count of the check-in, or 0 before one has started.
+	checkedInCount    uint32
+	hasStartedTrainer bool
+	// isFileRefused reports a failure whose reason may quote the trained file.
+	isFileRefused bool
 }
 
 // runRound returns once round has ended, and its record is complete or in the backlog.
-func (agent *agent) runRound(ctx context.Context, round *workstation.Round) error {
+func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earlierRecord *Record) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	roundContext, cancel := context.WithCancelCause(ctx)
@@ -55,7 +66,11 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round) erro
 		Outcome: workstation.OutcomeUnknown, ReportedSampleCount: agent.reportedSampleCount,
 		PendingRounds: agent.backlog.listRounds(),
 	}
-	err := (&participation{agent: agent, round: round, record: record, roundContext: roundContext}).contribute()
+	work := &participation{
+		agent: agent, round: round, record: record, earlierRecord: earlierRecord, startedAt: time.Now(),
+		agentContext: ctx, roundContext: roundContext,
+	}
+	err := work.contribute()
 	failure, isFinal := errors.AsType[*workstation.OutcomeError](err)
 	switch {
 	case err == nil:
@@ -64,6 +79,13 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round) erro
 		return err
 	case errors.Is(err, errOutcomeUnknown):
 		return agent.finishRound(ctx, record, result)
+	case (isFinal || errors.Is(err, errRoundEnded)) && work.isEarlierRecordValid():
+		agent.logger.Warn("cannot contribute to the round that the restart interrupted", "error", err)
+		*record = *earlierRecord
+		record.LedgerID = agent.ledgerID
+		record.ReportedSampleCount = agent.reportedSampleCount
+		record.PendingRounds = agent.backlog.listRounds()
+		err = nil
 	case isFinal:
 		record.Outcome, record.Reason = failure.Outcome, failure.Reason
 	case errors.Is(err, errRoundEnded) && !result.IsAborted():
@@ -75,12 +97,15 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round) erro
 	}
 	if err != nil {
 		agent.logger.Warn("no contribution", "round", record.Round, "outcome", record.Outcome, "reason", record.Reason)
-		agent.startFailureReport(ctx, *record)
+		work.startFailureReport(ctx, *record)
 	}
 	if err := agent.Directory.saveRecord(record); err != nil {
 		return err
 	}
 	agent.trainer.reportOutcome(record.Round)
+	if work.hasStartedTrainer && work.checkedInCount == 0 {
+		work.startRoundTimer()
+	}
 	workers.Wait()
 	if result == nil {
 		return context.Cause(ctx)
@@ -112,7 +137,7 @@ func (work *participation) contribute() error {
 	if err != nil {
 		return work.newFailure(OutcomeAbsent, err.Error())
 	}
-	update, err := work.prepareUpdate(hasReturned)
+	update, err := work.prepareUpdate(hasReturned || work.earlierRecord != nil)
 	if err != nil {
 		return err
 	}
@@ -126,22 +151,23 @@ func (work *participation) contribute() error {
 }
 
 // prepareUpdate checks in while the trainer works or, if the sample count is not yet known, after it. For a
-// trainer that hasReturned in the middle of the round, it checks in first: if the roster is sealed, a run would only
-// make that trainer late for the next round too.
+// trainer or agent that hasReturned in the middle of the round, it checks in first: if the check-in is refused, a run
+// would only make the trainer late for the next round too.
 func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update, error) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancelCause(work.roundContext)
 	defer cancel(nil)
 	checkedIn := make(chan struct{})
-	startCheckIn := func(sampleCount uint32) {
+	startCheckIn := func() {
+		work.checkedInCount = min(work.getSampleCount(), work.round.GetMaxSampleCount())
 		if err := work.Directory.saveRecord(work.record); err != nil {
 			cancel(err)
 			return
 		}
 		workers.Go(func() {
 			// A failed trainer does not cancel the check-in, which might then be finalized or not.
-			err := work.round.CheckIn(work.roundContext, sampleCount)
+			err := work.round.CheckIn(work.roundContext, work.checkedInCount)
 			if err == nil {
 				close(checkedIn)
 				err = work.waitForRoster(ctx)
@@ -152,11 +178,9 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 		})
 	}
 
-	sampleCount := cmp.Or(work.reportedSampleCount, work.configuredSampleCount)
-	// A count that cannot be checked in must not keep the trainer from reporting another.
-	isCountUsable := sampleCount >= 1 && sampleCount <= work.round.GetMaxSampleCount()
+	isCountUsable := work.getSampleCount() > 0
 	if isCountUsable {
-		startCheckIn(sampleCount)
+		startCheckIn()
 	}
 	if isCountUsable && hasReturned {
 		select {
@@ -169,25 +193,24 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	if err != nil {
 		return nil, err
 	}
-	latestCount := cmp.Or(work.reportedSampleCount, sampleCount)
 	switch {
-	case latestCount == 0:
+	case work.getSampleCount() == 0:
 		return nil, work.newFailure(workstation.OutcomeRefused,
 			fmt.Sprintf("the sample count is unknown: set sample_count in config.toml, or %q in the trained file's "+
 				"metadata", SampleCountKey))
+	case !isCountUsable && ctx.Err() != nil:
+		return nil, fmt.Errorf("%w before the check-in, which follows the first run if config.toml has no "+
+			"sample_count", context.Cause(ctx))
 	case !isCountUsable:
-		startCheckIn(latestCount)
-	case latestCount != sampleCount:
-		work.record.Reason = fmt.Sprintf("weighted by the %d samples of the check-in; the reported %d apply from the "+
-			"next round", sampleCount, latestCount)
-		work.logger.Warn("the sample count changed", "round", work.record.Round, "checked_in", sampleCount,
-			"reported", latestCount)
+		startCheckIn()
 	}
+	work.recordCountDifference()
 	workers.Wait()
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("%w before the roster arrived", context.Cause(ctx))
 	}
 	update, err := work.round.Mask(trained)
+	work.isFileRefused = err != nil
 	if err == nil {
 		work.record.Clipping = update.GetClipping()
 		work.record.WeightCap = work.weightCap
@@ -222,23 +245,45 @@ func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	runtime.GC()
-	startedAt := time.Now()
-	trained, err := work.trainer.train(ctx, task)
-	if err != nil && errors.Is(context.Cause(ctx), errRoundEnded) {
-		return nil, work.recordOverrun(time.Since(startedAt))
-	} else if err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("%w before the trainer returned a model", context.Cause(ctx))
-	} else if err != nil {
-		return nil, work.newFailure(OutcomeTrainerFailed, err.Error())
+	trained, err := work.runTrainer(ctx, task)
+	if err != nil {
+		return nil, err
 	}
-	work.overrunCount = 0
 	sampleCount, err := readSampleCount(trained)
 	if err != nil {
+		work.isFileRefused = true
 		return nil, work.newFailure(workstation.OutcomeRefused, "trained model: "+err.Error())
 	}
 	work.reportedSampleCount = cmp.Or(sampleCount, work.reportedSampleCount)
 	work.record.ReportedSampleCount = work.reportedSampleCount
 	return trained, nil
+}
+
+// runTrainer ends the run with ctx if the sample count is known. Otherwise the run gets the duration of a whole round,
+// however soon or late this one ends: without its count, the workstation could not check in for any later round.
+func (work *participation) runTrainer(ctx context.Context, task task) ([]byte, error) {
+	if work.getSampleCount() == 0 {
+		timeout := work.round.GetCheckInTimeout() + max(work.round.GetSchedule())
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(work.agentContext, timeout, errRunTimeout)
+		defer cancel()
+	}
+	work.hasStartedTrainer = true
+	startedAt := time.Now()
+	trained, err := work.trainer.train(ctx, task)
+	switch cause := context.Cause(ctx); {
+	case err == nil:
+		work.overrunCount = 0
+		return trained, nil
+	case errors.Is(cause, errRoundEnded):
+		return nil, work.recordOverrun(cause, err, time.Since(startedAt))
+	case errors.Is(cause, errRunTimeout):
+		overrun := work.recordOverrun(cause, err, time.Since(startedAt))
+		return nil, work.newFailure(workstation.OutcomeLate, overrun.Error())
+	case cause != nil:
+		return nil, fmt.Errorf("%w before the trainer returned a model", cause)
+	}
+	return nil, work.newFailure(OutcomeTrainerFailed, err.Error())
 }
 
 // readSampleCount returns the count in the metadata of trained, or 0 if there is none.

@@ -26,8 +26,8 @@ type assignment struct {
 	task
 	trained []byte
 	// failure is the error that the trainer has reported in place of trained.
-	failure               error
-	isFetched, isAnswered bool
+	failure                           error
+	isFetched, isWithheld, isAnswered bool
 }
 
 // socketTrainer serves a trainer over HTTP on a Unix socket.
@@ -139,7 +139,14 @@ func (trainer *socketTrainer) train(ctx context.Context, task task) (trained []b
 	trainer.changeState(func() { trainer.assignment, trainer.offeredRound = offered, task.round })
 	err = trainer.waitUntil(ctx, func() bool { return offered.isAnswered })
 	trainer.changeState(func() {
-		err = cmp.Or(err, offered.failure)
+		switch {
+		case err == nil || offered.isFetched:
+			err = cmp.Or(err, offered.failure)
+		case offered.isWithheld:
+			err = errTaskWithheld
+		default:
+			err = errTaskNotRequested
+		}
 		trained, offered.trained, offered.isAnswered = offered.trained, nil, true
 		trainer.assignment, trainer.wasFetched = nil, offered.isFetched
 	})

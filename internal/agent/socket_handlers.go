@@ -38,6 +38,7 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 		offered := trainer.assignment
 		if offered != nil && !offered.isFetched && !trainer.timer.canFinish(offered.uploadDeadline.Load()) {
 			afterRound = max(afterRound, offered.round)
+			offered.isWithheld = true
 		}
 	})
 	err = trainer.waitUntil(request.Context(), func() bool {
@@ -46,7 +47,7 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 			return false
 		}
 		fetched, offered.isFetched = offered.task, true
-		trainer.timer.startRun(offered.round)
+		trainer.timer.startRun(offered.task)
 		return true
 	})
 	trainer.changeState(func() { trainer.waitingCount-- })
@@ -124,9 +125,9 @@ func (trainer *socketTrainer) serveResult(
 
 func (trainer *socketTrainer) acceptUpdate(round uint64, request *http.Request) error {
 	trainer.mutex.Lock()
-	trainer.timer.finishRun(round)
 	offered := trainer.assignment
 	isExpected := offered != nil && offered.round == round && !offered.isAnswered
+	trainer.timer.finishRun(round, !isExpected)
 	trainer.mutex.Unlock()
 	if !isExpected {
 		return nil

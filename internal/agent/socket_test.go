@@ -90,8 +90,8 @@ func TestReportedSampleCountAppliesFromTheNextRound(t *testing.T) {
 		}{
 			{"30", testSampleCount, true},
 			{"101", 30, true},
-			// 101 exceeds the enrolled maximum, so the agent trains before it checks in.
-			{"40", 40, false},
+			// 101 exceeds the enrolled maximum, so the agent checks in with that.
+			{"40", 100, true},
 			{"", 40, false},
 		} {
 			round := uint64(index + 1)

@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/workstation"
+)
+
+// startTimedTrainer starts a socket trainer whose runs last duration and report 25 samples.
+func (cluster *testCluster) startTimedTrainer(index int, afterRound uint64, duration time.Duration) {
+	client := cluster.newSocketClient(index)
+	cluster.startInBackground(func(ctx context.Context) (err error) {
+		for round := afterRound; err == nil; {
+			round, _, err = client.fetchTask(ctx, round)
+			if err == nil {
+				time.Sleep(duration)
+				_, err = client.sendUpdate(ctx, round, encodeModel("25", float64(round%8), float64(index)))
+			}
+		}
+		return err
+	})
+}
+
+func TestSlowTrainersWithoutSampleCountLoseOneRound(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, 20*time.Second, time.Minute)
+		cluster.removeSampleCounts()
+		for index, seconds := range []int{1, 30, 30, 30} {
+			cluster.startAgent(index)
+			cluster.startTimedTrainer(index, 0, time.Duration(seconds)*time.Second)
+		}
+		for index := 1; index < hospitalCount; index++ {
+			receipt := cluster.waitForRecord(index, 2, workstation.OutcomeFinalized, "").Receipt
+			if receipt.SampleCount != 25 {
+				t.Errorf("workstation %d: sample count is %d, expected 25", index, receipt.SampleCount)
+			}
+			cluster.waitForRecord(index, 1, workstation.OutcomeRoundAborted, "sample_count")
+		}
+	})
+}
+
+func TestSampleCountAboveTheEnrolledMaximumEarnsTheMaximum(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		cluster.removeSampleCounts()
+		for index := range hospitalCount {
+			cluster.startAgent(index)
+			if index > 0 {
+				cluster.startTimedTrainer(index, 0, time.Second)
+			}
+		}
+		client := cluster.newSocketClient(0)
+		// The check-in follows the run in round 1, and precedes it in round 2.
+		for round := uint64(1); round <= 2; round++ {
+			client.requireTask(t, round)
+			client.requireOutcome(t, round, encodeModel("110", float64(round), 2), workstation.OutcomeFinalized)
+			record := cluster.waitForRecord(0, round, workstation.OutcomeFinalized, "100 of 110 samples")
+			if record.Receipt.SampleCount != 100 {
+				t.Errorf("round %d: sample count is %d, expected 100", round, record.Receipt.SampleCount)
+			}
+		}
+	})
+}
