@@ -2,7 +2,9 @@ package audit
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"os"
 
@@ -20,7 +22,11 @@ type Copy struct {
 
 // WriteCopy writes content to directory, which must be empty or absent. It verifies nothing; see Verify.
 func WriteCopy(directory string, content Copy) error {
-	if existing, _ := os.ReadDir(directory); len(existing) > 0 {
+	existing, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(existing) > 0 {
 		return fmt.Errorf("directory %s is not empty", directory)
 	}
 	if err := durable.CreateDirectory(directory, 0o755); err != nil {
@@ -35,7 +41,7 @@ func WriteCopy(directory string, content Copy) error {
 			return err
 		}
 	}
-	err := writer.writeRemainderAndIndex(entriesFileName)
+	err = writer.writeRemainderAndIndex(entriesFileName)
 	if err == nil && len(content.EpochProofs) > 0 {
 		lines := append(bytes.Join(content.EpochProofs, []byte("\n")), '\n')
 		err = writer.directory.writeFile(epochsFileName, lines)

@@ -149,10 +149,19 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
+| [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
+| [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
+| [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
+| [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
+| [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
+| [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
+| [Two of root's commands locked out the service user](bug-root-locks-out-service-user.md) | |
 | [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |
+| [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |

@@ -83,6 +83,8 @@ func (directory Directory) Initialize(
 	configPath := directory.joinPath(config.FileName)
 	if _, err := os.Stat(configPath); err == nil {
 		return key.GetPublicKey(), append(keptPaths, configPath), nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return publicKey, nil, err
 	}
 	content, err := toml.Marshal(configuration)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/keyfile"
@@ -30,9 +31,13 @@ func newValidatorCommand() *cobra.Command {
 
 // isLightGateway lets the directory decide, so that either 'run' command works in it. The command of role decides only
 // if the directory has neither the file of a light gateway nor a share key.
-func isLightGateway(role, directory string) bool {
-	_, err := keyfile.LoadShareKeys(config.GetKeyDirectory(directory))
-	return founding.IsLightGateway(directory) || role == "gateway" && errors.Is(err, fs.ErrNotExist)
+func isLightGateway(role, directory string) (bool, error) {
+	directoryRole, err := founding.LoadRole(directory)
+	if err != nil {
+		return false, err
+	}
+	_, err = keyfile.LoadShareKeys(config.GetKeyDirectory(directory))
+	return directoryRole != founding.RoleValidator || role == "gateway" && errors.Is(err, fs.ErrNotExist), nil
 }
 
 func newRunCommand(role string) *cobra.Command {
@@ -41,10 +46,13 @@ func newRunCommand(role string) *cobra.Command {
 		Use:   "run",
 		Short: "Run the " + role + " until SIGINT or SIGTERM",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
 			heap.Manage()
-			options.IsLightGateway = isLightGateway(role, options.Directory)
-			err := validator.Run(command.Context(), options)
+			options.IsLightGateway, err = isLightGateway(role, options.Directory)
+			if err != nil {
+				return explainPermissionError(err, options.Directory)
+			}
+			err = validator.Run(command.Context(), options)
 			if errors.Is(err, store.ErrCorrupt) && command.Context().Err() == nil {
 				command.PrintErrf("restarting to refill the records from peers, after %v\n", err)
 				return errors.Join(err, restartProcess())

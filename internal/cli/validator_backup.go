@@ -31,7 +31,10 @@ in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 	allowsPlaintext := command.Flags().Bool("plaintext", false,
 		"without a key to encrypt for, write the archive and the identity key in it unencrypted")
 	isIncremental := command.Flags().Bool("incremental", false, "add an archive to the directory PATH")
-	keptCount := command.Flags().Int("keep", 7, "with --incremental, keep the `COUNT` archives with the most entries")
+	keptCount := command.Flags().Int("keep", 7,
+		"with --incremental, keep the `COUNT` latest archives, and as many with the most entries")
+	allowsMissingModels := command.Flags().Bool("allow-missing-models", false,
+		"save the ledger although retained models are missing, if no peer has them")
 	command.MarkFlagsMutuallyExclusive("recipient", "plaintext")
 	command.MarkFlagsMutuallyExclusive("incremental", "include-data")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
@@ -54,17 +57,24 @@ in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 		if keyring.IsMixed() {
 			command.PrintErrln("note: a classic key also opens this backup, so it is not post-quantum secure")
 		}
+		options := operator.BackupOptions{
+			Keyring: keyring, OmitsData: !*includesData, AllowsMissingArtifacts: *allowsMissingModels,
+		}
 		var contents operator.BackupContents
 		switch path := arguments[0]; {
 		case *isIncremental:
-			contents, err = operator.WriteIncrementalBackup(command.Context(), *directory, path, *keptCount, keyring)
+			contents, err = operator.WriteIncrementalBackup(command.Context(), *directory, path, *keptCount, options)
 		case command.Flags().Changed("keep"):
 			err = errors.New("--keep needs --incremental")
 		default:
-			contents, err = operator.WriteBackup(command.Context(), *directory, path, *includesData, keyring)
+			contents, err = operator.WriteBackup(command.Context(), *directory, path, options)
 		}
 		if err != nil {
 			return nil, err
+		}
+		if contents.LongerArchiveCount > 0 {
+			command.PrintErrf("warning: %d earlier archives have more entries. If the consortium has returned to "+
+				"older backups, they hold the abandoned history; move them away\n", contents.LongerArchiveCount)
 		}
 		return newReport(contents,
 			"saved %v, in %s", contents, contents.Path), nil
@@ -74,7 +84,7 @@ in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 func newValidatorVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
-		Short: "Read all data of a validator or a backup, and check each log entry against the stored checkpoint",
+		Short: "Check every file of a validator or a backup, and each log entry against the stored checkpoint",
 		Args:  cobra.NoArgs,
 	}
 	directory := addValidatorDirectoryFlag(command)
@@ -89,6 +99,9 @@ func newValidatorVerifyCommand() *cobra.Command {
 		}
 		if err != nil {
 			return nil, err
+		}
+		if contents.Round == 0 {
+			return newReport(contents, "verified %v", contents), nil
 		}
 		return newReport(contents,
 			"intact, with %d log entries up to round %d", contents.EntryCount, contents.Round), nil
@@ -148,7 +161,11 @@ which 'fedledger audit verify' accepts. It needs no network, quorum or membershi
 		return &report{export, func(output io.Writer) {
 			fmt.Fprintf(output, "exported %d entries to %s\n", export.EntryCount, arguments[0])
 			if export.UncertifiedCount > 0 {
-				fmt.Fprintf(output, "omitted %d later entries, which no checkpoint covers\n", export.UncertifiedCount)
+				fmt.Fprintf(output, "omitted %d later entries, which no stored checkpoint covers\n",
+					export.UncertifiedCount)
+			}
+			if export.Warning != "" {
+				fmt.Fprintln(output, "warning:", export.Warning)
 			}
 		}}, nil
 	})

@@ -22,10 +22,17 @@ func CreateSubdirectory(serviceDirectory, directory string, mode fs.FileMode) er
 	newPaths := listMissingDirectories(directory)
 	err = CreateDirectory(directory, mode)
 	for _, path := range newPaths {
-		// As in inheritOwner, root may lack the right.
-		_ = copyOwner(serviceDirectory, func(userID, groupID int) error { return os.Lchown(path, userID, groupID) })
+		assignOwner(serviceDirectory, path)
 	}
 	return err
+}
+
+// InheritOwner gives path the owner of its directory, if this process is root and has the right to.
+func InheritOwner(path string) { assignOwner(filepath.Dir(path), path) }
+
+// assignOwner ignores a failure, as inheritOwner does.
+func assignOwner(sourcePath, path string) {
+	_ = copyOwner(sourcePath, func(userID, groupID int) error { return os.Lchown(path, userID, groupID) })
 }
 
 // listMissingDirectories returns those of directory and its parents that do not exist, deepest first.

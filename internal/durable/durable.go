@@ -17,7 +17,7 @@ import (
 
 // ReplaceFile atomically sets the content of path. mode applies if the file is new.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
-	file, err := createPartialFile(path, mode)
+	file, err := createPartialFile(path, "", mode)
 	if err != nil {
 		return err
 	}
@@ -50,33 +50,25 @@ func WriteOutputFile(path string, content []byte) error {
 // CreateFile atomically creates path, and deletes what a killed call for path has left. The error wraps fs.ErrExist if
 // path exists. Of concurrent calls, at most one succeeds.
 func CreateFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	return createFile(path, mode, func(file partialFile) error {
-		file.inheritOwner()
-		return write(file)
-	})
-}
-
-// CreateSecretOutputFile is CreateFile for a path that a user gave. Only that user can read the file, whoever owns the
-// directory.
-func CreateSecretOutputFile(path string, write func(io.Writer) error) error {
-	return createFile(path, 0o600, func(file partialFile) error { return write(file) })
-}
-
-// createFile does without a hard link, which many file systems of backup media lack.
-func createFile(path string, mode fs.FileMode, write func(partialFile) error) error {
-	file, err := createPartialFile(path, mode)
+	file, err := createPartialFile(path, "", mode)
 	if err != nil {
 		return err
 	}
+	file.inheritOwner()
+	return file.commitNewFile(write)
+}
+
+// commitNewFile does without a hard link, which many file systems of backup media lack.
+func (file partialFile) commitNewFile(write func(io.Writer) error) error {
 	defer file.discardFile()
 	// After this step, each earlier call has either renamed its file, which the check below sees, or lost it.
 	file.removeOtherPartialFiles()
-	err = requireAbsence(path)
+	err := requireAbsence(file.finalPath)
 	if err == nil {
 		err = write(file)
 	}
 	if err == nil {
-		err = requireAbsence(path)
+		err = requireAbsence(file.finalPath)
 	}
 	if err != nil {
 		return err
@@ -103,8 +95,8 @@ type partialFile struct {
 
 func getPartialPrefix(path string) string { return "." + filepath.Base(path) + ".partial-" }
 
-func createPartialFile(path string, mode fs.FileMode) (partialFile, error) {
-	partialPath := filepath.Join(filepath.Dir(path), getPartialPrefix(path)+rand.Text())
+func createPartialFile(path, suffix string, mode fs.FileMode) (partialFile, error) {
+	partialPath := filepath.Join(filepath.Dir(path), getPartialPrefix(path)+rand.Text()+suffix)
 	handle, err := os.OpenFile(partialPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return partialFile{}, &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}

@@ -42,6 +42,24 @@ func LockDirectory(directory string, mode LockMode) (unlock func(), err error) {
 	if err != nil {
 		return nil, err
 	}
+	return lockHandle(handle, mode)
+}
+
+// lockFile takes an exclusive lock on the file at path without waiting. unlock is never nil.
+func lockFile(path string) (unlock func(), err error) {
+	// NFS grants an exclusive lock only on a descriptor for writing.
+	handle, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		unlock, err = lockHandle(handle, ExclusiveLock)
+	}
+	if err != nil {
+		return func() {}, err
+	}
+	return unlock, nil
+}
+
+// lockHandle closes handle after a failure, and in unlock.
+func lockHandle(handle *os.File, mode LockMode) (unlock func(), err error) {
 	operation := syscall.LOCK_SH
 	if mode == ExclusiveLock {
 		operation = syscall.LOCK_EX

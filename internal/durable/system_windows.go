@@ -107,3 +107,6 @@ func LockDirectory(directory string, mode LockMode) (unlock func(), err error) {
 		_ = file.Close()
 	}, nil
 }
+
+// lockFile does nothing, because Windows deletes no file that its writer has open.
+func lockFile(string) (unlock func(), err error) { return func() {}, nil }

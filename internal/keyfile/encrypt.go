@@ -8,10 +8,11 @@ import (
 
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/keyfile/encryption"
+	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
 // EncryptKeys encrypts each key file in keyDirectory for the first key of encryption.KeyFileVariable, and returns
-// their paths. It changes nothing unless it can read all. No process may rotate the share keys meanwhile.
+// their paths. It changes nothing unless all are valid keys. No process may rotate the share keys meanwhile.
 func EncryptKeys(keyDirectory string) ([]string, error) {
 	if os.Getenv(encryption.KeyFileVariable) == "" {
 		return nil, fmt.Errorf("%s is not set, expected the file of 'fedledger encryption init'",
@@ -28,6 +29,14 @@ func EncryptKeys(keyDirectory string) ([]string, error) {
 	ciphertexts := make([]bytes.Buffer, len(paths))
 	for index, path := range paths {
 		content, err := encryption.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if index == 0 {
+			_, err = ParseIdentity(path, content)
+		} else {
+			_, err = parseFile(path, content, shareKeyType, escrow.DeriveShareKey)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -49,6 +49,11 @@ func LoadIdentity(keyDirectory string) (*identity.PrivateKey, error) {
 	return loadFile(filepath.Join(keyDirectory, IdentityFileName), identityType, identity.NewKeyFromSeed)
 }
 
+// ParseIdentity decodes content, the plaintext of the identity key at path.
+func ParseIdentity(path string, content []byte) (*identity.PrivateKey, error) {
+	return parseFile(path, content, identityType, identity.NewKeyFromSeed)
+}
+
 // CreateShareKey adds a new share key to keyDirectory, numbered after the existing ones.
 func CreateShareKey(keyDirectory string) (*escrow.PrivateShareKey, error) {
 	numbers, err := listShareKeyNumbers(keyDirectory)
@@ -135,6 +140,13 @@ func loadFile[Public fmt.Stringer, Private interface{ GetPublicKey() Public }](
 	if err != nil {
 		return noKey, fmt.Errorf("load key: %w", err)
 	}
+	return parseFile(path, content, keyType, derive)
+}
+
+func parseFile[Public fmt.Stringer, Private interface{ GetPublicKey() Public }](
+	path string, content []byte, keyType string, derive func([32]byte) Private,
+) (Private, error) {
+	var noKey Private
 	fields := strings.Fields(string(content))
 	if len(fields) < 2 || fields[0] != keyType {
 		return noKey, fmt.Errorf("key file %s does not start with %q", path, keyType)

@@ -28,19 +28,11 @@ func (instance *instance) executeStoredBlocks(blockCount int) {
 // executeBlock hands a complete block to the application. isWasteful reports a payload that the leader should have left
 // out.
 func (instance *instance) executeBlock(block *trackedBlock) (next *identity.Committee, isWasteful bool) {
-	executed := &instance.chain.executed
-	executed.Height, executed.Digest = block.Header.Height, block.digest
-	finalized := &protocol.FinalizedBlock{
-		Height: executed.Height, Anchor: wire.Encode(executed), SizeBytes: len(wire.Encode(block.Block)),
-	}
+	finalized := instance.chain.executed.advanceToBlock(block)
 	for index, payload := range block.payloads {
-		if !instance.markFinalized(payload, block.References[index].Digest, executed.Height) {
+		if !instance.markFinalized(payload, block.References[index].Digest, finalized.Height) {
 			isWasteful = true
 		}
-		unsigned := *payload
-		unsigned.Signature = identity.Signature{}
-		finalized.Payloads = append(finalized.Payloads, &unsigned)
-		finalized.SizeBytes += len(wire.Encode(payload))
 	}
 	next = instance.application.ExecuteBlock(finalized)
 	instance.round = instance.application.GetRound()

@@ -67,6 +67,11 @@ func (disk *Disk) readBlobFile(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return DecodeBlob(name, content)
+}
+
+// DecodeBlob verifies content, the file of the blob name, and returns its data.
+func DecodeBlob(name string, content []byte) ([]byte, error) {
 	if len(content) < blobHeaderSize {
 		return nil, errCorruptBlob
 	}
@@ -87,12 +92,19 @@ func (disk *Disk) listBlobNames() []string {
 	disk.requireSuccess("list blobs", err)
 	var names []string
 	for _, fileName := range fileNames {
-		escapedName, isBlob := strings.CutSuffix(fileName, blobSuffix)
-		if name, err := url.PathUnescape(escapedName); isBlob && err == nil {
+		if name, isBlob := ParseBlobPath(blobDirectoryName + "/" + fileName); isBlob {
 			names = append(names, name)
 		}
 	}
 	return names
+}
+
+// ParseBlobPath returns the name of the blob whose file has the slash-separated path in the store.
+func ParseBlobPath(path string) (name string, isBlob bool) {
+	fileName, isInside := strings.CutPrefix(path, blobDirectoryName+"/")
+	escapedName, hasSuffix := strings.CutSuffix(fileName, blobSuffix)
+	name, err := url.PathUnescape(escapedName)
+	return name, isInside && hasSuffix && err == nil
 }
 
 // DeleteBlob implements Store.

@@ -13,12 +13,15 @@ import (
 var errChanged = errors.New("the MANIFEST changed while the store's files were opened")
 
 // pinnedFiles is a file system with the content that a store's directory had at one time, at the path pinnedRoot.
-// Tables and blobs are immutable, so it keeps them open, which preserves them if a running validator deletes them.
-// It copies the other files into memory. No change to it reaches the disk.
+// Tables are immutable, so it keeps them open, which preserves them if a running validator deletes them. Blobs can
+// outnumber the descriptors, so it opens them on demand. It copies the other files into memory. No change to it reaches
+// the disk.
 type pinnedFiles struct {
-	// MemFS holds the copies, and an empty file for each element of handles.
+	// MemFS holds the copies, and an empty file for each table and blob.
 	*vfs.MemFS
-	handles map[string]vfs.File
+	source    vfs.FS
+	directory string
+	handles   map[string]vfs.File
 	// names lists all files by their slash-separated paths inside the store.
 	names []string
 }
@@ -26,7 +29,7 @@ type pinnedFiles struct {
 const pinnedRoot = "/"
 
 func pinFiles(source vfs.FS, directory string) (_ *pinnedFiles, err error) {
-	pinned := &pinnedFiles{MemFS: vfs.NewMem(), handles: map[string]vfs.File{}}
+	pinned := &pinnedFiles{MemFS: vfs.NewMem(), source: source, directory: directory, handles: map[string]vfs.File{}}
 	defer func() {
 		if err != nil {
 			pinned.close()
@@ -63,6 +66,8 @@ func listManifestSizes(files vfs.FS, recordDirectory string) (map[string]int64, 
 		}
 		if info, err := files.Stat(files.PathJoin(recordDirectory, name)); err == nil {
 			sizes[name] = info.Size()
+		} else if ignoreAbsence(err) != nil {
+			return nil, err
 		}
 	}
 	return sizes, ignoreAbsence(err)
@@ -86,19 +91,14 @@ func (pinned *pinnedFiles) addDirectory(source vfs.FS, directory, name string) e
 }
 
 func (pinned *pinnedFiles) addFile(source vfs.FS, directory, name string) (err error) {
-	path := source.PathJoin(directory, name)
 	var content []byte
-	if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, blobSuffix) {
-		handle, err := source.Open(path)
-		if err != nil {
-			return err
-		}
-		pinned.handles[pinnedRoot+name] = handle
-	} else {
-		content, err = readFile(source, path)
-		if err != nil {
-			return err
-		}
+	if strings.HasSuffix(name, ".sst") {
+		err = pinned.pinFile(pinnedRoot + name)
+	} else if !strings.HasSuffix(name, blobSuffix) {
+		content, err = readFile(source, source.PathJoin(directory, name))
+	}
+	if err != nil {
+		return err
 	}
 	file, err := pinned.Create(pinnedRoot+name, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -107,6 +107,19 @@ func (pinned *pinnedFiles) addFile(source vfs.FS, directory, name string) (err e
 	pinned.names = append(pinned.names, name)
 	_, err = file.Write(content)
 	return errors.Join(err, file.Close())
+}
+
+// pinFile keeps the source of path open.
+func (pinned *pinnedFiles) pinFile(path string) error {
+	handle, err := pinned.openSource(path)
+	if err == nil {
+		pinned.handles[path] = handle
+	}
+	return err
+}
+
+func (pinned *pinnedFiles) openSource(path string) (vfs.File, error) {
+	return pinned.source.Open(pinned.source.PathJoin(pinned.directory, path))
 }
 
 // readFile returns the content of path at a 4-byte boundary.
@@ -129,6 +142,9 @@ func readFile(files vfs.FS, path string) ([]byte, error) {
 // Open implements vfs.FS.
 func (pinned *pinnedFiles) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
 	handle, isPinned := pinned.handles[path]
+	if !isPinned && strings.HasSuffix(path, blobSuffix) {
+		return pinned.openSource(path)
+	}
 	if !isPinned {
 		return pinned.MemFS.Open(path)
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // SegmentDirectoryName is the subdirectory of a store that holds the segments of the log. It is apart from the
-// records, so that Quarantine keeps them, and apart from the blobs, which a View holds open.
+// records, so that Quarantine keeps them, and apart from the blobs, which every check of a View reads.
 const SegmentDirectoryName = "segments"
 
 func (disk *Disk) getSegmentPath(name string) string {

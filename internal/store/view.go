@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tavora.example/fedledger/internal/durable/descriptors"
 )
 
 // A running validator can change the MANIFEST during an attempt to open a View, or extend a write-ahead log so that
@@ -25,7 +27,8 @@ const (
 var ErrRolledBack = errors.New("the latest records are lost")
 
 // View is the content of a data directory at one time, as a Store for reading. A validator may be running in that
-// directory: a View takes no lock and changes no file.
+// directory: a View takes no lock and changes no file. A blob that the validator deletes stays in the View's lists, but
+// remains readable only after PinBlobs.
 type View struct {
 	Store
 	disk   *Disk
@@ -145,13 +148,16 @@ func (view *View) verifyTable(name string) error {
 }
 
 // CopyFiles passes visit each file of a copy of the store, by its slash-separated path in the store. It omits the
-// segments, and the blobs of excludedBlobDirectory.
+// segments, the blobs of excludedBlobDirectory, and those that are no longer readable.
 func (view *View) CopyFiles(excludedBlobDirectory string, visit func(name string, content io.Reader) error) error {
 	for _, name := range slices.Sorted(slices.Values(view.pinned.names)) {
 		if strings.HasPrefix(name, blobDirectoryName+"/"+url.PathEscape(excludedBlobDirectory+"/")) {
 			continue
 		}
 		file, err := view.pinned.Open(pinnedRoot + name)
+		if IsBlobFile(name) && errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -160,6 +166,31 @@ func (view *View) CopyFiles(excludedBlobDirectory string, visit func(name string
 		}
 	}
 	return nil
+}
+
+// PinBlobs keeps the first of the distinct names open, up to a quarter of the limit on open files. It removes those
+// that are already deleted from the View's lists. No other call may be in progress.
+func (view *View) PinBlobs(names []string) error {
+	for _, name := range names[:min(len(names), descriptors.GetShares().Limit/4)] {
+		path := view.disk.getBlobPath(name)
+		err := view.pinned.pinFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = ignoreAbsence(view.pinned.Remove(path))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyBlob reports whether name exists and fails its checksum. It removes such a blob from the View's lists.
+func (view *View) VerifyBlob(name string) (isDamaged bool, err error) {
+	_, err = view.disk.readBlobFile(name)
+	if errors.Is(err, errCorruptBlob) {
+		return true, view.pinned.Remove(view.disk.getBlobPath(name))
+	}
+	return false, ignoreAbsence(err)
 }
 
 // ListAllBlobs returns the sorted names of the blobs in all directories.

@@ -67,6 +67,7 @@ func TestViewKeepsDeletedFilesAndDeletesNone(t *testing.T) {
 	view, err := OpenView(directory)
 	requireNoError(t, err)
 	defer view.Close()
+	requireNoError(t, view.PinBlobs([]string{"deleted"}))
 	disk.DeleteBlob("deleted")
 	if data, _ := view.ReadBlob("deleted"); string(data) != "deleted" {
 		t.Errorf("the deleted blob is %q in the view, expected its content", data)

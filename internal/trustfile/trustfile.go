@@ -66,8 +66,18 @@ func (directory Directory) loadFile(name string) (content, error) {
 	if err != nil {
 		return content{}, err
 	}
+	return parseContent(path, data)
+}
+
+// ParseEpochs checks the format of data, the content of either file at path, and returns its unverified epochs, if any.
+func ParseEpochs(path string, data []byte) ([]auditlog.Proof, error) {
+	parsed, err := parseContent(path, data)
+	return parsed.Epochs, err
+}
+
+func parseContent(path string, data []byte) (content, error) {
 	var loaded content
-	err = json.Unmarshal(data, &loaded)
+	err := json.Unmarshal(data, &loaded)
 	switch {
 	case err != nil:
 		return content{}, fmt.Errorf("%s: %w", path, err)

@@ -32,7 +32,7 @@ expect_lost_ledger
 stop_validators
 start_validators
 expect_lost_ledger
-expect_output 'no ledger' fedledger validator backup lost.zip --plaintext --directory north
+expect_failure 'holds no ledger' fedledger validator backup lost.zip --plaintext --directory north
 
 # All restore backups without a ledger.
 stop_validators

@@ -55,14 +55,18 @@ func InitializeHospital(
 // completeKeys gives a validator's identity key a share key if it has none. It refuses to change the role of a key.
 func completeKeys(directory string, isMember bool) error {
 	keyDirectory := config.GetKeyDirectory(directory)
-	_, err := keyfile.LoadShareKeys(keyDirectory)
+	role, err := LoadRole(directory)
+	if err != nil {
+		return err
+	}
+	_, err = keyfile.LoadShareKeys(keyDirectory)
 	hasShareKey := !errors.Is(err, fs.ErrNotExist)
 	switch {
 	case isMember && hasShareKey:
 		return fmt.Errorf("%s holds a validator's keys, expected a new directory for a member", keyDirectory)
 	case isMember:
 		return nil
-	case IsLightGateway(directory):
+	case role != RoleValidator:
 		return fmt.Errorf("%s holds a gateway's key, expected --member or a new directory", keyDirectory)
 	case !hasShareKey:
 		_, err = keyfile.CreateShareKey(keyDirectory)
@@ -77,8 +81,8 @@ func IsLightGateway(directory string) bool {
 
 // IsMemberDirectory reports whether directory was initialized for a hospital without a validator.
 func IsMemberDirectory(directory string) bool {
-	request, err := LoadRequest(filepath.Join(directory, RequestFileName))
-	return err == nil && request.Hospital.IsMember
+	role, err := LoadRole(directory)
+	return err == nil && role == RoleMember
 }
 
 // createConfiguration writes the default configuration, or returns the path of an existing one. An empty listenAddress
@@ -87,6 +91,8 @@ func createConfiguration(directory, address, listenAddress string) (keptPaths []
 	path := filepath.Join(directory, config.FileName)
 	if _, err := os.Stat(path); err == nil {
 		return []string{path}, nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	configuration := config.GetDefault()
 	_, port, _ := net.SplitHostPort(address)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/config"
@@ -34,6 +33,8 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 	keyDirectory := config.GetKeyDirectory(directory)
 	if _, err := keyfile.LoadShareKeys(keyDirectory); err == nil {
 		return nil, fmt.Errorf("%s holds a validator's keys, expected a directory for the standby alone", keyDirectory)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	_, err = createConfiguration(directory, application.Address, application.ListenAddress)
 	if err != nil {
@@ -62,6 +63,6 @@ func LoadStandby(path string) (*governance.StandbyEnrollment, error) {
 
 // IsStandbyDirectory reports whether InitializeStandby has set up directory.
 func IsStandbyDirectory(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, StandbyFileName))
-	return err == nil
+	role, err := LoadRole(directory)
+	return err == nil && role == RoleStandby
 }

@@ -129,8 +129,14 @@ func (backup backupStore) ListSegments() []string { return slices.Sorted(maps.Ke
 
 // ReadSegment implements store.Store.
 func (backup backupStore) ReadSegment(name string, buffer []byte, offset int64) (byteCount int) {
-	if file := backup.segments[name]; file != nil {
-		byteCount, _ = file.ReadAt(buffer, offset) // The caller takes a short read as damage.
+	file := backup.segments[name]
+	if file == nil {
+		return 0
+	}
+	byteCount, err := file.ReadAt(buffer, offset)
+	// The caller takes a short read as damage, which a refused or failed read does not show.
+	if _, isSystemError := errors.AsType[*fs.PathError](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
+		panic(&store.Failure{Operation: "read segment " + name, Cause: err})
 	}
 	return byteCount
 }

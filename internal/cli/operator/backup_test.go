@@ -11,6 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/store"
@@ -39,13 +40,10 @@ func readFile(t *testing.T, path ...string) []byte {
 
 // createValidator returns a validator directory whose open store has a ledger, a record, a model and a secret share.
 func createValidator(t *testing.T) (directory string, disk *store.Disk) {
-	directory = t.TempDir()
-	requireNoError(t, errors.Join(founding.CreateKeys(directory), config.Write(directory, config.GetDefault()),
-		os.WriteFile(filepath.Join(directory, "genesis.json"), []byte("genesis content"), 0o600)))
-	source := t.TempDir()
-	requireNoError(t, restoreBackup(version1DataBackup, source))
-	requireNoError(t, os.Rename(filepath.Join(source, "data"), filepath.Join(directory, "data")))
-	disk, err := store.Open(filepath.Join(directory, "data"))
+	directory = restoreValidator(t)
+	_, err := keyfile.CreateShareKey(config.GetKeyDirectory(directory))
+	requireNoError(t, err)
+	disk, err = store.Open(filepath.Join(directory, "data"))
 	requireNoError(t, err)
 	disk.WriteSynced(new(store.Batch).Set([]byte("key"), []byte("value")))
 	disk.WriteBlob("models/first", []byte("model content"))
@@ -92,7 +90,7 @@ func TestRestoreChangesNothingOnAConflictOrCorruption(t *testing.T) {
 		disk.Close(), founding.CreateKeys(other)))
 	requireError(t, restoreBackup(backupPath, other), "identity.key exists and differs")
 	requireNoError(t, os.WriteFile(backupPath,
-		bytes.Replace(readFile(t, backupPath), []byte("genesis content"), []byte("genesis CONTENT"), 1), 0o600))
+		bytes.Replace(readFile(t, backupPath), []byte(`"signatures": `), []byte(`"SIGNATURES": `), 1), 0o600))
 	requireError(t, restoreBackup(backupPath, empty), "genesis.json: zip: checksum error")
 	for _, path := range []string{empty, filepath.Join(other, "config.toml")} {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -110,7 +108,7 @@ const (
 func writeBackup(t *testing.T, directory, backupPath string, includesData bool) error {
 	keyring, err := encryption.LoadKeyring()
 	requireNoError(t, err)
-	_, err = WriteBackup(t.Context(), directory, backupPath, includesData, keyring)
+	_, err = WriteBackup(t.Context(), directory, backupPath, BackupOptions{Keyring: keyring, OmitsData: !includesData})
 	return err
 }
 
@@ -130,15 +128,17 @@ func TestVersion1BackupsRestoreWithoutAllowingAFirstStart(t *testing.T) {
 	}
 }
 
+const emptyTrustFile = `{"version": 1, "epochs": []}`
+
 func TestRestoreAddsTrustFilesAndKeepsExistingOnes(t *testing.T) {
-	directory := t.TempDir()
-	requireNoError(t, restoreBackup(version1DefaultBackup, directory))
 	for _, name := range optionalFileNames {
+		directory := t.TempDir()
+		requireNoError(t, restoreBackup(version1DefaultBackup, directory))
 		backupPath := filepath.Join(t.TempDir(), "backup.zip")
-		requireNoError(t, errors.Join(os.WriteFile(filepath.Join(directory, name), []byte("saved"), 0o600),
+		requireNoError(t, errors.Join(os.WriteFile(filepath.Join(directory, name), []byte(emptyTrustFile), 0o600),
 			writeBackup(t, directory, backupPath, false),
 			os.WriteFile(filepath.Join(directory, name), []byte("later"), 0o600)))
-		for target, expected := range map[string]string{directory: "later", t.TempDir(): "saved"} {
+		for target, expected := range map[string]string{directory: "later", t.TempDir(): emptyTrustFile} {
 			requireNoError(t, restoreBackup(backupPath, target))
 			if actual := string(readFile(t, target, name)); actual != expected {
 				t.Errorf("%s is %q after the restore, expected %q", name, actual, expected)

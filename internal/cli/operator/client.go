@@ -50,7 +50,11 @@ func NewClient(directory, address string) (*Client, error) {
 	dialer := transport.Dialer{Key: key, SilenceTimeout: transport.StallTimeout}
 	endpoint := apiclient.NewEndpoint(dialer, address, key.GetPublicKey())
 	client := &Client{Directory: directory, dialer: dialer, address: address, endpoint: endpoint}
-	if founding.IsMemberDirectory(directory) {
+	role, err := founding.LoadRole(directory)
+	if err != nil {
+		return nil, err
+	}
+	if role == founding.RoleMember {
 		gateway, err := client.NewReader()
 		if err != nil {
 			return nil, err

@@ -79,7 +79,7 @@ func TestEncryptedBackupNeedsOnlyOneRecipientsKey(t *testing.T) {
 	requireNoError(t, errors.Join(err, disk.Close()))
 	requireNoError(t, keyring.AddRecipient(recipient))
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	_, err = WriteBackup(t.Context(), directory, backupPath, true, keyring)
+	_, err = WriteBackup(t.Context(), directory, backupPath, BackupOptions{Keyring: keyring})
 	requireNoError(t, err)
 
 	restored := filepath.Join(t.TempDir(), "restored")
@@ -110,7 +110,7 @@ func TestBackupMixesPostQuantumAndClassicKeys(t *testing.T) {
 	requireNoError(t, errors.Join(err, disk.Close()))
 	requireNoError(t, keyring.AddRecipient(postQuantumKey.Recipient().String()))
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	_, err = WriteBackup(t.Context(), directory, backupPath, false, keyring)
+	_, err = WriteBackup(t.Context(), directory, backupPath, BackupOptions{Keyring: keyring, OmitsData: true})
 	requireNoError(t, err)
 	for _, path := range []string{classicPath, postQuantumPath} {
 		t.Setenv(encryption.KeyFileVariable, path)

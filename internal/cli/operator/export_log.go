@@ -22,6 +22,8 @@ type LogExport struct {
 	EntryCount int64 `json:"entries"`
 	// UncertifiedCount counts the later entries, which are omitted because no stored checkpoint covers them.
 	UncertifiedCount int64 `json:"uncertified_entries"`
+	// Warning is empty unless damaged records make UncertifiedCount a lower bound.
+	Warning string `json:"warning,omitempty"`
 }
 
 // ExportLog writes the certified log of the validator in directory to outputDirectory, in the format of package audit.
@@ -86,7 +88,15 @@ func exportStoredLog(ctx context.Context, view *store.View, outputDirectory stri
 	if err := audit.WriteCopy(outputDirectory, content); err != nil {
 		return nil, err
 	}
-	return &LogExport{EntryCount: size, UncertifiedCount: log.GetSize() - size}, nil
+	export := &LogExport{EntryCount: size, UncertifiedCount: log.GetSize() - size}
+	// A crash can lose the latest entries with their checkpoint, although they have receipts. Their blocks are synced.
+	state, err := integrity.ReplayBlocks(view)
+	if err != nil {
+		export.Warning = "later entries may exist, because the stored blocks are unreadable: " + err.Error()
+	} else if state != nil {
+		export.UncertifiedCount = max(export.UncertifiedCount, state.Frontier.Size-size)
+	}
+	return export, nil
 }
 
 // iterateEntries yields the entries that head covers, and ends with an error unless they give its root.

@@ -5,17 +5,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/durable"
-	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -30,15 +30,15 @@ const (
 	archiveSuffix   = ".backup"
 )
 
-// WriteIncrementalBackup adds an archive, and the segments that backupDirectory lacks. It then deletes all but
-// keptCount of this validator's archives.
+// WriteIncrementalBackup adds an archive, and the segments that backupDirectory lacks. Of this validator's archives, it
+// then keeps the keptCount latest and the keptCount with the most entries.
 func WriteIncrementalBackup(
-	ctx context.Context, directory, backupDirectory string, keptCount int, keyring *encryption.Keyring,
+	ctx context.Context, directory, backupDirectory string, keptCount int, options BackupOptions,
 ) (BackupContents, error) {
 	if keptCount < 1 {
 		return BackupContents{}, fmt.Errorf("--keep is %d, expected 1 or more", keptCount)
 	}
-	source, err := openBackupSource(ctx, directory, true, keyring)
+	source, err := openBackupSource(ctx, directory, options)
 	if err != nil {
 		return BackupContents{}, err
 	}
@@ -47,7 +47,6 @@ func WriteIncrementalBackup(
 	if err != nil {
 		return BackupContents{}, err
 	}
-	// The names sort by entry count first, so a validator that has lost data does not displace its better backups.
 	prefix := fmt.Sprintf("%.4x-", source.key[:])
 	name := fmt.Sprintf("%s%012d-%s%s",
 		prefix, source.contents.EntryCount, time.Now().UTC().Format("20060102T150405.000Z"), archiveSuffix)
@@ -61,7 +60,8 @@ func WriteIncrementalBackup(
 	if err != nil {
 		return BackupContents{}, err
 	}
-	return source.contents, deleteOldArchives(backupDirectory, prefix, name, keptCount)
+	source.contents.LongerArchiveCount, err = deleteOldArchives(backupDirectory, prefix, name, keptCount)
+	return source.contents, err
 }
 
 // copyNewSegments returns the name of each segment's copy in copyDirectory.
@@ -72,12 +72,15 @@ func (source *backupSource) copyNewSegments(
 	if source.contents.Round == 0 {
 		return nil, nil
 	}
-	err = durable.CreateDirectory(copyDirectory, 0o700)
+	err = durable.CreateSubdirectory(filepath.Dir(copyDirectory), copyDirectory, 0o700)
 	if err != nil {
 		return nil, err
 	}
-	existingNames, _ := fs.Glob(os.DirFS(copyDirectory), "*") // The pattern is valid.
-	recipients := source.keyring.FormatRecipients()
+	existingNames, err := listNames(copyDirectory, "", "")
+	if err != nil {
+		return nil, err
+	}
+	recipients := source.options.Keyring.FormatRecipients()
 	log := logstore.New(source.view)
 	copyNames := map[string]string{}
 	for _, start := range log.ListSegments() {
@@ -91,8 +94,9 @@ func (source *backupSource) copyNewSegments(
 		if err != nil {
 			return nil, err
 		}
-		err = durable.CreateSecretOutputFile(filepath.Join(copyDirectory, copyName), func(output io.Writer) error {
-			return source.keyring.Encrypt(output, func(plaintext io.Writer) error {
+		// The copy gets the owner of its directory, because that user's later archives share it. It holds no key.
+		err = durable.CreateFile(filepath.Join(copyDirectory, copyName), 0o600, func(output io.Writer) error {
+			return source.options.Keyring.Encrypt(output, func(plaintext io.Writer) error {
 				_, err := content.WriteTo(plaintext)
 				return err
 			})
@@ -104,16 +108,37 @@ func (source *backupSource) copyNewSegments(
 	return copyNames, nil
 }
 
-func deleteOldArchives(backupDirectory, prefix, newName string, keptCount int) error {
-	names, _ := fs.Glob(os.DirFS(backupDirectory), prefix+"*"+archiveSuffix) // The pattern is valid.
-	for _, name := range names[:max(len(names)-keptCount, 0)] {
-		if name == newName {
-			continue
-		}
-		err := durable.RemoveFile(filepath.Join(backupDirectory, name))
-		if err != nil {
-			return err
+// listNames returns the sorted names in directory that have prefix and suffix.
+func listNames(directory, prefix, suffix string) (names []string, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) && strings.HasSuffix(entry.Name(), suffix) {
+			names = append(names, entry.Name())
 		}
 	}
-	return nil
+	return names, err
+}
+
+// deleteOldArchives keeps the archives with the most entries, so that a validator that has lost data does not displace
+// its better backups. It also keeps the latest, because after a return to older backups only those hold the current
+// history. It returns the number of kept archives with more entries than newName.
+func deleteOldArchives(backupDirectory, prefix, newName string, keptCount int) (longerCount int, err error) {
+	byEntryCount, err := listNames(backupDirectory, prefix, archiveSuffix)
+	if err != nil {
+		return 0, err
+	}
+	byTime := slices.SortedStableFunc(slices.Values(byEntryCount), func(left, right string) int {
+		return strings.Compare(left[strings.LastIndex(left, "-"):], right[strings.LastIndex(right, "-"):])
+	})
+	firstKept := max(len(byEntryCount)-keptCount, 0)
+	keptNames := slices.Concat(byEntryCount[firstKept:], byTime[firstKept:], []string{newName})
+	sameCountPrefix := newName[:strings.LastIndex(newName, "-")]
+	for _, name := range byEntryCount {
+		if !slices.Contains(keptNames, name) {
+			err = errors.Join(err, durable.RemoveFile(filepath.Join(backupDirectory, name)))
+		} else if name > newName && !strings.HasPrefix(name, sameCountPrefix) {
+			longerCount++
+		}
+	}
+	return longerCount, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/auditlog/segment"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/store"
@@ -65,10 +66,10 @@ func requireRestorable(t *testing.T, saved BackupContents) {
 func TestIncrementalBackup(t *testing.T) {
 	directory, disk := createValidator(t)
 	backupDirectory := filepath.Join(t.TempDir(), "backups")
-	keyring := createKeyring(t)
+	options := BackupOptions{Keyring: createKeyring(t)}
 	writeIncrement := func(expectedCopyCount int) BackupContents {
 		t.Helper()
-		contents, err := WriteIncrementalBackup(t.Context(), directory, backupDirectory, 2, keyring)
+		contents, err := WriteIncrementalBackup(t.Context(), directory, backupDirectory, 2, options)
 		if paths := listPaths(backupDirectory, "segments", "*"); err != nil || len(paths) != expectedCopyCount {
 			t.Fatalf("the backup has segments %q with error %v, expected %d", paths, err, expectedCopyCount)
 		}
@@ -77,7 +78,7 @@ func TestIncrementalBackup(t *testing.T) {
 	appendSegment(disk)
 	first := writeIncrement(1)
 	firstCopy := listPaths(backupDirectory, "segments", "*")[0]
-	if !encryption.IsEncrypted(bytes.NewReader(readFile(t, firstCopy))) {
+	if isEncrypted, _ := encryption.IsEncrypted(bytes.NewReader(readFile(t, firstCopy))); !isEncrypted {
 		t.Error("a segment of the backup is not encrypted")
 	}
 
@@ -90,7 +91,7 @@ func TestIncrementalBackup(t *testing.T) {
 	fullPath := filepath.Join(t.TempDir(), "full.age")
 	requireError(t, writeBackup(t, directory, fullPath, true), segment.FormatName(0))
 	flipLastBit(t, firstSegment)
-	full, err := WriteBackup(t.Context(), directory, fullPath, true, keyring)
+	full, err := WriteBackup(t.Context(), directory, fullPath, options)
 	requireNoError(t, err)
 	for _, saved := range []BackupContents{first, second, full} {
 		requireRestorable(t, saved)
@@ -104,13 +105,12 @@ func TestIncrementalBackup(t *testing.T) {
 	}
 
 	// A new key must open every segment of its backup.
-	keyring = createKeyring(t)
+	options.Keyring = createKeyring(t)
 	third := writeIncrement(4)
 	requireRestorable(t, third)
 
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, "data")))
-	writeIncrement(4)
-	expectedPaths := []string{writeIncrement(4).Path, second.Path, third.Path}
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "data")), config.AllowFirstStart(directory)))
+	expectedPaths := []string{writeIncrement(4).Path, writeIncrement(4).Path, second.Path, third.Path}
 	if paths := listPaths(backupDirectory, "*"+archiveSuffix); !slices.Equal(paths, expectedPaths) {
 		t.Errorf("after two backups without a ledger the archives are %q, expected %q", paths, expectedPaths)
 	}

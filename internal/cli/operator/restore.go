@@ -57,6 +57,9 @@ func (archive *backupArchive) loadDirectory() (err error) {
 	}
 	archive.Reader, err = zip.NewReader(archive.plaintext, archive.plaintext.Size())
 	if err == nil {
+		err = archive.verifyNames()
+	}
+	if err == nil {
 		err = archive.loadSegmentList()
 	}
 	if err != nil {
@@ -68,6 +71,36 @@ func (archive *backupArchive) loadDirectory() (err error) {
 	return nil
 }
 
+// verifyNames compares each name in the central directory with its copy before the file's content. No checksum covers
+// a name, and a file under a damaged name would count as absent. A segment's damage is left to the peers.
+func (archive *backupArchive) verifyNames() error {
+	const maxExtraFieldBytes = 64
+	for _, file := range archive.File {
+		if strings.HasPrefix(file.Name, segmentPrefix) {
+			continue
+		}
+		offset, err := file.DataOffset()
+		localHeader := make([]byte, min(offset, int64(len(file.Name)+maxExtraFieldBytes)))
+		if err == nil {
+			_, err = archive.plaintext.ReadAt(localHeader, offset-int64(len(localHeader)))
+		}
+		if err != nil {
+			return fmt.Errorf("%q: %w", file.Name, err)
+		}
+		if !bytes.Contains(localHeader, []byte(file.Name)) {
+			return fmt.Errorf("the file name %q is damaged", file.Name)
+		}
+	}
+	return nil
+}
+
+// readFile returns the content of name. Unlike fs.ReadFile, it does not allocate a size that may be damaged.
+func (archive *backupArchive) readFile(name string) ([]byte, error) {
+	var content bytes.Buffer
+	err := copyFromArchive(&content, archive.Reader, name)
+	return content.Bytes(), err
+}
+
 // RestoreBackup puts the files of backupPath where the backup's configuration names them, relative to directory.
 // It overwrites nothing: an existing file must equal the backup's, and a backup with data needs an empty data
 // directory.
@@ -77,7 +110,7 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 		return BackupContents{}, err
 	}
 	defer archive.close()
-	paths, dataDirectory, err := planRestore(archive.Reader, directory)
+	paths, dataDirectory, err := planRestore(archive, directory)
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 	}
@@ -93,17 +126,31 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 		}
 		hasData = hasData || strings.HasPrefix(name, dataPrefix)
 	}
-	if !hasData {
-		return BackupContents{}, nil
+	// The files stay if one is unusable, because the others may be the only copy of the ledger.
+	contents, err := archive.checkRestoredFiles(dataDirectory, hasData)
+	if err != nil {
+		return BackupContents{}, fmt.Errorf("%s is restored, but no validator can start with it: %w", backupPath, err)
+	}
+	contents.LostSegmentCount = lostSegmentCount
+	return contents, nil
+}
+
+func (archive *backupArchive) checkRestoredFiles(dataDirectory string, hasData bool) (BackupContents, error) {
+	files, err := archive.loadServiceFiles()
+	if err != nil || !hasData {
+		return BackupContents{}, err
 	}
 	view, err := store.OpenView(dataDirectory)
 	if err != nil {
-		return BackupContents{}, fmt.Errorf("open the restored data: %w", err)
+		return BackupContents{}, err
 	}
 	defer view.Close()
-	contents, err := readBackupContents(view)
-	contents.LostSegmentCount = lostSegmentCount
-	return contents, err
+	stored, err := files.readLedger(view)
+	if err != nil {
+		return BackupContents{}, err
+	}
+	stored.contents.MissingArtifactCount = len(stored.listMissingBlobs(view.ListAllBlobs()))
+	return stored.contents, nil
 }
 
 // extractFile creates path, for the owner of directory, from the file name in archive.
@@ -129,19 +176,15 @@ func extractFile(archive *zip.Reader, name, directory, path string) error {
 
 // planRestore checks every checksum and destination, and returns the paths to create by their names in archive,
 // and the data directory. It leaves out the segments.
-func planRestore(archive *zip.Reader, directory string) (map[string]string, string, error) {
-	configuration := config.GetDefault()
-	content, err := fs.ReadFile(archive, config.FileName)
-	if err == nil {
-		err = config.DecodeFile(config.FileName, content, &configuration)
-	}
+func planRestore(archive *backupArchive, directory string) (map[string]string, string, error) {
+	configuration, err := archive.loadConfiguration()
 	if err != nil {
 		return nil, "", err
 	}
 	paths := listFiles(directory, configuration)
 	dataDirectory := config.ResolvePath(directory, configuration.DataDirectory)
 	for name, path := range paths {
-		saved, err := fs.ReadFile(archive, name)
+		saved, err := archive.readFile(name)
 		if err != nil {
 			return nil, "", fmt.Errorf("%s: %w", name, err)
 		}
@@ -154,32 +197,57 @@ func planRestore(archive *zip.Reader, directory string) (map[string]string, stri
 		}
 	}
 	for _, name := range optionalFileNames {
-		err := copyFromArchive(io.Discard, archive, name)
+		err := copyFromArchive(io.Discard, archive.Reader, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return nil, "", fmt.Errorf("%s: %w", name, err)
 		}
-		if _, err := os.Stat(filepath.Join(directory, name)); err != nil {
+		if _, err := os.Stat(filepath.Join(directory, name)); errors.Is(err, fs.ErrNotExist) {
 			paths[name] = filepath.Join(directory, name)
+		} else if err != nil {
+			return nil, "", err
 		}
 	}
-	existingData, _ := os.ReadDir(dataDirectory)
+	hasExistingData, err := containsFiles(dataDirectory)
+	if err != nil {
+		return nil, "", err
+	}
 	for _, file := range archive.File {
 		name, isData := strings.CutPrefix(file.Name, dataPrefix)
 		if !isData || strings.HasPrefix(file.Name, segmentPrefix) {
 			continue
 		}
-		if len(existingData) > 0 {
+		if hasExistingData {
 			return nil, "", fmt.Errorf("the data directory %s is not empty; move it aside first", dataDirectory)
 		}
 		// Reader.Open refuses a name that leaves the archive's root.
-		if err := copyFromArchive(io.Discard, archive, file.Name); err != nil {
+		if err := copyFromArchive(io.Discard, archive.Reader, file.Name); err != nil {
 			return nil, "", fmt.Errorf("%s: %w", file.Name, err)
 		}
 		paths[file.Name] = filepath.Join(dataDirectory, name)
 	}
 	return paths, dataDirectory, nil
+}
+
+// containsFiles ignores empty subdirectories and lost+found, which a newly mounted file system has.
+func containsFiles(directory string) (bool, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			return true, nil
+		}
+		if entry.Name() == "lost+found" {
+			continue
+		}
+		if hasFiles, err := containsFiles(filepath.Join(directory, entry.Name())); hasFiles || err != nil {
+			return hasFiles, err
+		}
+	}
+	return false, nil
 }
 
 func copyFromArchive(destination io.Writer, archive *zip.Reader, name string) error {

@@ -1,33 +1,39 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
+	"io/fs"
 	"strings"
 
 	"tavora.example/fedledger/internal/auditlog/segment"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/validator/integrity"
 )
 
-// VerifyData reads all data of the validator in directory, which may be running, and hashes its whole log.
+// VerifyData reads all files of the validator in directory, which may be running, and hashes its whole log. It
+// succeeds only if the validator would start with its whole log and all retained models.
 func VerifyData(ctx context.Context, directory string) (BackupContents, error) {
-	dataDirectory, err := config.LoadDataDirectory(directory)
+	source, err := loadBackupSource(directory, BackupOptions{})
 	if err != nil {
 		return BackupContents{}, err
 	}
-	view, err := openCurrentView(dataDirectory)
-	if err != nil {
+	// A validator without a share key, as after a restore, announces a new one.
+	_, err = keyfile.LoadShareKeys(config.GetKeyDirectory(directory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return BackupContents{}, err
 	}
-	defer view.Close()
-	return verifyView(ctx, view)
+	defer source.close()
+	err = source.openData(ctx, func(report *integrity.Report) error {
+		return errors.Join(describeDamage(report), verifySegments(ctx, source.view))
+	})
+	return source.contents, err
 }
 
 // VerifyBackup is VerifyData for a backup. It extracts the records to a temporary directory.
@@ -37,28 +43,48 @@ func VerifyBackup(ctx context.Context, backupPath string) (BackupContents, error
 		return BackupContents{}, err
 	}
 	defer archive.close()
-	for _, file := range archive.File {
-		if strings.HasPrefix(file.Name, segmentPrefix) {
-			continue
-		}
-		if err := copyFromArchive(io.Discard, archive.Reader, file.Name); err != nil {
-			return BackupContents{}, fmt.Errorf("%s: %w", file.Name, err)
-		}
+	files, err := archive.loadServiceFiles()
+	if err != nil {
+		return BackupContents{}, err
+	}
+	blobNames, err := archive.verifyChecksums(ctx)
+	if err != nil {
+		return BackupContents{}, err
 	}
 	view, closeView, err := archive.openView("")
 	if err != nil {
 		return BackupContents{}, err
 	}
 	defer closeView()
-	return verifyView(ctx, view)
-}
-
-func verifyView(ctx context.Context, view *store.View) (_ BackupContents, err error) {
-	defer store.RecoverFailure(&err)
 	report, err := integrity.Check(view, ctx.Err)
 	if err != nil {
 		return BackupContents{}, err
 	}
+	stored, err := files.readLedger(view)
+	return stored.contents,
+		errors.Join(err, describeDamage(report), stored.requireBlobs(blobNames), verifySegments(ctx, view))
+}
+
+// verifyChecksums reads each file but the segments, and returns the names of the blobs.
+func (archive *backupArchive) verifyChecksums(ctx context.Context) (blobNames []string, err error) {
+	for _, file := range archive.File {
+		if strings.HasPrefix(file.Name, segmentPrefix) {
+			continue
+		}
+		content, err := archive.readFile(file.Name)
+		if blobName, isBlob := store.ParseBlobPath(strings.TrimPrefix(file.Name, dataPrefix)); isBlob && err == nil {
+			blobNames = append(blobNames, blobName)
+			_, err = store.DecodeBlob(blobName, content)
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, fmt.Errorf("%s: %w", file.Name, err)
+		}
+	}
+	return blobNames, nil
+}
+
+func verifySegments(ctx context.Context, view *store.View) (err error) {
+	defer store.RecoverFailure(&err)
 	log := logstore.New(view)
 	starts := log.ListSegments()
 	failures := make([]error, len(starts))
@@ -67,11 +93,7 @@ func verifyView(ctx context.Context, view *store.View) (_ BackupContents, err er
 			failures[position] = verifySegment(log, starts[position])
 		}
 	})
-	err = errors.Join(slices.Insert(failures, 0, ctx.Err(), describeDamage(report))...)
-	if err != nil {
-		return BackupContents{}, err
-	}
-	return readBackupContents(view)
+	return errors.Join(append(failures, ctx.Err())...)
 }
 
 func verifySegment(log *logstore.Log, start int64) (err error) {

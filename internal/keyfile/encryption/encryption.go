@@ -117,10 +117,9 @@ func (keyring *Keyring) Encrypt(output io.Writer, write func(io.Writer) error) e
 }
 
 // IsEncrypted reports whether content starts like an age file.
-func IsEncrypted(content io.ReaderAt) bool {
-	prefix := make([]byte, len(formatPrefix))
-	_, _ = content.ReadAt(prefix, 0) // A short read leaves zero bytes, which do not match.
-	return string(prefix) == formatPrefix
+func IsEncrypted(content io.ReaderAt) (bool, error) {
+	prefix, err := io.ReadAll(io.NewSectionReader(content, 0, int64(len(formatPrefix))))
+	return string(prefix) == formatPrefix, err
 }
 
 // Decrypt returns the plaintext of file, which need not be encrypted. Each read is authenticated.
@@ -129,7 +128,11 @@ func (keyring *Keyring) Decrypt(file *os.File) (*io.SectionReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !IsEncrypted(file) {
+	isEncrypted, err := IsEncrypted(file)
+	if err != nil {
+		return nil, err
+	}
+	if !isEncrypted {
 		return io.NewSectionReader(file, 0, info.Size()), nil
 	}
 	if len(keyring.identities) == 0 {

@@ -48,7 +48,8 @@ func NewCache(host host.Host, blobs store.Store) *Cache {
 	return cache
 }
 
-func getBlobName(digest wire.Digest) string { return blobDirectory + "/" + digest.String() }
+// GetBlobName returns the name of the blob that holds the artifact with digest.
+func GetBlobName(digest wire.Digest) string { return blobDirectory + "/" + digest.String() }
 
 // Has reports whether the artifact with digest is stored.
 func (cache *Cache) Has(digest wire.Digest) bool { return cache.digests[digest] }
@@ -58,7 +59,7 @@ func (cache *Cache) Write(digest wire.Digest, data []byte, done func()) {
 	isStored := cache.Has(digest)
 	cache.host.Go(func() func() {
 		if !isStored {
-			cache.store.WriteBlob(getBlobName(digest), data)
+			cache.store.WriteBlob(GetBlobName(digest), data)
 		}
 		return func() {
 			if !isStored {
@@ -81,7 +82,7 @@ func (cache *Cache) Read(digest wire.Digest, use func(data []byte)) {
 	}
 	cache.host.Go(func() func() {
 		if data == nil {
-			data, _ = cache.store.ReadBlob(getBlobName(digest))
+			data, _ = cache.store.ReadBlob(GetBlobName(digest))
 		}
 		return func() {
 			if len(data) == 0 {
@@ -105,7 +106,7 @@ func (cache *Cache) Retain(retained []wire.Digest) {
 		if !slices.Contains(retained, digest) {
 			delete(cache.digests, digest)
 			delete(cache.copies, digest)
-			cache.store.DeleteBlob(getBlobName(digest))
+			cache.store.DeleteBlob(GetBlobName(digest))
 		}
 	}
 }

@@ -79,7 +79,7 @@ var privacyBugs = []bug{{
 	detectors: []string{"model.TestInflatedChannelDoesNotTakeTheNoiseOfOthers"},
 }, {
 	name: "a backup ignores its recipients", file: "cli/operator/backup.go",
-	original: "source.keyring.Encrypt(output, writeFiles)", replacement: "writeFiles(output)",
+	original: "source.options.Keyring.Encrypt(output, writeFiles)", replacement: "writeFiles(output)",
 	detectors: []string{"cli/operator.TestEncryptedBackupNeedsOnlyOneRecipientsKey"},
 }, {
 	name: "the proposer chooses a new validator's share key", file: "governance/change.go",

@@ -136,8 +136,11 @@ func (report *Report) checkSegments(log *logstore.Log, fileNames []string) {
 
 func (report *Report) checkBlobs(view *store.View, yield func() error) error {
 	for _, name := range view.ListAllBlobs() {
-		// ReadBlob removes a damaged blob from the view, though not from the disk.
-		if _, isIntact := view.ReadBlob(name); !isIntact {
+		isDamaged, err := view.VerifyBlob(name)
+		if err != nil {
+			return err
+		}
+		if isDamaged {
 			report.DamagedBlobs = append(report.DamagedBlobs, name)
 		}
 		if err := yield(); err != nil {

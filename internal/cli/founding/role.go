@@ -1,0 +1,37 @@
+package founding
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tavora.example/fedledger/internal/durable/textfile"
+)
+
+// Role is the kind of process for which a directory was initialized.
+type Role int
+
+// A member's directory has its RequestFileName, and a standby's has StandbyFileName.
+const (
+	RoleValidator Role = iota
+	RoleMember
+	RoleStandby
+)
+
+// LoadRole returns the role of directory, or the error of a failed read.
+func LoadRole(directory string) (Role, error) {
+	_, err := os.Stat(filepath.Join(directory, StandbyFileName))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return RoleStandby, err
+	}
+	content, err := textfile.ReadFile(filepath.Join(directory, RequestFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return RoleValidator, err
+	}
+	// A validator does not need its request after the founding, so an absent or invalid one is no error.
+	if request, parseError := ParseRequest(content); parseError == nil && request.Hospital.IsMember {
+		return RoleMember, nil
+	}
+	return RoleValidator, nil
+}

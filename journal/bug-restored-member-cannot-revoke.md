@@ -1,0 +1,8 @@
+# A restored member could not revoke a workstation
+
+- **Found by:** a model's trial of backup and restore.
+- **Symptom:** `hospital revoke` failed with "needs a validator".
+- **Cause:** The role of a directory follows from `request.json` or `standby.json`, which no backup held.
+- **Fix:** Backups hold both. After the restore of an earlier backup, `hospital init --member` or `gateway init` writes
+  the file again.
+- **Test:** `TestRestoredLightGatewayKeepsItsRole`.
