@@ -1,0 +1,15 @@
+// Package knownissue runs the tests of the open bugs that README.md lists under "Known issues".
+package knownissue
+
+import "testing"
+
+// ExpectFailure runs check, which returns an error while the bug shows. The test fails if check returns nil, so that a
+// fix also updates the test and README.md. check reports an error in its setup through t.
+func ExpectFailure(t testing.TB, issue string, check func() error) {
+	t.Helper()
+	err := check()
+	if err == nil {
+		t.Fatalf("the known issue %q no longer shows; require the correct behavior, and update README.md", issue)
+	}
+	t.Logf("known issue %q: %v", issue, err)
+}
