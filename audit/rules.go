@@ -202,8 +202,9 @@ func (state *ledgerState) upgradeProtocol(upgrade *auditlog.Upgrade) error {
 		return fmt.Errorf("the ledger upgrades from protocol %d to %d, expected a later one",
 			state.Protocol, upgrade.Protocol)
 	}
+	// The upgrade from protocols 1 and 2 cancels a due investigation.
+	state.IsAfterFailure = state.IsAfterFailure && state.Protocol > 2
 	state.Protocol = upgrade.Protocol
-	state.IsAfterFailure = false
 	state.CanReopen = state.Stage == stageCheckIn
 	return nil
 }

@@ -54,6 +54,9 @@ func (executor *Executor) FindOutcome(
 // GetNextMembership returns the membership with the hospitals' own changes so far. The caller must not modify it.
 func (executor *Executor) GetNextMembership() *membership.Membership { return executor.next }
 
+// GetState returns the state with the round's actions so far. The result is valid until the next ExecuteSubmission.
+func (executor *Executor) GetState() State { return executor.state }
+
 // ListOpenProposals returns the open proposals. The result is valid until the next ExecuteSubmission.
 func (executor *Executor) ListOpenProposals() []Proposal { return executor.state.Open }
 

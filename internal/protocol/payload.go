@@ -9,16 +9,45 @@ import (
 // PayloadKind identifies the type of a payload's body.
 type PayloadKind uint8
 
-// IsLegacy reports whether kind is one of an earlier protocol version. No validator votes for those, and only package
-// migration executes them.
+// Each protocol version has its own range of kinds.
+const (
+	firstVersion2Kind = 9
+	firstVersion3Kind = 32
+	// Version4KindOffset is added to a kind of protocol 3 to give the kind of protocol 4 with the same body.
+	Version4KindOffset = 32
+)
+
+// IsLegacy reports whether kind is one of an earlier protocol version. No validator votes for those, and they have an
+// effect only in a round that their version opened.
 func (kind PayloadKind) IsLegacy() bool { return kind < PayloadUpgrade }
+
+// GetVersion returns the protocol version that orders payloads of kind.
+func (kind PayloadKind) GetVersion() int {
+	switch {
+	case kind < firstVersion2Kind:
+		return 1
+	case kind < firstVersion3Kind:
+		return 2
+	case kind.IsLegacy():
+		return 3
+	}
+	return wire.Version
+}
+
+// FindLatestVersion returns the highest protocol version of payloads, or 0 if there are none.
+func FindLatestVersion(payloads []*Payload) (version int) {
+	for _, payload := range payloads {
+		version = max(version, payload.Kind.GetVersion())
+	}
+	return version
+}
 
 // Upgrade has no effect of its own. It gives the ledger a payload of the current version to order.
 type Upgrade struct{}
 
 // Payload kinds, with the type of their body.
 const (
-	PayloadUpgrade       PayloadKind = 32 + iota // Upgrade
+	PayloadUpgrade       PayloadKind = 64 + iota // Upgrade
 	PayloadCheckIns                              // CheckInCertificate
 	PayloadRosterNotice                          // Notice
 	PayloadBatch                                 // BatchCertificate

@@ -29,7 +29,7 @@ func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]by
 		}
 	}
 	if state.Result != nil {
-		next = state.buildNextSnapshot(block)
+		next = state.buildNextSnapshot(block, state.Snapshot.Version)
 	}
 	entries, state.newEntries = state.newEntries, nil
 	return entries, next
@@ -147,9 +147,9 @@ func (state *State) recordEquivocation(equivocation *protocol.Equivocation) {
 	})
 }
 
-func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock) *Snapshot {
+func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version int) *Snapshot {
 	next := &Snapshot{
-		Version:    SnapshotVersion,
+		Version:    version,
 		Domain:     state.Committee.GetDomain(state.Domain.Round + 1),
 		Height:     block.Height,
 		Anchor:     block.Anchor,

@@ -7,6 +7,22 @@ import (
 	"tavora.example/fedledger/internal/round/migration"
 )
 
+// legacyRound executes the blocks of a round that an earlier protocol version opened.
+type legacyRound interface {
+	ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]byte, next *Snapshot)
+}
+
+// migratedRound is a legacyRound of protocol 1 or 2.
+type migratedRound struct{ *migration.Round }
+
+func (round migratedRound) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]byte, next *Snapshot) {
+	entries, snapshotBytes := round.Round.ExecuteBlock(block)
+	if snapshotBytes == nil {
+		return entries, nil
+	}
+	return entries, decodeMigratedSnapshot(snapshotBytes)
+}
+
 // IsMigrating reports that an earlier protocol version opened the round. Such a state follows the log and the height,
 // and has no check-ins, roster or result, so a validator takes no role in it.
 func (state *State) IsMigrating() bool { return state.migrated != nil }
@@ -14,21 +30,19 @@ func (state *State) IsMigrating() bool { return state.migrated != nil }
 // openLegacyRound gives state the encodings whose digests are in the log, and returns the round_open entry.
 func (state *State) openLegacyRound() (entry []byte) {
 	state.SnapshotBytes = state.Snapshot.legacyBytes
-	state.migrated = migration.OpenRound(state.SnapshotBytes)
-	state.OpeningBytes = state.migrated.OpeningBytes
-	state.Frontier.Append(state.migrated.OpeningEntry)
-	return state.migrated.OpeningEntry
+	opened := migration.OpenRound(state.SnapshotBytes)
+	state.migrated = migratedRound{opened}
+	state.OpeningBytes = opened.OpeningBytes
+	state.Frontier.Append(opened.OpeningEntry)
+	return opened.OpeningEntry
 }
 
 func (state *State) migrateBlock(block *protocol.FinalizedBlock) (entries [][]byte, next *Snapshot) {
-	entries, snapshotBytes := state.migrated.ExecuteBlock(block)
+	entries, next = state.migrated.ExecuteBlock(block)
 	for _, entry := range entries {
 		state.Frontier.Append(entry)
 	}
-	if snapshotBytes == nil {
-		return entries, nil
-	}
-	return entries, decodeMigratedSnapshot(snapshotBytes)
+	return entries, next
 }
 
 func decodeMigratedSnapshot(data []byte) *Snapshot {

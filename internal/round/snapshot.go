@@ -15,11 +15,12 @@ import (
 )
 
 // SnapshotVersion is the version of the snapshot format on disk and on the wire.
-const SnapshotVersion = 3
+const SnapshotVersion = 4
 
 // Snapshot is the whole state at a round boundary. The round_open entry that follows it holds its digest,
 // so any checkpoint of that entry certifies it. It must decode the results of migration.ConvertSnapshot, so the zero
-// value of a new field is its value after the upgrade.
+// value of a new field is its value after the upgrade. A new field is omitted when zero, because this type also encodes
+// the snapshots of protocol 3.
 type Snapshot struct {
 	Version int
 	// legacyBytes is the encoding of a snapshot of an earlier version, which this type need not reproduce.
@@ -74,7 +75,7 @@ func NewGenesisSnapshot(genesis *membership.Genesis) (snapshot *Snapshot, entry 
 	}
 	committee := genesis.GetCommittee()
 	snapshot = &Snapshot{
-		Version:    SnapshotVersion,
+		Version:    genesis.Version,
 		Domain:     committee.GetDomain(1),
 		Certifier:  *committee,
 		Membership: genesis.Membership,
@@ -96,7 +97,7 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 	}
 	if migration.IsLegacyVersion(snapshot.Version) {
 		snapshot.legacyBytes = data
-	} else if snapshot.Version != SnapshotVersion {
+	} else if snapshot.Version != SnapshotVersion && !snapshot.IsProtocol3() {
 		return nil, fmt.Errorf("snapshot version is %d, expected 1 to %d", snapshot.Version, SnapshotVersion)
 	}
 	return snapshot, nil

@@ -84,7 +84,7 @@ type State struct {
 	// evaluation is Snapshot.Evaluation with the round's own result.
 	evaluation protocol.EvaluationSummary
 	// migrated is nil unless an earlier protocol version opened the round.
-	migrated *migration.Round
+	migrated legacyRound
 }
 
 // Verdict is what the ledger has decided about a batch or a check-in group.
@@ -99,6 +99,16 @@ const (
 
 // Open starts the round that follows snapshot, and returns its round_open entry.
 func Open(snapshot *Snapshot) (state *State, entry []byte) {
+	state, entry = newState(snapshot)
+	if snapshot.IsProtocol3() {
+		executed, _ := newState(snapshot)
+		state.migrated = protocol3Round{executed}
+		state.Investigation = nil
+	}
+	return state, entry
+}
+
+func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	members := &snapshot.Membership
 	models := snapshot.ListModels()
 	opening := protocol.Opening{

@@ -38,7 +38,7 @@ func (disk *Disk) upgradeFormatVersion() error {
 // checkFormatVersion requires that this program can read the store in directory.
 func checkFormatVersion(files vfs.FS, directory string) error {
 	version, err := readFormatVersion(files, directory)
-	if err == nil && version != "1" && version != "2" && version != FormatVersion {
+	if err == nil && version != "1" && version != "2" && version != "3" && version != FormatVersion {
 		return fmt.Errorf("%s has format version %q, expected %q",
 			files.PathJoin(directory, formatFileName), version, FormatVersion)
 	}

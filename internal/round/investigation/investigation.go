@@ -160,6 +160,11 @@ func (investigation *Investigation) convictHospital(fault protocol.Fault) {
 	})
 }
 
+// RecordFailure ends an open investigation whose shares no validator holds any longer.
+func (investigation *Investigation) RecordFailure() {
+	investigation.recordOutcome(auditlog.OutcomeFailed)
+}
+
 func (investigation *Investigation) recordOutcome(outcome string) {
 	investigation.Outcome = outcome
 	header := investigation.newHeader(auditlog.TypeInvestigationEnd)

@@ -43,11 +43,14 @@ func (chain *chain) openFirstRound() *round.State {
 	return state
 }
 
-func readAllChains() []chain {
-	return slices.Concat(*readFixture[[]chain](1, "blocks.cbor.gz"), *readFixture[[]chain](2, "blocks.cbor.gz"))
+func readAllChains() (chains []chain) {
+	for version := 1; version < round.SnapshotVersion; version++ {
+		chains = append(chains, *readFixture[[]chain](version, "blocks.cbor.gz")...)
+	}
+	return chains
 }
 
-// A failure means that a change to a type or function that package migration shares has broken stored ledgers.
+// A failure means that a change to a type or function that an earlier protocol version shares has broken stored ledgers.
 func TestRecordedBlocksGiveTheirLog(t *testing.T) {
 	for index, chain := range readAllChains() {
 		t.Run(fmt.Sprint("chain=", index), func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -43,6 +43,8 @@ type stop struct {
 }
 
 const recordedHospitalCount = 5
+
+var failedInvestigation = regexp.MustCompile(`^{"type":"investigation_end",.*"outcome":"failed"`)
 
 func (recording *recording) newCluster(t *testing.T, disks [][]int) *nodetest.Cluster {
 	cluster := nodetest.NewCluster(t, recordedHospitalCount, 3)
@@ -86,7 +88,7 @@ func findEntry(entries [][]byte, format string, arguments ...any) int {
 
 // runForEachVersion runs a parallel subtest with the recording of each legacy version.
 func runForEachVersion(t *testing.T, check func(t *testing.T, recorded *recording)) {
-	for version := 1; version <= migration.LastVersion; version++ {
+	for version := 1; version < wire.Version; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
 			t.Parallel()
 			check(t, readFixture[recording](version, "disks.cbor.gz"))
@@ -178,8 +180,13 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 	waitUntilCurrent(cluster, first)
 	entries := readLog(first)
 	upgradeIndex := findEntry(entries, `{"type":"upgrade"`)
-	if upgradeIndex < logSize ||
-		!slices.EqualFunc(entries[:upgradeIndex], recording.Entries[:upgradeIndex], bytes.Equal) {
+	recordedCount := upgradeIndex
+	// No recorded investigation fails, so this entry is the first of the upgrade.
+	if upgradeIndex > 0 && recording.Charter.Version == 3 && failedInvestigation.Match(entries[upgradeIndex-1]) {
+		recordedCount--
+	}
+	if recordedCount < logSize ||
+		!slices.EqualFunc(entries[:recordedCount], recording.Entries[:recordedCount], bytes.Equal) {
 		t.Fatalf("expected at least %d recorded entries before the upgrade in\n%s", logSize, entries)
 	}
 	checkInterruptedRound(t, entries[:upgradeIndex], entries[upgradeIndex:])

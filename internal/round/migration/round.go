@@ -100,7 +100,7 @@ func (round *Round) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]by
 	round.newEntries = nil
 	// Each version votes only for its own payload kinds and any two quorums share an honest validator, so all blocks
 	// that one version certified precede the first payload of a later one.
-	if version := findLatestVersion(block.Payloads); version > round.start.Version {
+	if version := protocol.FindLatestVersion(block.Payloads); version > round.start.Version {
 		nextSnapshot = round.upgradeProtocol(block, version)
 		return round.newEntries, nextSnapshot
 	}

@@ -1,5 +1,5 @@
 // Package migration derives the log entries and snapshots of the blocks that protocol versions 1 and 2 ordered, up to
-// the first block with a payload of the current version. That block ends or reopens the round in progress.
+// the first block with a payload of a later version. That block ends or reopens the round in progress.
 //
 // Those versions synced their blocks but not their log, and their validators may have stopped at different heights, so
 // only the blocks determine which entries a checkpoint may cover. The rules here are therefore frozen, including the

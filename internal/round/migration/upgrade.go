@@ -8,18 +8,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-func findLatestVersion(payloads []*protocol.Payload) (version int) {
-	for _, payload := range payloads {
-		if !payload.Kind.IsLegacy() {
-			return LastVersion + 1
-		}
-		if payload.Kind >= version2KindOffset {
-			version = 2
-		}
-	}
-	return version
-}
-
 // upgradeProtocol applies the first block with a payload of version, and returns the snapshot from which the rules of
 // that version start.
 //

@@ -10,8 +10,8 @@ var upgradeBugs = []bug{{
 	original: `Hash("timeout",`, replacement: `Hash("time-out",`,
 	detectors: []string{"testing/golden.TestGoldenVectors"},
 }, {
-	name: "the upgrade precedes legacy blocks", file: "round/migration/upgrade.go",
-	original: "!payload.Kind.IsLegacy()", replacement: "true",
+	name: "the upgrade precedes legacy blocks", file: "protocol/payload.go",
+	original: "max(version, payload.Kind.GetVersion())", replacement: "max(wire.Version, payload.Kind.GetVersion())",
 	detectors: []string{
 		"round/migration.TestRecordedBlocksGiveTheirLog", "round/migration.TestUpgradeFromEachStop",
 	},

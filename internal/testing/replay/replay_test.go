@@ -57,8 +57,9 @@ func (replica *replica) openRound(snapshot *round.Snapshot) {
 func (replica *replica) executeBlock(t *testing.T, payloads []*protocol.Payload) {
 	state := replica.state
 	for _, payload := range payloads {
-		if err := round.ValidatePayload(state.Committee, payload); err != nil {
-			t.Fatalf("block %d has an invalid payload: %v", state.Height+1, err)
+		// No validator votes for a payload of an earlier version.
+		if err := round.ValidatePayload(state.Committee, payload); (err != nil) != state.IsMigrating() {
+			t.Fatalf("a payload of block %d in version %d gives error %v", state.Height+1, state.Snapshot.Version, err)
 		}
 	}
 	entries, next := state.ExecuteBlock(&protocol.FinalizedBlock{Height: state.Height + 1, Payloads: payloads})
@@ -68,7 +69,7 @@ func (replica *replica) executeBlock(t *testing.T, payloads []*protocol.Payload)
 	if next == nil {
 		return
 	}
-	if state.Result.Outcome == auditlog.OutcomePublished {
+	if !state.IsMigrating() && state.Result.Outcome == auditlog.OutcomePublished {
 		replica.applyAggregate(t)
 	}
 	replica.openRound(next)
@@ -96,7 +97,14 @@ func readFile(t *testing.T, path string) []byte {
 }
 
 // Each round_open entry has the digest of the whole state, so equal logs mean equal states.
-func TestStoredLedgerGivesItsLog(t *testing.T) {
+func TestStoredLedgerGivesItsLog(t *testing.T) { checkStoredLedger(t, ledgerPath, logPath) }
+
+// These files are those of commit 275925f, and are never recorded again.
+func TestStoredLedgerOfProtocol3GivesItsLog(t *testing.T) {
+	checkStoredLedger(t, "testdata/version3/ledger.cbor", "testdata/version3/log.jsonl")
+}
+
+func checkStoredLedger(t *testing.T, ledgerPath, logPath string) {
 	replica := newReplica(nodetest.Decode[storedLedger](readFile(t, ledgerPath)))
 	expected := strings.Split(strings.TrimSuffix(string(readFile(t, logPath)), "\n"), "\n")
 	for _, payloads := range replica.ledger.Blocks {

@@ -27,8 +27,11 @@ func newFailoverSchedule(seed uint64) *simulation.Schedule {
 
 func TestHealthyGatewaysCauseNoRemoteUpload(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		result := runSchedule(t, newFailoverSchedule(seed))
+	for seed := range uint64(24) {
+		schedule := newFailoverSchedule(seed)
+		// A validator is not ready until a quorum has echoed its heartbeat, and its workstations rightly leave it.
+		schedule.WorkstationStartDelay = time.Second
+		result := runSchedule(t, schedule)
 		requireCount(t, result, "receipts", allWorkstationCount)
 		requireCount(t, result, "failover: remote uploads", 0)
 	}

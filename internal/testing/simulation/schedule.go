@@ -33,6 +33,8 @@ type Schedule struct {
 	// UsesClientTimeouts gives workstations the stall timeouts of the product. It also lets those that are promised a
 	// credit reach other hospitals, which could otherwise hide a fault of their own gateway.
 	UsesClientTimeouts bool
+	// WorkstationStartDelay is the time from the start of the validators to the workstations' first requests.
+	WorkstationStartDelay time.Duration
 	// RollsBackModel restores the first trained model once there is a second. It requires that Changes is empty.
 	RollsBackModel bool
 	// BurstDistribution, if not empty, is that of each burst of the coalition, whose plans then have full intensity.

@@ -77,6 +77,9 @@ func (workstation *workstation) runRounds(actor *actor) {
 	workstation.trust = actor.newTrust()
 	workstation.failover = workstation.newFailoverMachine()
 	workstation.liveSince = map[uint64]time.Duration{}
+	if delay := actor.schedule.WorkstationStartDelay; delay > 0 {
+		actor.sleep(delay)
+	}
 	for round := uint64(1); round <= actor.history.getLastRound(); round++ {
 		workstation.liveSince[round] = actor.Elapsed
 		response := workstation.requestWithFailover(actor,

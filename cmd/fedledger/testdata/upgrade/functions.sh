@@ -5,6 +5,7 @@ hospitals=(north south east west)
 binary=fedledger
 
 start_validator() { "$binary" validator run --directory "$1" >> "$1.log" 2>&1 & echo $! > "$1.pid"; }
+start_gateway() { "$binary" gateway run --directory "$1" >> "$1.log" 2>&1 & echo $! > "$1.pid"; }
 # The trainer of a workstation waits while the file NAME.blocked exists.
 start_workstation() {
   "$binary" workstation run --directory "$1" -- sh train.sh "$1.blocked" >> "$1.log" 2>&1 &
@@ -15,9 +16,10 @@ has_pending_receipt() {
   "$OLD_BINARY" workstation status --directory "$1" --last 1 | grep finalized | grep -v published
 }
 
+# assign_ports GATEWAY... numbers the hospitals' validators and then the given light gateways.
 assign_ports() {
   local number=0 name
-  for name in "${hospitals[@]}"; do
+  for name in "${hospitals[@]}" "$@"; do
     edit_file $name/config.toml "s/^listen_address = .*/listen_address = '127.0.0.1:$((PORT + ++number))'/
       s/^log_level = .*/log_level = 'DEBUG'/
       s/^dashboard_address = .*/dashboard_address = ''/"

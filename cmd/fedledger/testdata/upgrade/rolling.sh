@@ -2,7 +2,9 @@
 # loses its quorum in the phase $PHASE.
 binary=fedledger
 upgrade_stopped_hospital() {
-  "$OLD_BINARY" validator backup "$1.zip" --directory "$1" --include-data
+  local backup_flag=--plaintext
+  ((old_version >= 3)) || backup_flag=--include-data
+  "$OLD_BINARY" validator backup "$1.zip" --directory "$1" $backup_flag
   start_validator "$1"
   stop_process "$1-ct"
   start_workstation "$1-ct"
@@ -10,8 +12,8 @@ upgrade_stopped_hospital() {
 
 stop_process north
 upgrade_stopped_hospital north
-wait_until grep "hospital=west peer_protocol=$old_version own_protocol=3" north.log
-expect_failure "\"west\" .* protocol fedledger/$old_version, expected fedledger/3" fedledger doctor --directory north
+wait_until grep "hospital=west peer_protocol=$old_version own_protocol=4" north.log
+expect_failure "\"west\" .* protocol fedledger/$old_version, expected fedledger/4" fedledger doctor --directory north
 "$OLD_BINARY" validator status --directory west --wait-rounds 4
 "$OLD_BINARY" audit sync log --genesis genesis.json --key-directory auditor
 
@@ -38,4 +40,4 @@ check_receipts
 grep -B 1 -A 2 '"type":"upgrade"' log/entries.jsonl
 [ -z "$(find . -path '*-ct/updates/*' -type f)" ]
 stop_process west
-expect_failure "format version \"3\", expected \"$old_version\"" "$OLD_BINARY" validator run --directory west
+expect_failure "format version \"4\", expected \"$old_version\"" "$OLD_BINARY" validator run --directory west
