@@ -11,8 +11,9 @@ from flwr.app import Context, Message
 from flwr.client import Client, NumPyClient
 from flwr.client.mod import secagg_mod, secaggplus_mod
 from flwr.clientapp import ClientApp
+from flwr.common import EvaluateIns, EvaluateRes, FitIns, FitRes
 
-from fedledger._flower_records import align_reply_arrays
+from fedledger._flower_records import align_reply_arrays, decode_client_config
 from fedledger._random import seed_generators
 
 FlowerClient: TypeAlias = ClientApp | NumPyClient | Client | Callable[[Context], Client]
@@ -52,9 +53,33 @@ def _convert_client(client: FlowerClient) -> ClientApp:
     return ClientApp(client)
 
 
+class _DecodingClient(Client):  # type: ignore[misc,unused-ignore]
+    """Gives a client the lists and nulls that Flower refuses to pass to it."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+
+    def fit(self, ins: FitIns) -> FitRes:
+        return self._client.fit(FitIns(ins.parameters, decode_client_config(ins.config)))
+
+    def evaluate(self, ins: EvaluateIns) -> EvaluateRes:
+        return self._client.evaluate(EvaluateIns(ins.parameters, decode_client_config(ins.config)))
+
+
+def _wrap_client_fn(client_fn: Callable[[Context], Client]) -> _Handler:
+    def create_client(context: Context) -> Client:
+        return _DecodingClient(client_fn(context).to_client())
+
+    handler: _Handler = ClientApp(create_client)
+    return handler
+
+
 def _rebuild_mods(handler: _Handler) -> _Handler:
     # Flower holds the mods of a handler only in nested closures, one for each mod.
-    if not getattr(handler, "__qualname__", "").startswith("make_ffn."):
+    name = getattr(handler, "__qualname__", "")
+    if name.startswith("ClientApp.__init__."):
+        handler = _wrap_client_fn(inspect.getclosurevars(handler).nonlocals["client_fn"])
+    if not name.startswith("make_ffn."):
         return functools.partial(_call_inside_mods, handler)
     variables = inspect.getclosurevars(handler).nonlocals
     mod = variables["_mod"]

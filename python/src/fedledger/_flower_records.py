@@ -10,20 +10,50 @@ from flwr.common import Code, bytes_to_ndarray
 
 from fedledger._model import Tensors
 
-_SCALAR_TYPES = {bool, int, float, str, bytes}
+_SCALAR_TYPES = (bool, int, float, str, bytes)
+
+
+class EncodedValue(str):
+    """JSON text, which carries a value through the parts of Flower that accept only scalars."""
 
 
 def flatten_config(table: Mapping[str, Any], prefix: str = "") -> dict[str, Any]:
-    """Join nested keys with dots, as Flower does. A value that no ConfigRecord can hold becomes JSON text."""
+    """Join nested keys with dots, as Flower does."""
     config: dict[str, Any] = {}
     for key, value in table.items():
-        types = set(map(type, value if isinstance(value, list) else [value]))
         if isinstance(value, Mapping):
             config |= flatten_config(value, f"{prefix}{key}.")
         else:
-            is_supported = len(types) <= 1 and types <= _SCALAR_TYPES
-            config[prefix + key] = value if is_supported else json.dumps(value, default=str)
+            config[prefix + key] = value
     return config
+
+
+def encode_client_config(config: Mapping[str, Any]) -> ConfigRecord:
+    """Return the record for an app with a `client_fn`. `decode_client_config` restores its values."""
+    return ConfigRecord(
+        {
+            key: value if isinstance(value, _SCALAR_TYPES) else EncodedValue(json.dumps(value, default=str))
+            for key, value in config.items()
+        }
+    )
+
+
+def decode_client_config(config: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: json.loads(value) if isinstance(value, EncodedValue) else value for key, value in config.items()}
+
+
+def encode_message_config(config: Mapping[str, Any]) -> ConfigRecord:
+    """Return the record for the Message API. It omits None, and has JSON text for a list that it cannot hold."""
+    record = ConfigRecord()
+    for key, value in config.items():
+        types = set(map(type, value if isinstance(value, list) else [value]))
+        if types == {int, float}:
+            record[key] = [float(number) for number in value]
+        elif len(types) <= 1 and all(issubclass(value_type, _SCALAR_TYPES) for value_type in types):
+            record[key] = value
+        elif value is not None:
+            record[key] = json.dumps(value, default=str)
+    return record
 
 
 def encode_state(state: RecordDict) -> bytes:

@@ -4,6 +4,7 @@ import argparse
 import logging
 import os
 import pkgutil
+import re
 import sys
 import time
 import tomllib
@@ -11,11 +12,19 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
 
-from flwr.app import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, Metadata, RecordDict
+from flwr.app import DEFAULT_TTL, Array, ArrayRecord, Context, Message, MessageType, Metadata, RecordDict
 
 from fedledger import Outcome, Task, run_trainer, seed_generators
 from fedledger._flower_app import FlowerClient, can_evaluate, create_app, has_client_fn
-from fedledger._flower_records import decode_state, encode_state, flatten_config, read_evaluate_reply, read_train_reply
+from fedledger._flower_records import (
+    decode_state,
+    encode_client_config,
+    encode_message_config,
+    encode_state,
+    flatten_config,
+    read_evaluate_reply,
+    read_train_reply,
+)
 
 __all__ = ["Adapter", "Config", "FlowerClient", "main"]
 
@@ -23,6 +32,7 @@ Config: TypeAlias = Mapping[str, bool | int | float | str]
 
 _LOGGER = logging.getLogger("fedledger.flower")
 _STATE_NAME = "flower-context"
+_SETTING_PATTERN = r"""([\w.-]+)=('[^']*'|"(?:\\.|[^"\\])*"|\[[^=]*\]|\S*)(?:\s+|$)"""
 
 
 class Adapter:
@@ -99,7 +109,8 @@ class Adapter:
         # Flower's mods require exactly one ArrayRecord, so a message cannot have the keys of both client APIs.
         prefix = "fitins" if message_type == MessageType.TRAIN else "evaluateins"
         keys = (f"{prefix}.parameters", f"{prefix}.config") if has_client_fn(self._app) else ("arrays", "config")
-        content = RecordDict({keys[0]: arrays, keys[1]: ConfigRecord(config)})
+        encode_config = encode_client_config if has_client_fn(self._app) else encode_message_config
+        content = RecordDict({keys[0]: arrays, keys[1]: encode_config(config)})
         metadata = Metadata(
             run_id=0,
             message_id=f"{message_type}-{task.round_number}",
@@ -119,14 +130,24 @@ def _load_app_table(project_path: Path) -> Any:
     return project.get("tool", {}).get("flwr", {}).get("app", {})
 
 
-def _parse_setting(text: str) -> tuple[str, Any]:
+def _parse_value(text: str) -> Any:
+    try:
+        (value,) = tomllib.loads(f"value = {text}").values()
+    except ValueError:
+        return text
+    return value
+
+
+def _parse_settings(text: str) -> list[tuple[str, Any]]:
+    """Parse one KEY=VALUE, or several that are separated by spaces, as `flwr run` takes them."""
     key, separator, value = text.partition("=")
     if not separator:
         raise argparse.ArgumentTypeError(f"{text!r} is not of the form KEY=VALUE")
-    try:
-        return key, tomllib.loads(f"value = {value}")["value"]
-    except tomllib.TOMLDecodeError:
-        return key, value
+    if _parse_value(value) != value or not re.search(r"\s[\w.-]+\s*=", value):
+        return [(key.strip(), _parse_value(value))]
+    if re.sub(_SETTING_PATTERN, "", text).strip():
+        raise argparse.ArgumentTypeError(f"{text!r} is ambiguous; write KEY=VALUE, and quote each value with a space")
+    return [(key, _parse_value(value)) for key, value in re.findall(_SETTING_PATTERN, text)]
 
 
 def main() -> None:
@@ -147,11 +168,11 @@ def main() -> None:
     ):
         parser.add_argument(
             f"--{flag}-config",
-            action="append",
+            action="extend",
             default=[],
-            type=_parse_setting,
+            type=_parse_settings,
             metavar="KEY=VALUE",
-            help=f"an entry of {target}; VALUE is TOML or plain text",
+            help=f"entries of {target}, separated by spaces; VALUE is TOML or plain text",
         )
     arguments = parser.parse_args()
     project_path = Path(arguments.app_directory, "pyproject.toml")
@@ -168,7 +189,7 @@ def main() -> None:
     # `fedledger demo` sets these variables, and Flower's simulations use these keys.
     variables = {"partition-id": "FEDLEDGER_PARTITION_INDEX", "num-partitions": "FEDLEDGER_PARTITION_COUNT"}
     partition = {key: int(os.environ[variable]) for key, variable in variables.items() if variable in os.environ}
-    sys.path.insert(0, arguments.app_directory)
+    sys.path.insert(0, str(project_path.parent.absolute()))
     adapter = Adapter(
         pkgutil.resolve_name(client_name),
         node_config=partition | dict(arguments.node_config),
