@@ -151,8 +151,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | Entry | Superseded |
 |---|---|
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
+| [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
+| [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
+| [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
+| [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |

@@ -14,6 +14,7 @@ import (
 func (trainer *socketTrainer) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/task", trainer.serveTask)
+	mux.HandleFunc("GET /v1/task/end", trainer.serveLaterEnd)
 	mux.HandleFunc("GET /v1/rounds/{round}/end", trainer.serveEnd)
 	mux.HandleFunc("PUT /v1/rounds/{round}/update", func(writer http.ResponseWriter, request *http.Request) {
 		trainer.serveResult(writer, request, trainer.acceptUpdate)
@@ -73,14 +74,29 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 
 // serveEnd waits until the agent no longer expects an update for the round, so that the trainer can stop its run.
 func (trainer *socketTrainer) serveEnd(writer http.ResponseWriter, request *http.Request) {
-	round, err := strconv.ParseUint(request.PathValue("round"), 10, 64)
+	trainer.respondWhen(writer, request, request.PathValue("round"), func(round uint64) bool {
+		return trainer.assignment == nil || trainer.assignment.round != round
+	})
+}
+
+// serveLaterEnd waits until a task of a round later than after_round has ended, so that a trainer that hangs after its
+// update can notice that it loses rounds.
+func (trainer *socketTrainer) serveLaterEnd(writer http.ResponseWriter, request *http.Request) {
+	trainer.respondWhen(writer, request, request.FormValue("after_round"), func(afterRound uint64) bool {
+		return trainer.offeredRound > afterRound && trainer.assignment == nil
+	})
+}
+
+// respondWhen answers request once isDone holds for the round in roundText.
+func (trainer *socketTrainer) respondWhen(
+	writer http.ResponseWriter, request *http.Request, roundText string, isDone func(round uint64) bool,
+) {
+	round, err := strconv.ParseUint(roundText, 10, 64)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	err = trainer.waitUntil(request.Context(), func() bool {
-		return trainer.assignment == nil || trainer.assignment.round != round
-	})
+	err = trainer.waitUntil(request.Context(), func() bool { return isDone(round) })
 	if err != nil {
 		http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
 	}

@@ -6,15 +6,29 @@ import os
 import signal
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from types import FrameType
 
 from fedledger._task import Task
-from fedledger._transport import find_socket_path, receive_tasks, report_failure, wait_for_round_end
+from fedledger._transport import (
+    AgentError,
+    fetch_task,
+    find_socket_path,
+    receive_tasks,
+    report_failure,
+    wait_for_missed_task,
+    wait_for_round_end,
+)
 
 _LOGGER = logging.getLogger("fedledger")
+_SIGNAL_INTERVAL_SECONDS = 0.1
+# The command line is relative to this directory, which the program may leave before it calls run_trainer.
+_START_DIRECTORY = Path.cwd()
 
 
 class _RoundEnded(BaseException):
@@ -30,27 +44,91 @@ def run_trainer(
 ) -> None:
     """Call `train`, which must call `Task.send`, for each task of `receive_tasks`. Call it from the main thread.
 
-    On the socket, an exception is logged and reported to the agent. A run that outlasts its round is interrupted with
-    SIGUSR1. If it continues for `restart_timeout` seconds, as in a hung native call, the process executes its command
-    line again; None prevents that. For a command, the agent does the equivalent.
+    On the socket, an exception is logged and reported to the agent. A run that outlasts its round, or after `send` the
+    next one, is interrupted with SIGUSR1. The process executes its command line again if that run continues for
+    `restart_timeout` seconds, as in a hung native call, or if two consecutive runs fail; None prevents both. For a
+    command, the agent does the equivalent.
     """
     socket_path = find_socket_path(directory)
-    start_directory = Path.cwd()
-    for task in receive_tasks(directory, connect_timeout=connect_timeout):
-        if socket_path is None:
-            train(task)
-            continue
+    if socket_path is None:
+        train(next(receive_tasks()))
+        return
+    runner = _Runner(train, socket_path, restart_timeout)
+    is_last = False
+    while not is_last:
+        try:
+            task, is_last = fetch_task(socket_path, runner.after_round, connect_timeout)
+            runner.run_task(task, is_last)
+        except AgentError:
+            raise
+        except RuntimeError:
+            # PyTorch's handler of SIGCHLD raises this in the main thread whenever a loader's worker dies.
+            _LOGGER.exception("a signal handler failed between two runs")
+            runner.may_be_damaged = True
+
+
+@dataclass
+class _Runner:
+    """The state that outlasts a run."""
+
+    train: Callable[[Task], object]
+    socket_path: Path
+    restart_timeout: float | None
+    after_round: int = 0
+    may_be_damaged: bool = False
+    """Whether the latest run ended with an exception, which can leave the process unable to train."""
+
+    def run_task(self, task: Task, is_last: bool) -> None:
+        self.after_round = task.round_number
         reason = "train returned without calling task.send"
         try:
-            _Run(task, socket_path, restart_timeout, start_directory).call_trainer(train)
+            _Run(task, is_last, self.socket_path, self.restart_timeout).call_trainer(self.train)
+            self.may_be_damaged = False
         except _RoundEnded:
-            _LOGGER.warning("round %d ended during training; call task.send by task.deadline", task.round_number)
-            continue
-        except Exception as error:
+            advice = "return before the next round" if task._is_sent else "call task.send by task.deadline"
+            _LOGGER.warning("round %d ended during training; %s", task.round_number, advice)
+            # A round that ends before the deadline says nothing about the trainer.
+            self._record_exception(is_failure=not is_last and time.time() > task.deadline)
+            self.after_round = 0  # A restarted agent may offer the same round again.
+            return
+        except (Exception, SystemExit) as error:
+            if isinstance(error, SystemExit) and _is_exit_requested(error, task):
+                raise
             _LOGGER.exception("training failed in round %d", task.round_number)
             reason = "".join(traceback.format_exception_only(error)).strip()
+            # A restart precedes the report, so that the new process gets this task again.
+            self._record_exception(is_failure=not task._is_sent)
         if not task._is_sent:
-            report_failure(socket_path, task.round_number, reason)
+            report_failure(self.socket_path, task.round_number, reason)
+
+    def _record_exception(self, *, is_failure: bool) -> None:
+        # The command line of a notebook, a prompt or a script on standard input would not run the trainer again.
+        can_restart = self.restart_timeout is not None and not hasattr(sys, "ps1") and sys.argv[0] not in ("", "-")
+        if is_failure and self.may_be_damaged and can_restart:
+            _LOGGER.error("two consecutive runs have failed; restarting")
+            with suppress(OSError):
+                sys.stdout.flush()
+            _restart_process()
+        self.may_be_damaged = True
+
+
+def _is_exit_requested(error: SystemExit, task: Task) -> bool:
+    """Return whether `error` asks to stop the trainer: it follows a signal, or has status 0 after `send`."""
+    handlers = [signal.getsignal(number) for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)]
+    handler_codes = [getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers]
+    is_from_handler = any(frame.f_code in handler_codes for frame, _ in traceback.walk_tb(error.__traceback__))
+    # A framework that defers a signal raises its own subclass.
+    return is_from_handler or type(error) is not SystemExit or (task._is_sent and not error.code)
+
+
+def _restart_process() -> None:
+    # PyTorch's handler would raise an exception for each terminated worker.
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    for worker in multiprocessing.active_children():
+        worker.terminate()
+    os.chdir(_START_DIRECTORY)
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 @dataclass
@@ -58,10 +136,10 @@ class _Run:
     """One call of a trainer, with a thread that watches for the end of its round."""
 
     task: Task
+    is_last: bool
     socket_path: Path
     restart_timeout: float | None
-    start_directory: Path
-    has_round_ended: bool = False
+    is_interruption_pending: bool = False
     finished: threading.Event = field(default_factory=threading.Event)
 
     def call_trainer(self, train: Callable[[Task], object]) -> None:
@@ -73,20 +151,35 @@ class _Run:
         finally:
             self.finished.set()
 
-    def _handle_signal(self, *_: object) -> None:
-        if self.has_round_ended and not self.finished.is_set():
+    def _handle_signal(self, _: int, frame: FrameType | None) -> None:
+        if self.is_interruption_pending and not self.finished.is_set() and not _is_importing(frame):
+            self.is_interruption_pending = False
             raise _RoundEnded
 
     def _watch_round(self) -> None:
+        available_seconds = self.task.deadline - time.time()
         wait_for_round_end(self.socket_path, self.task.round_number)
-        if self.task._is_sent or self.finished.is_set():
-            return
-        self.has_round_ended = True
-        signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
-        if self.finished.wait(self.restart_timeout):
-            return
-        _LOGGER.error("the training of round %d cannot be interrupted; restarting", self.task.round_number)
-        for worker in multiprocessing.active_children():
-            worker.terminate()
-        os.chdir(self.start_directory)
-        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+        if self.task._is_sent:
+            # Work after send, such as a checkpoint, gets at least the time of a run, even if the next round aborts.
+            if self.is_last or self.finished.wait(available_seconds):
+                return
+            wait_for_missed_task(self.socket_path, self.task.round_number)
+        self.is_interruption_pending = True
+        started_at = time.monotonic()
+        while not self.finished.is_set():
+            if self.is_interruption_pending:
+                signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
+            if self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
+                return
+            if self.restart_timeout is not None and time.monotonic() - started_at >= self.restart_timeout:
+                _LOGGER.error("the training of round %d cannot be interrupted; restarting", self.task.round_number)
+                _restart_process()
+
+
+def _is_importing(frame: FrameType | None) -> bool:
+    """Return whether the run is inside an import. An exception there leaves packages that no later import repairs."""
+    while frame is not None and frame.f_code is not _Run.call_trainer.__code__:
+        if frame.f_code.co_filename.startswith("<frozen importlib._bootstrap"):
+            return True
+        frame = frame.f_back
+    return False

@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import socket
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
@@ -18,6 +19,11 @@ from fedledger._task import Outcome, Task
 _LOGGER = logging.getLogger("fedledger")
 _RECONNECT_DELAY_SECONDS = 0.2
 _DISCONNECTION_ERRORS = (ConnectionError, FileNotFoundError, http.client.HTTPException)
+_MAX_SOCKET_PATH_BYTES = 103
+
+
+class AgentError(RuntimeError):
+    """The agent has rejected a request."""
 
 
 def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_timeout: float = 300) -> Iterator[Task]:
@@ -42,18 +48,18 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
         return
     round_number, is_last = 0, False
     while not is_last:
-        task, is_last = _fetch_task(socket_path, round_number, connect_timeout)
+        task, is_last = fetch_task(socket_path, round_number, connect_timeout)
         round_number = task.round_number
         yield task
 
 
 def find_socket_path(directory: str | os.PathLike[str] | None) -> Path | None:
-    """Return the agent's socket, or None in a command that the agent has started."""
+    """Return the absolute path of the agent's socket, or None in a command that the agent has started."""
     if directory is None and "FEDLEDGER_INPUT" in os.environ:
         return None
     if not hasattr(socket, "AF_UNIX"):
         raise OSError("this Python has no Unix sockets; start the trainer with `fedledger workstation run -- COMMAND`")
-    return Path(directory or os.environ.get("FEDLEDGER_DIRECTORY", "."), "exchange", "trainer.sock")
+    return Path(directory or os.environ.get("FEDLEDGER_DIRECTORY", "."), "exchange", "trainer.sock").absolute()
 
 
 def report_failure(socket_path: Path, round_number: int, reason: str) -> None:
@@ -66,6 +72,12 @@ def wait_for_round_end(socket_path: Path, round_number: int) -> None:
     """Wait until the agent expects no update for the round. An agent that stops loses the round too."""
     with suppress(*_DISCONNECTION_ERRORS):
         _send_request(_connect(socket_path), "GET", f"/v1/rounds/{round_number}/end")
+
+
+def wait_for_missed_task(socket_path: Path, after_round: int) -> None:
+    """Wait until the task of a later round has ended, or the agent has stopped."""
+    with suppress(*_DISCONNECTION_ERRORS):
+        _send_request(_connect(socket_path), "GET", f"/v1/task/end?after_round={after_round}")
 
 
 def _parse_study_fields(get_field: Callable[[str], str]) -> dict[str, Any]:
@@ -89,12 +101,14 @@ def _write_output(path: Path, parts: list[memoryview]) -> Outcome:
     return Outcome("unknown", "the agent submits the update when this command exits")
 
 
-def _fetch_task(socket_path: Path, after_round: int, connect_timeout: float) -> tuple[Task, bool]:
+def fetch_task(socket_path: Path, after_round: int, connect_timeout: float) -> tuple[Task, bool]:
+    """Return the next task, and whether it is the agent's last one."""
     while True:
         connection = _connect_with_retries(socket_path, connect_timeout)
         try:
             headers, model = _send_request(connection, "GET", f"/v1/task?after_round={after_round}")
         except _DISCONNECTION_ERRORS:
+            after_round = 0  # A restarted agent offers a round again only if it needs a new update for it.
             time.sleep(_RECONNECT_DELAY_SECONDS)
             continue
         round_number = int(headers["Fedledger-Round"])
@@ -104,7 +118,7 @@ def _fetch_task(socket_path: Path, after_round: int, connect_timeout: float) -> 
             int(headers["Fedledger-Seed"]),
             parse_file(model),
             functools.partial(_send_update, socket_path, round_number),
-            state_directory=socket_path.absolute().parents[1] / "trainer",
+            state_directory=socket_path.parents[1] / "trainer",
             **_parse_study_fields(functools.partial(_read_header, headers)),
         )
         return task, headers["Fedledger-Is-Last"] == "true"
@@ -123,7 +137,12 @@ def _connect(socket_path: Path) -> http.client.HTTPConnection:
     connection = http.client.HTTPConnection("agent")
     connection.sock = socket.socket(socket.AF_UNIX)
     try:
-        connection.sock.connect(str(socket_path))
+        if len(bytes(socket_path)) <= _MAX_SOCKET_PATH_BYTES:
+            connection.sock.connect(str(socket_path))
+        else:
+            with tempfile.TemporaryDirectory() as link_directory:
+                Path(link_directory, "socket").symlink_to(socket_path)
+                connection.sock.connect(f"{link_directory}/socket")
     except OSError:
         connection.close()
         raise
@@ -155,5 +174,5 @@ def _send_request(
         body = response.read()
     if response.status == http.HTTPStatus.OK:
         return response.headers, body
-    error_type = ConnectionError if response.status == http.HTTPStatus.SERVICE_UNAVAILABLE else RuntimeError
+    error_type = ConnectionError if response.status == http.HTTPStatus.SERVICE_UNAVAILABLE else AgentError
     raise error_type(f"{method} {target}: the agent answered {response.status}: {body.decode().strip()}")
