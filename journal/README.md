@@ -166,6 +166,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Two of root's commands locked out the service user](bug-root-locks-out-service-user.md) | |
 | [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
+| [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |

@@ -102,10 +102,12 @@ func (connection *Connection) Forward(
 
 // GetUpload returns the receiver of the masked update while the gateway expects it, and otherwise nil.
 func (connection *Connection) GetUpload() *Upload {
-	if connection.member == nil || connection.member.state != memberUploading {
+	member := connection.member
+	// The member stays in memberUploading after its body if the owner answers FinishUpload, as for another round.
+	if member == nil || member.state != memberUploading || member.upload.hasReader.Load() {
 		return nil
 	}
-	return connection.member.upload
+	return member.upload
 }
 
 // Close withdraws whatever the gateway has not yet delivered.

@@ -18,8 +18,9 @@ type Upload struct {
 	domain         wire.Domain
 	parameterCount int
 	receivedBytes  atomic.Int64
-	// isReleased is set once the gateway has dropped the member, and isReading during ReadFrom.
-	isReleased, isReading atomic.Bool
+	// isReleased is set once the gateway has dropped the member, hasReader from the start of ReadFrom on, and isReading
+	// until its end.
+	isReleased, hasReader, isReading atomic.Bool
 	// isSpooling is set during each write to the update's file.
 	isSpooling atomic.Bool
 
@@ -37,9 +38,13 @@ type Upload struct {
 // GetSizeBytes returns the size of the masked update.
 func (upload *Upload) GetSizeBytes() int { return field.ElementSize * upload.parameterCount }
 
-// ReadFrom reads GetSizeBytes bytes from reader. It must be called at most once.
+// ReadFrom reads GetSizeBytes bytes from reader. A second call fails.
 // It frees the buffer of a dropped member at once, so a workstation cannot hold one for each of its connections.
 func (upload *Upload) ReadFrom(reader io.Reader) (int64, error) {
+	hadReader := upload.hasReader.Swap(true)
+	if hadReader {
+		return 0, errors.New("the upload has already received a body")
+	}
 	upload.isReading.Store(true)
 	err := upload.readUpdate(progressReader{reader, upload})
 	upload.isReading.Store(false)

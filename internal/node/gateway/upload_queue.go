@@ -12,13 +12,10 @@ import (
 )
 
 // BeginUpload admits a workstation that is on the roster and not credited, and returns nil if it refuses it at once.
-// reply gets a refusal or, when the workstation may send its update to Member.GetUpload, ReceiptWithin.
+// reply gets a refusal or, when the workstation may send its update to Connection.GetUpload, ReceiptWithin.
 func (gateway *Gateway) BeginUpload(workstation uint32, reply func(*protocol.Response)) *Member {
 	return gateway.admit(workstation, memberQueued, reply)
 }
-
-// GetUpload returns the receiver of the member's update, or nil while it is queued and after it is dropped.
-func (member *Member) GetUpload() *Upload { return member.upload }
 
 // FinishUpload queues the update that Upload.ReadFrom has read. reply gets a commitment or a refusal.
 func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Response)) {

@@ -82,7 +82,7 @@ func (client *client) reserveMemory(size protocol.ResponseSize, build func()) {
 func (client *client) handleReply(exchange *exchange, response *protocol.Response) {
 	result := reply{response: response, isBulk: exchange.isBulk}
 	if (exchange.operation == protocol.BeginUpload || exchange.operation == protocol.BeginModelUpload) &&
-		response.Refusal == nil {
+		response.Refusal == nil && response.Proof == nil {
 		result.upload = client.session.GetUpload()
 	}
 	if response.Status != nil {
