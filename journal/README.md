@@ -153,6 +153,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
+| [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
@@ -169,5 +170,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
+| [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |

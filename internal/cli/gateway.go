@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
 )
 
@@ -59,8 +61,8 @@ func newGatewayEnrollCommand() *cobra.Command {
 		Use:   "enroll FILE",
 		Short: "At the validator, enroll the standby gateway of a standby.json in place of any earlier one",
 		Args:  cobra.ExactArgs(1),
-	}, "enrolled", func(arguments []string) ([]governance.Action, int, error) {
-		enrollment, err := founding.LoadStandby(arguments[0])
+	}, "enrolled", func(_ context.Context, _ *operator.Client, paths []string) ([]governance.Action, int, error) {
+		enrollment, err := founding.LoadStandby(paths[0])
 		return []governance.Action{{EnrollStandby: enrollment}}, 0, err
 	})
 }
@@ -68,7 +70,7 @@ func newGatewayEnrollCommand() *cobra.Command {
 func newGatewayRevokeCommand() *cobra.Command {
 	return configureOwnActionCommand(&cobra.Command{
 		Use: "revoke", Short: "At the validator, revoke the hospital's standby gateway", Args: cobra.NoArgs,
-	}, "revoked", func([]string) ([]governance.Action, int, error) {
+	}, "revoked", func(context.Context, *operator.Client, []string) ([]governance.Action, int, error) {
 		return []governance.Action{{RevokeStandby: true}}, 0, nil
 	})
 }

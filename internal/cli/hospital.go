@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 )
 
@@ -70,17 +71,18 @@ func newHospitalInitCommand() *cobra.Command {
 	})
 }
 
-// configureOwnActionCommand makes command submit the actions that listActions returns, which concern count
-// workstations or the standby gateway.
-func configureOwnActionCommand(
-	command *cobra.Command, verb string,
-	listActions func(arguments []string) (actions []governance.Action, count int, err error),
-) *cobra.Command {
+// actionLister returns the actions of a command, which concern count workstations or the standby gateway.
+type actionLister func(
+	ctx context.Context, client *operator.Client, arguments []string,
+) (actions []governance.Action, count int, err error)
+
+// configureOwnActionCommand makes command submit the actions that listActions returns.
+func configureOwnActionCommand(command *cobra.Command, verb string, listActions actionLister) *cobra.Command {
 	waits := command.Flags().Bool("wait", false, "return only once the change has taken effect")
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, arguments []string,
 	) (*report, error) {
-		actions, count, err := listActions(arguments)
+		actions, count, err := listActions(ctx, client, arguments)
 		if err != nil {
 			return nil, err
 		}
@@ -109,18 +111,37 @@ func configureOwnActionCommand(
 	})
 }
 
+func addRestoreKeyFlag(command *cobra.Command) *[]identity.PublicKey {
+	keys := new([]identity.PublicKey)
+	command.Flags().Func("restore-key", "accept this revoked or replaced `PUBLIC_KEY` again; repeatable",
+		func(text string) error {
+			key, err := identity.ParsePublicKey(text)
+			*keys = append(*keys, key)
+			return err
+		})
+	return keys
+}
+
 func newHospitalEnrollCommand() *cobra.Command {
-	return configureOwnActionCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "enroll FILE",
 		Short: "Enroll workstations, or replace the key or sample cap of enrolled or revoked ones",
-		Long:  workstationListHelp + "\nWorkstations that it does not list stay as they are.",
-		Args:  cobra.ExactArgs(1),
-	}, "enrolled", func(arguments []string) (actions []governance.Action, count int, err error) {
+		Long: workstationListHelp + "\nWorkstations that it does not list stay as they are.\n" +
+			"A list with a revoked or replaced key is refused, unless --restore-key names that key.",
+		Args: cobra.ExactArgs(1),
+	}
+	restoredKeys := addRestoreKeyFlag(command)
+	return configureOwnActionCommand(command, "enrolled", func(
+		ctx context.Context, client *operator.Client, arguments []string,
+	) (actions []governance.Action, count int, err error) {
 		enrollments, err := operator.LoadWorkstationList(arguments[0])
+		if err != nil {
+			return nil, 0, err
+		}
 		for part := range slices.Chunk(enrollments, governance.MaxWorkstationsPerAction) {
 			actions = append(actions, governance.Action{Enroll: part})
 		}
-		return actions, len(enrollments), err
+		return actions, len(enrollments), client.PrepareEnrollment(ctx, enrollments, *restoredKeys)
 	})
 }
 
@@ -129,7 +150,8 @@ func newHospitalRevokeCommand() *cobra.Command {
 		Use:   "revoke NAME...",
 		Short: "Revoke workstations; the credit that they have earned stays",
 		Args:  cobra.MinimumNArgs(1),
-	}, "revoked", func(names []string) (actions []governance.Action, count int, err error) {
+	}, "revoked", func(_ context.Context, _ *operator.Client, names []string) ([]governance.Action, int, error) {
+		var actions []governance.Action
 		for index, name := range names {
 			names[index] = operator.NormalizeName(name)
 		}

@@ -33,13 +33,14 @@ It never replaces the key of an enrolled workstation.`,
 	listenAddress := flags.String("listen-address", ":7401", "local host:port on which this command listens")
 	address := flags.String("address", "",
 		"host:port that workstations dial (default: the hospital's host on the ledger, with the listening port)")
+	restoredKeys := addRestoreKeyFlag(command)
 	requireFlags(command, "max-sample-count")
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, names []string,
 	) (*report, error) {
 		server := &invitation.Server{Progress: command.ErrOrStderr()}
 		server.Offer.MaxSampleCount = *maxSampleCount
-		hospital, err := configureInvitationServer(ctx, server, client, names)
+		hospital, err := configureInvitationServer(ctx, server, client, names, *restoredKeys)
 		if err != nil {
 			return nil, err
 		}
@@ -70,6 +71,7 @@ It never replaces the key of an enrolled workstation.`,
 // configureInvitationServer completes server from the ledger, and returns the operator's hospital.
 func configureInvitationServer(
 	ctx context.Context, server *invitation.Server, client *operator.Client, names []string,
+	restoredKeys []identity.PublicKey,
 ) (*membership.Hospital, error) {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
@@ -98,7 +100,11 @@ func configureInvitationServer(
 		return fetchActiveKeys(ctx, client)
 	}
 	server.SubmitEnrollment = func(ctx context.Context, enrollment governance.Enrollment) error {
-		_, err := client.SubmitAction(ctx, &governance.Action{Enroll: []governance.Enrollment{enrollment}}, nil)
+		enrollments := []governance.Enrollment{enrollment}
+		err := client.PrepareEnrollment(ctx, enrollments, restoredKeys)
+		if err == nil {
+			_, err = client.SubmitAction(ctx, &governance.Action{Enroll: enrollments}, nil)
+		}
 		return err
 	}
 	if err := checkInvitationLimits(server, hospital, overview); err != nil {

@@ -23,7 +23,8 @@ fedledger hospital enroll copied.csv --directory west --wait
 fedledger hospital enroll south.csv --directory south --wait
 expect_output '^south .* 4000 \(50.0%\) +2000$' fedledger governance show --directory south
 grep south-pet south.csv | sed s/south-pet/west-ct/ > replayed.csv
-expect_failure 'no valid possession_proof' fedledger hospital enroll replayed.csv --directory west
+expect_failure 'no valid possession_proof' fedledger hospital enroll replayed.csv --directory west \
+  --restore-key "$(cut -d , -f 2 replayed.csv)"
 
 # A proposed model keeps the current rules, and a proposal lists what it changes.
 {

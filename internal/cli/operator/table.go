@@ -13,7 +13,12 @@ import (
 type tableRow struct {
 	line   int
 	fields []string
+	// groupedNumbers holds, for each field, the number such as 5,000 whose first digit group it may be, or "".
+	groupedNumbers []string
 }
+
+// groupedNumberPattern matches the start of a text whose commas can separate either digit groups or values.
+var groupedNumberPattern = regexp.MustCompile(`^(\d{1,3}(?:,\d{2}){0,3}(?:,\d{3}){1,3}(?:\.\d+)?)[\s\x{a0}]*(?:,|$)`)
 
 // delimiterPatterns find the delimiter beside the header public_key, or else after the first key. Counting
 // delimiters would be misled by titles and names that contain them.
@@ -39,6 +44,7 @@ func parseTable(path string, content []byte) (rows []tableRow, err error) {
 	reader.FieldsPerRecord = -1
 	// With tabs, the option would also skip empty cells.
 	reader.TrimLeadingSpace = reader.Comma != '\t'
+	lines := strings.Split(text, "\n")
 	for {
 		fields, err := reader.Read()
 		if malformed, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
@@ -48,15 +54,23 @@ func parseTable(path string, content []byte) (rows []tableRow, err error) {
 			return rows, nil
 		}
 		line, _ := reader.FieldPos(0)
+		groupedNumbers := make([]string, len(fields))
 		for index := range fields {
 			fields[index] = strings.TrimSpace(fields[index])
+			if reader.Comma != ',' || fields[index] == "" {
+				continue
+			}
+			fieldLine, column := reader.FieldPos(index)
+			if match := groupedNumberPattern.FindStringSubmatch(lines[fieldLine-1][column-1:]); match != nil {
+				groupedNumbers[index] = match[1]
+			}
 		}
 		for len(fields) > 0 && fields[len(fields)-1] == "" {
 			fields = fields[:len(fields)-1]
 		}
 		// Excel reads a first line such as "sep=;" as the choice of a delimiter.
 		if len(fields) > 1 || len(fields) == 1 && fields[0] != "sep=" {
-			rows = append(rows, tableRow{line, fields})
+			rows = append(rows, tableRow{line, fields, groupedNumbers})
 		}
 	}
 }

@@ -70,6 +70,11 @@ func parseWorkstationList(path string, content []byte) (enrollments []governance
 			columns = header
 			continue
 		}
+		if index := slices.Index(columns, countColumn); index < len(row.fields) && row.groupedNumbers[index] != "" {
+			return nil, fmt.Errorf("%s:%d: %s may be %s, or %s before another column; remove the thousands separator, "+
+				"or put the count in double quotes",
+				path, row.line, countColumn, row.groupedNumbers[index], row.fields[index])
+		}
 		enrollment, err := parseEnrollment(columns, row.fields)
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", path, row.line, err)
