@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	oldBinary    = flag.String("old-binary", "", "absolute path of a fedledger built from commit ca54d32 or b92a03e")
-	shouldRecord = flag.Bool("record", false, "with ca54d32: write testdata/upgrade/version-1.tar.gz again")
+	oldBinary    = flag.String("old-binary", "", "absolute path of a fedledger built from a released commit")
+	shouldRecord = flag.Bool("record", false, "with -old-binary: write the selected test's archive again")
 )
 
 // startPortProxy forwards CONNECT requests for NAME.invalid:NUMBER to the loopback port firstPort+NUMBER, so that the
@@ -49,8 +49,8 @@ func startPortProxy(t *testing.T, firstPort uint16) (url string) {
 	return server.URL
 }
 
-func runUpgradeScripts(t *testing.T, variables string, names ...string) {
-	archivePath, err := filepath.Abs("testdata/upgrade/version-1.tar.gz")
+func runUpgradeScripts(t *testing.T, archiveName, variables string, names ...string) {
+	archivePath, err := filepath.Abs("testdata/upgrade/" + archiveName)
 	requireNoError(t, err)
 	firstPort := reservePortRange(t)
 	// The lines after the functions need a running consortium.
@@ -67,9 +67,9 @@ func runUpgradeScripts(t *testing.T, variables string, names ...string) {
 func TestStoredConsortiumOfVersion1(t *testing.T) {
 	t.Parallel()
 	if *shouldRecord {
-		runUpgradeScripts(t, "", "found", "record")
+		runUpgradeScripts(t, "version-1.tar.gz", "", "found", "record")
 	}
-	runUpgradeScripts(t, "", "stored")
+	runUpgradeScripts(t, "version-1.tar.gz", "", "stored")
 }
 
 // The archive has its own script, which needs the fixed ports of its ledger. As in package localcluster, a UDP port is
@@ -92,6 +92,14 @@ func TestStoredConsortiumOfVersion2(t *testing.T) {
 		ops-fixture/check.sh command.sh`, archivePath))
 }
 
+func TestStoredConsortiumOfVersion3(t *testing.T) {
+	t.Parallel()
+	if *shouldRecord {
+		runUpgradeScripts(t, "version-3.tar.xz", "", "found", "record-version-3")
+	}
+	runUpgradeScripts(t, "version-3.tar.xz", "", "stored-version-3")
+}
+
 func TestRollingUpgrade(t *testing.T) {
 	if *oldBinary == "" {
 		t.Skip("needs -old-binary; run 'make test-upgrade'")
@@ -100,7 +108,7 @@ func TestRollingUpgrade(t *testing.T) {
 	for _, phase := range []string{"check_in", "submit", "recovery"} {
 		t.Run(phase, func(t *testing.T) {
 			t.Parallel()
-			runUpgradeScripts(t, "PHASE="+phase, "found", "rolling")
+			runUpgradeScripts(t, "version-1.tar.gz", "PHASE="+phase, "found", "rolling")
 		})
 	}
 }

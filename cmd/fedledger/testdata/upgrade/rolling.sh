@@ -16,6 +16,8 @@ wait_until grep "hospital=west peer_protocol=$old_version own_protocol=4" north.
 expect_failure "\"west\" .* protocol fedledger/$old_version, expected fedledger/4" fedledger doctor --directory north
 "$OLD_BINARY" validator status --directory west --wait-rounds 4
 "$OLD_BINARY" audit sync log --genesis genesis.json --key-directory auditor
+# This agent has no record of the interrupted round, and could start it although no other does.
+stop_process north-ct
 
 # A round ends at once if all have submitted, so the submit phase is held open after the receipt of south.
 if [ "$PHASE" = submit ]; then
@@ -29,6 +31,8 @@ rm -f east-ct.blocked
 upgrade_stopped_hospital south
 stop_process east
 upgrade_stopped_hospital east
+fedledger validator status --directory north --wait-rounds 1
+start_workstation north-ct
 wait_for_credit north south east
 stop_process west
 upgrade_stopped_hospital west

@@ -1,0 +1,35 @@
+# Opens what record-version-3.sh stored. South and east then start again from their backups, one at a time.
+tar -xJf "$ARCHIVE" --no-same-owner
+cp log/entries.jsonl old-entries.jsonl
+grep -l '"outcome":"finalized"' ./*-ct/rounds/*.json | sort -t / -k 4 -n | tail -n 10 > old-receipts.txt
+model_round=$(sed -n -E 's/.*"round_result","round":([0-9]+),"outcome":"published".*/\1/p' log/entries.jsonl | tail -n 1)
+fedledger audit verify log --genesis genesis.json
+assign_ports clinic standby
+for name in "${hospitals[@]}"; do start_validator $name; done
+for name in clinic standby; do start_gateway $name; done
+wait_until_ready "${hospitals[@]}"
+for name in clinic standby; do fedledger gateway status --directory $name --wait; done
+expect_output 54321 fedledger governance show --directory north
+for name in "${hospitals[@]}" clinic; do start_workstation $name-ct; done
+wait_for_credit "${hospitals[@]}" clinic
+
+restore_validator() {
+  stop_process "$1"
+  rm -r "$1"
+  fedledger validator verify --backup "$2"
+  fedledger validator restore "$2" --directory "$1"
+  assign_ports
+  start_validator "$1"
+  fedledger validator status --directory "$1" --wait-rounds 1
+}
+restore_validator south backups/*.backup
+restore_validator east east.zip
+
+audit_log --validator south
+cmp -n "$(wc -c < old-entries.jsonl)" old-entries.jsonl log/entries.jsonl
+grep -A 1 '"type":"upgrade"' log/entries.jsonl | grep '"outcome":"failed","contribution_count":4,"dropout_count":1,'
+while read -r record; do fedledger audit receipt "$record" log --genesis genesis.json; done < old-receipts.txt
+for name in "${hospitals[@]}" clinic; do
+  fedledger model export $name.safetensors --round "$model_round" --directory $name
+  cmp old.safetensors $name.safetensors
+done
