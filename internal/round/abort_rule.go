@@ -2,6 +2,7 @@ package round
 
 import (
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -44,6 +45,16 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 			state.Membership.Workstations[roster.Members[position].Workstation].Name, action, hospitalCount, expected)
 	}
 	return nil
+}
+
+// HasEnoughWorkstations is false if the round must abort even if every eligible workstation takes part.
+func (context *Context) HasEnoughWorkstations() bool {
+	validatorCount := len(context.Committee.Keys)
+	counts := slices.Clone(context.Directory.GetEligibleCounts())
+	counts = slices.DeleteFunc(counts, func(count int) bool { return count == 0 })
+	return len(counts) > context.Membership.Settings.GetMinNeighborHospitals(validatorCount) &&
+		membership.SumWithoutLargest(counts, identity.GetFaultLimit(validatorCount)) >=
+			context.Directory.ComputeMinSurvivorCount()
 }
 
 // countOutsideLargestHospitals returns a lower bound on the number of honest members that isSelected accepts.

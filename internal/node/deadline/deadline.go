@@ -38,6 +38,8 @@ type Timer struct {
 	phase  protocol.Phase
 
 	createdAt time.Time
+	// mustAbort is set in the check-in phase of a round with too few eligible workstations.
+	mustAbort bool
 	// timeLimit is up to date as of chargedAt.
 	timeLimit timeLimit
 	chargedAt time.Time
@@ -61,6 +63,7 @@ func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.T
 	return &Timer{
 		host: host, store: records, ledger: ledger, peers: table, state: state,
 		phase: state.Phase, createdAt: host.Now(),
+		mustAbort: state.Phase == protocol.PhaseCheckIn && !state.HasEnoughWorkstations(),
 	}
 }
 

@@ -15,7 +15,7 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 		certificateKind, noticeKind = protocol.PayloadBatch, protocol.PayloadDropoutNotice
 	}
 	// The ledger ignores the notices of the check-in phase until the investigation of the previous round has ended.
-	if timer.submittedKind == noticeKind || timer.state.Investigation.IsOpen() {
+	if timer.submittedKind == noticeKind || timer.state.Investigation.IsOpen() || timer.isAbortDeferred() {
 		return
 	}
 	if !timer.IsDue() {
@@ -35,6 +35,14 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 		}
 	}
 	timer.submitNotice(noticeKind)
+}
+
+// isAbortDeferred keeps a round that must abort open for one period, unless a change waits for its end. The next round
+// would abort too, and each restarts every trainer.
+func (timer *Timer) isAbortDeferred() bool {
+	settings := &timer.state.Membership.Settings
+	return timer.mustAbort && !timer.state.Governance.IsChangeWaiting() &&
+		timer.host.Now().Sub(timer.createdAt) < time.Duration(max(settings.RoundPeriod, settings.CheckInTimeout))
 }
 
 // updateGracePeriod reports whether the notice still waits for work in progress.
