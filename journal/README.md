@@ -132,6 +132,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A model review of backoff, readiness and early repair](review-of-backoff-and-early-repair.md) | |
 | [A model review of the vote rule, mask layers, limits, members and changed tests](review-of-layers-limits-and-members.md) | |
 | [A model review of the commit path, fetches, stripes and pacing](review-of-the-critical-path.md) | |
+| [Suspicions about governance that break no promise](governance-suspicions.md) | |
 | [The size of the product](product-size.md) | |
 | [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md); unbounded decoding and handshakes, by [flood-budgets.md](flood-budgets.md); idle memory, by [update-spool.md](update-spool.md); the seed of `LocalDpMod`, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | `store.Memory` in the product, by [review-of-operator-paths.md](review-of-operator-paths.md) |
@@ -150,17 +151,20 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
+| [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
+| [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
@@ -172,4 +176,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |
+| [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
+| [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
+| [An approved 0 selected a setting's default](bug-zero-selects-default.md) | |

@@ -44,7 +44,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 	return configureReportCommand(command, func(requestPaths []string) (*report, error) {
 		values, err := parseAssignments(*settings)
 		if err == nil {
-			err = terms.Settings.Update(values)
+			err = terms.Settings.UpdateExplicitly(values)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("--set: %w", err)

@@ -23,11 +23,11 @@ func parseRollback(ctx context.Context, draft *proposalDraft, arguments []string
 	if err := source.fetchOpening(ctx); err != nil {
 		return err
 	}
-	round, digest, err := source.resolveRollbackArgument(ctx, arguments[0])
+	models, err := source.ListModels(ctx)
 	if err != nil {
 		return err
 	}
-	models, err := source.ListModels(ctx)
+	round, digest, err := source.resolveRollbackArgument(ctx, arguments[0], models)
 	if err != nil {
 		return err
 	}
@@ -48,14 +48,15 @@ func parseRollback(ctx context.Context, draft *proposalDraft, arguments []string
 }
 
 func (source *modelSource) resolveRollbackArgument(
-	ctx context.Context, argument string,
+	ctx context.Context, argument string, models []protocol.ListedModel,
 ) (round uint64, digest wire.Digest, err error) {
 	if argument == bestModelArgument {
 		digest, err = source.findBestDigest()
 		return source.opening.Evaluation.BestRound, digest, err
 	}
 	if err := digest.UnmarshalText([]byte(argument)); err == nil {
-		return source.opening.Domain.Round, digest, nil
+		round, err = findDigestRound(models, digest)
+		return round, digest, err
 	}
 	round, err = strconv.ParseUint(argument, 10, 64)
 	if err != nil {
@@ -65,18 +66,53 @@ func (source *modelSource) resolveRollbackArgument(
 	return round, digest, err
 }
 
-// selectRollbackTarget returns the latest of models that has digest and was the global one by the end of round. An
-// aborted round ends with the model of an earlier one.
+// findDigestRound returns the Round of the latest of models with digest, or 0, unless a rollback to an earlier one
+// would restore something else.
+func findDigestRound(models []protocol.ListedModel, digest wire.Digest) (uint64, error) {
+	var latest protocol.ListedModel
+	isFound := false
+	for _, listed := range models {
+		if listed.Digest != digest {
+			continue
+		}
+		if isFound && (listed.Manifest != latest.Manifest || listed.AppliedRoundCount != latest.AppliedRoundCount ||
+			listed.Optimizer != latest.Optimizer || listed.OptimizerState != latest.OptimizerState) {
+			return 0, fmt.Errorf("rounds %d and %d have model %v with different rules or state; select it by its round",
+				latest.Round, listed.Round, digest)
+		}
+		latest = listed
+		isFound = true
+	}
+	return latest.Round, nil
+}
+
+// isModelOfRound reports whether models[index] is known to have been the global one at the end of round. An aborted
+// round ends with the model of an earlier one.
+func isModelOfRound(models []protocol.ListedModel, index int, round uint64) bool {
+	switch listed := models[index]; {
+	case listed.Round >= round || index == len(models)-1:
+		return listed.Round <= round
+	case listed.EndRound != 0:
+		return round < listed.EndRound
+	default:
+		// Protocols up to 3 may have deleted the replacement, which could have the same digest.
+		next := models[index+1]
+		return round < next.Round && (!listed.IsReplaced || !next.IsTrained)
+	}
+}
+
+// selectRollbackTarget returns the latest of models that has digest and was the global one at the end of round.
 func selectRollbackTarget(
 	models []protocol.ListedModel, round uint64, digest wire.Digest,
 ) (target *protocol.ListedModel, err error) {
 	for index, listed := range models {
-		if listed.Digest == digest && listed.Round <= round {
+		if listed.Digest == digest && isModelOfRound(models, index, round) {
 			target = &models[index]
 		}
 	}
 	if target == nil {
-		return nil, fmt.Errorf("model %v is not retained; 'fedledger model list' shows those that are", digest)
+		return nil, fmt.Errorf("model %v is not retained for the selected round; 'fedledger model list' shows "+
+			"those that are", digest)
 	}
 	if target.Manifest == (wire.Digest{}) {
 		return nil, fmt.Errorf("format version 1 has not kept the rules of the model of round %d; export it, and "+

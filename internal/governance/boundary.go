@@ -33,19 +33,24 @@ type Boundary struct {
 	IsIdle     bool
 	// ApplyChange returns a changed copy of members, or else nil and the reason for the rejection.
 	ApplyChange func(members *membership.Membership, change *Change) (changed *membership.Membership, reason string)
+	// AllowsSeveralReplacements is the rule of protocols 1 to 3, which keep only the last model of a round.
+	AllowsSeveralReplacements bool
 }
 
 // FinishRound ends the round. Its arguments are those of Boundary.
 func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition {
 	boundary := &Boundary{
 		Round: executor.round, State: executor.state, Current: executor.current, Next: executor.next,
-		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: applyApprovedChange,
+		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: executor.applyApprovedChange,
+		AllowsSeveralReplacements: executor.isProtocol3,
 	}
 	return boundary.ComputeTransition()
 }
 
-func applyApprovedChange(members *membership.Membership, change *Change) (*membership.Membership, string) {
-	changed, err := change.applyTo(members)
+func (executor *Executor) applyApprovedChange(
+	members *membership.Membership, change *Change,
+) (*membership.Membership, string) {
+	changed, err := executor.applyChange(members, change)
 	if err != nil {
 		return nil, formatReason(err)
 	}
@@ -55,7 +60,8 @@ func applyApprovedChange(members *membership.Membership, change *Change) (*membe
 // ComputeTransition decides the proposals and lists the changed records.
 //
 // Proposals apply in order of ID, each checked against the result of the earlier ones. One that changes the
-// validators is the last: the others stay open, and need a quorum of the new hospitals.
+// validators is the last: the others stay open, and need a quorum of the new hospitals. A second one that replaces the
+// model stays open with all later ones, so that each applied model is the global one of a round.
 func (boundary *Boundary) ComputeTransition() *Transition {
 	transition := &Transition{
 		State: State{
@@ -69,12 +75,19 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 		transition.State.IdleRoundCount = boundary.State.IdleRoundCount + 1
 	}
 	var undecided []Proposal
+	isDeferring := false
 	for _, proposal := range boundary.State.Open {
 		switch {
 		case proposal.Outcome != "":
 		case boundary.UnixMillis >= proposal.ExpiresUnixMillis:
 			proposal.Outcome = auditlog.OutcomeExpired
-		case proposal.IsApproved(boundary.Current) && !transition.StartsEpoch:
+		case proposal.IsApproved(boundary.Current) && !transition.StartsEpoch && !isDeferring:
+			isDeferring = transition.Replacement != nil && proposal.Change.ReplacesModel() &&
+				!boundary.AllowsSeveralReplacements
+			if isDeferring {
+				undecided = append(undecided, proposal)
+				continue
+			}
 			boundary.applyProposal(transition, &proposal)
 		default:
 			undecided = append(undecided, proposal)

@@ -22,6 +22,7 @@ type Executor struct {
 	outcomes      map[outcomeKey]Outcome
 	// retainedModels holds those that a proposal may pin or restore.
 	retainedModels []ModelReference
+	isProtocol3    bool
 }
 
 type outcomeKey struct {
@@ -139,7 +140,7 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 		if other.Outcome == "" && bytes.Equal(wire.Encode(other.Motion), encoding) {
 			return other.ID, nil, nil
 		}
-		if other.Change.ReplacesModel() && motion.Change.ReplacesModel() {
+		if executor.isBlocking(other) && other.Change.ReplacesModel() && motion.Change.ReplacesModel() {
 			return 0, nil, fmt.Errorf("hospital %q has the open proposal %d for a model, and may have only one",
 				proposer, other.ID)
 		}
@@ -148,7 +149,7 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 	if openCount >= MaxOpenProposals {
 		return 0, nil, fmt.Errorf("hospital %q has %d open proposals, the most that it may have", proposer, openCount)
 	}
-	if _, err := motion.Change.applyTo(executor.next); err != nil {
+	if _, err := executor.applyChange(executor.next, &motion.Change); err != nil {
 		return 0, nil, err
 	}
 	if err := executor.checkPinProposal(proposer, &motion.Change); err != nil {

@@ -11,6 +11,9 @@ type RetainedModel struct {
 	// Round is the round at whose end the model became the global one, or 0 for that of the genesis file.
 	Round  uint64      `json:"round"`
 	Digest wire.Digest `json:"model_digest"`
+	// EndRound is the Round of the model that followed. It is 0 for the current model, and if that was before
+	// protocol 4.
+	EndRound uint64 `json:"end_round,omitempty"`
 	// Manifest is the digest of the artifact that encodes the model's rules. It is zero if format version 1 has lost
 	// it.
 	Manifest wire.Digest `json:"manifest_digest,omitzero"`

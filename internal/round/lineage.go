@@ -20,6 +20,11 @@ func (state *State) carryModel(next *Snapshot, replacement *governance.Change) {
 	if replacement != nil {
 		models = state.appendReplacement(models, next, replacement)
 	}
+	if !state.Snapshot.IsProtocol3() {
+		for index := len(state.Models); index < len(models); index++ {
+			models[index-1].EndRound = state.Domain.Round
+		}
+	}
 	current := models[len(models)-1]
 	next.NormLevels = state.computeNextNormLevels()
 	next.OptimizerState = state.Snapshot.OptimizerState
@@ -39,12 +44,12 @@ func (state *State) carryModel(next *Snapshot, replacement *governance.Change) {
 func (state *State) listModelsWithResult() []protocol.RetainedModel {
 	result := state.Result
 	models := slices.Clone(state.Models)
-	if result.ModelDigest != state.Snapshot.Model {
+	// A step can be too small to change the digest. It still counts, and changes the optimizer's state.
+	if result.ModelDigest != state.Snapshot.Model || result.IsModelApplied && !state.Snapshot.IsProtocol3() {
 		trained := newRetainedModel(state.Domain.Round, result.ModelDigest, state.Membership, state.UnixMillis)
 		trained.IsTrained = true
 		models = append(models, trained)
 	}
-	// A step can be too small to change the digest. It still counts, and changes the optimizer's state.
 	if result.IsModelApplied {
 		last := &models[len(models)-1]
 		last.AppliedRoundCount = state.getCurrentModel().AppliedRoundCount + 1
@@ -67,7 +72,13 @@ func (state *State) appendReplacement(
 		return append(models, added)
 	}
 	// The proposal was checked against the retained models, and has kept its target among them.
-	target := &models[slices.Index(listModelReferences(models), change.GetModelReference())]
+	references := listModelReferences(models)
+	index := slices.Index(references, change.GetModelReference())
+	// A round's result and its replacement can be equal in all three fields. The latter is the round's model.
+	if !state.Snapshot.IsProtocol3() && slices.Contains(references[index+1:], references[index]) {
+		index++
+	}
+	target := &models[index]
 	target.IsRestored = true
 	added.AppliedRoundCount = target.AppliedRoundCount
 	added.NormLevels = target.NormLevels

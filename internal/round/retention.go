@@ -47,7 +47,7 @@ func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) 
 	for _, published := range snapshot.Published {
 		isRequired[published.Model] = true
 	}
-	for _, digest := range slices.Concat(snapshot.Membership.PinnedModels, snapshot.Governance.ListProposedPins()) {
+	for _, digest := range snapshot.listPins() {
 		isRequired[digest] = true
 	}
 	startsPeriod := make([]bool, len(models))
@@ -61,10 +61,12 @@ func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) 
 			}
 		}
 	}
+	isEntryRequired := snapshot.markRequiredEntries(models)
 	for index, candidate := range slices.Backward(models) {
 		isRestorable := candidate.IsBest || candidate.IsRestored ||
 			snapshot.Governance.IsRollbackTarget(candidate.GetReference())
-		if isRestorable || candidate.IsReplaced || startsPeriod[index] || isRequired[candidate.Digest] {
+		if isRestorable || candidate.IsReplaced || startsPeriod[index] || isRequired[candidate.Digest] ||
+			isEntryRequired[index] {
 			retained = append(retained, candidate)
 			// Training can return to a digest again and again, which must not make the list grow.
 			delete(isRequired, candidate.Digest)
@@ -72,6 +74,32 @@ func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) 
 	}
 	slices.Reverse(retained)
 	return retained
+}
+
+// markRequiredEntries marks each of models that is recent, a replacement, or the first with a pinned digest. A digest
+// alone does not identify those, because entries with one digest can differ in their manifest and state.
+func (snapshot *Snapshot) markRequiredEntries(models []protocol.RetainedModel) []bool {
+	isRequired := make([]bool, len(models))
+	if snapshot.IsProtocol3() {
+		return isRequired
+	}
+	isPinned := map[wire.Digest]bool{}
+	for _, digest := range snapshot.listPins() {
+		isPinned[digest] = true
+	}
+	for index, candidate := range models {
+		isRecent := len(snapshot.Published) > 0 &&
+			max(candidate.Round+1, candidate.EndRound) > snapshot.Published[0].Round
+		isReplacement := index > 0 && models[index-1].IsReplaced
+		isRequired[index] = isRecent || isReplacement || isPinned[candidate.Digest]
+		delete(isPinned, candidate.Digest)
+	}
+	return isRequired
+}
+
+// listPins returns the digests that are pinned, or proposed for a pin.
+func (snapshot *Snapshot) listPins() []wire.Digest {
+	return slices.Concat(snapshot.Membership.PinnedModels, snapshot.Governance.ListProposedPins())
 }
 
 // ListModels returns the retained models, oldest first; the last is the current one. The caller must not modify them.

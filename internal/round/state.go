@@ -148,6 +148,9 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.Governance.SetRetainedModels(listModelReferences(state.Models))
+	if snapshot.IsProtocol3() {
+		state.Governance.UseProtocol3Rules()
+	}
 	if snapshot.Investigation != nil {
 		state.Investigation = investigation.New(snapshot.Investigation, members, state.Committee, state.appendEntry)
 	}

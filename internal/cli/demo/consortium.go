@@ -41,7 +41,7 @@ type Options struct {
 
 // overrideSettings requires options that passed Validate.
 func (options Options) overrideSettings(settings membership.Settings) membership.Settings {
-	if err := settings.Update(options.Settings); err != nil {
+	if err := settings.UpdateExplicitly(options.Settings); err != nil {
 		panic(err)
 	}
 	return settings
@@ -67,7 +67,7 @@ func (options Options) Validate() error {
 		return fmt.Errorf("--rounds is %d, expected at least 1", options.RoundCount)
 	}
 	settings := membership.GetDefaultSettings()
-	if err := settings.Update(options.Settings); err != nil {
+	if err := settings.UpdateExplicitly(options.Settings); err != nil {
 		return fmt.Errorf("--set: %w", err)
 	}
 	return settings.Validate(options.ValidatorCount)

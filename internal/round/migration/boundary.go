@@ -31,6 +31,7 @@ func (round *Round) buildNextSnapshot(block *protocol.FinalizedBlock) snapshot {
 	boundary := governance.Boundary{
 		Round: round.start.Domain.Round, State: round.governance, Current: round.members, Next: &next.Membership,
 		UnixMillis: round.unixMillis, IsIdle: len(round.checkIns) == 0, ApplyChange: round.applyApprovedChange,
+		AllowsSeveralReplacements: true,
 	}
 	transition := boundary.ComputeTransition()
 	next.Membership = *transition.Membership

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestRollbackSelectsOnlyTheEntryOfItsRound(t *testing.T) {
+	digest := wire.Digest{1}
+	later := protocol.RetainedModel{Round: 20, Digest: wire.Digest{2}, IsTrained: true}
+	for name, test := range map[string]struct {
+		first, second protocol.RetainedModel
+		isSelected    bool
+	}{
+		"global until round 9":        {protocol.RetainedModel{EndRound: 9}, later, true},
+		"global until round 8":        {protocol.RetainedModel{EndRound: 8}, later, false},
+		"protocol 3":                  {protocol.RetainedModel{}, later, true},
+		"protocol 3, lost successor":  {protocol.RetainedModel{IsReplaced: true}, later, false},
+		"protocol 3, other in effect": {protocol.RetainedModel{}, protocol.RetainedModel{Round: 8}, false},
+	} {
+		test.first.Digest = digest
+		test.first.Manifest = wire.Digest{3}
+		models := []protocol.ListedModel{{RetainedModel: test.first}, {RetainedModel: test.second}}
+		if _, err := selectRollbackTarget(models, 8, digest); (err == nil) != test.isSelected {
+			t.Errorf("%s: the error for round 8 is %v, expected isSelected=%t", name, err, test.isSelected)
+		}
+	}
+}
+
+func TestRollbackRefusesADigestWithSeveralStates(t *testing.T) {
+	models := []protocol.ListedModel{{}, {RetainedModel: protocol.RetainedModel{Round: 8}}}
+	if round, err := findDigestRound(models, wire.Digest{}); round != 8 || err != nil {
+		t.Errorf("equal entries give round %d and error %v, expected 8 and none", round, err)
+	}
+	models[1].Manifest = wire.Digest{1}
+	if _, err := findDigestRound(models, wire.Digest{}); err == nil {
+		t.Error("entries with different manifests give no error")
+	}
+}

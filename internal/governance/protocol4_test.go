@@ -1,0 +1,74 @@
+package governance
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/model"
+)
+
+func TestSecondModelOfARoundWaitsForTheNext(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	first := NewModelChange(model.NewFlatModel(3))
+	second := NewModelChange(model.NewFlatModel(4))
+	ledger.proposeChange(first, 0, 1, 2)
+	secondID := ledger.proposeChange(second, 1, 2, 3)
+	laterID := ledger.proposeChange(Change{Kind: PauseTraining}, 0, 1, 2)
+	for _, step := range []struct {
+		replacement Change
+		outcome     string
+	}{{first, ""}, {second, auditlog.OutcomeApplied}} {
+		if actual := ledger.finishRound().Replacement; actual == nil || actual.Model != step.replacement.Model {
+			t.Fatalf("the replacement is %v, expected %v", actual, step.replacement)
+		}
+		ledger.requireOutcome(secondID, step.outcome)
+		ledger.requireOutcome(laterID, step.outcome)
+	}
+}
+
+func TestZeroDoesNotSelectADefault(t *testing.T) {
+	for name, value := range map[string]string{
+		"server_learning_rate": "0", "statistics_limit": "-0.0", "weight_cap_ratio": "0", "mask_layer_count": "0",
+		"investigation_interval": "0", "server_optimizer": "",
+	} {
+		t.Run(name, func(t *testing.T) {
+			newTestLedger(t, 4).requireRefused(0, newProposeAction(newSettingsChange(name, value)), name+" is")
+		})
+	}
+	for _, name := range []string{"norm_limit", "min_neighbor_hospitals", "noise_ratio", "server_momentum"} {
+		newTestLedger(t, 4).requireAccepted(0, newProposeAction(newSettingsChange(name, "0")))
+	}
+}
+
+func TestUnsafeProposalOfAnEarlierProtocolIsRejected(t *testing.T) {
+	unsigned := newAddition("joining")
+	unsigned.RequestProof = RequestProof{}
+	unsigned.ShareKey = deriveShareKey("chosen by the proposer")
+	for name, change := range map[string]Change{
+		"share key": unsigned, "zero": newSettingsChange("server_learning_rate", "0"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			ledger := newTestLedger(t, 4)
+			proposer := formatHospital(0)
+			ledger.executor = NewExecutor(1, State{ProposalCount: 1, Open: []Proposal{{
+				ID: 1, Proposer: proposer, Motion: *newProposeAction(change).Propose, Approvers: []string{proposer},
+			}}}, ledger.members)
+			ledger.requireAccepted(1, ledger.newApproval(1))
+			ledger.requireAccepted(2, ledger.newApproval(1))
+			ledger.finishRound()
+			ledger.requireOutcome(1, auditlog.OutcomeRejected)
+		})
+	}
+}
+
+func TestWithdrawnProposalDoesNotBlockTheNext(t *testing.T) {
+	proposed := NewModelChange(model.NewFlatModel(3))
+	for _, change := range []Change{proposed, {Kind: PinModel, Model: proposed.Model}} {
+		ledger := newTestLedger(t, 4)
+		ledger.executor.SetRetainedModels([]ModelReference{{Model: proposed.Model}})
+		ledger.requireAccepted(0, Action{Withdraw: ledger.proposeChange(change, 0)})
+		id := ledger.proposeChange(change, 0, 1, 2)
+		ledger.finishRound()
+		ledger.requireOutcome(id, auditlog.OutcomeApplied)
+	}
+}
