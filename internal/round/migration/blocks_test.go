@@ -50,7 +50,7 @@ func readAllChains() (chains []chain) {
 	return chains
 }
 
-// A failure means that a change to a type or function that an earlier protocol version shares has broken stored ledgers.
+// A failure means that a change to a type or function that an earlier protocol shares has broken stored ledgers.
 func TestRecordedBlocksGiveTheirLog(t *testing.T) {
 	for index, chain := range readAllChains() {
 		t.Run(fmt.Sprint("chain=", index), func(t *testing.T) {
