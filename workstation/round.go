@@ -25,6 +25,10 @@ type Round struct {
 	cutoffLead    time.Duration
 	// uploadEnd is Roster.Deadline, or nil.
 	uploadEnd atomic.Pointer[time.Time]
+	// roster is the latest verified one, or nil.
+	roster atomic.Pointer[Roster]
+	// wasCredited reports the credit of an earlier process.
+	wasCredited atomic.Bool
 }
 
 // Roster describes the workstations that checked in for a round.
@@ -87,11 +91,15 @@ func (round *Round) WasCheckInOpen() bool { return round.phase <= protocol.Phase
 
 // CheckIn makes the secrets of the round, shares them among the validators and waits until that is finalized.
 // sampleCount weights the update and is public. Call it before training; a second call resends the same check-in.
+// After a restart, the error may be ErrAlreadyCredited.
 func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 	if err := round.checkEligibility(); err != nil {
 		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	}
 	request, err := round.participation.MakeCheckIn(rand.Reader, sampleCount)
+	if round.hasMaskedUpdate() {
+		return err // The roster holds the check-in.
+	}
 	if err != nil {
 		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	}
@@ -104,7 +112,10 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 		func(ctx context.Context, attempt *attempt) (*protocol.Response, error) {
 			return attempt.call(ctx, request)
 		})
-	return err
+	if round.hasMaskedUpdate() {
+		return nil // A concurrent call has succeeded.
+	}
+	return round.confirmFailure(ctx, err)
 }
 
 // checkEligibility returns the reason, if the certified opening states one, for which validators refuse a check-in.
@@ -130,9 +141,14 @@ func (round *Round) GetModel(ctx context.Context) ([]byte, error) {
 		name: "get the model", round: round.GetNumber(), stallTimeout: 2 * minStallTimeout,
 		spread: failover.DownloadSpread,
 	}
-	return runWithFailover(ctx, round.client, options, func(ctx context.Context, attempt *attempt) ([]byte, error) {
-		return round.downloadModel(ctx, attempt, round.findBaseModel())
-	})
+	model, err := runWithFailover(ctx, round.client, options,
+		func(ctx context.Context, attempt *attempt) ([]byte, error) {
+			return round.downloadModel(ctx, attempt, round.findBaseModel())
+		})
+	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && round.hasMaskedUpdate() {
+		return nil, fmt.Errorf("round %d: validators refuse the model: %s", failure.Round, failure.Reason)
+	}
+	return model, err
 }
 
 // SetModel replaces the download of GetModel with a copy from elsewhere, which must have the round's model digest.
@@ -167,7 +183,14 @@ func (round *Round) WaitForRoster(ctx context.Context) (*Roster, error) {
 		name: "get the roster", round: round.GetNumber(), proveRefusal: round.proveEnd,
 		stallTimeout: minStallTimeout + time.Duration(round.opening.Settings.CheckInTimeout),
 	}
-	return runWithFailover(ctx, round.client, options, round.fetchRoster)
+	roster, err := runWithFailover(ctx, round.client, options, round.fetchRoster)
+	switch verified := round.roster.Load(); {
+	case isFinalFailure(err) && verified != nil && round.hasMaskedUpdate():
+		return new(*verified), nil // Validators keep no roster of an ended round.
+	case isFinalFailure(err) && round.wasCredited.Load():
+		return nil, fmt.Errorf("round %d: %w", round.GetNumber(), ErrAlreadyCredited)
+	}
+	return roster, err
 }
 
 func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster, error) {
@@ -188,17 +211,22 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 		return nil, err
 	}
 	encoding := round.participation.GetEncoding()
-	return &Roster{
+	roster := Roster{
 		WorkstationCount: entry.WorkstationCount, TotalSampleCount: entry.SampleCount, Deadline: deadline,
 		NormLimit: round.opening.Manifest.GetMaxNormLimit(encoding), NoiseRatio: encoding.NoiseRatio,
 		NormBudget: round.participation.GetBudget(), EncodedLimit: round.participation.GetCoordinateLimit(),
 		Weight: weight.SampleCount, WeightCap: uint64(entry.WeightCap), TotalWeight: weight.TotalSampleCount,
-	}, nil
+	}
+	round.roster.Store(new(roster))
+	return &roster, nil
 }
 
 // Submit masks trained, a safetensors file, and submits it. It first gets the model and waits for the roster if the
 // caller has not. It is Mask, Update.Submit and Update.Release, so after OutcomeUnknown only Client.GetReceipt remains.
 func (round *Round) Submit(ctx context.Context, trained []byte) (*Receipt, error) {
+	if round.hasMaskedUpdate() {
+		return nil, ErrAlreadyMasked
+	}
 	if _, err := round.GetModel(ctx); err != nil {
 		return nil, err
 	}
