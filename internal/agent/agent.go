@@ -55,6 +55,8 @@ type agent struct {
 	trainer  trainer
 	ledgerID string
 	backlog  backlog
+	// lastRecordedRound is that of the latest record, or 0.
+	lastRecordedRound uint64
 	// configuredSampleCount applies until reportedSampleCount is not 0.
 	configuredSampleCount, reportedSampleCount uint32
 	// overrunCount counts the rounds that have ended during training since the trainer last returned a model.
@@ -161,6 +163,7 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	agent.lastRecordedRound = lastRecord.Round
 	if agent.canResume(lastRecord) {
 		// The backlog must not write a record that a participation may replace.
 		agent.backlog.removeRound(lastRecord.Round)

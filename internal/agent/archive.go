@@ -115,11 +115,37 @@ func parseArchivedRound(line []byte) (round uint64) {
 	return round
 }
 
-// archiveReader finds records in the archive, also while an agent extends it. A round's last line counts.
+// archiveReader finds records in the archive, also while an agent extends it. A round's last intact line counts.
 type archiveReader struct {
 	path         string
 	locations    map[uint64]lineLocation
 	scannedBytes int64
+	// lastRound is that of the last intact line, and isTailDamaged reports other bytes after that line.
+	lastRound     uint64
+	isTailDamaged bool
+	damagedRanges []roundRange
+}
+
+// roundRange holds the rounds of the intact lines around damaged ones.
+type roundRange struct{ before, after uint64 }
+
+// mayHaveLost reports whether the line of round would be in a damaged part. archive may be nil.
+func (archive *archiveReader) mayHaveLost(round uint64) bool {
+	isAround := func(damaged roundRange) bool { return damaged.before < round && round < damaged.after }
+	return archive != nil &&
+		(archive.isTailDamaged && round > archive.lastRound || slices.ContainsFunc(archive.damagedRanges, isAround))
+}
+
+func (archive *archiveReader) addLine(line []byte) {
+	var record Record
+	if json.Unmarshal(line, &record) != nil || !record.isIntact(line) {
+		return
+	}
+	if previous := archive.locations[archive.lastRound]; previous.getEnd() != archive.scannedBytes {
+		archive.damagedRanges = append(archive.damagedRanges, roundRange{archive.lastRound, record.Round})
+	}
+	archive.locations[record.Round] = lineLocation{archive.scannedBytes, len(line)}
+	archive.lastRound = record.Round
 }
 
 type lineLocation struct {
@@ -127,19 +153,21 @@ type lineLocation struct {
 	sizeBytes int
 }
 
+func (location lineLocation) getEnd() int64 { return location.offset + int64(location.sizeBytes) }
+
 // scanLines locates the lines that have been completed since the previous call.
 func (archive *archiveReader) scanLines(file *os.File) error {
 	reader := bufio.NewReaderSize(io.NewSectionReader(file, archive.scannedBytes, math.MaxInt64), 64<<10)
 	for {
 		line, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
+			archiveEnd := archive.scannedBytes + int64(len(line))
+			archive.isTailDamaged = archive.locations[archive.lastRound].getEnd() != archiveEnd
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if round := parseArchivedRound(line); round > 0 {
-			archive.locations[round] = lineLocation{archive.scannedBytes, len(line)}
-		}
+		archive.addLine(line)
 		archive.scannedBytes += int64(len(line))
 	}
 }
@@ -172,6 +200,9 @@ func (archive *archiveReader) findFirstRound(limit uint64) (uint64, error) {
 	}
 	for round := range archive.locations {
 		limit = min(limit, round)
+	}
+	if limit > 1 && archive.mayHaveLost(limit-1) {
+		limit-- // One damaged record stands for the lost start of the archive, whose rounds are unknown.
 	}
 	return limit, nil
 }

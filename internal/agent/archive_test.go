@@ -24,7 +24,9 @@ func TestOldRecordsTakeABoundedNumberOfFiles(t *testing.T) {
 	requireNoError(t, os.Mkdir(directory.getRoundsPath(), 0o700))
 	requireNoError(t, directory.saveRecord(newRecordWithEpochs(2, 2)))
 	for round := uint64(3); round <= lastRound; round++ {
-		content, _ := json.Marshal(Record{Version: 1, Round: round, Receipt: &workstation.Receipt{Round: round}})
+		content, _ := json.Marshal(Record{
+			Version: 1, Round: round, Outcome: workstation.OutcomeUnknown, Receipt: &workstation.Receipt{Round: round},
+		})
 		requireNoError(t, os.WriteFile(directory.getRecordPath(round), content, 0o600))
 	}
 	requireNoError(t, os.Remove(directory.getRecordPath(absentRound)))

@@ -44,8 +44,10 @@ type Record struct {
 	Result *workstation.Result `json:"result,omitempty"`
 	// PendingRounds lists the earlier rounds whose records had no Result when this round started.
 	PendingRounds []uint64 `json:"pending_rounds,omitempty"`
+	// PreviousRound is that of the agent's previous record. It distinguishes a lost record from a missed round.
+	PreviousRound uint64 `json:"previous_round,omitempty"`
 
-	// isDamaged marks the stand-in for a file that does not decode.
+	// isDamaged marks the stand-in for a record that is not intact.
 	isDamaged bool
 }
 
@@ -89,11 +91,8 @@ func (directory Directory) loadRecord(round uint64, archive *archiveReader) (*Re
 		return nil, err
 	}
 	record, err := DecodeRecordFile(path, content)
-	if err != nil || record.Version < 1 || record.Round != round {
-		return &Record{
-			Version: recordVersion, Round: round, Outcome: workstation.OutcomeUnknown, isDamaged: true,
-			Reason: "the file of this record is damaged; 'fedledger audit prove' gives the receipt",
-		}, nil
+	if err != nil || record.Round != round || !record.isIntact(content) {
+		return newDamagedRecord(round), nil
 	}
 	if record.Version > recordVersion {
 		return nil, fmt.Errorf("%s has version %d, expected at most %d; use the newer fedledger that wrote it",
@@ -113,19 +112,38 @@ func (directory Directory) IterateRecords(maxCount uint64) iter.Seq2[*Record, er
 		if last == nil {
 			return
 		}
-		for round := firstRound; round < last.Round; round++ {
+		previousRound := firstRound - 1
+		for round := firstRound; round <= last.Round; round++ {
 			record, err := directory.loadRecord(round, archive)
 			if errors.Is(err, fs.ErrNotExist) {
-				record, err = &Record{
-					Version: recordVersion, LedgerID: last.LedgerID, Round: round,
-					Outcome: OutcomeAbsent, Reason: "the agent was stopped or disconnected",
-				}, nil
-			}
-			if !yield(record, err) || err != nil {
+				continue
+			} else if err != nil {
+				yield(nil, err)
 				return
 			}
+			for missing := previousRound + 1; missing < round; missing++ {
+				standIn := describeMissingRecord(missing, record, archive)
+				standIn.LedgerID = last.LedgerID
+				if !yield(standIn, nil) {
+					return
+				}
+			}
+			if !yield(record, nil) {
+				return
+			}
+			previousRound = round
 		}
-		yield(last, nil)
+	}
+}
+
+// describeMissingRecord returns the stand-in for a round without a record. next is the first record after it. If that
+// states no PreviousRound, as in earlier releases, only nearby damage suggests a loss.
+func describeMissingRecord(round uint64, next *Record, archive *archiveReader) *Record {
+	if round <= next.PreviousRound || next.PreviousRound == 0 && (next.isDamaged || archive.mayHaveLost(round)) {
+		return newDamagedRecord(round)
+	}
+	return &Record{
+		Version: recordVersion, Round: round, Outcome: OutcomeAbsent, Reason: "the agent was stopped or disconnected",
 	}
 }
 

@@ -63,6 +63,7 @@ func TestVersion1RecordKeepsItsEpochProofs(t *testing.T) {
 	directory := newRecordDirectory(t)
 	record := newRecordWithEpochs(1, 2)
 	record.Version = 1
+	record.Outcome = workstation.OutcomeUnknown
 	content, err := json.Marshal(record)
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(directory.getRecordPath(1), content, 0o600))

@@ -61,7 +61,7 @@ func writeRecordFile(path string, record Record) (err error) {
 	if err != nil {
 		return err
 	}
-	return durable.ReplaceFile(path, append(content, '\n'), 0o600)
+	return durable.ReplaceFile(path, append(wire.AddChecksum(content), '\n'), 0o600)
 }
 
 // DecodeRecordFile decodes the content of the file at path, and adds the epoch proofs that are stored beside it.

@@ -64,8 +64,12 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	record := &Record{
 		Version: recordVersion, LedgerID: agent.ledgerID, Round: round.GetNumber(),
 		Outcome: workstation.OutcomeUnknown, ReportedSampleCount: agent.reportedSampleCount,
-		PendingRounds: agent.backlog.listRounds(),
+		PendingRounds: agent.backlog.listRounds(), PreviousRound: agent.lastRecordedRound,
 	}
+	if earlierRecord != nil {
+		record.PreviousRound = earlierRecord.PreviousRound
+	}
+	agent.lastRecordedRound = record.Round
 	work := &participation{
 		agent: agent, round: round, record: record, earlierRecord: earlierRecord, startedAt: time.Now(),
 		agentContext: ctx, roundContext: roundContext,
