@@ -154,6 +154,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
+| [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
+| [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
+| [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |

@@ -1,6 +1,9 @@
 package host
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Rate is in bytes per second.
 type Rate float64
@@ -24,6 +27,13 @@ type LinkRates struct {
 	Send, Receive Rate
 	// IsSendMeasured and IsReceiveMeasured are false while the rate is InitialRate or configured.
 	IsSendMeasured, IsReceiveMeasured bool
+	// ProvenSend, if not 0, is a lower bound of the uplink's rate, for a time in which Send may be far too high.
+	ProvenSend Rate
+}
+
+// GetProvenSendRate returns the rate on which a promise to a workstation may rest.
+func (rates LinkRates) GetProvenSendRate() Rate {
+	return min(rates.Send, cmp.Or(rates.ProvenSend, rates.Send))
 }
 
 // Progress is what a receiver knows of a peer's transfers of one kind.

@@ -39,8 +39,8 @@ func (session *Session) answerOpening() *protocol.Response {
 	response := protocol.Response{
 		Opening: light.roles.opening.Opening, Proof: fetched.Proof, Prefix: fetched.Prefix, Phase: view.Phase,
 		Enrollment: node.FindEnrollment(view.Context, session.key),
-		CutoffLead: gateway.ComputeCutoffLead(view.Context, light.Host.GetLinkRates().Send, light.peers),
 	}
+	gateway.AddOpeningTimes(&response, view.Context, light.Host, light.peers)
 	return session.addEpochs(response)
 }
 

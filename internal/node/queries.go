@@ -28,7 +28,7 @@ func (session *Session) answerOpening() {
 	}
 	response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase}
 	response.Enrollment = FindEnrollment(state.Context, session.key)
-	response.CutoffLead = gateway.ComputeCutoffLead(state.Context, node.Host.GetLinkRates().Send, node.peers)
+	gateway.AddOpeningTimes(&response, state.Context, node.Host, node.peers)
 	session.respondFromWorker(func(checkpoint string) *protocol.Response {
 		// The certifier has parsed the checkpoint, and the client does without a prefix that lies in a gap.
 		head, _ := auditlog.ParseHead(checkpoint)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
@@ -30,6 +31,14 @@ func computeBatchTime(context *round.Context, sendRate host.Rate, peers Peers) t
 func ComputeCutoffLead(context *round.Context, sendRate host.Rate, peers Peers) time.Duration {
 	batchTime := computeBatchTime(context, sendRate, peers)
 	return max(batchTime, 2*batchTime-time.Duration(context.Membership.Settings.GracePeriod))
+}
+
+// AddOpeningTimes gives response, an opening, the times from which a workstation derives its trainer's deadline.
+func AddOpeningTimes(response *protocol.Response, context *round.Context, local host.Host, peers Peers) {
+	response.CutoffLead = ComputeCutoffLead(context, local.GetLinkRates().GetProvenSendRate(), peers)
+	if period := time.Duration(context.Membership.Settings.RoundPeriod).Milliseconds(); period > 0 {
+		response.Remaining = time.Duration(period-local.Now().UnixMilli()%period) * time.Millisecond
+	}
 }
 
 func (environment *environment) computeCutoff() time.Time {

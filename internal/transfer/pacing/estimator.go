@@ -12,6 +12,8 @@ const (
 	memoryTime = 400 * time.Millisecond
 	// usedFactor is the fraction of a rate from which a throughput counts as all of it.
 	usedFactor = 0.9
+	// minAssumedRate (1 Mbit/s) is the rate that a link is assumed to reach before it has carried anything.
+	minAssumedRate host.Rate = 1e6 / 8
 )
 
 // estimator derives the capacity of one direction from its throughput, and varies the rate around it to keep a queue of
@@ -20,6 +22,8 @@ type estimator struct {
 	capacity   host.Rate
 	floor      floor
 	isMeasured bool
+	// peakThroughput is the highest of all samples, or minAssumedRate.
+	peakThroughput host.Rate
 	// rate applies until expiresAt.
 	rate      host.Rate
 	expiresAt time.Time
@@ -31,7 +35,7 @@ type estimator struct {
 }
 
 func newEstimator() estimator {
-	return estimator{capacity: host.InitialRate, floor: newFloor(host.InitialRate)}
+	return estimator{capacity: host.InitialRate, floor: newFloor(host.InitialRate), peakThroughput: minAssumedRate}
 }
 
 func (estimator *estimator) getCapacity() host.Rate {
@@ -53,6 +57,7 @@ func (estimator *estimator) getRate(now time.Time) host.Rate {
 
 // addSample spreads the correction of the queue over reactionTime, so that its effect shows before it overshoots.
 func (estimator *estimator) addSample(now time.Time, added sample, reactionTime time.Duration) {
+	estimator.peakThroughput = max(estimator.peakThroughput, added.throughput)
 	if now.Sub(estimator.expiresAt) > time.Minute {
 		estimator.floor.surplus = 0 // The other traffic may have ended.
 	}

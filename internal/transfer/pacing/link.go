@@ -82,6 +82,7 @@ func (link *Link) GetRates() host.LinkRates {
 	return host.LinkRates{
 		Send:              link.uplink.getCapacity(),
 		Receive:           link.downlink.getCapacity(),
+		ProvenSend:        link.uplink.applyLimits(link.uplink.estimator.peakThroughput),
 		IsSendMeasured:    link.uplink.estimator.isMeasured,
 		IsReceiveMeasured: link.downlink.estimator.isMeasured,
 	}
