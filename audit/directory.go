@@ -87,6 +87,14 @@ func (directory *logDirectory) readOptionalFile(name string) ([]byte, error) {
 	return data, checkUnconverted(name, data)
 }
 
+// requireWholeLine refuses a line of JSON that an interrupted transfer has cut.
+func requireWholeLine(fileName string, line []byte) error {
+	if bytes.HasSuffix(line, []byte("\n")) || json.Valid(line) {
+		return nil
+	}
+	return fmt.Errorf("%w: the last line of %s is truncated", ErrIncomplete, fileName)
+}
+
 // formatLines returns one line of JSON for each value.
 func formatLines[T any](values []T) (lines []byte) {
 	for _, value := range values {
@@ -107,7 +115,7 @@ func (directory *logDirectory) loadCheckpoint() error {
 	if err := cmp.Or(checkpointError, epochsError, markerError); err != nil {
 		return err
 	}
-	if len(checkpoint) > 0 && !bytes.HasSuffix(checkpoint, []byte("\n")) {
+	if checkpoint != nil && !bytes.HasSuffix(checkpoint, []byte("\n")) {
 		return fmt.Errorf("%w: the last line of %s has no line end", ErrIncomplete, checkpointFileName)
 	}
 	directory.checkpoint = string(checkpoint)
@@ -117,7 +125,10 @@ func (directory *logDirectory) loadCheckpoint() error {
 	}
 	verifier := auditlog.NewVerifier(directory.genesis.parsed.GetCommittee())
 	for line := range bytes.Lines(epochsFile) {
-		var err error
+		err := requireWholeLine(epochsFileName, line)
+		if err != nil {
+			return err
+		}
 		verifier, err = directory.followEpoch(verifier, line)
 		if err != nil {
 			return fmt.Errorf("%w: %s, line %d: %w", ErrTampered, epochsFileName, len(directory.epochs)+1, err)

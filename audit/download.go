@@ -41,7 +41,7 @@ func (syncer *syncer) scanEntries(ctx context.Context) error {
 	}
 	defer reader.close()
 	if err := syncer.tree.readEntries(reader, syncer.head.Size); err != nil {
-		return err
+		return reader.explainMissingIndex(err)
 	}
 	// checkEnd moves the reader from the end of the last segment to entries.jsonl.
 	err = reader.checkEnd(&syncer.tree.Frontier)

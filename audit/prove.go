@@ -30,12 +30,14 @@ type CreditProof struct {
 	Index      int64      `json:"index"`
 	Checkpoint Checkpoint `json:"checkpoint"`
 	ProvenEntry
+	// ResultProof proves the Outcome of a credit, under the same checkpoint.
+	ResultProof *ProvenEntry `json:"result_proof,omitempty"`
 	// Epochs proves each change of validators since the genesis.
 	Epochs []ProvenEntry `json:"epochs,omitempty"`
 }
 
-// ProveCredit verifies directory as Verify does, and finds the credit of the named workstation in round. The error
-// wraps ErrIncomplete if the log has neither that credit nor the round's result.
+// ProveCredit verifies directory as ComputeStatement does, and finds the credit of the named workstation in round.
+// The error wraps ErrIncomplete if the log has neither that credit nor the round's result.
 func ProveCredit(
 	ctx context.Context, genesis *Genesis, directory, workstation string, round uint64,
 ) (*CreditProof, error) {
@@ -69,6 +71,8 @@ func (proof *CreditProof) visitEntry(replay *replay, entry entry, line []byte) {
 	case *auditlog.RoundResult:
 		if proof.Outcome = body.Outcome; !proof.IsCredited {
 			proof.Index, proof.Entry = index, string(line)
+		} else {
+			proof.ResultProof = &ProvenEntry{Entry: string(line)}
 		}
 	}
 }
@@ -82,16 +86,27 @@ func (proof *CreditProof) addEvidence(ctx context.Context, replay *replay) error
 		return fmt.Errorf("%w: the log ends in round %d, before the result of round %d",
 			ErrIncomplete, replay.state.Domain.Round, proof.Round)
 	}
-	proven, err := auditlog.ProveEntry(hashReader{ctx, replay.logDirectory}, []byte(proof.Entry), proof.Index,
-		replay.checkpoint)
-	if err != nil {
-		return classifyProofError(err)
+	err := replay.proveEntry(ctx, &proof.ProvenEntry, proof.Index)
+	if err == nil && proof.ResultProof != nil {
+		err = replay.proveEntry(ctx, proof.ResultProof, replay.history.Results[proof.Round-1].Index)
 	}
-	proof.Proof = proven.Text
+	if err != nil {
+		return err
+	}
 	proof.Hospital = enrollment.Hospital
 	proof.Checkpoint = newCheckpoint(replay.head)
 	for _, epoch := range replay.epochs {
 		proof.Epochs = append(proof.Epochs, ProvenEntry{Entry: epoch.Entry, Proof: epoch.Text})
 	}
+	return nil
+}
+
+// proveEntry sets the Proof of proven, whose Entry is at index.
+func (directory *logDirectory) proveEntry(ctx context.Context, proven *ProvenEntry, index int64) error {
+	proof, err := auditlog.ProveEntry(hashReader{ctx, directory}, []byte(proven.Entry), index, directory.checkpoint)
+	if err != nil {
+		return classifyProofError(err)
+	}
+	proven.Proof = proof.Text
 	return nil
 }

@@ -24,7 +24,7 @@ type ReceiptReport struct {
 	// Checkpoint is the receipt's own, which the validators of Epoch signed.
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Epoch      uint64     `json:"epoch"`
-	// Outcome is that of the round, if the receipt was compared with a log that has its result.
+	// Outcome is that of the round, if the log or a CreditProof's ResultProof has its result.
 	Outcome string `json:"outcome,omitempty"`
 }
 
@@ -52,8 +52,8 @@ func VerifyReceipt(genesis *Genesis, receipt *Receipt) (*ReceiptReport, error) {
 	return report, nil
 }
 
-// VerifyReceiptInLog verifies directory as Verify does, and checks that its log extends the one of receipt, which may
-// be of any epoch. The error wraps ErrFork if a quorum signed receipt and the log contradicts it.
+// VerifyReceiptInLog verifies directory as ComputeStatement does, and checks that its log extends the one of receipt,
+// which may be of any epoch. The error wraps ErrFork if a quorum signed receipt and the log contradicts it.
 func VerifyReceiptInLog(
 	ctx context.Context, genesis *Genesis, directory string, receipt *Receipt,
 ) (*ReceiptReport, error) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +33,8 @@ type replay struct {
 	history logHistory
 	// saveHistory caches the history as of the last cached state.
 	saveHistory func()
+	// indexError names the first index of segments that contradicts the entries. It counts only if those are valid.
+	indexError error
 }
 
 func newReplay(directory *logDirectory) *replay {
@@ -77,10 +80,11 @@ func replayDirectory(
 	// The verified prefix also counts after an interruption or a later fault.
 	defer func() { replay.saveHistory() }()
 	if err := replay.checkEntries(reader, visit); err != nil {
-		return err
+		return reader.explainMissingIndex(err)
 	}
-	err = cmp.Or(reader.checkEnd(&replay.tree.Frontier), replay.checkProtocol(), replay.checkSigningEpoch(),
-		reader.requireCompleteSync(), replay.sampleSkippedHeads(ctx), replay.checkWitnesses())
+	err = cmp.Or(reader.checkEnd(&replay.tree.Frontier), replay.indexError, replay.checkProtocol(),
+		replay.checkSigningEpoch(), reader.requireCompleteSync(), replay.sampleSkippedHeads(ctx),
+		replay.checkWitnesses())
 	if err != nil {
 		return err
 	}
@@ -100,6 +104,7 @@ func (replay *replay) checkEntries(reader *entryReader, visit visitor) error {
 		if windowError != nil {
 			return cmp.Or(replay.verifySignatures(contributions), windowError)
 		}
+		replay.indexError = cmp.Or(replay.indexError, replay.checkIndexes(reader))
 		saveState := replay.prepareSave()
 		verification.Go(func() error {
 			err := replay.verifySignatures(contributions)
@@ -110,6 +115,24 @@ func (replay *replay) checkEntries(reader *entryReader, visit visitor) error {
 		})
 	}
 	return verification.Wait()
+}
+
+// checkIndexes compares the tree with the hashes from which proofs are made, if reader is at the end of a segment.
+func (replay *replay) checkIndexes(reader *entryReader) error {
+	tree := replay.tree
+	if indexed := replay.findFrontier(tree.Size); indexed.Size == tree.Size &&
+		!slices.Equal(indexed.Hashes, tree.Hashes) {
+		return fmt.Errorf("%w: %s has wrong hashes for size %d", ErrTampered, segmentIndexFileName, tree.Size)
+	}
+	if reader.segment == nil || tree.Size < reader.current.end {
+		return nil
+	}
+	end, _ := reader.segment.ComputeEndFrontier()
+	start := replay.findFrontier(reader.current.start)
+	if !slices.Equal(end.Hashes, tree.Hashes) || !slices.Equal(reader.segment.Start.Hashes, start.Hashes) {
+		return fmt.Errorf("%w: the index in %s has wrong hashes", ErrTampered, reader.current.name)
+	}
+	return nil
 }
 
 // newCollector returns a visitor that appends to contributions, and then calls visit unless that is nil.

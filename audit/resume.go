@@ -49,11 +49,10 @@ func (replay *replay) findOpening(round uint64) int64 {
 func (replay *replay) prepareSave() (saveState func()) {
 	frontier := replay.tree.Frontier
 	state := replay.state
-	if replay.findFrontier(frontier.Size).Size != frontier.Size || len(state.investigations) > 0 ||
-		state.Protocol > wire.Version {
+	if replay.findFrontier(frontier.Size).Size != frontier.Size || state.Protocol > wire.Version {
 		return func() {}
 	}
-	storeState := replay.getStateCache().prepareStore(frontier, state)
+	storeState := replay.getStateCache().prepareStore(frontier, state.prepareForCache())
 	history := replay.history
 	return func() {
 		storeState()
@@ -68,6 +67,9 @@ func (replay *replay) prepareSave() (saveState func()) {
 func (replay *replay) loadState(frontier auditlog.Frontier) (isFound bool) {
 	saved := newLedgerState(replay.genesis) // The cached state has each of these hospitals and workstations too.
 	if !replay.getStateCache().loadValue(frontier, saved) || saved.RoundEpoch > replay.head.Epoch {
+		return false
+	}
+	if err := saved.restoreInvestigations(); err != nil {
 		return false
 	}
 	replay.state = saved

@@ -63,6 +63,8 @@ type ledgerState struct {
 	IsAfterFailure bool
 	// investigations holds the open ones, by round.
 	investigations map[uint64]*investigation
+	// CachedInvestigations replaces investigations in the cache, and is otherwise nil.
+	CachedInvestigations []cachedInvestigation
 }
 
 func newLedgerState(genesis *Genesis) *ledgerState {

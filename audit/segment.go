@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/auditlog/segment"
@@ -38,7 +39,7 @@ type entryFile struct {
 	isArchived bool
 }
 
-// segmentRecord is a line of the segment index. It needs no signature: a wrong one misses the checkpoint's root.
+// segmentRecord is a line of the segment index. It needs no signature, because it follows from the entries.
 type segmentRecord struct {
 	Size   int64         `json:"size"`
 	Hashes []wire.Digest `json:"hashes"`
@@ -46,6 +47,15 @@ type segmentRecord struct {
 
 func formatSegmentName(start int64) string {
 	return filepath.Join(segmentDirectoryName, segment.FormatName(start))
+}
+
+// parseSegmentName accepts the name of a segment of any format inside segmentDirectoryName.
+func parseSegmentName(name string) (file entryFile, isSegment bool) {
+	file.name = filepath.Join(segmentDirectoryName, name)
+	_, _ = fmt.Sscanf(name, format2NameFormat, &file.start, &file.end) // Any other name fails the comparison.
+	suffix, hasRange := strings.CutPrefix(name, fmt.Sprintf(format2NameFormat, file.start, file.end))
+	return file, hasRange && 0 <= file.start && file.start < file.end &&
+		(suffix == "" || suffix == gzipSuffix || name == segment.FormatName(file.start))
 }
 
 func formatRemainderName(start int64) string { return fmt.Sprint(remainderPrefix, start) }
@@ -84,6 +94,9 @@ func (directory *logDirectory) loadSegments() error {
 		return err
 	}
 	for line := range bytes.Lines(index) {
+		if err := requireWholeLine(segmentIndexFileName, line); err != nil {
+			return err
+		}
 		var record segmentRecord
 		if json.Unmarshal(line, &record) != nil || record.Size <= directory.getSegmentedSize() ||
 			len(record.Hashes) != bits.OnesCount64(uint64(record.Size)) {
@@ -114,10 +127,9 @@ func (directory *logDirectory) loadUnindexedSegments() error {
 		return nil
 	}
 	for _, file := range files {
-		var start, end int64
-		_, _ = fmt.Sscanf(file.Name(), format2NameFormat, &start, &end) // Any other name fails the comparison.
-		if file.Name() == fmt.Sprintf(format2NameFormat, directory.getSegmentedSize(), end) && end > start {
-			directory.appendSegment(end)
+		parsed, isSegment := parseSegmentName(file.Name())
+		if isSegment && file.Name() == fmt.Sprintf(format2NameFormat, directory.getSegmentedSize(), parsed.end) {
+			directory.appendSegment(parsed.end)
 		}
 	}
 	return err

@@ -70,7 +70,8 @@ type Statement struct {
 	Workstations []WorkstationCredit `json:"workstations,omitempty"`
 }
 
-// ComputeStatement verifies directory as Verify does, and returns the statement of period.
+// ComputeStatement returns the statement of period. It verifies the entries of directory that this user has not
+// verified before, and checks the others that it reads against the checkpoint.
 func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, period Period) (*Statement, error) {
 	period = Period{period.From.UTC(), period.To.UTC()}
 	if !period.To.IsZero() && !period.From.Before(period.To) {
@@ -128,6 +129,9 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 	case *auditlog.Contribution:
 		builder.pending = append(builder.pending, body)
 	case *auditlog.RoundResult:
+		if body.Round >= uint64(len(builder.times.byRound)) {
+			return // The segment was replaced after its verification, so visitEntries will find a wrong root.
+		}
 		period := builder.statement.Period
 		roundTime := builder.times.byRound[body.Round]
 		builder.isPeriodOver = !period.To.IsZero() && !roundTime.Before(period.To)

@@ -122,6 +122,7 @@ func (fixture *syncFixture) requireCopy(t *testing.T, expected *testLog) {
 	t.Helper()
 	report, err := Verify(t.Context(), fixture.genesis, fixture.directory)
 	requireSuccess(t, err)
+	report.Warning = "" // It describes the files, not the log.
 	expectedReport, err := Verify(t.Context(), fixture.genesis, expected.writeDirectory(t))
 	if requireSuccess(t, err); *report != *expectedReport {
 		t.Fatalf("the copy is %+v, expected %+v", *report, *expectedReport)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
 )
@@ -22,11 +23,14 @@ type Report struct {
 	OverdueVerdictCount int64 `json:"overdue_verdicts"`
 	// WitnessedEntryCount is the length of the prefix whose cosignatures satisfy the witness policy, if there is one.
 	WitnessedEntryCount int64 `json:"witnessed_entries"`
+	// Warning is empty unless some files repeat entries of the log, as after an interrupted Compress.
+	Warning string `json:"warning,omitempty"`
 }
 
 // Verify checks the log in directory: the quorum of its checkpoint across all changes of validators, the Merkle
 // root, each contribution's signature under the key that its workstation had in that round, one credit for each
 // workstation and round, each round's counts, and that the log supports each verdict of an investigation.
+// It also checks the indexes, and each other file that holds entries.
 // A negative verdict wraps ErrTampered or ErrIncomplete.
 func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, error) {
 	report := &Report{}
@@ -57,7 +61,12 @@ func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, e
 	if err := replayDirectory(ctx, genesis, directory, countEntry, func(replay *replay) error {
 		report.Checkpoint, report.Epoch = newCheckpoint(replay.head), replay.head.Epoch
 		report.WitnessedEntryCount = genesis.witnessed.size
-		return nil
+		names, err := replay.checkRedundantFiles(ctx)
+		if len(names) > 0 {
+			report.Warning = fmt.Sprintf("the entries in %q are also in other files; before another program reads "+
+				"the log, run 'fedledger audit compress', and delete any segment that is then still named here", names)
+		}
+		return err
 	}); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ func TestValidLogWithMembershipChanges(t *testing.T) {
 	log := newGovernedLog(newTestGenesis(8))
 	report, err := Verify(t.Context(), log.genesis, log.writeDirectory(t))
 	requireSuccess(t, err)
-	if expected := (Report{report.Checkpoint, 2, 2, 1, 0, 10, 0, 0, 0, 0}); *report != expected {
+	if expected := (Report{report.Checkpoint, 2, 2, 1, 0, 10, 0, 0, 0, 0, ""}); *report != expected {
 		t.Errorf("report is %+v, expected %+v", *report, expected)
 	}
 	if expected := strings.Join(strings.Split(log.signCheckpoint(), "\n")[:3],
@@ -85,7 +85,7 @@ func TestDamagedDirectory(t *testing.T) {
 		"other ledger": {
 			checkpointFileName, []byte(newTestLog(newTestGenesis(4)).signCheckpoint()), ErrOtherLedger, "genesis file",
 		},
-		"empty checkpoint":    {checkpointFileName, []byte{}, ErrTampered, "invalid checkpoint"},
+		"empty checkpoint":    {checkpointFileName, []byte{}, ErrIncomplete, "no line end"},
 		"no checkpoint":       {checkpointFileName, nil, ErrIncomplete, "checkpoint does not exist"},
 		"no entries":          {entriesFileName, nil, ErrIncomplete, entriesFileName},
 		"no epoch proofs":     {epochsFileName, nil, ErrIncomplete, "proves only those up to epoch 1"},

@@ -21,10 +21,13 @@ func TestReceiptFileInEachSavedForm(t *testing.T) {
 	for content, expected := range map[string]string{
 		"\ufeff" + receipt: "Röntgen",
 		utf16:              "Röntgen",
-		`{"version": 2, "receipt": ` + receipt + "}": "Röntgen",
-		`{"version": 2, "outcome": "late"}`:          "holds no receipt",
-		`{"credited": false,` + receipt[1:]:          "is no receipt",
-		"valid":                                      "one JSON object",
+		`{"version": 2, "receipt": ` + receipt + "}":           "Röntgen",
+		`{"version": 2, "outcome": "late"}`:                    "holds no receipt",
+		`{"credited": false,` + receipt[1:]:                    "is no receipt",
+		`{"Workstation": "other",` + receipt[1:]:               "tampered: the field",
+		`{"outcome": "late", "receipt": ` + receipt + "}":      "tampered: the record",
+		`{"workstation": "other", "receipt": ` + receipt + "}": "other",
+		"valid": "one JSON object",
 	} {
 		path := filepath.Join(t.TempDir(), "receipt.json")
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {

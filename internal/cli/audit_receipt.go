@@ -2,14 +2,11 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
-	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/audit"
-	"tavora.example/fedledger/internal/agent"
 	"tavora.example/fedledger/internal/durable/textfile"
 )
 
@@ -25,7 +22,7 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed re
 		Args: cobra.RangeArgs(1, 2),
 	}
 	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
-		receipt, err := textfile.ParseFile(paths[0], func(content []byte) (*audit.Receipt, error) {
+		proof, err := textfile.ParseFile(paths[0], func(content []byte) (*audit.CreditProof, error) {
 			return parseReceipt(paths[0], content)
 		})
 		if err != nil {
@@ -36,43 +33,27 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed re
 			IsInLog bool   `json:"compared_with_log"`
 			*audit.ReceiptReport
 		}{Verdict: "valid", IsInLog: len(paths) == 2}
+		var directory string
 		if result.IsInLog {
-			result.ReceiptReport, err = audit.VerifyReceiptInLog(command.Context(), genesis, paths[1], receipt)
-		} else {
-			result.ReceiptReport, err = audit.VerifyReceipt(genesis, receipt)
+			directory = filepath.Clean(paths[1])
 		}
+		result.ReceiptReport, err = audit.VerifyCreditProof(command.Context(), genesis, directory, proof)
 		if err != nil {
 			return nil, err
 		}
 
 		comparison := "not compared with a log"
-		if result.IsInLog {
+		switch {
+		case result.IsInLog:
 			comparison = "in the log, where the round is " + cmp.Or(result.Outcome, "in progress")
+		case result.Outcome != "":
+			comparison += "; the round is " + result.Outcome
+		case proof.Outcome != "":
+			comparison += ", so the round's outcome in the file is not verified"
 		}
 		return newReport(result,
 			"valid: %q of %q is credited with %d samples in round %d\nentry %d, signed in epoch %d; %s",
 			result.Workstation, result.Hospital, result.SampleCount, result.Round, result.Index, result.Epoch,
 			comparison), nil
 	})
-}
-
-// parseReceipt accepts a receipt, or the workstation record at path that holds one.
-func parseReceipt(path string, content []byte) (*audit.Receipt, error) {
-	record, err := agent.DecodeRecordFile(path, content)
-	if err == nil && record.Receipt != nil {
-		content, err = json.Marshal(record.Receipt)
-	}
-	file := struct {
-		audit.Receipt
-		IsCredited bool `json:"credited"`
-	}{IsCredited: true}
-	switch err := cmp.Or(err, json.Unmarshal(content, &file)); {
-	case err != nil:
-		return nil, fmt.Errorf("expected a receipt or a workstation's record as one JSON object: %w", err)
-	case !file.IsCredited:
-		return nil, errors.New(`it is no receipt: it states "credited": false`)
-	case file.Entry == "" || file.Proof == "":
-		return nil, errors.New(`it holds no receipt: expected the fields "entry" and "proof", or a "receipt" with them`)
-	}
-	return &file.Receipt, nil
 }
