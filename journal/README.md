@@ -167,6 +167,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
+| [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
+| [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 
 	"tavora.example/fedledger/internal/model/safetensors"
 )
@@ -58,32 +57,11 @@ func sumFloatSquares(values []float64) float64 {
 	return sum0 + sum1 + sum2 + sum3
 }
 
-func hasNegativeValue(values []float64) bool {
-	return slices.ContainsFunc(values[hasNegativeValueAVX2(values):], func(value float64) bool { return value < 0 })
-}
-
-// computeDeviations is loadDeviations for channels of one element.
-func computeDeviations(deviations, differences, trained []float64, gain float64) {
-	for index := computeDeviationsAVX2(deviations, differences, trained, gain); index < len(deviations); index++ {
-		difference := differences[index]
-		value := trained[index]
-		deviations[index] = math.Sqrt(float64(difference*difference) + float64(gain*(value*value)))
-	}
-}
-
 // multiplyByQuantiles multiplies each of values by deviation and by the quantile of its word within its cell.
 func multiplyByQuantiles(values []float64, cells []quantileCell, words []uint32, deviation float64) {
 	for index := multiplyByQuantilesAVX2(values, cells, words, deviation); index < len(values); index++ {
 		quantile := cells[index].start + float32(cells[index].slope*float32(words[index]%cellWidth))
 		values[index] *= float64(quantile) * deviation
-	}
-}
-
-// limitNoise keeps noise within maxNonNegativeNoise of trained. The bounds are symmetric, so they add no bias.
-func limitNoise(noise, trained []float64) {
-	for index := limitNoiseAVX2(noise, trained); index < len(noise); index++ {
-		limit := maxNonNegativeNoise * trained[index]
-		noise[index] = clampValue(noise[index], -limit, limit)
 	}
 }
 

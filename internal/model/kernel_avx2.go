@@ -69,37 +69,6 @@ func sumFloatSquaresAVX2(sums *[laneCount]float64, values []float64) int {
 	return len(vectors) * laneCount
 }
 
-// hasNegativeValueAVX2 stops before the first vector with a negative value.
-func hasNegativeValueAVX2(values []float64) (count int) {
-	if !archsimd.X86.AVX2() {
-		return 0
-	}
-	zero := repeat(0)
-	for _, value := range splitFloats(values) {
-		if value.Less(*zero).ToBits() != 0 {
-			break
-		}
-		count += laneCount
-	}
-	archsimd.ClearAVXUpperBits()
-	return count
-}
-
-func computeDeviationsAVX2(deviations, differences, trained []float64, gain float64) int {
-	if !archsimd.X86.AVX2() {
-		return 0
-	}
-	gains := repeat(gain)
-	vectors := splitFloats(deviations)
-	differenceVectors := splitFloats(differences)[:len(vectors)]
-	for index, value := range splitFloats(trained)[:len(vectors)] {
-		difference := differenceVectors[index]
-		vectors[index] = difference.Mul(difference).Add(gains.Mul(value.Mul(value))).Sqrt()
-	}
-	archsimd.ClearAVXUpperBits()
-	return len(vectors) * laneCount
-}
-
 func multiplyByQuantilesAVX2(values []float64, cells []quantileCell, words []uint32, deviation float64) int {
 	if !archsimd.X86.AVX2() {
 		return 0
@@ -124,20 +93,6 @@ var evenLanesFirst = [8]uint32{0, 2, 4, 6, 1, 3, 5, 7}
 // clampVector is clampValue. Min and Max would differ for NaN and for zeros, as the compiler may swap their operands.
 func clampVector(value, lowest, largest floatVector) floatVector {
 	return largest.Merge(value.Merge(lowest, value.GreaterEqual(lowest)), value.Greater(largest))
-}
-
-func limitNoiseAVX2(noise, trained []float64) int {
-	if !archsimd.X86.AVX2() {
-		return 0
-	}
-	lowestRatio := repeat(-maxNonNegativeNoise)
-	largestRatio := repeat(maxNonNegativeNoise)
-	vectors := splitFloats(noise)
-	for index, value := range splitFloats(trained)[:len(vectors)] {
-		vectors[index] = clampVector(vectors[index], lowestRatio.Mul(value), largestRatio.Mul(value))
-	}
-	archsimd.ClearAVXUpperBits()
-	return len(vectors) * laneCount
 }
 
 func roundSumsAVX2(destination []int32, differences, noise []float64, words []uint32, factor float64) int {

@@ -7,10 +7,7 @@ package model
 func subtractF32AVX2(_, _ []float64, _, _ [][4]byte) int                       { return 0 }
 func subtractFromAVX2(_, _ []float64) int                                      { return 0 }
 func sumFloatSquaresAVX2(*[4]float64, []float64) int                           { return 0 }
-func hasNegativeValueAVX2([]float64) int                                       { return 0 }
-func computeDeviationsAVX2(_, _, _ []float64, _ float64) int                   { return 0 }
 func multiplyByQuantilesAVX2([]float64, []quantileCell, []uint32, float64) int { return 0 }
-func limitNoiseAVX2(_, _ []float64) int                                        { return 0 }
 func roundSumsAVX2(_ []int32, _, _ []float64, _ []uint32, _ float64) int       { return 0 }
 func truncateNearZeroAVX2(_, _ []float64, _ float64) int                       { return 0 }
 func sumSquaresAVX2([]int32) (highSum, lowSum uint64, count int)               { return 0, 0, 0 }

@@ -59,9 +59,7 @@ var elementKernels = map[string]func(input kernelInput){
 		subtractF32(input.values, slices.Clone(input.left), newF32("a", input.left...).Data,
 			newF32("a", input.right...).Data)
 	},
-	"subtractFrom":      func(input kernelInput) { subtractFrom(input.values, input.left) },
-	"computeDeviations": func(input kernelInput) { computeDeviations(input.values, input.left, input.right, 0.3) },
-	"limitNoise":        func(input kernelInput) { limitNoise(input.values, input.left) },
+	"subtractFrom": func(input kernelInput) { subtractFrom(input.values, input.left) },
 	"multiplyByQuantiles": func(input kernelInput) {
 		var cells []quantileCell
 		for _, word := range input.words {
@@ -137,11 +135,6 @@ func TestFloatReductionsMatchReference(t *testing.T) {
 		}
 		if actual, expected := sumFloatSquares(values), sums[0]+sums[1]+sums[2]+sums[3]; actual != expected {
 			t.Fatalf("sumFloatSquares=%x, expected %x", actual, expected)
-		}
-		index := rapid.IntRange(0, len(values)-1).Draw(t, "index")
-		values[index] = floatGenerator.Draw(t, "value")
-		if actual := hasNegativeValue(values); actual != (values[index] < 0) {
-			t.Fatalf("hasNegativeValue=%t with values[%d]=%g", actual, index, values[index])
 		}
 	})
 }

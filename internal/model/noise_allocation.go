@@ -3,80 +3,167 @@ package model
 import "math"
 
 const (
-	// maxNonNegativeNoise is the largest ratio of the noise to the trained value, in a tensor without a negative value.
-	maxNonNegativeNoise = 1 - 1.0/maxVarianceRatio
+	// maxRelativeChangeRatio limits the second term of an element's noise, relative to its global value, to this
+	// multiple of its row's relative change.
+	maxRelativeChangeRatio = 2
+	// Differences whose root mean square exceeds maxUniformQuartileRatio times their lower quartile have unequal units.
+	maxUniformQuartileRatio = 12
+	maxSignedTableLength    = 256
 	// roundingDeviationCount is the distance from zero, in standard deviations of the roster's rounding error, below
-	// which a value of such a tensor is not rounded down at random.
+	// which a value of a non-negative tensor is not rounded down at random.
 	roundingDeviationCount = 8
 )
 
-// getChannelLength returns the number of elements for each index of the first dimension that exceeds 1. A channel is
-// thus a row of a matrix, a filter of a convolution, or one element of a vector.
-func (spec TensorSpec) getChannelLength() int {
-	for _, dimension := range spec.Shape {
-		if dimension > 1 {
-			return spec.CountElements() / dimension
-		}
-	}
-	return 1
+// lineSummary describes a row or a column of a block.
+type lineSummary struct {
+	// activeSum is the sum of the squared differences of the activeCount active elements.
+	activeSum, activeCount float64
+	// scale is the sum of a row's squared differences, or a column's summed shares of those sums.
+	scale float64
+	// decoyFactor is set by drawDecoys.
+	decoyFactor float64
 }
 
-// loadDeviations returns the standard deviation of the noise on each difference of the tile at start, at a noise
-// ratio of 1. The noise is the sum of two terms, each with the norm of the tensor's own differences. It thus depends on
-// no limit and on no other tensor, and a frozen tensor stays bit-identical (journal/clipping-and-noise.md).
+// limitVariance lowers variance to the mean square of the line's active differences, if it has any.
+func (line *lineSummary) limitVariance(variance float64) float64 {
+	if line.activeSum < variance*line.activeCount {
+		return line.activeSum / line.activeCount
+	}
+	return variance
+}
+
+// summarizeLines sets the buffer's rows and columns, and returns the number of rows with a difference.
+func (buffer *blockBuffer) summarizeLines(rule *inactivityRule) (changedRowCount int) {
+	buffer.rows = resizeSlice(buffer.rows, buffer.rowCount)
+	buffer.columns = resizeSlice(buffer.columns, buffer.columnCount)
+	clear(buffer.columns)
+	for rowIndex := range buffer.rows {
+		differences := getRow(buffer.block, buffer.differences, rowIndex)
+		trained := getRow(buffer.block, buffer.trained, rowIndex)
+		row := lineSummary{scale: sumFloatSquares(differences)}
+		if inverse := 1 / row.scale; isFinite(inverse) {
+			changedRowCount++
+			for index, difference := range differences {
+				square := float64(difference * difference)
+				column := &buffer.columns[index]
+				column.scale += float64(square * inverse)
+				if !rule.isInactive(difference, trained[index]) {
+					row.activeSum += square
+					row.activeCount++
+					column.activeSum += square
+					column.activeCount++
+				}
+			}
+		}
+		buffer.rows[rowIndex] = row
+	}
+	return changedRowCount
+}
+
+// hasUnequalUnits reports whether the tensor is a table of statistics in unequal units, given the lower quartile of its
+// activeCount active differences. Their differences do not shrink as training converges, so a second term would cost
+// accuracy in every round. Such a table is small or non-negative, unlike the weights of a network.
+func (tensor *tensorUpdate) hasUnequalUnits(quartile float64, activeCount int) bool {
+	isTable := tensor.minTrained >= 0 || tensor.CountElements() <= maxSignedTableLength
+	return isTable && activeCount > 0 &&
+		math.Sqrt(tensor.squaredNorm/float64(activeCount)) > maxUniformQuartileRatio*quartile
+}
+
+// computeDeviations returns the standard deviation of the normal noise on each difference of the block. It depends on
+// no limit and on no other tensor (journal/bug-noise-ignored-element-scales.md).
 //
-// The first term follows each channel's differences, so it covers a channel that has changed much. The second follows
-// each channel's values, so it covers one that has changed little. Equal noise in all channels would destroy those
-// with small values, such as a small variance or the sum of a rare code.
-func (buffer *tile) loadDeviations(tensor *tensorUpdate, start int, differences, trained []float64) []float64 {
-	deviations := buffer[:len(differences)]
-	gain := tensor.squaredNorm / tensor.trainedSquaredNorm
-	if gain == 0 || !isFinite(gain) {
-		// The squares of the trained values are all 0 or have overflowed, so both terms follow the differences.
-		gain = 1
-		trained = differences
-	}
-	channelLength := tensor.getChannelLength()
-	if channelLength == 1 {
-		computeDeviations(deviations, differences, trained, gain)
-		return deviations
-	}
-	// A channel that crosses the end of a tile counts as two, so no sum outlives its tile.
-	for offset := 0; offset < len(deviations); {
-		end := min(offset+channelLength-(start+offset)%channelLength, len(deviations))
-		sum := sumFloatSquares(differences[offset:end]) + float64(gain*sumFloatSquares(trained[offset:end]))
-		for deviation := math.Sqrt(sum / float64(end-offset)); offset < end; offset++ {
-			deviations[offset] = deviation
+// The first of its two terms is the element's own difference, the only scale that suits every tensor. The second
+// spreads the differences of a row over that row, which hides which of its elements have changed much. It spares a
+// column that changes little in all rows and an element with a small value, because those may have a smaller unit.
+// An inactive element gets at least the tensor's floor, unless its row or column has a smaller scale.
+func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio float64) []float64 {
+	changedRowCount := buffer.summarizeLines(&tensor.inactivity)
+	// columnGain gives the columns' scales a mean of 1.
+	columnGain := float64(buffer.columnCount) / float64(max(1, changedRowCount))
+	buffer.deviations = append(buffer.deviations[:0], buffer.differences...)
+	// Each global value is read just before its deviation replaces it.
+	subtractFrom(buffer.deviations, buffer.trained)
+	for rowIndex, row := range buffer.rows {
+		trained := getRow(buffer.block, buffer.trained, rowIndex)
+		deviations := getRow(buffer.block, buffer.deviations, rowIndex)
+		gain := maxRelativeChangeRatio * maxRelativeChangeRatio * row.scale / sumFloatSquares(deviations)
+		// Global values of zero say nothing about units, so the second term of their row repeats the first.
+		isSpread := isFinite(gain)
+		meanSquare := row.scale / float64(buffer.columnCount)
+		floorVariance := row.limitVariance(tensor.floor * tensor.floor)
+		for index, difference := range getRow(buffer.block, buffer.differences, rowIndex) {
+			column := &buffer.columns[index]
+			square := float64(difference * difference)
+			spread := square
+			if tensor.isSecondTermOmitted {
+				spread = 0
+			} else if isSpread {
+				columnFactor := column.scale * columnGain
+				global := deviations[index]
+				spread = min(meanSquare*columnFactor, gain*global*global*min(1, columnFactor))
+			}
+			deviation := noiseRatio * math.Sqrt(square+spread)
+			if tensor.minTrained >= 0 {
+				deviation = min(deviation, maxUnbiasedDeviation*trained[index])
+			}
+			if tensor.inactivity.isInactive(difference, trained[index]) {
+				floor := float64(noiseRatio * noiseRatio * column.limitVariance(floorVariance))
+				deviation = math.Sqrt(float64(deviation*deviation) + floor)
+			}
+			deviations[index] = deviation
 		}
 	}
-	return deviations
+	return buffer.deviations
 }
 
-// writeChunk writes the clipped differences of chunk with their noise to destination, which starts with the tensor.
-func (update *update) writeChunk(destination []int32, chunk chunk, scale float64, source *noiseSource) {
-	tensor := &update.tensors[chunk.tensorIndex]
+// writeBlock writes the clipped differences of block with their noise to destination, which is the whole update.
+func (update *update) writeBlock(destination []int32, block block, scale float64, source *noiseSource) {
+	getDestination := func(row int) []int32 {
+		return destination[block.updateOffset+block.start+row*block.rowLength:][:block.columnCount]
+	}
+	tensor := &update.tensors[block.tensorIndex]
 	if tensor.squaredNorm == 0 {
-		clear(destination[chunk.start:chunk.end])
+		// A frozen tensor stays bit-identical.
+		for row := range block.rowCount {
+			clear(getDestination(row))
+		}
 		return
 	}
+	tensor.visitBlock(block, func(buffer *blockBuffer) {
+		update.drawBlockIntegers(buffer, scale, source)
+		for row := range block.rowCount {
+			copy(getDestination(row), getRow(block, buffer.integers, row))
+		}
+	})
+}
+
+// drawBlockIntegers sets buffer.integers.
+func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, source *noiseSource) {
+	tensor := &update.tensors[buffer.tensorIndex]
 	factor := scale * tensor.factor / tensor.limit
 	// meanUnit is the change of the roster's mean for one integer unit.
 	meanUnit := tensor.limit / scale * float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
-	var buffer tile
-	tensor.forEachTile(chunk.start, chunk.end, func(start int, differences, trained []float64) {
-		noise := buffer.loadDeviations(tensor, start, differences, trained)
-		source.multiplyByNormals(noise, update.encoding.NoiseRatio)
-		integers := destination[start:]
-		words := source.drawWords(len(differences))
-		if tensor.hasNegativeValue {
-			roundSums(integers, differences, noise, words, factor)
-			return
+	deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
+	buffer.drawDecoys(tensor, update.encoding.NoiseRatio, source)
+	buffer.integers = resizeSlice(buffer.integers, len(deviations))
+	for start := 0; start < len(deviations); start += tileLength {
+		end := min(start+tileLength, len(deviations))
+		differences := buffer.differences[start:end]
+		trained := buffer.trained[start:end]
+		integers := buffer.integers[start:end]
+		noise := deviations[start:end]
+		if tensor.minTrained < 0 {
+			source.multiplyByNormals(noise, 1)
+		} else {
+			// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN.
+			source.drawNonNegativeNoise(noise, trained)
 		}
-		// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN.
-		limitNoise(noise, trained)
+		words := source.drawWords(len(differences))
 		roundSums(integers, differences, noise, words, factor)
-		// Rounding a fall by at most the global value adds a variance of at most that value times meanUnit to the mean.
-		truncateNearZero(integers, differences, noise, trained, factor,
-			roundingDeviationCount*roundingDeviationCount*meanUnit)
-	})
+		if tensor.minTrained >= 0 {
+			// Rounding a fall by at most the global value adds a variance of at most that value times meanUnit.
+			truncateNearZero(integers, differences, noise, trained, factor,
+				roundingDeviationCount*roundingDeviationCount*meanUnit)
+		}
+	}
 }

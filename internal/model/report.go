@@ -1,9 +1,6 @@
 package model
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // TensorReport describes the update of one averaged tensor. Differences are trained - global.
 type TensorReport struct {
@@ -17,8 +14,10 @@ type TensorReport struct {
 	NormLimit float64 `json:"norm_limit"`
 	// Resolution is the difference that one integer unit represents for this workstation.
 	Resolution float64 `json:"resolution"`
-	// NoiseDeviation is the largest standard deviation of the noise that this workstation adds to a difference.
-	NoiseDeviation float64 `json:"noise_deviation"`
+	// NoiseDeviation is the root mean square of the noise that this workstation adds to the differences, and
+	// MaxNoiseDeviation that of the element with the most noise.
+	NoiseDeviation    float64 `json:"noise_deviation"`
+	MaxNoiseDeviation float64 `json:"max_noise_deviation"`
 	// IsUnchanged marks a tensor without a difference, which gets no noise. The rule Kept saves its upload.
 	IsUnchanged bool `json:"unchanged"`
 	// EncodeUpdate refuses the update unless NonFiniteCount is 0.
@@ -35,14 +34,17 @@ func (manifest *Manifest) ReportUpdate(
 		return nil, Clipping{}, err
 	}
 	var clipping Clipping
+	var noises []noiseSummary
 	err = update.measureTensors()
 	if err == nil {
 		update.clipTensors()
+		update.measureFloors()
+		noises = update.summarizeNoise()
 		clipping = update.describeClipping()
 	}
 	var reports []TensorReport
 	scale := encoding.getScale(weight, manifest.GetUpdateLength(encoding.Metrics))
-	for _, tensor := range update.tensors {
+	for index, tensor := range update.tensors {
 		if !tensor.isEncoded() {
 			continue
 		}
@@ -50,20 +52,37 @@ func (manifest *Manifest) ReportUpdate(
 		report.Resolution = tensor.limit / scale
 		if err == nil {
 			report.Norm = math.Sqrt(tensor.squaredNorm)
-			report.NoiseDeviation = encoding.NoiseRatio * tensor.factor * tensor.findMaxDeviation()
+			meanSquare := noises[index].squaredNorm / float64(max(1, report.ElementCount))
+			report.NoiseDeviation = tensor.factor * math.Sqrt(meanSquare)
+			report.MaxNoiseDeviation = tensor.factor * noises[index].maxDeviation
 		}
 		reports = append(reports, report)
 	}
 	return reports, clipping, err
 }
 
-// findMaxDeviation returns the largest result of loadDeviations.
-func (tensor *tensorUpdate) findMaxDeviation() (deviation float64) {
-	var buffer tile
-	tensor.forEachTile(0, tensor.CountElements(), func(start int, differences, trained []float64) {
-		deviation = max(deviation, slices.Max(buffer.loadDeviations(tensor, start, differences, trained)))
-	})
-	return deviation
+// noiseSummary holds the expectations of a tensor's noise before clipping.
+type noiseSummary struct {
+	squaredNorm, maxDeviation float64
+}
+
+// summarizeNoise returns a summary for each tensor.
+func (update *update) summarizeNoise() []noiseSummary {
+	summaries := make([]noiseSummary, len(update.tensors))
+	for _, block := range update.manifest.listBlocks() {
+		tensor := &update.tensors[block.tensorIndex]
+		summary := &summaries[block.tensorIndex]
+		tensor.visitBlock(block, func(buffer *blockBuffer) {
+			for index, deviation := range buffer.computeDeviations(tensor, update.encoding.NoiseRatio) {
+				if deviation > 0 && tensor.minTrained >= 0 {
+					deviation = computeBoundedDeviation(deviation, buffer.trained[index])
+				}
+				summary.squaredNorm += float64(deviation * deviation)
+				summary.maxDeviation = max(summary.maxDeviation, deviation)
+			}
+		})
+	}
+	return summaries
 }
 
 func (tensor *tensorUpdate) reportDifferences() TensorReport {

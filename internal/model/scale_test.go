@@ -76,37 +76,3 @@ func TestUnnamedVariancesKeepTheirSignAndScale(t *testing.T) {
 		}
 	}
 }
-
-// The rows are the sums of a frequent and a rare code of a quantizer, and of two codes that this site has not used.
-func TestNoiseOfAMatrixFollowsEachRowAndIsEvenWithinIt(t *testing.T) {
-	const rowLength = 4 * tileLength
-	buildMatrix := func(scales ...float64) []byte {
-		var values []float64
-		for _, scale := range scales {
-			values = append(values, slices.Repeat([]float64{-scale, 0}, rowLength/2)...)
-		}
-		tensor := newF32("sums", values...)
-		tensor.Shape = []int{1, len(scales), rowLength}
-		return buildFile(nil, tensor)
-	}
-	manifest, global := inferModel(buildMatrix(900, 0.9, 1000, 0))
-	trained := buildMatrix(1000, 1, 1000, 0)
-	encoding := newDefaultEncoding()
-	encoding.MemberCount = 1
-	next, _ := runRound(manifest, global, trained, encoding)
-	noise := readValues(next, "sums")
-	for index, value := range readValues(trained, "sums") {
-		noise[index] -= value
-	}
-	for row, expected := range []float64{43.3, 0.0433, 25, 0} {
-		var variances [2]float64
-		for index, value := range noise[row*rowLength:][:rowLength] {
-			variances[index%2] += value * value / (rowLength / 2)
-		}
-		for parity, variance := range variances {
-			if actual := math.Sqrt(variance); math.Abs(actual-expected) > 0.1*expected {
-				t.Errorf("row %d, parity %d: the noise has deviation %.3g, expected %g", row, parity, actual, expected)
-			}
-		}
-	}
-}

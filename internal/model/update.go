@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/parallel"
 )
 
 // update is the difference between two models.
@@ -28,14 +29,22 @@ type tensorUpdate struct {
 	isStatistic     bool
 	// limit is as in ListNormLimits, and factor multiplies the differences and their noise.
 	limit, factor float64
+	inactivity    inactivityRule
+	// floor is the deviation of the noise on an inactive element, at a noise ratio of 1.
+	floor float64
+	// isSecondTermOmitted is the result of hasUnequalUnits.
+	isSecondTermOmitted bool
+	// decoyProbability is that of each row or column without an active element.
+	decoyProbability float64
 }
 
 // tensorSummary is the result of the first pass over a tensor or a chunk.
 type tensorSummary struct {
 	// squaredNorm is that of the differences.
-	squaredNorm, trainedSquaredNorm float64
-	// hasNegativeValue refers to the trained values.
-	hasNegativeValue bool
+	squaredNorm float64
+	// minTrained is the least trained value, which occurs minTrainedCount times. Any negative one ends the search.
+	minTrained      float64
+	minTrainedCount int
 }
 
 // EncodeUpdate clips the update from the canonical file global to the safetensors file trained, adds noise, and
@@ -57,6 +66,7 @@ func (manifest *Manifest) EncodeUpdate(
 		return Clipping{}, err
 	}
 	update.clipTensors()
+	update.measureFloors()
 	if err := update.drawMetricIntegers(destination, random); err != nil {
 		return Clipping{}, err
 	}
@@ -101,17 +111,24 @@ func (tensor *tensorUpdate) forEachTile(first, end int, visit func(start int, di
 	for start := first; start < end; start += tileLength {
 		differences := differenceBuffer[:min(tileLength, end-start)]
 		trained := trainedBuffer[:len(differences)]
-		if tensor.DType == safetensors.F32 {
-			subtractF32(differences, trained, tensor.global[4*start:], tensor.trained[4*start:])
-		} else {
-			trainedBuffer.load(tensor.DType, tensor.trained, start, end)
-			subtractFrom(differenceBuffer.load(tensor.DType, tensor.global, start, end), trained)
-		}
+		tensor.loadDifferences(differences, trained, start)
 		visit(start, differences, trained)
 	}
 }
 
-// measureTensors sets the summary of each tensor. It is the first of the two passes over the models.
+// loadDifferences fills differences and trained, which are equally long, from the coordinate start on.
+func (tensor *tensorUpdate) loadDifferences(differences, trained []float64, start int) {
+	offset := start * tensor.DType.GetSize()
+	if tensor.DType == safetensors.F32 {
+		subtractF32(differences, trained, tensor.global[offset:], tensor.trained[offset:])
+		return
+	}
+	tensor.DType.DecodeFloats(trained, tensor.trained[offset:])
+	tensor.DType.DecodeFloats(differences, tensor.global[offset:])
+	subtractFrom(differences, trained)
+}
+
+// measureTensors sets the summary of each tensor. It is the first pass over the models.
 func (update *update) measureTensors() error {
 	chunks := update.manifest.listChunks()
 	summaries := make([]tensorSummary, len(chunks))
@@ -124,8 +141,7 @@ func (update *update) measureTensors() error {
 	for index, summary := range summaries {
 		tensor := &update.tensors[chunks[index].tensorIndex]
 		tensor.squaredNorm += summary.squaredNorm
-		tensor.trainedSquaredNorm += summary.trainedSquaredNorm
-		tensor.hasNegativeValue = tensor.hasNegativeValue || summary.hasNegativeValue
+		tensor.addMinimum(summary.minTrained, summary.minTrainedCount)
 		total += summary.squaredNorm
 		// The variance of the noise can be twice the squared norm, and must be finite too.
 		if !isFinite(4 * total) {
@@ -137,8 +153,19 @@ func (update *update) measureTensors() error {
 
 func (summary *tensorSummary) addTile(_ int, differences, trained []float64) {
 	summary.squaredNorm += sumFloatSquares(differences)
-	summary.trainedSquaredNorm += sumFloatSquares(trained)
-	summary.hasNegativeValue = summary.hasNegativeValue || hasNegativeValue(trained)
+	for index := 0; index < len(trained) && summary.minTrained >= 0; index++ {
+		summary.addMinimum(trained[index], 1)
+	}
+}
+
+// addMinimum accounts for count trained elements with value.
+func (summary *tensorSummary) addMinimum(value float64, count int) {
+	if summary.minTrainedCount == 0 || value < summary.minTrained {
+		summary.minTrained = value
+		summary.minTrainedCount = count
+	} else if value == summary.minTrained {
+		summary.minTrainedCount += count
+	}
 }
 
 func (tensor *tensorUpdate) newNonFiniteError(chunk chunk) error {
@@ -155,8 +182,8 @@ func (tensor *tensorUpdate) newNonFiniteError(chunk chunk) error {
 // drawIntegers adds fresh noise to the clipped update and rounds it. It lowers the tensors' factors until all of
 // destination fits the budget.
 func (update *update) drawIntegers(destination []int32, random io.Reader) error {
-	chunks := update.manifest.listChunks()
-	seeds := make([][32]byte, len(chunks))
+	blocks := update.manifest.listBlocks()
+	seeds := make([][32]byte, len(blocks))
 	for index := range seeds {
 		if _, err := io.ReadFull(random, seeds[index][:]); err != nil {
 			return fmt.Errorf("read a seed for the noise: %w", err)
@@ -165,8 +192,8 @@ func (update *update) drawIntegers(destination []int32, random io.Reader) error 
 	scale := update.encoding.getScale(update.weight, len(destination))
 	budget := update.encoding.ComputeBudget(update.weight, len(destination))
 	for {
-		forEachChunk(chunks, func(index int, chunk chunk) {
-			update.writeChunk(destination[chunk.updateOffset:], chunk, scale, newNoiseSource(seeds[index]))
+		parallel.ForEach(len(blocks), func(index int) {
+			update.writeBlock(destination, blocks[index], scale, newNoiseSource(seeds[index]))
 		})
 		norm := ComputeNorm(destination)
 		if norm <= budget {

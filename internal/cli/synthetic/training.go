@@ -132,7 +132,7 @@ func CompareWithAverage(global, next []byte, updates []ClippedUpdate, encoding m
 			}
 			termNorm := encoding.NoiseRatio * factor * report.Norm
 			squaredNoiseNorm += 2 * termNorm * termNorm / float64(count)
-			maxDeviation = max(maxDeviation, factor*report.NoiseDeviation)
+			maxDeviation = max(maxDeviation, factor*report.MaxNoiseDeviation)
 		}
 		maxVariance += maxDeviation * maxDeviation / float64(count)
 	}

@@ -70,12 +70,8 @@ var privacyBugs = []bug{{
 	original: "record.Reason = withheldTrainerReason", replacement: "record.Reason += withheldTrainerReason",
 	detectors: []string{"agent.TestFailureOnTheSocketIsRecordedAndCostsOneRound"},
 }, {
-	name: "one inflated channel takes the noise of the others", file: "model/kernel.go",
-	original:    "float64(difference*difference)",
-	replacement: "0*difference",
-	companions: []bug{{
-		file: "model/kernel_avx2.go", original: "difference.Mul(difference)", replacement: "difference.Sub(difference)",
-	}},
+	name: "one inflated channel takes the noise of the others", file: "model/noise_allocation.go",
+	original: "math.Sqrt(square+spread)", replacement: "math.Sqrt(2*spread)",
 	detectors: []string{"model.TestInflatedChannelDoesNotTakeTheNoiseOfOthers"},
 }, {
 	name: "a backup ignores its recipients", file: "cli/operator/backup.go",
@@ -96,12 +92,15 @@ var privacyBugs = []bug{{
 	replacement: "0 * math.Sqrt(drawCount)",
 	detectors:   []string{"model.TestAggregatesExposeNoSingleMetric"},
 }, {
-	name: "study: the noise covers only the channels that have changed", file: "model/kernel.go",
-	original:    "gain*(value*value)",
-	replacement: "0*value",
-	companions: []bug{{
-		file: "model/kernel_avx2.go", original: "gains.Mul(value.Mul(value))",
-		replacement: "gains.Mul(value.Sub(value))",
-	}},
+	name: "study: the noise covers only the elements that have changed much", file: "model/noise_allocation.go",
+	original: "math.Sqrt(square+spread)", replacement: "math.Sqrt(square+0*spread)",
 	detectors: []string{"model.TestDifferencingExposesNoTensor"},
+}, {
+	name: "inactive elements get no noise", file: "model/noise_floor.go",
+	original: "maxFloorNorm = 2", replacement: "maxFloorNorm = 0",
+	detectors: []string{"model.TestTwoModelsDoNotShowWhichElementsOneWorkstationHas"},
+}, {
+	name: "the noise has no decoys", file: "model/noise_decoy.go",
+	original: "decoyShare = 0.5", replacement: "decoyShare = 0.0",
+	detectors: []string{"model.TestRowNormsDoNotShowTheRareCodesOfAnEmbedding"},
 }}

@@ -15,6 +15,7 @@ import pytest
 import safetensors.numpy
 
 from local_consortium import WORKSTATION_COUNT
+from noise_reference import compute_noise_variances
 
 REPOSITORY = Path(__file__).parents[3]
 # Runs the trainer and keeps its files, so that the test can average the same updates in the clear.
@@ -43,23 +44,6 @@ def train_example(name: str, round_count: int, command: list[str]) -> Any:
     evaluation = json.loads(subprocess.check_output(["python", "evaluate.py", output_path]))
     print(evaluation)
     return evaluation
-
-
-def compute_noise_variances(difference: Any, trained: Any) -> Any:
-    """Return the variance of one workstation's noise on each difference before clipping (docs/models.md)."""
-    noise_ratio, tile_length = 0.5, 512
-    channel_length = trained.size // next((length for length in trained.shape if length > 1), 1)
-    indexes = np.arange(trained.size)
-    groups = np.cumsum((indexes % channel_length == 0) | (indexes % tile_length == 0)) - 1
-    difference, trained = difference.ravel(), trained.ravel()
-    squares = np.square(difference) + np.square(trained) * (difference @ difference) / (trained @ trained)
-    variances = noise_ratio**2 * (np.bincount(groups, squares) / np.bincount(groups))[groups]
-    if trained.min() < 0 or not difference.any():
-        return variances
-    # The variance of a standard normal value that is clamped to the bound.
-    bounds = 0.75 * trained / np.sqrt(variances)
-    tails = np.array([math.erfc(bound / math.sqrt(2)) for bound in bounds])
-    return variances * (1 - tails - bounds * np.sqrt(2 / np.pi) * np.exp(-(bounds**2) / 2) + tails * bounds**2)
 
 
 def round_up_norms(norms: Any) -> Any:
@@ -136,12 +120,15 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
 
     steps: dict[str, Any] = dict.fromkeys(names, 0.0)
     variances: dict[str, Any] = dict.fromkeys(names, 0.0)
+    decoy_variances: dict[str, Any] = dict.fromkeys(names, 0.0)
     for index, (update, factors) in enumerate(zip(updates, all_factors, strict=True)):
         print(f"round {round_number}, {counts[index]} samples: smallest clipping factor {factors.min():.2g}")
         for name, factor in zip(names, factors * counts[index] / sum(counts), strict=True):
             trained = update[name].astype(np.float64)
             steps[name] += factor * (trained - previous[name]).ravel()
-            variances[name] += factor**2 * compute_noise_variances(trained - previous[name], trained)
+            variance, decoy_variance = compute_noise_variances(previous[name], trained)
+            variances[name] += factor**2 * variance
+            decoy_variances[name] += factor**2 * decoy_variance
 
     errors = {}
     for name, limit in zip(names, limits, strict=True):
@@ -152,11 +139,16 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
         # Rounding to integers and to the dtype exceeds the noise in a tensor that has hardly changed.
         variances[name] += WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
         variances[name] += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
+        # A decoy has a Laplace distribution, which exceeds 19 deviations as rarely as a normal one exceeds 7.
+        variances[name] += (19 / 7) ** 2 * decoy_variances[name]
         errors[name] = (following[name].ravel() - expected) / np.sqrt(variances[name])
         np.testing.assert_array_less(np.abs(errors[name]), 7, err_msg=name)
     # The floor on variances cuts off one side of their noise.
     names = [name for name in names if not name.endswith("running_var")]
-    noise, step = (np.concatenate([arrays[name] for name in names]) for arrays in (errors, steps))
+    noise, step = (
+        np.concatenate([arrays[name][decoy_variances[name] == 0] for name in names]) for arrays in (errors, steps)
+    )
+    assert noise.size > sum(errors[name].size for name in names) / 2
     assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
     assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
     next_levels = [

@@ -1,0 +1,77 @@
+"""A NumPy reference for the default noise on an F32 or F64 tensor of a trainer without an L1 penalty."""
+
+from typing import Any
+
+import numpy as np
+
+NOISE_RATIO = 0.5
+BLOCK_LENGTH = 2**17
+
+
+def find_inactive_elements(previous: Any, trained: Any) -> Any:
+    """Return which elements of two flat arrays are unchanged, zero, or have only the tensor's common decay."""
+    tolerance = 2.0**-17
+    is_inactive = (trained == previous) | (trained == 0)
+    sample = np.arange(min(trained.size, 1024)) * 2654435761 % trained.size
+    factors = trained[sample] / previous[sample]
+    factors = np.sort(factors[(factors > 0) & (factors < 1)])
+    starts = np.searchsorted(factors, factors * (1 - tolerance))
+    counts = np.arange(factors.size) + 1 - starts
+    if counts.max(initial=0) >= 3 + factors.size // 128:
+        decay = factors[starts[counts.argmax()] + counts.max() // 2]
+        is_inactive |= np.abs(trained - decay * previous) <= tolerance * np.abs(trained)
+    return is_inactive
+
+
+def compute_spread(previous: Any, squares: Any) -> Any:
+    """Return the second term's variances in a block with the squared differences squares."""
+    row_means = squares.mean(axis=1, keepdims=True)
+    column_factors = np.nansum(squares / row_means, axis=0) / max(1, np.count_nonzero(row_means))
+    value_factors = 4 * previous**2 / np.mean(previous**2, axis=1, keepdims=True)
+    spread = row_means * np.minimum(column_factors, value_factors * np.minimum(1, column_factors))
+    return np.where(np.isnan(spread), squares, spread)
+
+
+def bound_variances(variances: Any, trained: Any) -> Any:
+    """Return the mean squares of noise that keeps trained non-negative."""
+    normals = np.linspace(-5, 5, 101)[:, None]
+    noise = normals * np.sqrt(variances)
+    is_reflected = (trained == 0) | (variances > np.square(0.625 * trained))
+    bounded = np.where(is_reflected, np.abs(trained + noise) - trained, noise / (1 + (noise / trained) ** 4) ** 0.25)
+    return np.average(bounded**2, axis=0, weights=np.exp(-(normals[:, 0] ** 2) / 2))
+
+
+@np.errstate(all="ignore")
+def compute_noise_variances(previous: Any, trained: Any) -> tuple[Any, Any]:
+    """Return the mean square of one workstation's noise on each difference, and the mean variance of a decoy there."""
+    row_count = next((length for length in trained.shape if 1 < length < trained.size), 1)
+    previous, trained = (values.astype(np.float64).reshape(row_count, -1) for values in (previous, trained))
+    squares = np.square(trained - previous)
+    is_active = ~find_inactive_elements(previous.ravel(), trained.ravel()).reshape(trained.shape)
+    share, typical_square = 1.0, 0.0
+    if is_active.any():
+        quartile = np.exp2(np.floor(np.log2(np.quantile(squares[is_active], 0.25, method="inverted_cdf")) / 2))
+        mean_square = squares.sum() / is_active.sum()
+        typical_square = min((4 * quartile) ** 2, mean_square)
+        if trained.min() >= 0 or trained.size <= 256:
+            share = float(mean_square <= (12 * quartile) ** 2)
+    floors = ~is_active * min(typical_square, 4 * squares.sum() / max(1, np.sum(~is_active)))
+    variances = squares.copy()
+    decoy_variances = np.zeros(trained.shape)
+    width = min(trained.shape[1], BLOCK_LENGTH // min(row_count, 64))
+    height = BLOCK_LENGTH // width
+    for row in range(0, row_count, height):
+        for column in range(0, trained.shape[1], width):
+            block = np.s_[row : row + height, column : column + width]
+            variances[block] += share * compute_spread(previous[block], squares[block])
+            for axis in (0, 1):
+                counts = is_active[block].sum(axis=axis, keepdims=True)
+                sums = squares[block].sum(axis=axis, keepdims=True, where=is_active[block])
+                floors[block] = np.fmin(floors[block], sums / counts)
+                decoy_variances[block] += (counts == 0) * NOISE_RATIO**2 * 6 * typical_square
+    variances *= NOISE_RATIO**2
+    floors *= NOISE_RATIO**2
+    if trained.min() < 0:
+        return (variances + floors).ravel(), decoy_variances.ravel()
+    variances = np.minimum(variances, np.square(0.625 * trained)) + floors
+    return bound_variances(variances.ravel(), trained.ravel()), decoy_variances.ravel()
