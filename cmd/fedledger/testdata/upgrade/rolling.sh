@@ -31,7 +31,7 @@ rm -f east-ct.blocked
 upgrade_stopped_hospital south
 stop_process east
 upgrade_stopped_hospital east
-fedledger validator status --directory north --wait-rounds 1
+wait_until grep 'round ended.* reason="[0-9]* workstations checked in' north.log
 start_workstation north-ct
 wait_for_credit north south east
 stop_process west

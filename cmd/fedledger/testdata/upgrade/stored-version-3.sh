@@ -1,4 +1,5 @@
 # Opens what record-version-3.sh stored. South and east then start again from their backups, one at a time.
+export XDG_CACHE_HOME=$PWD/cache
 tar -xJf "$ARCHIVE" --no-same-owner
 cp log/entries.jsonl old-entries.jsonl
 grep -l '"outcome":"finalized"' ./*-ct/rounds/*.json | sort -t / -k 4 -n | tail -n 10 > old-receipts.txt
