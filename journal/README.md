@@ -157,6 +157,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
+| [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
@@ -181,6 +182,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
+| [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |

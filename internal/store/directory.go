@@ -71,7 +71,12 @@ func (disk *Disk) createDirectory(directory string) error {
 
 // replaceFile atomically and durably sets the content of path to the concatenation of parts.
 func (disk *Disk) replaceFile(path string, parts ...[]byte) error {
-	temporaryPath := disk.files.PathJoin(disk.blobDirectory, rand.Text()+temporarySuffix)
+	return disk.replaceFileFrom(disk.blobDirectory, path, parts...)
+}
+
+// replaceFileFrom is replaceFile with its temporary file in temporaryDirectory, on the file system of path.
+func (disk *Disk) replaceFileFrom(temporaryDirectory, path string, parts ...[]byte) error {
+	temporaryPath := disk.files.PathJoin(temporaryDirectory, rand.Text()+temporarySuffix)
 	file, err := disk.files.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -115,11 +120,11 @@ func (disk *Disk) syncDirectory(directory string) error {
 }
 
 // removeTemporaryFiles deletes what a crash in replaceFile left behind.
-func (disk *Disk) removeTemporaryFiles() error {
-	fileNames, err := disk.files.List(disk.blobDirectory)
+func (disk *Disk) removeTemporaryFiles(directory string) error {
+	fileNames, err := disk.files.List(directory)
 	for _, fileName := range fileNames {
 		if strings.HasSuffix(fileName, temporarySuffix) {
-			err = errors.Join(err, disk.files.Remove(disk.files.PathJoin(disk.blobDirectory, fileName)))
+			err = errors.Join(err, disk.files.Remove(disk.files.PathJoin(directory, fileName)))
 		}
 	}
 	return err

@@ -85,7 +85,9 @@ func openDisk(files vfs.FS, directory string) (*Disk, error) {
 	if failure == nil {
 		// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as
 		// durable.
-		if err := errors.Join(disk.removeTemporaryFiles(), disk.syncDirectory(disk.blobDirectory)); err != nil {
+		err := errors.Join(disk.removeTemporaryFiles(disk.blobDirectory), disk.syncDirectory(disk.blobDirectory),
+			ignoreAbsence(disk.removeTemporaryFiles(disk.segmentDirectory)))
+		if err != nil {
 			return nil, errors.Join(&Failure{Operation: "open " + directory, Cause: err}, disk.Close())
 		}
 		return disk, nil
@@ -100,7 +102,7 @@ func openDisk(files vfs.FS, directory string) (*Disk, error) {
 
 func (disk *Disk) newPebbleOptions() *pebble.Options {
 	return &pebble.Options{
-		FS:           stepwiseFiles{disk.files},
+		FS:           guardedDirectories{stepwiseFiles{disk.files}, pebbleLogger{disk.failureLatch}},
 		CacheSize:    cacheSizeBytes,
 		MemTableSize: memTableSizeBytes,
 		MaxOpenFiles: descriptors.GetShares().RecordFiles,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -21,7 +22,8 @@ func (disk *Disk) WriteSegment(name string, content []byte) {
 	// A killed process may have created the directory without syncing its parent.
 	err := errors.Join(disk.files.MkdirAll(disk.segmentDirectory, 0o700), disk.syncDirectory(disk.directory))
 	disk.requireSuccess("create "+disk.segmentDirectory, err)
-	disk.requireSuccess("write segment "+name, disk.replaceFile(disk.getSegmentPath(name), content))
+	err = disk.replaceFileFrom(disk.segmentDirectory, disk.getSegmentPath(name), content)
+	disk.requireSuccess("write segment "+name, err)
 }
 
 // ReadSegment implements Store.
@@ -43,7 +45,7 @@ func (disk *Disk) ListSegments() []string {
 	names, err := disk.segmentFiles.List(disk.segmentDirectory)
 	disk.requireSuccess("list segments", ignoreAbsence(err))
 	slices.Sort(names)
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, temporarySuffix) })
 }
 
 // DeleteSegment implements Store.
