@@ -38,6 +38,8 @@ type Access struct {
 	// one is.
 	bootstrapPriority int
 	admitsDeparted    bool
+	// sourceKey is that of the bootstrap peer if it is no validator in the local state, and otherwise zero.
+	sourceKey identity.PublicKey
 }
 
 // updateAccess passes a changed access to SetAccess.
@@ -64,9 +66,6 @@ func (node *Node) updateAccess() {
 		return
 	}
 	access.Peers = map[identity.PublicKey]string{}
-	if access.bootstrapPriority == 2 {
-		access.addPeer(node.BootstrapPeer.Key, node.BootstrapPeer.Address)
-	}
 	if node.isEpochEnded() {
 		_, validators := node.certifier.GetVerifier().GetEpochStart()
 		for _, validator := range validators {
@@ -81,8 +80,8 @@ func (node *Node) updateAccess() {
 			access.addPeer(departed.Key, departed.Address)
 		}
 	}
-	if access.bootstrapPriority == 1 {
-		access.addPeer(node.BootstrapPeer.Key, node.BootstrapPeer.Address)
+	if access.bootstrapPriority > 0 {
+		access.addBootstrapPeer(node.BootstrapPeer.Key, node.BootstrapPeer.Address)
 	}
 	access.addLightGateways()
 	node.access = access

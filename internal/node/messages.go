@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/checkpoint"
@@ -55,7 +54,7 @@ func (node *Node) HandleMessage(from identity.PublicKey, message wire.Message) {
 	if !isKnownSender || node.history.isKindBlocked(message.Kind) {
 		return
 	}
-	if node.access.IsLightPeer(from) && !slices.Contains(kindsFromLightGateway, message.Kind) {
+	if !node.access.isKindAllowed(from, message.Kind) {
 		return
 	}
 	// The transport has decoded a peer's message already, so this decodes only the validator's messages to itself.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
@@ -32,6 +33,10 @@ type Validator struct {
 	// Spool and WorkingSetBytes are those of node.Config from the next Start on.
 	Spool           gateway.Spool
 	WorkingSetBytes int64
+	// BootstrapPeer is that of node.Config from the next Start on.
+	BootstrapPeer *auditlog.EpochValidator
+	// Access is the latest one that the process has set. Its addresses do not affect the delivery of messages.
+	Access *node.Access
 	// ClockOffset is the error of the clock from the next Start on.
 	ClockOffset time.Duration
 	// LinkRates is what the node believes about its link. A rate of 0 is host.InitialRate.
@@ -70,9 +75,10 @@ func (validator *Validator) Start() {
 		Genesis:      cluster.Genesis,
 		InitialModel: cluster.initialModel,
 		ShareKeys:    []*escrow.PrivateShareKey{validator.ShareKey},
-		SetAccess:    func(*node.Access) {},
+		SetAccess:    func(access *node.Access) { validator.Access = access },
 		TrustStore:   &validator.TrustStore,
 
+		BootstrapPeer:   validator.BootstrapPeer,
 		Spool:           validator.Spool,
 		WorkingSetBytes: validator.WorkingSetBytes,
 	}
