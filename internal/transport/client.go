@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -23,10 +24,8 @@ const (
 	MaxHeartbeatDelay = 2 * time.Second
 	// MaxRequestHeaderBytes holds a check-in with ciphertexts for membership.MaxValidators validators.
 	MaxRequestHeaderBytes = 256 << 10
-	// MaxResponseHeaderBytes holds 16 MiB of entries, or an opening or a roster, with the proofs of epochs.
-	MaxResponseHeaderBytes = 32 << 20
-	// DefaultMaxResponseBodyBytes holds a model of 100 million F64 parameters.
-	DefaultMaxResponseBodyBytes = 1 << 30
+	// DefaultMaxResponseBodyBytes holds the largest model, with F64 parameters.
+	DefaultMaxResponseBodyBytes = maxFramePartLength
 )
 
 // Dialer connects clients to validators. It honors HTTPS_PROXY and NO_PROXY.
@@ -36,6 +35,8 @@ type Dialer struct {
 	WrapRoundTripper func(http.RoundTripper) http.RoundTripper
 	// SilenceTimeout bounds the time without a byte from the server. With 0 it is DefaultSilenceTimeout.
 	SilenceTimeout time.Duration
+	// MaxResponseItemCount, if not 0, lowers the item limit of each response.
+	MaxResponseItemCount int
 }
 
 // Client is a connection to a validator. It makes one call at a time, and is closed by the first call that fails.
@@ -46,6 +47,7 @@ type Client struct {
 	reader         *FrameReader
 	writer         *FrameWriter
 	silenceTimeout time.Duration
+	maxItemCount   int
 	maxBodyBytes   atomic.Int64
 	callMutex      sync.Mutex
 	closeOnce      sync.Once
@@ -71,6 +73,7 @@ func (dialer Dialer) Dial(ctx context.Context, address string, serverKey identit
 	client := &Client{
 		address: address, body: body, socket: upgrader.socket.Load(),
 		reader: NewFrameReader(body), writer: NewFrameWriter(body), silenceTimeout: silenceTimeout,
+		maxItemCount: cmp.Or(dialer.MaxResponseItemCount, math.MaxInt),
 	}
 	// Bytes that wait in a full send buffer leave the cache before they are sent (journal/update-cpu.md).
 	limitUnsentBytes(client.socket.Conn)
@@ -115,7 +118,8 @@ func (client *Client) CallWithBody(
 		var reading sync.WaitGroup
 		reading.Go(func() {
 			var err error
-			if response, err = client.readResponse(ctx); err != nil {
+			response, err = client.readResponse(ctx, request.Operation.GetResponseLimits())
+			if err != nil {
 				fail(err)
 			}
 			// No heartbeat follows a response, so a server that answers early must not block the writer forever.
@@ -156,17 +160,18 @@ func (client *Client) writeRequest(request *protocol.Request, bodyLength int, bo
 	return client.writer.Flush()
 }
 
-func (client *Client) readResponse(ctx context.Context) (*protocol.Response, error) {
+func (client *Client) readResponse(ctx context.Context, limits wire.Limits) (*protocol.Response, error) {
+	limits.MaxItemCount = min(limits.MaxItemCount, client.maxItemCount)
 	var extraDelay time.Duration
 	for {
 		stopLateTimer := startLateTimer(ctx, client.silenceTimeout/LateHeartbeatDivisor+extraDelay)
-		frame, err := client.reader.ReadFrame(FrameLimits{MaxResponseHeaderBytes, int(client.maxBodyBytes.Load())})
+		frame, err := client.reader.ReadFrame(FrameLimits{limits.MaxBytes, int(client.maxBodyBytes.Load())})
 		stopLateTimer(err == nil && frame.Type == FrameContent)
 		if err != nil {
 			return nil, err
 		}
 		if frame.Type == FrameContent {
-			response, err := wire.Decode[protocol.Response](frame.Header)
+			response, err := wire.DecodeWithin[protocol.Response](frame.Header, limits)
 			if err != nil {
 				return nil, err
 			}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -34,6 +35,9 @@ type memberClient struct {
 	key *identity.PrivateKey
 	// gateway is the member's own, which proves who the validators are.
 	gateway *apiclient.Client
+	// limitDoublingCount is how often f+1 responses, and so an honest one, have exceeded the item limit. Faulty
+	// validators therefore cannot make the client decode much more than the true response.
+	limitDoublingCount atomic.Int32
 }
 
 // askValidators returns the response that f+1 validators give to request. It asks all at once if isBroadcast.
@@ -55,6 +59,7 @@ func (client *memberClient) askValidators(
 		calls.Go(func() { answers <- client.askValidator(ctx, validators[index], request, delay) })
 	}
 	counts := map[wire.Digest]int{}
+	oversizedCount := 0
 	lastErr := errors.New("the ledger has changed between their answers")
 	// f validators may never answer, so the wait ends after all others.
 	var timeout <-chan time.Time
@@ -64,6 +69,12 @@ func (client *memberClient) askValidators(
 		}
 		select {
 		case answer := <-answers:
+			if errors.Is(answer.err, wire.ErrLimit) {
+				oversizedCount++
+				if oversizedCount == threshold {
+					client.limitDoublingCount.Add(1)
+				}
+			}
 			if answer.err != nil {
 				lastErr = answer.err
 				continue
@@ -90,7 +101,9 @@ func (client *memberClient) askValidator(
 ) (answer validatorAnswer) {
 	answer.err = waitForDelay(ctx, delay)
 	if answer.err == nil {
-		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: client.key}, validator.Address, validator.Key)
+		maxItemCount := protocol.ResponseLimits.MaxItemCount << client.limitDoublingCount.Load()
+		dialer := transport.Dialer{Key: client.key, MaxResponseItemCount: maxItemCount}
+		endpoint := apiclient.NewEndpoint(dialer, validator.Address, validator.Key)
 		defer endpoint.Close()
 		answer.response, answer.err = endpoint.Call(ctx, request, nil)
 	}

@@ -90,6 +90,11 @@ func (endpoint *Endpoint) sendRequest(
 			return nil, err
 		}
 	}
+	maxBodyBytes := 0
+	if request.Operation.HasResponseBody() {
+		maxBodyBytes = transport.DefaultMaxResponseBodyBytes
+	}
+	connection.SetMaxResponseBodyBytes(maxBodyBytes)
 	if body == nil {
 		response, err = connection.Call(ctx, request)
 	} else {

@@ -85,6 +85,8 @@ func (session *Session) answerRequest(request *protocol.Request, body []byte) *p
 		}
 	case protocol.GetArtifact:
 		return &protocol.Response{Body: bytes.Clone(ledger.Model)}
+	case protocol.GetGovernance, protocol.ListModels:
+		return &protocol.Response{}
 	case protocol.GetCheckpoint:
 		return &protocol.Response{Checkpoint: ledger.checkpoint}
 	case protocol.GetEntries:
