@@ -14,7 +14,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/cli/operator"
-	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
@@ -57,7 +56,7 @@ func newGovernanceShowCommand() *cobra.Command {
 		if *modelPath != "" {
 			file, err := client.GetProposedModel(ctx, id)
 			if err == nil {
-				err = durable.WriteOutputFile(*modelPath, file)
+				err = writeOutputFile(command, *modelPath, file)
 			}
 			if err != nil {
 				return nil, err

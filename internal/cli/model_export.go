@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -109,7 +108,7 @@ func newModelExportCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		if err := durable.WriteOutputFile(arguments[0], file); err != nil {
+		if err := writeOutputFile(command, arguments[0], file); err != nil {
 			return nil, outputError{err}
 		}
 		return newReport(map[string]any{"model_digest": digest, "size_bytes": len(file)},

@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/durable"
 )
 
 // report is a command's result: value for --json, and otherwise what printText writes, with tab-separated columns.
@@ -42,6 +45,19 @@ func configureReportCommand(command *cobra.Command, run func(arguments []string)
 		return cmp.Or(err, table.Flush())
 	}
 	return command
+}
+
+// writeOutputFile saves content at a path that the user gave. If that is standard output, the report of command goes to
+// standard error, where it cannot corrupt content.
+func writeOutputFile(command *cobra.Command, path string, content []byte) error {
+	if output, isFile := command.OutOrStdout().(*os.File); isFile {
+		outputInfo, outputErr := output.Stat()
+		pathInfo, pathErr := os.Stat(path)
+		if outputErr == nil && pathErr == nil && os.SameFile(outputInfo, pathInfo) {
+			command.SetOut(command.ErrOrStderr())
+		}
+	}
+	return durable.WriteOutputFile(path, content)
 }
 
 // writeJSON prints the output of a command that was given --json.

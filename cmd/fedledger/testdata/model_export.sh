@@ -21,6 +21,9 @@ train_and_pause 1
 pinned=$(get_current_digest)
 pinned_round=$(($(get_field round fedledger governance show --directory north) - 1))
 expect_export "$pinned" --directory north
+fedledger model export /dev/stdout --directory north > redirected.safetensors
+cmp exported.safetensors redirected.safetensors
+fedledger model export /dev/stdout --directory north --json | cmp exported.safetensors -
 expect_failure 'may read only the log' fedledger model export exported.safetensors --key-directory auditor
 audit_log
 expect_export "$pinned" --key-directory west-ct
