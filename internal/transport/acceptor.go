@@ -170,10 +170,26 @@ func (acceptor *Acceptor) SetPolicy(policy ratelimit.Policy) {
 	acceptor.config.Mesh.maxShardBytes.Store(int64(policy.ShardBytes))
 	acceptor.config.Mesh.limitPolicy = policy
 	isNewRound := acceptor.accounts.SetPolicy(policy)
+	for key, state := range acceptor.keys {
+		if !acceptor.accounts.IsCurrent(key, state.limiter) {
+			acceptor.replaceLimiter(key, state)
+		}
+	}
 	if isNewRound {
 		acceptor.config.Mesh.startRound(policy.ShardBytes)
 		for _, state := range acceptor.keys {
 			acceptor.accounts.RenewAllowance(state.limiter)
+		}
+	}
+}
+
+// replaceLimiter moves key to the account of its new hospital. The operator keeps its connections, because its limits
+// are those of the own hospital either way.
+func (acceptor *Acceptor) replaceLimiter(key identity.PublicKey, state *keyState) {
+	state.limiter = acceptor.accounts.NewClient(key)
+	for _, connection := range state.connections[wire.LaneCount] {
+		if !connection.IsOperator {
+			connection.Close()
 		}
 	}
 }

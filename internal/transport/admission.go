@@ -130,7 +130,8 @@ func (acceptor *Acceptor) closeConnectionLocked(connection *Connection) {
 	}
 	state.connections[connection.lane] = removeElement(state.connections[connection.lane], connection)
 	if connection.lane == wire.LaneCount {
-		acceptor.clients[state.limiter.Account] = removeElement(acceptor.clients[state.limiter.Account], connection)
+		account := connection.Limiter.Account
+		acceptor.clients[account] = removeElement(acceptor.clients[account], connection)
 		acceptor.clientCount--
 	}
 }

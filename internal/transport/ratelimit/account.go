@@ -64,9 +64,10 @@ func NewAccounts() *Accounts {
 
 // Account is what the clients of one hospital share.
 type Account struct {
-	work        *Work
-	memory      *semaphore.Weighted
-	memoryBytes int
+	work *Work
+	// A new bulk response takes remoteMemory while isRemote is set, and otherwise ownMemory.
+	ownMemory, remoteMemory *semaphore.Weighted
+	isRemote                atomic.Bool
 	// memberMemory bounds the bulk responses of all members together.
 	memberMemory *semaphore.Weighted
 	isMember     atomic.Bool
@@ -76,46 +77,53 @@ type Account struct {
 func (account *Account) IsMember() bool { return account.isMember.Load() }
 
 // IsRemote reports whether the account is that of another hospital.
-func (account *Account) IsRemote() bool { return account.memoryBytes == remoteMemoryBytes }
+func (account *Account) IsRemote() bool { return account.isRemote.Load() }
 
 // SetPolicy applies policy, and reports whether it starts a round. The caller then calls RenewAllowance for each key.
 func (accounts *Accounts) SetPolicy(policy Policy) (isNewRound bool) {
 	isNewRound = policy.Round != accounts.policy.Round
 	accounts.policy = policy
 	for name, account := range accounts.byName {
-		share, _ := accounts.computeShare(name)
+		share, isRemote := accounts.computeShare(name)
 		account.work.SetShare(share)
+		account.isRemote.Store(isRemote)
 		account.isMember.Store(share.pool != nil)
 	}
 	return isNewRound
 }
 
-func (accounts *Accounts) computeShare(hospital string) (share Share, memoryBytes int) {
+func (accounts *Accounts) computeShare(hospital string) (share Share, isRemote bool) {
 	policy := &accounts.policy
 	share = ComputeShare(policy.HospitalCount, policy.MaxBodyBytes)
 	if hospital == policy.OwnHospital || hospital == "" {
-		return share.WithOwnHospitalRate(), ownMemoryBytes
+		return share.WithOwnHospitalRate(), false
 	}
 	if _, isMember := policy.MemberQuotas[hospital]; isMember {
 		share = share.DivideAmongMembers(len(policy.MemberQuotas), accounts.memberPool)
 	}
-	return share, remoteMemoryBytes
+	return share, true
 }
 
 // NewClient returns the limiter of key, with the allowance of one round.
 func (accounts *Accounts) NewClient(key identity.PublicKey) *Client {
 	hospital := accounts.policy.FindHospital(key)
 	if accounts.byName[hospital] == nil {
-		share, memoryBytes := accounts.computeShare(hospital)
+		share, isRemote := accounts.computeShare(hospital)
 		accounts.byName[hospital] = &Account{
-			work: NewWork(share), memory: semaphore.NewWeighted(int64(memoryBytes)), memoryBytes: memoryBytes,
-			memberMemory: accounts.memberMemory,
+			work: NewWork(share), memberMemory: accounts.memberMemory,
+			ownMemory: semaphore.NewWeighted(ownMemoryBytes), remoteMemory: semaphore.NewWeighted(remoteMemoryBytes),
 		}
+		accounts.byName[hospital].isRemote.Store(isRemote)
 		accounts.byName[hospital].isMember.Store(share.pool != nil)
 	}
 	client := &Client{Account: accounts.byName[hospital], memory: semaphore.NewWeighted(keyMemoryBytes)}
 	accounts.RenewAllowance(client)
 	return client
+}
+
+// IsCurrent reports whether client has the account of the hospital to which key belongs now.
+func (accounts *Accounts) IsCurrent(key identity.PublicKey, client *Client) bool {
+	return client.Account == accounts.byName[accounts.policy.FindHospital(key)]
 }
 
 // RenewAllowance gives client the allowance of a new round. Debt carries over, and an unused rest does not.
@@ -180,8 +188,12 @@ func (client *Client) ReserveMemory(ctx context.Context, sizeBytes int, isBulk b
 		return err
 	}
 	err = acquireMemory(client.memory, keyMemoryBytes/2)
-	if err == nil && isBulk {
-		err = acquireMemory(client.Account.memory, client.Account.memoryBytes)
+	switch {
+	case err != nil || !isBulk:
+	case client.Account.IsRemote():
+		err = acquireMemory(client.Account.remoteMemory, remoteMemoryBytes)
+	default:
+		err = acquireMemory(client.Account.ownMemory, ownMemoryBytes)
 	}
 	if err == nil && isBulk && client.Account.IsMember() {
 		err = acquireMemory(client.Account.memberMemory, MemberPoolBytes)
