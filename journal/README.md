@@ -153,6 +153,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 |---|---|
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
+| [Small batches used up a gateway's limit and lost punctual updates](bug-batch-limit-lost-updates.md) | |
+| [A removed key was served as the bootstrap peer](bug-bootstrap-peer-was-served.md) | |
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
@@ -161,8 +163,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
+| [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
+| [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
@@ -171,10 +175,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
+| [A validator with a new key treated its own workstations as remote](bug-own-workstations-stayed-remote.md) | |
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
+| [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
+| [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
 | [Two of root's commands locked out the service user](bug-root-locks-out-service-user.md) | |

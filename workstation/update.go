@@ -97,11 +97,12 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 	update.userCount++
 	update.mutex.Unlock()
 	defer update.changeState(func() { update.userCount-- })
-	gracePeriod := time.Duration(update.round.opening.Settings.GracePeriod)
+	opening := update.round.opening
 	receipt, err := run(operation{
 		name: "submit the update", round: update.round.GetNumber(), proveRefusal: update.round.proveEnd,
-		stallTimeout: max(gracePeriod, update.round.client.pool.silenceTimeout), gracePeriod: gracePeriod,
-		phaseEnd: update.round.getUploadEnd(), spread: failover.UploadSpread,
+		stallTimeout: max(time.Duration(opening.Settings.GracePeriod), update.round.client.pool.silenceTimeout),
+		gracePeriod:  opening.Settings.GetUploadGracePeriod(opening.GetUpdateLength()),
+		phaseEnd:     update.round.getUploadEnd(), spread: failover.UploadSpread,
 	})
 	if err != nil {
 		return nil, err

@@ -17,9 +17,9 @@ const (
 	workstationBytes         = 1024
 	// actionBytes holds one enrollment of a workstation or a standby.
 	actionBytes = 512
-	// Each of 16 groups has up to three certificates, and each batch of the default limit one. Only the limit of groups
-	// falls as members join.
-	groupCertificateCount, batchCertificateCount = 48, 16
+	// Each of 16 groups has up to three certificates, and each batch one. Only the limit of groups falls as members
+	// join.
+	groupCertificateCount = 48
 )
 
 // getQuota returns the quota to which payload is charged. It is zero for a payload that no honest author makes now.
@@ -44,7 +44,7 @@ func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
 		quota.PayloadCount = membership.ScaleLimit(hospitals, governance.MaxActionsPerRound)
 		quota.BodyBytes = (quota.PayloadCount + workstationCount) * actionBytes
 	} else if !hospital.IsSuspended {
-		quota.PayloadCount = membership.ScaleLimit(hospitals, groupCertificateCount) + batchCertificateCount
+		quota.PayloadCount = membership.ScaleLimit(hospitals, groupCertificateCount) + mempool.MaxLightBatchCount
 		quota.BodyBytes = quota.PayloadCount*(workstationBytes+len(committee.Keys)*acknowledgementBytes) +
 			workstationCount*(workstationBytes+committee.GetThreshold()*workstationBytesPerShare)
 	}

@@ -27,7 +27,7 @@ type Settings struct {
 	MinSurvivorFraction float64 `json:"min_survivor_fraction"`
 	// MaxSampleCount caps each enrollment. A sample count is a weight, so a huge one costs all others their precision.
 	MaxSampleCount int `json:"max_sample_count"`
-	// MaxBatchSize is the most updates that a gateway sums into one batch.
+	// MaxBatchSize is the most updates that a gateway sums into one batch, except for its last one.
 	MaxBatchSize int `json:"max_batch_size"`
 	// OwnBatchLimit and RemoteBatchLimit bound the batches of one gateway in a round, and so disk and memory.
 	OwnBatchLimit    int `json:"own_batch_budget"`

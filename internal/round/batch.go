@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
@@ -64,7 +65,9 @@ func (state *State) creditMembers(manifest *protocol.BatchManifest) {
 
 // CheckBatchMembers requires a countersignature for each member, and distinct members of one hospital on roster.
 func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.BatchManifest) error {
-	members, limit := manifest.Commitment.Members, context.Membership.Settings.MaxBatchSize
+	// The setting max_batch_size does not bind a gateway's last batch.
+	const limit = membership.MaxBatchSize
+	members := manifest.Commitment.Members
 	if len(members) == 0 || len(members) > limit || len(manifest.Countersignatures) != len(members) {
 		return fmt.Errorf("batch has %d members and %d countersignatures, expected 1 to %d of each",
 			len(members), len(manifest.Countersignatures), limit)

@@ -47,12 +47,7 @@ func (context *Context) NewLayerBatch(roster *Roster, commitment *protocol.Batch
 	return batch
 }
 
-// GetEvidenceTime returns what a timeout for a countersignature adds for its evidence. It allows for one core without
-// vector instructions (journal/mask-layers.md).
+// GetEvidenceTime returns what a timeout for a countersignature adds for its evidence.
 func (context *Context) GetEvidenceTime() time.Duration {
-	const proofTime, timePerParameter = 200 * time.Millisecond, 200 * time.Nanosecond
-	if context.Scheme.MaskLayerCount == 1 {
-		return 0
-	}
-	return proofTime + time.Duration(context.Layout.ParameterCount)*timePerParameter
+	return context.Membership.Settings.GetEvidenceTime(context.Layout.ParameterCount)
 }

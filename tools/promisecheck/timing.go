@@ -153,8 +153,11 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 			continue
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
-		bound := cmp.Or(check.maxCloseTime,
-			time.Duration(settings.GracePeriod)+4*computeOrderingBound(len(round.validators)))
+		gracePeriod := time.Duration(settings.GracePeriod)
+		if round.maskLayerCount == 2 {
+			gracePeriod += 6400 * (time.Millisecond + time.Duration(check.scenario.Parameters))
+		}
+		bound := cmp.Or(check.maxCloseTime, gracePeriod+4*computeOrderingBound(len(round.validators)))
 		deadline := round.roster.Time.Add(time.Duration(settings.SubmitTimeout))
 		period := time.Duration(settings.RoundPeriod).Milliseconds()
 		if period > 0 {

@@ -29,6 +29,12 @@ const (
 	StandbyQuotaBodyBytes    = QuotaBodyBytes / 6
 )
 
+// The most batches of one account whose certificates fit the quota of a validator and of a light gateway.
+const (
+	MaxBatchCount      = 64
+	MaxLightBatchCount = 16
+)
+
 // Quota limits the payloads of one account. The last payload may exceed BodyBytes.
 type Quota struct {
 	PayloadCount, BodyBytes int

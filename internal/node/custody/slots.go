@@ -31,7 +31,8 @@ func (account Account) GetSlotLimit(context *round.Context) int {
 		return account.GetBudget(context)
 	}
 	minLimit := min(context.Membership.Settings.OwnBatchLimit, membership.GetDefaultSettings().OwnBatchLimit)
-	return max(account.GetBudget(context), minLimit)
+	quota := context.Membership.Hospitals[account.Gateway.GetHospital()].Quota
+	return max(account.GetBudget(context), minLimit, 1+quota/membership.MaxBatchSize)
 }
 
 // GetBudget returns the account's share of the deliveries for which a validator's link and disk are sized.
@@ -60,7 +61,8 @@ type Usage struct {
 
 // NewUsage returns the usage of account before its first delivery.
 func (account Account) NewUsage(context *round.Context) Usage {
-	return Usage{slotLimit: account.GetSlotLimit(context), deliveryLimit: maxBudgetFactor * account.GetBudget(context)}
+	slotLimit := account.GetSlotLimit(context)
+	return Usage{slotLimit: slotLimit, deliveryLimit: max(slotLimit, maxBudgetFactor*account.GetBudget(context))}
 }
 
 // Add counts one delivery. isRejected states that the ledger has rejected it, or can no longer accept it.

@@ -49,6 +49,9 @@ func (timer *Timer) isAbortDeferred() bool {
 func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 	state := timer.state
 	gracePeriod := time.Duration(state.Membership.Settings.GracePeriod)
+	if timer.phase == protocol.PhaseSubmit {
+		gracePeriod = state.Membership.Settings.GetUploadGracePeriod(state.Layout.ParameterCount)
+	}
 	usedGrace := timer.getUsedGrace(timer.host.Now())
 	if timer.phase == protocol.PhaseCheckIn {
 		isBusy = isBusy || timer.isCheckInOpenElsewhere()

@@ -5,23 +5,20 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// admit adds a member in state for workstation, in place of any earlier one. If it cannot, it passes reply the refusal
-// and returns nil.
-func (gateway *Gateway) admit(workstation uint32, state memberState, reply func(*protocol.Response)) *Member {
+// admit gives connection a new member in state for workstation. If it cannot, it refuses the request and returns nil.
+func (gateway *Gateway) admit(connection *Connection, workstation uint32, state memberState) *Member {
 	member := &Member{
 		state:       state,
 		workstation: workstation,
 		hospital:    identity.HospitalIndex(gateway.Round.Directory.GetEligibleHospital(workstation)),
-		reply:       reply,
 		requestedAt: gateway.Host.Now(),
 	}
 	if refusal := gateway.findRefusal(member); refusal != nil {
-		reply(refusal)
+		connection.respond(refusal)
 		return nil
 	}
-	replaced := refuseAsUnavailable("a newer request of workstation %d replaced this one", workstation)
-	gateway.members.dropWorkstation(workstation, replaced)
-	gateway.members.admitted = append(gateway.members.admitted, member)
+	connection.attachMember(member)
+	gateway.members.addMember(member)
 	gateway.RequestUpdate(0)
 	return member
 }

@@ -85,13 +85,8 @@ func (batch *batch) startPreparation() {
 	})
 }
 
-// Countersign records the protocol.Countersign request of member. reply gets the next commitment or a refusal, if any.
-func (gateway *Gateway) Countersign(member *Member, request *protocol.Request, reply func(*protocol.Response)) {
-	if member.state == memberDropped {
-		reply(member.refusal)
-		return
-	}
-	member.reply = reply
+// recordCountersignature records the protocol.Countersign request of member, which then waits for the next commitment.
+func (gateway *Gateway) recordCountersignature(member *Member, request *protocol.Request) {
 	gateway.RequestUpdate(0)
 	// An answer to a discarded draft only shows that the member waits for the next one.
 	if member.state != memberSealed || member.bundle.state != bundleCountersigning {

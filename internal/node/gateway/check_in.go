@@ -17,34 +17,39 @@ type checkInRequest struct {
 	ciphertexts [][]byte
 }
 
-// AddCheckIn queues a check-in that its own workstation sent. The gateway calls reply only to refuse it; the
-// member is nil if it is not queued.
+// addCheckIn queues a check-in that its own workstation sent. The gateway answers connection only to refuse it.
 //
 // The deadline refuses no check-in, because only the roster tells whether one is late. An own one may have waited in
 // the queue of a busy process, and a remote workstation's may have reached its own gateway in time.
-func (gateway *Gateway) AddCheckIn(
-	checkIn *protocol.CheckIn, ciphertexts [][]byte, reply func(*protocol.Response),
-) *Member {
-	hospital := gateway.Round.Directory.GetEligibleHospital(checkIn.Workstation)
+func (gateway *Gateway) addCheckIn(connection *Connection, request *checkInRequest) {
+	workstation := request.signed.Workstation
+	if original := gateway.members.findEqualCheckIn(request); original != nil {
+		connection.attachMember(original)
+		return
+	}
+	if gateway.members.isSuperseded(request.signed) {
+		connection.respond(refuseAsReplaced(workstation))
+		return
+	}
+	hospital := gateway.Round.Directory.GetEligibleHospital(workstation)
 	if gateway.isDue() && hospital >= 0 && hospital != int(gateway.Hospital) {
-		return nil
+		return
 	}
-	member := gateway.admit(checkIn.Workstation, memberVerifying, reply)
+	member := gateway.admit(connection, workstation, memberVerifying)
 	if member == nil {
-		return nil
+		return
 	}
-	member.checkIn = &checkInRequest{signed: checkIn, ciphertexts: ciphertexts}
+	member.checkIn = request
 	gateway.runWork(func() func() {
-		err := member.checkIn.verify(gateway.Round, member.hospital)
+		err := request.verify(gateway.Round, member.hospital)
 		return func() {
 			if err != nil {
 				gateway.members.dropMember(member, protocol.Refuse(protocol.RefusalInvalid, "%v", err))
 			} else if member.state == memberVerifying {
-				gateway.members.markReady(member)
+				gateway.members.selectCheckIn(member)
 			}
 		}
 	})
-	return member
 }
 
 // verify checks all that does not need a validator's share key.

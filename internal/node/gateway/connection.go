@@ -76,27 +76,49 @@ func RefuseAfterResult(result *auditlog.RoundResult) *protocol.Response {
 type Connection struct {
 	gateway *Gateway
 	member  *Member
+	// reply answers the pending request. It is nil while there is none.
+	reply func(*protocol.Response)
 }
 
 // Forward passes request to gateway, which calls reply at most once.
 func (connection *Connection) Forward(
 	gateway *Gateway, workstation uint32, request *protocol.Request, reply func(*protocol.Response),
 ) {
-	switch operation := request.Operation; {
+	operation := request.Operation
+	if operation == protocol.SubmitCheckIn || operation == protocol.BeginUpload || connection.gateway != gateway {
+		connection.Close()
+		connection.gateway = gateway
+	}
+	connection.reply = reply
+	switch {
 	case operation == protocol.SubmitCheckIn:
-		connection.Close()
-		*connection = Connection{gateway, gateway.AddCheckIn(request.CheckIn, request.Ciphertexts, reply)}
+		gateway.addCheckIn(connection, &checkInRequest{signed: request.CheckIn, ciphertexts: request.Ciphertexts})
 	case operation == protocol.BeginUpload:
-		connection.Close()
-		*connection = Connection{gateway, gateway.BeginUpload(workstation, reply)}
-	case connection.gateway != gateway || connection.member == nil:
-		reply(refuseAsUnavailable("this connection has no upload in progress for round %d", request.Round))
+		// The connection gets ReceiptWithin once the workstation may send its update to GetUpload.
+		gateway.admit(connection, workstation, memberQueued)
+	case connection.member == nil:
+		connection.respond(refuseAsUnavailable("this connection has no upload in progress for round %d", request.Round))
+	case connection.member.state == memberDropped:
+		connection.respond(connection.member.refusal)
 	case operation == protocol.FinishUpload:
-		gateway.FinishUpload(connection.member, reply)
+		gateway.finishUpload(connection)
 	case request.Digest == nil || request.Countersignature == nil:
-		reply(protocol.Refuse(protocol.RefusalInvalid, "the request lacks the challenge or the countersignature"))
+		connection.respond(
+			protocol.Refuse(protocol.RefusalInvalid, "the request lacks the challenge or the countersignature"))
 	default:
-		gateway.Countersign(connection.member, request, reply)
+		gateway.recordCountersignature(connection.member, request)
+	}
+}
+
+func (connection *Connection) attachMember(member *Member) {
+	connection.member = member
+	member.connections = append(member.connections, connection)
+}
+
+func (connection *Connection) respond(response *protocol.Response) {
+	if reply := connection.reply; reply != nil {
+		connection.reply = nil
+		reply(response)
 	}
 }
 
@@ -113,7 +135,7 @@ func (connection *Connection) GetUpload() *Upload {
 // Close withdraws whatever the gateway has not yet delivered.
 func (connection *Connection) Close() {
 	if connection.member != nil {
-		connection.gateway.Withdraw(connection.member)
+		connection.gateway.withdrawConnection(connection)
 	}
 	*connection = Connection{}
 }

@@ -21,6 +21,10 @@ const (
 
 	// maxFailureCount is how many groups or batches one workstation may invalidate in a phase before it is refused.
 	maxFailureCount = 3
+	// maxWorkstationUploadCount lets a retry start beside an upload whose connection may be dead. Further ones wait.
+	maxWorkstationUploadCount = 2
+	// maxSupersededCount is the number of a workstation's replaced check-ins whose replay is recognized.
+	maxSupersededCount = 16
 	// uploadChunkLength is in elements. A chunk is checked and hashed while it is still in the cache.
 	// It is also all the memory that a spooled upload holds.
 	uploadChunkLength = 128 << 10

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/repair"
 	"tavora.example/fedledger/internal/protocol"
@@ -36,7 +37,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	shared := &environment{Config: config}
 	members := &memberList{
-		environment: shared, failureCounts: map[uint32]int{},
+		environment: shared, byWorkstation: map[uint32][]*Member{}, failureCounts: map[uint32]int{},
 		histories: make([]history, len(config.Round.Membership.Hospitals)),
 	}
 	bundles := &bundleList{environment: shared}
@@ -60,7 +61,7 @@ func New(config Config) *Gateway {
 	}
 	if config.Phase == protocol.PhaseSubmit {
 		sealer.newContent = newBatch
-		sealer.maxBundleSize = config.Round.Membership.Settings.MaxBatchSize
+		sealer.maxBundleSize = membership.MaxBatchSize
 	}
 	gateway := &Gateway{
 		environment: shared, members: members, bundles: bundles, slots: slots, storage: storage,
@@ -101,7 +102,7 @@ func (gateway *Gateway) Update() {
 	for _, member := range slices.Clone(gateway.members.admitted) {
 		switch {
 		case gateway.isFinalized(member):
-			member.reply = nil // The owner answers from the ledger's state.
+			member.connections = nil // The owner answers from the ledger's state.
 			gateway.members.dropMember(member,
 				refuseAsUnavailable("workstation %d is already finalized", member.workstation))
 		case gateway.isDue() && (member.state == memberQueued || member.state == memberUploading):
@@ -118,6 +119,7 @@ func (gateway *Gateway) Update() {
 			sealed.content.updatePreparation()
 		}
 	}
+	gateway.members.selectDeferredUpdates()
 	gateway.storage.releaseUnusedStorage()
 	gateway.startQueuedUploads()
 	gateway.sealer.sealReadyMembers()

@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -242,7 +243,7 @@ func TestSilentMemberAndWrongFingerprintAreRemoved(t *testing.T) {
 }
 
 func TestReplacedUploadFreesItsBufferWhileItIsRead(t *testing.T) {
-	cluster := startSubmitPhase(t, 1)
+	var cluster *nodetest.Cluster
 	beginUpload := func() *gateway.Upload {
 		session := cluster.Validators[0].Node.OpenSession(cluster.Workstations[0].Key.GetPublicKey())
 		session.HandleRequest(&protocol.Request{Operation: protocol.BeginUpload, Round: 1}, func(*protocol.Response) {})
@@ -250,13 +251,17 @@ func TestReplacedUploadFreesItsBufferWhileItIsRead(t *testing.T) {
 		return session.GetUpload()
 	}
 	for _, isReplaced := range []bool{false, true} {
+		cluster = startSubmitPhase(t, 1)
 		upload := beginUpload()
 		var buffer weak.Pointer[byte]
 		// The first read gives one byte, and the second the rest.
 		count, err := upload.ReadFrom(readerFunc(func(destination []byte) (int, error) {
 			if buffer == (weak.Pointer[byte]{}) {
 				if buffer = weak.Make(&destination[0]); isReplaced {
+					// Only a stalled upload is replaced, and only by the workstation's third one.
 					beginUpload()
+					beginUpload()
+					cluster.RunFor(2 * transfer.StallTimeout)
 				}
 				return 1, nil
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -12,8 +13,8 @@ type Member struct {
 	state       memberState
 	workstation uint32
 	hospital    identity.HospitalIndex
-	// reply answers the workstation's pending request. It is nil while there is none.
-	reply func(*protocol.Response)
+	// connections holds each open one that has sent this check-in or update.
+	connections []*Connection
 	// requestedAt is the time of admission, and readyAt the time at which the member first became ready.
 	requestedAt, readyAt time.Time
 	// isRebuilding is set once another member has invalidated a bundle of this one.
@@ -24,25 +25,30 @@ type Member struct {
 
 	// checkIn is set in PhaseCheckIn.
 	checkIn *checkInRequest
+	// supersededSignatures are those of the latest check-ins that this one has replaced.
+	supersededSignatures []identity.Signature
 	// upload is set from memberUploading until memberDropped.
 	upload *Upload
 }
 
-// Withdraw drops member because its workstation has disconnected. A delivered update is still credited.
-func (gateway *Gateway) Withdraw(member *Member) {
-	member.reply = nil
+// withdrawConnection drops the member of connection unless it has another one. A delivered update is still credited.
+func (gateway *Gateway) withdrawConnection(connection *Connection) {
+	member := connection.member
+	isSame := func(other *Connection) bool { return other == connection }
+	member.connections = slices.DeleteFunc(member.connections, isSame)
 	if member.checkIn != nil {
 		// A check-in needs nothing more from its workstation, which may have failed over because validators are busy.
 		return
 	}
-	gateway.members.dropMember(member, refuseAsUnavailable("the connection was closed"))
-	gateway.RequestUpdate(0)
+	if len(member.connections) == 0 {
+		gateway.members.dropMember(member, refuseAsUnavailable("the connection was closed"))
+		gateway.RequestUpdate(0)
+	}
 }
 
 func (member *Member) respond(response *protocol.Response) {
-	if reply := member.reply; reply != nil {
-		member.reply = nil
-		reply(response)
+	for _, connection := range slices.Clone(member.connections) {
+		connection.respond(response)
 	}
 }
 

@@ -12,9 +12,16 @@ type memberList struct {
 	*environment
 	// admitted holds the members that are not dropped, in order of admission.
 	admitted []*Member
+	// byWorkstation holds the same members.
+	byWorkstation map[uint32][]*Member
 	// failureCounts is by workstation, and histories by hospital index.
 	failureCounts map[uint32]int
 	histories     []history
+}
+
+func (list *memberList) addMember(member *Member) {
+	list.admitted = append(list.admitted, member)
+	list.byWorkstation[member.workstation] = append(list.byWorkstation[member.workstation], member)
 }
 
 // dropMember answers the pending request of member, and each later one, with refusal.
@@ -23,14 +30,15 @@ func (list *memberList) dropMember(member *Member, refusal *protocol.Response) {
 		return
 	}
 	member.markDropped(refusal)
-	list.admitted = slices.DeleteFunc(list.admitted, func(other *Member) bool { return other == member })
+	isSame := func(other *Member) bool { return other == member }
+	list.admitted = slices.DeleteFunc(list.admitted, isSame)
+	list.byWorkstation[member.workstation] = slices.DeleteFunc(list.byWorkstation[member.workstation], isSame)
 	member.respond(refusal)
 }
 
 func (list *memberList) dropWorkstation(workstation uint32, refusal *protocol.Response) {
-	index := slices.IndexFunc(list.admitted, func(member *Member) bool { return member.workstation == workstation })
-	if index >= 0 {
-		list.dropMember(list.admitted[index], refusal)
+	for _, member := range slices.Clone(list.byWorkstation[workstation]) {
+		list.dropMember(member, refusal)
 	}
 }
 
@@ -109,6 +117,8 @@ func (list *memberList) describeBacklog(hospital identity.HospitalIndex) (ready 
 			waiting.oldestReadyAt = getEarlier(waiting.oldestReadyAt, member.readyAt)
 			waiting.isRebuilding = waiting.isRebuilding || member.isRebuilding
 			ready = append(ready, member)
+		case list.hasSelectedMember(member.workstation):
+			continue
 		case member.isArriving(now):
 			waiting.arrivingCount++
 		default:

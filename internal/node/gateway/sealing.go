@@ -49,7 +49,16 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 		}
 		return false
 	}
-	sealTime, isScheduled := sealer.getSealingRule(hospital).computeSealTime(waiting)
+	rule := sealer.getSealingRule(hospital)
+	if rule.isRationed {
+		// The last slots must hold all workstations that may still come, whatever max_batch_size is.
+		remainingCount := waiting.readyCount + waiting.arrivingCount + waiting.missingCount
+		rule.freeSlotCount = max(1, rule.freeSlotCount-(remainingCount-1)/sealer.maxBundleSize)
+		if rule.freeSlotCount == 1 {
+			rule.maxSize = sealer.maxBundleSize
+		}
+	}
+	sealTime, isScheduled := rule.computeSealTime(waiting)
 	if !isScheduled {
 		return false
 	}
@@ -57,7 +66,7 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 		sealer.RequestUpdate(sealTime.Sub(now))
 		return false
 	}
-	sealer.sealMembers(hospital, ready[:min(len(ready), sealer.maxBundleSize)])
+	sealer.sealMembers(hospital, ready[:min(len(ready), rule.maxSize)])
 	return true
 }
 
@@ -77,7 +86,7 @@ func (sealer *sealer) sealMembers(hospital identity.HospitalIndex, members []*Me
 func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRule {
 	start, deadline := sealer.Timer.GetWindow()
 	graceEnd := deadline.Add(sealer.getGracePeriod())
-	limit := max(1, sealer.getAccount(hospital).GetSlotLimit(sealer.Round))
+	limit := max(1, sealer.slots.getSlotLimit(sealer.getAccount(hospital)))
 	rule := sealingRule{
 		origin: sealer.createdAt,
 		// At this interval, the slots last for the whole phase.
@@ -93,11 +102,12 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	if sealer.Phase != protocol.PhaseSubmit {
 		return rule
 	}
+	rule.maxSize = sealer.Round.Membership.Settings.MaxBatchSize
 	sendRate := sealer.Host.GetLinkRates().Send
 	rule.sendTime = computeSendTime(sealer.Round, sendRate)
 	rule.batchTime = computeBatchTime(sealer.Round, sendRate, sealer.Peers)
 	// Every validator receives every batch, so the interval grows with the number of hospitals.
-	budget := max(1, sealer.getAccount(hospital).GetBudget(sealer.Round))
+	budget := min(limit, max(1, sealer.getAccount(hospital).GetBudget(sealer.Round)))
 	rule.interval = rule.interval * time.Duration(limit) / time.Duration(budget)
 	last := sealer.bundles.findLastBatch(hospital)
 	rule.isDispersing = last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0

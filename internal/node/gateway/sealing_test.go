@@ -220,9 +220,13 @@ func TestPauseWaitsForAnUploadUntilItStalls(t *testing.T) {
 func TestRebuiltBatchDoesNotWaitForTheMemberThatFailed(t *testing.T) {
 	cluster := startSubmitPhase(t, 2, useLongPhase)
 	silent := cluster.Workstations[1]
-	startDelayedUpload(cluster, silent, func(int) time.Duration { return -1 })
-	// The new request replaces the member, so the batch is rebuilt.
-	cluster.RunAfter(time.Second, func() { beginUpload(silent, silent.Home) })
+	var session nodetest.Session
+	silent.SendUpdate(silent.Home, func(opened nodetest.Session, _ *protocol.Response) { session = opened })
+	// The workstation reconnects, so the batch is rebuilt.
+	cluster.RunAfter(time.Second, func() {
+		session.Close()
+		beginUpload(silent, silent.Home)
+	})
 	if actual := runArrivals(cluster, listTimes(1, 0, 0)); actual > 1200*time.Millisecond {
 		t.Errorf("the receipt took %v, expected at most 1.2s", actual)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -43,7 +44,16 @@ func (slots *slotCounter) countFreeSlots(hospital identity.HospitalIndex) int {
 			usage.Add(false)
 		}
 	}
-	return usage.CountFreeSlots() - slots.countEarlierSlots(account)
+	unusableCount := account.GetSlotLimit(slots.Round) - slots.getSlotLimit(account)
+	return usage.CountFreeSlots() - unusableCount - slots.countEarlierSlots(account)
+}
+
+// getSlotLimit returns the slots of account whose certificates fit the gateway's ledger quota.
+func (slots *slotCounter) getSlotLimit(account custody.Account) int {
+	if slots.Round.Committee.IsLightGateway(slots.Index) {
+		return min(account.GetSlotLimit(slots.Round), mempool.MaxLightBatchCount)
+	}
+	return min(account.GetSlotLimit(slots.Round), mempool.MaxBatchCount)
 }
 
 // countEarlierSlots returns the slots of account that earlier processes have used. The validators know that, but their

@@ -14,6 +14,8 @@ const (
 	memberQueued memberState = "queued"
 	// memberUploading: the workstation sends its update.
 	memberUploading memberState = "uploading"
+	// memberDeferred: the update is complete, and a different one of the same workstation is ready or sealed.
+	memberDeferred memberState = "deferred"
 	// memberReady: the check-in or update is complete and waits for the sealing rule.
 	memberReady memberState = "ready"
 	// memberSealed: the member is in a bundle.
@@ -26,7 +28,8 @@ const (
 var memberTransitions = map[memberState][]memberState{
 	memberVerifying: {memberReady, memberDropped},
 	memberQueued:    {memberUploading, memberDropped},
-	memberUploading: {memberReady, memberDropped},
+	memberUploading: {memberDeferred, memberReady, memberDropped},
+	memberDeferred:  {memberReady, memberDropped},
 	memberReady:     {memberSealed, memberDropped},
 	memberSealed:    {memberReady, memberDropped},
 }

@@ -11,29 +11,26 @@ import (
 	"tavora.example/fedledger/internal/transfer"
 )
 
-// BeginUpload admits a workstation that is on the roster and not credited, and returns nil if it refuses it at once.
-// reply gets a refusal or, when the workstation may send its update to Connection.GetUpload, ReceiptWithin.
-func (gateway *Gateway) BeginUpload(workstation uint32, reply func(*protocol.Response)) *Member {
-	return gateway.admit(workstation, memberQueued, reply)
-}
-
-// FinishUpload queues the update that Upload.ReadFrom has read. reply gets a commitment or a refusal.
-func (gateway *Gateway) FinishUpload(member *Member, reply func(*protocol.Response)) {
-	if member.state == memberDropped {
-		reply(member.refusal)
-		return
-	}
-	member.reply = reply
+// finishUpload queues the update that Upload.ReadFrom has read. connection gets a commitment or a refusal.
+func (gateway *Gateway) finishUpload(connection *Connection) {
+	member := connection.member
+	members := gateway.members
 	switch {
 	case member.state == memberUploading && member.upload.refusal != nil:
-		gateway.members.dropMember(member, member.upload.refusal)
+		members.dropMember(member, member.upload.refusal)
 	case member.state != memberUploading || !member.upload.isRead:
-		gateway.members.dropMember(member,
-			protocol.Refuse(protocol.RefusalInvalid,
-				"FinishUpload must follow BeginUpload once, with the whole update"))
+		connection.respond(protocol.Refuse(protocol.RefusalInvalid,
+			"FinishUpload must follow BeginUpload once, with the whole update"))
+		connection.Close()
+	case members.findEqualUpdate(member) != nil:
+		members.mergeMember(member, members.findEqualUpdate(member))
+	case members.hasSelectedMember(member.workstation):
+		// Only a countersignature shows which of the two updates is the workstation's own.
+		gateway.storage.completeUpdate(member)
+		member.setState(memberDeferred)
 	default:
 		gateway.storage.completeUpdate(member)
-		gateway.members.markReady(member)
+		members.markReady(member)
 	}
 	gateway.RequestUpdate(0)
 }
@@ -80,7 +77,8 @@ func (gateway *Gateway) startQueuedUploads() {
 		if isRemote {
 			limit = maxRemoteUploadCount
 		}
-		if member.state == memberQueued && activeCounts[member.hospital] < limit {
+		if member.state == memberQueued && activeCounts[member.hospital] < limit &&
+			gateway.members.freeUploadSlot(member.workstation) {
 			gateway.startUpload(member)
 		}
 		if isRemote && member.isTransferring(now) ||

@@ -233,7 +233,7 @@ func TestRemoteClientsLeaveMemoryAndDiskForTheOwnHospital(t *testing.T) {
 func TestSpoolFailureBlamesNobodyAndLosesNoCredit(t *testing.T) {
 	cluster, spool, own := startSpooling(t)
 	last := own[len(own)-1]
-	startUploads(cluster, own[1:]...)
+	startUploads(cluster, own[1:len(own)-1]...)
 	spool.WriteError = syscall.ENOSPC
 	startUploads(cluster, last)
 	requireRefusalCode(t, last.Response, protocol.RefusalUnavailable)

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -126,6 +127,9 @@ func (world *world) checkCloseBound() {
 	if settings.RoundPeriod > 0 {
 		submitTime = max(submitTime, time.Duration(settings.RoundPeriod)+2*maxClockSkew)
 	}
+	// G includes the evidence time of a round with two mask layers.
+	layered := membership.Settings{MaskLayerCount: round.opening.MaskLayerCount}
+	submitTime += layered.GetUploadGracePeriod(world.getUpdateLength())
 	requireWithin("its roster", round.sealedAt, submitTime+limits.close)
 	requireWithin("its close", round.closedAt, limits.recovery)
 	requireWithin("the result votes", world.findQuorumSendTime(protocol.PayloadResult), limits.step)

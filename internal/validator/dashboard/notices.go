@@ -117,9 +117,10 @@ func (notices *noticeList) addStandby(standby *ownStandby) {
 }
 
 // computeRoundSchedule returns the age at which a round has passed all its deadlines.
-func computeRoundSchedule(settings *membership.Settings) time.Duration {
-	return time.Duration(settings.RoundPeriod + settings.CheckInTimeout + settings.SubmitTimeout +
-		2*settings.GracePeriod)
+func computeRoundSchedule(members *membership.Membership) time.Duration {
+	settings := &members.Settings
+	return time.Duration(settings.RoundPeriod+settings.CheckInTimeout+settings.GracePeriod+settings.SubmitTimeout) +
+		settings.GetUploadGracePeriod(settings.GetUpdateLength(&members.Manifest))
 }
 
 func (notices *noticeList) addRounds(inspection *node.Inspection, results []roundResult) {
@@ -135,7 +136,7 @@ func (notices *noticeList) addRounds(inspection *node.Inspection, results []roun
 		age > time.Duration(settings.CheckInTimeout+settings.GracePeriod):
 		notices.addNotice(severityCritical, "No check-ins",
 			"no workstation has checked in for round %d, which waits until one does.", status.Round)
-	case age > computeRoundSchedule(settings):
+	case age > computeRoundSchedule(inspection.Membership):
 		notices.addNotice(severityCritical, "Round overdue", "round %d has passed all its deadlines in phase %v.",
 			status.Round, status.Phase)
 	}
