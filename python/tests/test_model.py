@@ -51,20 +51,28 @@ def test_order_and_ties_are_recorded(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("float_type", [np.float32, np.float64])
-def test_bfloat16_is_rounded_once_at_every_midpoint(float_type: type) -> None:
-    bits = np.arange(0x7F80, dtype=np.uint16)
-    model = {"x": StoredTensor("BF16", bits)}
+@pytest.mark.parametrize("dtype", ["BF16", "F16"])
+@pytest.mark.parametrize("sign_bit", [0, 0x8000])
+def test_steps_below_the_spacing_survive_on_average(float_type: type, dtype: str, sign_bit: int) -> None:
+    bits = np.arange(0x7F80 if dtype == "BF16" else 0x7C00, dtype=np.uint16) | np.uint16(sign_bit)
+    model = {name: StoredTensor(dtype, bits if dtype == "BF16" else bits.view(np.float16)) for name in ("x", "tied")}
     values = copy_to_arrays(model)["x"].astype(np.float64)
-    midpoints: fedledger.Array = ((values[:-1] + values[1:]) / 2).astype(float_type)
-    lower = bits[:-1]
-    for trained, expected in [
-        (values.astype(float_type), bits),
-        (np.nextafter(midpoints, 0), lower),
-        (midpoints, lower + lower % 2),
-        (np.nextafter(midpoints, np.inf), lower + 1),
-        (-np.nextafter(midpoints, np.inf), (lower + 1) | 0x8000),
-    ]:
-        np.testing.assert_array_equal(convert_trained_tensors([trained], model)["x"].array, expected)
+    for fraction in (0, 1 / 64, 0.5, 0.75):
+        trained: fedledger.Array = (values[:-1] + fraction * np.diff(values)).astype(float_type)
+        converted = convert_trained_tensors([trained, trained], model)
+        np.testing.assert_array_equal(converted["x"].array, converted["tied"].array)
+        steps = converted["x"].array.view(np.uint16) - bits[:-1]
+        assert steps.max() <= 1
+        assert abs(steps.mean() - fraction) <= 7 * np.sqrt(fraction * (1 - fraction) / steps.size)
+
+
+def test_scalar_is_rounded_anew_whatever_the_global_seed() -> None:
+    model = {"x": StoredTensor("BF16", np.zeros((), np.uint16))}
+    results = set()
+    for _ in range(64):
+        np.random.seed(0)
+        results.add(copy_to_arrays(convert_trained_tensors([np.float32(1 + 2**-8)], model))["x"].item())
+    assert results == {1, 1 + 2**-7}
 
 
 def test_bfloat16_keeps_non_finite_values_for_the_agent_to_refuse() -> None:

@@ -28,6 +28,9 @@ Tensors: TypeAlias = Mapping[str, Any] | Sequence[Any]
 """NumPy arrays or PyTorch tensors, by name or in the model's order."""
 
 _FLOAT_DTYPES = ("F16", "BF16", "F32", "F64")
+# The significant bits of each 16-bit dtype, and the binary exponent of its smallest positive value.
+_HALF_FORMATS = {"F16": (11, -24), "BF16": (8, -133)}
+_ROUNDING_CHUNK_LENGTH = 2**16
 _DTYPES_BY_NAME = {name: dtype for dtype, name in TORCH_DTYPES.items()}
 
 
@@ -83,8 +86,11 @@ def convert_trained_tensors(
             )
         tensors = dict(zip(names, tensors, strict=True))
     stored = {name: _store_tensor(name, value) for name, value in tensors.items()}
+    # All tensors use one fresh seed, so that tied tensors stay equal.
+    seed = np.random.SeedSequence()
     return {
-        name: _convert_dtype(tensor, model[name].dtype) if name in model else tensor for name, tensor in stored.items()
+        name: _convert_dtype(tensor, model[name].dtype, seed) if name in model else tensor
+        for name, tensor in stored.items()
     }
 
 
@@ -105,17 +111,21 @@ def _store_tensor(name: str, value: Any) -> StoredTensor:
     return StoredTensor(dtype, value.astype(storage_type, copy=False))  # This also converts the byte order.
 
 
-def _convert_dtype(tensor: StoredTensor, dtype: str) -> StoredTensor:
+def _convert_dtype(tensor: StoredTensor, dtype: str, seed: np.random.SeedSequence) -> StoredTensor:
     if tensor.dtype == "U8" and dtype.startswith("F8_"):
         return StoredTensor(dtype, tensor.array)
     if tensor.dtype == dtype or tensor.dtype not in _FLOAT_DTYPES or dtype not in _FLOAT_DTYPES:
         return tensor
     values = _widen_tensor(tensor)
     # An overflow gives infinity, which the agent refuses with the tensor's name.
-    with np.errstate(over="ignore"):
-        return StoredTensor(
-            dtype, _round_to_bfloat16(values) if dtype == "BF16" else values.astype(NUMPY_DTYPES[dtype])
-        )
+    with np.errstate(over="ignore", invalid="ignore"):
+        if dtype in _HALF_FORMATS:
+            values = _round_randomly(values, dtype, np.random.default_rng(seed))
+        if dtype == "BF16":
+            bits = values.view(np.uint32)
+            bits >>= 16
+            return StoredTensor(dtype, bits.astype(np.uint16))
+        return StoredTensor(dtype, values.astype(NUMPY_DTYPES[dtype]))
 
 
 def _widen_tensor(tensor: StoredTensor) -> Array:
@@ -126,18 +136,19 @@ def _widen_tensor(tensor: StoredTensor) -> Array:
     return bits.view(np.float32)
 
 
-def _round_to_bfloat16(values: Array) -> Array:
-    """Return the bits of the nearest BF16 values, with ties to even."""
+def _round_randomly(values: Array, dtype: str, generator: np.random.Generator) -> Array:
+    """Return float32 values that the 16-bit `dtype` holds exactly, and whose expectations are `values`.
+
+    A step is often below half the spacing of such a dtype, so rounding to nearest would lose it in every round.
+    """
+    precision, min_exponent = _HALF_FORMATS[dtype]
     exact = values.ravel()
-    narrowed = exact.astype(np.float32)
-    bits = narrowed.view(np.uint32)
-    is_nan = np.isnan(narrowed)
-    if exact.dtype == np.float64:
-        # Rounding to odd keeps an inexact float32 off the BF16 midpoints, so the two steps round only once.
-        is_inexact = narrowed != exact
-        bits -= np.abs(narrowed) > np.abs(exact)
-        bits |= is_inexact
-    bits += 0x7FFF + (bits >> 16 & 1)
-    rounded = (bits >> 16).astype(np.uint16)
-    rounded[is_nan] = 0x7FC0
+    rounded = np.empty(exact.size, np.float32)
+    for start in range(0, exact.size, _ROUNDING_CHUNK_LENGTH):
+        chunk = exact[start : start + _ROUNDING_CHUNK_LENGTH].astype(np.float64)
+        spacing_exponents = np.maximum(np.frexp(chunk)[1] - precision, min_exponent)
+        multiples = np.ldexp(np.abs(chunk), -spacing_exponents)
+        lower = np.floor(multiples)
+        lower += generator.random(chunk.size) < multiples - lower
+        rounded[start : start + chunk.size] = np.copysign(np.ldexp(lower, spacing_exponents), chunk)
     return rounded.reshape(values.shape)

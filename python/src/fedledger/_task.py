@@ -106,7 +106,7 @@ class Task:
         `sample_count` is the number of training samples, which weights the update and is public.
         `metrics` describes the global model, before training. Those in `metric_names` are masked and aggregated with
         the update, and all others stay on the workstation.
-        Floats are rounded once to the model's dtypes.
+        Floats are rounded once to the model's dtypes, to F16 and BF16 at random so that small steps add up.
         """
         if self._is_sent:
             raise RuntimeError(f"the update of round {self.round_number} has already been sent")
