@@ -181,6 +181,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
+| [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
@@ -190,6 +191,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
+| [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |

@@ -53,6 +53,7 @@ func (manifest *Manifest) ApplyOptimizer(
 		steps[index] = tensorStep{
 			dtype: manifest.Tensors[index].DType, global: globalTensors[index], next: nextTensors[index],
 			resolution: limit / scale, round: encoding.Round, isVariance: roles[index] == roleVariance,
+			elementLimits: encoding.newElementLimits(manifest.Tensors[index], globalTensors[index], limit),
 		}
 		if roles[index] == roleWeight {
 			steps[index].optimizer = weightStep
@@ -77,53 +78,55 @@ type tensorStep struct {
 	dtype        safetensors.DType
 	global, next []byte
 	// resolution is the difference that one integer unit of the aggregate represents.
-	resolution float64
-	round      uint64
-	isVariance bool
+	resolution    float64
+	elementLimits elementLimits
+	round         uint64
+	isVariance    bool
 	// optimizer is nil for a tensor that moves by the plain mean.
 	optimizer *optimizerStep
 }
 
 func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
 	resolution := step.resolution
-	if step.optimizer != nil {
-		step.optimizeChunk(chunk, sums, resolution)
+	if step.optimizer != nil || step.isVariance || step.elementLimits.areUnequal() {
+		step.applyDifferences(chunk, sums)
 		return
 	}
-	if step.dtype == safetensors.F32 && !step.isVariance &&
+	if step.dtype == safetensors.F32 &&
 		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums[chunk.start:chunk.end], resolution) {
 		return
 	}
-	smallest, largest := step.dtype.GetPositiveRange()
+	_, largest := step.dtype.GetPositiveRange()
 	var buffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := buffer.load(step.dtype, step.global, start, chunk.end)
-		if step.isVariance {
-			for index, sum := range sums[start:][:len(values)] {
-				lowest := max(values[index]/maxVarianceRatio, smallest)
-				// The outer conversion forbids a fused multiply-add.
-				values[index] = clampValue(values[index]+float64(float64(sum)*resolution), lowest, largest)
-			}
-		} else {
-			addSums(values, sums[start:], resolution, largest)
-		}
+		addSums(values, sums[start:], resolution, largest)
 		step.storeTile(chunk, start, values)
 	}
 }
 
-// optimizeChunk is separate from the loop of applyChunk, so that FedAvg needs only one pass over each tile.
-func (step *tensorStep) optimizeChunk(chunk chunk, sums []int32, resolution float64) {
-	_, largest := step.dtype.GetPositiveRange()
+// applyDifferences is separate from the loop of applyChunk, so that FedAvg needs only one pass over a tile of weights.
+func (step *tensorStep) applyDifferences(chunk chunk, sums []int32) {
+	smallest, largest := step.dtype.GetPositiveRange()
 	var valueBuffer, differenceBuffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := valueBuffer.load(step.dtype, step.global, start, chunk.end)
 		differences := differenceBuffer[:len(values)]
 		for index, sum := range sums[start:][:len(values)] {
-			differences[index] = float64(sum) * resolution
+			differences[index] = float64(sum) * step.resolution
+			if step.elementLimits.areUnequal() {
+				differences[index] *= step.elementLimits.computeShare(values[index])
+			}
 		}
-		step.optimizer.transformTile(differences, chunk.updateOffset+start)
+		if step.optimizer != nil {
+			step.optimizer.transformTile(differences, chunk.updateOffset+start)
+		}
 		for index, difference := range differences {
-			values[index] = clampValue(values[index]+difference, -largest, largest)
+			lowest := -largest
+			if step.isVariance {
+				lowest = max(values[index]/maxVarianceRatio, smallest)
+			}
+			values[index] = clampValue(values[index]+difference, lowest, largest)
 		}
 		step.storeTile(chunk, start, values)
 	}

@@ -34,7 +34,7 @@ func (update *update) clipTensors() {
 	squaredNorms := make([]float64, len(update.tensors)+1)
 	for index, tensor := range update.tensors {
 		if tensor.isEncoded() { // Any other tensor may have the limit 0.
-			squaredNorms[getGroupIndex(index)] += tensor.squaredNorm / (tensor.limit * tensor.limit)
+			squaredNorms[getGroupIndex(index)] += tensor.clippingSquaredNorm / (tensor.limit * tensor.limit)
 		}
 	}
 	updateLength := update.manifest.GetUpdateLength(update.encoding.Metrics)

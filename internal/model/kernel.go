@@ -77,12 +77,18 @@ func roundSums(destination []int32, differences, noise []float64, words []uint32
 }
 
 // truncateNearZero rounds a negative result of roundSums toward zero instead, if the square of the trained value is
-// below margin times the global value.
-func truncateNearZero(integers []int32, differences, noise, trained []float64, factor, margin float64) {
+// below margin times the global value. It still rounds a safe part of the fall at random, because in a large roster the
+// whole fall can be less than one unit.
+func truncateNearZero(integers []int32, differences, noise, trained []float64, words []uint32, factor, margin float64) {
 	for index := truncateNearZeroAVX2(differences, trained, margin); index < len(trained); index++ {
 		value := trained[index]
-		if value*value < (value-differences[index])*margin && integers[index] < 0 {
-			integers[index] = int32((differences[index] + noise[index]) * factor)
+		global := value - differences[index]
+		if value*value < global*margin && integers[index] < 0 {
+			change := differences[index] + noise[index]
+			// The square of what this fall leaves of the global value is at least margin times the fall.
+			safeChange := max(change, -global*global/(float64(2*global)+margin))
+			rounded := (int64(safeChange*factor*0x1p32) + int64(words[index])) >> 32
+			integers[index] = min(int32(change*factor), int32(rounded))
 		}
 	}
 }

@@ -74,7 +74,7 @@ var elementKernels = map[string]func(input kernelInput){
 	},
 	"truncateNearZero": func(input kernelInput) {
 		integers := slices.Clone(input.getSums())
-		truncateNearZero(integers, input.left, input.right, input.values, 512, 0.3)
+		truncateNearZero(integers, input.left, input.right, input.values, input.words, 512, 0.3)
 		input.setIntegers(integers)
 	},
 	"tryApplyF32": func(input kernelInput) {

@@ -158,11 +158,14 @@ func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, sour
 			// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN.
 			source.drawNonNegativeNoise(noise, trained)
 		}
+		if tensor.elementLimits.areUnequal() {
+			tensor.elementLimits.scaleToTensorLimit(differences, noise, trained)
+		}
 		words := source.drawWords(len(differences))
 		roundSums(integers, differences, noise, words, factor)
 		if tensor.minTrained >= 0 {
 			// Rounding a fall by at most the global value adds a variance of at most that value times meanUnit.
-			truncateNearZero(integers, differences, noise, trained, factor,
+			truncateNearZero(integers, differences, noise, trained, words, factor,
 				roundingDeviationCount*roundingDeviationCount*meanUnit)
 		}
 	}

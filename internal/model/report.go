@@ -38,7 +38,6 @@ func (manifest *Manifest) ReportUpdate(
 	err = update.measureTensors()
 	if err == nil {
 		update.clipTensors()
-		update.measureFloors()
 		noises = update.summarizeNoise()
 		clipping = update.describeClipping()
 	}

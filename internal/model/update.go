@@ -29,7 +29,10 @@ type tensorUpdate struct {
 	isStatistic     bool
 	// limit is as in ListNormLimits, and factor multiplies the differences and their noise.
 	limit, factor float64
-	inactivity    inactivityRule
+	// clippingSquaredNorm is squaredNorm with each difference divided by its share in elementLimits.
+	clippingSquaredNorm float64
+	elementLimits       elementLimits
+	inactivity          inactivityRule
 	// floor is the deviation of the noise on an inactive element, at a noise ratio of 1.
 	floor float64
 	// isSecondTermOmitted is the result of hasUnequalUnits.
@@ -66,7 +69,6 @@ func (manifest *Manifest) EncodeUpdate(
 		return Clipping{}, err
 	}
 	update.clipTensors()
-	update.measureFloors()
 	if err := update.drawMetricIntegers(destination, random); err != nil {
 		return Clipping{}, err
 	}
@@ -98,6 +100,7 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 		tensors[index] = tensorUpdate{
 			TensorSpec: manifest.Tensors[index], global: globalTensors[index], trained: trainedTensors[index],
 			isStatistic: roles[index] != roleWeight, limit: limit,
+			elementLimits: encoding.newElementLimits(manifest.Tensors[index], globalTensors[index], limit),
 		}
 	}
 	return &update{
@@ -128,7 +131,7 @@ func (tensor *tensorUpdate) loadDifferences(differences, trained []float64, star
 	subtractFrom(differences, trained)
 }
 
-// measureTensors sets the summary of each tensor. It is the first pass over the models.
+// measureTensors sets all that clipping and noise need to know of each tensor.
 func (update *update) measureTensors() error {
 	chunks := update.manifest.listChunks()
 	summaries := make([]tensorSummary, len(chunks))
@@ -148,6 +151,8 @@ func (update *update) measureTensors() error {
 			return tensor.newNonFiniteError(chunks[index])
 		}
 	}
+	update.measureFloors()
+	update.measureClippingNorms()
 	return nil
 }
 

@@ -1,0 +1,84 @@
+package model
+
+import (
+	"math"
+
+	"tavora.example/fedledger/internal/parallel"
+)
+
+// One integer unit is about 2⁻²⁶ of a tensor's limit, which follows its largest differences. That would leave no
+// resolution for the variance of pH beside that of a platelet count. So under a large adaptive limit, an element with a
+// small global value has a smaller limit and unit of its own (journal/bug-resolution-of-small-elements.md).
+const (
+	// minElementLimitRatio is the least ratio of such an element's limit to its global value.
+	minElementLimitRatio = 1 << 14
+	// A value within fullLimitValueRatio of the tensor's root mean square has the whole limit, so a tensor can grow
+	// by any factor.
+	fullLimitValueRatio = 16
+	// minElementLimit lets a zero grow, and is above the limits that a network's weights usually reach.
+	minElementLimit = 1 << 9
+)
+
+// elementLimits gives the limit of each element of a tensor. The zero value stands for the tensor's limit in all.
+type elementLimits struct {
+	// ratio is that of an element's limit to its global value.
+	ratio, tensorLimit float64
+}
+
+// newElementLimits takes the tensor's global data and its limit.
+func (encoding Encoding) newElementLimits(spec TensorSpec, global []byte, limit float64) elementLimits {
+	if encoding.NormLimit != 0 || limit <= minElementLimit || !spec.isEncoded() {
+		return elementLimits{}
+	}
+	ratio := fullLimitValueRatio * limit / spec.computeNorm(global) * math.Sqrt(float64(spec.CountElements()))
+	if !isFinite(ratio) {
+		return elementLimits{}
+	}
+	return elementLimits{ratio: max(minElementLimitRatio, ratio), tensorLimit: limit}
+}
+
+func (limits elementLimits) areUnequal() bool { return limits.tensorLimit != 0 }
+
+// computeShare returns the limit of an element with the value global, relative to the tensor's. It requires areUnequal.
+func (limits elementLimits) computeShare(global float64) float64 {
+	return clampValue(limits.ratio*math.Abs(global), minElementLimit, limits.tensorLimit) / limits.tensorLimit
+}
+
+// measureClippingNorms sets the clippingSquaredNorm of each tensor. It follows measureFloors.
+func (update *update) measureClippingNorms() {
+	blocks := update.manifest.listBlocks()
+	excesses := make([]float64, len(blocks))
+	parallel.ForEach(len(blocks), func(blockIndex int) {
+		tensor := &update.tensors[blocks[blockIndex].tensorIndex]
+		if !tensor.elementLimits.areUnequal() {
+			return
+		}
+		tensor.visitBlock(blocks[blockIndex], func(buffer *blockBuffer) {
+			excess := 0.0
+			for index, deviation := range buffer.computeDeviations(tensor, update.encoding.NoiseRatio) {
+				difference := buffer.differences[index]
+				share := tensor.elementLimits.computeShare(buffer.trained[index] - difference)
+				// The floor of the noise can exceed a small limit too, which must not scale the other tensors down.
+				size := max(math.Abs(difference), deviation)
+				excess += float64(size * size * (1/(share*share) - 1))
+			}
+			excesses[blockIndex] = excess
+		})
+	})
+	for index := range update.tensors {
+		update.tensors[index].clippingSquaredNorm = update.tensors[index].squaredNorm
+	}
+	for index, block := range blocks {
+		update.tensors[block.tensorIndex].clippingSquaredNorm += excesses[index]
+	}
+}
+
+// scaleToTensorLimit converts a tile from the units of its elements to that of their tensor.
+func (limits elementLimits) scaleToTensorLimit(differences, noise, trained []float64) {
+	for index, difference := range differences {
+		share := limits.computeShare(trained[index] - difference)
+		differences[index] /= share
+		noise[index] /= share
+		trained[index] /= share
+	}
+}
