@@ -194,5 +194,8 @@ func (process *process) ReadRandom(buffer []byte) { _, _ = process.random.Read(b
 
 func (process *process) GetLinkRates() host.LinkRates {
 	rates := process.LinkRates
-	return host.LinkRates{Send: cmp.Or(rates.Send, host.InitialRate), Receive: cmp.Or(rates.Receive, host.InitialRate)}
+	return host.LinkRates{
+		Send: cmp.Or(rates.Send, host.InitialRate), Receive: cmp.Or(rates.Receive, host.InitialRate),
+		ProvenSend: rates.ProvenSend,
+	}
 }
