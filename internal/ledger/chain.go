@@ -101,12 +101,21 @@ func (instance *instance) listCertifiedBlocks() ([]*trackedBlock, *Locator) {
 		// This saves a hash in each event.
 		return instance.listAncestors(header.Height, previous[len(previous)-1].digest)
 	}
+	return instance.listBlocksUpTo(header)
+}
+
+// listBlocksUpTo returns listAncestors of the certified block with header. An empty block follows from its header.
+func (instance *instance) listBlocksUpTo(header safety.Header) ([]*trackedBlock, *Locator) {
+	if empty := (&safety.Block{Header: header}); empty.VerifyContents(instance.committee) == nil {
+		instance.trackBlock(empty)
+	}
 	return instance.listAncestors(header.Height, header.ComputeDigest(instance.committee))
 }
 
 // decideBlocks follows the highest commit proof and certificate. It records the block that is missing for that, if any.
 func (instance *instance) decideBlocks() {
 	instance.fetcher.missingBlock = nil
+	instance.dropAbandonedBlocks(instance.replica.GetCertificates().Highest.Header)
 	if height := instance.replica.GetCommitHeight(); height > instance.chain.getDecidedHeight() {
 		proof := instance.replica.GetCertificates().GetCommitProof()
 		blocks, missing := instance.listAncestors(height, proof.Header.Parent)
@@ -121,12 +130,15 @@ func (instance *instance) decideBlocks() {
 	}
 }
 
-// appendDecided records blocks, of which proof finalizes the last. If they show a fork, it reports that to
-// Config.OnFork and returns false.
+// appendDecided records blocks, of which proof finalizes the last. It returns false if they do not extend the decided
+// ones, and reports a fork to Config.OnFork.
 func (instance *instance) appendDecided(blocks []*trackedBlock, proof *safety.QuorumCertificate) bool {
 	chain := &instance.chain
 	if blocks[0].Header.Parent != chain.getDecidedDigest() {
-		instance.ledger.config.OnFork(proof)
+		hasDropped := instance.dropAbandonedBlocks(blocks[0].Header)
+		if !hasDropped {
+			instance.ledger.config.OnFork(proof)
+		}
 		return false
 	}
 	for index, block := range blocks {

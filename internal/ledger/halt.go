@@ -31,9 +31,8 @@ func (instance *instance) discardForeignCertificates() {
 		commit != nil && !instance.extendsDecided(commit.Header) {
 		vote := state.LastVote
 		state = safety.NewState(rootHeight)
-		last := instance.archive.readFinalized(instance.chain.getDecidedHeight())
-		if last != nil && last.Proof != nil {
-			state.Certificates.Highest = *last.Proof
+		if certificate := instance.findOwnCertificate(); certificate != nil {
+			state.Certificates.Highest = *certificate
 		}
 		if vote != nil && instance.extendsDecided(vote.Header) {
 			state.LastVote = vote
@@ -45,14 +44,27 @@ func (instance *instance) discardForeignCertificates() {
 	instance.pacemaker = newPacemaker(instance.replica, instance.host.Now())
 }
 
-// extendsDecided reports whether held blocks link header to the last decided block.
+// findOwnCertificate returns the commit proof of the last decided block. That proof certifies a child, and if the child
+// is not held, the result is the certificate of the last decided block itself, provided that it is stored.
+func (instance *instance) findOwnCertificate() *safety.QuorumCertificate {
+	last := instance.archive.readFinalized(instance.chain.getDecidedHeight())
+	if last == nil || last.Proof == nil {
+		return nil
+	}
+	previous := instance.archive.readFinalized(instance.chain.getDecidedHeight() - 1)
+	hasLastCertificate := previous != nil && previous.Proof != nil && previous.Proof.Header == last.Block.Header
+	if hasLastCertificate && !instance.extendsDecided(last.Proof.Header) {
+		return previous.Proof
+	}
+	return last.Proof
+}
+
+// extendsDecided reports whether the block of header, and all that link it to the last decided block, are stored with
+// their payloads.
 func (instance *instance) extendsDecided(header safety.Header) bool {
 	if header.Height <= instance.chain.getDecidedHeight() {
 		return false
 	}
-	ancestors, missing := instance.listAncestors(header.Height-1, header.Parent)
-	if len(ancestors) > 0 {
-		header = ancestors[0].Header
-	}
-	return missing == nil && header.Parent == instance.chain.getDecidedDigest()
+	blocks, missing := instance.listBlocksUpTo(header)
+	return missing == nil && blocks[0].Header.Parent == instance.chain.getDecidedDigest()
 }

@@ -33,6 +33,7 @@ type instance struct {
 	gossip     gossip
 	validation validationQueue
 	accuser    accuser
+	loss       lossDetector
 	// readyHeight is the commit height at the end of the restart rule.
 	readyHeight *uint64
 }
@@ -99,7 +100,7 @@ func (ledger *Ledger) replaceInstance(committee *identity.Committee, start posit
 func (instance *instance) loadReplica() *consensus.Replica {
 	config := consensus.Config{
 		Committee: instance.committee, Key: instance.ledger.config.Key, RootHeight: instance.chain.executed.RootHeight,
-		Policy: instance.ledger.config.Options.LeaderPolicy,
+		Policy: instance.ledger.config.Options.LeaderPolicy, IsRestored: instance.ledger.isRestored,
 	}
 	config.State, config.Terms = instance.archive.readState(config.RootHeight)
 	instance.host.ReadRandom(config.Nonce[:])
@@ -133,6 +134,8 @@ func (instance *instance) advance() {
 		return
 	}
 	instance.getPool()
+	instance.replica.SetExecutedHeight(instance.chain.executed.Height)
+	instance.forgetAbandonedCommits()
 	for _, block := range instance.replica.TakeBlocks() {
 		instance.trackBlock(block)
 	}
@@ -140,10 +143,14 @@ func (instance *instance) advance() {
 	instance.updateRequiredPayloads()
 	storedCount := instance.storeDecidedBlocks()
 	for _, block := range instance.chain.certified {
-		instance.collectPayloads(block)
+		// A validator that has not voted stores the block too, so that its disk holds what its certificate names.
+		if instance.collectPayloads(block) {
+			instance.storeBlock(block)
+		}
 	}
 	instance.voteOnProposal()
 	instance.proposeBlock()
+	instance.updateDataLoss()
 	instance.startValidation()
 	instance.fetchBlocks()
 	instance.fetchPayloads()

@@ -54,6 +54,8 @@ type Config struct {
 	// OnFork receives a verified commit proof that contradicts the executed chain. The owner must then stop passing on
 	// the ledger's messages. The default panics with a *store.Failure.
 	OnFork func(proof *safety.QuorumCertificate)
+	// IsBehind reports that the application holds a proof of later finalized blocks. The validator then casts no vote.
+	IsBehind func() bool
 	// OnValidated, if not nil, receives each valid payload, which may never be finalized. It must not call the Ledger.
 	OnValidated func(payload *protocol.Payload)
 	// Abbreviate, if not nil, returns the form in which an own payload is broadcast. Expand then restores a payload
@@ -85,6 +87,7 @@ type Ledger struct {
 	peers               peerTable
 	instance            *instance
 	isReady             bool
+	isRestored          bool
 	// earlierViewChangeCount sums the view changes of the previous epochs.
 	earlierViewChangeCount uint64
 }
@@ -99,8 +102,12 @@ func New(config Config) *Ledger {
 	if config.OnFork == nil {
 		config.OnFork = panicOnFork
 	}
+	if config.IsBehind == nil {
+		config.IsBehind = func() bool { return false }
+	}
 	return &Ledger{
 		config: config, self: config.Key.GetPublicKey(), writer: writer{host: config.Host, store: config.Store},
+		isRestored: readRestored(config.Store),
 	}
 }
 

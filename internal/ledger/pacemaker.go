@@ -69,7 +69,7 @@ func newPacemaker(replica *consensus.Replica, now time.Time) pacemaker {
 // needsProgress reports whether this validator waits for the others.
 func (instance *instance) needsProgress() bool {
 	return instance.self >= 0 && (!instance.replica.IsRecovered() || instance.chain.proposed != nil ||
-		instance.hasUncommittedPayloads() ||
+		instance.hasUncommittedPayloads() || instance.loss.isResuming ||
 		instance.pool.FindOldest(nil) != nil)
 }
 
@@ -124,7 +124,8 @@ func (instance *instance) needsTick() bool {
 	}
 	fetcher := &instance.fetcher
 	return instance.pacemaker.hasWork || !fetcher.blocks.missingSince.IsZero() ||
-		!fetcher.payloads.missingSince.IsZero() || instance.gossip.hasOffers() || instance.accuser.hasOpenCase()
+		!fetcher.payloads.missingSince.IsZero() || instance.gossip.hasOffers() || instance.accuser.hasOpenCase() ||
+		instance.replica.HasDataLoss() && !instance.loss.incompleteSince.IsZero()
 }
 
 func (instance *instance) observeTerms(now time.Time) {
@@ -133,7 +134,7 @@ func (instance *instance) observeTerms(now time.Time) {
 		return
 	}
 	instance.writer.getBatch().Set(store.NewKey(termsTable, instance.committee.Epoch), wire.Encode(terms))
-	if terms.Current > pacemaker.terms.Current {
+	if terms.Current != pacemaker.terms.Current {
 		pacemaker.slowness.endTerm(pacemaker.backoff.hasCommit, now)
 		pacemaker.backoff.endTerm(instance.committee.GetThreshold())
 		pacemaker.termSince, pacemaker.stepSince, pacemaker.commitSince = now, now, now

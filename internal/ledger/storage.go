@@ -21,6 +21,7 @@ const (
 	formatTable    = "ledger.format"    // formatVersion
 	safetyTable    = "ledger.safety"    // epoch: safety.State
 	haltTable      = "ledger.halt"      // true, from RecordHalt to the next start
+	restoredTable  = "ledger.restored"  // true, from SetRestored until the validator has rejoined
 	termsTable     = "ledger.terms"     // epoch: consensus.Terms
 	blockTable     = "ledger.block"     // height, epoch, digest: a voted safety.Block
 	payloadTable   = "ledger.payload"   // height, epoch, digest: protocol.Payload

@@ -6,7 +6,8 @@ import "tavora.example/fedledger/internal/wire"
 // It votes and proposes only then, so a leader cannot make progress with a quorum that it keeps from executing.
 func (instance *instance) hasCertifiedChain() bool {
 	chain := &instance.chain
-	if instance.fetcher.missingBlock != nil || chain.storedCount < len(chain.decided) {
+	if instance.fetcher.missingBlock != nil || chain.storedCount < len(chain.decided) ||
+		instance.ledger.config.IsBehind() {
 		return false
 	}
 	for _, block := range chain.certified {
@@ -49,11 +50,16 @@ func (instance *instance) takeVotingTurn() bool {
 // so a certified block survives a power loss on all validators.
 func (instance *instance) storeVotedChain() {
 	for _, block := range instance.chain.required[len(instance.chain.decided):] {
-		if !block.isStored {
-			key := newContentKey(blockTable, block.Header.Height, instance.committee.Epoch, block.digest)
-			instance.writer.getBatch().Set(key, wire.Encode(block.Block))
-			instance.storePayloads(block)
-		}
+		instance.storeBlock(block)
+	}
+}
+
+// storeBlock puts an undecided block, whose payloads are all held, in the next sync.
+func (instance *instance) storeBlock(block *trackedBlock) {
+	if !block.isStored {
+		key := newContentKey(blockTable, block.Header.Height, instance.committee.Epoch, block.digest)
+		instance.writer.getBatch().Set(key, wire.Encode(block.Block))
+		instance.storePayloads(block)
 	}
 }
 

@@ -1,6 +1,9 @@
 package consensus
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // LeaderPolicy selects how the leader follows from the term and the view. All validators must use the same one.
 type LeaderPolicy uint8
@@ -17,7 +20,7 @@ const (
 // Terms is a validator's position in the leader election. Losing it costs time, never safety.
 type Terms struct {
 	_ struct{} `cbor:",toarray"`
-	// Current is the highest term that a quorum has requested.
+	// Current is the highest term that a quorum has requested. It falls if they forget their requests.
 	Current uint64
 	// Requested is the highest term that this validator has requested. It goes on voting in the current one.
 	Requested uint64
@@ -88,6 +91,33 @@ func (replica *Replica) recordTermRequest(from int, term uint64) {
 			replica.TimeOutView() // The view has a block already, which may never get a quorum.
 		}
 		replica.followTimeouts()
+	}
+}
+
+// unknownTerm stands for a status that has not arrived.
+const unknownTerm = math.MaxUint64
+
+// statedTerms holds the requested terms in the last two statuses of a validator. One alone may have been overtaken.
+type statedTerms struct{ previous, latest uint64 }
+
+// recordStatedTerm returns to a lower term once no quorum can be in the current one, as after their loss of data.
+// Fewer than f+1 validators cannot raise the others' term, and would follow another leader until that caught up.
+func (replica *Replica) recordStatedTerm(from int, term uint64) {
+	replica.statedTerms[from] = statedTerms{previous: replica.statedTerms[from].latest, latest: term}
+	if term >= replica.terms.Current {
+		return
+	}
+	upperBounds := make([]uint64, len(replica.statedTerms))
+	for validator, stated := range replica.statedTerms {
+		upperBounds[validator] = max(stated.previous, stated.latest)
+	}
+	supported := slices.Sorted(slices.Values(upperBounds))[len(upperBounds)-replica.committee.GetQuorum()]
+	if supported >= replica.terms.Current {
+		return
+	}
+	replica.terms.Current = supported
+	for validator, upperBound := range upperBounds {
+		replica.requestedTerms[validator] = min(replica.requestedTerms[validator], upperBound)
 	}
 }
 

@@ -80,4 +80,8 @@ type RecoveryResponse struct {
 	_            struct{} `cbor:",toarray"`
 	Nonce        Nonce
 	Certificates safety.Certificates
+	// IsRestored states that the sender has lost its data and has not rejoined yet.
+	IsRestored bool
+	// Height is that of the sender's last executed block.
+	Height uint64
 }

@@ -8,6 +8,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/safety"
@@ -51,6 +52,8 @@ type Config struct {
 	Policy LeaderPolicy
 	// Nonce is fresh and unpredictable.
 	Nonce Nonce
+	// IsRestored states that State is known to be outdated.
+	IsRestored bool
 }
 
 // Replica runs consensus. If its key is not in the committee, it only tracks certificates.
@@ -62,7 +65,12 @@ type Replica struct {
 	output    Output
 	blocks    []*safety.Block
 
-	hasAnswered     []bool // by validator, for the restart rule
+	answers        []*recoveryAnswer // by validator, for the restart rule
+	executedHeight uint64
+	isRestored     bool
+	confirmation   *lossConfirmation
+
+	statedTerms     []statedTerms // by validator
 	terms           Terms
 	requestedTerms  []uint64                   // by validator
 	votes           map[uint64][]*recordedVote // by view, then by signer
@@ -89,15 +97,18 @@ func NewReplica(config Config) *Replica {
 	validatorCount := len(config.Committee.Keys)
 	replica := &Replica{
 		config: config, committee: config.Committee, self: config.Committee.FindIndex(config.Key.GetPublicKey()),
-		rules:       safety.NewRules(config.Committee, config.Key, config.RootHeight, config.State),
-		hasAnswered: make([]bool, validatorCount), terms: config.Terms, requestedTerms: make([]uint64, validatorCount),
-		votes: make(map[uint64][]*recordedVote),
+		rules:   safety.NewRules(config.Committee, config.Key, config.RootHeight, config.State),
+		answers: make([]*recoveryAnswer, validatorCount), isRestored: config.IsRestored,
+		terms: config.Terms, requestedTerms: make([]uint64, validatorCount),
+		statedTerms: slices.Repeat([]statedTerms{{unknownTerm, unknownTerm}}, validatorCount),
+		votes:       make(map[uint64][]*recordedVote),
 	}
 	replica.resetView()
 	replica.implicitProposal = replica.newImplicitProposal()
 	if replica.self >= 0 {
 		replica.requestedTerms[replica.self] = config.Terms.Requested
-		replica.recordAnswer(replica.self)
+		replica.answers[replica.self] = &recoveryAnswer{isRestored: config.IsRestored}
+		replica.updateRecovery()
 	}
 	return replica
 }

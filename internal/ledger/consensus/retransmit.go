@@ -20,7 +20,7 @@ func (replica *Replica) Retransmit() {
 
 // resendMessages sends peer the recovery request that it has not answered, and the latest message of the view.
 func (replica *Replica) resendMessages(peer int) {
-	if replica.self >= 0 && !replica.IsRecovered() && !replica.hasAnswered[peer] {
+	if replica.needsAnswer(peer) {
 		replica.send(peer, KindRecoveryRequest, replica.config.Nonce)
 	}
 	replica.resendView(peer)
@@ -61,6 +61,7 @@ func (replica *Replica) handleStatus(from int, status *Status) error {
 		}
 		return nil
 	}
+	replica.recordStatedTerm(from, status.RequestedTerm)
 	if status.View < replica.current.view || status.LockView < certificates.Highest.Header.View ||
 		status.CommitHeight < replica.GetCommitHeight() {
 		replica.send(from, KindCertificates, certificates)

@@ -40,7 +40,7 @@ func (certificates *Certificates) getMaxListLength() int {
 func (rules *Rules) AdoptQuorumCertificate(certificate *QuorumCertificate) error {
 	own, header := &rules.state.Certificates, certificate.Header
 	raisesLock := header.View > own.Highest.Header.View
-	raisesCommit := header.CommitsParent() && header.Height > rules.GetCommitHeight()+1
+	raisesCommit := header.CommitsParent() && header.Height > rules.GetCommitHeight()+1 && !own.isAbandoned(header)
 	if !raisesLock && !raisesCommit {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (rules *Rules) AdoptQuorumCertificate(certificate *QuorumCertificate) error
 	if raisesLock {
 		own.Highest = *certificate
 	}
-	if own.Highest.Header.CommitsParent() {
+	if own.Highest.Header.CommitsParent() || own.Commit != nil && own.isAbandoned(own.Commit.Header) {
 		own.Commit = nil
 	}
 	if own.Timeout != nil && own.Timeout.View <= own.Highest.Header.View {
