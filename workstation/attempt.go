@@ -65,6 +65,7 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 		attempt.connection = opened
 	}
 	if attempt.state.FollowsStall() {
+		client.rollback.isExcluded.Store(false)
 		client.logger.Warn("validator is slow, trying another", attempt.listLogAttributes()...)
 	}
 	value, err = run(ctx, attempt)
@@ -114,6 +115,7 @@ func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool)
 // recordFailure needs the pool's mutex.
 func (attempt *attempt) recordFailure(now time.Time, err error) {
 	pool := attempt.client.pool
+	attempt.client.rollback.isExcluded.Store(false)
 	attempt.driver.lastFailure = fmt.Errorf("last failure: hospital %q: %w", attempt.target.Hospital, err)
 	refusal := asFinalRefusal(err)
 	if refusal == nil {

@@ -74,6 +74,7 @@ type Client struct {
 	bootstrapPeer *validator
 	ownAddress    string
 	diagnosis     diagnosisLog
+	rollback      rollbackState
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
 	epochConfirmedUnixNanos atomic.Int64
 	epochPoll               singleflight.Group

@@ -71,12 +71,18 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 		value T
 		err   error
 	}
+	if conflict := client.rollback.conflict.Load(); conflict != nil {
+		return *new(T), conflict
+	}
 	driver := client.startOperation(options)
 	defer driver.close()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := client.pool.bindContext(ctx)
 	defer cancel()
+	if gateway, isMember := client.findMemberGateway(); isMember {
+		workers.Go(func() { client.watchForRollback(ctx, gateway) })
+	}
 	run = withProofRequest(run)
 	answers := make(chan answer, 1)
 	cancelers := map[validator]context.CancelFunc{} // A gateway has one open attempt at most.
@@ -92,6 +98,7 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 		for _, attempt := range work.attempts {
 			ctx, cancel := context.WithCancel(ctx)
 			cancelers[attempt.target] = cancel
+			workers.Go(func() { client.watchForRollback(ctx, attempt.target) })
 			workers.Go(func() {
 				defer cancel()
 				value, err := runAttempt(ctx, attempt, run)
@@ -103,6 +110,9 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 		}
 		if work.needsRefresh {
 			workers.Go(func() { driver.refreshTopology(ctx) })
+		}
+		if conflict := client.rollback.conflict.Load(); conflict != nil {
+			return *new(T), conflict
 		}
 		select {
 		case final := <-answers:

@@ -9,11 +9,11 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 )
 
-// ConflictError reports that a quorum has certified a log that has lost one of this workstation's receipts. The client
-// takes part in no round of such a log.
+// ConflictError reports that a quorum has certified a log that has lost one of this workstation's receipts, or
+// continues from one that is shorter than the client has verified. The client takes part in no round of such a log.
 type ConflictError struct {
 	Reason string
-	// Evidence is JSON with both checkpoints and the proof that they contradict each other.
+	// Evidence is JSON with the client's checkpoint and, if one contradicts it, that one and the proof.
 	Evidence []byte
 }
 

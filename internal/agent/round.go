@@ -57,8 +57,13 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	defer cancel(nil)
 	var result *workstation.Result
 	workers.Go(func() {
-		result, _ = agent.waitForResult(roundContext, round.GetNumber()) // It fails only if roundContext has ended.
-		cancel(errRoundEnded)
+		// It fails only if roundContext has ended, or if the ledger has lost the round.
+		var err error
+		result, err = agent.waitForResult(roundContext, round.GetNumber())
+		if err == nil {
+			err = errRoundEnded
+		}
+		cancel(err)
 	})
 
 	record := &Record{

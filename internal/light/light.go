@@ -38,6 +38,7 @@ type Node struct {
 	models   *modelCache
 	updates  *host.Debouncer
 	history  history
+	rollback rollbackDetector
 	// context is that of the latest known round, or of the genesis file. It says who may connect.
 	context *round.Context
 	// claimedRound is the latest round that f+1 validators had reached at the last update.
@@ -73,6 +74,7 @@ func (light *Node) Start() error {
 		return err
 	}
 	light.context = saved.context
+	light.rollback = rollbackDetector{light: light, checkpoint: saved.checkpoint}
 	light.trust, err = loadTrust(&light.Config, light.peers, saved.savedAt)
 	if err != nil {
 		return err
@@ -90,6 +92,7 @@ func (light *Node) Start() error {
 func (light *Node) update() {
 	light.trust.update(light.validators)
 	light.updateRound()
+	light.rollback.update()
 	light.updateAccess()
 	light.hasQuorum = light.peers.HasQuorum(light.context.Committee)
 	if light.roles != nil {
@@ -121,7 +124,7 @@ func (light *Node) getPosition() (uint64, protocol.Phase) {
 func (light *Node) updateRound() {
 	roundNumber, _ := light.getPosition()
 	light.claimedRound = light.follower.getClaimedRound()
-	if light.claimedRound > roundNumber {
+	if light.claimedRound > roundNumber && light.trust.conflict == nil {
 		if fetched := light.reader.readOpening(light.claimedRound); fetched != nil {
 			light.enterRound(fetched)
 		}
@@ -147,6 +150,10 @@ func (light *Node) enterRound(fetched *answer) {
 	if index < 0 || first == nil || first.Enrollment == nil || !light.trust.isConfirmed() {
 		return
 	}
+	// The saved round is evidence, which a restarted gateway must not replace with an earlier one.
+	if opening.Domain.Round < light.context.Domain.Round {
+		return
+	}
 	if light.roles != nil {
 		light.roles.closeGateway()
 		light.endedView = light.roles.view
@@ -159,7 +166,11 @@ func (light *Node) enterRound(fetched *answer) {
 	light.history.beginRound(light.Host.Now(), view, light.endedView)
 	light.history.log.addEntry(view.Domain.Round, fetched.Proof)
 	light.models.Retain([]wire.Digest{opening.Model})
-	saveRound(light.Store, light.Host.Now(), &opening.Opening, first.Enrollment)
+	light.rollback = rollbackDetector{light: light, checkpoint: fetched.Proof.GetCheckpoint()}
+	saveRound(light.Store, roundRecord{
+		UnixMillis: light.Host.Now().UnixMilli(), Opening: &opening.Opening, Enrollment: first.Enrollment,
+		Checkpoint: light.rollback.checkpoint,
+	})
 	light.Logger.Info("round opened", "round", view.Domain.Round, "epoch", view.Domain.Epoch)
 }
 

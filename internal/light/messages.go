@@ -37,6 +37,7 @@ func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) e
 		light.recordEvents(from, wire.GetHeader[round.EventReport](message))
 	case wire.KindQueryAnswer:
 		light.trust.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
+		light.rollback.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
 		light.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)
 	case wire.KindArtifactAnswer:
 		light.models.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)

@@ -19,15 +19,18 @@ type roundRecord struct {
 	UnixMillis int64
 	Opening    *protocol.Opening
 	Enrollment *round.Enrollment
+	// Checkpoint covers the entry of Opening.
+	Checkpoint string `cbor:",omitempty"`
 }
 
 type savedRound struct {
-	context *round.Context
-	savedAt time.Time
+	context    *round.Context
+	savedAt    time.Time
+	checkpoint string
 }
 
-func saveRound(records store.Store, now time.Time, opening *protocol.Opening, enrollment *round.Enrollment) {
-	records.Write(new(store.Batch).Set(savedRoundKey, wire.Encode(roundRecord{now.UnixMilli(), opening, enrollment})))
+func saveRound(records store.Store, record roundRecord) {
+	records.Write(new(store.Batch).Set(savedRoundKey, wire.Encode(record)))
 }
 
 func loadRound(records store.Store, genesis *membership.Genesis) (*savedRound, error) {
@@ -35,7 +38,7 @@ func loadRound(records store.Store, genesis *membership.Genesis) (*savedRound, e
 	if !isFound {
 		snapshot, _ := round.NewGenesisSnapshot(genesis)
 		state, _ := round.Open(snapshot)
-		return &savedRound{state.Context, time.UnixMilli(genesis.FoundedUnixMillis)}, nil
+		return &savedRound{context: state.Context, savedAt: time.UnixMilli(genesis.FoundedUnixMillis)}, nil
 	}
 	record, err := wire.Decode[roundRecord](data)
 	if err != nil {
@@ -46,5 +49,5 @@ func loadRound(records store.Store, genesis *membership.Genesis) (*savedRound, e
 			record.Opening.Domain.Ledger, expected)
 	}
 	view := round.NewHospitalView(record.Opening, 0, record.Enrollment)
-	return &savedRound{view.Context, time.UnixMilli(record.UnixMillis)}, nil
+	return &savedRound{view.Context, time.UnixMilli(record.UnixMillis), record.Checkpoint}, nil
 }

@@ -134,15 +134,12 @@ func (trust *trust) handleAnswer(from identity.PublicKey, answer *protocol.Query
 // followEpochs accepts proofs if they are valid.
 func (trust *trust) followEpochs(proofs []auditlog.Proof) {
 	extended, err := trust.verifier.Extend(proofs)
-	if branch, isBranch := errors.AsType[*auditlog.BranchError](err); isBranch && trust.conflict == nil {
-		trust.conflict = &auditlog.Conflict{
+	if branch, isBranch := errors.AsType[*auditlog.BranchError](err); isBranch {
+		trust.haltOnConflict(&auditlog.Conflict{
 			Reason: branch.Error(), OwnEpochs: trust.verifier.Rewind(branch.Epoch).ListEpochProofs(0),
 			OwnCheckpoint: branch.Known.GetCheckpoint(), OtherCheckpoint: branch.Other.GetCheckpoint(),
 			OtherEpochs: append(trust.verifier.Rewind(branch.Epoch-1).ListEpochProofs(0), branch.Other),
-		}
-		trust.config.Logger.Error("the ledger has two certified histories, so this gateway has stopped; "+
-			"run 'fedledger doctor'", "reason", trust.conflict.Reason)
-		requireSaved(trust.config.TrustStore.SaveConflict(trust.conflict))
+		})
 	}
 	if err != nil || extended == trust.verifier {
 		return
@@ -150,6 +147,17 @@ func (trust *trust) followEpochs(proofs []auditlog.Proof) {
 	requireSaved(trust.config.TrustStore.SaveEpochs(extended.ListEpochProofs(0)))
 	trust.verifier = extended
 	trust.waitStart = time.Time{}
+}
+
+// haltOnConflict stops serving until the operator has removed the evidence. The first evidence stays.
+func (trust *trust) haltOnConflict(conflict *auditlog.Conflict) {
+	if trust.conflict != nil {
+		return
+	}
+	trust.conflict = conflict
+	trust.config.Logger.Error("the ledger has two certified histories, so this gateway has stopped; "+
+		"run 'fedledger doctor'", "reason", conflict.Reason)
+	requireSaved(trust.config.TrustStore.SaveConflict(conflict))
 }
 
 func requireSaved(err error) {

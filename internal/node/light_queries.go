@@ -17,7 +17,7 @@ var queryOperations = map[wire.Kind][]protocol.Operation{
 	wire.KindArtifactQuery: {protocol.GetArtifact},
 	wire.KindQuery: {
 		protocol.GetOpening, protocol.GetRoster, protocol.GetReceipt, protocol.GetResult, protocol.GetCheckpoint,
-		protocol.GetProvenEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead,
+		protocol.GetProvenEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead, protocol.GetStatus,
 	},
 }
 

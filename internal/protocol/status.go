@@ -54,6 +54,14 @@ type Status struct {
 	ConfirmedEpoch uint64 `json:"confirmed_epoch,omitempty"`
 	// HasLostLedger reports a validator without data that waits for a peer with the ledger.
 	HasLostLedger bool `json:"lost_ledger,omitempty"`
+	// AwaitedHospitals lists those whose validators may hold later entries, and without which this one does not vote.
+	AwaitedHospitals []string `json:"awaited_hospitals,omitempty"`
+	// IsBlockMissing reports that no peer has supplied the certified blocks after Height for several seconds.
+	IsBlockMissing bool `json:"block_missing,omitempty"`
+	// MissingEntryCount and MissingArtifactCount count the log entries, and the retained models and aggregates, that
+	// the validator has yet to store. It serves workstations meanwhile, but does not replace another one's disk.
+	MissingEntryCount    int64 `json:"missing_entry_count,omitempty"`
+	MissingArtifactCount int   `json:"missing_artifact_count,omitempty"`
 	// Rounds holds the latest rounds that this process has executed, oldest first. The last is in progress.
 	Rounds []RoundStatistics `json:"rounds"`
 	// EgressBytes counts what this process has sent to other validators.

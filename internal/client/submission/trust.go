@@ -27,6 +27,7 @@ type Trust struct {
 	validators []auditlog.EpochValidator
 	standbys   []auditlog.EpochValidator
 	receipt    pinnedReceipt
+	opening    provenOpening
 	// revision counts the changes of what MarshalState returns.
 	revision uint64
 }
@@ -146,6 +147,7 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 		return nil, fmt.Errorf("the opening is of epoch %d, expected %d", entry.Epoch, trust.verifier.GetEpoch())
 	}
 	trust.latestRound = entry.Round
+	trust.recordOpening(entry.Round, *response.Proof)
 	if validators := auditlog.ListEpochValidators(opening.Hospitals); !slices.Equal(validators, trust.validators) {
 		trust.validators = validators
 		trust.revision++

@@ -20,6 +20,7 @@ type trustState struct {
 	Standbys       []auditlog.EpochValidator `json:"standbys,omitempty"`
 	ValidatorEpoch uint64                    `json:"validator_epoch"`
 	Receipt        pinnedReceipt             `json:"receipt,omitzero"`
+	Opening        auditlog.Proof            `json:"opening,omitzero"`
 }
 
 // pinnedReceipt is the checkpoint of a receipt, which every later checkpoint must extend.
@@ -49,7 +50,7 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 		Version: trustStateVersion, Ledger: trust.verifier.GetCommittee().Ledger,
 		Epochs:     trust.verifier.ListEpochProofs(0),
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), Receipt: trust.receipt,
-		Standbys: trust.standbys,
+		Standbys: trust.standbys, Opening: trust.opening.proof,
 	}), trust.revision
 }
 
@@ -71,6 +72,9 @@ func (trust *Trust) RestoreState(data []byte) error {
 			len(state.Validators), state.ValidatorEpoch, provenEpoch)
 	}
 	err = trust.FollowEpochs(state.Epochs)
+	if err == nil {
+		err = trust.restoreOpening(state.Opening)
+	}
 	if err != nil {
 		return err
 	}

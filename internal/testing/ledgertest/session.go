@@ -75,7 +75,8 @@ func (session *Session) answerRequest(request *protocol.Request, body []byte) *p
 	}
 	switch request.Operation {
 	case protocol.GetStatus:
-		return &protocol.Response{Status: &protocol.Status{IsReady: true, Round: uint64(len(ledger.rounds))}}
+		status := &protocol.Status{IsReady: true, Round: uint64(len(ledger.rounds)), LogSize: ledger.frontier.Size}
+		return &protocol.Response{Status: status}
 	case protocol.GetOpening:
 		round := ledger.getCurrentRound()
 		return &protocol.Response{

@@ -1,0 +1,69 @@
+package submission
+
+import (
+	"fmt"
+
+	"tavora.example/fedledger/internal/auditlog"
+)
+
+// provenOpening is the latest opening that this process or an earlier one has verified.
+type provenOpening struct {
+	round uint64
+	proof auditlog.Proof
+}
+
+// Progress is how far a client has verified the ledger. The zero value stands for nothing.
+type Progress struct {
+	Round   uint64
+	LogSize int64
+	// Checkpoint certifies LogSize entries.
+	Checkpoint string
+}
+
+// GetProgress returns what the latest opening, the pinned receipt and the latest epoch prove.
+func (trust *Trust) GetProgress() Progress {
+	trust.mutex.RLock()
+	defer trust.mutex.RUnlock()
+	progress := Progress{Round: max(trust.opening.round, trust.receipt.Round)}
+	checkpoints := []string{trust.opening.proof.GetCheckpoint(), trust.receipt.Checkpoint}
+	for _, proof := range trust.verifier.ListEpochProofs(trust.verifier.GetEpoch() - 1) {
+		checkpoints = append(checkpoints, proof.GetCheckpoint())
+	}
+	for _, checkpoint := range checkpoints {
+		head, _ := auditlog.ParseHead(checkpoint) // An absent checkpoint has the empty head.
+		if head.Size > progress.LogSize {
+			progress.LogSize = head.Size
+			progress.Checkpoint = checkpoint
+		}
+	}
+	return progress
+}
+
+// recordOpening needs the mutex. proof is verified, but may be padded.
+func (trust *Trust) recordOpening(round uint64, proof auditlog.Proof) {
+	if round <= trust.opening.round {
+		return
+	}
+	canonical, err := trust.verifier.CanonicalizeProof(proof)
+	if err == nil {
+		trust.opening = provenOpening{round, canonical}
+		trust.revision++
+	}
+}
+
+// restoreOpening accepts the empty proof, and one that the epoch of its checkpoint has certified.
+func (trust *Trust) restoreOpening(proof auditlog.Proof) error {
+	if proof == (auditlog.Proof{}) {
+		return nil
+	}
+	head, _ := auditlog.ParseHead(proof.GetCheckpoint()) // VerifyEntry reports a malformed checkpoint.
+	verifier := trust.GetVerifier().Rewind(head.Epoch)
+	entry, err := auditlog.VerifyEntry[auditlog.RoundOpen](verifier, proof, auditlog.TypeRoundOpen)
+	if err != nil {
+		return fmt.Errorf("its opening: %w", err)
+	}
+	trust.mutex.Lock()
+	defer trust.mutex.Unlock()
+	trust.opening = provenOpening{entry.Round, proof}
+	return nil
+}
