@@ -155,6 +155,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
 | [Small batches used up a gateway's limit and lost punctual updates](bug-batch-limit-lost-updates.md) | |
 | [A removed key was served as the bootstrap peer](bug-bootstrap-peer-was-served.md) | |
+| [A validator counted as caught up before it had the log](bug-caught-up-without-the-log.md) | |
+| [A certificate without its block stalled a restored ledger for good](bug-certificate-without-its-block.md) | |
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
@@ -171,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
+| [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
@@ -184,6 +187,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
+| [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
 | [Two of root's commands locked out the service user](bug-root-locks-out-service-user.md) | |
 | [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
@@ -193,6 +197,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
+| [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |

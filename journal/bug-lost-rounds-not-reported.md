@@ -15,7 +15,7 @@ Conflicts were found only in a later round or a contradicting checkpoint. A log 
 
 A quorum has synced each certified entry. If n−q+f+1 ready validators later state a log without it, an honest one has lost it. Restored validators that still wait for a survivor are not ready, and do not count.
 
-- A workstation whose request has been open for 10 s, after a start, a failure or a stall, asks that gateway for its status. Only if that is behind does it ask all.
+- A workstation that has waited 10 s for an opening, a result or a receipt, after a start, a failure or a stall, asks that gateway for its status. Only if that is behind does it ask all.
   Behind a firewall it believes what its own gateway says of its peers. `trust.json` now has the last opening, so that this works without a receipt too.
 - A light gateway asks the validators once their heartbeats have stated an earlier round or epoch for 2 s. It stores the checkpoint of its round.
 - Both write `conflict.json` with that checkpoint and stop. `docs/trust.md` has the steps for each.

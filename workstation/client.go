@@ -160,7 +160,9 @@ func (client *Client) Close() {
 // The error is a *ConflictError if the log of that round has lost one of the workstation's receipts.
 func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round, error) {
 	minRound = max(1, minRound, client.trust.GetLatestRound())
-	options := operation{name: "get the opening", round: minRound, stallTimeout: client.getRoundTimeout()}
+	options := operation{
+		name: "get the opening", round: minRound, stallTimeout: client.getRoundTimeout(), watchesForRollback: true,
+	}
 	round, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Round, error) {
 		request := protocol.Request{Operation: protocol.GetOpening, Round: minRound}
 		request.KnownSize = client.trust.GetPinnedSize()
@@ -247,7 +249,7 @@ func (client *Client) getRoundTimeout() time.Duration {
 // the workstation's revocation, the error is ErrReceiptDenied and the outcome is unknown.
 func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, error) {
 	options := operation{
-		name: "get the receipt", round: round, stallTimeout: client.getRoundTimeout(),
+		name: "get the receipt", round: round, stallTimeout: client.getRoundTimeout(), watchesForRollback: true,
 		proveRefusal: func(ctx context.Context, attempt *attempt) error { return attempt.proveNoCredit(ctx, round) },
 	}
 	receipt, err := runWithFailover(ctx, client, options,
@@ -266,7 +268,9 @@ func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, e
 
 // WaitForResult waits until round has ended. An aborted round is a Result, not an error.
 func (client *Client) WaitForResult(ctx context.Context, round uint64) (*Result, error) {
-	options := operation{name: "get the result", round: round, stallTimeout: client.getRoundTimeout()}
+	options := operation{
+		name: "get the result", round: round, stallTimeout: client.getRoundTimeout(), watchesForRollback: true,
+	}
 	return runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Result, error) {
 		return client.fetchResult(ctx, attempt, round)
 	})

@@ -22,6 +22,8 @@ type operation struct {
 	stallTimeout, gracePeriod time.Duration
 	phaseEnd                  time.Time
 	spread                    int
+	// watchesForRollback is for the waits between rounds. Beside a transfer, the checks would add to an overload.
+	watchesForRollback bool
 	// proveRefusal, if not nil, asks a validator that refused for a certified entry that settles the
 	// operation. It returns nil for a proven success, an *OutcomeError, or any other error if nothing is proven.
 	proveRefusal func(ctx context.Context, attempt *attempt) error
@@ -80,7 +82,7 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 	defer workers.Wait()
 	ctx, cancel := client.pool.bindContext(ctx)
 	defer cancel()
-	if gateway, isMember := client.findMemberGateway(); isMember {
+	if gateway, isMember := client.findMemberGateway(); isMember && options.watchesForRollback {
 		workers.Go(func() { client.watchForRollback(ctx, gateway) })
 	}
 	run = withProofRequest(run)
@@ -98,7 +100,9 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 		for _, attempt := range work.attempts {
 			ctx, cancel := context.WithCancel(ctx)
 			cancelers[attempt.target] = cancel
-			workers.Go(func() { client.watchForRollback(ctx, attempt.target) })
+			if options.watchesForRollback {
+				workers.Go(func() { client.watchForRollback(ctx, attempt.target) })
+			}
 			workers.Go(func() {
 				defer cancel()
 				value, err := runAttempt(ctx, attempt, run)

@@ -15,7 +15,7 @@ func TestCommandsReportVersionAndMistakes(t *testing.T) {
 			"validator start",
 			"",
 			`unknown command "start" for "fedledger validator"; expected one of ` +
-				`allow-first-start, backup, export-log, restore, run, status`,
+				`allow-first-start, backup, confirm-loss, export-log, restore, run, status`,
 		},
 		{"model inspect", "", "received 0; usage: fedledger model inspect FILE"},
 		{"validator run --dir x", "", "see 'fedledger validator run --help'"},

@@ -23,6 +23,7 @@ func newValidatorCommand() *cobra.Command {
 		newValidatorStatusCommand(),
 		newValidatorBackupCommand(),
 		newValidatorRestoreCommand(),
+		newValidatorConfirmLossCommand(),
 		newValidatorVerifyCommand(),
 		newValidatorExportLogCommand(),
 		newValidatorAllowFirstStartCommand(),

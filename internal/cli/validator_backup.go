@@ -130,8 +130,8 @@ func newValidatorRestoreCommand() *cobra.Command {
 			if contents.Round == 0 {
 				fmt.Fprintln(output, "The validator waits until a peer supplies the ledger.")
 			} else {
-				fmt.Fprintln(output, "Later entries come from the peers. If a quorum restores backups, "+
-					"first start the validator with the most entries: the ledger continues from its log.")
+				fmt.Fprintln(output, "Later entries come from the peers. If a quorum has lost its data, the "+
+					"validator waits until it has heard from all, and the ledger continues from the longest log.")
 			}
 		}}, nil
 	})

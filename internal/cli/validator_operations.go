@@ -19,15 +19,21 @@ func newValidatorStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "status", Short: "Print the running validator's round, peers and latest results", Args: cobra.NoArgs,
 	}
-	waits := command.Flags().Bool("wait", false, "wait until the validator is up and has caught up")
+	waits := command.Flags().Bool("wait", false,
+		"wait until the validator is up, has caught up, and stores the whole log and the retained models")
 	publishedCount := command.Flags().Uint16("wait-rounds", 0,
 		"like --wait, then wait until this many new rounds are published")
+	allowsMissingModels := command.Flags().Bool("allow-missing-models", false,
+		"do not wait for retained models and aggregates, as when no peer has them any more")
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, _ []string,
 	) (_ *report, err error) {
 		var status *protocol.Status
 		if *waits || *publishedCount > 0 {
 			status, err = client.WaitUntilReady(ctx, int(*publishedCount))
+			if err == nil {
+				status, err = client.WaitUntilComplete(ctx, *allowsMissingModels)
+			}
 		} else {
 			status, err = client.GetStatus(ctx)
 		}
@@ -46,6 +52,15 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 		status.Quorum, len(status.Peers), status.LogSize, status.CheckpointSize)
 	if status.Conflict != "" {
 		fmt.Fprintf(table, "halted\t%s; run 'fedledger doctor'\n", status.Conflict)
+	}
+	if status.MissingEntryCount > 0 || status.MissingArtifactCount > 0 {
+		fmt.Fprintf(table, "not stored yet\t%d log entries, %d retained models and aggregates\n",
+			status.MissingEntryCount, status.MissingArtifactCount)
+	}
+	if len(status.AwaitedHospitals) > 0 {
+		fmt.Fprintf(table, "waits for\t%q; run 'fedledger doctor'\n", status.AwaitedHospitals)
+	} else if status.IsBlockMissing {
+		fmt.Fprintf(table, "waits for\tthe blocks after height %d; run 'fedledger doctor'\n", status.Height)
 	}
 	fmt.Fprintln(table, "\nvalidator\tconnected\tround\theight")
 	for _, peer := range status.Peers {

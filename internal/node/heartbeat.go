@@ -79,4 +79,8 @@ func (sender *heartbeatSender) sendStatus(recipients ...identity.PublicKey) {
 func (node *Node) HandlePeerConnected(key identity.PublicKey) {
 	node.heartbeats.sendStatus(key)
 	node.heartbeats.sendEvents(key, peers.Status{}) // A light gateway may have restarted since its last heartbeat.
+	// A restored validator may know only an old address of this one, and then cannot ask for its history.
+	if checkpoint, size := node.certifier.GetLatest(); size > 0 && !node.access.IsLightPeer(key) {
+		node.Host.Send(key, wire.NewMessage(wire.KindCheckpoint, checkpoint))
+	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 
+	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
@@ -28,7 +29,12 @@ func (guard *firstStartGuard) detectLostLedger() {
 	_, hasSnapshot := guard.Store.Get(snapshotKey)
 	stored, _ := guard.Store.Get(lostLedgerKey)
 	wasLostBefore := bytes.Equal(stored, wire.Encode(true))
-	guard.setLostLedger(guard.IsFirstStartForbidden && (!hasSnapshot || wasLostBefore))
+	hasLostLedger := guard.IsFirstStartForbidden && (!hasSnapshot || wasLostBefore)
+	if hasLostLedger || wasLostBefore {
+		// The validator stays restored after a peer has supplied a ledger, because that one may be old too.
+		ledger.SetRestored(guard.Store, hasLostLedger)
+	}
+	guard.setLostLedger(hasLostLedger)
 	if guard.hasLostLedger {
 		guard.Logger.Warn("the data directory holds no ledger, but the key is not new; waiting for a peer that has it")
 	}

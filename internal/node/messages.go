@@ -99,6 +99,7 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 	case wire.KindCheckpointSignature:
 		node.certifier.HandleSignature(from, wire.GetHeader[checkpoint.Signature](message))
 	case wire.KindCheckpoint:
+		node.catchup.HandleCheckpoint(from, *wire.GetHeader[string](message))
 		return node.certifier.HandleCheckpoint(from, *wire.GetHeader[string](message))
 	case wire.KindSnapshotRequest, wire.KindSnapshot, wire.KindHistoryRequest, wire.KindHistory,
 		wire.KindEntriesRequest, wire.KindEntries, wire.KindArtifactRequest, wire.KindArtifact:

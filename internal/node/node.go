@@ -97,6 +97,8 @@ type Node struct {
 	peerVersions map[identity.PublicKey]peerVersion
 	// failureReports serves only Inspect.
 	failureReports FailureReports
+	// loggedAwaitedHospitals serves only logAwaitedHospitals.
+	loggedAwaitedHospitals []string
 }
 
 // New returns a node that does nothing before Start.
@@ -148,6 +150,7 @@ func (node *Node) Start() error {
 		Logger:       node.Logger,
 		GetHospitals: func() []membership.Hospital { return node.state.Membership.Hospitals },
 		OnFork:       node.history.haltOnFork,
+		IsBehind:     func() bool { return node.catchup.IsBehind() },
 		OnValidated:  node.roleManager.handleValidPayload,
 		Abbreviate:   node.roleManager.abbreviatePayload,
 		Expand:       node.roleManager.expandPayload,
@@ -190,6 +193,7 @@ func (node *Node) update() {
 	node.roleManager.updateRoles(node.heartbeats.getPeerStatus)
 	node.lag.updatePhaseLag(node.waiting)
 	node.firstStart.updateLostLedger()
+	node.logAwaitedHospitals()
 	if roles := node.roleManager.roles; roles != nil {
 		node.shareKeys.updateShareKeys(roles.self.GetHospital())
 	}

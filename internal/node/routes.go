@@ -58,6 +58,7 @@ var routes = map[protocol.Operation]route{
 	protocol.GetProvenEntries: {roleLightGateway, needsRoles, (*Session).answerProvenEntries},
 	protocol.GetHead:          {roleLightGateway, needsRoles, (*Session).answerHead},
 	protocol.GetStatus:        {roleMember, needsNothing, (*Session).answerStatus},
+	protocol.ConfirmLoss:      {roleOperator, needsNothing, (*Session).answerLossConfirmation},
 	protocol.ReportFailure:    {roleWorkstation, needsLedger, (*Session).recordFailureReport},
 	protocol.GetGovernance:    {roleHospital, needsLedger, (*Session).answerGovernance},
 	protocol.SubmitAction:     {roleOperator, needsLedger, (*Session).advanceOperatorTask},

@@ -5,6 +5,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // updateStatistics notes the events that are not on the ledger.
@@ -60,6 +61,20 @@ func (node *Node) GetStatus() *protocol.Status {
 	}
 	status.Link = statistics.DescribeLink(node.Host.GetLinkRates(), state.Context)
 	status.HasLostLedger = node.firstStart.hasLostLedger
+	status.AwaitedHospitals = node.listAwaitedHospitals()
+	status.IsBlockMissing = node.ledger.IsBlockMissing()
+	status.MissingEntryCount = node.log.CountMissing()
+	status.MissingArtifactCount = node.countMissingArtifacts()
 	status.Rounds = node.recorder.ListRounds()
 	return status
+}
+
+func (node *Node) countMissingArtifacts() int {
+	missing := map[wire.Digest]bool{}
+	for _, digest := range node.state.ListArtifacts() {
+		if !node.artifacts.Has(digest) {
+			missing[digest] = true
+		}
+	}
+	return len(missing)
 }

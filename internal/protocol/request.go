@@ -72,6 +72,8 @@ const (
 	// GetProvenEntries is GetEntries for a light gateway, with the Proof of the first entry and the Prefix that ends
 	// with the last. It does not wait.
 	GetProvenEntries
+	// ConfirmLoss lets a waiting validator go on without the data of Hospitals: Status.
+	ConfirmLoss
 )
 
 // The answer to GetEntries ends with the entry that reaches either limit.
@@ -107,6 +109,8 @@ type Request struct {
 	KnownSize int64 `cbor:",omitempty"`
 	// NormLevels is model.NormReport.Levels. Only BeginUpload at the own hospital has it.
 	NormLevels model.NormLevels `cbor:",omitempty"`
+	// Hospitals names the lost validators in ConfirmLoss.
+	Hospitals []string `cbor:",omitempty"`
 	// FailureReport has its own round.
 	FailureReport FailureReport `cbor:",omitempty"`
 }

@@ -49,6 +49,7 @@ var requestTypes = map[Operation]requestType{
 	BeginModelUpload: {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	ReportFailure:    {scalarLimits, func(r *Request) []any { return []any{&r.FailureReport} }},
+	ConfirmLoss:      {MemberRequestLimits, func(r *Request) []any { return []any{&r.Hospitals} }},
 	ListModels:       {scalarLimits, listNoArguments},
 
 	SubmitMemberAction: {MemberRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},

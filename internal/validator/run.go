@@ -203,7 +203,11 @@ func runNode(
 	nodeConfig.InitialModel = nil
 	nodeConfig.ShareKeys = nil
 	loop.post(classUrgent, func() {
-		if err := core.Start(); err != nil {
+		err := recordDataLoss(disk, dataDirectory)
+		if err == nil {
+			err = core.Start()
+		}
+		if err != nil {
 			loop.stop(fmt.Errorf("start validator: %w", err))
 			return
 		}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 
+	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/validator/integrity"
 )
@@ -38,4 +40,14 @@ func openStore(dataDirectory string, logger *slog.Logger) (*store.Disk, error) {
 	}
 	logger.Warn("moved corrupt records aside; refilling from peers", "cause", cause, "directory", quarantinePath)
 	return store.Open(dataDirectory)
+}
+
+// recordDataLoss tells the ledger if disk is from a backup or was rolled back. It runs on the event loop, which
+// handles a storage failure.
+func recordDataLoss(disk *store.Disk, dataDirectory string) error {
+	setRestored := func() { ledger.SetRestored(disk, true) }
+	if disk.GetRollback() != nil {
+		setRestored()
+	}
+	return config.TakeRestoredMark(dataDirectory, setRestored)
 }

@@ -55,6 +55,7 @@ for name in "${voters[@]}"; do
   rm -r $name
   fedledger validator restore $name.zip --directory $name
   start_validator $name
+  wait_until fedledger validator confirm-loss west --directory $name
 done
 wait_until_ready "${voters[@]}"
 expect_exit 5 'witness regulator has' sync_log new-log "${witness_options[@]}"

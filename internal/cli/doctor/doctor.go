@@ -64,6 +64,9 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	findings = append(findings, checkHistory(directory))
 	local := queryLocalValidator(ctx, directory, nodeConfig.Genesis)
 	switch {
+	case local.status != nil && local.status.Conflict != "":
+		findings = append(findings, Finding{"process", SeverityFailure, "it has halted: " + local.status.Conflict,
+			"Follow 'Two certified histories' in docs/trust.md, which ends with a restart."})
 	case local.isMember:
 		findings = append(findings, checkLocalMember(directory, local))
 	case founding.IsStandbyDirectory(directory):

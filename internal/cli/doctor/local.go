@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -18,6 +19,8 @@ import (
 
 // probeTimeout bounds all exchanges with one server.
 const probeTimeout = 10 * time.Second
+
+const quorumLossReference = "see 'If a quorum loses its data' in docs/operations.md."
 
 // localValidator is what the hospital's own validator says.
 type localValidator struct {
@@ -73,6 +76,18 @@ func checkLocalValidator(directory string, local localValidator) Finding {
 		return Finding{check, SeverityFailure, err.Error(),
 			"Start a peer that has the ledger, or restore a backup that has it with 'fedledger validator restore'. " +
 				"Only if the consortium has never run a round: 'fedledger validator allow-first-start'."}
+	case errors.Is(err, dashboard.ErrEpochEnded):
+		return Finding{check, SeverityFailure, err.Error(),
+			"Start a validator that has the later epoch, and set bootstrap_peer if it has moved. If every backup is " +
+				"older than that change, " + quorumLossReference}
+	case errors.Is(err, dashboard.ErrAwaitingHospitals):
+		return Finding{check, SeverityFailure, err.Error(),
+			"Have those hospitals start their validators, and set bootstrap_peer to one that has moved. Only if they " +
+				"cannot supply their data: 'fedledger validator confirm-loss HOSPITAL...'; " + quorumLossReference}
+	case errors.Is(err, dashboard.ErrBlockMissing):
+		return Finding{check, SeverityFailure, err.Error(),
+			"Fix the findings about peers. Only if this lasts at every hospital because a quorum has lost its data: " +
+				"'fedledger validator confirm-loss'; " + quorumLossReference}
 	case local.status.Hospital == "":
 		return Finding{check, SeverityFailure, err.Error(),
 			"Send request.json to another hospital, for 'fedledger governance propose add-hospital' or 'replace-key'."}

@@ -109,7 +109,27 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 		summary.Severity = SeverityFailure
 		summary.Fix = "Fix the findings about single peers. If all have moved, set bootstrap_peer in config.toml."
 	}
-	return append(findings, summary)
+	return append(append(findings, checkWaitingPeers(probes)...), summary)
+}
+
+// checkWaitingPeers reports restored validators that do not vote yet, which a ready one cannot tell from heartbeats.
+func checkWaitingPeers(probes []probe) []Finding {
+	var names []string
+	for _, probe := range probes {
+		if probe.err == nil && !probe.isSelf && len(probe.status.AwaitedHospitals) > 0 {
+			names = append(names, probe.hospital.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	finding := Finding{"peers", SeverityWarning,
+		fmt.Sprintf("the validators of %q do not vote, because others may hold later entries", names),
+		"Ask those hospitals to run 'fedledger doctor', and " + quorumLossReference}
+	if len(probes)-len(names) < identity.GetQuorum(len(probes)) {
+		finding.Severity = SeverityFailure
+	}
+	return []Finding{finding}
 }
 
 func isConnected(status *protocol.Status, hospital string) bool {

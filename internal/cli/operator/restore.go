@@ -118,13 +118,20 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 	}
-	hasData := false
+	names := slices.Sorted(maps.Keys(paths))
+	hasData := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, dataPrefix) })
+	if hasData {
+		// The mark precedes the records, so that no interruption leaves them without it.
+		err = config.MarkRestored(directory, dataDirectory)
+		if err != nil {
+			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
+		}
+	}
 	// Pebble's marker of its MANIFEST sorts last among the data, so the store refuses an interrupted restore.
-	for _, name := range slices.Sorted(maps.Keys(paths)) {
+	for _, name := range names {
 		if err := extractFile(archive.Reader, name, directory, paths[name]); err != nil {
 			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 		}
-		hasData = hasData || strings.HasPrefix(name, dataPrefix)
 	}
 	// The files stay if one is unusable, because the others may be the only copy of the ledger.
 	contents, err := archive.checkRestoredFiles(dataDirectory, hasData)

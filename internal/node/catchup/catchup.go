@@ -73,6 +73,7 @@ type Service struct {
 	// reported holds the epochs that peers have proven, and those of mergedTrust, the certifier's last known verifier.
 	reported, mergedTrust *auditlog.Verifier
 	exchanges             map[identity.PublicKey]historyExchange
+	longer                longerLog
 	// historyCursor selects the peer that was asked for its history in the interval that starts at historyPeriod.
 	historyCursor int
 	historyPeriod time.Time

@@ -18,6 +18,8 @@ type historyExchange struct {
 	// awaitedEpoch is the latest epoch of which a proof was expected from the peer, and awaitedUntil ends that wait.
 	awaitedEpoch uint64
 	awaitedUntil time.Time
+	// checkpointAt is when the peer's last unrequested checkpoint was compared.
+	checkpointAt time.Time
 }
 
 // GetReportedEpoch returns the latest epoch that this validator has accepted or that a peer has proven.
@@ -99,7 +101,11 @@ func (service *Service) handleHistory(from identity.PublicKey, history *History)
 	local := service.getLocalHistory()
 	service.Host.Go(func() func() {
 		result := local.compareHistory(history)
-		return func() { service.applyComparison(from, result) }
+		head := local.verifyLongerLog(result.verifier, history.Checkpoint)
+		return func() {
+			service.recordLongerLog(from, head)
+			service.applyComparison(from, result)
+		}
 	})
 }
 

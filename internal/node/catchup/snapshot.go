@@ -53,11 +53,14 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 // to ask, so the snapshot itself must be of that round or a later one.
 func (service *Service) getMinSnapshotRound() uint64 {
 	state := service.GetState()
-	isStalled := state.Height == service.height && service.Host.Now().Sub(service.heightAt) > stallTimeout
-	if isStalled || state.Domain.Epoch < service.Certifier.GetProvenEpoch() {
+	if service.isStalled() || state.Domain.Epoch < service.Certifier.GetProvenEpoch() {
 		return state.Domain.Round + 1
 	}
 	return state.Domain.Round + 2
+}
+
+func (service *Service) isStalled() bool {
+	return service.GetState().Height == service.height && service.Host.Now().Sub(service.heightAt) > stallTimeout
 }
 
 // serveSnapshot sends the stored snapshot once a checkpoint covers it.

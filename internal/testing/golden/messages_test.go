@@ -174,6 +174,7 @@ var operations = map[string]protocol.Operation{
 	"SubmitAction":     protocol.SubmitAction,
 	"BeginModelUpload": protocol.BeginModelUpload,
 	"GetProposedModel": protocol.GetProposedModel,
+	"ConfirmLoss":      protocol.ConfirmLoss,
 	"ListModels":       protocol.ListModels,
 	"ReportFailure":    protocol.ReportFailure,
 

@@ -28,7 +28,7 @@ var failureMessage = regexp.MustCompile(`\w+_test\.go:\d+: .*|panic: .*`)
 
 var bugs = slices.Concat(
 	safetyBugs, aggregateBugs, privacyBugs, creditBugs, deadlineBugs, livenessBugs, failoverBugs,
-	modelBugs, governanceBugs, maskLayerBugs, standbyBugs, storageBugs, trustBugs, upgradeBugs,
+	modelBugs, governanceBugs, maskLayerBugs, standbyBugs, storageBugs, dataLossBugs, trustBugs, upgradeBugs,
 )
 
 // bug replaces the only occurrence of original in file. Paths are relative to the directory internal.

@@ -37,6 +37,8 @@ type Validator struct {
 	BootstrapPeer *auditlog.EpochValidator
 	// Access is the latest one that the process has set. Its addresses do not affect the delivery of messages.
 	Access *node.Access
+	// AdjustConfig, if not nil, may change the node.Config of each Start.
+	AdjustConfig func(*node.Config)
 	// ClockOffset is the error of the clock from the next Start on.
 	ClockOffset time.Duration
 	// LinkRates is what the node believes about its link. A rate of 0 is host.InitialRate.
@@ -81,6 +83,9 @@ func (validator *Validator) Start() {
 		BootstrapPeer:   validator.BootstrapPeer,
 		Spool:           validator.Spool,
 		WorkingSetBytes: validator.WorkingSetBytes,
+	}
+	if validator.AdjustConfig != nil {
+		validator.AdjustConfig(&config)
 	}
 	if membership.FindLightGateway(cluster.Genesis.Membership.Hospitals, validator.Key.GetPublicKey()) >= 0 {
 		config.InitialModel = nil

@@ -92,6 +92,13 @@ func countConnected(status *protocol.Status) (count int) {
 	return count
 }
 
+// Results of CheckReadiness that last, after a quorum has lost its data, until the operators act.
+var (
+	ErrEpochEnded        = errors.New("the validators have changed")
+	ErrAwaitingHospitals = errors.New("the validator does not vote")
+	ErrBlockMissing      = errors.New("no peer has supplied the certified blocks")
+)
+
 // CheckReadiness returns why the validator with status cannot get a contribution finalized now, or nil.
 func CheckReadiness(status *protocol.Status) error {
 	switch count := countConnected(status); {
@@ -104,6 +111,14 @@ func CheckReadiness(status *protocol.Status) error {
 			count, len(status.Peers), status.Quorum)
 	case status.HasLostLedger:
 		return errors.New("the data directory holds no ledger, and no peer has supplied it yet")
+	case !status.IsReady && status.ConfirmedEpoch > status.Epoch:
+		return fmt.Errorf("%w: the data is of epoch %d, and no peer has supplied that of epoch %d yet",
+			ErrEpochEnded, status.Epoch, status.ConfirmedEpoch)
+	case len(status.AwaitedHospitals) > 0:
+		return fmt.Errorf("%w: it has %d log entries, and %q may hold later ones",
+			ErrAwaitingHospitals, status.LogSize, status.AwaitedHospitals)
+	case status.IsBlockMissing:
+		return fmt.Errorf("%w after height %d", ErrBlockMissing, status.Height)
 	case status.IsIsolated:
 		return fmt.Errorf("fewer than %d validators hear this one or accept its deliveries", status.Quorum)
 	case !status.IsReady:
