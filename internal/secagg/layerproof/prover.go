@@ -29,6 +29,18 @@ type Prover struct {
 	layers  [escrow.MaxMaskLayerCount][]uint32
 	// checksum covers the update as NewProver received it.
 	checksum uint32
+	// maskSample is the result of sampleMasks when the keys were derived.
+	maskSample maskSample
+}
+
+// maskSample is the start of the sum of all masks. A change of any derived key changes it.
+type maskSample [4]uint32
+
+func (prover *Prover) sampleMasks() (sample maskSample) {
+	for _, masks := range prover.masks {
+		masks.AddTo(sample[:], 0)
+	}
+	return sample
 }
 
 // NewProver returns the prover of update, which is not masked yet. It takes ownership of storage, which has one vector
@@ -44,6 +56,7 @@ func NewProver(member *Member, secrets *escrow.Secrets, update []int32, storage 
 		}
 		prover.masks[layer] = prg.NewMaskSet(terms)
 	}
+	prover.maskSample = prover.sampleMasks()
 	return prover, nil
 }
 
@@ -115,6 +128,9 @@ func (prover *Prover) checkInputs(masked []uint32) error {
 	}
 	if checksum != prover.checksum {
 		return errors.New("the masked update without its layers differs from the update")
+	}
+	if prover.sampleMasks() != prover.maskSample {
+		return errors.New("a derived mask key has changed")
 	}
 	return errors.Join(prover.member.checkSecrets(0, &prover.secrets), prover.member.checkSecrets(1, &prover.secrets))
 }
