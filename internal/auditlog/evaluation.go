@@ -22,7 +22,7 @@ type Evaluation struct {
 type MetricValue struct {
 	Name  string  `json:"name"`
 	Value Decimal `json:"value"`
-	// Coverage is the share of the credited weight that has reported the metric.
+	// Coverage is the share of the credited weight that has reported the metric. With noise, it is rounded up.
 	Coverage Decimal `json:"coverage"`
 	// Noise is two standard deviations of Value's noise, in the metric's units. Format version 2 does not have it.
 	Noise Decimal `json:"noise,omitempty"`

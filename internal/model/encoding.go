@@ -22,6 +22,8 @@ type Encoding struct {
 	ScaleLimit uint64
 	// Metrics have their coordinates after those of the model.
 	Metrics []Metric
+	// HasExactCoverage selects the tallies of protocol 3, in which the weights of reports have no noise.
+	HasExactCoverage bool
 	// Round selects how the next model is rounded to a dtype of 16 bits.
 	Round uint64
 }

@@ -27,6 +27,8 @@ const (
 	// metricNoiseDeviation is the least standard deviation of the noise on a score, at a noise ratio of 1. At the
 	// default ratio, differencingDrawCount draws leave an error of 0.53 times that of a guess without any aggregate.
 	metricNoiseDeviation = 0.16
+	// maxWeightNoise is the largest relative change of a report's weight, which the default noise ratio reaches.
+	maxWeightNoise = 0.25
 )
 
 // Metric is a named measure of the global model's quality. Worst exceeds Best for a loss.
@@ -49,7 +51,7 @@ func (metric Metric) ComputeValue(score float64) float64 {
 type MetricTallies struct {
 	// Score has the noisy score of each workstation, with 1/2 in place of a missing report.
 	Score Tally `cbor:",omitzero"`
-	// Coverage has 1 for each report and 0 for each missing one.
+	// Coverage has the random factor on the weight of each report, whose mean is 1, and 0 for each missing one.
 	Coverage Tally `cbor:",omitzero"`
 }
 
@@ -60,7 +62,7 @@ type MetricSums [MaxMetricCount]MetricTallies
 type MetricMean struct {
 	// Score is from 0 for Metric.Worst to 1 for Metric.Best.
 	Score float64
-	// Coverage is the share of the credited weight that has reported the metric.
+	// Coverage is the share of the credited weight that has reported the metric, with noise.
 	Coverage float64
 }
 
@@ -81,6 +83,15 @@ func (encoding Encoding) getScoreDeviation(weight Weight, isReported bool) float
 		drawCount = max(2, drawCount)
 	}
 	return encoding.NoiseRatio * metricNoiseDeviation * math.Sqrt(drawCount)
+}
+
+// getWeightNoise returns the largest relative change of a report's weight. Weights are public, so their exact sum would
+// name the workstations without a report (journal/bug-coverage-named-a-workstation.md).
+func (encoding Encoding) getWeightNoise() float64 {
+	if encoding.HasExactCoverage {
+		return 0
+	}
+	return min(maxWeightNoise, encoding.NoiseRatio/2)
 }
 
 // getScoreSpan returns the width of the interval around 1/2 that holds every score with its noise.
@@ -124,7 +135,8 @@ func (encoding Encoding) DecodeMetrics(sums MetricSums, credited Weight) []Metri
 	means := make([]MetricMean, len(encoding.Metrics))
 	for index := range means {
 		score, coverage := sums[index].Score, sums[index].Coverage
-		if !score.isWithin(credited, encoding.MemberCount) || !coverage.isWithin(credited, encoding.MemberCount) {
+		if !score.isWithin(credited, encoding.MemberCount, 1) ||
+			!coverage.isWithin(credited, encoding.MemberCount, 1+encoding.getWeightNoise()) {
 			continue
 		}
 		means[index] = MetricMean{
@@ -183,18 +195,23 @@ func (update *update) drawMetricIntegers(destination []int32, random io.Reader) 
 	}
 	generator := rand.New(rand.NewChaCha8(seed))
 	coordinates := destination[update.manifest.CountParameters():]
-	// All tallies have the same number of votes, so that its rounding cancels in the quotient of two of them.
+	// All tallies follow one number of votes, so that its rounding cancels in the quotient of two of them.
 	voteCount := roundRandomly(update.weight.getVoteCount(), generator)
+	weightNoise := update.encoding.getWeightNoise()
+	// A heavy workstation varies its weight less. The reports of a whole roster then always reach the coverage at which
+	// a metric is published, and a lone report never does.
+	weightWidth := 2 * weightNoise * (1 - float64(update.weight.SampleCount)/float64(update.weight.TotalSampleCount))
 	for index, report := range update.metricReports {
-		width := math.Sqrt(12) * update.encoding.getScoreDeviation(update.weight, report.isReported)
-		offset := report.score - 0.5 + float64(width*(float64(generator.Float64())-0.5))
 		coverage := 0.0
 		if report.isReported {
-			coverage = 1
+			coverage = 1 + float64(weightWidth*(float64(generator.Float64())-0.5))
 		}
+		width := math.Sqrt(12) * update.encoding.getScoreDeviation(update.weight, report.isReported)
+		offset := float64(coverage*(report.score-0.5)) + float64(width*(float64(generator.Float64())-0.5))
 		slots := coordinates[index*coordinatesPerMetric:][:coordinatesPerMetric]
 		castVotes(slots[:tallyLength], voteCount, 0.5+offset/update.encoding.getScoreSpan(), generator)
-		castVotes(slots[tallyLength:], voteCount, coverage, generator)
+		coverageVoteCount := roundRandomly((1+weightNoise)*float64(voteCount), generator)
+		castVotes(slots[tallyLength:], coverageVoteCount, coverage/(1+weightNoise), generator)
 	}
 	return nil
 }

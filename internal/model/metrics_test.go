@@ -66,15 +66,16 @@ func TestMeanOfAMetricIsUnbiasedAndHasTheStatedDeviation(t *testing.T) {
 		weights := slices.Repeat([]Weight{{1, uint64(test.memberCount)}}, test.memberCount)
 		coverage := float64(test.reportCount) / float64(test.memberCount)
 		deviation := encoding.GetMeanDeviation(weights, coverage)
-		var errorSum, squaredErrorSum float64
+		var errorSum, squaredErrorSum, meanCoverage float64
 		for range test.drawCount {
 			sums := SumMetrics(sumReports(encoding, test.reportCount, random))
-			if actual := encoding.DecodeMetrics(sums, Weight{1, 1})[0].Coverage; math.Abs(actual-coverage) > 0.01 {
-				t.Fatalf("%+v: coverage=%g, expected %g", test, actual, coverage)
-			}
+			meanCoverage += float64(sums[0].Coverage.For) / rosterVoteCount / float64(test.drawCount)
 			offset := encoding.sumScoreOffsets(sums[0].Score)/float64(sums[0].Coverage.For) - 0.45
 			errorSum += offset / deviation
 			squaredErrorSum += offset * offset / deviation / deviation
+		}
+		if math.Abs(meanCoverage-coverage) > 0.01 {
+			t.Errorf("%+v: meanCoverage=%g, expected %g", test, meanCoverage, coverage)
 		}
 		drawCount := float64(test.drawCount)
 		if math.Abs(deviation/test.deviation-1) > 0.02 || math.Abs(errorSum) > 4*math.Sqrt(drawCount) ||
@@ -91,6 +92,9 @@ func TestForgedVotesDiscardAMetric(t *testing.T) {
 	encoding := newDefaultEncoding()
 	encoding.Metrics = testMetrics[:1]
 	honest := sumReports(encoding, 3, rand.NewChaCha8([32]byte{}))
+	if count := SumMetrics(honest)[0].Coverage.For; math.Abs(float64(count)/rosterVoteCount-0.75) > 0.15 {
+		t.Fatalf("three reports of four have %d votes, expected about %d", count, rosterVoteCount*3/4)
+	}
 	for _, counterChanges := range [][4]int32{{}, {1}, {1: 1}, {2: 1}, {-1, 1}, {1, -1}, {2: 1, 3: -1}, {1 << 30}} {
 		aggregate := slices.Clone(honest)
 		for counter, change := range counterChanges {
@@ -100,7 +104,7 @@ func TestForgedVotesDiscardAMetric(t *testing.T) {
 		}
 		expected := 0.0
 		if counterChanges == [4]int32{} {
-			expected = 0.75
+			expected = float64(SumMetrics(honest)[0].Coverage.For) / rosterVoteCount
 		}
 		if actual := encoding.DecodeMetrics(SumMetrics(aggregate), Weight{4, 4})[0].Coverage; actual != expected {
 			t.Errorf("counterChanges=%d: coverage=%g, expected %g", counterChanges, actual, expected)

@@ -70,8 +70,9 @@ func getVoteDeviation(memberCount int) float64 {
 	return math.Sqrt(min(float64(memberCount)/4, rosterVoteCount))
 }
 
-// isWithin reports whether the workstations of weight credited can have cast the tally's votes. Honest ones exceed the
-// allowance of six standard deviations with a probability below 10⁻⁷.
-func (tally Tally) isWithin(credited Weight, memberCount int) bool {
-	return float64(tally.For)+float64(tally.Against) <= credited.getVoteCount()+float64(6*getVoteDeviation(memberCount))
+// isWithin reports whether the workstations of weight credited can have cast the tally's votes, each voteFactor times
+// its usual number. Honest ones exceed the allowance of about six standard deviations with a probability below 10⁻⁷.
+func (tally Tally) isWithin(credited Weight, memberCount int, voteFactor float64) bool {
+	maxCount := credited.getVoteCount() + float64(6*getVoteDeviation(memberCount))
+	return float64(tally.For)+float64(tally.Against) <= voteFactor*maxCount
 }

@@ -34,15 +34,21 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 			continue
 		}
 		metric := encoding.Metrics[index]
-		deviation := encoding.GetMeanDeviation(weights, mean.Coverage)
+		statedCoverage := mean.Coverage
+		if !encoding.HasExactCoverage && encoding.NoiseRatio > 0 {
+			// The log is permanent, so its readers could average the noise away. A step exceeds any one weight.
+			step := 2 * largestShare
+			statedCoverage = 1 - float64(step*math.Floor((1-mean.Coverage)/step))
+		}
+		deviation := encoding.GetMeanDeviation(weights, statedCoverage)
 		evaluation.Metrics = append(evaluation.Metrics, auditlog.MetricValue{
 			Name:     metric.Name,
 			Value:    auditlog.FormatDecimal(metric.ComputeValue(mean.Score)),
-			Coverage: auditlog.FormatDecimal(mean.Coverage),
+			Coverage: auditlog.FormatDecimal(statedCoverage),
 			Noise:    auditlog.FormatDecimal(noiseDeviationCount * deviation * math.Abs(metric.Best-metric.Worst)),
 		})
 		if index == 0 {
-			evaluation.IsBest = state.recordScore(mean.Score, deviation)
+			evaluation.IsBest = state.recordScore(mean.Score, encoding.GetMeanDeviation(weights, mean.Coverage))
 		}
 	}
 	if len(evaluation.Metrics) == 0 {

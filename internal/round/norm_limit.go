@@ -12,6 +12,7 @@ import (
 func (state *State) GetEncoding() model.Encoding {
 	encoding := state.Membership.Settings.GetEncoding(state.Snapshot.NormLevels, len(state.Roster.Members))
 	encoding.ScaleLimit = state.Roster.ScaleLimit
+	encoding.HasExactCoverage = state.Snapshot.IsProtocol3()
 	encoding.Round = state.Domain.Round
 	return encoding
 }

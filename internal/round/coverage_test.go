@@ -1,0 +1,34 @@
+package round_test
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+func TestLoggedEvaluationIsTheSameWhicheverWorkstationOmitsItsReport(t *testing.T) {
+	const voteCount, totalSampleCount = 1 << 14, 7320
+	sampleCounts := [][]uint32{{410, 1250}, {730, 980}, {560, 1420}, {860, 1110}}
+	values := map[auditlog.MetricValue]bool{}
+	for _, missingCount := range []int32{0, 410, 860, 1420} {
+		fixture := newSizedFixture(repeatValue(2, 4))
+		fixture.Snapshot.Membership.Settings.Metrics = "auroc:0:1"
+		fixture.State, _ = round.Open(fixture.Snapshot)
+		fixture.sealRoster(sampleCounts)
+		fixture.closeUploads(selectAll)
+		fixture.executeQuorum(protocol.PayloadResult, protocol.Result{
+			IsModelApplied: true,
+			MetricSums: model.MetricSums{{
+				Score:    model.Tally{For: voteCount / 2, Against: voteCount / 2},
+				Coverage: model.Tally{For: voteCount - voteCount*missingCount/totalSampleCount},
+			}},
+		})
+		values[fixture.Result.Evaluation.Metrics[0]] = true
+	}
+	if len(values) != 1 {
+		t.Errorf("the logged values are %+v, expected one", values)
+	}
+}
