@@ -158,6 +158,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator counted as caught up before it had the log](bug-caught-up-without-the-log.md) | |
 | [A certificate without its block stalled a restored ledger for good](bug-certificate-without-its-block.md) | |
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
+| [A hospital could choose its position on the neighbor ring](bug-chosen-ring-position.md) | |
+| [A metric's coverage named the workstation that reported NaN](bug-coverage-named-a-workstation.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
@@ -167,12 +169,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
+| [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
+| [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |

@@ -53,6 +53,9 @@ func (roster *Roster) GetLayerKeys(position int) []byte {
 // NewGraph returns the neighbor graph, with all mask layers, of the roster whose encoding has rosterDigest.
 func (roster *Roster) NewGraph(rosterDigest, modelDigest wire.Digest) *mask.Graph {
 	graph := mask.NewGraph(roster.Domain, rosterDigest, modelDigest, roster.Members, roster.ValidatorCount)
+	if !roster.HasRandomRing {
+		graph.SortRingBySize()
+	}
 	if roster.HasTwoLayers() {
 		var publicKeys []escrow.Point
 		for keys := range slices.Chunk(roster.LayerKeys, layerKeysLength) {

@@ -62,6 +62,8 @@ type Roster struct {
 	ScaleLimit uint64 `cbor:",omitempty"`
 	// GuiltyHospitals lists those that were found guilty after the opening. Their check-ins are left out.
 	GuiltyHospitals []string `cbor:",omitempty"`
+	// HasRandomRing is set from protocol 4 on if there are member hospitals, without which the graph has no ring.
+	HasRandomRing bool `cbor:",omitempty"`
 }
 
 // GetWeight returns the capped weight of a member that checked in with sampleCount, and the roster's total.

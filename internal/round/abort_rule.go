@@ -14,6 +14,7 @@ const coverMargin = 8
 
 // checkUnmaskingIsSafe applies the abort rule. f hospitals can subtract their own updates from the aggregate, so what
 // remains without any f must have enough survivors, enough of comparable weight, and none that they could isolate.
+// It sets state.isCoverMissing if the second condition fails.
 func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, action string) error {
 	faultLimit := identity.GetFaultLimit(len(state.Committee.Keys))
 	minSurvivorCount := state.Directory.ComputeMinSurvivorCount()
@@ -32,9 +33,9 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 	coverCount := roster.countOutsideLargestHospitals(func(position int) bool {
 		return isSurvivor[position] && maxCoverRatio*roster.GetMemberWeight(position).SampleCount >= maxWeight
 	})
-	// The weight cap leaves minSurvivorCount such members on the roster, and half of them may drop out.
-	minCoverCount := max(membership.MinSurvivorCount, (minSurvivorCount+1)/2)
+	minCoverCount := computeMinCoverCount(minSurvivorCount)
 	if coverCount < minCoverCount {
+		state.isCoverMissing = true
 		return fmt.Errorf("%d workstations with at least 1/%d of the largest weight (%d) %s outside the %d hospitals "+
 			"with the most, expected at least %d",
 			coverCount, maxCoverRatio, maxWeight, action, faultLimit, minCoverCount)
@@ -45,6 +46,12 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 			state.Membership.Workstations[roster.Members[position].Workstation].Name, action, hospitalCount, expected)
 	}
 	return nil
+}
+
+// computeMinCoverCount returns how many survivors need a comparable weight. The weight cap leaves minSurvivorCount such
+// members on the roster, and half of them may drop out.
+func computeMinCoverCount(minSurvivorCount int) int {
+	return max(membership.MinSurvivorCount, (minSurvivorCount+1)/2)
 }
 
 // HasEnoughWorkstations is false if the round must abort even if every eligible workstation takes part.
@@ -59,11 +66,16 @@ func (context *Context) HasEnoughWorkstations() bool {
 
 // countOutsideLargestHospitals returns a lower bound on the number of honest members that isSelected accepts.
 func (roster *Roster) countOutsideLargestHospitals(isSelected func(position int) bool) int {
+	counts := roster.countByHospital(isSelected)
+	return membership.SumWithoutLargest(counts, identity.GetFaultLimit(roster.ValidatorCount))
+}
+
+func (roster *Roster) countByHospital(isSelected func(position int) bool) []int {
 	counts := make([]int, len(roster.hospitalCounts))
 	for position, member := range roster.Members {
 		if isSelected(position) {
 			counts[member.Hospital]++
 		}
 	}
-	return membership.SumWithoutLargest(counts, identity.GetFaultLimit(roster.ValidatorCount))
+	return counts
 }

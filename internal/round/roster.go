@@ -58,6 +58,7 @@ func (state *State) sealRoster() {
 	roster := &Roster{positions: map[uint32]int{}, hospitalCounts: state.completedCounts}
 	roster.Domain = state.Domain
 	roster.ValidatorCount = len(state.Committee.Keys)
+	roster.HasRandomRing = !state.Snapshot.IsProtocol3() && len(state.Membership.Hospitals) > roster.ValidatorCount
 	roster.parameterCount = state.Layout.ParameterCount
 	var sampleCount uint64
 	for position, workstation := range slices.Sorted(maps.Keys(state.CheckIns)) {
@@ -71,7 +72,8 @@ func (state *State) sealRoster() {
 			MaskPublicKey: checkIn.Commitments.GetMaskPublicKey(),
 		})
 	}
-	roster.capWeights(state.Directory.ComputeMinSurvivorCount(), state.Membership.Settings.GetWeightCapRatio())
+	roster.capWeights(state.Directory.ComputeMinSurvivorCount(), state.Membership.Settings.GetWeightCapRatio(),
+		state.Snapshot.CoverCapLastRound != 0)
 	roster.addMaskLayers(state.Context)
 	roster.GuiltyHospitals = state.ListGuiltyHospitals()
 	roster.Bytes = wire.Encode(roster.Roster)

@@ -20,6 +20,8 @@ import (
 type fixture struct {
 	*round.State
 	keys []*identity.PrivateKey
+	// next is set once the round has ended.
+	next *round.Snapshot
 }
 
 func newFixture(hospitalCount int) *fixture {
@@ -45,7 +47,7 @@ func newPayload(author int, kind protocol.PayloadKind, body any) *protocol.Paylo
 }
 
 func (fixture *fixture) execute(payloads ...*protocol.Payload) {
-	fixture.ExecuteBlock(&protocol.FinalizedBlock{Height: fixture.Height + 1, Payloads: payloads})
+	_, fixture.next = fixture.ExecuteBlock(&protocol.FinalizedBlock{Height: fixture.Height + 1, Payloads: payloads})
 }
 
 func (fixture *fixture) executeQuorum(kind protocol.PayloadKind, body any) {

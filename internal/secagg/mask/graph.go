@@ -66,24 +66,37 @@ func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members
 	// abort rule's minimum. That holds for every order, so a hospital gains nothing by choosing the roster's digest.
 	graph.degree = min(len(graph.hospitals)-1, max(minHospitalDegree, validatorCount+validatorCount%2))
 	if graph.degree < len(graph.hospitals)-1 {
-		graph.arrangeRing(domain.Hash("hospital-ring", rosterDigest))
+		graph.arrangeRing(graph.shuffleHospitals())
 	}
 	return graph
 }
 
-// arrangeRing makes hospitals of similar sizes adjacent, because two hospitals have as many edges as the larger one has
-// members. Sizes ascend along both halves of the ring, and seed orders the hospitals of one size.
-func (graph *Graph) arrangeRing(seed wire.Digest) {
+// shuffleHospitals returns the indexes of graph.hospitals in a pseudorandom order. Unlike an order by size, it does not
+// let a few hospitals beyond the fault limit surround another (journal/bug-chosen-ring-position.md).
+func (graph *Graph) shuffleHospitals() []int32 {
 	indexes := make([]int32, len(graph.hospitals))
 	for index := range indexes {
 		indexes[index] = int32(index)
 	}
 	var walker edgeWalker
-	walker.generator.Seed(seed)
-	indexes = walker.shufflePositions(nil, indexes)
+	walker.generator.Seed(graph.context.Domain.Hash("hospital-ring", graph.context.Roster))
+	return walker.shufflePositions(nil, indexes)
+}
+
+// SortRingBySize gives a new graph the ring of protocol 3, whose stored blocks need it to replay.
+func (graph *Graph) SortRingBySize() {
+	if graph.ring == nil {
+		return
+	}
+	indexes := graph.shuffleHospitals()
 	slices.SortStableFunc(indexes, func(left, right int32) int {
 		return len(graph.hospitals[left].positions) - len(graph.hospitals[right].positions)
 	})
+	graph.arrangeRing(indexes)
+}
+
+// arrangeRing puts the hospitals with indexes on the two halves of the ring in turn.
+func (graph *Graph) arrangeRing(indexes []int32) {
 	graph.ring = make([]int32, len(indexes))
 	for rank, index := range indexes {
 		ringIndex := rank / 2

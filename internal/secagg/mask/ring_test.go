@@ -63,7 +63,7 @@ func TestRingGivesEachWorkstationABoundedNumberOfAdjacentHospitals(t *testing.T)
 	})
 }
 
-func TestRingJoinsHospitalsOfSimilarSizes(t *testing.T) {
+func TestRingOfProtocol3JoinsHospitalsOfSimilarSizes(t *testing.T) {
 	// In a random order, the mean degree is 79.
 	const maxMeanDegree = 64
 	sizes := make([]int, 600)
@@ -71,6 +71,7 @@ func TestRingJoinsHospitalsOfSimilarSizes(t *testing.T) {
 		sizes[index] = 1 + index%60
 	}
 	graph := NewGraph(testDomain, wire.Digest{}, testModelDigest, newMembers(sizes), 60)
+	graph.SortRingBySize()
 	edgeCount := 0
 	graph.visitEdges(func(int, int) { edgeCount++ })
 	if meanDegree := 2 * edgeCount / len(graph.members); meanDegree > maxMeanDegree {
