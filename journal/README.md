@@ -177,8 +177,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
+| [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
+| [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |

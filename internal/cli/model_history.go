@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -56,6 +57,9 @@ func newModelHistoryCommand() *cobra.Command {
 }
 
 func (source *modelSource) loadHistory(ctx context.Context, roundCount uint64) (*modelHistory, error) {
+	if source.isLogOnly {
+		return nil, apiclient.ErrLogOnly
+	}
 	summary := source.opening.Evaluation
 	history := &modelHistory{Evaluations: []evaluationRow{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}
 	for _, metric := range source.opening.Settings.ListMetrics() {
@@ -159,6 +163,9 @@ func (history *modelHistory) describeRow(row evaluationRow) string {
 
 // findBestDigest returns the certified digest of the best model.
 func (source *modelSource) findBestDigest() (wire.Digest, error) {
+	if source.isLogOnly {
+		return wire.Digest{}, apiclient.ErrLogOnly
+	}
 	digest := source.opening.Evaluation.BestModel
 	if digest == (wire.Digest{}) {
 		return digest, errors.New("the first metric has no value since the model or the metrics last changed by " +

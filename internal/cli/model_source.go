@@ -19,7 +19,9 @@ import (
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // openingTimeout is how long a validator has to state its latest round.
@@ -37,6 +39,8 @@ type modelSource struct {
 	*apiclient.Client
 	name    string
 	opening *submission.Opening
+	// isLogOnly reports that opening has only the epoch, the round and the model.
+	isLogOnly bool
 }
 
 // configureModelCommand makes command print the report of read, which it tries on one validator after another.
@@ -89,10 +93,23 @@ func (source *modelSource) fetchOpening(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, openingTimeout)
 	defer cancel()
 	source.opening, err = source.GetOpening(ctx, 0)
+	source.isLogOnly = errors.Is(err, apiclient.ErrLogOnly)
+	if source.isLogOnly {
+		err = source.fetchOpeningEntry(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", source.name, err)
 	}
 	return nil
+}
+
+func (source *modelSource) fetchOpeningEntry(ctx context.Context) error {
+	entry, err := source.GetOpeningEntry(ctx, protocol.Request{Operation: protocol.GetOpening})
+	if err == nil {
+		domain := wire.Domain{Epoch: entry.Epoch, Round: entry.Round}
+		source.opening = &submission.Opening{Opening: protocol.Opening{Domain: domain, Model: entry.ModelDigest}}
+	}
+	return err
 }
 
 // selectCurrentSources returns the sources with an opening of the latest epoch that any has proven, latest round first.

@@ -117,7 +117,7 @@ func (session *Session) newReply() func(*protocol.Response) {
 	return func(response *protocol.Response) {
 		if session.pending == request {
 			session.pending = nil
-			request.reply(response)
+			request.reply(session.light.access.RedactResponse(session.key, response))
 		}
 	}
 }

@@ -5,6 +5,7 @@ package apiclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -15,6 +16,10 @@ import (
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// ErrLogOnly reports a response that has no opening.
+var ErrLogOnly = errors.New("the response has no opening, as for an auditor that may read only the log; " +
+	"'fedledger governance propose add-auditor --models' grants more")
 
 // Client is safe for concurrent use. Concurrent calls use separate connections.
 type Client struct {
@@ -74,6 +79,9 @@ func (client *Client) GetOpening(ctx context.Context, minRound uint64) (*submiss
 	response, err := client.Call(ctx, protocol.Request{Operation: protocol.GetOpening, Round: minRound})
 	if err != nil {
 		return nil, err
+	}
+	if len(response.Opening) == 0 {
+		return nil, ErrLogOnly
 	}
 	return client.trust.VerifyOpening(response, minRound)
 }

@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,18 +20,22 @@ func (client *Client) ListModels(ctx context.Context) ([]protocol.ListedModel, e
 	return response.Models, nil
 }
 
+// GetOpeningEntry returns the certified entry that answers request, whose operation is protocol.GetOpening.
+func (client *Client) GetOpeningEntry(ctx context.Context, request protocol.Request) (*auditlog.RoundOpen, error) {
+	response, err := client.Call(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if response.Proof == nil {
+		return nil, errors.New("the response has no proof, expected that of an opening")
+	}
+	return auditlog.VerifyEntry[auditlog.RoundOpen](client.trust.GetVerifier(), *response.Proof, auditlog.TypeRoundOpen)
+}
+
 // GetOpeningModelDigest returns the certified digest of the global model with which an ended round opened.
 func (client *Client) GetOpeningModelDigest(ctx context.Context, round uint64) (wire.Digest, error) {
 	request := protocol.Request{Operation: protocol.GetOpening, Round: round, IsRoundEnded: true}
-	response, err := client.Call(ctx, request)
-	if err != nil {
-		return wire.Digest{}, err
-	}
-	if response.Proof == nil {
-		return wire.Digest{}, fmt.Errorf("the response has no proof, expected that of the opening of round %d", round)
-	}
-	verifier := client.trust.GetVerifier()
-	entry, err := auditlog.VerifyEntry[auditlog.RoundOpen](verifier, *response.Proof, auditlog.TypeRoundOpen)
+	entry, err := client.GetOpeningEntry(ctx, request)
 	if err != nil {
 		return wire.Digest{}, err
 	}

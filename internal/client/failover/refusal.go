@@ -79,16 +79,20 @@ func findAgreedRefusal(refusals []protocol.Refusal, threshold int) *protocol.Ref
 		codeCounts[refusal.Code]++
 		reasonCounts[refusal]++
 	}
+	// Honest validators can differ, such as late before an abort and aborted after it. Of 2f+1 answers without an
+	// agreed code, f+1 have one of these two, and either implies that the phase has ended.
+	code := protocol.RefusalLate
+	isAgreed := func(refusal protocol.Refusal) bool { return codeCounts[refusal.Code] >= threshold }
+	if index := slices.IndexFunc(refusals, isAgreed); index >= 0 {
+		code = refusals[index].Code
+	} else if len(refusals) < 2*threshold-1 {
+		return nil
+	}
 	var best *protocol.Refusal
 	for _, refusal := range refusals {
-		if best == nil || codeCounts[refusal.Code] > codeCounts[best.Code] ||
-			refusal.Code == best.Code && reasonCounts[refusal] > reasonCounts[*best] {
+		if refusal.Code == code && (best == nil || reasonCounts[refusal] > reasonCounts[*best]) {
 			best = &refusal
 		}
-	}
-	// Honest validators can differ, such as late before an abort and aborted after it. 2f+1 answers end the search.
-	if best == nil || codeCounts[best.Code] < threshold && len(refusals) < 2*threshold-1 {
-		return nil
 	}
 	return best
 }

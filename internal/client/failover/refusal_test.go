@@ -53,6 +53,7 @@ func TestFindAgreedRefusal(t *testing.T) {
 		{[]protocol.Refusal{invalid, invalid, late, late}, nil},
 		{[]protocol.Refusal{falseReason, late, late}, &late},
 		{[]protocol.Refusal{invalid, late, aborted, late, aborted}, &late},
+		{[]protocol.Refusal{invalid, invalid, late, aborted, late}, &late},
 	} {
 		actual := findAgreedRefusal(test.refusals, 3)
 		if (actual == nil) != (test.expected == nil) || actual != nil && *actual != *test.expected {
