@@ -7,7 +7,7 @@ import logging
 from collections.abc import Callable
 from typing import TypeAlias
 
-from flwr.app import Context, Message
+from flwr.app import Context, Message, RecordDict
 from flwr.client import Client, NumPyClient
 from flwr.client.mod import secagg_mod, secaggplus_mod
 from flwr.clientapp import ClientApp
@@ -18,16 +18,22 @@ from fedledger._random import seed_generators
 
 FlowerClient: TypeAlias = ClientApp | NumPyClient | Client | Callable[[Context], Client]
 _Handler: TypeAlias = Callable[[Message, Context], Message]
+_ReplyInspector: TypeAlias = Callable[[RecordDict], None]
 
 _LOGGER = logging.getLogger("fedledger.flower")
 
 
-def create_app(client: FlowerClient) -> ClientApp:
-    """Return an app for `client`, which is not modified, without secure-aggregation mods."""
+def create_app(client: FlowerClient, inspect_reply: _ReplyInspector) -> ClientApp:
+    """Return an app for `client`, which is not modified, without secure-aggregation mods.
+
+    `inspect_reply` gets the content of each reply before the mods change it.
+    """
     app = copy.copy(_convert_client(client))
     if app._call is not None:
-        app._call = _rebuild_mods(app._call)
-    app._registered_funcs = {name: _rebuild_mods(handler) for name, handler in app._registered_funcs.items()}
+        app._call = _rebuild_mods(app._call, inspect_reply)
+    app._registered_funcs = {
+        name: _rebuild_mods(handler, inspect_reply) for name, handler in app._registered_funcs.items()
+    }
     return app
 
 
@@ -74,27 +80,28 @@ def _wrap_client_fn(client_fn: Callable[[Context], Client]) -> _Handler:
     return handler
 
 
-def _rebuild_mods(handler: _Handler) -> _Handler:
+def _rebuild_mods(handler: _Handler, inspect_reply: _ReplyInspector) -> _Handler:
     # Flower holds the mods of a handler only in nested closures, one for each mod.
     name = getattr(handler, "__qualname__", "")
     if name.startswith("ClientApp.__init__."):
         handler = _wrap_client_fn(inspect.getclosurevars(handler).nonlocals["client_fn"])
     if not name.startswith("make_ffn."):
-        return functools.partial(_call_inside_mods, handler)
+        return functools.partial(_call_inside_mods, handler, inspect_reply)
     variables = inspect.getclosurevars(handler).nonlocals
     mod = variables["_mod"]
-    call_next = _rebuild_mods(variables["_ffn"])
+    call_next = _rebuild_mods(variables["_ffn"], inspect_reply)
     if mod in (secagg_mod, secaggplus_mod):
         _LOGGER.warning("skipping %s, because fedledger itself aggregates securely", mod.__name__)
         return call_next
     return lambda message, context: mod(message, context, call_next)
 
 
-def _call_inside_mods(handler: _Handler, message: Message, context: Context) -> Message:
+def _call_inside_mods(handler: _Handler, inspect_reply: _ReplyInspector, message: Message, context: Context) -> Message:
     names = [name for record in message.content.array_records.values() for name in record]
     reply = handler(message, context)
     if not reply.has_error():
         align_reply_arrays(reply.content, names)
+        inspect_reply(reply.content)
     # Mods draw their noise next, from global generators that the app may have given a constant seed.
     seed_generators()
     return reply

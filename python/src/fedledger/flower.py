@@ -25,6 +25,7 @@ from fedledger._flower_records import (
     read_evaluate_reply,
     read_train_reply,
 )
+from fedledger._flower_ties import TieKeeper
 
 __all__ = ["Adapter", "Config", "FlowerClient", "main"]
 
@@ -46,7 +47,8 @@ class Adapter:
         run_config: Config | None = None,
         fit_config: Config | None = None,
     ) -> None:
-        self._app = create_app(client)
+        self._ties = TieKeeper()
+        self._app = create_app(client, self._ties.inspect_reply)
         self._node_config = dict(node_config or {})
         self._run_config = dict(run_config or {})
         self._fit_config = dict(fit_config or {})
@@ -63,7 +65,10 @@ class Adapter:
             run_config=self._run_config | flatten_config(task.configuration),
         )
         evaluation = self._evaluate_model(task, context)
-        tensors, sample_count, metrics = read_train_reply(self._call_app(task, context, MessageType.TRAIN))
+        self._ties.start_task(task)
+        reply = self._call_app(task, context, MessageType.TRAIN)
+        self._ties.restore_ties(reply)
+        tensors, sample_count, metrics = read_train_reply(reply)
         if context.state or saved_state is not None:
             task.save_state(_STATE_NAME, encode_state(context.state))
         outcome = task.send(tensors, sample_count=sample_count, metrics=evaluation)
