@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 )
 
@@ -28,6 +29,7 @@ const (
 // source is one validator with its answer to a request for its checkpoint: a verified head, or err.
 type source struct {
 	name       string
+	key        identity.PublicKey
 	client     *apiclient.Client
 	checkpoint string
 	head       auditlog.Head
@@ -44,18 +46,22 @@ func (directory *logDirectory) pollSources(
 		return nil, err
 	}
 	knownEpoch, sources := trust.GetEpoch(), make([]*source, len(validators))
+	knownSize := directory.head.Size
+	for _, witnessed := range directory.genesis.witnessed.heads {
+		knownSize = max(knownSize, witnessed.head.Size)
+	}
 	var group sync.WaitGroup
 	for position, index := range rand.Perm(len(validators)) {
 		validator := validators[index]
 		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, validator.Address, validator.Key)
 		// Each source proves the untrusted epochs by itself, so a forged chain cannot displace the true one.
 		client := apiclient.NewFromVerifier(directory.genesis.parsed, directory.trusted, endpoint)
-		source := &source{name: validator.Hospital, client: client}
+		source := &source{name: validator.Hospital, key: validator.Key, client: client}
 		sources[position] = source
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 			defer cancel()
-			source.checkpoint, source.head, source.err = client.GetCheckpoint(ctx)
+			source.err = source.fetchCheckpoint(ctx, knownSize)
 		})
 	}
 	group.Wait()
@@ -80,6 +86,16 @@ func (directory *logDirectory) pollSources(
 		return cmp.Compare(right.head.Size, left.head.Size)
 	})
 	return sources, nil
+}
+
+// fetchCheckpoint sets the unverified checkpoint.
+func (source *source) fetchCheckpoint(ctx context.Context, knownSize int64) error {
+	response, err := source.client.Call(ctx, protocol.Request{Operation: protocol.GetCheckpoint, KnownSize: knownSize})
+	if err != nil {
+		return err
+	}
+	source.checkpoint = response.Checkpoint
+	return nil
 }
 
 // newEpochSource returns a source with the checkpoint of a verified epoch proof.

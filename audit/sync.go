@@ -70,6 +70,12 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 	if err := syncer.scanEntries(ctx); err != nil {
 		return nil, err
 	}
+	if sources[0].head.Size == 0 {
+		err = syncer.checkEndedEpochs(ctx, trust.GetVerifier())
+		if err != nil {
+			return nil, err
+		}
+	}
 	chosen, err := syncer.downloadLargestLog(ctx)
 	if err != nil {
 		return nil, err

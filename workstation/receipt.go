@@ -47,7 +47,7 @@ type ProvenEntry struct {
 }
 
 // Receipt proves that a contribution is on the ledger. With the genesis file, its JSON form is all that
-// VerifyReceipt needs.
+// VerifyReceipt needs until the validators change. Client.GetReceipt then renews it.
 type Receipt struct {
 	Round       uint64 `json:"round"`
 	Workstation string `json:"workstation"`

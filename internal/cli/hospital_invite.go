@@ -63,9 +63,27 @@ It never replaces the key of an enrolled workstation.`,
 		if err := server.ServeInvitation(ctx, listener); err != nil {
 			return nil, err
 		}
-		return newReport(map[string]any{"workstation_count": len(server.Names)},
-			"%d workstations are enrolled from the next round on", len(server.Names)), nil
+		return summarizeInvitation(ctx, client, server.Names)
 	})
+}
+
+// summarizeInvitation asks the ledger, because the operator may have revoked some of names after they joined.
+func summarizeInvitation(ctx context.Context, client *operator.Client, names []string) (*report, error) {
+	activeKeys, err := fetchActiveKeys(ctx, client)
+	if err != nil {
+		return nil, fmt.Errorf("all workstations have joined; list their enrollments: %w", err)
+	}
+	revokedNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, isActive := activeKeys[name]
+		return isActive
+	})
+	count := len(names) - len(revokedNames)
+	var note string
+	if len(revokedNames) > 0 {
+		note = fmt.Sprintf("; revoked after joining: %q", revokedNames)
+	}
+	return newReport(map[string]any{"workstation_count": count, "revoked": revokedNames},
+		"%d workstations are enrolled from the next round on%s", count, note), nil
 }
 
 // configureInvitationServer completes server from the ledger, and returns the operator's hospital.

@@ -20,6 +20,9 @@ type Executor struct {
 	state         State
 	actionCounts  []int
 	outcomes      map[outcomeKey]Outcome
+	// memberUsage and isQuotaExhausted are set by ChargePayload.
+	memberUsage      []PayloadUsage
+	isQuotaExhausted bool
 	// retainedModels holds those that a proposal may pin or restore.
 	retainedModels []ModelReference
 	isProtocol3    bool
@@ -36,6 +39,7 @@ func NewExecutor(round uint64, state State, members *membership.Membership) *Exe
 	return &Executor{
 		round: round, current: members, next: members, state: state,
 		actionCounts: make([]int, len(members.Hospitals)), outcomes: map[outcomeKey]Outcome{},
+		memberUsage: make([]PayloadUsage, len(members.Hospitals)),
 	}
 }
 
@@ -80,6 +84,20 @@ func (executor *Executor) ExecuteSubmission(hospital identity.HospitalIndex, sub
 	outcome.IsChangeWaiting = executor.IsChangeWaiting()
 	executor.outcomes[outcomeKey{hospital, submission.Nonce}] = outcome
 	return entries
+}
+
+// PredictRefusal returns the outcome of submission if it is the next of hospital, and the round would refuse it now.
+func (executor *Executor) PredictRefusal(
+	hospital identity.HospitalIndex, submission *Submission,
+) (outcome Outcome, isRefused bool) {
+	if submission.Index != executor.actionCounts[hospital] {
+		return outcome, false
+	}
+	err := executor.CheckAction(hospital, &submission.Action)
+	if err == nil {
+		return outcome, false
+	}
+	return Outcome{Round: executor.round, Refusal: truncateReason(formatReason(err))}, true
 }
 
 // CheckAction returns the reason why the round would refuse action now, or nil.

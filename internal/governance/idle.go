@@ -15,6 +15,7 @@ const (
 // IsChangeWaiting reports whether anything waits for the end of the round.
 func (executor *Executor) IsChangeWaiting() bool {
 	return executor.next != executor.current || slices.Contains(executor.actionCounts, MaxActionsPerRound) ||
+		executor.isQuotaExhausted ||
 		slices.ContainsFunc(executor.state.Open, func(proposal Proposal) bool {
 			return proposal.Outcome != "" || executor.isApproved(proposal)
 		})

@@ -15,8 +15,6 @@ const (
 	// fingerprint of similar size for each workstation.
 	workstationBytesPerShare = 256
 	workstationBytes         = 1024
-	// actionBytes holds one enrollment of a workstation or a standby.
-	actionBytes = 512
 	// Each of 16 groups has up to three certificates, and each batch one. Only the limit of groups falls as members
 	// join.
 	groupCertificateCount = 48
@@ -41,8 +39,9 @@ func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
 	if payload.Kind == protocol.PayloadGovernance {
 		// Enrollments have their own quota, or they could cost the member the round's credit.
 		quota.IsSeparate = true
-		quota.PayloadCount = membership.ScaleLimit(hospitals, governance.MaxActionsPerRound)
-		quota.BodyBytes = (quota.PayloadCount + workstationCount) * actionBytes
+		limit := governance.ComputeMemberQuota(hospitals, author.GetHospital())
+		quota.PayloadCount = limit.PayloadCount
+		quota.BodyBytes = limit.BodyBytes
 	} else if !hospital.IsSuspended {
 		quota.PayloadCount = membership.ScaleLimit(hospitals, groupCertificateCount) + mempool.MaxLightBatchCount
 		quota.BodyBytes = quota.PayloadCount*(workstationBytes+len(committee.Keys)*acknowledgementBytes) +

@@ -154,7 +154,7 @@ func (session *Session) searchEndedRound(workstation uint32) *protocol.Response 
 }
 
 func (session *Session) answerCheckpoint() *protocol.Response {
-	fetched := session.light.reader.readCheckpoint()
+	fetched := session.light.reader.readCheckpoint(session.pending.KnownSize)
 	if fetched == nil {
 		return nil
 	}

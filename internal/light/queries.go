@@ -167,10 +167,16 @@ func verifyEntries(verifier *auditlog.Verifier, response *protocol.Response, req
 	return nil
 }
 
-func (reader *reader) readCheckpoint() *answer {
-	request := protocol.Request{Operation: protocol.GetCheckpoint}
+// readCheckpoint returns a checkpoint below knownSize only if more validators are behind than a quorum leaves out. The
+// client would otherwise take one lagging validator for a rollback of the ledger.
+func (reader *reader) readCheckpoint(knownSize int64) *answer {
+	request := protocol.Request{Operation: protocol.GetCheckpoint, KnownSize: knownSize}
 	return reader.readOnce(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
-		return nil, verifyCheckpoint(trust.GetVerifier(), response)
+		err := verifyCheckpoint(trust.GetVerifier(), response)
+		if head, _ := auditlog.ParseHead(response.Checkpoint); err == nil && head.Size < knownSize {
+			return head.Size, errBehind
+		}
+		return nil, err
 	})
 }
 

@@ -23,6 +23,9 @@ const rosterBytesPerWorkstation = 128
 // errUnproven is the verdict on an answer that has no proof. The reader accepts it once f+1 validators have sent it.
 var errUnproven = errors.New("the answer has no proof")
 
+// errBehind is the verdict on a valid answer that is older than the client expects. Its value is the size of its log.
+var errBehind = errors.New("the answer is older than the client expects")
+
 // verifyFunc runs outside the event loop, and returns answer.value.
 type verifyFunc func(*submission.Trust, *protocol.Response) (any, error)
 
@@ -66,6 +69,8 @@ type lookup struct {
 	isChecking map[identity.PublicKey]bool
 	// votes holds the hash of each validator's unproven answer.
 	votes map[identity.PublicKey]wire.Digest
+	// latestBehind is the latest answer with errBehind in this fetch, or nil.
+	latestBehind *answer
 	// useCount counts the single-use answers so far.
 	useCount int
 }
@@ -208,6 +213,16 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 		if matchCount < light.context.Committee.GetThreshold() {
 			return
 		}
+	case errors.Is(verdict, errBehind):
+		if asked.latestBehind == nil || checked.value.(int64) > asked.latestBehind.value.(int64) {
+			asked.latestBehind = checked
+		}
+		committee := light.context.Committee
+		behindCount := asked.addVote(from, wire.HashBytes(nil))
+		if behindCount <= len(committee.Keys)-committee.GetQuorum() {
+			return
+		}
+		checked = asked.latestBehind
 	case verdict != nil:
 		light.Logger.Debug("rejected an answer", "from", from, "refusal", checked.Refusal, "cause", verdict)
 		if checked.Refusal == nil {
@@ -222,6 +237,7 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 	}
 	asked.answer = checked
 	asked.startedAt = time.Time{}
+	asked.latestBehind = nil
 	clear(asked.votes)
 }
 

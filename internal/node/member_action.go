@@ -1,10 +1,12 @@
 package node
 
 import (
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // findMember returns the member hospital whose own key is that of the session.
@@ -29,6 +31,10 @@ func (session *Session) advanceMemberAction() {
 	}
 	if request.task == nil {
 		request.task = &operatorTask{nonce: *request.Digest, member: &hospital}
+		if outcome, isRefused := node.checkMemberAction(hospital, payload); isRefused {
+			session.respond(&protocol.Response{Outcome: &outcome})
+			return
+		}
 		// The ledger applies the member's quota, as if its gateway had sent the payload. It drops an invalid one.
 		message := consensus.NewMessage(ledger.KindPayloads, payload.Epoch, []*protocol.Payload{payload})
 		node.HandleMessage(session.key, message)
@@ -41,4 +47,15 @@ func (session *Session) advanceMemberAction() {
 		session.refuse(protocol.RefusalUnavailable, "round %d has not executed the action, which is outdated or "+
 			"exceeds the hospital's actions for a round", payload.Round)
 	}
+}
+
+// checkMemberAction refuses an action before it is ordered, where it would use up the member's quota.
+func (node *Node) checkMemberAction(
+	hospital identity.HospitalIndex, payload *protocol.Payload,
+) (outcome governance.Outcome, isRefused bool) {
+	submission, err := wire.DecodeWithin[governance.Submission](payload.Body, payload.Kind.GetBodyLimits())
+	if err != nil || payload.Round != node.state.Domain.Round || payload.Author.GetGateway().GetHospital() != hospital {
+		return outcome, false
+	}
+	return node.state.Governance.PredictRefusal(hospital, submission)
 }

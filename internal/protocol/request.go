@@ -106,6 +106,7 @@ type Request struct {
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
 	// KnownSize asks GetOpening for the Prefix of that size, with which the client checks that its receipts still hold.
+	// With GetCheckpoint, it makes a light gateway ask further validators before it answers with a smaller checkpoint.
 	KnownSize int64 `cbor:",omitempty"`
 	// NormLevels is model.NormReport.Levels. Only BeginUpload at the own hospital has it.
 	NormLevels model.NormLevels `cbor:",omitempty"`

@@ -19,6 +19,8 @@ var (
 	// OperatorRequestLimits holds any request. The largest proposes a manifest of governance.MaxManifestBytes whose
 	// tensors all have the highest rank.
 	OperatorRequestLimits = wire.Limits{MaxBytes: 256 << 10, MaxItemCount: 112 << 10}
+	// PeerRequestLimits replaces MemberRequestLimits for a hospital's key. It holds a member's longest enrollment.
+	PeerRequestLimits = wire.Limits{MaxBytes: 256 << 10, MaxItemCount: MemberRequestLimits.MaxItemCount}
 )
 
 // requestType is the wire type of one operation's requests: the array of Operation, KnownEpoch and the arguments.
@@ -38,7 +40,7 @@ var requestTypes = map[Operation]requestType{
 	GetReceipt:       {scalarLimits, listRound},
 	GetResult:        {scalarLimits, listRound},
 	GetArtifact:      {scalarLimits, func(r *Request) []any { return []any{&r.Digest, &r.HasKeptTensors} }},
-	GetCheckpoint:    {scalarLimits, listNoArguments},
+	GetCheckpoint:    {scalarLimits, func(r *Request) []any { return []any{&r.KnownSize} }},
 	GetEntries:       {scalarLimits, listRange},
 	GetProofs:        {scalarLimits, listRange},
 	GetProvenEntries: {scalarLimits, listRange},
@@ -52,7 +54,7 @@ var requestTypes = map[Operation]requestType{
 	ConfirmLoss:      {MemberRequestLimits, func(r *Request) []any { return []any{&r.Hospitals} }},
 	ListModels:       {scalarLimits, listNoArguments},
 
-	SubmitMemberAction: {MemberRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},
+	SubmitMemberAction: {PeerRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }

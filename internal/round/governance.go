@@ -30,6 +30,9 @@ func (snapshot *Snapshot) getMaxArtifactBytes() int {
 }
 
 func (state *State) executeGovernance(payload *protocol.Payload) {
+	if !state.Snapshot.IsProtocol3() {
+		state.Governance.ChargePayload(payload.Author.GetGateway().GetHospital(), len(payload.Body))
+	}
 	for _, entry := range state.Governance.ExecuteSubmission(payload.Author.GetGateway().GetHospital(),
 		decodeValidated[governance.Submission](payload)) {
 		state.appendEntry(entry)

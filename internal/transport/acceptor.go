@@ -51,6 +51,8 @@ type Connection struct {
 	Limiter *ratelimit.Client
 	// IsOperator reports that Key is the validator's own.
 	IsOperator bool
+	// IsPeer reports that Key was that of another validator or a light gateway when it connected.
+	IsPeer bool
 
 	socket        *bufferedSocket
 	remoteClients *pacing.Peer

@@ -104,6 +104,7 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 		return http.StatusSwitchingProtocols, nil // Its link keeps only the latest one.
 	}
 	connection.IsOperator = connection.Key == acceptor.config.Mesh.config.Key.GetPublicKey()
+	connection.IsPeer = acceptor.isAllowed(connection.Key, wire.LaneConsensus)
 	if connections := state.connections[connection.lane]; len(connections) >= maxCount && !connection.IsOperator {
 		acceptor.closeConnectionLocked(connections[0])
 	}

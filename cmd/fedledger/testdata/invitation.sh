@@ -21,5 +21,7 @@ join_as north-xray north-xray
 # The holder of a revoked key does not get its name back.
 fedledger hospital revoke north-xray --directory north
 expect_failure 'enrolled with another key' join_as north-xray other
+expect_failure 'has been revoked' join_as north-xray north-xray
 join_as north-echo north-echo
 wait $invite_pid
+grep '2 workstations are enrolled.*"north-xray"' invite.log

@@ -23,15 +23,17 @@ func requireResult(t *testing.T, err error, expected string) {
 
 func TestInvitationEnrollsOnlyInvitedNamesOnce(t *testing.T) {
 	var submittedNames []string
+	activeKeys := map[string]identity.PublicKey{}
 	server := &Server{
 		Names: []string{"ct", "mri", "old"}, EnrolledKeys: map[string]identity.PublicKey{"old": {9}},
 		Progress:          io.Discard,
-		FetchEnrolledKeys: func(context.Context) (map[string]identity.PublicKey, error) { return nil, nil },
+		FetchEnrolledKeys: func(context.Context) (map[string]identity.PublicKey, error) { return activeKeys, nil },
 		SubmitEnrollment: func(_ context.Context, enrollment governance.Enrollment) error {
 			submittedNames = append(submittedNames, enrollment.Name)
 			if enrollment.Name == "mri" {
 				return errors.New("over quota")
 			}
+			activeKeys[enrollment.Name] = enrollment.Key
 			return nil
 		},
 	}

@@ -145,8 +145,10 @@ func (server *Server) enrollWorkstation(ctx context.Context, enrollment governan
 	switch enrolledKey, isEnrolled := server.EnrolledKeys[enrollment.Name]; {
 	case !slices.Contains(server.Names, enrollment.Name):
 		return fmt.Errorf("name %q is not invited; --name selects another", enrollment.Name)
-	case isEnrolled && enrolledKey == enrollment.Key:
+	case activeKeys[enrollment.Name] == enrollment.Key:
 		return nil
+	case isEnrolled && enrolledKey == enrollment.Key:
+		return fmt.Errorf("workstation %q has been revoked; it needs a new key and a new invitation", enrollment.Name)
 	case isEnrolled:
 		return fmt.Errorf("name %q is enrolled with another key; 'fedledger hospital revoke' and a new invitation "+
 			"replace it", enrollment.Name)

@@ -26,17 +26,18 @@ import (
 // testTimeout only ends a test that is stuck.
 const testTimeout = 3 * time.Minute
 
-// startConsortium runs 4 validators whose workstations never check in.
-func startConsortium(t *testing.T) (context.Context, localcluster.Layout) {
-	ports, err := localcluster.ReservePorts(membership.MinValidators)
+// startConsortium runs 4 validators and the gateways of members, whose workstations never check in.
+func startConsortium(t *testing.T, members ...localcluster.Hospital) (context.Context, localcluster.Layout) {
+	ports, err := localcluster.ReservePorts(membership.MinValidators + len(members))
 	requireNoError(t, err)
 	layout := localcluster.Layout{Directory: t.TempDir()}
 	consortium := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 1}
 	consortium.Settings.CheckInTimeout = membership.Duration(100 * time.Millisecond)
 	consortium.Manifest, consortium.Model = model.NewFlatModel(2)
-	for _, address := range ports.Addresses {
-		consortium.Hospitals = append(consortium.Hospitals,
-			localcluster.Hospital{Address: address, WorkstationCount: 1})
+	consortium.Hospitals = append(
+		slices.Repeat([]localcluster.Hospital{{WorkstationCount: 1}}, membership.MinValidators), members...)
+	for index, address := range ports.Addresses {
+		consortium.Hospitals[index].Address = address
 	}
 	_, err = localcluster.Found(layout, consortium)
 	requireNoError(t, err)
@@ -51,6 +52,7 @@ func startConsortium(t *testing.T) (context.Context, localcluster.Layout) {
 		validators.Go(func() {
 			if err := validator.Run(ctx, validator.Options{
 				Directory: layout.GetValidatorDirectory(index), Logger: slog.New(slog.DiscardHandler),
+				IsLightGateway: consortium.Hospitals[index].IsMember,
 			}); err != nil {
 				t.Error(err)
 				cancel()

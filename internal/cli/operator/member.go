@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,12 +20,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// maxWorkstationsPerRequest keeps a member's action within protocol.MemberRequestLimits.
-	maxWorkstationsPerRequest = 128
-	// retryDelay precedes asking more than f+1 validators, and asking again if they disagree.
-	retryDelay = time.Second
-)
+// retryDelay precedes asking more than f+1 validators, and asking again if they disagree.
+const retryDelay = time.Second
 
 var errNoAgreement = errors.New("too few validators give the same answer")
 
@@ -142,40 +137,15 @@ func (client *memberClient) getOverview(ctx context.Context, proposalID uint64) 
 	})
 }
 
-// submitAction returns the response to the last part of action, or to the first that the ledger refuses.
-func (client *memberClient) submitAction(
-	ctx context.Context, action *governance.Action,
-) (response *protocol.Response, err error) {
-	for index, part := range splitAction(action) {
-		// An attempt is void once its round has ended, and repeating one that succeeded changes nothing.
-		response, err = repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
-			return client.orderAction(ctx, part)
-		})
-		if err != nil {
-			return nil, fmt.Errorf("%w; 'fedledger hospital workstations' shows what the ledger has executed", err)
-		}
-		if response.Outcome.Refusal == "" {
-			continue
-		}
-		if index > 0 {
-			response.Outcome.Refusal += fmt.Sprintf(" (after %d workstations)", index*maxWorkstationsPerRequest)
-		}
-		break
+func (client *memberClient) submitAction(ctx context.Context, action *governance.Action) (*protocol.Response, error) {
+	// An attempt is void once its round has ended, and repeating one that succeeded changes nothing.
+	response, err := repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
+		return client.orderAction(ctx, *action)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w; 'fedledger hospital workstations' shows what the ledger has executed", err)
 	}
 	return response, nil
-}
-
-func splitAction(action *governance.Action) (parts []governance.Action) {
-	for enrollments := range slices.Chunk(action.Enroll, maxWorkstationsPerRequest) {
-		parts = append(parts, governance.Action{Enroll: enrollments})
-	}
-	for names := range slices.Chunk(action.Revoke, maxWorkstationsPerRequest) {
-		parts = append(parts, governance.Action{Revoke: names})
-	}
-	if parts == nil {
-		return []governance.Action{*action}
-	}
-	return parts
 }
 
 func (client *memberClient) orderAction(ctx context.Context, action governance.Action) (*protocol.Response, error) {

@@ -177,6 +177,9 @@ func (client *client) getRequestLimits() wire.Limits {
 	if client.connection.IsOperator {
 		return protocol.OperatorRequestLimits
 	}
+	if client.connection.IsPeer {
+		return protocol.PeerRequestLimits
+	}
 	return protocol.MemberRequestLimits
 }
 
