@@ -179,6 +179,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
+| [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |

@@ -70,6 +70,8 @@ type chunkReader struct {
 	ctx context.Context
 	// unframedBytes of the message follow the current chunk.
 	unframedBytes int
+	// isRequested is true for the answer to an outstanding request.
+	isRequested bool
 }
 
 // Read implements io.Reader. It fails with errCanceledBySender if the message ends early.
@@ -94,6 +96,12 @@ func (reader *chunkReader) beginChunk() error {
 	case err != nil:
 		return err
 	case frame.Type == FrameCancel:
+		// The own requests bound how many buffers a peer can waste in this way. Without the refund, each declined
+		// answer would add more debt than the wait for it has paid.
+		if reader.isRequested {
+			work := reader.peer.limiters[reader.connection.lane].work
+			work.Refund(ratelimit.ComputeFrameCost(0, reader.unframedBytes))
+		}
 		return errCanceledBySender
 	case frame.Type != FrameChunk || frame.BodyLength == 0:
 		return fmt.Errorf("%w: type %d with %d bytes, expected a chunk of 1 to %d bytes",
@@ -106,6 +114,10 @@ func (reader *chunkReader) beginChunk() error {
 	reader.unframedBytes -= frame.BodyLength
 	chunk := pacing.Chunk{Stamp: *stamp, SizeBytes: frame.BodyLength}
 	reader.inflow.HandleChunk(chunk, int(reader.mesh.ingressBytes.Load()))
+	// A message that waited for its own price would become overdue, and its receiver would decline it.
+	if frame.BodyLength >= pacing.MinChunkBytes || reader.unframedBytes == 0 {
+		return nil
+	}
 	// A message is priced by its bytes, which does not cover the work of many tiny chunks.
-	return reader.chargeWork(reader.ctx, ratelimit.ComputeFrameCost(0, max(pacing.MinChunkBytes-frame.BodyLength, 0)))
+	return reader.chargeWork(reader.ctx, ratelimit.ComputeFrameCost(0, pacing.MinChunkBytes-frame.BodyLength))
 }

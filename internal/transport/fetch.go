@@ -23,19 +23,26 @@ const (
 
 var errUnexpectedLargeAnswer = errors.New("a large answer matches no outstanding request")
 
+// fetchRequest is a peer's request, with the value of link.requestCounts that it has set.
+type fetchRequest struct {
+	wire.Message
+	number uint32
+}
+
 // serveFetchRequests hands on the peer's requests whose answers link carries. Each waits until the earlier answers are
 // paid for and read, so a peer can neither take more than its share of work nor pile up answers by not reading them.
 func (link *link) serveFetchRequests(ctx context.Context) {
 	types := link.mesh.config.MessageTypes
 	for {
-		var request wire.Message
+		var request fetchRequest
 		select {
 		case request = <-link.fetchRequests:
 		case <-ctx.Done():
 			return
 		}
+		answerKind := types[request.Kind].AnswerKind
 		// Shards are in memory anyway, and their repair must not wait for an acknowledgement.
-		isShard := types[types[request.Kind].AnswerKind].Body == wire.BodyShard
+		isShard := types[answerKind].Body == wire.BodyShard
 		for !isShard && link.queue.getSizeBytes() >= maxUnreadBytes {
 			if link.queue.shrunk.wait(ctx) != nil {
 				return
@@ -48,7 +55,13 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 		if link.sendingWork.WaitAndCharge(ctx, cost) != nil {
 			return
 		}
-		if link.mesh.deliverAndWait(link.peer, request, link.sendingWork) != nil {
+		// A peer awaits one model at a time. Answers to the requests that it has repeated or withdrawn during the wait
+		// would renew the debt, and delay the one that it needs.
+		isModel := answerKind == wire.KindArtifact || answerKind == wire.KindArtifactAnswer
+		if isModel && request.number != link.requestCounts[answerKind].Load() {
+			continue
+		}
+		if link.mesh.deliverAndWait(link.peer, request.Message, link.sendingWork) != nil {
 			return
 		}
 	}

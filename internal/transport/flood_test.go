@@ -16,6 +16,7 @@ var (
 		wire.KindPeerStatus:      {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindShardSum:        {Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyShard},
 		wire.KindCheckInProbe:    {Decode: wire.DecodeAs[any], Limits: testLimits},
+		wire.KindDecline:         {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindShardProbe:      {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindCheckInDelivery: {Decode: wire.DecodeAs[any], Limits: testLimits, ItemCost: 4 * testMaxBodyBytes},
 		wire.KindArtifactRequest: {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindArtifact},

@@ -47,7 +47,9 @@ type link struct {
 	// sendingWork is charged with all that the link carries. While it is in debt, the peer's requests wait.
 	sendingWork *ratelimit.Work
 	// fetchRequests holds the peer's requests whose answers this link carries.
-	fetchRequests chan wire.Message
+	fetchRequests chan fetchRequest
+	// requestCounts counts the peer's requests and declines, by the kind of their answer.
+	requestCounts [256]atomic.Uint32
 }
 
 // run replaces a silent connection only once another is established. So an outage is left at the speed of a fresh

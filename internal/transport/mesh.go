@@ -281,7 +281,7 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share rateli
 		started.links[lane] = &link{
 			mesh: mesh, peer: started, lane: lane, queue: newSendQueue(limitsByLane[lane].maxQueuedCount),
 			redial: newSignal(), sendingWork: ratelimit.NewWork(share),
-			fetchRequests: make(chan wire.Message, maxWaitingFetchCount),
+			fetchRequests: make(chan fetchRequest, maxWaitingFetchCount),
 			accepted:      make(chan *Connection), answerExpected: newSignal(),
 		}
 		started.limiters[lane] = newInboundLimiter(limitsByLane[lane], share)

@@ -152,7 +152,9 @@ func (receiver *receiver) receiveContent(ctx context.Context, announced announce
 	} else {
 		receiver.inflow.Begin(*announced.offer, announced.kind, messageType, announced.getSize())
 		defer receiver.inflow.End()
-		source = &chunkReader{receiver: receiver, ctx: ctx, unframedBytes: announced.getSize()}
+		source = &chunkReader{
+			receiver: receiver, ctx: ctx, unframedBytes: announced.getSize(), isRequested: messageType.IsSolicited,
+		}
 	}
 	if !isAdmitted {
 		_, err := io.CopyN(io.Discard, source, int64(announced.getSize()))
@@ -185,12 +187,14 @@ func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message
 		kind, err := wire.DecodeHeader[wire.Kind](message)
 		if err == nil {
 			peer.links[kind.GetLane()].queue.cancelKind(*kind)
+			peer.links[kind.GetLane()].requestCounts[*kind].Add(1)
 		}
 		return nil
 	}
 	if answerKind := mesh.config.MessageTypes[message.Kind].AnswerKind; answerKind != 0 {
+		link := peer.links[answerKind.GetLane()]
 		select {
-		case peer.links[answerKind.GetLane()].fetchRequests <- message:
+		case link.fetchRequests <- fetchRequest{message, link.requestCounts[answerKind].Add(1)}:
 		default:
 		}
 		return nil
