@@ -162,6 +162,10 @@ func (attempt *attempt) callWithBody(
 		return nil, err
 	}
 	if refusal := response.Refusal; refusal != nil {
+		if response.Opening != nil {
+			// A replaced gateway sends the opening that names its successor. The refusal stands either way.
+			_, _ = attempt.client.trust.VerifyOpening(response, 0)
+		}
 		reason := fmt.Sprintf("%.*s", maxReasonLength, refusal.Reason)
 		return response, &protocol.Refusal{Code: refusal.Code, Reason: reason}
 	}

@@ -42,7 +42,7 @@ type Config struct {
 	Key     *Key
 	// Hospital names the workstation's hospital. It is required unless the genesis file enrolls Key.
 	Hospital string
-	// Address is the HOST:PORT of the hospital's validator on the local network, if not the one on the ledger.
+	// Address is the HOST:PORT of the hospital's validator, or of a member's gateway, if not the one on the ledger.
 	Address string
 	// BootstrapPeer is KEY@HOST:PORT of a current validator, from which the client learns the others. It is needed
 	// only if no validator of the genesis file has kept its key and address. Its answers are verified like all others.
@@ -112,7 +112,7 @@ func NewClient(config Config) (*Client, error) {
 		SilenceTimeout: cmp.Or(config.SilenceTimeout, transport.DefaultSilenceTimeout),
 	}
 	dial := func(ctx context.Context, target validator) (connection, error) {
-		if target.Hospital == hospital && !slices.Contains(trust.GetStandbys(), target) {
+		if target.Hospital == hospital && slices.Index(listOwnGateways(trust, hospital), target) <= 0 {
 			target.Address = cmp.Or(config.Address, target.Address)
 		}
 		return dialer.Dial(ctx, target.Address, target.Key)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 )
@@ -36,15 +38,20 @@ func (log *diagnosisLog) recordIfNew(text string) bool {
 	return true
 }
 
+// listOwnGateways returns the validator of hospital, or a member's gateway, and then its standby.
+func listOwnGateways(trust *submission.Trust, hospital string) []validator {
+	gateways := slices.Concat(trust.GetValidators(), trust.GetStandbys())
+	return slices.DeleteFunc(gateways, func(listed validator) bool { return listed.Hospital != hospital })
+}
+
 // findOwnValidator returns the latest known validator of the client's hospital, or a member's gateway. If there is
 // none, only Hospital is set.
 func (client *Client) findOwnValidator() (own validator, isKnown bool) {
-	validators := slices.Concat(client.trust.GetValidators(), client.trust.GetStandbys())
-	index := slices.IndexFunc(validators, func(listed validator) bool { return listed.Hospital == client.hospital })
-	if index < 0 {
+	gateways := listOwnGateways(client.trust, client.hospital)
+	if len(gateways) == 0 {
 		return validator{Hospital: client.hospital}, false
 	}
-	return validators[index], true
+	return gateways[0], true
 }
 
 // recoverOwnValidator runs when no validator is usable. Behind a firewall, nobody else can report that the own one has
@@ -59,6 +66,10 @@ func (client *Client) recoverOwnValidator(ctx context.Context) error {
 	if mayHaveChanged || !isKnown && client.ownAddress != "" {
 		cause = client.refreshValidators(ctx, own)
 	}
+	if cause != nil {
+		client.refreshFromOtherGateways(ctx)
+	}
+	_ = client.saveTrust() // WaitForRound tries again, and reports a failure before the next check-in.
 	if current, _ := client.findOwnValidator(); cause == nil || current != own || ctx.Err() != nil {
 		return nil
 	}
@@ -74,6 +85,39 @@ func (client *Client) recoverOwnValidator(ctx context.Context) error {
 		client.logger.Warn("no validator is usable", "error", err)
 	}
 	return err
+}
+
+// refreshFromOtherGateways asks the servers that failover does not try: a standby with a new key and, for the
+// workstation of a member, one validator.
+func (client *Client) refreshFromOtherGateways(ctx context.Context) {
+	gateways := listOwnGateways(client.trust, client.hospital)
+	if len(gateways) == 0 {
+		return
+	}
+	for _, standby := range gateways[1:] {
+		if errors.Is(client.pool.getFailure(standby), transport.ErrWrongServerKey) {
+			_ = client.refreshValidators(ctx, standby) // Only what it has verified matters.
+		}
+	}
+	_, isMember := client.findMemberGateway()
+	if !isMember || client.confirmEpoch(ctx) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, client.pool.silenceTimeout)
+	defer cancel()
+	validators := client.trust.GetValidators()
+	target := validators[rand.IntN(len(validators))]
+	opened, err := client.pool.dial(ctx, target)
+	if err != nil {
+		return
+	}
+	defer opened.Close()
+	// Gateways change only between rounds, so each opening crosses the hospital's link once.
+	request := protocol.Request{Operation: protocol.GetOpening, Round: client.trust.GetLatestRound() + 1}
+	response, err := (&attempt{client: client, target: target, connection: opened}).call(ctx, request)
+	if err == nil {
+		_, _ = client.trust.VerifyOpening(response, request.Round) // The next refresh asks another validator.
+	}
 }
 
 // refreshValidators gets the latest epochs and opening from the server at the address of own, whatever its key. That

@@ -41,6 +41,10 @@ type Node struct {
 	rollback rollbackDetector
 	// context is that of the latest known round, or of the genesis file. It says who may connect.
 	context *round.Context
+	// laterOpening, if not nil, supplies the validators' addresses until the process has reached its round.
+	laterOpening *protocol.Opening
+	// exclusion is nil unless the latest opening lacks this gateway's key.
+	exclusion *answer
 	// claimedRound is the latest round that f+1 validators had reached at the last update.
 	claimedRound uint64
 	// hasQuorum is counted once in an update, and not for each waiting workstation.
@@ -92,6 +96,7 @@ func (light *Node) Start() error {
 func (light *Node) update() {
 	light.trust.update(light.validators)
 	light.updateRound()
+	light.updateAddresses()
 	light.rollback.update()
 	light.updateAccess()
 	light.hasQuorum = light.peers.HasQuorum(light.context.Committee)
@@ -146,8 +151,13 @@ func (light *Node) getLedgerPosition() ledgerPosition {
 func (light *Node) enterRound(fetched *answer) {
 	opening := fetched.value.(*submission.Opening)
 	index := membership.FindLightGateway(opening.Hospitals, light.self)
+	if index < 0 {
+		light.exclusion = fetched
+		return
+	}
+	light.exclusion = nil
 	first := light.follower.findEvent(opening.Domain.Round, 0)
-	if index < 0 || first == nil || first.Enrollment == nil || !light.trust.isConfirmed() {
+	if first == nil || first.Enrollment == nil || !light.trust.isConfirmed() {
 		return
 	}
 	// The saved round is evidence, which a restarted gateway must not replace with an earlier one.
@@ -176,16 +186,7 @@ func (light *Node) enterRound(fetched *answer) {
 
 // updateAccess passes a changed access to SetAccess.
 func (light *Node) updateAccess() {
-	var validators []auditlog.EpochValidator
-	if light.context.Domain.Epoch < light.trust.verifier.GetEpoch() {
-		_, proven := light.trust.verifier.GetEpochStart()
-		validators = slices.Clone(proven)
-	} else {
-		for _, hospital := range membership.ListValidators(light.context.Membership.Hospitals) {
-			validators = append(validators,
-				auditlog.EpochValidator{Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key})
-		}
-	}
+	validators := light.listValidators()
 	if bootstrap := light.BootstrapPeer; bootstrap != nil && light.roles == nil {
 		position := len(validators)
 		if node.IsBootstrapAddressPreferred(light.Host.Now()) {
@@ -205,6 +206,8 @@ func (light *Node) describeUnreadiness() string {
 	switch {
 	case light.trust.conflict != nil:
 		return "the gateway has halted: " + light.trust.conflict.Reason
+	case light.exclusion != nil:
+		return "the gateway's key is no longer enrolled"
 	case light.roles == nil || !light.trust.isConfirmed():
 		return "the gateway has yet to hear from the validators"
 	case light.follower.hasLagged(light.peers.GetContactTimeout()):

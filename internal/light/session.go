@@ -106,7 +106,13 @@ func (session *Session) findResponse() *protocol.Response {
 	case routes[request.Operation] == nil:
 		return protocol.Refuse(protocol.RefusalInvalid, "operation %d needs a validator", request.Operation)
 	case unreadiness != "" && (request.Operation != protocol.GetStatus || request.Round != 0):
-		return session.addEpochs(*protocol.Refuse(protocol.RefusalUnavailable, "%s", unreadiness))
+		refusal := protocol.Refuse(protocol.RefusalUnavailable, "%s", unreadiness)
+		if light.exclusion != nil {
+			// The opening names the successor to workstations that reach no other hospital.
+			refusal.Opening = light.exclusion.Opening
+			refusal.Proof = light.exclusion.Proof
+		}
+		return session.addEpochs(*refusal)
 	}
 	return routes[request.Operation](session)
 }

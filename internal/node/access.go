@@ -29,6 +29,8 @@ type Access struct {
 
 	// peerKeys lists the validators in Peers, and lightKeys the light gateways.
 	peerKeys, lightKeys []identity.PublicKey
+	// replacedKeys lists the replaced gateways of members, which are in Peers too.
+	replacedKeys []identity.PublicKey
 	// isLight reports that this process is a light gateway.
 	isLight bool
 
@@ -61,7 +63,9 @@ func (node *Node) updateAccess() {
 	access.admitsDeparted = len(context.Snapshot.Departed) > 0 &&
 		(!isSameRound || node.isEpochUnproven() ||
 			node.Host.Now().Sub(node.openedAt) < departureTimeout)
+	access.replacedKeys = node.listReplacedGateways(previous)
 	if isSameRound && previous.MaxBodyBytes == access.MaxBodyBytes &&
+		slices.Equal(previous.replacedKeys, access.replacedKeys) &&
 		previous.bootstrapPriority == access.bootstrapPriority && previous.admitsDeparted == access.admitsDeparted {
 		return
 	}
@@ -84,6 +88,9 @@ func (node *Node) updateAccess() {
 		access.addBootstrapPeer(node.BootstrapPeer.Key, node.BootstrapPeer.Address)
 	}
 	access.addLightGateways()
+	for _, key := range access.replacedKeys {
+		access.Peers[key] = ""
+	}
 	node.access = access
 	node.forgetRemovedGateways(previous)
 	node.SetAccess(access)
@@ -115,10 +122,10 @@ func (access *Access) addLightGateways() {
 	}
 }
 
-// IsLightPeer reports whether key is that of a light gateway in Peers.
+// IsLightPeer reports whether key is that of an enrolled light gateway in Peers.
 func (access *Access) IsLightPeer(key identity.PublicKey) bool {
 	address, isPeer := access.Peers[key]
-	return isPeer && address == ""
+	return isPeer && address == "" && !access.isReplacedGateway(key)
 }
 
 func (access *Access) addPeer(key identity.PublicKey, address string) {

@@ -31,6 +31,8 @@ func (access *Access) addBootstrapPeer(key identity.PublicKey, address string) {
 // isKindAllowed reports whether the peer with key may send messages of kind.
 func (access *Access) isKindAllowed(key identity.PublicKey, kind wire.Kind) bool {
 	switch {
+	case access.isReplacedGateway(key):
+		return kind == wire.KindQuery
 	case key == access.sourceKey:
 		return slices.Contains(kindsFromSource, kind)
 	case access.IsLightPeer(key):

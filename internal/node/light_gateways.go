@@ -61,7 +61,11 @@ func (schedule *lightSchedule) selectRecipients(
 func (sender *heartbeatSender) sendLightHeartbeats(status peers.Status) {
 	now := sender.Host.Now()
 	intervalStart := now.Truncate(sender.TimeoutFactor.Scale(peers.IdleInterval))
+	previousPosition := sender.lightHeartbeats.position
 	recipients := sender.lightHeartbeats.selectRecipients(sender.access.lightKeys, sender.state, status, intervalStart)
+	if sender.lightHeartbeats.position != previousPosition {
+		sender.sendStatus(sender.access.replacedKeys...)
+	}
 	// A light gateway dials and greets first, so nothing is queued for one that is down.
 	sender.sendStatus(slices.DeleteFunc(recipients, func(key identity.PublicKey) bool {
 		return !sender.peers.IsConnectedAt(key, now)
@@ -92,8 +96,9 @@ func (node *Node) forgetRemovedGateways(previous *Access) {
 	if previous == nil {
 		return
 	}
-	for _, key := range previous.lightKeys {
-		if _, isPeer := node.access.Peers[key]; !isPeer {
+	for _, key := range slices.Concat(previous.lightKeys, previous.replacedKeys) {
+		_, isPeer := node.access.Peers[key]
+		if !isPeer || node.access.isReplacedGateway(key) && !previous.isReplacedGateway(key) {
 			node.peers.Forget(key)
 			node.ledger.ForgetPeer(key)
 			node.queries.forgetGateway(key)

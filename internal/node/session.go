@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/node/logstore"
@@ -106,6 +107,7 @@ func (session *Session) advance() {
 	node.roleManager.enterPhase()
 	refusal := cmp.Or(session.checkCaller(request.route.caller), session.checkReadiness(request.route.readiness))
 	switch {
+	case refusal != nil && request.route.readiness == needsRoles && session.isSuccessorProofAwaited():
 	case refusal != nil:
 		session.respond(refusal)
 	case request.route.handle == nil:
@@ -113,6 +115,16 @@ func (session *Session) advance() {
 	default:
 		request.route.handle(session)
 	}
+}
+
+// isSuccessorProofAwaited reports that a replaced validator is about to get the epoch proof that names its successor.
+// Its refusal waits for that proof, because the validator may be stopped before its workstation asks again.
+func (session *Session) isSuccessorProofAwaited() bool {
+	node := session.node
+	isReplaced := slices.ContainsFunc(node.state.Snapshot.Departed, func(departed auditlog.EpochValidator) bool {
+		return departed.Key == node.self && departed.Hospital == node.access.GetHospital(session.key)
+	})
+	return isReplaced && node.isEpochUnproven()
 }
 
 // newReply returns the function that answers the pending request, and does nothing once that has been answered.

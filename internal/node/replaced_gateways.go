@@ -1,0 +1,45 @@
+package node
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// A member's workstations may reach only its gateway. So a gateway whose key a quorum has replaced may read the next
+// opening, which names its successor. Like a departed validator, it has departureTimeout within that round.
+
+// listReplacedGateways returns the keys that have that right now. previous may be nil.
+func (node *Node) listReplacedGateways(previous *Access) (keys []identity.PublicKey) {
+	context := node.state.Context
+	switch {
+	case previous == nil || !node.ledger.IsReady():
+		return nil // The replacement may be old.
+	case previous.context != context:
+	case node.Host.Now().Sub(node.openedAt) < departureTimeout:
+		return previous.replacedKeys
+	default:
+		return nil
+	}
+	for _, hospital := range previous.context.Membership.Hospitals {
+		_, isEnrolled := context.FindGateway(hospital.Key)
+		isRemoved := membership.FindHospital(context.Membership.Hospitals, hospital.Name) < 0
+		if hospital.IsMember && !isEnrolled && !isRemoved {
+			keys = append(keys, hospital.Key)
+		}
+	}
+	return keys
+}
+
+// isOpeningQuery reports whether query asks only for the opening of the current round.
+func (node *Node) isOpeningQuery(query *protocol.Query) bool {
+	request := query.Request
+	return request.Operation == protocol.GetOpening && request.Round == node.state.Domain.Round &&
+		request.KnownSize == 0 && !request.IsRoundEnded
+}
+
+func (access *Access) isReplacedGateway(key identity.PublicKey) bool {
+	return slices.Contains(access.replacedKeys, key)
+}
