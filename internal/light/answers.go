@@ -170,7 +170,7 @@ func (session *Session) answerEntries() *protocol.Response {
 }
 
 func (session *Session) answerModelList() *protocol.Response {
-	fetched := session.light.reader.readModels()
+	fetched := session.light.reader.readModels(session.pending.Round)
 	if fetched == nil {
 		return nil
 	}

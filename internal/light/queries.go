@@ -189,8 +189,8 @@ func verifyCheckpoint(verifier *auditlog.Verifier, response *protocol.Response) 
 	return err
 }
 
-func (reader *reader) readModels() *answer {
-	request := protocol.Request{Operation: protocol.ListModels}
+func (reader *reader) readModels(firstRound uint64) *answer {
+	request := protocol.Request{Operation: protocol.ListModels, Round: firstRound}
 	return reader.readOnce(request, func(_ *submission.Trust, response *protocol.Response) (any, error) {
 		for index := range response.Models {
 			response.Models[index].IsStored = true // Any validator that has the file can supply it.

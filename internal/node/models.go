@@ -39,6 +39,13 @@ func (session *Session) answerModelList() {
 	state := session.node.state
 	response := &protocol.Response{}
 	for _, retained := range state.Models {
+		if retained.Round < session.pending.Round {
+			continue
+		}
+		count := len(response.Models)
+		if count >= protocol.ModelsPerResponse && retained.Round > response.Models[count-1].Round {
+			break
+		}
 		retained.NormLevels = nil // No client needs them, and they would be most of the response.
 		response.Models = append(response.Models, protocol.ListedModel{
 			RetainedModel: retained,

@@ -58,7 +58,8 @@ const (
 	BeginModelUpload
 	// GetProposedModel returns the file of the open proposal with ID Proposal as the response's body.
 	GetProposedModel
-	// ListModels returns Models, oldest first.
+	// ListModels returns the Models from Round on, oldest first. The page ends with the round that reaches
+	// ModelsPerResponse.
 	ListModels
 	// ReportFailure carries FailureReport to the workstation's own validator. The response is empty.
 	ReportFailure
@@ -81,6 +82,9 @@ const (
 	MaxEntriesPerResponse = 4096
 	MaxEntriesBytes       = 2 << 20
 )
+
+// ModelsPerResponse is the least length of an answer to ListModels that omits later models.
+const ModelsPerResponse = 512
 
 // Request is the decoded header of a client's frame. Each operation has its own wire type, which requestTypes lists,
 // so only that operation's fields can be set.

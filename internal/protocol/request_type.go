@@ -52,7 +52,7 @@ var requestTypes = map[Operation]requestType{
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	ReportFailure:    {scalarLimits, func(r *Request) []any { return []any{&r.FailureReport} }},
 	ConfirmLoss:      {MemberRequestLimits, func(r *Request) []any { return []any{&r.Hospitals} }},
-	ListModels:       {scalarLimits, listNoArguments},
+	ListModels:       {scalarLimits, listRound},
 
 	SubmitMemberAction: {PeerRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},
 }
@@ -68,8 +68,6 @@ func listCheckIn(request *Request) []any {
 func listCountersignature(request *Request) []any {
 	return []any{&request.Round, &request.Digest, &request.Countersignature, &request.Evidence}
 }
-
-func listNoArguments(*Request) []any { return nil }
 
 // listElements returns pointers to the fields that the wire type of request.Operation holds.
 func (request *Request) listElements() []any {

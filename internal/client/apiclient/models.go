@@ -13,11 +13,22 @@ import (
 
 // ListModels returns the validator's own, unverified list of the retained models, oldest first.
 func (client *Client) ListModels(ctx context.Context) ([]protocol.ListedModel, error) {
-	response, err := client.Call(ctx, protocol.Request{Operation: protocol.ListModels})
-	if err != nil {
-		return nil, err
+	// No snapshot holds more, so this ends only the pages of a faulty validator.
+	const maxModelCount = 1 << 18
+	var models []protocol.ListedModel
+	request := protocol.Request{Operation: protocol.ListModels}
+	for len(models) <= maxModelCount {
+		response, err := client.Call(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		models = append(models, response.Models...)
+		if len(response.Models) < protocol.ModelsPerResponse {
+			return models, nil
+		}
+		request.Round = models[len(models)-1].Round + 1
 	}
-	return response.Models, nil
+	return nil, fmt.Errorf("the validator lists %d models, expected at most %d", len(models), maxModelCount)
 }
 
 // GetOpeningEntry returns the certified entry that answers request, whose operation is protocol.GetOpening.
