@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
+	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // syncer appends to entries.jsonl. The tail is the part of that file after the entries of the local checkpoint.
@@ -59,10 +62,9 @@ func (syncer *syncer) downloadLargestLog(ctx context.Context) (*source, error) {
 			return nil, syncer.saveConflict(ErrRollback, known, largest)
 		}
 	}
-	var failures []error
 	for _, source := range syncer.sources {
 		if source.err == nil && source.head.Size >= syncer.head.Size {
-			if source.err = syncer.downloadLog(ctx, source); source.err == nil {
+			if source.err = syncer.downloadWithRetries(ctx, source); source.err == nil {
 				return source, nil
 			}
 			if _, isLocal := errors.AsType[*fs.PathError](source.err); isLocal || errors.Is(source.err, ErrFork) ||
@@ -70,11 +72,38 @@ func (syncer *syncer) downloadLargestLog(ctx context.Context) (*source, error) {
 				return nil, source.err
 			}
 		}
+	}
+	return nil, explainFailures(ctx, syncer.sources)
+}
+
+func explainFailures(ctx context.Context, sources []*source) error {
+	failures := make([]error, len(sources))
+	var queries sync.WaitGroup
+	for index, source := range sources {
 		if source.err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", source.name, source.err))
+			queries.Go(func() { failures[index] = fmt.Errorf("%s: %w", source.name, source.explainFailure(ctx)) })
 		}
 	}
-	return nil, fmt.Errorf("no validator served the log:\n%w", errors.Join(failures...))
+	queries.Wait()
+	return fmt.Errorf("no validator served the log:\n%w", errors.Join(failures...))
+}
+
+// downloadWithRetries repeats a download that source refuses for now. A light gateway does so until enough validators
+// have certified the checkpoint that it has passed on.
+func (syncer *syncer) downloadWithRetries(ctx context.Context, source *source) error {
+	const firstRetryDelay, maxRetryDelay = 100 * time.Millisecond, time.Second
+	for delay := firstRetryDelay; ; delay *= 2 {
+		err := syncer.downloadLog(ctx, source)
+		refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+		if !isRefusal || refusal.Code != protocol.RefusalUnavailable || delay > maxRetryDelay {
+			return err
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }
 
 func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {

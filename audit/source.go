@@ -21,6 +21,7 @@ import (
 
 const (
 	checkpointTimeout = 10 * time.Second
+	statusTimeout     = 5 * time.Second
 	// A download fails unless each progressEntryCount entries arrive within progressTimeout.
 	progressEntryCount = 4096
 	progressTimeout    = 30 * time.Second
@@ -58,11 +59,7 @@ func (directory *logDirectory) pollSources(
 		client := apiclient.NewFromVerifier(directory.genesis.parsed, directory.trusted, endpoint)
 		source := &source{name: validator.Hospital, key: validator.Key, client: client}
 		sources[position] = source
-		group.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-			defer cancel()
-			source.err = source.fetchCheckpoint(ctx, knownSize)
-		})
+		group.Go(func() { source.err = source.fetchCheckpoint(ctx, knownSize) })
 	}
 	group.Wait()
 	for _, source := range sources {
@@ -90,12 +87,25 @@ func (directory *logDirectory) pollSources(
 
 // fetchCheckpoint sets the unverified checkpoint.
 func (source *source) fetchCheckpoint(ctx context.Context, knownSize int64) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
 	response, err := source.client.Call(ctx, protocol.Request{Operation: protocol.GetCheckpoint, KnownSize: knownSize})
 	if err != nil {
 		return err
 	}
 	source.checkpoint = response.Checkpoint
 	return nil
+}
+
+// explainFailure replaces err if the source states that its log has a gap, in which case it serves no checkpoint.
+func (source *source) explainFailure(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := source.client.GetStatus(ctx, 0, 0)
+	if err != nil || status == nil || status.MissingEntryCount <= 0 {
+		return source.err
+	}
+	return fmt.Errorf("it lacks %d entries of the log, which a peer or a backup must supply", status.MissingEntryCount)
 }
 
 // newEpochSource returns a source with the checkpoint of a verified epoch proof.

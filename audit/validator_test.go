@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tavora.example/fedledger/internal/identity"
@@ -22,6 +23,8 @@ type testValidator struct {
 	// entries replaces the entries of log. A request beyond them is refused.
 	entries          [][]byte
 	servedEntryCount int
+	// missingEntryCount is stated in the status, and the next refusedPageCount requests for entries are refused.
+	missingEntryCount, refusedPageCount atomic.Int64
 }
 
 func (*testValidator) GetUpload() server.Upload { return nil }
@@ -32,11 +35,13 @@ func (validator *testValidator) HandleRequest(request *protocol.Request, reply f
 	defer validator.mutex.Unlock()
 	log, entryCount := validator.log, int64(len(validator.entries))
 	switch {
+	case request.Operation == protocol.GetStatus:
+		reply(&protocol.Response{Status: &protocol.Status{MissingEntryCount: validator.missingEntryCount.Load()}})
 	case log != nil && request.Operation == protocol.GetCheckpoint:
 		reply(&protocol.Response{
 			Checkpoint: log.signCheckpoint(), Epochs: log.epochs[min(len(log.epochs), int(request.KnownEpoch)-1):],
 		})
-	case log != nil && request.Start < entryCount:
+	case log != nil && request.Start < entryCount && validator.refusedPageCount.Add(-1) < 0:
 		entries := validator.entries[request.Start:min(request.End, request.Start+entriesPerResponse, entryCount)]
 		validator.servedEntryCount += len(entries)
 		reply(&protocol.Response{Entries: entries})
@@ -77,9 +82,10 @@ func newSyncFixture(t *testing.T) *syncFixture {
 		validator := &testValidator{}
 		logger := slog.New(slog.DiscardHandler)
 		clientServer := &server.Server{
-			Post:        func(_ any, event func()) { event() },
-			OpenSession: func(identity.PublicKey, protocol.MemoryReserver) server.Session { return validator },
-			Timeouts:    server.GetDefaultTimeouts(),
+			Post:           func(_ any, event func()) { event() },
+			OpenSession:    func(identity.PublicKey, protocol.MemoryReserver) server.Session { return validator },
+			Timeouts:       server.GetDefaultTimeouts(),
+			GetEgressBytes: func() uint64 { return 0 },
 		}
 		mesh, err := transport.NewMesh(transport.MeshConfig{Key: deriveKey(hospital.Name), Logger: logger})
 		requireSuccess(t, err)

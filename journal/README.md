@@ -213,6 +213,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
+| [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
 | [`audit sync` gave no verdict on a rollback across a change of validators](bug-sync-without-verdict-across-epochs.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
