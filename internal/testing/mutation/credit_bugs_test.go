@@ -17,7 +17,18 @@ var creditBugs = []bug{{
 	name: "certificates may spend the whole quota", file: "node/gateway/certificate.go",
 	original:    "certifier.certificateCounts[account] >= maxCertificateCount",
 	replacement: "false",
-	detectors:   []string{"node/gateway.TestLargeBatchLimitCannotSpendTheLedgerQuota"},
+	detectors:   []string{"node/gateway.TestCertificatesOfOneAccountCannotSpendTheLedgerQuota"},
+}, {
+	name: "gateway: its batches exceed its ledger quota", file: "node/gateway/slots.go",
+	original: " - unusableCount", replacement: " - 0*unusableCount",
+	detectors: []string{"node/gateway.TestNoBatchSettingLosesAPunctualUpdate"},
+}, {
+	name: "gateway: a replay displaces the waiting request", file: "node/gateway/admission.go",
+	original:    "connection.attachMember(member)",
+	replacement: "connection.attachMember(member); gateway.members.dropWorkstation(workstation, refuseAsReplaced(0))",
+	detectors: []string{
+		"node/gateway.TestReplayedCheckInChangesNothing", "node/gateway.TestReplayedUploadChangesNothing",
+	},
 }, {
 	name: "no duplicate check", file: "round/batch.go",
 	original: "return isCredited\n", replacement: "return isCredited && false\n",

@@ -2,6 +2,10 @@ package mutation
 
 // privacyBugs can expose an update, a metric or a secret.
 var privacyBugs = []bug{{
+	name: "a removed bootstrap peer is served", file: "node/bootstrap_peer.go",
+	original: "access.sourceKey = key", replacement: "",
+	detectors: []string{"node.TestRemovedBootstrapPeerIsServedNothing"},
+}, {
 	name:        "shares released before the close is final",
 	file:        "round/close.go",
 	original:    "if state.Phase != protocol.PhaseRecovery {",
