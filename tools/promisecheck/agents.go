@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -17,9 +18,7 @@ const (
 
 	// trainerStep is the mean that tools/trainer adds to a parameter.
 	trainerStep = 1e-4
-	// maxModelDeviation counts standard deviations. The trainer's spread, the noise and the rounding together have one
-	// of about trainerStep in each parameter of an update, if the norm limit is near the update's norm. Under the first
-	// limit, a small model's rounding is far coarser, so give such a run a fixed norm_limit.
+	// maxModelDeviation counts standard deviations.
 	maxModelDeviation = 8
 )
 
@@ -96,12 +95,23 @@ func (check *checker) checkHospital(log *replayedLog, summary hospitalSummary, c
 		if result := round.result; result != nil && result.Outcome == "published" {
 			check.require(promiseModel, result.IsModelApplied, "round %d is skipped", result.Round)
 			expected += trainerStep
-			variance += trainerStep * trainerStep / float64(max(1, summary.Model.ParameterCount*len(round.credits)))
+			variance += round.computeUpdateVariance() / float64(max(1, summary.Model.ParameterCount*len(round.credits)))
 		}
 	}
 	tolerance := maxModelDeviation * math.Sqrt(variance)
 	check.require(promiseModel, math.Abs(summary.Model.Mean-expected) <= tolerance,
 		"the model of %s has mean %g, expected %g ± %g", summary.Hospital, summary.Model.Mean, expected, tolerance)
+}
+
+// computeUpdateVariance returns the variance of a parameter in one update of a published round with equal weights.
+// The trainer's spread and the noise have a deviation of about trainerStep. The rounding to integers (docs/models.md)
+// is far coarser for a small model under the first limit.
+func (round *roundLog) computeUpdateVariance() float64 {
+	const firstLimit, defaultScale, noisyNorm = 2, 1 << 26, 1.23
+	roster := cmp.Or(round.roster, &entry{})
+	unit := cmp.Or(round.result.NormLimit, firstLimit) * noisyNorm * float64(roster.WorkstationCount) /
+		cmp.Or(roster.ScaleLimit, defaultScale)
+	return trainerStep*trainerStep + min(unit*unit/4, unit*trainerStep)
 }
 
 func (check *checker) checkAgents(log *replayedLog, summary hospitalSummary, directory string) error {

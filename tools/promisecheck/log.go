@@ -38,6 +38,8 @@ type entry struct {
 	ModelDigest                string   `json:"model_digest"`
 	IsModelApplied             bool     `json:"model_applied"`
 	MaskLayerCount             int      `json:"mask_layer_count"`
+	ScaleLimit                 float64  `json:"scale_limit"`
+	NormLimit                  float64  `json:"norm_limit,string"`
 	Verdict                    string
 	Time                       time.Time
 	Change                     struct{ Kind string }
