@@ -190,6 +190,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
 | [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
+| [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |

@@ -131,24 +131,26 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
             decoy_variances[name] += factor**2 * decoy_variance
 
     errors = {}
+    is_normal = {}
     for name, limit in zip(names, limits, strict=True):
         values = previous[name].astype(np.float64).ravel()
         expected = values + steps[name]
         if name.endswith("running_var"):
             expected = np.maximum(expected, values / 4)
-        # Rounding to integers and to the dtype exceeds the noise in a tensor that has hardly changed.
-        variances[name] += WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
-        variances[name] += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
+        # Rounding to integers and to the dtype exceeds the noise on an element that has hardly changed, and then has
+        # at most this variance.
+        rounding_variance = WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
+        rounding_variance += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
+        is_normal[name] = (decoy_variances[name] == 0) & (variances[name] > 4 * rounding_variance)
+        variances[name] += rounding_variance
         # A decoy has a Laplace distribution, which exceeds 19 deviations as rarely as a normal one exceeds 7.
         variances[name] += (19 / 7) ** 2 * decoy_variances[name]
         errors[name] = (following[name].ravel() - expected) / np.sqrt(variances[name])
         np.testing.assert_array_less(np.abs(errors[name]), 7, err_msg=name)
     # The floor on variances cuts off one side of their noise.
     names = [name for name in names if not name.endswith("running_var")]
-    noise, step = (
-        np.concatenate([arrays[name][decoy_variances[name] == 0] for name in names]) for arrays in (errors, steps)
-    )
-    assert noise.size > sum(errors[name].size for name in names) / 2
+    noise, step = (np.concatenate([arrays[name][is_normal[name]] for name in names]) for arrays in (errors, steps))
+    assert noise.size > 0.9 * sum(errors[name].size for name in names)
     assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
     assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
     next_levels = [
