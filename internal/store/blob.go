@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // A blob's file name is its percent-encoded name plus blobSuffix, so that one directory sync makes it durable.
@@ -64,6 +65,10 @@ func (disk *Disk) ReadBlob(name string) ([]byte, bool) {
 
 func (disk *Disk) readBlobFile(name string) ([]byte, error) {
 	content, err := readFile(disk.files, disk.getBlobPath(name))
+	if errors.Is(err, syscall.EIO) {
+		// An unreadable sector is damage that a new file repairs. ReadBlob deletes the blob only after a second read.
+		return nil, errors.Join(errCorruptBlob, err)
+	}
 	if err != nil {
 		return nil, err
 	}

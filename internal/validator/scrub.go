@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"syscall"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog/segment"
@@ -55,7 +56,7 @@ func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
 		stepStartedAt = time.Now()
 		return ctx.Err()
 	}
-	err := scrubber.scrubView(yield)
+	err := repeatAfterReadError(func() error { return scrubber.scrubView(yield) })
 	if err != nil {
 		return err
 	}
@@ -68,6 +69,19 @@ func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
 	}
 	scrubber.logger.Debug("scrub finished", "log_size", scrubber.core.GetLog().GetSize())
 	return nil
+}
+
+// repeatAfterReadError returns store.ErrCorrupt if scrub fails twice with EIO. An unreadable sector in the records
+// would otherwise end every scrub, and never be replaced.
+func repeatAfterReadError(scrub func() error) error {
+	err := scrub()
+	if errors.Is(err, syscall.EIO) {
+		err = scrub()
+	}
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+	}
+	return err
 }
 
 // freeQuarantinedSpace deletes the log's entries from corrupt records while the refill replaces them. Records that were

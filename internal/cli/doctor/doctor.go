@@ -53,8 +53,9 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	}
 	if err != nil {
 		return append(findings, Finding{"configuration", SeverityFailure, err.Error(),
-			"Run this command as the validator's user. Get a lost or damaged key back with 'fedledger validator " +
-				"restore', and the genesis file or the first model with 'fedledger genesis install'."})
+			"Run this command as the validator's user. Move a damaged file away. The validator replaces a share " +
+				"key itself. 'fedledger genesis install' supplies the genesis file and the first model. For the " +
+				"identity key, run 'fedledger validator restore' into a new directory, and copy keys/identity.key."})
 	}
 	findings = append(findings, newSuccess("configuration", "%s, the keys and the genesis file of %q are valid",
 		configPath, nodeConfig.Genesis.Name))
