@@ -23,12 +23,12 @@ GO_TOOLCHAINS ?= go1.26.8 go1.27.3
 TOOLCHAIN_PACKAGES = $(shell go list -deps ./internal/round | grep "^$$(go list -m)/") \
 	./internal/testing/replay ./internal/testing/golden ./internal/testing/architecture ./audit
 # test-quick leaves out the packages that start processes or sweep over seeds, and these single tests.
-SLOW_PACKAGES := /cmd/|/cli|/bench/|/(agent|ledger|validator|dashboard|catchup|deadline|investigator|migration|privacy|simulation)$$
+SLOW_PACKAGES := /cmd/|/cli|/bench/|/(agent|ledger|validator|dashboard|catchup|deadline|investigator|migration|privacy|quorumloss|simulation)$$
 SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|ViewOfARunningStore|CommandsOnRealLedger|NoFusedMultiplyAdd
 # These tests run clusters of processes with real round deadlines, so they do not share the cores with the others.
 PROCESS_PACKAGES := /cmd/|/cli/demo$$
 # These tests run each scenario on one goroutine. The parallel code that they call has tests in its own packages.
-SEQUENTIAL_PACKAGES := /(ledger|catchup|deadline|migration|architecture|privacy|simulation)$$
+SEQUENTIAL_PACKAGES := /(ledger|catchup|deadline|migration|architecture|privacy|quorumloss|simulation)$$
 # The timers of a synctest bubble share one context of the race detector, which can crash if two threads run them
 # (https://go.dev/issue/78156). The detector finds races between goroutines on one thread too.
 VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '"testing/synctest"' ./[a-z]*/)))

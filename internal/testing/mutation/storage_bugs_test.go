@@ -16,5 +16,12 @@ var storageBugs = []bug{{
 }, {
 	name: "a wiped quorum begins the ledger again", file: "node/lost_ledger.go",
 	original: "return guard.hasLostLedger &&", replacement: "return false &&",
+	detectors: []string{"../cmd/fedledger.TestConsortiumNeverStartsAgainAfterATotalLoss"},
+}, {
+	name: "a wiped quorum begins the ledger beside a survivor", file: "node/lost_ledger.go",
+	original: "return guard.hasLostLedger &&", replacement: "return false &&",
+	companions: []bug{{
+		file: "node/lost_ledger.go", original: "(guard.Store, hasLostLedger)", replacement: "(guard.Store, false)",
+	}},
 	detectors: []string{"validator.TestWipedQuorumWaitsForTheLedger"},
 }}

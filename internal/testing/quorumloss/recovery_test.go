@@ -188,11 +188,15 @@ func (recovery *recovery) resetProcess(process *nodetest.Validator) {
 }
 
 // resetUnprovenValidator handles an added validator whose copy has no checkpoint, and so no receipt and no proof of its
-// addition. The founders cannot know that they should wait for it, and it halts if they end their epoch differently.
+// addition. The founders cannot know to wait for it, and may stay in their epoch or end it differently.
 func (recovery *recovery) resetUnprovenValidator() {
 	added := recovery.Validators[len(recovery.Validators)-1]
 	data := recovery.copies[added]
-	if data != nil && data.status.CheckpointSize == 0 && added.TrustStore.Conflict != nil {
+	if data == nil || data.status.CheckpointSize > 0 {
+		return
+	}
+	founder := recovery.findFounder().Node.GetStatus()
+	if added.TrustStore.Conflict != nil || founder.IsReady && founder.Height < added.Node.GetStatus().Height {
 		data.isAbandoned = true
 		recovery.resetProcess(added)
 	}
