@@ -169,6 +169,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
+| [Faulty members stalled the ledger with false inventories](bug-false-inventories.md) | |
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
@@ -184,6 +185,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
+| [Long names in an action blocked every event loop](bug-long-names-in-actions.md) | |
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
@@ -196,6 +198,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
 | [A validator with a new key treated its own workstations as remote](bug-own-workstations-stayed-remote.md) | |
+| [A padded certificate blocked a restarted light gateway](bug-padded-certificate.md) | |
+| [Padded shard deliveries held a gigabyte of memory](bug-padded-deliveries.md) | |
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
@@ -203,6 +207,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
 | [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
+| [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
@@ -212,6 +217,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
+| [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |

@@ -13,6 +13,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -23,6 +24,8 @@ const (
 	MaxWorkstationsPerAction = 1024
 	// MaxActionsPerRound leaves most of a validator's payload quota to the round itself.
 	MaxActionsPerRound = 64
+	// maxTextBytes bounds a name or address before it is ordered, because a refusal quotes it on the event loop.
+	maxTextBytes = 1 << 10
 )
 
 // Action is one request of a hospital. Exactly one field is set, apart from ProposalDigest.
@@ -100,6 +103,9 @@ func (action *Action) Validate() error {
 			action.Approve, action.ProposalDigest)
 	case count > MaxWorkstationsPerAction:
 		return fmt.Errorf("action names %d workstations, expected at most %d", count, MaxWorkstationsPerAction)
+	case action.getMaxTextBytes() > maxTextBytes:
+		return fmt.Errorf("action has a name or address of %d bytes, expected at most %d for a name and %d for an "+
+			"address", action.getMaxTextBytes(), membership.MaxNameBytes, membership.MaxAddressBytes)
 	case action.ShareKey != nil:
 		return action.ShareKey.Validate()
 	case action.Propose == nil:
@@ -110,6 +116,19 @@ func (action *Action) Validate() error {
 	default:
 		return action.Propose.Change.validateFields()
 	}
+}
+
+func (action *Action) getMaxTextBytes() (sizeBytes int) {
+	for _, name := range action.Revoke {
+		sizeBytes = max(sizeBytes, len(name))
+	}
+	for _, enrollment := range action.Enroll {
+		sizeBytes = max(sizeBytes, len(enrollment.Name))
+	}
+	if enrollment := action.EnrollStandby; enrollment != nil {
+		sizeBytes = max(sizeBytes, len(enrollment.Standby.Address), len(enrollment.Standby.LocalAddress))
+	}
+	return sizeBytes
 }
 
 // IsVote reports whether action concerns a proposal, which only a hospital with a validator may do.

@@ -12,6 +12,13 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+const (
+	// passIntervalFactor limits fetchOffers to a tenth of the event loop's time, because no peer is charged for it.
+	passIntervalFactor = 10
+	// maxPassInterval applies after a pass in which the process was suspended.
+	maxPassInterval = time.Second
+)
+
 // offerFetch fetches the unknown payloads that one peer was the first to announce. Each has its own transfer.Fetcher,
 // so the digests that a faulty peer invents keep no honest source from serving the other fetches.
 type offerFetch struct {
@@ -32,7 +39,8 @@ func (gossip *gossip) hasOffers() bool {
 // fetchOffers fetches the payloads that peers have announced.
 func (instance *instance) fetchOffers() {
 	gossip, now := &instance.gossip, instance.host.Now()
-	if now.Sub(gossip.fetchedAt) < instance.getTickInterval()/2 || !gossip.hasOffers() {
+	minInterval := max(instance.getTickInterval()/2, min(passIntervalFactor*gossip.passDuration, maxPassInterval))
+	if now.Sub(gossip.fetchedAt) < minInterval || !gossip.hasOffers() {
 		return
 	}
 	gossip.fetchedAt = now
@@ -58,6 +66,7 @@ func (instance *instance) fetchOffers() {
 		}
 		fetch.hasAskedAll = hasAskedAll
 	}
+	gossip.passDuration = instance.host.Now().Sub(now)
 }
 
 // dropOffers makes the payloads of fetch wait for their next announcement.

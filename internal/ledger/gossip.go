@@ -21,6 +21,10 @@ const (
 	// maxWatchedInventoryLength applies to the payloads for which a notice waits. Faulty validators can give their
 	// whole quotas to this validator alone, and a peer accepts one quota from it at a time.
 	maxWatchedInventoryLength = mempool.QuotaPayloadCount
+	// maxOfferCount covers an honest validator's own and relayed digests.
+	maxOfferCount = 2 * maxWatchedInventoryLength
+	// maxLightOfferCount is low because any number of members may be faulty. A gateway announces the rest again.
+	maxLightOfferCount = 8
 )
 
 // gossip spreads payloads. An author broadcasts its payload once. Whoever still holds it after half a timeout announces
@@ -33,6 +37,8 @@ type gossip struct {
 	fetches     map[wire.Digest]*offerFetch
 	fetchedAt   time.Time
 	announcedAt time.Time
+	// passDuration is the time that fetchOffers took at fetchedAt.
+	passDuration time.Duration
 }
 
 func (instance *instance) submitPayload(kind protocol.PayloadKind, body []byte) wire.Digest {
@@ -177,7 +183,12 @@ func (instance *instance) handleInventory(sender int, inventory *Inventory) erro
 	// The list covers light gateways only once one announces, because every event scans it.
 	missingCount := max(0, sender+1-len(instance.gossip.offers))
 	instance.gossip.offers = append(instance.gossip.offers, make([][]wire.Digest, missingCount)...)
-	instance.gossip.offers[sender] = slices.DeleteFunc(offers, instance.isPayloadKnown)
+	maxCount := maxOfferCount
+	if instance.isLightGateway(sender) {
+		maxCount = maxLightOfferCount
+	}
+	offers = slices.DeleteFunc(offers, instance.isPayloadKnown)
+	instance.gossip.offers[sender] = slices.Clone(offers[:min(len(offers), maxCount)])
 	return nil
 }
 

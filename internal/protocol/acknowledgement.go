@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -39,6 +41,10 @@ func VerifyAcknowledgements(
 ) error {
 	attestations := make([]identity.Attestation, len(acknowledgements))
 	for position, acknowledgement := range acknowledgements {
+		if len(acknowledgement.Accepted) > MaxGroupSize/8 {
+			return fmt.Errorf("acknowledgement %d has a bitmap of %d bytes, expected at most %d",
+				position, len(acknowledgement.Accepted), MaxGroupSize/8)
+		}
 		attestations[position] = acknowledgement.Attestation
 	}
 	return committee.VerifyQuorum(attestations, func(position int) wire.Digest {

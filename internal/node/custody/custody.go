@@ -74,11 +74,16 @@ func New(config Config) *Custodian {
 		splitDeliveries: map[identity.GatewayIndex]splitDelivery{},
 	}
 	custodian.deliveredCounts = map[identity.GatewayIndex]int{}
+	hasBlob := map[string]bool{}
+	for _, name := range config.Store.ListBlobs(BlobDirectory) {
+		hasBlob[BlobDirectory+"/"+name] = true
+	}
 	visitRecords(config.Store, config.State.Domain.Round, func(stored *record) {
 		held := &holding{subject: stored.Subject, account: stored.Account, stored: stored}
 		custodian.holdings[stored.Subject] = held
 		if stored.Manifest != nil {
 			held.commitment = &stored.Manifest.Commitment
+			custodian.detachShard(held, hasBlob[custodian.formatSpillName(held)])
 			custodian.liveBatches = append(custodian.liveBatches, held)
 		}
 	})

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"bytes"
+
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
@@ -46,10 +48,11 @@ func (custodian *Custodian) limitMemberShards() {
 	excessCount := len(resident) - limit
 	for _, held := range resident {
 		parent := custodian.holdings[held.commitment.Parent]
+		isParentUsable := parent != nil && parent.account == held.account && !parent.isReleased
 		switch {
 		case excessCount <= 0:
 			return
-		case held.unverified != nil && (parent == nil || held.lacksEvidence()):
+		case held.unverified != nil && (!isParentUsable || held.lacksEvidence()):
 			// Nothing was acknowledged, and an honest gateway's probe finds the shard missing.
 			held.unverified = nil
 			delete(custodian.holdings, held.subject)
@@ -62,11 +65,29 @@ func (custodian *Custodian) limitMemberShards() {
 	}
 }
 
+func (custodian *Custodian) formatSpillName(held *holding) string {
+	return formatBlobName(custodian.State.Domain.Round, held.subject) + spillSuffix
+}
+
+// detachShard frees the segment from which a restart has read held. It copies the shard only if the earlier process had
+// it in memory.
+func (custodian *Custodian) detachShard(held *holding, isSpilled bool) {
+	switch status := round.GetBatchStatus(custodian.State, held.subject, held.commitment); {
+	case status == round.BatchUnacceptable || status == round.BatchSuperseded:
+		held.releaseShard()
+	case isSpilled:
+		held.spill = spillDone
+		held.setShard(nil)
+	default:
+		held.setShard(bytes.Clone(held.stored.shard))
+	}
+}
+
 // spillShard writes the shard again, because reading it from its segment would load all others of that segment too.
 func (custodian *Custodian) spillShard(held *holding) {
 	held.spill = spillBusy
 	shard := held.stored.shard
-	name := formatBlobName(custodian.State.Domain.Round, held.subject) + spillSuffix
+	name := custodian.formatSpillName(held)
 	custodian.Host.Go(func() func() {
 		custodian.Store.WriteBlob(name, shard)
 		return func() {
@@ -83,7 +104,7 @@ func (custodian *Custodian) restoreShard(held *holding) {
 		return
 	}
 	held.spill = spillBusy
-	name := formatBlobName(custodian.State.Domain.Round, held.subject) + spillSuffix
+	name := custodian.formatSpillName(held)
 	custodian.Host.Go(func() func() {
 		shard, isFound := custodian.Store.ReadBlob(name)
 		return func() {
