@@ -25,6 +25,7 @@ type backupSource struct {
 	storedLedger
 	options       BackupOptions
 	dataDirectory string
+	role          founding.Role
 	// requiresLedger is false for a light gateway, and for a validator that has executed no block.
 	requiresLedger bool
 	// view is nil if the backup omits the data.
@@ -65,7 +66,7 @@ func loadBackupSource(directory string, options BackupOptions) (*backupSource, e
 		return nil, err
 	}
 	return &backupSource{
-		serviceFiles: files, options: options,
+		serviceFiles: files, options: options, role: role,
 		dataDirectory:  config.ResolvePath(directory, configuration.DataDirectory),
 		requiresLedger: role == founding.RoleValidator && !config.IsFirstStartAllowed(directory),
 	}, nil
@@ -95,9 +96,12 @@ func (source *backupSource) openDataOnce(ctx context.Context, checkReport func(*
 	if err := source.view.VerifyBatches(); err != nil {
 		return err
 	}
-	source.storedLedger, err = source.readLedger(source.view)
-	if err != nil {
-		return err
+	// A standby of format 2 stored a ledger without its models, which no light gateway uses.
+	if source.role == founding.RoleValidator {
+		source.storedLedger, err = source.readLedger(source.view)
+		if err != nil {
+			return err
+		}
 	}
 	if source.requiresLedger && source.contents.Round == 0 {
 		return errors.New("the data directory is absent or holds no ledger; is its disk mounted?")

@@ -181,3 +181,18 @@ func TestLatestArchivesSurviveBesideLongerOnes(t *testing.T) {
 		t.Errorf("the archives are %q with error %v, expected %q", actual, err, expected)
 	}
 }
+
+func TestStandbyOfFormat2NeedsNoRetainedModels(t *testing.T) {
+	directory := restoreValidator(t)
+	requireNoError(t, errors.Join(os.Remove(filepath.Join(directory, retainedModelName)),
+		os.WriteFile(filepath.Join(directory, founding.StandbyFileName), nil, 0o600)))
+	_, err := VerifyData(t.Context(), directory)
+	requireNoError(t, err)
+}
+
+func TestRestoreAcceptsNewlyMountedFileSystems(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, errors.Join(os.MkdirAll(filepath.Join(directory, "data", "lost+found"), 0o700),
+		os.MkdirAll(filepath.Join(directory, "data", "segments", "lost+found"), 0o700),
+		restoreBackup(version1DataBackup, directory)))
+}
