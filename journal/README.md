@@ -163,6 +163,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
+| [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
@@ -218,6 +219,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
+| [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |

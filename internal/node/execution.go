@@ -121,7 +121,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	node.storeManifest()
 	node.snapshots.storeSnapshot()
 	firstKeptRound := snapshot.Domain.Round
-	if snapshot.Investigation != nil {
+	if snapshot.Investigation != nil && state.Committee.FindIndex(node.self) >= 0 {
 		firstKeptRound-- // The investigator deletes that round's shares.
 	}
 	node.Host.Go(func() func() {

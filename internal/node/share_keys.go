@@ -28,8 +28,11 @@ type shareKeyRing struct {
 	actions *actionSubmitter
 	// keys is oldest first.
 	keys []*escrow.PrivateShareKey
-	// candidate is the key to announce, until a round uses it.
-	candidate *escrow.PublicShareKey
+	// candidate is the key to announce, until a round uses it. It was created in candidateRound.
+	candidate      *escrow.PublicShareKey
+	candidateRound uint64
+	// firstKeyRound is the first round that can have used the current key, or 0 if an earlier process announced it.
+	firstKeyRound uint64
 	// isBusy is set during a call of the store, and for shareKeyRetryDelay after a failed one.
 	isBusy bool
 }
@@ -51,6 +54,7 @@ func (ring *shareKeyRing) updateShareKeys(self identity.HospitalIndex) {
 	announced := state.Governance.GetNextMembership().Hospitals[self].ShareKey
 	if ring.candidate != nil && *ring.candidate == hospital.ShareKey {
 		ring.candidate = nil
+		ring.firstKeyRound = ring.candidateRound + 1
 	}
 	if ring.findShareKeyIndex(hospital.ShareKey) > 0 {
 		obsolete := ring.keys[0].GetPublicKey()
@@ -61,11 +65,7 @@ func (ring *shareKeyRing) updateShareKeys(self identity.HospitalIndex) {
 		})
 		return
 	}
-	createdUnixMillis := cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital.Name], ring.Genesis.FoundedUnixMillis)
-	age := state.GetTime().Sub(time.UnixMilli(createdUnixMillis)).Abs()
-	isExpired := ring.ShareKeyLifetime > 0 && age >= ring.ShareKeyLifetime
-	// A routine rotation waits for a round with check-ins, so that it never makes an idle ledger produce a block.
-	isDue := announced == hospital.ShareKey && isExpired && len(state.CheckIns) > 0
+	isDue := announced == hospital.ShareKey && ring.isRotationDue(hospital.Name)
 	switch {
 	case !isDue && ring.findShareKeyIndex(announced) >= 0:
 		// The validator holds the key of the next round, and that key needs no rotation.
@@ -78,10 +78,28 @@ func (ring *shareKeyRing) updateShareKeys(self identity.HospitalIndex) {
 			return func() {
 				ring.keys = append(slices.Clip(ring.keys), key)
 				ring.candidate = new(key.GetPublicKey())
+				ring.candidateRound = ring.state.Domain.Round
 				ring.Logger.Info("announcing a new share key", "round", ring.state.Domain.Round)
 			}, err
 		})
 	}
+}
+
+// isRotationDue reports whether the key of hospital has expired. A rotation ends a round without check-ins, so in one
+// it waits for check_in_timeout, and skips a key that has decrypted nothing.
+func (ring *shareKeyRing) isRotationDue(hospital string) bool {
+	state := ring.state
+	now := state.GetTime()
+	if len(state.CheckIns) == 0 {
+		now = ring.Host.Now() // The agreed time does not advance.
+		lastActiveRound := state.Domain.Round - 1 - state.Snapshot.Governance.IdleRoundCount
+		if lastActiveRound < max(1, ring.firstKeyRound) ||
+			now.Sub(ring.openedAt) < time.Duration(state.Membership.Settings.CheckInTimeout) {
+			return false
+		}
+	}
+	createdUnixMillis := cmp.Or(state.Snapshot.Governance.ShareKeyTimes[hospital], ring.Genesis.FoundedUnixMillis)
+	return ring.ShareKeyLifetime > 0 && now.Sub(time.UnixMilli(createdUnixMillis)).Abs() >= ring.ShareKeyLifetime
 }
 
 // callShareKeyStore runs call outside the event loop, and then its completion on the loop unless it failed.
