@@ -17,7 +17,8 @@ func TestDepartedValidatorDeletesTheSharesOfAnInvestigatedRound(t *testing.T) {
 	cluster.Mask(cluster.Workstations...)
 	cluster.ApproveChange(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-4"})
 	cluster.Upload(cluster.Workstations...)
-	cluster.WaitForInvestigation(1)
+	cluster.WaitForResult(cluster.Workstations[0])
+	cluster.RunFor(5 * time.Second)
 	if names := cluster.Validators[4].Disk.ListBlobs(custody.BlobDirectory); len(names) > 0 {
 		t.Errorf("the departed validator keeps the shares in %v", names)
 	}
