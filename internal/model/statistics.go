@@ -32,7 +32,7 @@ func (manifest *Manifest) ListStatistics() []Statistics {
 		if spec.Rule != Averaged || !isNamed && !spec.RoundsTowardZero {
 			continue
 		}
-		if !isNamed && manifest.hasBatchNormShapes(index-1) {
+		if !isNamed && (manifest.hasBatchNormShapes(index-1) || manifest.hasKerasBatchNormShapes(index-1)) {
 			meanName = manifest.Tensors[index-1].Name
 		}
 		candidate := -1
@@ -107,14 +107,36 @@ func (manifest *Manifest) hasBatchNormShapes(meanIndex int) bool {
 		digitRun.ReplaceAllString(mean.Name, "") == digitRun.ReplaceAllString(counter.Name, "")
 }
 
-// isUnnamedBatchNorm adds a check of the initial values to hasBatchNormShapes. A bias of the same shape starts at zero
-// or has both signs, and would stop learning if it were kept positive like a variance.
-func (manifest *Manifest) isUnnamedBatchNorm(meanIndex int, tensors [][]byte) bool {
-	if !manifest.hasBatchNormShapes(meanIndex) {
+// hasKerasBatchNormShapes reports whether meanIndex is the third of four vectors of a positional model, as in Keras's
+// gamma, beta, moving_mean and moving_variance. Only whole such layers may follow, unlike the beta of a LayerNorm.
+func (manifest *Manifest) hasKerasBatchNormShapes(meanIndex int) bool {
+	const layerTensorCount = 4
+	if meanIndex < 2 {
 		return false
 	}
-	variance := manifest.Tensors[meanIndex+1]
-	values := make([]float64, variance.CountElements())
-	variance.DType.DecodeFloats(values, tensors[meanIndex+1])
-	return len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0
+	mean := manifest.Tensors[meanIndex]
+	count := 0
+	for _, spec := range manifest.Tensors[meanIndex-2:] {
+		if !spec.DType.IsFloat() || len(spec.Shape) != 1 || !slices.Equal(spec.Shape, mean.Shape) {
+			break
+		}
+		if count < layerTensorCount &&
+			digitRun.ReplaceAllString(spec.Name, "") != digitRun.ReplaceAllString(mean.Name, "") {
+			return false
+		}
+		count++
+	}
+	return count > 0 && count%layerTensorCount == 0
+}
+
+// isUnnamedBatchNorm adds a check of the initial values to that of the shapes. A bias of the same shape starts at zero
+// or has both signs, and would stop learning if it were kept positive like a variance.
+func (manifest *Manifest) isUnnamedBatchNorm(meanIndex int, tensors [][]byte) bool {
+	isPositive := func(index int) bool {
+		values := make([]float64, manifest.Tensors[index].CountElements())
+		manifest.Tensors[index].DType.DecodeFloats(values, tensors[index])
+		return len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0
+	}
+	isKerasLayer := manifest.hasKerasBatchNormShapes(meanIndex) && isPositive(meanIndex-2) && !isPositive(meanIndex-1)
+	return (isKerasLayer || manifest.hasBatchNormShapes(meanIndex)) && isPositive(meanIndex+1)
 }
