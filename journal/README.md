@@ -180,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [`workstation join` reported a revoked workstation as enrolled](bug-join-reports-revoked-name.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
+| [Server momentum made a Keras variance negative](bug-keras-statistics-undetected.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |

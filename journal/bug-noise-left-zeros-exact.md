@@ -22,12 +22,12 @@ recognizes absent data: no change, zero, a repeated minimum, or a decay or shrin
 
 `model check` now integrates the same function that the encoder applies. `noise_deviation` is the root mean square over the tensor.
 
-**Tests.** `model.TestTwoModelsDoNotShowWhichElementsOneWorkstationHas` has eight kinds of tensor, with one trainer and with four.
-All 32 cases failed before, as did `TestRowNormsDoNotShowTheRareCodesOfAnEmbedding`, `TestReportedNoiseIsTheMeasuredNoise` and
+**Tests.** `model.TestTwoModelsDoNotShowWhichElementsOneWorkstationHas` has nine kinds of tensor, with one trainer and with four.
+It failed before, as did `TestRowNormsDoNotShowTheRareCodesOfAnEmbedding`, `TestReportedNoiseIsTheMeasuredNoise` and
 `TestNoiseOnAFallingVarianceIsContinuous`.
 
-**Cost.** Encoding 5,000,000 parameters took 123 ms in place of 46, on one core of a loaded machine. Constant zeros of a trained tensor
+**Cost.** Encoding 5,000,000 parameters took 123 to 260 ms in place of 33 to 54, on one core of a loaded machine. Constant zeros of a trained tensor
 get noise. The bias smooths counts: naive Bayes on sparse local counts lost 1.6 points with 4 workstations and 0.5 with 40.
 
 **What remains.** A frozen tensor must stay bit-identical, so an aggregate shows whether anybody trained a tensor. Differences far above
-the floor show, and decoys change between rounds while real rows recur. An elastic net, and a decay that only two elements share, get no floor.
+the floor show, and decoys change between rounds while real rows recur. A nonlinear penalty, and a decay that only two elements share, get no floor.

@@ -57,8 +57,10 @@ func (manifest *Manifest) listBlocks() []block {
 type blockBuffer struct {
 	block
 	differences, trained, deviations []float64
-	integers                         []int32
-	rows, columns                    []lineSummary
+	// floorVariances is the part of each squared deviation that is the floor.
+	floorVariances []float64
+	integers       []int32
+	rows, columns  []lineSummary
 }
 
 var blockBufferPool = sync.Pool{New: func() any { return new(blockBuffer) }}

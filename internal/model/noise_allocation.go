@@ -83,7 +83,10 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 	buffer.deviations = append(buffer.deviations[:0], buffer.differences...)
 	// Each global value is read just before its deviation replaces it.
 	subtractFrom(buffer.deviations, buffer.trained)
+	buffer.floorVariances = resizeSlice(buffer.floorVariances, len(buffer.deviations))
+	clear(buffer.floorVariances)
 	for rowIndex, row := range buffer.rows {
+		floorVariances := getRow(buffer.block, buffer.floorVariances, rowIndex)
 		trained := getRow(buffer.block, buffer.trained, rowIndex)
 		deviations := getRow(buffer.block, buffer.deviations, rowIndex)
 		gain := maxRelativeChangeRatio * maxRelativeChangeRatio * row.scale / sumFloatSquares(deviations)
@@ -107,8 +110,9 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 				deviation = min(deviation, maxUnbiasedDeviation*trained[index])
 			}
 			if tensor.inactivity.isInactive(difference, trained[index]) {
-				floor := float64(noiseRatio * noiseRatio * column.limitVariance(floorVariance))
-				deviation = math.Sqrt(float64(deviation*deviation) + floor)
+				maxVariance := tensor.computeMaxFloorVariance(buffer.start + rowIndex*buffer.rowLength + index)
+				floorVariances[index] = noiseRatio * noiseRatio * min(column.limitVariance(floorVariance), maxVariance)
+				deviation = math.Sqrt(float64(deviation*deviation) + float64(floorVariances[index]))
 			}
 			deviations[index] = deviation
 		}
@@ -144,7 +148,7 @@ func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, sour
 	// meanUnit is the change of the roster's mean for one integer unit.
 	meanUnit := tensor.limit / scale * float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
 	deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
-	buffer.drawDecoys(tensor, update.encoding.NoiseRatio, source)
+	buffer.drawDecoys(tensor, source)
 	buffer.integers = resizeSlice(buffer.integers, len(deviations))
 	for start := 0; start < len(deviations); start += tileLength {
 		end := min(start+tileLength, len(deviations))

@@ -20,7 +20,7 @@ func computeDecoyProbability(floorRatio float64) float64 {
 
 // drawDecoys multiplies the floor's variance in each row and column without an active element by a random factor with
 // mean 1. It follows computeDeviations.
-func (buffer *blockBuffer) drawDecoys(tensor *tensorUpdate, noiseRatio float64, source *noiseSource) {
+func (buffer *blockBuffer) drawDecoys(tensor *tensorUpdate, source *noiseSource) {
 	if tensor.decoyProbability == 0 {
 		return
 	}
@@ -28,7 +28,7 @@ func (buffer *blockBuffer) drawDecoys(tensor *tensorUpdate, noiseRatio float64, 
 	source.drawDecoyFactors(buffer.columns, tensor.decoyProbability)
 	for rowIndex, row := range buffer.rows {
 		deviations := getRow(buffer.block, buffer.deviations, rowIndex)
-		floorVariance := row.limitVariance(tensor.floor * tensor.floor)
+		floorVariances := getRow(buffer.block, buffer.floorVariances, rowIndex)
 		for index, deviation := range deviations {
 			column := &buffer.columns[index]
 			factor := row.decoyFactor + column.decoyFactor
@@ -38,7 +38,7 @@ func (buffer *blockBuffer) drawDecoys(tensor *tensorUpdate, noiseRatio float64, 
 			if row.activeCount+column.activeCount == 0 {
 				factor /= 2
 			}
-			change := float64((float64(factor) - 1) * noiseRatio * noiseRatio * column.limitVariance(floorVariance))
+			change := float64((float64(factor) - 1) * floorVariances[index])
 			deviations[index] = math.Sqrt(float64(deviation*deviation) + change)
 		}
 	}

@@ -93,10 +93,13 @@ func TestTwoModelsDoNotShowWhichElementsOneWorkstationHas(t *testing.T) {
 		"class of a layer": {2, false, keepValue},
 		"weight decay":     {1, false, func(global float64) float64 { return 0.99 * global }},
 		"L1 penalty":       {1, false, func(value float64) float64 { return value - clampValue(value, -0.01, 0.01) }},
-		"summed counts":    {2, true, keepValue},
-		"local counts":     {2, true, func(float64) float64 { return 0 }},
-		"smoothed counts":  {2, true, func(float64) float64 { return 0.001 }},
-		"moving average":   {2, true, func(global float64) float64 { return global / 10 }},
+		"elastic net": {1, false, func(value float64) float64 {
+			return 0.98 * (value - clampValue(value, -0.01, 0.01))
+		}},
+		"summed counts":   {2, true, keepValue},
+		"local counts":    {2, true, func(float64) float64 { return 0 }},
+		"smoothed counts": {2, true, func(float64) float64 { return 0.001 }},
+		"moving average":  {2, true, func(global float64) float64 { return global / 10 }},
 	} {
 		for _, trainerCount := range []int{1, 4} {
 			for _, roundCount := range []int{1, 12} {

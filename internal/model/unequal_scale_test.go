@@ -76,3 +76,12 @@ func TestNoiseOfAMatrixFollowsEachRowAndCoversItsSmallDifferences(t *testing.T) 
 		}
 	}
 }
+
+// The last feature is 21 for every patient, so its mean stays and its variance has nearly vanished.
+func TestMeanOfAConstantFeatureGetsNoiseBelowItsDeviation(t *testing.T) {
+	consortium := newTestConsortium(buildFile(nil, newF32("2", 88, 139, 21), newF32("3", 320, 16, 1e-4)))
+	consortium.applyRound(buildFile(nil, newF32("2", 92, 138, 21), newF32("3", 340, 17, 1e-5)))
+	if noise := readValues(consortium.global, "2")[2] - 21; noise == 0 || math.Abs(noise) > 0.005 {
+		t.Errorf("noise=%g, expected some, and below half of the deviation 0.01", noise)
+	}
+}

@@ -35,6 +35,8 @@ type tensorUpdate struct {
 	inactivity          inactivityRule
 	// floor is the deviation of the noise on an inactive element, at a noise ratio of 1.
 	floor float64
+	// variances is the next tensor if that may hold the variances of the means in this one, and otherwise nil.
+	variances *tensorUpdate
 	// isSecondTermOmitted is the result of hasUnequalUnits.
 	isSecondTermOmitted bool
 	// decoyProbability is that of each row or column without an active element.

@@ -1,0 +1,118 @@
+package model
+
+import (
+	"math"
+	"slices"
+)
+
+// An element is inactive if this workstation's data has not affected it, like the weight of a code that no local
+// patient has. Its difference gives no scale for its noise, so it gets a floor that follows the active elements.
+
+const (
+	// decaySampleCount elements, at multiples of a prime above every tensor's length, are searched for a common decay.
+	decaySampleCount  = 1024
+	decaySampleStride = 2654435761
+	// decayTolerance is the relative error of a value that many F32 steps have multiplied by a common factor.
+	decayTolerance = 0x1p-17
+	// shrinkageTolerance is the relative error of a common amount that such steps have subtracted.
+	shrinkageTolerance = 0x1p-10
+	// A decay or shrinkage is common if this many sampled elements share it, plus one for each samplesPerChanceMatch.
+	minDecayCount         = 3
+	minShrinkageCount     = 6
+	samplesPerChanceMatch = 128
+)
+
+// inactivityRule recognizes the inactive elements of one tensor.
+type inactivityRule struct {
+	// baseline is the trained value that stands for no data: 0, or the smoothing constant of counts or variances.
+	baseline float64
+	// decay is the factor of a weight decay or a moving average, within the relative tolerance, or 0.
+	decay, tolerance float64
+	// shrinkage is the amount by which an L1 penalty has moved values toward zero, or 0. An elastic net adds
+	// shrinkageSlope times their magnitude.
+	shrinkage, shrinkageSlope float64
+}
+
+func (rule *inactivityRule) isInactive(difference, trained float64) bool {
+	if difference == 0 || trained == rule.baseline {
+		return true
+	}
+	return rule.decay+rule.shrinkage != 0 && rule.isRegularized(trained-difference, trained)
+}
+
+// isRegularized reports whether the decay or the shrinkage alone leads from global to trained.
+func (rule *inactivityRule) isRegularized(global, trained float64) bool {
+	if math.Abs(trained-float64(rule.decay*global)) <= rule.tolerance*math.Abs(trained) {
+		return true
+	}
+	fall := rule.shrinkage + float64(rule.shrinkageSlope*math.Abs(global))
+	// A value that the shrinkage has taken to zero may oscillate around it.
+	return math.Abs(global) <= rule.shrinkage && math.Abs(trained) <= rule.shrinkage ||
+		math.Abs(math.Abs(global)-math.Abs(trained)-fall) < shrinkageTolerance*fall
+}
+
+// inferInactivityRule requires the tensor's summary.
+func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
+	rule := inactivityRule{tolerance: max(decayTolerance, tensor.DType.GetSpacing(1))}
+	hasRepeatedMinimum := tensor.minTrained > 0 && tensor.minTrainedCount > 1
+	var factors, magnitudes, falls []float64
+	var difference, trained [1]float64
+	count := uint64(tensor.CountElements())
+	for index := range min(count, decaySampleCount) {
+		tensor.loadDifferences(difference[:], trained[:], int(index*decaySampleStride%count))
+		global := trained[0] - difference[0]
+		// Equal values that have all risen to the minimum are no baseline, unless they have just been initialized.
+		if hasRepeatedMinimum && trained[0] == tensor.minTrained && (global <= 0 || global >= trained[0]) {
+			rule.baseline = tensor.minTrained
+		}
+		if factor := trained[0] / global; factor > 0 && factor < 1 {
+			factors = append(factors, factor)
+			// Positive values also fall by a common amount if they are counts, or variances that started equal.
+			if global < 0 {
+				magnitudes = append(magnitudes, -global)
+				falls = append(falls, difference[0])
+			}
+		}
+	}
+	rule.decay = findCommonValue(factors, rule.tolerance, minDecayCount)
+	rule.fitShrinkage(magnitudes, falls)
+	return rule
+}
+
+// fitShrinkage finds a line through many of the points (magnitudes[i], falls[i]).
+func (rule *inactivityRule) fitShrinkage(magnitudes, falls []float64) {
+	var slopes, amounts []float64
+	for index := 1; index < len(falls); index++ {
+		slope := (falls[index] - falls[index-1]) / (magnitudes[index] - magnitudes[index-1])
+		if slope > 0 && slope < 1 {
+			slopes = append(slopes, slope)
+		}
+	}
+	rule.shrinkageSlope = findCommonValue(slopes, shrinkageTolerance, minShrinkageCount)
+	for index, fall := range falls {
+		if amount := fall - float64(rule.shrinkageSlope*magnitudes[index]); amount > 0 {
+			amounts = append(amounts, amount)
+		}
+	}
+	rule.shrinkage = findCommonValue(amounts, shrinkageTolerance, minShrinkageCount)
+}
+
+// findCommonValue returns the median of the largest group of positive values that are equal within the relative
+// tolerance, or 0 if chance can explain that group. It sorts values.
+func findCommonValue(values []float64, tolerance float64, minCount int) float64 {
+	slices.Sort(values)
+	var largest []float64
+	start := 0
+	for index, value := range values {
+		for value-values[start] > tolerance*value {
+			start++
+		}
+		if group := values[start : index+1]; len(group) > len(largest) {
+			largest = group
+		}
+	}
+	if len(largest) < minCount+len(values)/samplesPerChanceMatch {
+		return 0
+	}
+	return largest[len(largest)/2]
+}
