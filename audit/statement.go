@@ -15,6 +15,9 @@ import (
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
+// maxClockOffset is how far a correct agreed time may be ahead of the auditor's clock.
+const maxClockOffset = 5 * time.Minute
+
 // Period selects the rounds whose result has an agreed time in [From, To). A zero time is no limit.
 type Period struct {
 	From time.Time `json:"from,omitzero"`
@@ -58,7 +61,7 @@ type Credit struct {
 type Statement struct {
 	Period
 	// IsFinal reports that a round has ended at or after To, so no later round can fall in the period. Under a
-	// witness policy that round is also witnessed.
+	// witness policy that round is also witnessed. A round that is dated in the future does not count.
 	IsFinal bool `json:"final"`
 	// Checkpoint is the part of the log that the statement rests on. If IsFinal, it ends with the first such round,
 	// so every longer copy of the log gives the same statement. Otherwise it is the directory's checkpoint.
@@ -104,8 +107,12 @@ func (builder *statementBuilder) locatePeriod(replay *replay) (start, end int64)
 	}
 	period := builder.statement.Period
 	start = replay.findOpening(builder.times.findFirstRound(period.From))
-	end = replay.findOpening(builder.times.findFirstRound(period.To)+1) + 1
-	if period.To.IsZero() || !replay.genesis.witnessed.isWitnessed(end) {
+	closingRound := builder.times.findFirstRound(period.To)
+	end = replay.findOpening(closingRound+1) + 1
+	if getTime := replay.genesis.getTime; getTime != nil && closingRound < uint64(len(builder.times.byRound)) {
+		builder.isEndMisdated = builder.times.byRound[closingRound].After(getTime().Add(maxClockOffset))
+	}
+	if period.To.IsZero() || builder.isEndMisdated || !replay.genesis.witnessed.isWitnessed(end) {
 		return start, replay.head.Size
 	}
 	return start, min(end, replay.head.Size)
@@ -121,7 +128,9 @@ type statementBuilder struct {
 	// pending holds the contributions of the round in progress.
 	pending      []*auditlog.Contribution
 	isPeriodOver bool
-	times        roundTimes
+	// isEndMisdated reports that the first round after the period is dated in the future, so a correction may move it.
+	isEndMisdated bool
+	times         roundTimes
 }
 
 func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byte) {
@@ -142,7 +151,8 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 		builder.pending = builder.pending[:0]
 	case *auditlog.RoundOpen:
 		// The block that ends a round ends with this entry.
-		builder.statement.IsFinal = builder.isPeriodOver && replay.genesis.witnessed.isWitnessed(replay.tree.Size)
+		builder.statement.IsFinal = builder.isPeriodOver && !builder.isEndMisdated &&
+			replay.genesis.witnessed.isWitnessed(replay.tree.Size)
 		if builder.statement.IsFinal {
 			builder.completeStatement(replay)
 		}

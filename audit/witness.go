@@ -75,7 +75,7 @@ func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, erro
 			&source{name: "witness " + strings.Join(cosigners, ", "), checkpoint: file.Checkpoint, head: head})
 	}
 	requirement.size = options.Policy.quorum.computeWitnessedSize(cosignedSizes)
-	return &Genesis{parsed: genesis.parsed, witnessed: requirement}, nil
+	return &Genesis{parsed: genesis.parsed, witnessed: requirement, getTime: genesis.getTime}, nil
 }
 
 // parseWitnessedFile verifies the validators' signatures. Their epoch may have ended, or be one that a rewritten log

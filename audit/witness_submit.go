@@ -74,7 +74,8 @@ type SubmitResult struct {
 
 // SubmitCheckpoint asks the witnesses of policy to cosign the checkpoint of directory, by C2SP tlog-witness. If their
 // cosignatures satisfy policy, it replaces witnessed.json there. The error wraps ErrFork or ErrRollback if any witness
-// has cosigned a log that this one does not extend.
+// has cosigned a log that this one does not extend. One faulty witness must not let the file expire, so it is then
+// still replaced if the others satisfy policy and the log extends its head.
 func SubmitCheckpoint(
 	ctx context.Context, genesis *Genesis, directory, keyDirectory string, policy *WitnessPolicy,
 ) (*SubmitResult, error) {
@@ -100,10 +101,11 @@ func SubmitCheckpoint(
 		Checkpoint: newCheckpoint(local.head), Path: local.getPath(witnessedFileName), Failures: map[string]string{},
 	}
 	cosignedSizes := map[*policyNode]int64{}
+	var verdict error
 	for index, witness := range policy.witnesses {
 		switch err := failures[index]; {
 		case errors.Is(err, ErrFork) || errors.Is(err, ErrRollback):
-			return nil, err
+			verdict = cmp.Or(verdict, err)
 		case err != nil:
 			result.Failures[witness.name] = err.Error()
 			failures[index] = fmt.Errorf("%s: %w", witness.name, err)
@@ -113,7 +115,11 @@ func SubmitCheckpoint(
 			cosignedSizes[witness] = local.head.Size
 		}
 	}
-	if policy.quorum.computeWitnessedSize(cosignedSizes) == 0 {
+	isPolicySatisfied := policy.quorum.computeWitnessedSize(cosignedSizes) > 0
+	if verdict != nil && (!isPolicySatisfied || !local.extendsWitnessedFile(ctx)) {
+		return nil, verdict
+	}
+	if !isPolicySatisfied {
 		return nil, fmt.Errorf("too few witnesses cosigned for the policy:\n%w", errors.Join(failures...))
 	}
 	signedNote, err = note.Sign(cosigned, signer)
@@ -124,7 +130,22 @@ func SubmitCheckpoint(
 	if err := local.writeFile(witnessedFileName, formatLines([]witnessedFile{file})); err != nil {
 		return nil, err
 	}
+	if verdict != nil {
+		return nil, fmt.Errorf("%w; the other witnesses satisfy the policy, so %s is renewed", verdict, result.Path)
+	}
 	return result, nil
+}
+
+// extendsWitnessedFile reports whether the log provably extends the head in witnessed.json, so that the file is no
+// evidence of a rewrite.
+func (directory *logDirectory) extendsWitnessedFile(ctx context.Context) bool {
+	content, readError := directory.readOptionalFile(witnessedFileName)
+	_, head, err := directory.genesis.parseWitnessedFile(content)
+	if readError != nil || err != nil || head.Size > directory.head.Size {
+		return false
+	}
+	prefix, err := directory.provePrefix(ctx, head.Size)
+	return err == nil && prefix.Root == head.Root
 }
 
 // requestCosignatures asks all witnesses concurrently. Both results are parallel to witnesses.

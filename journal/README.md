@@ -153,6 +153,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 |---|---|
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
+| [A backup could hold a log without a checkpoint](bug-backup-without-checkpoint.md) | |
 | [Small batches used up a gateway's limit and lost punctual updates](bug-batch-limit-lost-updates.md) | |
 | [A removed key was served as the bootstrap peer](bug-bootstrap-peer-was-served.md) | |
 | [A validator counted as caught up before it had the log](bug-caught-up-without-the-log.md) | |
@@ -172,12 +173,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
 | [Faulty members stalled the ledger with false inventories](bug-false-inventories.md) | |
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
+| [After more than f wrong clocks, a final statement changed](bug-final-statement-changes.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
+| [`workstation join` ignored its flags in an existing directory](bug-join-ignores-flags.md) | |
 | [`workstation join` reported a revoked workstation as enrolled](bug-join-reports-revoked-name.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Server momentum made a Keras variance negative](bug-keras-statistics-undetected.md) | |
@@ -198,6 +201,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
+| [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
 | [A validator with a new key treated its own workstations as remote](bug-own-workstations-stayed-remote.md) | |
 | [A padded certificate blocked a restarted light gateway](bug-padded-certificate.md) | |
@@ -205,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
+| [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
 | [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |

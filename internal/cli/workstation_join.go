@@ -84,8 +84,10 @@ func installOffer(
 	}
 	existing, err := directory.LoadConfig()
 	if err == nil {
+		err = requireSameFlags(configuration, existing)
 		configuration = existing
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	if configuration.Hospital != offer.Hospital {
@@ -103,4 +105,18 @@ func installOffer(
 		return nil, err
 	}
 	return keyfile.LoadIdentity(string(directory))
+}
+
+// requireSameFlags refuses a flag that would have no effect, because an existing configuration is never changed.
+func requireSameFlags(given, existing agent.Config) error {
+	const advice = "in the existing config.toml; edit that file, or omit the flag"
+	switch {
+	case given.SampleCount != 0 && given.SampleCount != existing.SampleCount:
+		return fmt.Errorf("--sample-count is %d, but sample_count is %d %s",
+			given.SampleCount, existing.SampleCount, advice)
+	case given.ValidatorAddress != "" && given.ValidatorAddress != existing.ValidatorAddress:
+		return fmt.Errorf("--validator-address is %q, but validator_address is %q %s",
+			given.ValidatorAddress, existing.ValidatorAddress, advice)
+	}
+	return nil
 }

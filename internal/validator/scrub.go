@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -30,12 +31,14 @@ type scrubber struct {
 	disk          *store.Disk
 	dataDirectory string
 	logger        *slog.Logger
+	// checkedSegments holds the sorted starts of the segments that have been read since the latest scrub began.
+	checkedSegments []int64
 }
 
 // scrubPeriodically scrubs at once, and again interval after the end of each scrub, until the loop stops.
 func (scrubber *scrubber) scrubPeriodically(interval time.Duration) {
 	scrubber.loop.runGuarded(scrubber.freeQuarantinedSpace)
-	for ctx := scrubber.loop.ctx; ctx.Err() == nil; sleepUnlessDone(ctx, interval) {
+	for ctx := scrubber.loop.ctx; ctx.Err() == nil; scrubber.checkNewSegments(ctx, interval) {
 		switch err := scrubber.scrubOnce(ctx); {
 		case errors.Is(err, store.ErrCorrupt):
 			scrubber.disk.ReportCorruption(err)
@@ -45,6 +48,24 @@ func (scrubber *scrubber) scrubPeriodically(interval time.Duration) {
 		case err != nil && ctx.Err() == nil:
 			scrubber.logger.Error("cannot scrub the data directory", "error", err)
 		}
+	}
+}
+
+// checkNewSegments reads each segment that joins the log within duration. After a loss of the records, the existing
+// files join it unread, once a peer has proven their indexes.
+func (scrubber *scrubber) checkNewSegments(ctx context.Context, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	for ; ctx.Err() == nil; sleepUnlessDone(ctx, time.Second) {
+		starts := scrubber.core.GetLog().ListSegments()
+		for _, start := range starts {
+			if _, isChecked := slices.BinarySearch(scrubber.checkedSegments, start); !isChecked && ctx.Err() == nil {
+				startedAt := time.Now()
+				scrubber.core.RepairSegment(start)
+				sleepUnlessDone(ctx, scrubPauseFactor*time.Since(startedAt))
+			}
+		}
+		scrubber.checkedSegments = starts
 	}
 }
 
@@ -60,7 +81,8 @@ func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, start := range scrubber.core.GetLog().ListSegments() {
+	scrubber.checkedSegments = scrubber.core.GetLog().ListSegments()
+	for _, start := range scrubber.checkedSegments {
 		scrubber.core.RepairSegment(start)
 		err := yield()
 		if err != nil {

@@ -17,6 +17,8 @@ stop_process north
 start_validator north
 wait_until_ready north
 join_as north-xray north-xray
+expect_failure 'sample_count is 100' fedledger workstation join "$invitation" --name north-xray --directory north-xray \
+  --sample-count 200
 
 # The holder of a revoked key does not get its name back.
 fedledger hospital revoke north-xray --directory north

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,7 @@ func (source *backupSource) openDataOnce(ctx context.Context, checkReport func(*
 	}
 	err = source.view.PinBlobs(source.blobNames)
 	if err == nil {
-		err = source.checkBlobs(source.view.ListAllBlobs())
+		err = cmp.Or(source.checkpointError, source.checkBlobs(source.view.ListAllBlobs()))
 	}
 	if err != nil {
 		return err

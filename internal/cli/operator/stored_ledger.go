@@ -25,6 +25,8 @@ type storedLedger struct {
 	contents BackupContents
 	// blobNames lists the artifacts that the store must hold, about in the order in which a validator deletes them.
 	blobNames []string
+	// checkpointError is nil unless the ledger has no checkpoint, without which its log cannot be checked or exported.
+	checkpointError error
 }
 
 // readLedger also requires that records belong to files.
@@ -38,7 +40,8 @@ func (files *serviceFiles) readLedger(records store.Store) (stored storedLedger,
 		return stored, fmt.Errorf("the data belongs to ledger %v, expected %v from the genesis file",
 			state.Domain.Ledger, expected)
 	}
-	_, err = files.trusted.Extend(checkpoint.New(checkpoint.Config{Store: records}).ListEpochs(0))
+	certifier := checkpoint.New(checkpoint.Config{Store: records})
+	_, err = files.trusted.Extend(certifier.ListEpochs(0))
 	if err != nil {
 		return stored, fmt.Errorf("the data contradicts the genesis file or the trust file: %w", err)
 	}
@@ -48,6 +51,9 @@ func (files *serviceFiles) readLedger(records store.Store) (stored storedLedger,
 		return stored, nil
 	}
 	stored.contents = BackupContents{Round: state.Domain.Round, EntryCount: entryCount}
+	if _, certifiedSize := certifier.GetLatest(); certifiedSize == 0 {
+		stored.checkpointError = fmt.Errorf("%w: the log has no checkpoint yet", errIncompleteData)
+	}
 	stored.blobNames = files.listRequiredBlobs(state)
 	return stored, nil
 }

@@ -61,8 +61,8 @@ func VerifyBackup(ctx context.Context, backupPath string) (BackupContents, error
 		return BackupContents{}, err
 	}
 	stored, err := files.readLedger(view)
-	return stored.contents,
-		errors.Join(err, describeDamage(report), stored.requireBlobs(blobNames), verifySegments(ctx, view))
+	return stored.contents, errors.Join(err, describeDamage(report), stored.checkpointError,
+		stored.requireBlobs(blobNames), verifySegments(ctx, view))
 }
 
 // verifyChecksums reads each file but the segments, and returns the names of the blobs.

@@ -17,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/keyfile/encryption"
+	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/trustfile"
 )
 
@@ -195,4 +196,14 @@ func TestRestoreAcceptsNewlyMountedFileSystems(t *testing.T) {
 	requireNoError(t, errors.Join(os.MkdirAll(filepath.Join(directory, "data", "lost+found"), 0o700),
 		os.MkdirAll(filepath.Join(directory, "data", "segments", "lost+found"), 0o700),
 		restoreBackup(version1DataBackup, directory)))
+}
+
+// A validator that joins from a snapshot can have its whole log before its first checkpoint.
+func TestLogWithoutACheckpointIsNotBackedUp(t *testing.T) {
+	t.Parallel()
+	directory, disk := createValidator(t)
+	key := store.NewKey("checkpoint/v1/latest")
+	disk.Write(new(store.Batch).DeleteRange(key, append(slices.Clone(key), 0)))
+	requireNoError(t, disk.Close())
+	requireError(t, writeBackup(t, directory, filepath.Join(t.TempDir(), "backup.zip"), true), "no checkpoint")
 }
