@@ -21,6 +21,9 @@ func (conflict *ConflictError) Error() string {
 	return "the ledger has been rewritten: " + conflict.Reason
 }
 
+// ErrDamagedTrust reports that Config.Trust or Config.LastReceipt does not verify. A client can start without it.
+var ErrDamagedTrust = submission.ErrDamagedTrust
+
 // loadTrust returns all that the genesis file, the saved state and the last receipt of config prove.
 func loadTrust(config Config) (*submission.Trust, error) {
 	trust := config.Genesis.newTrust()
@@ -34,10 +37,11 @@ func loadTrust(config Config) (*submission.Trust, error) {
 	if receipt := config.LastReceipt; receipt != nil {
 		err := errors.Join(
 			trust.FollowEpochs(receipt.listEpochProofs()),
-			trust.PinReceipt(receipt.Round, auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}),
+			trust.PinStoredReceipt(receipt.Round, auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}),
 		)
 		if err != nil {
-			return nil, fmt.Errorf("restore the trust of the receipt of round %d: %w", receipt.Round, err)
+			return nil, fmt.Errorf("restore the trust of the receipt of round %d: %w",
+				receipt.Round, submission.DescribeDamage(err))
 		}
 	}
 	return trust, nil

@@ -127,11 +127,7 @@ func newAgent(options Options) (*agent, error) {
 		return nil, err
 	}
 	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
-	trust, lastReceipt, err := directory.loadTrust(logger)
-	if err != nil {
-		return nil, err
-	}
-	client, err := workstation.NewClient(workstation.Config{
+	client, err := directory.newClient(workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
 		Genesis:       genesis,
@@ -140,9 +136,7 @@ func newAgent(options Options) (*agent, error) {
 		Address:       configuration.ValidatorAddress,
 		BootstrapPeer: configuration.BootstrapPeer,
 		Logger:        logger,
-		Trust:         trust,
 		SaveTrust:     options.saveTrust,
-		LastReceipt:   lastReceipt,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory.joinPath(config.FileName), err)

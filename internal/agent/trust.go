@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"slices"
 
@@ -16,29 +14,42 @@ import (
 func (directory Directory) getTrustPath() string    { return directory.joinPath("trust.json") }
 func (directory Directory) getConflictPath() string { return directory.joinPath("conflict.json") }
 
-// loadTrust returns the saved trust. If that is absent, as in format version 1, or damaged, the last receipt has the
-// epochs.
-func (directory Directory) loadTrust(logger *slog.Logger) (trust []byte, lastReceipt *workstation.Receipt, err error) {
-	trust, err = os.ReadFile(directory.getTrustPath())
-	if err == nil && !json.Valid(trust) {
-		logger.Warn("the file is damaged; continuing from the last receipt", "path", directory.getTrustPath())
+// newClient starts from the saved trust. If that is absent, as in format version 1, or damaged, the last intact receipt
+// has the epochs.
+func (directory Directory) newClient(configuration workstation.Config) (*workstation.Client, error) {
+	trust, err := os.ReadFile(directory.getTrustPath())
+	if err == nil {
+		withTrust := configuration
+		withTrust.Trust = trust
+		client, err := workstation.NewClient(withTrust)
+		if !errors.Is(err, workstation.ErrDamagedTrust) {
+			return client, err
+		}
+		configuration.Logger.Warn("the file is damaged; continuing from the last receipt",
+			"path", directory.getTrustPath(), "error", err)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return trust, nil, err
+		return nil, err
 	}
 	rounds, err := directory.listRecordRounds()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, round := range slices.Backward(rounds) {
 		record, err := directory.LoadRecord(round)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if record.Receipt != nil {
-			return nil, record.Receipt, nil
+		if record.Receipt == nil {
+			continue
+		}
+		withReceipt := configuration
+		withReceipt.LastReceipt = record.Receipt
+		client, err := workstation.NewClient(withReceipt)
+		if !errors.Is(err, workstation.ErrDamagedTrust) {
+			return client, err
 		}
 	}
-	return nil, nil, nil
+	return workstation.NewClient(configuration)
 }
 
 // saveTrust writes only for the agent that holds the directory's lock, so that a command beside it cannot replace a

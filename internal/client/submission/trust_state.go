@@ -2,6 +2,7 @@ package submission
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -10,6 +11,18 @@ import (
 )
 
 const trustStateVersion = 1
+
+// ErrDamagedTrust reports stored evidence that does not verify.
+var ErrDamagedTrust = errors.New("the stored evidence is damaged")
+
+// DescribeDamage wraps err, from the verification of stored evidence, in ErrDamagedTrust. It leaves nil, and the error
+// of a validly signed other history, as they are.
+func DescribeDamage(err error) error {
+	if _, isBranch := errors.AsType[*auditlog.BranchError](err); err == nil || isBranch {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamagedTrust, err)
+}
 
 // trustState is the part of a Trust that outlives the process.
 type trustState struct {
@@ -46,32 +59,41 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 	if trust.revision == knownRevision {
 		return nil, knownRevision
 	}
-	return auditlog.FormatEntry(trustState{
+	return wire.AddChecksum(auditlog.FormatEntry(trustState{
 		Version: trustStateVersion, Ledger: trust.verifier.GetCommittee().Ledger,
 		Epochs:     trust.verifier.ListEpochProofs(0),
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), Receipt: trust.receipt,
 		Standbys: trust.standbys, Opening: trust.opening.proof,
-	}), trust.revision
+	})), trust.revision
 }
 
 // RestoreState continues from a result of MarshalState. It keeps the later epochs that trust already has.
 func (trust *Trust) RestoreState(data []byte) error {
 	var state trustState
-	err := json.Unmarshal(data, &state)
+	_, checksumErr := wire.VerifyChecksum(data)
+	err := errors.Join(checksumErr, json.Unmarshal(data, &state))
 	if err != nil {
-		return err
+		return DescribeDamage(err)
 	}
 	founders := trust.GetVerifier().Rewind(0).GetCommittee()
 	if state.Version != trustStateVersion || state.Ledger != founders.Ledger {
 		return fmt.Errorf("it has version %d and ledger %s, expected %d and %s",
 			state.Version, state.Ledger, trustStateVersion, founders.Ledger)
 	}
-	provenEpoch := founders.Epoch + uint64(len(state.Epochs))
+	return DescribeDamage(trust.applyState(state, founders.Epoch))
+}
+
+// applyState verifies all that state has signatures for, because the file of an earlier release has no checksum.
+func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
+	provenEpoch := firstEpoch + uint64(len(state.Epochs))
 	if state.ValidatorEpoch != provenEpoch || len(state.Validators) == 0 {
 		return fmt.Errorf("it has %d validators of epoch %d, expected those of epoch %d",
 			len(state.Validators), state.ValidatorEpoch, provenEpoch)
 	}
-	err = trust.FollowEpochs(state.Epochs)
+	err := trust.FollowEpochs(state.Epochs)
+	if err == nil && state.Receipt != (pinnedReceipt{}) {
+		err = trust.verifyPin(state.Receipt)
+	}
 	if err == nil {
 		err = trust.restoreOpening(state.Opening)
 	}
@@ -86,6 +108,23 @@ func (trust *Trust) RestoreState(data []byte) error {
 		trust.validators = state.Validators
 	}
 	return nil
+}
+
+// verifyPin requires that a quorum of its own epoch has signed the checkpoint of receipt.
+func (trust *Trust) verifyPin(receipt pinnedReceipt) error {
+	head, err := trust.GetVerifier().Rewind(receipt.getHead().Epoch).VerifyCheckpoint(receipt.Checkpoint)
+	if err == nil && receipt.Index >= head.Size {
+		return fmt.Errorf("the receipt's index is %d, expected below %d", receipt.Index, head.Size)
+	}
+	return err
+}
+
+// PinStoredReceipt is PinReceipt for a proof that an earlier process has verified.
+func (trust *Trust) PinStoredReceipt(round uint64, proof auditlog.Proof) error {
+	if err := trust.verifyPin(pinnedReceipt{Checkpoint: proof.GetCheckpoint()}); err != nil {
+		return err
+	}
+	return trust.PinReceipt(round, proof)
 }
 
 // PinReceipt notes the canonical proof of a verified receipt of round, for FindConflict.
