@@ -161,8 +161,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [A hospital could choose its position on the neighbor ring](bug-chosen-ring-position.md) | |
 | [A metric's coverage named the workstation that reported NaN](bug-coverage-named-a-workstation.md) | |
+| [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
+| [A flipped bit in `trust.json` made the agent report a rewritten ledger](bug-damaged-trust-reports-a-fork.md) | |
+| [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
@@ -210,6 +213,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
+| [After a failover, one validator could cut or deny a workstation's credit](bug-remote-opening-statements.md) | |
+| [A founding workstation never earned under a new name](bug-renamed-founding-workstation.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
 | [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |

@@ -64,17 +64,20 @@ type Config struct {
 
 // Client is one workstation's access to a ledger.
 type Client struct {
-	genesis       *Genesis
-	key           *identity.PrivateKey
-	hospital      string
-	logger        *slog.Logger
-	trust         *submission.Trust
-	trustSaver    trustSaver
-	pool          *pool
-	bootstrapPeer *validator
-	ownAddress    string
-	diagnosis     diagnosisLog
-	rollback      rollbackState
+	genesis         *Genesis
+	key             *identity.PrivateKey
+	hospital        string
+	logger          *slog.Logger
+	trust           *submission.Trust
+	trustSaver      trustSaver
+	pool            *pool
+	bootstrapPeer   *validator
+	ownAddress      string
+	diagnosis       diagnosisLog
+	rollback        rollbackState
+	enrollmentVotes *enrollmentVotes
+	// creditedName is the name in the latest verified receipt that the client's key has signed, or nil.
+	creditedName atomic.Pointer[string]
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
 	epochConfirmedUnixNanos atomic.Int64
 	epochPoll               singleflight.Group
@@ -126,7 +129,8 @@ func NewClient(config Config) (*Client, error) {
 		trust:         trust,
 		trustSaver:    trustSaver{save: config.SaveTrust},
 
-		ownAddress: config.Address,
+		ownAddress:      config.Address,
+		enrollmentVotes: newEnrollmentVotes(config.Genesis, config.Key.private.GetPublicKey()),
 	}
 	client.eraseStoredUpdates(config.Key)
 	client.pool = newPool(client, dial, dialer.SilenceTimeout)
@@ -180,7 +184,10 @@ func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round
 		if err := client.checkEnrollment(response.Enrollment); err != nil {
 			return nil, err
 		}
-		return client.enterRound(opening, response)
+		if err := client.confirmEnrollment(attempt.target, *response.Enrollment); err != nil {
+			return nil, err
+		}
+		return client.enterRound(opening, response, attempt.isAtOwnGateway())
 	})
 	err = cmp.Or(err, client.saveTrust())
 	if err != nil {
@@ -193,21 +200,21 @@ func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round
 func (client *Client) checkEnrollment(enrollment *protocol.Enrollment) error {
 	key := client.key.GetPublicKey()
 	refusal := &protocol.Refusal{Code: protocol.RefusalInvalid}
-	switch id, isFounder := client.genesis.directory.FindWorkstation(key); {
+	switch {
 	case enrollment == nil:
 		refusal.Reason = fmt.Sprintf("key %s is not enrolled as a workstation", key)
 	case enrollment.Hospital != client.hospital:
 		refusal.Reason = fmt.Sprintf("key %s is enrolled in hospital %q, expected %q",
 			key, enrollment.Hospital, client.hospital)
-	case isFounder && enrollment.ID != id:
-		refusal.Reason = fmt.Sprintf("key %s is enrolled with ID %d, expected %d", key, enrollment.ID, id)
 	default:
 		return nil
 	}
 	return refusal
 }
 
-func (client *Client) enterRound(opening *submission.Opening, response *protocol.Response) (*Round, error) {
+func (client *Client) enterRound(
+	opening *submission.Opening, response *protocol.Response, isFromOwnGateway bool,
+) (*Round, error) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if client.round == nil || client.round.GetNumber() < opening.Domain.Round {
@@ -222,6 +229,9 @@ func (client *Client) enterRound(opening *submission.Opening, response *protocol
 			enrollment:    *response.Enrollment,
 			phase:         response.Phase,
 			cutoffLead:    response.CutoffLead,
+			periodEnd:     time.Now().Add(response.Remaining),
+
+			isPhaseTrusted: isFromOwnGateway,
 		}
 	}
 	return client.round, nil
@@ -258,7 +268,7 @@ func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, e
 			if err != nil {
 				return nil, err
 			}
-			return client.verifyReceipt(response, round)
+			return client.verifyFetchedReceipt(response, round)
 		})
 	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && failure.Outcome == OutcomeRefused {
 		return nil, fmt.Errorf("round %d: %w: %s", round, ErrReceiptDenied, failure.Reason)

@@ -26,8 +26,9 @@ func isFinalFailure(err error) bool {
 // confirmFailure returns err, the error of a check-in, unless an earlier process has earned the round's credit. That
 // is possible only if this client first saw the round after the roster.
 func (round *Round) confirmFailure(ctx context.Context, err error) error {
+	wasRosterOpen := round.isPhaseTrusted && round.WasCheckInOpen()
 	// A validator that has admitted another check-in of the workstation refuses this one with its own reason.
-	if !isFinalFailure(err) || round.WasCheckInOpen() || errors.Is(err, submission.ErrNotOnRoster) {
+	if !isFinalFailure(err) || wasRosterOpen || errors.Is(err, submission.ErrNotOnRoster) {
 		return err
 	}
 	_, receiptErr := round.client.GetReceipt(ctx, round.GetNumber())

@@ -1,9 +1,12 @@
 package workstation
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -63,12 +66,35 @@ func (client *Client) verifyReceipt(response *protocol.Response, round uint64) (
 	if err != nil {
 		return nil, err
 	}
+	client.creditedName.Store(&entry.Workstation)
+	return client.buildReceipt(response, entry)
+}
+
+// verifyFetchedReceipt also accepts the signature of a replaced key, once a receipt of the current key has certified
+// that the credited name is the workstation's own.
+func (client *Client) verifyFetchedReceipt(response *protocol.Response, round uint64) (*Receipt, error) {
+	receipt, err := client.verifyReceipt(response, round)
+	if !errors.Is(err, submission.ErrForeignReceipt) {
+		return receipt, err
+	}
+	// That error implies a certified contribution to round.
+	entry, _ := auditlog.ParseEntry[auditlog.Contribution]([]byte(response.Proof.Entry), auditlog.TypeContribution)
+	if entry.Workstation != client.getCreditedName() || entry.Hospital != client.hospital {
+		return nil, err
+	}
+	return client.buildReceipt(response, entry)
+}
+
+func (client *Client) getCreditedName() string { return *cmp.Or(client.creditedName.Load(), new("")) }
+
+// buildReceipt pins and returns the receipt of entry, which response has proven.
+func (client *Client) buildReceipt(response *protocol.Response, entry *auditlog.Contribution) (*Receipt, error) {
 	verifier := client.trust.GetVerifier()
 	canonical, err := verifier.CanonicalizeProof(*response.Proof)
 	if err != nil {
 		return nil, err
 	}
-	err = client.trust.PinReceipt(round, canonical)
+	err = client.trust.PinReceipt(entry.Round, canonical)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,9 @@ type Round struct {
 	enrollment    protocol.Enrollment
 	phase         protocol.Phase
 	cutoffLead    time.Duration
+	periodEnd     time.Time
+	// isPhaseTrusted reports that the own hospital has stated phase.
+	isPhaseTrusted bool
 	// uploadEnd is Roster.Deadline, or nil.
 	uploadEnd atomic.Pointer[time.Time]
 	// roster is the latest verified one, or nil.
@@ -68,6 +71,10 @@ func (round *Round) GetSchedule() (submitTimeout, roundPeriod time.Duration) {
 	return time.Duration(round.opening.Settings.SubmitTimeout), time.Duration(round.opening.Settings.RoundPeriod)
 }
 
+// GetPeriodEnd returns the local time at which the gateway's clock reaches a multiple of the round period, as it stated
+// with the opening. It has no meaning if the period is 0.
+func (round *Round) GetPeriodEnd() time.Time { return round.periodEnd }
+
 // GetCheckInTimeout returns how long check-in stays open after the round's first finalized check-in.
 func (round *Round) GetCheckInTimeout() time.Duration {
 	return time.Duration(round.opening.Settings.CheckInTimeout)
@@ -85,9 +92,11 @@ func (round *Round) getUploadEnd() time.Time { return *cmp.Or(round.uploadEnd.Lo
 // IsPaused reports that the consortium has paused training, so validators refuse check-ins.
 func (round *Round) IsPaused() bool { return round.opening.IsPaused }
 
-// WasCheckInOpen reports whether the roster was still open when the client first saw the round, as one validator
-// stated it.
-func (round *Round) WasCheckInOpen() bool { return round.phase <= protocol.PhaseCheckIn }
+// WasCheckInOpen reports whether the roster was still open when the client first saw the round, as its own
+// hospital stated it. Another hospital's statement is not believed, so it is then true, and CheckIn decides.
+func (round *Round) WasCheckInOpen() bool {
+	return round.phase <= protocol.PhaseCheckIn || !round.isPhaseTrusted
+}
 
 // CheckIn makes the secrets of the round, shares them among the validators and waits until that is finalized.
 // sampleCount weights the update and is public. Call it before training; a second call resends the same check-in.

@@ -147,6 +147,10 @@ func (work *participation) contribute() error {
 		return work.newFailure(OutcomeAbsent, err.Error())
 	}
 	update, err := work.prepareUpdate(hasReturned || work.earlierRecord != nil)
+	if errors.Is(err, workstation.ErrAlreadyCredited) || errors.Is(err, workstation.ErrReceiptDenied) {
+		<-work.roundContext.Done() // The check-in was refused, but an earlier process has or may have the credit.
+		return errOutcomeUnknown
+	}
 	if err != nil {
 		return err
 	}
@@ -239,7 +243,8 @@ func (work *participation) waitForRoster(ctx context.Context) error {
 // trainModel returns the trainer's file and notes the sample count that it reports.
 func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 	submitTimeout, roundPeriod := work.round.GetSchedule()
-	deadline := estimateDeadline(time.Now(), submitTimeout, roundPeriod).Add(-work.round.GetCutoffLead())
+	deadline := estimateTaskDeadline(time.Now(), work.round.GetPeriodEnd(), submitTimeout, roundPeriod)
+	deadline = deadline.Add(-work.round.GetCutoffLead())
 	task := task{
 		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
 		studyFields: listStudyFields(work.round), uploadDeadline: &work.uploadDeadline,

@@ -127,3 +127,26 @@ func TestRestartAfterAFinalizedCheckInKeepsTheOutcomeAndMasksNothing(t *testing.
 		})
 	}
 }
+
+// Another hospital's phase is not believed, so the restarted agent checks in for a round that has credited it.
+func TestRestartDuringAFailoverKeepsTheCredit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, time.Minute)
+		cluster.firewalls[0].AllowedAddresses = cluster.addresses
+		stopAgent := cluster.startAgent(0)
+		for index := 1; index < hospitalCount; index++ {
+			cluster.startAgent(index)
+			cluster.newSocketClient(index).requireTask(t, 1)
+		}
+		client := cluster.newSocketClient(0)
+		client.requireTask(t, 1)
+		record := client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized)
+		stopAgent()
+		cluster.stopValidators[0]()
+		record.Outcome = workstation.OutcomeUnknown
+		record.Receipt = nil
+		requireNoError(t, cluster.getDirectory(0).saveRecord(&record))
+		cluster.startTrainingAgent(0)
+		cluster.waitForRecord(0, 1, workstation.OutcomeFinalized, "")
+	})
+}

@@ -49,6 +49,20 @@ func (task task) readTrainedFile(reader io.Reader, sizeBytes int64) ([]byte, err
 	return trained, nil
 }
 
+// estimateTaskDeadline returns the earlier of the estimates by the local clock and by the gateway's, on which a period
+// ends at periodEnd. One wrong clock therefore never makes the deadline late.
+func estimateTaskDeadline(now, periodEnd time.Time, submitTimeout, roundPeriod time.Duration) time.Time {
+	deadline := estimateDeadline(now, submitTimeout, roundPeriod)
+	if period := roundPeriod.Milliseconds(); period > 0 {
+		offset := time.Duration(periodEnd.UnixMilli()%period) * time.Millisecond
+		gatewayDeadline := estimateDeadline(now.Add(-offset), submitTimeout, roundPeriod).Add(offset)
+		if gatewayDeadline.Before(deadline) {
+			return gatewayDeadline
+		}
+	}
+	return deadline
+}
+
 // estimateDeadline returns the time by which training should end in a round whose roster is not sealed before now.
 // That is the earliest end of uploads, less a tenth of submitTimeout for masking and the upload.
 func estimateDeadline(now time.Time, submitTimeout, roundPeriod time.Duration) time.Time {

@@ -135,7 +135,7 @@ type Response struct {
 	Enrollment *Enrollment `cbor:",omitempty"`
 	// CutoffLead accompanies Opening. An update should be complete that long before the upload deadline.
 	CutoffLead time.Duration `cbor:",omitempty"`
-	// Remaining is the time until the validator's upload deadline.
+	// Remaining is the time until the validator's upload deadline or, with Opening, until the round period ends.
 	Remaining time.Duration `cbor:",omitempty"`
 	// ReceiptWithin is the time, from the end of the upload, after which the workstation should try another gateway.
 	ReceiptWithin time.Duration        `cbor:",omitempty"`
