@@ -202,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
 | [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
+| [Gaps and a regression of the noise's floor](bug-noise-floor-gaps.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |

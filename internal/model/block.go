@@ -59,8 +59,11 @@ type blockBuffer struct {
 	differences, trained, deviations []float64
 	// floorVariances is the part of each squared deviation that is the floor.
 	floorVariances []float64
-	integers       []int32
-	rows, columns  []lineSummary
+	// offsets is the part of the noise that gives decoys their direction, or is empty.
+	offsets       []float64
+	isInactive    []bool
+	integers      []int32
+	rows, columns []lineSummary
 }
 
 var blockBufferPool = sync.Pool{New: func() any { return new(blockBuffer) }}

@@ -14,6 +14,16 @@ const (
 	decaySampleStride = 2654435761
 	// decayTolerance is the relative error of a value that many F32 steps have multiplied by a common factor.
 	decayTolerance = 0x1p-17
+	// Rounding errors of successive steps add up. Once a decay is found, it may be off by this share of itself, up to
+	// maxDecayTolerance.
+	decayErrorShare   = 1.0 / 8
+	maxDecayTolerance = 0x1p-10
+	// unchangedTolerance is the relative difference that a few roundings to F32 explain.
+	unchangedTolerance = 0x1p-22
+	// A row of at least minScaledRowLength elements is only scaled if their relative changes agree within this share.
+	scaledRowTolerance = 1.0 / 64
+	minScaledRowLength = 8
+	maxScaledRowGrowth = 0.25
 	// shrinkageTolerance is the relative error of a common amount that such steps have subtracted.
 	shrinkageTolerance = 0x1p-10
 	// A decay or shrinkage is common if this many sampled elements share it, plus one for each samplesPerChanceMatch.
@@ -34,10 +44,40 @@ type inactivityRule struct {
 }
 
 func (rule *inactivityRule) isInactive(difference, trained float64) bool {
-	if difference == 0 || trained == rule.baseline {
+	if math.Abs(difference) <= unchangedTolerance*math.Abs(trained) || trained == rule.baseline {
 		return true
 	}
 	return rule.decay+rule.shrinkage != 0 && rule.isRegularized(trained-difference, trained)
+}
+
+// markInactiveElements sets buffer.isInactive.
+func (buffer *blockBuffer) markInactiveElements(rule *inactivityRule) {
+	buffer.isInactive = resizeSlice(buffer.isInactive, len(buffer.differences))
+	for row := range buffer.rowCount {
+		differences := getRow(buffer.block, buffer.differences, row)
+		trained := getRow(buffer.block, buffer.trained, row)
+		isInactive := getRow(buffer.block, buffer.isInactive, row)
+		isScaled := isRowOnlyScaled(differences, trained)
+		for index, difference := range differences {
+			isInactive[index] = isScaled || rule.isInactive(difference, trained[index])
+		}
+	}
+}
+
+// isRowOnlyScaled reports whether all elements have changed by one factor, as when an embedding is normalized.
+func isRowOnlyScaled(differences, trained []float64) bool {
+	ratio := differences[0] / trained[0]
+	tolerance := float64(scaledRowTolerance*math.Abs(ratio)) + unchangedTolerance
+	// A row that grows from nearly zero has the ratio 1 in all elements, whatever its data.
+	if len(differences) < minScaledRowLength || !isFinite(ratio) || ratio > maxScaledRowGrowth {
+		return false
+	}
+	for index, value := range trained {
+		if math.Abs(differences[index]-float64(ratio*value)) > tolerance*math.Abs(value) {
+			return false
+		}
+	}
+	return true
 }
 
 // isRegularized reports whether the decay or the shrinkage alone leads from global to trained.
@@ -75,6 +115,7 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 		}
 	}
 	rule.decay = findCommonValue(factors, rule.tolerance, minDecayCount)
+	rule.tolerance = max(rule.tolerance, min(decayErrorShare*(1-rule.decay), maxDecayTolerance))
 	rule.fitShrinkage(magnitudes, falls)
 	return rule
 }

@@ -9,6 +9,7 @@ const (
 	// Differences whose root mean square exceeds maxUniformQuartileRatio times their lower quartile have unequal units.
 	maxUniformQuartileRatio = 12
 	maxSignedTableLength    = 256
+	minClassRowLength       = 32
 	// roundingDeviationCount is the distance from zero, in standard deviations of the roster's rounding error, below
 	// which a value of a non-negative tensor is not rounded down at random.
 	roundingDeviationCount = 8
@@ -34,12 +35,13 @@ func (line *lineSummary) limitVariance(variance float64) float64 {
 
 // summarizeLines sets the buffer's rows and columns, and returns the number of rows with a difference.
 func (buffer *blockBuffer) summarizeLines(rule *inactivityRule) (changedRowCount int) {
+	buffer.markInactiveElements(rule)
 	buffer.rows = resizeSlice(buffer.rows, buffer.rowCount)
 	buffer.columns = resizeSlice(buffer.columns, buffer.columnCount)
 	clear(buffer.columns)
 	for rowIndex := range buffer.rows {
 		differences := getRow(buffer.block, buffer.differences, rowIndex)
-		trained := getRow(buffer.block, buffer.trained, rowIndex)
+		isInactive := getRow(buffer.block, buffer.isInactive, rowIndex)
 		row := lineSummary{scale: sumFloatSquares(differences)}
 		if inverse := 1 / row.scale; isFinite(inverse) {
 			changedRowCount++
@@ -47,7 +49,7 @@ func (buffer *blockBuffer) summarizeLines(rule *inactivityRule) (changedRowCount
 				square := float64(difference * difference)
 				column := &buffer.columns[index]
 				column.scale += float64(square * inverse)
-				if !rule.isInactive(difference, trained[index]) {
+				if !isInactive[index] {
 					row.activeSum += square
 					row.activeCount++
 					column.activeSum += square
@@ -89,7 +91,10 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 		floorVariances := getRow(buffer.block, buffer.floorVariances, rowIndex)
 		trained := getRow(buffer.block, buffer.trained, rowIndex)
 		deviations := getRow(buffer.block, buffer.deviations, rowIndex)
-		gain := maxRelativeChangeRatio * maxRelativeChangeRatio * row.scale / sumFloatSquares(deviations)
+		squaredGlobalNorm := sumFloatSquares(deviations)
+		// Few others can be adding to a row of sums that this update outweighs, so it gets the whole floor.
+		isNewRow := row.scale > squaredGlobalNorm
+		gain := maxRelativeChangeRatio * maxRelativeChangeRatio * row.scale / squaredGlobalNorm
 		// Global values of zero say nothing about units, so the second term of their row repeats the first.
 		isSpread := isFinite(gain)
 		meanSquare := row.scale / float64(buffer.columnCount)
@@ -109,9 +114,17 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 			if tensor.minTrained >= 0 {
 				deviation = min(deviation, maxUnbiasedDeviation*trained[index])
 			}
-			if tensor.inactivity.isInactive(difference, trained[index]) {
+			if buffer.isInactive[rowIndex*buffer.columnCount+index] {
 				maxVariance := tensor.computeMaxFloorVariance(buffer.start + rowIndex*buffer.rowLength + index)
+				// An active column gives the unit of a class's row, but a short signed row may be that of a feature.
+				if column.activeCount == 0 || tensor.minTrained < 0 && buffer.rowLength < minClassRowLength {
+					maxVariance = min(maxVariance, tensor.unknownUnitFloor*tensor.unknownUnitFloor)
+				}
 				floorVariances[index] = noiseRatio * noiseRatio * min(column.limitVariance(floorVariance), maxVariance)
+				if !isNewRow || difference != 0 {
+					floorVariances[index] = min(floorVariances[index],
+						tensor.computeNonNegativeFloorVariance(noiseRatio, deviation, trained[index]))
+				}
 				deviation = math.Sqrt(float64(deviation*deviation) + float64(floorVariances[index]))
 			}
 			deviations[index] = deviation
@@ -158,6 +171,9 @@ func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, sour
 		noise := deviations[start:end]
 		if tensor.minTrained < 0 {
 			source.multiplyByNormals(noise, 1)
+			for index := start; index < min(end, len(buffer.offsets)); index++ {
+				noise[index-start] += buffer.offsets[index]
+			}
 		} else {
 			// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN.
 			source.drawNonNegativeNoise(noise, trained)

@@ -18,20 +18,23 @@ const (
 	vanishedVarianceShare = 0x1p-10
 	// maxMeanFloorRatio limits the floor of the mean of such a variance, relative to its root.
 	maxMeanFloorRatio = 0.25
-	// fullFloorMemberCount is the largest roster of equal weights in which a non-negative tensor has the whole floor.
+	// From minSparseShare of inactive elements on, those of an unknown unit get the whole floor.
+	minSparseShare = 0.5
+	// fullFloorMemberCount is the largest roster of equal weights in which the whole floor may be reflected.
 	fullFloorMemberCount = 2
 )
 
 // exponentHistogram counts float64 values by their biased exponent.
 type exponentHistogram [1 << 11]int32
 
-// findLowerQuartile returns the number of values, and their lower quartile rounded down to a power of two.
-func (histogram *exponentHistogram) findLowerQuartile() (quartile float64, totalCount int) {
+// findQuantile returns the number of values, and their quantile at share, rounded down to a power of two.
+func (histogram *exponentHistogram) findQuantile(share float64) (quantile float64, totalCount int) {
 	for _, count := range histogram {
 		totalCount += int(count)
 	}
 	exponent := 0
-	for lowerCount := int(histogram[0]); 4*lowerCount < totalCount; lowerCount += int(histogram[exponent]) {
+	rank := int(math.Ceil(share * float64(totalCount)))
+	for lowerCount := int(histogram[0]); lowerCount < rank; lowerCount += int(histogram[exponent]) {
 		exponent++
 	}
 	return math.Float64frombits(uint64(exponent) << 52), totalCount
@@ -63,9 +66,11 @@ func (update *update) measureFloors() {
 	}
 }
 
-// setFloor sets the floor of the tensor, which consists of blocks, to at most share times a typical active difference.
+// setFloor sets the floors of the tensor, which consists of blocks. The reflected one is at most share times a typical
+// active difference.
 func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
-	quartile, activeCount := tensor.countActiveDifferences(blocks).findLowerQuartile()
+	histogram := tensor.surveyActiveElements(blocks)
+	quartile, activeCount := histogram.findQuantile(0.25)
 	tensor.isSecondTermOmitted = tensor.hasUnequalUnits(quartile, activeCount)
 	inactiveCount := tensor.CountElements() - activeCount
 	evenFloor := math.Sqrt(tensor.squaredNorm / float64(inactiveCount))
@@ -73,11 +78,30 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 	case activeCount == 0 && tensor.minTrained == 0:
 		// A trainer has reset the tensor, and its zeros would get no other noise.
 		tensor.floor = share * evenFloor
+		tensor.unknownUnitFloor = tensor.floor
+		tensor.reflectedFloor = tensor.floor
 	case quartile > 0 && inactiveCount > 0:
 		typical := min(maxQuartileRatio*quartile, math.Sqrt(tensor.squaredNorm/float64(activeCount)))
-		tensor.floor = min(share*typical, maxFloorNorm*evenFloor)
+		tensor.floor = min(typical, maxFloorNorm*evenFloor)
+		tensor.reflectedFloor = share * typical
 		tensor.decoyProbability = computeDecoyProbability(tensor.floor / typical)
+		// A few inactive elements are more likely features that this site lacks, in any unit, than rare codes.
+		sparsity := min(1, float64(inactiveCount)/float64(tensor.CountElements())/minSparseShare)
+		quantile, _ := histogram.findQuantile(sparsity / 4)
+		tensor.unknownUnitFloor = maxQuartileRatio * sparsity * quantile
 	}
+}
+
+// computeNonNegativeFloorVariance limits the variance of the floor on a trained value that already has noise with
+// deviation. A non-negative tensor gets all that boundNoise adds without a bias, and otherwise the reflected floor.
+func (tensor *tensorUpdate) computeNonNegativeFloorVariance(noiseRatio, deviation, trained float64) float64 {
+	if tensor.minTrained < 0 {
+		return math.Inf(1)
+	}
+	// The margin keeps the rounded sum of both variances within the bound.
+	unbiased := 0.999 * maxUnbiasedDeviation * trained
+	reflected := noiseRatio * tensor.reflectedFloor
+	return max(reflected*reflected, float64(unbiased*unbiased)-float64(deviation*deviation))
 }
 
 // computeMaxFloorVariance limits the squared floor at index if that is the mean of a constant feature, whose vanished
@@ -96,21 +120,31 @@ func (tensor *tensorUpdate) computeMaxFloorVariance(index int) float64 {
 	}
 	variance := max(trained[0], trained[0]-difference[0])
 	if isRaised {
-		variance = max(variance, variances.floor)
+		variance = max(variance, min(variances.reflectedFloor, variances.unknownUnitFloor))
 	}
 	return maxMeanFloorRatio * maxMeanFloorRatio * variance
 }
 
-func (tensor *tensorUpdate) countActiveDifferences(blocks []block) *exponentHistogram {
+// surveyActiveElements sets tensor.activeIndexes, and returns the histogram of the active differences.
+func (tensor *tensorUpdate) surveyActiveElements(blocks []block) *exponentHistogram {
 	var total exponentHistogram
 	var mutex sync.Mutex
+	samples := make([][]int32, len(blocks))
 	parallel.ForEach(len(blocks), func(blockIndex int) {
 		var histogram exponentHistogram
 		tensor.visitBlock(blocks[blockIndex], func(buffer *blockBuffer) {
+			buffer.markInactiveElements(&tensor.inactivity)
+			activeCount := 0
 			for index, difference := range buffer.differences {
-				if !tensor.inactivity.isInactive(difference, buffer.trained[index]) {
-					histogram[math.Float64bits(difference)&exponentMask>>52]++
+				if buffer.isInactive[index] {
+					continue
 				}
+				histogram[math.Float64bits(difference)&exponentMask>>52]++
+				if activeCount%activeSampleStride == 0 {
+					elementIndex := buffer.start + index/buffer.columnCount*buffer.rowLength + index%buffer.columnCount
+					samples[blockIndex] = append(samples[blockIndex], int32(elementIndex))
+				}
+				activeCount++
 			}
 		})
 		mutex.Lock()
@@ -119,5 +153,6 @@ func (tensor *tensorUpdate) countActiveDifferences(blocks []block) *exponentHist
 			total[exponent] += count
 		}
 	})
+	tensor.activeIndexes = slices.Concat(samples...)
 	return &total
 }

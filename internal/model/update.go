@@ -35,6 +35,10 @@ type tensorUpdate struct {
 	inactivity          inactivityRule
 	// floor is the deviation of the noise on an inactive element, at a noise ratio of 1.
 	floor float64
+	// unknownUnitFloor limits it where no active element gives the unit, and reflectedFloor where it causes a bias.
+	unknownUnitFloor, reflectedFloor float64
+	// activeIndexes is a sample of the active elements.
+	activeIndexes []int32
 	// variances is the next tensor if that may hold the variances of the means in this one, and otherwise nil.
 	variances *tensorUpdate
 	// isSecondTermOmitted is the result of hasUnequalUnits.

@@ -1,4 +1,7 @@
-"""A NumPy reference for the default noise on an F32 or F64 tensor of a trainer without an L1 penalty."""
+"""A NumPy reference for the default noise on an F32 or F64 tensor without an L1 penalty or scaled rows.
+
+In a row or column without an active element, it gives an upper bound.
+"""
 
 from typing import Any
 
@@ -11,7 +14,7 @@ BLOCK_LENGTH = 2**17
 def find_inactive_elements(previous: Any, trained: Any) -> Any:
     """Return which elements of two flat arrays are unchanged, zero, or have only the tensor's common decay."""
     tolerance = 2.0**-17
-    is_inactive = (trained == previous) | (trained == 0)
+    is_inactive = (np.abs(trained - previous) <= 2.0**-22 * np.abs(trained)) | (trained == 0)
     sample = np.arange(min(trained.size, 1024)) * 2654435761 % trained.size
     factors = trained[sample] / previous[sample]
     factors = np.sort(factors[(factors > 0) & (factors < 1)])
@@ -19,8 +22,14 @@ def find_inactive_elements(previous: Any, trained: Any) -> Any:
     counts = np.arange(factors.size) + 1 - starts
     if counts.max(initial=0) >= 3 + factors.size // 128:
         decay = factors[starts[counts.argmax()] + counts.max() // 2]
+        tolerance = max(tolerance, min((1 - decay) / 8, 2.0**-10))
         is_inactive |= np.abs(trained - decay * previous) <= tolerance * np.abs(trained)
     return is_inactive
+
+
+def find_quantile(squares: Any, share: float) -> Any:
+    """Return a quantile of the roots of squares, rounded down to a power of two."""
+    return np.exp2(np.floor(np.log2(np.quantile(squares, share, method="inverted_cdf")) / 2))
 
 
 def compute_spread(previous: Any, squares: Any) -> Any:
@@ -50,12 +59,15 @@ def compute_noise_variances(previous: Any, trained: Any) -> tuple[Any, Any]:
     is_active = ~find_inactive_elements(previous.ravel(), trained.ravel()).reshape(trained.shape)
     share, typical_square = 1.0, 0.0
     if is_active.any():
-        quartile = np.exp2(np.floor(np.log2(np.quantile(squares[is_active], 0.25, method="inverted_cdf")) / 2))
+        quartile = find_quantile(squares[is_active], 0.25)
         mean_square = squares.sum() / is_active.sum()
         typical_square = min((4 * quartile) ** 2, mean_square)
         if trained.min() >= 0 or trained.size <= 256:
             share = float(mean_square <= (12 * quartile) ** 2)
     floors = ~is_active * min(typical_square, 4 * squares.sum() / max(1, np.sum(~is_active)))
+    if is_active.any() and trained.min() < 0 and trained.shape[1] < 32:
+        sparsity = min(1, 2 * np.mean(~is_active))
+        floors = np.minimum(floors, np.square(4 * sparsity * find_quantile(squares[is_active], sparsity / 4)))
     variances = squares.copy()
     decoy_variances = np.zeros(trained.shape)
     width = min(trained.shape[1], BLOCK_LENGTH // min(row_count, 64))
@@ -68,7 +80,9 @@ def compute_noise_variances(previous: Any, trained: Any) -> tuple[Any, Any]:
                 counts = is_active[block].sum(axis=axis, keepdims=True)
                 sums = squares[block].sum(axis=axis, keepdims=True, where=is_active[block])
                 floors[block] = np.fmin(floors[block], sums / counts)
-                decoy_variances[block] += (counts == 0) * NOISE_RATIO**2 * 6 * typical_square
+                # The direction of a decoy can put all of its variance on one element.
+                line_variance = NOISE_RATIO**2 * 6 * typical_square * squares[block].shape[axis]
+                decoy_variances[block] += (counts == 0) * line_variance
     variances *= NOISE_RATIO**2
     floors *= NOISE_RATIO**2
     if trained.min() < 0:

@@ -1,0 +1,20 @@
+# Gaps and a regression of the noise's floor
+
+Found by a model's trial of [the new noise](bug-noise-left-zeros-exact.md) on real processes, with kinds of model that its design had not used. The tests are in package `model`.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A regression on raw values fell from 95% to between 49 and 65% if one site lacked one feature. The former noise had not done that | That coefficient was inactive, and got the floor of much larger ones | Without an active column to give the unit, the floor falls with the share of inactive elements | `TestFloorSparesAMissingFeatureOfADenseRegression` |
+| After 300 steps of AdamW, or with normalized rows, two models gave one workstation's rare codes | Rounding errors exceeded the tolerance for a common decay, and each normalized row has its own factor | The tolerance follows the decay, and a row that is only scaled is inactive | `TestDirectionsDoNotShowTheRareCodesOfAnEmbedding` |
+| The cosine with the model's head gave those codes | Decoys had no direction | Two thirds of a decoy's variance follow a random active line | The same |
+| The findings of a new class were exact if one light workstation alone changed a table of counts | The floor was shared with workstations that added none | The whole floor applies where it has no bias, and in a row of sums that the update outweighs | `TestLoneChangeOfCountsIsCoveredInALargeRoster` |
+
+## Still open
+
+Each has a test that is expected to fail.
+
+| Fault | Attempt | Test |
+|---|---|---|
+| The first regression remains if about half of the tensor is inactive | At zero, one workstation cannot tell a missing feature from a rare code. On paper, a limit by the element's value lets the floor of rare codes decay to nothing | `TestFloorSparesAMissingFeatureOfASparseRegression` |
+| Counts with a prior that differs by finding get no floor, so the findings of a class's only patient show | Such a row looks like a statistic in a small unit, which a floor from its columns would ruin. Not built | `TestUnequalPriorsDoNotShowThePatientOfAClass` |
+| Linear discriminant analysis loses 11 to 18 points, where the former noise cost 24 | A NumPy prototype drew the covariance's noise in its whitened basis, and reached 93.6% for 95.9%. Drawing that of the means there too gave 95.1%, but needs to know both tensors' roles, and hardly covers the directions of small eigenvalues | `TestCovarianceMatrixStaysPositiveDefinite` |
