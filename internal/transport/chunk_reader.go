@@ -23,13 +23,17 @@ type announcement struct {
 
 func (announced announcement) getSize() int { return announced.headerLength + announced.bodyLength }
 
+// getIdleTimeout returns 0 unless the connection is a reverse one. The sender replaces any other that is dead.
+func (receiver *receiver) getIdleTimeout() time.Duration {
+	if !receiver.connection.isReverse {
+		return 0
+	}
+	return receiver.mesh.config.TimeoutFactor.Scale(reverseIdleTimeout)
+}
+
 func (receiver *receiver) readAnnouncement() (announcement, error) {
 	lane := receiver.connection.lane
-	var idleTimeout time.Duration
-	if receiver.connection.isReverse {
-		idleTimeout = receiver.mesh.config.TimeoutFactor.Scale(reverseIdleTimeout)
-	}
-	frame, headerLength, err := receiver.readPrefix(idleTimeout, func() FrameLimits {
+	frame, headerLength, err := receiver.readPrefix(receiver.getIdleTimeout(), func() FrameLimits {
 		return receiver.mesh.getFrameLimits(lane)
 	})
 	switch {
@@ -76,7 +80,7 @@ type chunkReader struct {
 
 // Read implements io.Reader. It fails with errCanceledBySender if the message ends early.
 func (reader *chunkReader) Read(buffer []byte) (int, error) {
-	if reader.connection.Reader.remainingBytes == 0 {
+	for reader.connection.Reader.remainingBytes == 0 {
 		err := reader.beginChunk()
 		if err != nil {
 			return 0, err
@@ -88,13 +92,19 @@ func (reader *chunkReader) Read(buffer []byte) (int, error) {
 func (reader *chunkReader) beginChunk() error {
 	// Between chunks the sender waits for its uplink or for a grant, which takes any time and is no silence.
 	reader.acknowledger.setKeepAlive(true)
-	frame, headerLength, err := reader.readPrefix(0, func() FrameLimits {
+	frame, headerLength, err := reader.readPrefix(reader.getIdleTimeout(), func() FrameLimits {
 		return FrameLimits{MaxBodyBytes: reader.unframedBytes}
 	})
 	reader.acknowledger.setKeepAlive(false)
 	switch {
 	case err != nil:
 		return err
+	case frame.Type == FrameHeartbeat && reader.connection.isReverse:
+		_, err := reader.connection.Reader.readHeader(headerLength)
+		if err != nil {
+			return err
+		}
+		return reader.chargeWork(reader.ctx, ratelimit.MessageCost)
 	case frame.Type == FrameCancel:
 		// The own requests bound how many buffers a peer can waste in this way. Without the refund, each declined
 		// answer would add more debt than the wait for it has paid.

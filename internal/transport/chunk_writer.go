@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"time"
 
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
@@ -21,7 +22,7 @@ func (sender *sender) writePacedMessage(writer *FrameWriter, message wire.Messag
 	offer := sender.outflow.Begin(message.GetPriority(), sizeBytes)
 	defer sender.endOutflow()
 	for offset := 0; offset < sizeBytes && err == nil; {
-		chunk, isAdmitted := sender.waitForChunk(writer)
+		chunk, isAdmitted := sender.waitForChunk(writer, isBegun)
 		if !isAdmitted {
 			if isBegun {
 				err = writer.WriteFrame(Frame{Type: FrameCancel})
@@ -49,7 +50,7 @@ func (sender *sender) writePacedMessage(writer *FrameWriter, message wire.Messag
 }
 
 // waitForChunk returns false if the message is canceled or the connection ends. It flushes writer before a wait.
-func (sender *sender) waitForChunk(writer *FrameWriter) (chunk pacing.Chunk, isAdmitted bool) {
+func (sender *sender) waitForChunk(writer *FrameWriter, isBegun bool) (chunk pacing.Chunk, isAdmitted bool) {
 	queue := sender.link.queue
 	sender.outflow.RequestChunk()
 	if len(sender.chunks) == 0 {
@@ -58,8 +59,18 @@ func (sender *sender) waitForChunk(writer *FrameWriter) (chunk pacing.Chunk, isA
 			sender.end(err)
 		}
 	}
+	// Only the receiver can replace a reverse connection, so it must be able to tell this wait from a dead one.
+	var heartbeats <-chan time.Time
+	if isBegun && *sender.link.peer.address.Load() == "" {
+		heartbeats = time.Tick(reverseHeartbeatInterval)
+	}
 	for !isAdmitted {
 		select {
+		case <-heartbeats:
+			err := writer.SendHeartbeat(Heartbeat{})
+			if err != nil {
+				sender.end(err)
+			}
 		case chunk = <-sender.chunks:
 			isAdmitted = true
 		case <-queue.nonEmpty: // A message that follows must not wait for the turn of a canceled one.

@@ -15,6 +15,8 @@ const (
 	reversePathSuffix = "/reverse"
 	// reverseIdleTimeout ends a reverse connection that may be dead. Validators send heartbeats more often.
 	reverseIdleTimeout = 5 * time.Second
+	// reverseHeartbeatInterval applies while a message waits between two chunks.
+	reverseHeartbeatInterval = time.Second
 )
 
 var errNoReverseConnection = errors.New("the peer has no address and has not connected")
