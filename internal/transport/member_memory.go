@@ -75,8 +75,11 @@ func (mesh *Mesh) listMemberQueues() (holders []poolHolder) {
 }
 
 // countUnsharedBytes leaves out a model, an opening or a roster of this round, of which all answers share one copy.
+// It also leaves out a shard, which the validator holds anyway until it withdraws the answer.
 func (mesh *Mesh) countUnsharedBytes(message wire.Message, queuedAt time.Time) int {
-	if mesh.config.MessageTypes[message.Kind].Body == wire.BodyArtifact && !queuedAt.Before(*mesh.roundStart.Load()) {
+	isShared := mesh.config.MessageTypes[message.Kind].Body == wire.BodyArtifact ||
+		message.Kind == wire.KindShardResponse && !message.IsCanceled()
+	if isShared && !queuedAt.Before(*mesh.roundStart.Load()) {
 		message.Body = nil
 	}
 	return queueEntryBytes + message.GetSize()

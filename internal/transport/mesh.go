@@ -92,7 +92,9 @@ type Mesh struct {
 	limitPolicy  ratelimit.Policy
 	memberPool   *ratelimit.Work
 	memberQueues evictingPool
-	receivePool  receivePool
+	// memberRecount finds the withdrawn shards in memberQueues, which no estimate includes.
+	memberRecount rate.Sometimes
+	receivePool   receivePool
 	// wideArea carries the data of other hospitals, whose clients are remote. localArea carries that of the own one.
 	wideArea, localArea *pacing.Link
 	remoteClients       *pacing.Peer
@@ -139,7 +141,7 @@ func NewMesh(config MeshConfig) (*Mesh, error) {
 	}
 	mesh := &Mesh{
 		config: config, certificate: certificate, memberPool: ratelimit.NewWork(ratelimit.Share{}),
-		receivePool: newReceivePool(config.NewSpoolFile),
+		receivePool: newReceivePool(config.NewSpoolFile), memberRecount: rate.Sometimes{Interval: time.Second},
 	}
 	mesh.memberQueues.listHolders = mesh.listMemberQueues
 	mesh.roundStart.Store(new(time.Now()))
@@ -195,6 +197,7 @@ func (mesh *Mesh) Send(to identity.PublicKey, message wire.Message) {
 	peer.links[lane].queue.push(message, max(limitsByLane[lane].maxQueuedBytes, 2*limits.MaxBodyBytes))
 	if _, isMember := peer.getMemberQuota(); isMember {
 		mesh.memberQueues.addBytes(mesh.countUnsharedBytes(message, time.Now()))
+		mesh.memberRecount.Do(mesh.memberQueues.evictHolders)
 	}
 }
 

@@ -63,6 +63,10 @@ func (held *holding) releaseShard() {
 }
 
 func (held *holding) setShard(shard []byte) {
+	if held.lightAnswers != nil {
+		held.lightAnswers.Cancel()
+		held.lightAnswers = nil
+	}
 	replacement := *held.stored
 	replacement.shard = shard
 	held.stored = &replacement

@@ -65,6 +65,8 @@ type holding struct {
 	// isUnacceptable is set once the ledger cannot accept the batch, and isReleased once its shard is freed.
 	isUnacceptable, isReleased bool
 	spill                      spillState
+	// lightAnswers, if not nil, withdraws the answers to a light gateway that share the memory of the shard.
+	lightAnswers *wire.Transfer
 }
 
 // New returns the custodian of config.State, with what an earlier process stored for that round.

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -116,6 +117,10 @@ func (custodian *Custodian) HandleShardRequest(from identity.GatewayIndex, reque
 	message := wire.NewMessage(wire.KindShardResponse, response)
 	if shard != nil {
 		message = message.WithBody(field.AsBytes(shard)).WithPriority(custodian.chargeRepair(from, request.Batch))
+	}
+	if held := custodian.holdings[request.Batch]; shard != nil && isLight {
+		held.lightAnswers = cmp.Or(held.lightAnswers, &wire.Transfer{})
+		message = message.WithTransfer(held.lightAnswers)
 	}
 	custodian.Host.Send(custodian.State.GetGatewayKey(from), message)
 }
