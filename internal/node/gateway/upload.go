@@ -33,6 +33,10 @@ type Upload struct {
 	startedAt     time.Time
 	observedBytes int64
 	observedAt    time.Time
+	// sampledBytes had arrived at sampledAt, when wasTooSlow was decided. They belong to the event loop too.
+	sampledBytes int64
+	sampledAt    time.Time
+	wasTooSlow   bool
 }
 
 // GetSizeBytes returns the size of the masked update.
@@ -131,6 +135,19 @@ func (upload *Upload) release() { upload.isReleased.Store(true) }
 // isLimitedByGateway is false for an upload that may be waiting for its workstation's link.
 func (upload *Upload) isLimitedByGateway(now time.Time) bool {
 	return now.Sub(upload.startedAt) < upload.stallTimeout || upload.isSpooling.Load()
+}
+
+// isTooSlow reports whether the upload would miss deadline at the rate of its last stallTimeout.
+func (upload *Upload) isTooSlow(now, deadline time.Time) bool {
+	if elapsed := now.Sub(upload.sampledAt); elapsed > upload.stallTimeout {
+		receivedBytes := upload.receivedBytes.Load()
+		bytesPerSecond := float64(receivedBytes-upload.sampledBytes) / elapsed.Seconds()
+		missingBytes := int64(upload.GetSizeBytes()) - receivedBytes
+		upload.wasTooSlow = bytesPerSecond*deadline.Sub(now).Seconds() < float64(missingBytes)
+		upload.sampledBytes = receivedBytes
+		upload.sampledAt = now
+	}
+	return upload.wasTooSlow
 }
 
 func (upload *Upload) isStalled(now time.Time) bool {

@@ -70,6 +70,7 @@ func (gateway *Gateway) findRemoteUploadRefusal(hospital identity.HospitalIndex)
 // startQueuedUploads limits the uploads of each hospital separately.
 func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
+	_, deadline := gateway.Timer.GetWindow()
 	activeCounts := map[identity.HospitalIndex]int{}
 	for _, member := range slices.Clone(gateway.members.admitted) {
 		isRemote := gateway.isRemote(member.hospital)
@@ -81,7 +82,8 @@ func (gateway *Gateway) startQueuedUploads() {
 			gateway.members.freeUploadSlot(member.workstation) {
 			gateway.startUpload(member)
 		}
-		if isRemote && member.isTransferring(now) ||
+		// An upload that cannot finish must not keep the queued ones waiting until the deadline.
+		if isRemote && member.isTransferring(now) && !member.upload.isTooSlow(now, deadline) ||
 			!isRemote && member.state == memberUploading && member.upload.isLimitedByGateway(now) {
 			activeCounts[member.hospital]++
 		}
@@ -97,6 +99,7 @@ func (gateway *Gateway) startUpload(member *Member) {
 		stallTimeout:   gateway.TimeoutFactor.Scale(transfer.StallTimeout),
 		startedAt:      gateway.Host.Now(),
 		observedAt:     gateway.Host.Now(),
+		sampledAt:      gateway.Host.Now(),
 	}
 	gateway.storage.assignStorage(member)
 	member.respond(&protocol.Response{ReceiptWithin: gateway.sealer.estimateReceiptDelay(member.hospital)})
