@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -22,6 +23,21 @@ type submissionPosition struct {
 type actionSubmitter struct {
 	*replica
 	submitted submissionPosition
+	// fileSizes caches getFileSize during round fileSizeRound.
+	fileSizes     map[*model.Manifest]int
+	fileSizeRound uint64
+}
+
+// getFileSize avoids the layout of a proposed manifest, which takes milliseconds, in each update of the node.
+func (submitter *actionSubmitter) getFileSize(manifest *model.Manifest) int {
+	if roundNumber := submitter.state.Domain.Round; roundNumber != submitter.fileSizeRound {
+		submitter.fileSizeRound = roundNumber
+		submitter.fileSizes = map[*model.Manifest]int{}
+	}
+	if submitter.fileSizes[manifest] == 0 {
+		submitter.fileSizes[manifest] = manifest.GetFileSize()
+	}
+	return submitter.fileSizes[manifest]
 }
 
 // submitAction submits action unless another is in progress. The caller repeats the call until it sees the effect,
@@ -60,7 +76,7 @@ func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 	state := node.state
 	addModel := func(change *governance.Change) {
 		digests = append(digests, change.Model)
-		maxSizeBytes = max(maxSizeBytes, change.Manifest.GetFileSize())
+		maxSizeBytes = max(maxSizeBytes, node.actions.getFileSize(change.Manifest))
 	}
 	for task := range node.waiting.iterateOperatorTasks {
 		if task.model != nil {
