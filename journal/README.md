@@ -165,6 +165,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
 | [A flipped bit in `trust.json` made the agent report a rewritten ledger](bug-damaged-trust-reports-a-fork.md) | |
+| [A dead reverse connection blocked a validator's answers](bug-dead-reverse-connection.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
@@ -172,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
+| [Faulty members could evict the shard that a restarted gateway fetched](bug-evicted-shard.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
 | [Faulty members stalled the ledger with false inventories](bug-false-inventories.md) | |
@@ -201,6 +203,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
 | [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
+| [An open model proposal kept its approvers busy](bug-model-proposal-cost.md) | |
 | [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
 | [Gaps and a regression of the noise's floor](bug-noise-floor-gaps.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
@@ -211,6 +214,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A padded certificate blocked a restarted light gateway](bug-padded-certificate.md) | |
 | [Padded shard deliveries held a gigabyte of memory](bug-padded-deliveries.md) | |
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
+| [Accepted quotas exceeded what one gateway can serve](bug-quota-beyond-one-gateway.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
@@ -232,6 +236,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
+| [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |

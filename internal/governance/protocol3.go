@@ -26,5 +26,9 @@ func (executor *Executor) applyChange(
 	if err != nil {
 		return nil, err
 	}
-	return change.applyTo(members)
+	changed, err := change.applyTo(members)
+	if err == nil && !executor.isProtocol3 {
+		err = changed.CheckQuotaLimit(members)
+	}
+	return changed, err
 }

@@ -11,14 +11,17 @@ import (
 // can order only a small multiple of what they need.
 const (
 	acknowledgementBytes = 96
-	// A check-in has up to three commitments for each share of the threshold, and may be ordered twice. A batch has a
-	// fingerprint of similar size for each workstation.
-	workstationBytesPerShare = 256
-	workstationBytes         = 1024
+	certificateBaseBytes = 1024
 	// Each of 16 groups has up to three certificates, and each batch one. Only the limit of groups falls as members
 	// join.
 	groupCertificateCount = 48
 )
+
+func (instance *instance) computeCertificateBytes(certificateCount, workstationCount int) int {
+	validatorCount := len(instance.committee.Keys)
+	return certificateCount*(certificateBaseBytes+validatorCount*acknowledgementBytes) +
+		workstationCount*membership.ComputeWorkstationPayloadBytes(validatorCount)
+}
 
 // getQuota returns the quota to which payload is charged. It is zero for a payload that no honest author makes now.
 func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
@@ -29,12 +32,16 @@ func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
 	case !committee.IsLightGateway(author):
 		return mempool.ValidatorQuota
 	case committee.HasValidator(author.GetHospital()):
-		return mempool.Quota{PayloadCount: mempool.StandbyQuotaPayloadCount, BodyBytes: mempool.StandbyQuotaBodyBytes}
+		quota := mempool.Quota{PayloadCount: mempool.StandbyQuotaPayloadCount, BodyBytes: mempool.StandbyQuotaBodyBytes}
+		if index := int(author.GetHospital()); index < len(hospitals) {
+			requiredBytes := instance.computeCertificateBytes(quota.PayloadCount, hospitals[index].Quota)
+			quota.BodyBytes = min(max(quota.BodyBytes, requiredBytes), mempool.QuotaBodyBytes)
+		}
+		return quota
 	case payload.Round != instance.round || int(author.GetHospital()) >= len(hospitals):
 		return mempool.Quota{} // The index may be another member's in the next round.
 	}
 	hospital := &hospitals[author.GetHospital()]
-	workstationCount := hospital.Quota
 	quota := mempool.Quota{IsMember: true}
 	if payload.Kind == protocol.PayloadGovernance {
 		// Enrollments have their own quota, or they could cost the member the round's credit.
@@ -44,8 +51,7 @@ func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
 		quota.BodyBytes = limit.BodyBytes
 	} else if !hospital.IsSuspended {
 		quota.PayloadCount = membership.ScaleLimit(hospitals, groupCertificateCount) + mempool.MaxLightBatchCount
-		quota.BodyBytes = quota.PayloadCount*(workstationBytes+len(committee.Keys)*acknowledgementBytes) +
-			workstationCount*(workstationBytes+committee.GetThreshold()*workstationBytesPerShare)
+		quota.BodyBytes = instance.computeCertificateBytes(quota.PayloadCount, hospital.Quota)
 	}
 	if len(payload.Body) > quota.BodyBytes {
 		return mempool.Quota{}

@@ -59,6 +59,9 @@ func AssembleDraft(terms Terms, requests []*Request) (*membership.Genesis, error
 	if err := draft.Validate(); err != nil {
 		return nil, err
 	}
+	if err := members.CheckQuotaLimit(nil); err != nil {
+		return nil, err
+	}
 	canonical, err := terms.Manifest.Canonicalize(terms.Model)
 	if err != nil {
 		return nil, fmt.Errorf("first model: %w", err)

@@ -1,0 +1,23 @@
+package governance
+
+import "testing"
+
+func TestQuotaBeyondOneGatewayIsRefusedAndAnExistingOneBlocksNothing(t *testing.T) {
+	newQuotaAction := func(quota int) Action {
+		return newProposeAction(Change{Kind: SetQuota, Name: "hospital-0", Quota: quota})
+	}
+	ledger := newTestLedger(t, 60)
+	ledger.requireRefused(0, newQuotaAction(1025), "quota is 1025, expected at most 1024 with 60 validators")
+	ledger.requireAccepted(0, newQuotaAction(1024))
+
+	ledger.members.Hospitals[0].Quota = 1024
+	ledger.requireRefused(0, newProposeAction(newAddition("added")), "expected at most 983 with 61 validators")
+
+	ledger.members.Hospitals[0].Quota = 8000
+	ledger.requireRefused(0, newQuotaAction(8001), "expected at most 1024")
+	ledger.requireAccepted(0, newQuotaAction(7000))
+	ledger.requireAccepted(0, newProposeAction(newReplacement("hospital-0", "replaced")))
+
+	ledger.executor.UseProtocol3Rules()
+	ledger.requireAccepted(0, newQuotaAction(8001))
+}

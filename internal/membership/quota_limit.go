@@ -1,0 +1,50 @@
+package membership
+
+import (
+	"fmt"
+
+	"tavora.example/fedledger/internal/identity"
+)
+
+const (
+	// maxHospitalQuota fits the four check-in groups that a gateway has in the largest consortium.
+	maxHospitalQuota = 3000
+	// maxHospitalPayloadBytes leaves half of a validator's ledger quota to its recovery shares and remote workstations.
+	maxHospitalPayloadBytes = 6 << 20
+)
+
+// ComputeWorkstationPayloadBytes bounds what one workstation adds to its gateway's payloads in a round. A check-in has
+// up to three commitments for each share of the threshold, and may be ordered twice. A batch adds a fingerprint.
+func ComputeWorkstationPayloadBytes(validatorCount int) int {
+	return 1024 + 256*identity.GetThreshold(validatorCount)
+}
+
+// ComputeMaxQuota returns the most workstations that one gateway can get credited beside validatorCount validators.
+func ComputeMaxQuota(validatorCount int) int {
+	return min(maxHospitalQuota, maxHospitalPayloadBytes/ComputeWorkstationPayloadBytes(validatorCount))
+}
+
+// CheckQuotaLimit requires that no quota exceeds ComputeMaxQuota. It is no part of Validate, because earlier protocol
+// versions had no limit. So it also admits an excess that has not grown since previous, which may be nil.
+func (membership *Membership) CheckQuotaLimit(previous *Membership) error {
+	validatorCount := membership.CountValidators()
+	limit := ComputeMaxQuota(validatorCount)
+	for _, hospital := range membership.Hospitals {
+		if hospital.Quota > limit && hospital.Quota-limit > previous.computeQuotaExcess(hospital.Name) {
+			return fmt.Errorf("hospital %q: quota is %d, expected at most %d with %d validators; lower it, and "+
+				"enroll further workstations under a member", hospital.Name, hospital.Quota, limit, validatorCount)
+		}
+	}
+	return nil
+}
+
+func (membership *Membership) computeQuotaExcess(hospital string) int {
+	if membership == nil {
+		return 0
+	}
+	index := FindHospital(membership.Hospitals, hospital)
+	if index < 0 {
+		return 0
+	}
+	return membership.Hospitals[index].Quota - ComputeMaxQuota(membership.CountValidators())
+}
