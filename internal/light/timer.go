@@ -32,9 +32,8 @@ func (timer *timer) update() {
 		if timer.start.IsZero() {
 			timer.start = deadline.Add(-max(deadline.Sub(now), timer.getTimeout()))
 		}
-		if !deadline.After(now) {
-			timer.dueAt = deadline
-		}
+		// A stated deadline moves if the quorum is lost before it, so only the validators' word ends the phase.
+		timer.dueAt, _ = timer.peers.FindDueTime(timer.context.Committee, timer.context.Domain.Round, timer.phase)
 	case timer.isStarted():
 		// The validators' timers pause without a quorum.
 		timer.start = timer.start.Add(elapsed)
@@ -47,8 +46,12 @@ func (timer *timer) isAdvancedBy(status peers.Status) bool {
 	if !timer.dueAt.IsZero() || timer.isStarted() && !status.IsDue {
 		return false
 	}
-	deadline, isFound := timer.peers.FindDeadline(timer.context.Committee, timer.context.Domain.Round, timer.phase)
-	return isFound && (!timer.isStarted() || !deadline.After(timer.host.Now()))
+	findTime := timer.peers.FindDeadline
+	if timer.isStarted() {
+		findTime = timer.peers.FindDueTime
+	}
+	_, isFound := findTime(timer.context.Committee, timer.context.Domain.Round, timer.phase)
+	return isFound
 }
 
 func (timer *timer) isStarted() bool { return !timer.start.IsZero() }

@@ -40,7 +40,7 @@ type lightPosition struct {
 func (schedule *lightSchedule) selectRecipients(
 	keys []identity.PublicKey, state *round.State, status peers.Status, intervalStart time.Time,
 ) (recipients []identity.PublicKey) {
-	position := lightPosition{intervalStart.UnixNano(), status.Round, status.Phase, status.Remaining > 0, status.IsDue}
+	position := lightPosition{intervalStart.UnixNano(), status.Round, status.Phase, status.Remaining != 0, status.IsDue}
 	if position != schedule.position {
 		schedule.eventCounts = map[identity.PublicKey]int{}
 	} else if schedule.height == state.Height {

@@ -120,7 +120,8 @@ func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status)
 	if !node.access.IsLightPeer(from) {
 		node.ledger.NotePeer(from, status.Epoch, status.Height)
 	}
-	if status.IsDue != previous.IsDue || status.IsBusy != previous.IsBusy {
+	if status.IsDue != previous.IsDue || status.IsBusy != previous.IsBusy ||
+		status.HasExpired() != previous.HasExpired() {
 		node.requestUpdate(0)
 	}
 }

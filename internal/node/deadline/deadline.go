@@ -47,6 +47,14 @@ type Timer struct {
 	startedAt, deadline time.Time
 	updatedAt, dueAt    time.Time
 	isPaused            bool
+	// totalPause is the time by which pauses have moved deadline since hasRun was set. A restarted validator's wait for
+	// its first heartbeats is no outage.
+	totalPause time.Duration
+	hasRun     bool
+	// peerLead is how much earlier than deadline that of f+1 peers was at updatedAt.
+	peerLead time.Duration
+	// outageAt is the time of the last update at which the started timer lacked a quorum, or zero.
+	outageAt time.Time
 	// gracePause is the time from dueAt to updatedAt in which the grace period did not run.
 	gracePause time.Duration
 	stall      ledgerStall
@@ -76,7 +84,7 @@ func (timer *Timer) IsDue() bool { return !timer.dueAt.IsZero() }
 // GetWindow returns the start and the deadline of the phase. Before the timer starts, it assumes that it starts now.
 func (timer *Timer) GetWindow() (start, deadline time.Time) {
 	if !timer.startedAt.IsZero() {
-		return timer.startedAt, timer.deadline
+		return timer.startedAt.Add(-timer.peerLead), timer.deadline.Add(-timer.peerLead)
 	}
 	now, settings := timer.host.Now(), &timer.state.Membership.Settings
 	if timer.phase == protocol.PhaseCheckIn {
@@ -104,75 +112,99 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 	if timer.startedAt.IsZero() && canStart && !timer.IsDue() {
 		timer.startWithinTimeLimit(now)
 	}
-	timer.chargeTimeLimit(now)
 	elapsed := now.Sub(timer.updatedAt)
 	timer.updatedAt = now
+	isInOutage := timer.isInOutage(elapsed)
+	if isInOutage && !timer.startedAt.IsZero() {
+		timer.outageAt = now
+	}
 	if timer.IsDue() {
-		timer.pauseGracePeriod(elapsed)
+		timer.pauseGracePeriod(elapsed, isInOutage)
+		timer.chargeTimeLimit(now)
 		return
 	}
 	if !timer.startedAt.IsZero() {
 		timer.pauseDeadline(now, elapsed)
 	}
-	timer.adoptPeerDeadline(now)
-	if !timer.IsDue() && (timer.hasExpired(now) || timer.canEndEarly()) {
+	timer.adoptPeerDeadline()
+	timer.adoptPeerDueTime(now)
+	timer.chargeTimeLimit(now)
+	if !timer.IsDue() && (timer.hasQuorumExpired() || timer.canEndEarly()) {
 		timer.dueAt = now
 	}
 }
 
 // adoptPeerDeadline moves the deadline forward to that of f+1 peers. A restart therefore moves no deadline, and a
 // restarted gateway does not hold its last batch while the others close.
-func (timer *Timer) adoptPeerDeadline(now time.Time) {
-	deadline, isFound := timer.peers.FindDeadline(timer.state.Committee, timer.state.Domain.Round, timer.phase)
-	// One honest peer that has not seen the stall would otherwise suffice, with f faulty ones, to undo its pause.
-	deadline = deadline.Add(timer.stall.total)
-	switch {
-	case !isFound:
-	case deadline.Before(timer.createdAt):
-		// The grace period began before this validator restarted, and does not begin again.
-		timer.dueAt = deadline
-	case !deadline.After(now):
-		timer.dueAt = now
-	case timer.isRunning() && deadline.Before(timer.deadline):
-		timer.startedAt = timer.startedAt.Add(deadline.Sub(timer.deadline))
-		timer.deadline = deadline
+func (timer *Timer) adoptPeerDeadline() {
+	timer.peerLead = 0
+	stated, isFound := timer.peers.FindDeadline(timer.state.Committee, timer.state.Domain.Round, timer.phase)
+	if !isFound || timer.startedAt.IsZero() {
+		return
+	}
+	// The heartbeats may precede their senders' detection of an outage. And one honest peer that has not seen a stall
+	// would suffice, with f faulty ones, to undo its pause.
+	deadline := stated.Add(timer.stall.total + min(timer.totalPause, timer.peers.ScaleTimeout(maxUndetectedPause)))
+	if earliest := timer.createdAt.Add(timer.peers.ScaleTimeout(reconnectionTime)); deadline.Before(earliest) {
+		deadline = earliest
+	}
+	if deadline.Before(timer.deadline) {
+		timer.moveWindow(deadline.Sub(timer.deadline))
+	}
+	if !timer.isPaused {
+		timer.peerLead = max(0, timer.deadline.Sub(stated))
 	}
 }
 
-// hasExpired waits for overdue heartbeats. An expiry is final, and the quorum may have been lost before the deadline.
-func (timer *Timer) hasExpired(now time.Time) bool {
-	return timer.isRunning() && !now.Before(timer.deadline) && timer.peers.HasRecentQuorum(timer.state.Committee)
+// adoptPeerDueTime ends the phase once f+1 peers, and so an honest one, state that it is due.
+func (timer *Timer) adoptPeerDueTime(now time.Time) {
+	dueAt, isFound := timer.peers.FindDueTime(timer.state.Committee, timer.state.Domain.Round, timer.phase)
+	dueAt = dueAt.Add(timer.stall.total)
+	switch {
+	case !isFound:
+	case dueAt.Before(timer.createdAt):
+		// The grace period began before this validator restarted, and does not begin again.
+		timer.dueAt = dueAt
+	case !dueAt.After(now):
+		timer.dueAt = now
+	}
+}
+
+// hasQuorumExpired reports whether the deadlines of this validator and of a quorum have passed. The own one is not
+// enough, because dueAt is final, and an outage that began before the deadline may be undetected.
+func (timer *Timer) hasQuorumExpired() bool {
+	state := timer.state
+	return timer.hasExpired() &&
+		1+timer.peers.CountExpired(state.Committee, state.Domain.Round, timer.phase) >= state.Committee.GetQuorum()
+}
+
+// hasExpired reports whether the own deadline had passed at the last update. A pause can revert that.
+func (timer *Timer) hasExpired() bool {
+	return !timer.startedAt.IsZero() && !timer.updatedAt.Before(timer.deadline)
 }
 
 func (timer *Timer) isRunning() bool { return !timer.startedAt.IsZero() && !timer.isPaused }
 
 // GetRemaining returns the value of peers.Status.Remaining.
 func (timer *Timer) GetRemaining() time.Duration {
+	now := timer.host.Now()
+	if timer.isSuspension(now.Sub(timer.updatedAt)) {
+		now = timer.updatedAt // The next update counts the time since then as a pause.
+	}
 	switch {
 	case timer.IsDue():
-		return -timer.getUsedGrace(timer.host.Now())
+		return -timer.getUsedGrace(now)
+	case timer.hasExpired():
+		return min(timer.deadline.Sub(now), -time.Nanosecond)
 	case timer.isRunning():
-		return timer.deadline.Sub(timer.host.Now())
+		return max(timer.deadline.Sub(now), time.Nanosecond)
 	}
 	return 0
 }
 
-// pauseDeadline moves the window by the time in which there was no quorum or the ledger was stalled. elapsed is the
-// time since the last update.
-func (timer *Timer) pauseDeadline(now time.Time, elapsed time.Duration) {
-	isStalled := timer.phase == protocol.PhaseRecovery && timer.stall.update(timer.ledger, now, elapsed)
-	isPaused := isStalled || !timer.peers.HasQuorum(timer.state.Committee)
-	var pause time.Duration
-	if timer.isPaused || isPaused {
-		pause = elapsed
-	}
-	if !timer.isPaused && isPaused {
-		// Either cause is detected only ContactTimeout after it began.
-		pause = min(pause+timer.peers.GetContactTimeout(), now.Sub(timer.startedAt))
-	}
-	timer.startedAt = timer.startedAt.Add(pause)
-	timer.deadline = timer.deadline.Add(pause)
-	timer.isPaused = isPaused
+func (timer *Timer) moveWindow(offset time.Duration) {
+	timer.startedAt = timer.startedAt.Add(offset)
+	timer.deadline = timer.deadline.Add(offset)
 }
 
 func (timer *Timer) canEndEarly() bool {

@@ -22,7 +22,8 @@ func TestUploadsEndOnThePeriod(t *testing.T) {
 	cluster := startSubmitPhase(t, func(settings *membership.Settings) {
 		settings.RoundPeriod = membership.Duration(period)
 	})
-	expected := cluster.GetTime().Truncate(period).Add(period)
+	// A validator signs its notice once the heartbeats of a quorum have confirmed the deadline.
+	expected := cluster.GetTime().Truncate(period).Add(period + nodetest.Latency)
 	cluster.Upload(cluster.Workstations...)
 	if actual := cluster.RequirePublished(cluster.Workstations...).Time; !actual.Equal(expected) {
 		t.Fatalf("the uploads ended at %v, expected %v", actual, expected)

@@ -3,6 +3,7 @@ package deadline
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -53,26 +54,31 @@ func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 		gracePeriod = state.Membership.Settings.GetUploadGracePeriod(state.Layout.ParameterCount)
 	}
 	usedGrace := timer.getUsedGrace(timer.host.Now())
-	if timer.phase == protocol.PhaseCheckIn {
-		isBusy = isBusy || timer.isCheckInOpenElsewhere()
-		if timer.isGroupPending == nil && usedGrace >= gracePeriod/2 {
-			timer.isGroupPending = timer.WatchGroups()
-		}
+	if timer.phase == protocol.PhaseCheckIn && timer.isGroupPending == nil && usedGrace >= gracePeriod/2 {
+		timer.isGroupPending = timer.WatchGroups()
 	}
-	isBusy = isBusy || !timer.peers.HasRecentQuorum(state.Committee) ||
+	isBusy = isBusy || !timer.peers.HasRecentQuorum(state.Committee) || timer.isPhaseOpenElsewhere(gracePeriod) ||
 		timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase)
-	return isBusy && usedGrace < gracePeriod
+	// An outage that began late in the grace period has not paused it yet, but shows as a missing heartbeat.
+	isOver := usedGrace >= gracePeriod && timer.peers.HasQuorumWithin(state.Committee, 3*peers.BusyInterval/2)
+	return isBusy && !isOver
 }
 
-// isCheckInOpenElsewhere reports whether a gateway with a missing workstation has yet to state that its deadline has
-// passed. A check-in takes no time to arrive, so the heartbeat that announces a punctual one may still be in transit.
-func (timer *Timer) isCheckInOpenElsewhere() bool {
+// isPhaseOpenElsewhere reports whether another gateway has yet to state that it is due and has no work. The heartbeat
+// that announces a punctual request may still be in transit. A disconnected gateway counts only for gracePeriod after
+// an outage, because the links of a quorum may return before its own.
+func (timer *Timer) isPhaseOpenElsewhere(gracePeriod time.Duration) bool {
 	state := timer.state
+	now := timer.host.Now()
+	followsOutage := now.Sub(timer.outageAt) < gracePeriod
 	for _, key := range state.ListGatewayKeys() {
 		status := timer.peers.GetStatus(key)
-		isOpen := status.Round == state.Domain.Round && status.Phase == protocol.PhaseCheckIn && !status.IsDue
+		isInPhase := status.Round == state.Domain.Round && status.Phase == timer.phase
+		if !isInPhase || !followsOutage && !timer.peers.IsConnectedAt(key, now) {
+			continue
+		}
 		gateway, _ := state.FindGateway(key)
-		if isOpen && timer.peers.IsConnected(key) && state.CountMissing(gateway.GetHospital()) > 0 {
+		if status.IsBusy || !status.IsDue && state.CountMissing(gateway.GetHospital()) > 0 {
 			return true
 		}
 	}
@@ -83,9 +89,13 @@ func (timer *Timer) isCheckInOpenElsewhere() bool {
 // beyond the partition cannot announce one. Its second half, in which certificates form, also waits until this
 // validator has answered the check-in groups of the first. A faulty gateway gains no more than the time to verify its
 // limit of groups, and nothing by sending them slowly.
-func (timer *Timer) pauseGracePeriod(elapsed time.Duration) {
+func (timer *Timer) pauseGracePeriod(elapsed time.Duration, isInOutage bool) {
 	hasBacklog := timer.isGroupPending != nil && timer.isGroupPending()
-	timer.isPaused = hasBacklog || !timer.peers.HasRecentQuorum(timer.state.Committee)
+	if !timer.isPaused && !timer.peers.HasRecentQuorum(timer.state.Committee) {
+		// The outage began at the last heartbeats.
+		elapsed = min(elapsed+timer.peers.ScaleTimeout(peers.OverdueTimeout), timer.getUsedGrace(timer.updatedAt))
+	}
+	timer.isPaused = hasBacklog || isInOutage
 	if timer.isPaused {
 		timer.gracePause += elapsed
 	}

@@ -26,6 +26,8 @@ type timeLimit struct {
 	Phase protocol.Phase
 	// Remaining is negative once the time limit is exceeded, so that it covers the grace period too.
 	Remaining time.Duration
+	// UntilDeadline is the time that was left of the phase.
+	UntilDeadline time.Duration `cbor:",omitempty"`
 }
 
 // startWithinTimeLimit starts the timer for a whole phase, or for what earlier processes have left of the time limit.
@@ -41,9 +43,10 @@ func (timer *Timer) startWithinTimeLimit(now time.Time) {
 			timer.timeLimit = *saved
 		}
 	}
-	if timer.timeLimit.Remaining < length {
-		deadline = now.Add(timer.timeLimit.Remaining)
-	}
+	// A pause may have moved the deadline beyond the end of the period, from which GetWindow computes it.
+	length = max(length, timer.timeLimit.UntilDeadline)
+	deadline = now.Add(min(length, timer.timeLimit.Remaining))
+	timer.timeLimit.UntilDeadline = deadline.Sub(now)
 	timer.startedAt = deadline.Add(-length)
 	timer.deadline = deadline
 	timer.updatedAt = now
@@ -59,11 +62,14 @@ func (timer *Timer) chargeTimeLimit(now time.Time) {
 		timer.chargedAt = now
 	}
 	elapsed := now.Sub(timer.chargedAt)
-	if elapsed < max(minSaveInterval, now.Sub(timer.createdAt)/saveDivisor) {
+	// The start of a pause gives back the time in which its cause was undetected.
+	isExtended := timer.isPaused && timer.deadline.Sub(now) > timer.timeLimit.UntilDeadline
+	if !isExtended && elapsed < max(minSaveInterval, now.Sub(timer.createdAt)/saveDivisor) {
 		return
 	}
 	timer.chargedAt = now
 	timer.timeLimit.Remaining -= elapsed
+	timer.timeLimit.UntilDeadline = timer.deadline.Sub(now)
 	batch := new(store.Batch).Set(timeLimitKey, wire.Encode(timer.timeLimit))
 	timer.host.Go(func() func() {
 		timer.store.WriteSynced(batch)

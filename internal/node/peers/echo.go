@@ -3,6 +3,7 @@ package peers
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -32,6 +33,12 @@ func (table *Table) IsHeardByQuorum(committee *identity.Committee) bool {
 		}
 	}
 	return count >= committee.GetQuorum()
+}
+
+// HasEchoQuorum reports whether a quorum of committee has stated within ContactTimeout that it hears this process.
+// Unlike IsHeardByQuorum, it holds while a restarted peer greets.
+func (table *Table) HasEchoQuorum(committee *identity.Committee) bool {
+	return table.hasQuorumSince(committee, ContactTimeout, func(peer record) time.Time { return peer.echoedAt })
 }
 
 // GetReceiveRate returns the rate that validator states for its downlink. An unknown one counts as unlimited.

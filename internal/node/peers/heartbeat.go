@@ -19,11 +19,11 @@ func (schedule *Schedule) Advance(now, deadline time.Time, status Status, factor
 	interval := factor.Scale(IdleInterval)
 	// Peers delay their notices for a busy gateway, so they must learn of new work before the deadline.
 	hasUrgentWork := status.IsBusy && !sent.IsBusy && deadline.Sub(now) < interval
-	if status.IsBusy || status.IsDue {
+	if status.IsBusy || status.HasExpired() {
 		interval = factor.Scale(BusyInterval)
 	}
 	isUrgent := hasUrgentWork || status.IsDue && !sent.IsDue || sent.IsBusy && !status.IsBusy ||
-		status.HasWaitingWorkstations != sent.HasWaitingWorkstations
+		status.HasExpired() != sent.HasExpired() || status.HasWaitingWorkstations != sent.HasWaitingWorkstations
 	if !isUrgent && now.Truncate(interval).Equal(schedule.sentAt.Truncate(interval)) {
 		return false
 	}

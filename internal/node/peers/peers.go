@@ -21,8 +21,8 @@ const (
 	ContactTimeout = 5 * time.Second
 	// busyTimeout is how long an announcement of work in progress holds without being repeated.
 	busyTimeout = 3 * time.Second
-	// overdueTimeout is how long after its last heartbeat a peer's next one is overdue.
-	overdueTimeout = IdleInterval + time.Second
+	// OverdueTimeout is how long after its last heartbeat a peer's next one is overdue.
+	OverdueTimeout = IdleInterval + time.Second
 	// reorderWindow is for how long a positive Echo.IsHeard overrides a negative one. It is below the interval of
 	// periodic heartbeats, so that those still report a failed link.
 	reorderWindow = BusyInterval / 2
@@ -36,7 +36,7 @@ type Status struct {
 	Height uint64
 	Round  uint64
 	Phase  protocol.Phase
-	// IsDue states that the sender's deadline for Phase has passed.
+	// IsDue states that the deadlines of a quorum for Phase have passed, or that nobody is missing.
 	IsDue bool
 	// IsBusy announces that the sender's gateway holds check-ins or updates that are not yet finalized.
 	IsBusy bool
@@ -45,8 +45,8 @@ type Status struct {
 	HasWaitingWorkstations bool
 	// ReceiveBytesPerSecond is the rate of the sender's downlink.
 	ReceiveBytesPerSecond uint64
-	// Remaining is the time until the sender's deadline for Phase, or 0 if its timer is not running. If IsDue, it
-	// is the negative time for which the grace period has run, without its pauses.
+	// Remaining is the time until the sender's deadline for Phase, 0 if its timer is not running, and negative once
+	// that deadline has passed. If IsDue, it is the negative time for which the grace period has run, without pauses.
 	Remaining time.Duration
 	Echo      Echo
 }
@@ -56,6 +56,9 @@ func (status Status) AnnouncesWork(round uint64, phase protocol.Phase) bool {
 	return status.Round == round && status.Phase == phase && status.IsBusy ||
 		phase == protocol.PhaseCheckIn && status.HasWaitingWorkstations
 }
+
+// HasExpired reports whether the sender's own timer has ended.
+func (status Status) HasExpired() bool { return status.IsDue || status.Remaining < 0 }
 
 type record struct {
 	status     Status
@@ -111,24 +114,40 @@ func (table *Table) IsConnectedAt(peer identity.PublicKey, now time.Time) bool {
 
 // HasQuorum reports whether a quorum of committee is connected.
 func (table *Table) HasQuorum(committee *identity.Committee) bool {
-	now := table.host.Now()
+	return table.HasQuorumWithin(committee, ContactTimeout)
+}
+
+// HasRecentQuorum is HasQuorum without the peers whose heartbeat is overdue.
+func (table *Table) HasRecentQuorum(committee *identity.Committee) bool {
+	return table.HasQuorumWithin(committee, OverdueTimeout)
+}
+
+// HasQuorumWithin reports whether a quorum of committee was heard from within timeout times the timeout factor.
+func (table *Table) HasQuorumWithin(committee *identity.Committee, timeout time.Duration) bool {
+	return table.hasQuorumSince(committee, timeout, func(peer record) time.Time { return peer.receivedAt })
+}
+
+func (table *Table) hasQuorumSince(
+	committee *identity.Committee, timeout time.Duration, getTime func(record) time.Time,
+) bool {
+	since := table.host.Now().Add(-table.ScaleTimeout(timeout))
 	count := 0
 	for _, key := range committee.Keys {
-		if table.IsConnectedAt(key, now) {
+		if key == table.self || getTime(table.records[key]).After(since) {
 			count++
 		}
 	}
 	return count >= committee.GetQuorum()
 }
 
-// HasRecentQuorum is HasQuorum without the peers whose heartbeat is overdue.
-func (table *Table) HasRecentQuorum(committee *identity.Committee) bool {
-	return len(slices.DeleteFunc(slices.Clone(committee.Keys), table.isOverdue)) >= committee.GetQuorum()
+// ScaleTimeout returns timeout times the timeout factor.
+func (table *Table) ScaleTimeout(timeout time.Duration) time.Duration {
+	return table.timeoutFactor.Scale(timeout)
 }
 
 func (table *Table) isOverdue(peer identity.PublicKey) bool {
 	silence := table.host.Now().Sub(table.records[peer].receivedAt)
-	return peer != table.self && silence >= table.timeoutFactor.Scale(overdueTimeout)
+	return peer != table.self && silence >= table.timeoutFactor.Scale(OverdueTimeout)
 }
 
 // IsConfirmed reports whether the last heartbeats of f+1 validators, and so that of an honest one, satisfy isClaimed.
@@ -140,27 +159,6 @@ func (table *Table) IsConfirmed(committee *identity.Committee, isClaimed func(St
 		}
 	}
 	return count >= committee.GetThreshold()
-}
-
-// FindDeadline returns, on the local clock, the earliest time by which the deadlines of f+1 peers for phase of round
-// pass. One of those is honest, so the result is not before the earliest honest deadline.
-func (table *Table) FindDeadline(
-	committee *identity.Committee, round uint64, phase protocol.Phase,
-) (deadline time.Time, isFound bool) {
-	var deadlines []time.Time
-	for _, key := range committee.Keys {
-		peer := table.records[key]
-		// The timer or grace period of a disconnected peer may have paused since its heartbeat.
-		isRunning := (peer.status.IsDue || peer.status.Remaining > 0) && !table.isOverdue(key)
-		if peer.status.Round == round && peer.status.Phase == phase && isRunning {
-			deadlines = append(deadlines, peer.receivedAt.Add(peer.status.Remaining))
-		}
-	}
-	if len(deadlines) < committee.GetThreshold() {
-		return time.Time{}, false
-	}
-	slices.SortFunc(deadlines, time.Time.Compare)
-	return deadlines[committee.GetThreshold()-1], true
 }
 
 // IsAnyBusy reports whether one of gateways has announced work in progress for phase of round.

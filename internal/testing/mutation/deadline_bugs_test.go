@@ -61,12 +61,24 @@ var deadlineBugs = []bug{{
 	original: "timer.timeLimit = *saved", replacement: "",
 	detectors: []string{"node/deadline.TestRestartsOfAllValidatorsExtendAPhaseOnce"},
 }, {
-	name: "one peer sets the deadline", file: "node/peers/peers.go",
+	name: "one peer sets the deadline", file: "node/peers/deadlines.go",
 	original: "deadlines[committee.GetThreshold()-1]", replacement: "deadlines[0]",
 	detectors: []string{
 		"node.TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastTheGracePeriod",
 		"node/deadline.TestFaultyValidatorCannotFailARoundBeforeTheTimeout",
 	},
+}, {
+	name: "own deadline alone ends a phase", file: "node/deadline/deadline.go",
+	original: "(timer.hasQuorumExpired() ||", replacement: "(timer.hasExpired() ||",
+	detectors: []string{"node/deadline.TestRestOfThePhaseRemainsAfterAnOutage"},
+}, {
+	name: "peers' heartbeats undo a pause", file: "node/deadline/pause.go",
+	original: "timer.totalPause += pause", replacement: "",
+	detectors: []string{"node/deadline.TestRestOfThePhaseRemainsAfterAnOutage"},
+}, {
+	name: "light gateway expires alone", file: "light/timer.go",
+	original: "timer.dueAt, _ =", replacement: "if !deadline.After(now) { timer.dueAt = now }; _, _ =",
+	detectors: []string{"node/deadline.TestRestOfThePhaseRemainsAfterAnOutage"},
 }, {
 	name: "idle notices count after a check-in", file: "round/execute.go",
 	original: " && len(state.CheckIns) == 0:", replacement: ":",

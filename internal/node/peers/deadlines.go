@@ -1,0 +1,52 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// FindDeadline returns, on the local clock, the earliest time by which the deadlines of f+1 peers for phase of round
+// pass. One of those is honest, so the result is not before the earliest honest deadline.
+func (table *Table) FindDeadline(
+	committee *identity.Committee, round uint64, phase protocol.Phase,
+) (deadline time.Time, isFound bool) {
+	isRunning := func(status Status) bool { return status.IsDue || status.Remaining != 0 }
+	return selectDeadline(committee, table.listDeadlines(committee, round, phase, isRunning))
+}
+
+// FindDueTime is FindDeadline for the peers that state IsDue.
+func (table *Table) FindDueTime(
+	committee *identity.Committee, round uint64, phase protocol.Phase,
+) (dueAt time.Time, isFound bool) {
+	isDue := func(status Status) bool { return status.IsDue && status.Remaining <= 0 }
+	return selectDeadline(committee, table.listDeadlines(committee, round, phase, isDue))
+}
+
+// CountExpired returns how many peers in committee state that their timers for phase of round have ended.
+func (table *Table) CountExpired(committee *identity.Committee, round uint64, phase protocol.Phase) int {
+	return len(table.listDeadlines(committee, round, phase, Status.HasExpired))
+}
+
+func (table *Table) listDeadlines(
+	committee *identity.Committee, round uint64, phase protocol.Phase, isSelected func(Status) bool,
+) (deadlines []time.Time) {
+	for _, key := range committee.Keys {
+		peer := table.records[key]
+		// The timer or grace period of a disconnected peer may have paused since its heartbeat.
+		if peer.status.Round == round && peer.status.Phase == phase && isSelected(peer.status) && !table.isOverdue(key) {
+			deadlines = append(deadlines, peer.receivedAt.Add(peer.status.Remaining))
+		}
+	}
+	return deadlines
+}
+
+func selectDeadline(committee *identity.Committee, deadlines []time.Time) (deadline time.Time, isFound bool) {
+	if len(deadlines) < committee.GetThreshold() {
+		return time.Time{}, false
+	}
+	slices.SortFunc(deadlines, time.Time.Compare)
+	return deadlines[committee.GetThreshold()-1], true
+}
