@@ -4,6 +4,9 @@
 export GOEXPERIMENT := simd$(GOEXPERIMENT:%=,%)
 export CGO_ENABLED := 0
 
+# Property tests draw the same cases in each run. RAPID_SEED=0 draws new ones.
+export RAPID_SEED ?= 1
+
 PREFIX ?= $(HOME)/.local
 FUZZ_TIME ?= 10s
 # The timeout of one package. On 2 cores, the simulator's tests can exceed Go's default of 10 minutes.

@@ -138,6 +138,7 @@ func (process *process) checkVote(epoch uint64, header safety.Header) {
 		world.fail("validator %d votes in view %d after view %d", process.index, header.View, lastView)
 	}
 	world.signatures.votes[key], world.signatures.lastVotedViews[voter] = header, header.View
+	world.result.Votes = append(world.result.Votes, SentVote{header.Height, world.Elapsed})
 	for _, certificate := range world.signatures.certificates[epoch] {
 		if proof := certificate.Header; proof.CommitsParent() && proof.View < header.View &&
 			header.ParentView < proof.ParentView {

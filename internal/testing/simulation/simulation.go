@@ -35,12 +35,20 @@ type Result struct {
 	TraceHash uint64
 	// CommitTimes holds when each height was first executed, and FaultStarts when each fault of the schedule began.
 	CommitTimes, FaultStarts []time.Duration
+	// Votes lists the votes of honest validators, in the order in which they were first sent.
+	Votes []SentVote
 	// MaxQueueDelay is the longest time that a message waited for one link.
 	MaxQueueDelay time.Duration
 	// DownlinkBytes holds all that has entered each hospital.
 	DownlinkBytes []int
 	// Log is what the last audited validator served.
 	Log LogCopy
+}
+
+// SentVote says when a validator first sent its vote for a block.
+type SentVote struct {
+	Height uint64
+	SentAt time.Duration
 }
 
 // Counts maps the name of an incident to its number of occurrences.

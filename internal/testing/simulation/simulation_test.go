@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -105,38 +104,54 @@ func TestStalledRoundIsReported(t *testing.T) {
 	}
 }
 
+// computeFinalizableHeight returns the greatest height that the votes before splitAt can finalize, if neither side is a
+// quorum. A commit needs a certificate for the next height, and so a vote that has crossed between the sides.
+func computeFinalizableHeight(votes []simulation.SentVote, splitAt time.Duration) (height uint64) {
+	for _, vote := range votes {
+		if vote.SentAt <= splitAt {
+			height = max(height, vote.Height-1)
+		}
+	}
+	return height
+}
+
 func TestSplitBelowQuorumStallsAndResumes(t *testing.T) {
-	const (
-		// drainTime covers the messages that were sent before the split.
-		drainTime     = 200 * time.Millisecond
-		maxResumeTime = 5 * time.Second
-	)
+	const seedCount = 2
 	// At 6 validators the larger side has 2f+1 = 3, as 39 of 60 have.
 	for _, validatorCount := range []int{4, 6} {
 		for _, duration := range []time.Duration{2 * time.Second, 3 * time.Minute} {
 			for _, phase := range phases {
 				t.Run(fmt.Sprintf("validators=%d/%v/%v", validatorCount, duration, phase), func(t *testing.T) {
 					t.Parallel()
-					schedule := simulation.NewSchedule(1, validatorCount)
-					schedule.Faults = []simulation.Fault{{
-						Kind:     simulation.FaultPartition,
-						Round:    1,
-						Phase:    phase,
-						Duration: duration,
-						Targets:  listIndexes(0, identity.GetQuorum(validatorCount)-1),
-					}}
-					result := runSchedule(t, schedule)
-					healedAt := result.FaultStarts[0] + duration
-					index, _ := slices.BinarySearch(result.CommitTimes, result.FaultStarts[0]+drainTime)
-					if next := result.CommitTimes[index]; next < healedAt || next > healedAt+maxResumeTime {
-						t.Errorf("the first commit after the split is at %v, expected %v to %v",
-							next, healedAt, healedAt+maxResumeTime)
+					for seed := uint64(1); seed <= seedCount; seed++ {
+						schedule := simulation.NewSchedule(seed, validatorCount)
+						schedule.Faults = []simulation.Fault{{
+							Kind:     simulation.FaultPartition,
+							Round:    1,
+							Phase:    phase,
+							Duration: duration,
+							Targets:  listIndexes(0, identity.GetQuorum(validatorCount)-1),
+						}}
+						requireStallAndResumption(t, schedule)
 					}
-					requireCount(t, result, "rounds published", 1)
 				})
 			}
 		}
 	}
+}
+
+func requireStallAndResumption(t *testing.T, schedule *simulation.Schedule) {
+	t.Helper()
+	const maxResumeTime = 5 * time.Second
+	result := runSchedule(t, schedule)
+	healedAt := result.FaultStarts[0] + schedule.Faults[0].Duration
+	// CommitTimes starts at height 1, so this is the first block that needs a vote from after the split.
+	next := result.CommitTimes[computeFinalizableHeight(result.Votes, result.FaultStarts[0])]
+	if next < healedAt || next > healedAt+maxResumeTime {
+		t.Errorf("seed %d: the first commit after the split is at %v, expected %v to %v",
+			schedule.Seed, next, healedAt, healedAt+maxResumeTime)
+	}
+	requireCount(t, result, "rounds published", 1)
 }
 
 func TestExactlyQuorumPublishes(t *testing.T) {
