@@ -15,7 +15,7 @@ var deadlineBugs = []bug{{
 	detectors: []string{"node/gateway.TestPunctualCheckInIsAdmittedHoweverSlowItsVerification"},
 }, {
 	name: "each new group pauses the grace period", file: "node/deadline/notice.go",
-	original: "if timer.isGroupPending == nil && ", replacement: "if ",
+	original: "timer.isGroupPending == nil && ", replacement: "",
 	detectors: []string{"node/gateway.TestFaultyGatewayCannotHoldCheckInOpenWithGroups"},
 }, {
 	name: "check-ins after the deadline are sealed singly", file: "node/gateway/sealing.go",
