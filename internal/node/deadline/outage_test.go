@@ -157,9 +157,10 @@ func (cluster *outageCluster) startActiveUploads() {
 // requestLead is how long before the deadline the active workstations send their requests.
 const requestLead = 50 * time.Millisecond
 
-// sweepNetworkOutages has only one active workstation, so that the other gateways have no work of their own to wait for.
+// sweepNetworkOutages has one active workstation, so that the other gateways have no own work to wait for.
 func sweepNetworkOutages(
-	t *testing.T, minLead time.Duration, run func(cluster *outageCluster, kind outageKind, lead, duration time.Duration),
+	t *testing.T, minLead time.Duration,
+	run func(cluster *outageCluster, kind outageKind, lead, duration time.Duration),
 ) {
 	for name, hospital := range map[string]int{"validator": 0, "member": outageValidatorCount} {
 		t.Run(name, func(t *testing.T) {

@@ -35,8 +35,9 @@ func (table *Table) listDeadlines(
 ) (deadlines []time.Time) {
 	for _, key := range committee.Keys {
 		peer := table.records[key]
+		isInPhase := peer.status.Round == round && peer.status.Phase == phase
 		// The timer or grace period of a disconnected peer may have paused since its heartbeat.
-		if peer.status.Round == round && peer.status.Phase == phase && isSelected(peer.status) && !table.isOverdue(key) {
+		if isInPhase && isSelected(peer.status) && !table.isOverdue(key) {
 			deadlines = append(deadlines, peer.receivedAt.Add(peer.status.Remaining))
 		}
 	}
