@@ -59,6 +59,16 @@ func (meter *roundTripMeter) getQuorumRoundTrip(quorum int, now time.Time) time.
 	return roundTrips[quorum-1]
 }
 
+// MeasureRoundTrip returns the q-th smallest of the latest round trips, without the pings that are unanswered. It sends
+// new pings if the last ones are older than maxAge, because an idle or fast ledger sends none.
+func (ledger *Ledger) MeasureRoundTrip(maxAge time.Duration) time.Duration {
+	instance := ledger.instance
+	if now := instance.host.Now(); now.Sub(instance.roundTrips.pingedAt) >= maxAge {
+		instance.sendPings(now)
+	}
+	return slices.Sorted(slices.Values(instance.roundTrips.roundTrips))[instance.committee.GetQuorum()-1]
+}
+
 // updatePeak makes peak the highest quorum round trip of the last holdTime. The next pong after a queue has
 // drained is fast, but the leader's step that waited for that queue is still in progress.
 func (meter *roundTripMeter) updatePeak(quorum int, now time.Time, holdTime time.Duration) {

@@ -219,5 +219,5 @@ func (light *Node) describeUnreadiness() string {
 // IsReady reports whether workstations can earn credit here.
 func (light *Node) IsReady() bool {
 	return light.describeUnreadiness() == "" && light.peers.IsHeardByQuorum(light.context.Committee) &&
-		(light.roles.gateway == nil || !light.roles.gateway.IsRejected())
+		(light.roles.gateway == nil || !light.roles.gateway.IsRejected()) && !light.models.isDiskHung()
 }

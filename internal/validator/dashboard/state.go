@@ -120,7 +120,8 @@ func CheckReadiness(status *protocol.Status) error {
 	case status.IsBlockMissing:
 		return fmt.Errorf("%w after height %d", ErrBlockMissing, status.Height)
 	case status.IsIsolated:
-		return fmt.Errorf("fewer than %d validators hear this one or accept its deliveries", status.Quorum)
+		return fmt.Errorf("fewer than %d validators hear this one or accept its deliveries, or its link or disk is "+
+			"too slow", status.Quorum)
 	case !status.IsReady:
 		return errors.New("the validator is catching up")
 	}
