@@ -215,7 +215,18 @@ func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
 		head.delivery = inbox.NewWatch(gateway, stripeBytes+aggregator.getShardSize())
 	}
 	head.delivery.Update(state.Layout.RowCount)
-	return isDue && head.delivery.IsOverdue() && !aggregator.Custodian.IsHeld(head.batch.Digest)
+	return isDue && head.delivery.IsOverdue() && !aggregator.Custodian.IsHeld(head.batch.Digest) &&
+		!aggregator.isRepairPostponed()
+}
+
+// isRepairPostponed reports that k+f other sums exist, so that the round probably ends without this validator's. Its
+// shard may be waiting behind the gateway's sums. But faulty validators may have announced theirs to this one alone, so
+// the wait lasts only as long as a trickling gateway could make it.
+func (aggregator *Aggregator) isRepairPostponed() bool {
+	repairBytes := aggregator.State.Layout.RowCount * aggregator.getShardSize()
+	trickleTime := transfer.ComputeLinkTime(aggregator.Host, 2*repairBytes)
+	timeout := aggregator.TimeoutFactor.Scale(2*transfer.StallTimeout + trickleTime)
+	return !aggregator.needsMaskedSum() && aggregator.Host.Now().Sub(aggregator.closedAt) < timeout
 }
 
 // HandleShardResponse passes the shard of validator from to the repair that has asked for it.

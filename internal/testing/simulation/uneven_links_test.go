@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,10 +44,17 @@ func TestSlowLinksCarryLittleMoreThanTheyMust(t *testing.T) {
 
 func TestEquallySlowLinksCauseNoRepair(t *testing.T) {
 	t.Parallel()
-	result := runSchedule(t, newUnevenSchedule(30, 30, 30, 30, 30, 30, 30, 30, 30, 30, 30, 30, 30))
-	requireCount(t, result, "receipts", 3*13)
-	requireCount(t, result, "repair responses", 0)
-	requireCount(t, result, "artifacts served", 0)
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			schedule := newUnevenSchedule(30, 30, 30, 30, 30, 30, 30, 30, 30, 30, 30, 30, 30)
+			schedule.Seed = seed
+			result := runSchedule(t, schedule)
+			requireCount(t, result, "receipts", 3*13)
+			requireCount(t, result, "repair responses", 0)
+			requireCount(t, result, "artifacts served", 0)
+		})
+	}
 }
 
 // In this schedule the quorum needs a leader with 1 Mbit/s, whose proposals the coalition has made large.
