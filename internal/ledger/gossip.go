@@ -37,6 +37,8 @@ type gossip struct {
 	fetches     map[wire.Digest]*offerFetch
 	fetchedAt   time.Time
 	announcedAt time.Time
+	// announcedCount is the length of the inventory at announcedAt.
+	announcedCount int
 	// passDuration is the time that fetchOffers took at fetchedAt.
 	passDuration time.Duration
 }
@@ -120,6 +122,7 @@ func (instance *instance) announceStalePayloads(now time.Time) {
 	var ordered map[wire.Digest]bool
 	inventory := Inventory{Height: instance.chain.executed.Height}
 	minInterval := instance.getBaseTimeout() / 2
+	watchedLength := instance.computeWatchedLength()
 	isDue := false
 	for entry := range instance.pool.IteratePending() {
 		if now.Sub(entry.ArrivedAt) < minInterval {
@@ -133,7 +136,7 @@ func (instance *instance) announceStalePayloads(now time.Time) {
 			freeCount = maxInventoryLength - index
 		}
 		if entry.IsWatched {
-			freeCount += maxWatchedInventoryLength - maxInventoryLength
+			freeCount += watchedLength - maxInventoryLength
 		}
 		if freeCount <= 0 || !entry.IsSigned {
 			continue
@@ -155,11 +158,35 @@ func (instance *instance) announceStalePayloads(now time.Time) {
 		return
 	}
 	instance.gossip.announcedAt = now
+	instance.gossip.announcedCount = len(inventory.Digests)
 	for _, digest := range inventory.Digests {
 		instance.pool.GetEntry(digest).AnnouncedAt = now
 	}
 	host.Broadcast(instance.host, instance.committee.Keys, instance.ledger.self,
 		consensus.NewMessage(KindInventory, instance.committee.Epoch, inventory))
+}
+
+// computeWatchedLength limits the next inventory of the payloads for which a notice waits. The requests for a long list
+// and their answers can fill the link that this validator needs to catch up and to serve its hospital. So the list
+// doubles only while that link shows no congestion.
+func (instance *instance) computeWatchedLength() int {
+	if instance.isBehindPeers() || instance.roundTrips.peak > instance.ledger.config.Options.ViewTimeout {
+		return maxInventoryLength
+	}
+	return min(max(2*instance.gossip.announcedCount, maxInventoryLength), maxWatchedInventoryLength)
+}
+
+// isBehindPeers reports whether f+1 validators, and so an honest one, have executed more blocks than can be in transit.
+func (instance *instance) isBehindPeers() bool {
+	committee := instance.committee
+	aheadCount := 0
+	for _, key := range committee.Keys {
+		peer := instance.ledger.peers.byKey[key]
+		if peer != nil && peer.hasExecuted(committee.Epoch, instance.chain.executed.Height+pipelineDepth+1) {
+			aheadCount++
+		}
+	}
+	return aheadCount >= committee.GetThreshold()
 }
 
 func (instance *instance) handleInventory(sender int, inventory *Inventory) error {

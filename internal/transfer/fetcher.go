@@ -61,6 +61,8 @@ type source struct {
 	outstanding *request
 	// hasFailed puts the source behind the others.
 	hasFailed bool
+	// hasWithheld is set from the end of a request that it left overdue without a byte until its next answer.
+	hasWithheld bool
 	// doublingCount outlives a request, or the copies of answers that are merely late could fill the link.
 	doublingCount int
 }
@@ -201,9 +203,15 @@ func (fetcher *Fetcher) askSources(work *fetch, redundantCount int) (sentCount i
 // selectSource prefers the idle source that was asked for work the longest ago, or never.
 func (fetcher *Fetcher) selectSource(work *fetch) (selected identity.PublicKey, isFound bool) {
 	latest := fetcher.inbox.Host.Now().Add(-fetcher.inbox.getStallTimeout())
+	// A source that withholds is always the first to be idle, so each further item would cost another timeout.
+	hasBetterSource := work.NeededCount == 1 && slices.ContainsFunc(work.Sources, func(key identity.PublicKey) bool {
+		other := fetcher.getSource(key)
+		isResponsive := !other.hasWithheld && (other.outstanding == nil || !fetcher.isOverdue(other.outstanding))
+		return isResponsive && work.askedAt[key].IsZero()
+	})
 	for _, key := range work.Sources {
 		candidate := fetcher.getSource(key)
-		if candidate.outstanding != nil {
+		if candidate.outstanding != nil || candidate.hasWithheld && hasBetterSource {
 			continue
 		}
 		order := work.askedAt[key].Compare(latest)
@@ -253,6 +261,7 @@ func (fetcher *Fetcher) removeRequest(removed *request) {
 }
 
 func (fetcher *Fetcher) declineRequest(declined *request) {
+	fetcher.getSource(declined.from).hasWithheld = declined.IsOverdue() && declined.receivedBytes == 0
 	fetcher.removeRequest(declined)
 	fetcher.inbox.Decline(declined.from)
 }
@@ -264,6 +273,7 @@ func (fetcher *Fetcher) HandleAnswer(from identity.PublicKey, id any) (wasAwaite
 	outstanding := fetcher.getSource(from).outstanding
 	wasAwaited = outstanding != nil && outstanding.fetch.ID == id
 	if wasAwaited {
+		fetcher.getSource(from).hasWithheld = false
 		fetcher.removeRequest(outstanding)
 	}
 	return wasAwaited

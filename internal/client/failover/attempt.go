@@ -11,6 +11,8 @@ type Attempt struct {
 	Gateway   Gateway
 	operation *Operation
 	deadline  time.Time
+	// stallAt is deadline, or an earlier time for an attempt at another hospital.
+	stallAt time.Time
 	// promisedAt is the time that the gateway has stated for the receipt, or zero.
 	promisedAt time.Time
 	// silentSince is zero while the gateway's heartbeats are punctual and report that a quorum hears it.
@@ -45,7 +47,13 @@ func (operation *Operation) StartAttempt(now time.Time, gateway Gateway) *Attemp
 func (attempt *Attempt) startDeadline(now time.Time) {
 	request := attempt.operation.request
 	timeout := doubleDuration(request.Timeout, attempt.doublingCount)
-	attempt.deadline = now.Add(max(timeout, request.PhaseEnd.Sub(now)/4*3))
+	phaseShare := request.PhaseEnd.Sub(now) / 4 * 3
+	attempt.deadline = now.Add(max(timeout, phaseShare))
+	attempt.stallAt = attempt.deadline
+	// A request to an own gateway costs no wide-area traffic, so timeout must not postpone it beyond the phase.
+	if phaseShare > 0 && !attempt.IsAtOwnGateway() {
+		attempt.stallAt = now.Add(phaseShare)
+	}
 }
 
 // applyRules applies the two rules of failover: silence, and the deadline.
@@ -61,7 +69,7 @@ func (attempt *Attempt) applyRules(now time.Time, output *Output) {
 	if isSilent && silenceEnd.Before(abandonAt) {
 		abandonAt = silenceEnd
 	}
-	attempt.isStalled = isSilent || output.hasPassed(now, attempt.deadline)
+	attempt.isStalled = isSilent || output.hasPassed(now, attempt.stallAt)
 	attempt.isAbandoned = output.hasPassed(now, abandonAt)
 }
 

@@ -168,7 +168,7 @@ func (operation *Operation) startReadyAttempts(now time.Time, order []*candidate
 		}
 		attempt := operation.StartAttempt(now, ready.gateway)
 		output.Attempts = append(output.Attempts, attempt)
-		output.wakeBy(attempt.deadline)
+		output.wakeBy(attempt.stallAt)
 	}
 }
 
