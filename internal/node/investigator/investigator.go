@@ -23,6 +23,9 @@ import (
 // Within the fault limit, the shares of the honest validators always open it.
 const shareTimeout = 10 * time.Minute
 
+// orderingTimePerLeader times f+3 exceeds the term L of docs/guarantees.md.
+const orderingTimePerLeader = time.Second
+
 // Config holds the dependencies of an Investigator.
 type Config struct {
 	Host   host.Host
@@ -124,10 +127,13 @@ func (investigator *Investigator) updateLoss() {
 		investigator.lossSuspectedAt = now
 	}
 	// A validator that left with the investigated round may have held a needed share, even within the fault limit. The
-	// roster must then not wait for the faulty validators, at the price that they can void this one investigation.
-	hasDeparture := len(investigator.State.Snapshot.Departed) > 0
-	isFinal := investigator.attemptedCount == len(committee.Keys) || isSuspected && hasDeparture
-	if !investigator.hasReportedLoss && (isFinal || now.Sub(investigator.lossSuspectedAt) >= shareTimeout) {
+	// roster then waits only until the connected quorum's shares are ordered, and not for the faulty validators.
+	timeout := shareTimeout
+	if len(investigator.State.Snapshot.Departed) > 0 {
+		timeout = investigator.Peers.ScaleTimeout(time.Duration(committee.GetThreshold()+2) * orderingTimePerLeader)
+	}
+	isFinal := investigator.attemptedCount == len(committee.Keys)
+	if !investigator.hasReportedLoss && (isFinal || now.Sub(investigator.lossSuspectedAt) >= timeout) {
 		investigator.hasReportedLoss = true
 		investigator.Ledger.Submit(protocol.PayloadFindings, wire.Encode(protocol.Findings{AreSharesLost: true}))
 	}
