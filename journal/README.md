@@ -160,6 +160,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A certificate without its block stalled a restored ledger for good](bug-certificate-without-its-block.md) | |
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [A hospital could choose its position on the neighbor ring](bug-chosen-ring-position.md) | |
+| [Five suspected ways to exceed the close bound](bug-close-bound-suspicions.md) | |
 | [A metric's coverage named the workstation that reported NaN](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
@@ -169,6 +170,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
+| [A departure voided an investigation whose shares were in transit](bug-departure-voids-an-investigation.md) | |
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
@@ -184,6 +186,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
+| [A light gateway with a hung disk stayed ready](bug-hung-disk-stays-ready.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [`workstation join` ignored its flags in an existing directory](bug-join-ignores-flags.md) | |
 | [`workstation join` reported a revoked workstation as enrolled](bug-join-reports-revoked-name.md) | |
@@ -192,10 +195,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |
+| [Liars cost a returning or slow hospital its credit](bug-liars-cost-a-healthy-hospital-credit.md) | |
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
 | [Long names in an action blocked every event loop](bug-long-names-in-actions.md) | |
+| [A validator with a long round trip kept its workstations from its standby](bug-long-round-trip-stays-ready.md) | |
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
@@ -209,6 +214,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |
+| [Two open faults around investigations](bug-open-limits-of-investigations.md) | |
+| [An outage around a deadline cost punctual workstations their credit](bug-outage-around-a-deadline.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
 | [A validator with a new key treated its own workstations as remote](bug-own-workstations-stayed-remote.md) | |
 | [A padded certificate blocked a restarted light gateway](bug-padded-certificate.md) | |
@@ -220,6 +227,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
 | [After a failover, one validator could cut or deny a workstation's credit](bug-remote-opening-statements.md) | |
 | [A founding workstation never earned under a new name](bug-renamed-founding-workstation.md) | |
+| [A validator repaired a shard that nobody needed](bug-repair-after-the-sum-is-known.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
 | [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |
@@ -243,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
 | [`audit sync` gave no verdict on a rollback across a change of validators](bug-sync-without-verdict-across-epochs.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
+| [Tests that passed by their seed](bug-tests-passed-by-their-seed.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |
 | [One unreadable model ended every scrub](bug-unreadable-model-ends-scrub.md) | |
