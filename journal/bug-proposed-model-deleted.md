@@ -16,4 +16,8 @@ several states, and a round whose entry protocol 3 may have deleted.
 **Tests.** `TestProposedModelStaysRetained`, `TestEntryOutlastsALaterOneWithItsDigest`, `TestStepsThatKeepTheDigestKeepTheirOwnState`,
 `TestRollbackSelectsOnlyTheEntryOfItsRound`, `TestRollbackRefusesADigestWithSeveralStates`.
 
+**Follow-up.** A model's trial of the fix found two needless refusals. A rollback of protocol 3 was taken for a deleted replacement
+(`TestRollbackOfProtocol3CanBeUndoneByALaterRound`), and a discarded result whose file was proposed again had no name left. It is now `DIGEST@ROUND`
+(`TestRollbackAcceptsADigestWithItsRound`).
+
 **Cost.** A change of execution, and one more model file for each applied model proposal. Models that protocol 3 deleted stay deleted.

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/model"
@@ -58,6 +60,13 @@ func (source *modelSource) resolveRollbackArgument(
 		round, err = findDigestRound(models, digest)
 		return round, digest, err
 	}
+	if digestText, roundText, hasRound := strings.Cut(argument, "@"); hasRound {
+		round, err = strconv.ParseUint(roundText, 10, 64)
+		if err != nil || digest.UnmarshalText([]byte(digestText)) != nil {
+			return 0, digest, fmt.Errorf("the model is %q, expected DIGEST@ROUND", argument)
+		}
+		return round, digest, nil
+	}
 	round, err = strconv.ParseUint(argument, 10, 64)
 	if err != nil {
 		return 0, digest, fmt.Errorf("the model is %q, expected a round, a digest or %q", argument, bestModelArgument)
@@ -77,8 +86,8 @@ func findDigestRound(models []protocol.ListedModel, digest wire.Digest) (uint64,
 		}
 		if isFound && (listed.Manifest != latest.Manifest || listed.AppliedRoundCount != latest.AppliedRoundCount ||
 			listed.Optimizer != latest.Optimizer || listed.OptimizerState != latest.OptimizerState) {
-			return 0, fmt.Errorf("rounds %d and %d have model %v with different rules or state; select it by its round",
-				latest.Round, listed.Round, digest)
+			return 0, fmt.Errorf("two rounds have that model with different rules or state; select %v@%d or %v@%d",
+				digest, latest.Round, digest, listed.Round)
 		}
 		latest = listed
 		isFound = true
@@ -97,7 +106,10 @@ func isModelOfRound(models []protocol.ListedModel, index int, round uint64) bool
 	default:
 		// Protocols up to 3 may have deleted the replacement, which could have the same digest.
 		next := models[index+1]
-		return round < next.Round && (!listed.IsReplaced || !next.IsTrained)
+		isRollback := slices.ContainsFunc(models[:index+1], func(earlier protocol.ListedModel) bool {
+			return earlier.IsRestored && earlier.Digest == next.Digest
+		})
+		return round < next.Round && (!listed.IsReplaced || !next.IsTrained || isRollback)
 	}
 }
 

@@ -39,3 +39,23 @@ func TestRollbackRefusesADigestWithSeveralStates(t *testing.T) {
 		t.Error("entries with different manifests give no error")
 	}
 }
+
+func TestRollbackOfProtocol3CanBeUndoneByALaterRound(t *testing.T) {
+	restored, replaced := wire.Digest{1}, wire.Digest{2}
+	models := []protocol.ListedModel{
+		{RetainedModel: protocol.RetainedModel{Round: 3, Digest: restored, IsTrained: true, IsRestored: true}},
+		{RetainedModel: protocol.RetainedModel{Round: 7, Digest: replaced, Manifest: wire.Digest{3}, IsReplaced: true}},
+		{RetainedModel: protocol.RetainedModel{Round: 9, Digest: restored, IsTrained: true}},
+	}
+	if _, err := selectRollbackTarget(models, 8, replaced); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRollbackAcceptsADigestWithItsRound(t *testing.T) {
+	expected := wire.Digest{1}
+	round, digest, err := new(modelSource).resolveRollbackArgument(t.Context(), expected.String()+"@7", nil)
+	if round != 7 || digest != expected || err != nil {
+		t.Errorf("round=%d, digest=%v and error=%v, expected 7, %v and none", round, digest, err, expected)
+	}
+}
