@@ -62,6 +62,8 @@ type Config struct {
 	ForbidFirstStart func() error
 	// ReadCPUTimes, if not nil, is called on the event loop at the start and the end of each round.
 	ReadCPUTimes func() statistics.CPUTimes
+	// MeasureFreeDiskBytes, if not nil, limits the batches of members to what the disk of Store holds.
+	MeasureFreeDiskBytes func() (uint64, error)
 	// SetAccess is called on the event loop at the start of each round, and when the access changes within one.
 	SetAccess func(*Access)
 	// ReportReadiness, if not nil, gets the result of IsReady several times a second.

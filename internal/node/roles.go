@@ -80,6 +80,8 @@ func (manager *roleManager) startRoles() {
 		State:    state,
 		Self:     identity.ValidatorIndex(self),
 		OnStored: func() { manager.requestUpdate(0) },
+
+		MeasureFreeDiskBytes: manager.MeasureFreeDiskBytes,
 	})
 	manager.roles = &roles{
 		self:      self,

@@ -19,6 +19,7 @@ import (
 	"tavora.example/fedledger/internal/light"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/transport"
@@ -32,9 +33,6 @@ import (
 
 // maxWorkingSetBytes holds a round with 40 updates of 5,000,000 parameters. Further updates are spooled.
 const maxWorkingSetBytes = 1_000_000_000
-
-// messageSpoolReserveBytes is the disk space that spooled messages leave to the store and to updates.
-const messageSpoolReserveBytes = 1 << 30
 
 // Options selects a validator. Only Directory is required.
 type Options struct {
@@ -152,7 +150,7 @@ func runNode(
 	meshConfig := transport.MeshConfig{
 		Key: nodeConfig.Key, Logger: logger, TimeoutFactor: settings.TimeoutFactor, Limits: newLinkLimits(settings),
 		IsDialOnly:   options.IsLightGateway,
-		NewSpoolFile: func() transport.SpoolFile { return messageSpool.NewFile(messageSpoolReserveBytes) },
+		NewSpoolFile: func() transport.SpoolFile { return messageSpool.NewFile(custody.MinFreeDiskBytes) },
 	}
 	mesh, err := loop.connectMesh(meshConfig,
 		func(from identity.PublicKey, message wire.Message) {
@@ -185,6 +183,10 @@ func runNode(
 		nodeConfig.Host = options.WrapHost(loop)
 	}
 	nodeConfig.ReadCPUTimes = readCPUTimes
+	nodeConfig.MeasureFreeDiskBytes = func() (uint64, error) {
+		availableBytes, _, err := store.MeasureSpace(dataDirectory)
+		return availableBytes, err
+	}
 	nodeConfig.Spool = spool.New(dataDirectory, descriptors.GetShares().SpoolFiles, logger)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness

@@ -30,6 +30,8 @@ type Config struct {
 	Self identity.ValidatorIndex
 	// OnStored is called on the event loop after a shard is stored.
 	OnStored func()
+	// MeasureFreeDiskBytes is nil for a Store without a size.
+	MeasureFreeDiskBytes func() (uint64, error)
 }
 
 // Custodian holds the shares and shards of one round, in memory and on the disk.
@@ -113,6 +115,10 @@ func (custodian *Custodian) reserveSlot(account Account, subject wire.Digest) *h
 	if custodian.invalidCounts[account] >= usage.slotLimit || usage.CountFreeSlots() <= 0 && !isFinalized {
 		refusal := fmt.Sprintf("the limit of %d deliveries is reached", usage.slotLimit)
 		custodian.sendReply(account.Gateway, protocol.DeliveryReply{Subject: subject, Refusal: refusal})
+		return nil
+	}
+	if err := custodian.checkDiskReserve(account, usage.deliveryCount); err != nil && !isFinalized {
+		custodian.sendReply(account.Gateway, protocol.DeliveryReply{Subject: subject, Refusal: err.Error()})
 		return nil
 	}
 	held := &holding{subject: subject, account: account}
