@@ -166,6 +166,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
 | [A flipped bit in `trust.json` made the agent report a rewritten ledger](bug-damaged-trust-reports-a-fork.md) | |
+| [The dashboard and the metrics hid lost credit](bug-dashboard-hid-lost-credit.md) | |
 | [A dead reverse connection blocked a validator's answers](bug-dead-reverse-connection.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
@@ -173,6 +174,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A departure voided an investigation whose shares were in transit](bug-departure-voids-an-investigation.md) | |
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
+| [doctor reported faults at a healthy standby](bug-doctor-failed-a-healthy-standby.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [Faulty members could evict the shard that a restarted gateway fetched](bug-evicted-shard.md) | |
@@ -187,6 +189,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [A light gateway with a hung disk stayed ready](bug-hung-disk-stays-ready.md) | |
+| [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [`workstation join` ignored its flags in an existing directory](bug-join-ignores-flags.md) | |
 | [`workstation join` reported a revoked workstation as enrolled](bug-join-reports-revoked-name.md) | |
@@ -205,6 +208,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
 | [A member's workstations never found its new gateway](bug-member-workstations-stranded.md) | |
+| [Members' unordered batches could fill a validator's disk](bug-members-fill-the-disk.md) | |
+| [Open: without disk space, faulty members make honest members' messages fail](bug-members-without-spool-space.md) | |
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
 | [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
@@ -247,6 +252,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
+| [A member's standby was not monitored, and a pause raised an alert](bug-standby-alerts.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
 | [`audit sync` gave no verdict on a rollback across a change of validators](bug-sync-without-verdict-across-epochs.md) | |

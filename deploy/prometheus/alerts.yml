@@ -178,7 +178,7 @@ groups:
         expr: fedledger_recent_skipped_rounds > 0
         labels: {severity: warning}
         annotations:
-          summary: The aggregates of {{ $value }} of the last 144 rounds failed the norm test.
+          summary: The aggregates of {{ $value }} recent rounds failed the norm test.
           fix: Rounds now have two mask layers. If the source goes on, the dashboard soon shows a verdict.
 
       - alert: FedledgerModelDegraded

@@ -19,6 +19,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -67,6 +68,8 @@ func New(config node.Config) *Node {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	light := &Node{Config: config, self: config.Key.GetPublicKey(), history: newHistory()}
 	light.peers = peers.NewTable(config.Host, light.self, config.TimeoutFactor)
+	light.history.participations = statistics.NewHistoryFetcher(statistics.LoadHistory(nil), config.Host, light.peers,
+		light.self)
 	light.updates = host.NewDebouncer(config.Host, light.update)
 	return light
 }

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -35,6 +36,8 @@ func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) e
 		light.recordPeerStatus(from, *wire.GetHeader[peers.Status](message))
 	case wire.KindEvents:
 		light.recordEvents(from, wire.GetHeader[round.EventReport](message))
+	case wire.KindParticipationReport:
+		light.history.handleReport(light.context.Committee, from, wire.GetHeader[statistics.Report](message))
 	case wire.KindQueryAnswer:
 		light.trust.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
 		light.rollback.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))

@@ -22,7 +22,7 @@ const retainedRoundCount = 32
 type history struct {
 	// rounds holds the latest rounds that the process has followed. Their counts are those of the own hospital.
 	rounds         []protocol.RoundStatistics
-	participations []statistics.Participation
+	participations *statistics.HistoryFetcher
 	log            roundLog
 	failureReports node.FailureReports
 	peerVersions   map[identity.PublicKey]int
@@ -38,9 +38,8 @@ func (history *history) beginRound(now time.Time, view, ended *round.HospitalVie
 		last := &history.rounds[len(history.rounds)-1]
 		last.ClosedAt = cmp.Or(last.ClosedAt, now)
 		last.EndedAt = now
-		kept := history.participations[max(0, len(history.participations)+1-statistics.HistoryRoundCount):]
-		history.participations = append(kept, newParticipation(ended))
 	}
+	history.participations.SetCurrentRound(view.Domain.Round)
 	history.rounds = append(history.rounds[max(0, len(history.rounds)+1-retainedRoundCount):], protocol.RoundStatistics{
 		Round: view.Domain.Round, OpenedAt: now, EligibleCount: view.CountExpected(view.Hospital),
 	})
@@ -49,6 +48,7 @@ func (history *history) beginRound(now time.Time, view, ended *round.HospitalVie
 func (history *history) update(light *Node) {
 	now := light.Host.Now()
 	view := light.roles.view
+	history.participations.Update(view.Committee, light.hasStandby())
 	current := &history.rounds[len(history.rounds)-1]
 	if view.Phase != protocol.PhaseCheckIn {
 		current.RosterAt = cmp.Or(current.RosterAt, now)
@@ -70,6 +70,27 @@ func (history *history) update(light *Node) {
 			ended.ServedAt = cmp.Or(ended.ServedAt, now)
 		}
 	}
+}
+
+// handleReport also corrects the counts of each confirmed round, whose last events the gateway may have missed.
+func (history *history) handleReport(
+	committee *identity.Committee, from identity.PublicKey, report *statistics.Report,
+) {
+	for _, participation := range history.participations.HandleReport(committee, from, report) {
+		for index := range history.rounds {
+			if ended := &history.rounds[index]; ended.Round == participation.Round {
+				ended.CreditedCount = participation.CountWorkstations(statistics.StateCredited)
+				ended.RosterCount = ended.CreditedCount + participation.CountWorkstations(statistics.StateOnRoster)
+			}
+		}
+	}
+}
+
+// hasStandby reports whether this process is the gateway of a member that has enrolled a standby.
+func (light *Node) hasStandby() bool {
+	roles := light.roles
+	return roles != nil && !roles.self.IsStandby() &&
+		roles.view.Membership.Hospitals[roles.view.Hospital].Standby.IsEnrolled()
 }
 
 func newParticipation(view *round.HospitalView) statistics.Participation {
@@ -112,6 +133,12 @@ func (light *Node) GetStatus() *protocol.Status {
 		status.Hospital = context.Membership.Hospitals[self.GetHospital()].Name
 		status.IsStandby = self.IsStandby()
 	}
+	if isUp, isKnown := light.history.participations.GetStandbyState(context.Committee); isKnown && light.hasStandby() {
+		status.MemberStandby = &protocol.StandbyHealth{}
+		if isUp {
+			status.MemberStandby = &protocol.StandbyHealth{IsConnected: true, Round: status.Round}
+		}
+	}
 	if light.trust.conflict != nil {
 		status.Conflict = light.trust.conflict.Reason
 	} else if light.trust.isConfirmed() {
@@ -132,11 +159,12 @@ func (light *Node) Inspect() *node.Inspection {
 	inspection := &node.Inspection{
 		Status: light.GetStatus(), Membership: light.context.Membership,
 		Log:            maps.Clone(light.history.log),
-		EndedRounds:    slices.Clone(light.history.participations),
+		EndedRounds:    light.history.participations.ListParticipations(),
 		FailureReports: maps.Clone(light.history.failureReports),
 	}
 	if roles := light.roles; roles == nil {
-		inspection.Status.Rounds = []protocol.RoundStatistics{{}} // Monitoring describes the last one.
+		// Monitoring describes the last one.
+		inspection.Status.Rounds = []protocol.RoundStatistics{{OpenedAt: inspection.Status.Time}}
 	} else {
 		inspection.CurrentRound = newParticipation(roles.view)
 		inspection.Models = []protocol.RetainedModel{{Digest: roles.view.Opening.Model}}

@@ -39,7 +39,7 @@ type Inspection struct {
 	Members []protocol.PeerHealth
 	// GuiltyHospitals lists the verdicts that the round in progress has logged, which are for the previous round.
 	GuiltyHospitals []string
-	// EndedRounds holds the latest rounds whose end this process has executed, oldest first.
+	// EndedRounds holds the latest consecutive rounds whose participation is known, oldest first.
 	EndedRounds  []statistics.Participation
 	CurrentRound statistics.Participation
 	// FailureReports holds the latest report of each of this hospital's workstations, by ID.
@@ -60,7 +60,7 @@ func (node *Node) Inspect() *Inspection {
 		Evaluation: state.Snapshot.Evaluation,
 
 		GuiltyHospitals: slices.Clone(state.ListGuiltyHospitals()),
-		EndedRounds:     node.recorder.ListParticipations(),
+		EndedRounds:     node.participations.ListParticipations(),
 		CurrentRound:    statistics.NewParticipation(state),
 		FailureReports:  maps.Clone(node.failureReports),
 		OpenProposals:   slices.Clone(state.Governance.ListOpenProposals()),

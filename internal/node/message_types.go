@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -41,6 +42,9 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindEvents:              {Decode: wire.DecodeAs[round.EventReport], Limits: events},
 		wire.KindDecline:             {Decode: wire.DecodeAs[wire.Kind], Limits: scalar},
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
+
+		wire.KindParticipationRequest: {Decode: wire.DecodeAs[statistics.Request], Limits: scalar},
+		wire.KindParticipationReport:  {Decode: wire.DecodeAs[statistics.Report], Limits: statistics.ReportLimits},
 
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},

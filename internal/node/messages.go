@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -96,6 +97,10 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 		node.recordPeerStatus(from, *wire.GetHeader[peers.Status](message))
 	case wire.KindQuery, wire.KindArtifactQuery:
 		return node.queries.handleQuery(from, message, wire.GetHeader[protocol.Query](message))
+	case wire.KindParticipationRequest:
+		return node.answerParticipationRequest(from, wire.GetHeader[statistics.Request](message))
+	case wire.KindParticipationReport:
+		node.participations.HandleReport(node.state.Committee, from, wire.GetHeader[statistics.Report](message))
 	case wire.KindCheckpointSignature:
 		node.certifier.HandleSignature(from, wire.GetHeader[checkpoint.Signature](message))
 	case wire.KindCheckpoint:

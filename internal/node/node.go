@@ -159,8 +159,11 @@ func (node *Node) Start() error {
 		Abbreviate:   node.roleManager.abbreviatePayload,
 		Expand:       node.roleManager.expandPayload,
 	})
+	node.participations = statistics.NewHistoryFetcher(statistics.LoadHistory(node.Store), node.Host, node.peers,
+		node.self)
 	node.recorder = statistics.NewRecorder(statistics.Config{
-		Host: node.Host, Peers: node.peers, GetLedgerStatus: node.ledger.GetStatus, ReadCPUTimes: node.ReadCPUTimes,
+		History: node.participations.History,
+		Host:    node.Host, Peers: node.peers, GetLedgerStatus: node.ledger.GetStatus, ReadCPUTimes: node.ReadCPUTimes,
 	})
 	node.catchup = catchup.New(catchup.Config{
 		Host: scaledHost, Self: node.self, Logger: node.Logger,

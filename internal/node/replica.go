@@ -31,6 +31,8 @@ type replica struct {
 	recorder  *statistics.Recorder
 	access    *Access
 	state     *round.State
+	// participations serves only monitoring.
+	participations *statistics.HistoryFetcher
 	// openedAt is when this process opened the round of state.
 	openedAt time.Time
 }

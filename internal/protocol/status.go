@@ -47,6 +47,8 @@ type Status struct {
 	LogSize        int64        `json:"log_size"`
 	CheckpointSize int64        `json:"checkpoint_size"`
 	Peers          []PeerHealth `json:"peers"`
+	// MemberStandby is what the validators tell a member's gateway about its hospital's standby, or nil.
+	MemberStandby *StandbyHealth `json:"member_standby,omitempty"`
 	// Conflict is empty unless the validator has halted because the ledger has two certified histories.
 	Conflict string `json:"conflict,omitempty"`
 	// ConfirmedEpoch is the latest epoch that the validator knows, also while it catches up. It is 0 if the validator
@@ -100,8 +102,16 @@ type StandbyHealth struct {
 	Round       uint64 `json:"round"`
 }
 
-// FindStandby returns PeerHealth.Standby of hospital, or nil.
+// IsUp reports whether the standby exists, is connected and is at most one round behind currentRound.
+func (health *StandbyHealth) IsUp(currentRound uint64) bool {
+	return health != nil && health.IsConnected && health.Round+1 >= currentRound
+}
+
+// FindStandby returns what status says about the standby of hospital, or nil.
 func (status *Status) FindStandby(hospital string) *StandbyHealth {
+	if status.IsLightGateway && hospital == status.Hospital {
+		return status.MemberStandby
+	}
 	for _, peer := range status.Peers {
 		if peer.Hospital == hospital {
 			return peer.Standby

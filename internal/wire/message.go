@@ -41,6 +41,8 @@ const (
 	KindQuery
 	KindArtifactQuery
 	KindStripeRequest
+	KindParticipationRequest
+	KindParticipationReport
 )
 
 // Kinds on LanePayload.

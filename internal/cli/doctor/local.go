@@ -51,10 +51,36 @@ func queryLocalValidator(ctx context.Context, directory string, genesis *members
 	if !local.status.IsReady {
 		return local // The overview would wait for a quorum.
 	}
-	if overview, err := client.GetOverview(ctx); err == nil {
-		local.hospitals, local.areHospitalsCurrent = overview.Hospitals, true
+	hospitals, err := fetchHospitals(ctx, client, local.status)
+	if err != nil {
+		return local
 	}
+	local.hospitals = hospitals
+	local.areHospitalsCurrent = true
 	return local
+}
+
+// fetchHospitals returns the current hospitals. A light gateway serves no overview, but has them in its opening.
+func fetchHospitals(
+	ctx context.Context, client *operator.Client, status *protocol.Status,
+) ([]membership.Hospital, error) {
+	if !status.IsLightGateway {
+		overview, err := client.GetOverview(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return overview.Hospitals, nil
+	}
+	reader, err := client.NewReader()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	opening, err := reader.GetOpening(ctx, status.Round)
+	if err != nil {
+		return nil, err
+	}
+	return opening.Hospitals, nil
 }
 
 func checkLocalValidator(directory string, local localValidator) Finding {

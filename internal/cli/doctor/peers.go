@@ -83,7 +83,7 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 			findings = append(findings, Finding{
 				check, SeverityWarning, fmt.Sprintf("%s: %v", name, probe.err), getConnectionFix(probe),
 			})
-		case local.status != nil && local.isMember:
+		case local.status != nil && isOfMember(local.status):
 			// A member's connections carry both directions, and a validator's status does not list them.
 			if !isConnected(local.status, probe.hospital.Name) {
 				findings = append(findings, Finding{check, SeverityWarning, "this gateway does not hear " + name,

@@ -3,6 +3,7 @@ package doctor
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/protocol"
@@ -36,9 +37,14 @@ func checkEnrolledStandby(status *protocol.Status, probes []probe) []Finding {
 	if own == nil {
 		return nil
 	}
-	if !own.IsConnected {
-		return []Finding{{standbyCheck, SeverityWarning, "this validator does not hear its hospital's standby",
-			"Run 'fedledger doctor' in the standby's directory, or revoke it with 'fedledger gateway revoke'."}}
+	const fix = "Run 'fedledger doctor' in the standby's directory, or revoke it with 'fedledger gateway revoke'."
+	switch {
+	case status.IsLightGateway && own.IsConnected:
+		return []Finding{newSuccess(standbyCheck, "the validators hear it")}
+	case status.IsLightGateway:
+		return []Finding{{standbyCheck, SeverityWarning, "the validators do not hear this hospital's standby", fix}}
+	case !own.IsConnected:
+		return []Finding{{standbyCheck, SeverityWarning, "this validator does not hear its hospital's standby", fix}}
 	}
 	hearingCount := 1
 	for _, probe := range probes {
@@ -58,6 +64,13 @@ func checkEnrolledStandby(status *protocol.Status, probes []probe) []Finding {
 func isStandbyConnected(status *protocol.Status, hospital string) bool {
 	standby := status.FindStandby(hospital)
 	return standby != nil && standby.IsConnected
+}
+
+// isOfMember reports whether status is that of a gateway or standby whose hospital has no validator.
+func isOfMember(status *protocol.Status) bool {
+	return status.IsLightGateway && !slices.ContainsFunc(status.Peers, func(peer protocol.PeerHealth) bool {
+		return peer.Hospital == status.Hospital
+	})
 }
 
 // isHeardBy reports whether the validator with peerStatus hears the process with status.

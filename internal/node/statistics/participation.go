@@ -47,6 +47,16 @@ func (participation *Participation) GetState(workstation int) WorkstationState {
 	return participation.States[workstation]
 }
 
+// CountWorkstations returns how many workstations have state.
+func (participation *Participation) CountWorkstations(state WorkstationState) (count int) {
+	for _, actual := range participation.States {
+		if actual == state {
+			count++
+		}
+	}
+	return count
+}
+
 // NewParticipation describes the round of state so far.
 func NewParticipation(state *round.State) Participation {
 	members := state.Membership
@@ -87,9 +97,4 @@ func countStandbyCredits(state *round.State) map[string]int {
 		}
 	}
 	return counts
-}
-
-// ListParticipations returns the latest rounds whose end this process has executed, oldest first.
-func (recorder *Recorder) ListParticipations() []Participation {
-	return slices.Clone(recorder.participations)
 }

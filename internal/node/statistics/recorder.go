@@ -21,6 +21,7 @@ const retainedRecordCount = 32
 type Config struct {
 	Host            host.Host
 	Peers           *peers.Table
+	History         *History
 	GetLedgerStatus func() ledger.Status
 	// ReadCPUTimes may be nil.
 	ReadCPUTimes func() CPUTimes
@@ -36,11 +37,12 @@ type CPUTimes struct {
 type Recorder struct {
 	config Config
 	// state is the round in progress, whose record is the last.
-	state          *round.State
-	records        []*record
-	participations []Participation
-	phase          *phaseProgress
-	blockWait      blockWait
+	state     *round.State
+	records   []*record
+	phase     *phaseProgress
+	blockWait blockWait
+	// idsByHospital caches listWorkstationIDs for the round in progress.
+	idsByHospital map[string][]uint32
 }
 
 type record struct {
@@ -105,6 +107,8 @@ func (recorder *Recorder) OpenRound(state *round.State) {
 	records := slices.DeleteFunc(recorder.records, func(earlier *record) bool { return earlier.result == nil })
 	recorder.records = appendBounded(records, opened, retainedRecordCount)
 	recorder.state = state
+	recorder.idsByHospital = nil
+	recorder.config.History.SetCurrentRound(state.Domain.Round)
 	recorder.phase = newPhaseProgress(state)
 	// A snapshot opens a round without a block, and the index of the awaited leader may be from another committee.
 	recorder.blockWait = blockWait{}
@@ -121,7 +125,7 @@ func (recorder *Recorder) RecordBlock() {
 	recorder.recordWaits(ledgerStatus, now)
 	if state.Result != nil && !state.IsMigrating() {
 		record.setResult(state, recorder.config.ReadCPUTimes(), now)
-		recorder.participations = appendBounded(recorder.participations, NewParticipation(state), HistoryRoundCount)
+		recorder.config.History.addParticipation(NewParticipation(state))
 	}
 	if count := len(recorder.records); state.Investigation != nil && !state.Investigation.IsOpen() && count > 1 {
 		previous := recorder.records[count-2]

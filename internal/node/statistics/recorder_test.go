@@ -40,7 +40,8 @@ func TestSnapshotDiscardsWaitForLeaderOfEarlierCommittee(t *testing.T) {
 			}
 			status := ledger.Status{Leader: leaderIndex, PendingCount: 1}
 			recorder := statistics.NewRecorder(statistics.Config{
-				Host: clock, Peers: table, GetLedgerStatus: func() ledger.Status { return status },
+				History: statistics.LoadHistory(nil),
+				Host:    clock, Peers: table, GetLedgerStatus: func() ledger.Status { return status },
 			})
 			recorder.OpenRound(earlier)
 			recorder.RecordTimer(protocol.PhaseCheckIn, time.Time{})

@@ -107,6 +107,9 @@ var messageKinds = map[string]wire.Kind{
 	"ArtifactQuery":       wire.KindArtifactQuery,
 	"ArtifactAnswer":      wire.KindArtifactAnswer,
 	"History":             wire.KindHistory,
+
+	"ParticipationRequest": wire.KindParticipationRequest,
+	"ParticipationReport":  wire.KindParticipationReport,
 }
 
 func addMessages(t *testing.T, vectors golden.Vectors) {

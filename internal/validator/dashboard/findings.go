@@ -25,7 +25,9 @@ func (sink metricSink) addNormMetrics(inspection *node.Inspection, results []rou
 			skippedCount++
 		}
 	}
-	sink.addGauge("recent_skipped_rounds", "Skipped rounds among the last 144.", float64(skippedCount))
+	sink.addGauge("recent_skipped_rounds", "Skipped rounds among the recent ones.", float64(skippedCount))
+	sink.addGauge("recent_rounds", "The latest consecutive rounds whose result is known, at most 144.",
+		float64(len(results)))
 	if latest == nil {
 		return
 	}
@@ -45,7 +47,7 @@ func (sink metricSink) addFindingMetrics(recent recentRounds) {
 		counts[found.Hospital]++
 	}
 	for hospital, count := range counts {
-		sink.addMetric(prometheus.GaugeValue, "investigation_cases", "Guilty verdicts in the last 144 rounds.",
+		sink.addMetric(prometheus.GaugeValue, "investigation_cases", "Guilty verdicts in the recent rounds.",
 			float64(count), prometheus.Labels{"hospital": hospital, "status": auditlog.VerdictGuilty})
 	}
 }

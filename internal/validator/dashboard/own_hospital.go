@@ -17,7 +17,10 @@ import (
 type ownHospital struct {
 	IsSuspended bool        `json:"suspended"`
 	Standby     *ownStandby `json:"standby"`
-	RoundCount  int         `json:"round_count"`
+	// The figures cover FirstRound to LastRound, of which RoundCount were not idle. All are 0 without a known round.
+	FirstRound uint64 `json:"first_round"`
+	LastRound  uint64 `json:"last_round"`
+	RoundCount int    `json:"round_count"`
 	// CountsByState counts each workstation once in each of those rounds.
 	CountsByState map[string]int `json:"counts"`
 	// Workstations has those that lose the most first, and no revoked ones.
@@ -64,13 +67,24 @@ func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
 		return ended.IsIdle
 	})
 	own.RoundCount = len(rounds)
+	if ended := inspection.EndedRounds; len(ended) > 0 {
+		own.FirstRound = ended[0].Round
+		own.LastRound = ended[len(ended)-1].Round
+	}
 	for id, workstation := range members.Workstations {
-		if workstation.Hospital != name {
-			continue
-		}
 		// A revoked workstation leaves the list, but what it has earned or lost stays in the counts.
-		if !workstation.IsRevoked {
+		if workstation.Hospital == name && !workstation.IsRevoked {
 			own.Workstations = append(own.Workstations, summarizeWorkstation(inspection, rounds, id))
+		}
+	}
+	idCount := 0
+	for _, ended := range rounds {
+		idCount = max(idCount, len(ended.States))
+	}
+	for id := range idCount {
+		// A light gateway has only the states of its own hospital, and no record of a revoked workstation.
+		if !inspection.Status.IsLightGateway && members.Workstations[id].Hospital != name {
+			continue
 		}
 		for _, ended := range rounds {
 			if state := ended.GetState(id); state != statistics.StateNotEnrolled {
@@ -133,8 +147,10 @@ func (sink metricSink) addOwnHospitalMetrics(own ownHospital) {
 	}
 	sink.addGauge("proposals_awaiting_approval", "Open proposals that lack a quorum and this hospital's approval.",
 		float64(len(own.Proposals)))
+	sink.addGauge("own_recent_first_round", "First round that the outcomes cover, or 0.", float64(own.FirstRound))
+	sink.addGauge("own_recent_last_round", "Last round that the outcomes cover, or 0.", float64(own.LastRound))
 	for _, state := range stateNames {
-		sink.addLabeledGauge("own_recent_outcomes", "Outcomes of this hospital's workstations in the last 144 rounds.",
+		sink.addLabeledGauge("own_recent_outcomes", "Outcomes of this hospital's workstations in those rounds.",
 			"state", state, float64(own.CountsByState[state]))
 	}
 	for _, workstation := range own.Workstations {

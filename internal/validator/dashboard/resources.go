@@ -77,6 +77,9 @@ func findLastRound(rounds []protocol.RoundStatistics) *protocol.RoundStatistics 
 	if len(rounds) < 2 || rounds[len(rounds)-2].Outcome == "" {
 		return nil
 	}
+	if rounds[len(rounds)-2].Round+1 != rounds[len(rounds)-1].Round {
+		return nil // The process has skipped the rounds between them.
+	}
 	return &rounds[len(rounds)-2]
 }
 

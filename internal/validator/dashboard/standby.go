@@ -13,7 +13,7 @@ type ownStandby struct {
 	// ServedRound is the latest round in which it has earned credit, or 0. ServedCount is that credit.
 	ServedRound uint64 `json:"served_round"`
 	ServedCount int    `json:"served_count"`
-	// IsServing reports that no later round has ended.
+	// IsServing reports that no later round has ended, and that training is not paused.
 	IsServing bool `json:"serving"`
 }
 
@@ -24,12 +24,12 @@ func summarizeStandby(inspection *node.Inspection) *ownStandby {
 	if health == nil {
 		return nil
 	}
-	standby := &ownStandby{IsUp: health.IsConnected && health.Round+1 >= status.Round}
+	standby := &ownStandby{IsUp: health.IsUp(status.Round)}
 	for _, participation := range append(slices.Clip(inspection.EndedRounds), inspection.CurrentRound) {
 		if count := participation.StandbyCreditCounts[status.Hospital]; count > 0 {
 			standby.ServedRound = participation.Round
 			standby.ServedCount = count
-			standby.IsServing = participation.Round+1 >= status.Round
+			standby.IsServing = participation.Round+1 >= status.Round && !inspection.Membership.IsPaused
 		}
 	}
 	return standby

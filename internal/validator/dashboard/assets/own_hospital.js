@@ -1,7 +1,7 @@
 // Renders the credit that this hospital loses, what endangers it, and the proposals that await its approval.
 
 import { createElement, createFigure, createTag, formatCount, formatTime, getElement, setContent, setTable } from "./elements.js";
-import { lossLabels } from "./rounds.js";
+import { describePeriod, lossLabels } from "./rounds.js";
 
 // The arguments of createTag for each state in the round in progress.
 const progressTags = {
@@ -28,9 +28,9 @@ export function renderOwnHospital({ own, status, paused: isPaused }) {
   const { credited: creditedCount = 0, ...lostCounts } = own.counts;
   const totalCount = Object.values(own.counts).reduce((sum, count) => sum + count, 0);
   const losses = Object.entries(lostCounts).map(([state, count]) => `${formatCount(count)} ${lossLabels[state]}`);
-  setContent("own-note", own.round_count === 1 ? "in the last round" : own.round_count ? `in the last ${own.round_count} rounds` : "");
+  setContent("own-note", describePeriod(own));
   setContent("own-credit", ...(totalCount === 0
-    ? createFigure("", own.workstations.length ? "No round with training has ended since this validator started." : "No workstation is enrolled.")
+    ? createFigure("", own.workstations.length ? "No ended round with training is known yet." : "No workstation is enrolled.")
     : createFigure(formatCount(creditedCount), `of ${formatCount(totalCount)} possible credits · ${losses.join(", ") || "none lost"}`)));
   const createProgressTag = ({ current_state: state }) =>
     state === "dropout" && status.phase === "recovery" ? createTag("warning", lossLabels.dropout) : createTag(...progressTags[isPaused ? "paused" : state]);
@@ -47,7 +47,7 @@ function describeStandby(standby) {
   if (!standby) return [["idle", "none"], "No standby gateway is enrolled"];
   const service = standby.served_round
     ? `It served ${standby.served_count} of this hospital's workstations in round ${standby.served_round}`
-    : "It has served no workstation in the rounds that this validator followed";
+    : "It has served no workstation in recent rounds";
   return [!standby.up ? ["critical", "down"] : standby.serving ? ["warning", "serving"] : ["done", "ready"], service];
 }
 
@@ -56,7 +56,7 @@ export function renderResources({ resources, own, status }) {
     createElement("dt", {}, `${name} `, createTag(...tag)), createElement("dd", {}, detail));
   setContent("resources",
     ...resources.map(({ name, detail, at_risk: isAtRisk }) => createItem(name, isAtRisk ? ["warning", "credit at risk"] : ["done", "ok"], detail)),
-    status.light_gateway ? "" : createItem("standby", ...describeStandby(own.standby)));
+    status.light_gateway && !own.standby ? "" : createItem("standby", ...describeStandby(own.standby)));
 }
 
 export function renderProposals({ own, status }) {

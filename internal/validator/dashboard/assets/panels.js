@@ -32,14 +32,14 @@ export function renderNotices(notices) {
 
 export function renderRound({ status, deadline, paused, results }) {
   const round = status.rounds.at(-1);
-  const notes = [`open for ${formatDuration(getSecondsBetween(round.opened_at, status.time))}`];
+  const notes = [status.round === 0 ? "waiting for the validators" : `open for ${formatDuration(getSecondsBetween(round.opened_at, status.time))}`];
   if (status.light_gateway) notes.push("counts of this hospital");
   if (paused) notes.push("training is paused");
   if (deadline) {
     const remainingSeconds = getSecondsBetween(status.time, deadline);
     notes.push(remainingSeconds > 0 ? `deadline in ${formatDuration(remainingSeconds)}` : "the deadline has passed");
   }
-  setContent("round", `Round ${status.round}`);
+  setContent("round", status.round === 0 ? "No round yet" : `Round ${status.round}`);
   setContent("round-note", notes.join(" · "));
   const phases = [
     { name: "check_in", label: "Check-in", start: round.opened_at, end: round.roster_at, count: round.roster_count, total: round.eligible_count, noun: "checked in" },

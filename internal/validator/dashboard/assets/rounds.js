@@ -12,6 +12,9 @@ export const lossLabels = {
   no_roster: "round aborted before uploads",
 };
 
+export const describePeriod = ({ first_round: first, last_round: last }) =>
+  last === 0 ? "" : first === last ? `in round ${last}` : `in rounds ${first} to ${last}`;
+
 export const getOutcome = (result) => result.idle ? "idle" : result.skipped ? "skipped" : result.outcome;
 
 /** Returns a button that selects round. Its ID lets setContent keep the focus. */
@@ -67,7 +70,7 @@ export function renderPastRounds(state) {
 function summarizeMissing({ round, known: isKnown, hospitals }, result) {
   if (round === 0) return createFigure("", "No round with training has ended yet.");
   if (result.idle) return createFigure("", "The round was idle, so nobody lost credit.");
-  if (!isKnown) return createFigure(formatCount(result.dropout_count), "dropped out. Names are known only for rounds that this validator has followed since its start.");
+  if (!isKnown) return createFigure(formatCount(result.dropout_count), "dropped out. Names are known only for rounds that this process has executed or fetched.");
   const missingCount = hospitals.reduce((sum, hospital) => sum + hospital.missing_count, 0);
   return createFigure(formatCount(missingCount), `missing at ${hospitals.length} ${hospitals.length === 1 ? "hospital" : "hospitals"} · ${formatCount(result.contribution_count)} credited · ${getOutcome(result)}`);
 }
@@ -97,7 +100,7 @@ export function renderMissing(state) {
 
 export function renderRepeatedDropouts(state) {
   const { repeated_dropouts: dropouts, own } = state;
-  setContent("dropouts-note", `${dropouts.length ? "the most frequent" : "none"} at ${state.status.light_gateway ? "this" : "any"} hospital, in the last ${own.round_count} rounds`);
+  setContent("dropouts-note", `${dropouts.length ? "the most frequent" : "none"} at ${state.status.light_gateway ? "this" : "any"} hospital ${describePeriod(own)}`);
   setTable("repeated-dropouts", dropouts, [
     ["Workstation", (dropout) => createElement("bdi", {}, dropout.workstation), "name"],
     ["Hospital", (dropout) => createHospitalName(dropout.hospital, state), "text"],

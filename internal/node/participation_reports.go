@@ -1,0 +1,26 @@
+package node
+
+import (
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// answerParticipationRequest tells a validator about all workstations, and a light gateway only about its hospital's.
+func (node *Node) answerParticipationRequest(from identity.PublicKey, request *statistics.Request) error {
+	hospitalName := ""
+	isStandbyUp := false
+	if node.access.IsLightPeer(from) {
+		gateway, _ := node.state.FindGateway(from)
+		hospital := &node.state.Membership.Hospitals[gateway.GetHospital()]
+		hospitalName = hospital.Name
+		isStandbyUp = node.getStandbyHealth(hospital).IsUp(node.state.Domain.Round)
+	}
+	report, err := node.recorder.NewReport(request, hospitalName)
+	if err != nil {
+		return err
+	}
+	report.IsStandbyUp = isStandbyUp
+	node.Host.Send(from, wire.NewMessage(wire.KindParticipationReport, report))
+	return nil
+}
