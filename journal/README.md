@@ -181,6 +181,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
 | [Faulty members stalled the ledger with false inventories](bug-false-inventories.md) | |
+| [A light gateway showed "No check-ins" although workstations had checked in](bug-false-no-check-ins-notice.md) | |
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
 | [After more than f wrong clocks, a final statement changed](bug-final-statement-changes.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |

@@ -50,7 +50,9 @@ func (history *history) update(light *Node) {
 	view := light.roles.view
 	history.participations.Update(view.Committee, light.hasStandby())
 	current := &history.rounds[len(history.rounds)-1]
-	if view.Phase != protocol.PhaseCheckIn {
+	if view.Phase == protocol.PhaseCheckIn {
+		current.RosterCount = current.EligibleCount - view.CountMissing(view.Hospital)
+	} else {
 		current.RosterAt = cmp.Or(current.RosterAt, now)
 		current.RosterCount = view.CountExpected(view.Hospital)
 		current.CreditedCount = current.RosterCount - view.CountMissing(view.Hospital)

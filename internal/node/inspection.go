@@ -30,6 +30,8 @@ type Inspection struct {
 	// Checkpoint covers the first Status.CheckpointSize entries, and Epochs proves its validators from the genesis on.
 	Checkpoint string
 	Epochs     []auditlog.Proof
+	// HasTooFewWorkstations reports that the round must abort even if all take part. Only a validator knows that.
+	HasTooFewWorkstations bool
 	// NormLimit is that of the round in progress.
 	NormLimit  float64
 	Evaluation protocol.EvaluationSummary
@@ -64,6 +66,8 @@ func (node *Node) Inspect() *Inspection {
 		CurrentRound:    statistics.NewParticipation(state),
 		FailureReports:  maps.Clone(node.failureReports),
 		OpenProposals:   slices.Clone(state.Governance.ListOpenProposals()),
+
+		HasTooFewWorkstations: !state.HasEnoughWorkstations(),
 	}
 	for _, member := range state.Membership.Hospitals[len(state.Committee.Keys):] {
 		inspection.Members = append(inspection.Members, protocol.PeerHealth{

@@ -132,7 +132,11 @@ func (notices *noticeList) addRounds(inspection *node.Inspection, results []roun
 	settings := &inspection.Membership.Settings
 	round := status.Rounds[len(status.Rounds)-1]
 	switch age := status.Time.Sub(round.OpenedAt); {
-	case status.Phase == protocol.PhaseCheckIn && round.RosterCount == 0 &&
+	case inspection.HasTooFewWorkstations:
+		notices.addNotice(severityCritical, "Too few workstations",
+			"every round aborts until more hospitals enroll workstations, or suspended ones are resumed.")
+	// A light gateway counts only its own hospital, but another's check-in starts the deadline.
+	case status.Phase == protocol.PhaseCheckIn && round.RosterCount == 0 && inspection.Deadline.IsZero() &&
 		age > time.Duration(settings.CheckInTimeout+settings.GracePeriod):
 		notices.addNotice(severityCritical, "No check-ins",
 			"no workstation has checked in for round %d, which waits until one does.", status.Round)
