@@ -5,4 +5,4 @@
   share key.
 - **Cause:** The advice fitted only a lost file.
 - **Fix:** It says to move the file away, and what replaces each kind.
-- **Test:** The script `damaged_files.sh` in `cmd/fedledger`.
+- **Test:** The script `damaged_service_files.sh` in `cmd/fedledger`.
