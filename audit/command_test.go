@@ -117,4 +117,12 @@ func TestCommandsOnRealLedger(t *testing.T) {
 		}
 		runAudit(test.expectedCode, "statement", directory)
 	}
+
+	for _, path := range []string{entriesPath, entriesPath + ".from-0"} {
+		requireValue(0, os.WriteFile(path, entries, 0o600))
+	}
+	const warning = "\nwarning: the entries in [\"entries.jsonl\"]"
+	if output := runAudit(0, "verify", directory); !strings.Contains(output, warning) {
+		t.Errorf("verify printed %q for repeated entries, expected %q", output, warning)
+	}
 }

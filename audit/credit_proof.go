@@ -10,8 +10,8 @@ import (
 )
 
 // VerifyCreditProof is VerifyReceiptInLog, or VerifyReceipt if directory is empty, for all fields of the proof of a
-// credit. It skips a field that is zero. Without a directory it cannot check FirstIndex, and checks Outcome only
-// against ResultProof; the report's Outcome is otherwise empty.
+// credit. It skips a field that is zero. Without a directory it cannot check FirstIndex, and an Outcome without
+// ResultProof gives ErrIncomplete.
 func VerifyCreditProof(
 	ctx context.Context, genesis *Genesis, directory string, proof *CreditProof,
 ) (report *ReceiptReport, err error) {
@@ -38,6 +38,9 @@ func VerifyCreditProof(
 	} else if directory != "" && proof.Outcome != "" {
 		err = fmt.Errorf("%w: the receipt states the outcome of round %d, but this copy ends before it; sync it",
 			ErrIncomplete, proof.Round)
+	} else if proof.Outcome != "" {
+		err = fmt.Errorf("%w: the receipt states the outcome of round %d, but has no result_proof; "+
+			"verify it against a copy of the log", ErrIncomplete, proof.Round)
 	}
 	err = cmp.Or(compareField("index", proof.Index, report.Index),
 		compareField("checkpoint", proof.Checkpoint, report.Checkpoint), err)

@@ -14,6 +14,9 @@ func TestEachFieldOfACreditProofIsVerified(t *testing.T) {
 	aborted, abortedError := ProveCredit(t.Context(), log.genesis, directory, "workstation-0", 2)
 	published, err := ProveCredit(t.Context(), log.genesis, directory, "workstation-0", 3)
 	requireSuccess(t, errors.Join(abortedError, err))
+	foreignLog := newTestLog(log.genesis).publishRound(0).publishRound(0)
+	foreign, err := ProveCredit(t.Context(), log.genesis, foreignLog.writeDirectory(t), "workstation-0", 2)
+	requireSuccess(t, err)
 	editedResult := *aborted.ResultProof
 	editedResult.Entry = strings.Replace(editedResult.Entry, "aborted", "published", 1)
 	claimPublished := func(result *ProvenEntry) func(*CreditProof) {
@@ -30,7 +33,8 @@ func TestEachFieldOfACreditProofIsVerified(t *testing.T) {
 		"outcome":         {claimPublished(aborted.ResultProof), ErrTampered, ErrTampered},
 		"edited result":   {claimPublished(&editedResult), ErrTampered, ErrTampered},
 		"other result":    {claimPublished(published.ResultProof), ErrTampered, ErrTampered},
-		"no result proof": {claimPublished(nil), nil, ErrTampered},
+		"no result proof": {claimPublished(nil), ErrIncomplete, ErrTampered},
+		"other log":       {claimPublished(foreign.ResultProof), ErrTampered, ErrTampered},
 		"index":           {func(proof *CreditProof) { proof.Index++ }, ErrTampered, ErrTampered},
 		"checkpoint":      {func(proof *CreditProof) { proof.Checkpoint.Size++ }, ErrTampered, ErrTampered},
 		"first index":     {func(proof *CreditProof) { proof.FirstIndex++ }, nil, ErrTampered},

@@ -91,16 +91,20 @@ func (reader *entryReader) compareWithFile(file entryFile) error {
 	defer duplicate.close()
 	for duplicate.index < file.end {
 		actual, err := duplicate.readEntry()
-		if err != nil {
-			return ignoreTruncation(file, err)
+		isTruncated := err != nil
+		if err := ignoreTruncation(file, err); err != nil {
+			return err
 		}
 		expected, err := reader.readEntry()
 		if err != nil {
 			return err
 		}
+		if isTruncated && bytes.HasPrefix(expected, duplicate.unterminatedLine) {
+			return nil
+		}
 		if !bytes.Equal(actual, expected) {
 			return fmt.Errorf("%w: %s, line %d differs from the verified entry in %s", ErrTampered,
-				file.name, duplicate.index-file.start, reader.directory.formatEntryLocation(reader.index-1))
+				file.name, reader.index-file.start, reader.directory.formatEntryLocation(reader.index-1))
 		}
 	}
 	hasMoreData, err := duplicate.hasMoreData()

@@ -30,6 +30,8 @@ type entryReader struct {
 	buffer  *bufio.Reader
 	// index is that of the next entry in the log, and offset is its position in the content of current.
 	index, offset int64
+	// unterminatedLine holds the bytes after the last line end, once readEntry has reached the end of the file.
+	unterminatedLine []byte
 }
 
 // openEntries starts at the entry at index, which is at offset in its file. Only entries.jsonl allows an offset.
@@ -130,6 +132,9 @@ func (reader *entryReader) readEntry() ([]byte, error) {
 		return nil, err
 	}
 	line, err := reader.buffer.ReadSlice('\n')
+	if err != nil {
+		reader.unterminatedLine = line
+	}
 	switch conversion := detectConversion(line); {
 	case conversion != "":
 		return nil, newConversionError(reader.directory.formatEntryLocation(reader.index), conversion)

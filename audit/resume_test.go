@@ -173,11 +173,13 @@ func TestSyncSealsAndContinuesAfterEachInterruption(t *testing.T) {
 		remainderPath := filepath.Join(directory, formatRemainderName(segment.EntryCount))
 		requireSuccess(t, os.Rename(filepath.Join(directory, entriesFileName), remainderPath))
 		writeTestFile(t, directory, entriesFileName, joinLines(log.entries))
+		redundantName := entriesFileName
 		if !isIndexed {
 			requireSuccess(t, os.Remove(filepath.Join(directory, segmentIndexFileName)))
+			redundantName = formatSegmentName(0)
 		}
 		fixture.directory = directory
-		fixture.requireCopy(t, log)
+		fixture.requireCopy(t, log, redundantName)
 		fixture.requireSync(t, longer)
 		_, err := os.Stat(remainderPath)
 		if actual := readTestFile(t, directory, entriesFileName); err == nil ||

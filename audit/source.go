@@ -134,7 +134,8 @@ func selectValidators(
 			continue
 		}
 		if !strings.Contains(selector, "@") {
-			return nil, fmt.Errorf("validator is %q, expected the name of a member hospital or KEY@HOST:PORT", selector)
+			return nil, fmt.Errorf("validator is %q, expected the name of a hospital with a validator, or "+
+				"KEY@HOST:PORT, which also selects the gateway of a member or a standby", selector)
 		}
 		validator, err := auditlog.ParseValidator(selector)
 		if err != nil {

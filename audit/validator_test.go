@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -124,11 +126,16 @@ func (fixture *syncFixture) requireSync(t *testing.T, expected *testLog) *SyncRe
 	return result
 }
 
-func (fixture *syncFixture) requireCopy(t *testing.T, expected *testLog) {
+func (fixture *syncFixture) requireCopy(t *testing.T, expected *testLog, redundantNames ...string) {
 	t.Helper()
 	report, err := Verify(t.Context(), fixture.genesis, fixture.directory)
 	requireSuccess(t, err)
-	report.Warning = "" // It describes the files, not the log.
+	if len(redundantNames) > 0 {
+		if !strings.Contains(report.Warning, fmt.Sprintf("%q", redundantNames)) {
+			t.Fatalf("the warning is %q, expected one about %q", report.Warning, redundantNames)
+		}
+		report.Warning = ""
+	}
 	expectedReport, err := Verify(t.Context(), fixture.genesis, expected.writeDirectory(t))
 	if requireSuccess(t, err); *report != *expectedReport {
 		t.Fatalf("the copy is %+v, expected %+v", *report, *expectedReport)

@@ -5,6 +5,8 @@
   or checkpoint.
 - **Cause:** The command decoded only the fields of a plain receipt.
 - **Fix:** It compares the other fields with the proof and the log, also those of a workstation's record, and refuses a
-  field that occurs twice. A new proof holds the round's result, so its outcome needs no log. For an older one without a
-  log, the output says that the outcome is not verified.
+  field that occurs twice. A new proof holds the round's result, so its outcome needs no log. A first fix left a proof without that
+  field `valid`, with a remark, so removing the field let a changed outcome pass. It is now `incomplete` without a log.
+  A workstation's record has no such proof: without a log only its receipt is verified, and the output says so.
+- **Cost:** The proof of an earlier release needs the log if it states an outcome.
 - **Test:** `TestEachFieldOfACreditProofIsVerified`, `TestReceiptFileInEachSavedForm`.

@@ -68,7 +68,7 @@ DIRECTORY/conflicts.`,
 	}
 	command.Flags().StringVar(&options.KeyDirectory, "key-directory", ".", auditorKeyUsage)
 	command.Flags().StringArrayVar(&options.Validators, "validator", nil,
-		"ask only this validator: a hospital's name or KEY@HOST:PORT (repeatable)")
+		"ask only this source: the name of a hospital with a validator, or KEY@HOST:PORT (repeatable)")
 	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
 		result, err := audit.Sync(command.Context(), genesis, paths[0], options)
 		if err != nil {
@@ -127,9 +127,13 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 a witness has cosigned another 
 			Verdict string `json:"verdict"`
 			*audit.Report
 		}{"valid", verified}
-		return newReport(result, "valid: %s, %d contributions; signed in epoch %d\ncheckpoint: %s\nwitnessed: %s",
+		var warningLine string
+		if verified.Warning != "" {
+			warningLine = "\nwarning: " + verified.Warning
+		}
+		return newReport(result, "valid: %s, %d contributions; signed in epoch %d\ncheckpoint: %s\nwitnessed: %s%s",
 			describeRoundCounts(verified), verified.ContributionCount, verified.Epoch, verified.Checkpoint,
-			describeWitnessedEntries(verified)), nil
+			describeWitnessedEntries(verified), warningLine), nil
 	})
 }
 

@@ -22,7 +22,7 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed re
 		Args: cobra.RangeArgs(1, 2),
 	}
 	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
-		proof, err := textfile.ParseFile(paths[0], func(content []byte) (*audit.CreditProof, error) {
+		file, err := textfile.ParseFile(paths[0], func(content []byte) (*receiptFile, error) {
 			return parseReceipt(paths[0], content)
 		})
 		if err != nil {
@@ -37,7 +37,11 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed re
 		if result.IsInLog {
 			directory = filepath.Clean(paths[1])
 		}
-		result.ReceiptReport, err = audit.VerifyCreditProof(command.Context(), genesis, directory, proof)
+		proof := file.CreditProof
+		if file.isRecord && !result.IsInLog && proof.ResultProof == nil {
+			proof.Outcome = "" // The verdict then covers only the record's receipt.
+		}
+		result.ReceiptReport, err = audit.VerifyCreditProof(command.Context(), genesis, directory, &proof)
 		if err != nil {
 			return nil, err
 		}
@@ -48,7 +52,7 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed re
 			comparison = "in the log, where the round is " + cmp.Or(result.Outcome, "in progress")
 		case result.Outcome != "":
 			comparison += "; the round is " + result.Outcome
-		case proof.Outcome != "":
+		case file.Outcome != "":
 			comparison += ", so the round's outcome in the file is not verified"
 		}
 		return newReport(result,

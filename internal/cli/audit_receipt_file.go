@@ -14,8 +14,15 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
+// receiptFile is the input of 'audit receipt'.
+type receiptFile struct {
+	audit.CreditProof
+	// isRecord reports a workstation's record, whose format has no proof of the round's outcome.
+	isRecord bool
+}
+
 // parseReceipt accepts a receipt, the proof of a credit, or the workstation record at path that holds a receipt.
-func parseReceipt(path string, content []byte) (*audit.CreditProof, error) {
+func parseReceipt(path string, content []byte) (*receiptFile, error) {
 	proof := &audit.CreditProof{IsCredited: true}
 	record, err := agent.DecodeRecordFile(path, content)
 	if err := cmp.Or(err, json.Unmarshal(content, proof)); err != nil {
@@ -33,7 +40,7 @@ func parseReceipt(path string, content []byte) (*audit.CreditProof, error) {
 	case proof.Entry == "" || proof.Proof == "":
 		return nil, errors.New(`it holds no receipt: expected the fields "entry" and "proof", or a "receipt" with them`)
 	}
-	return proof, nil
+	return &receiptFile{CreditProof: *proof, isRecord: record.Receipt != nil}, nil
 }
 
 // addRecordedReceipt completes proof, which has the fields at the top level of the file of record. Those take
