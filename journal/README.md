@@ -164,6 +164,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A metric's coverage named the workstation that reported NaN](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
+| [A member's cumulative lists blocked its revocation](bug-cumulative-lists-block-revocation.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
 | [A flipped bit in `trust.json` made the agent report a rewritten ledger](bug-damaged-trust-reports-a-fork.md) | |
 | [The dashboard and the metrics hid lost credit](bug-dashboard-hid-lost-credit.md) | |
@@ -242,6 +243,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
+| [After a restore, an old list restored a revoked key](bug-revoked-key-returns-after-restore.md) | |
 | [Two of root's commands locked out the service user](bug-root-locks-out-service-user.md) | |
 | [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
@@ -264,6 +266,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One unreadable model ended every scrub](bug-unreadable-model-ends-scrub.md) | |
 | [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
+| [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
 | [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
 | [An approved 0 selected a setting's default](bug-zero-selects-default.md) | |

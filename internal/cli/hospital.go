@@ -138,10 +138,8 @@ func newHospitalEnrollCommand() *cobra.Command {
 		if err != nil {
 			return nil, 0, err
 		}
-		for part := range slices.Chunk(enrollments, governance.MaxWorkstationsPerAction) {
-			actions = append(actions, governance.Action{Enroll: part})
-		}
-		return actions, len(enrollments), client.PrepareEnrollment(ctx, enrollments, *restoredKeys)
+		actions, err = client.PrepareEnrollment(ctx, enrollments, *restoredKeys)
+		return actions, len(enrollments), err
 	})
 }
 

@@ -118,10 +118,9 @@ func configureInvitationServer(
 		return fetchActiveKeys(ctx, client)
 	}
 	server.SubmitEnrollment = func(ctx context.Context, enrollment governance.Enrollment) error {
-		enrollments := []governance.Enrollment{enrollment}
-		err := client.PrepareEnrollment(ctx, enrollments, restoredKeys)
+		actions, err := client.PrepareEnrollment(ctx, []governance.Enrollment{enrollment}, restoredKeys)
 		if err == nil {
-			_, err = client.SubmitAction(ctx, &governance.Action{Enroll: enrollments}, nil)
+			_, err = client.SubmitAction(ctx, &actions[0], nil)
 		}
 		return err
 	}

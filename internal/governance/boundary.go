@@ -68,6 +68,7 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 			ProposalCount: boundary.State.ProposalCount,
 			Closed:        slices.Clone(boundary.State.Closed),
 			ShareKeyTimes: map[string]int64{},
+			ReplacedKeys:  boundary.State.ReplacedKeys,
 		},
 		Membership: boundary.Next,
 	}

@@ -86,7 +86,8 @@ func (executor *Executor) ExecuteSubmission(hospital identity.HospitalIndex, sub
 	return entries
 }
 
-// PredictRefusal returns the outcome of submission if it is the next of hospital, and the round would refuse it now.
+// PredictRefusal returns the outcome of submission if it is the next of hospital, a member, and either the round would
+// refuse it now or it would leave no quota for revocations.
 func (executor *Executor) PredictRefusal(
 	hospital identity.HospitalIndex, submission *Submission,
 ) (outcome Outcome, isRefused bool) {
@@ -94,6 +95,9 @@ func (executor *Executor) PredictRefusal(
 		return outcome, false
 	}
 	err := executor.CheckAction(hospital, &submission.Action)
+	if err == nil {
+		err = executor.checkRevocationReserve(hospital, submission)
+	}
 	if err == nil {
 		return outcome, false
 	}
@@ -135,6 +139,7 @@ func (executor *Executor) executeAction(
 	if err != nil {
 		return 0, nil, err
 	}
+	executor.recordReplacedKeys(name, edited)
 	isChanged := executor.draft.commitExcerpt(edited)
 	if isChanged {
 		executor.next = executor.draft.members
@@ -249,6 +254,7 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		EnrolledSamples: members.SumEnrolledSamples(),
 		Auditors:        members.Auditors,
 		Proposals:       slices.Concat(executor.state.Closed, executor.state.Open),
+		ReplacedKeys:    executor.state.ReplacedKeys[hospital],
 	}
 	if index := membership.FindHospital(members.Hospitals, hospital); index >= 0 {
 		overview.ActionCount = executor.actionCounts[index]

@@ -31,6 +31,8 @@ type State struct {
 	ShareKeyTimes map[string]int64
 	// IdleRoundCount is the number of consecutive rounds, up to the last one, in which nobody checked in.
 	IdleRoundCount uint64
+	// ReplacedKeys is indexed by hospital. Execution does not read it; an operator's commands do.
+	ReplacedKeys map[string]ReplacedKeys `cbor:",omitempty"`
 }
 
 // Proposal is a motion and its votes.
@@ -97,4 +99,6 @@ type Overview struct {
 	Proposals []Proposal `json:"proposals"`
 	// Workstations holds those of the operator's hospital, with the changes that take effect in the next round.
 	Workstations []membership.Workstation `json:"workstations"`
+	// ReplacedKeys holds the earlier keys of Workstations.
+	ReplacedKeys ReplacedKeys `json:"-" cbor:"replaced_keys,omitzero"`
 }

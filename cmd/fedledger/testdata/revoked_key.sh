@@ -4,6 +4,7 @@ apply_change sample-quota north 10000
 add_workstation north pet
 enroll north.csv
 key=$(grep north-pet north.csv | cut -d , -f 2)
+fedledger validator backup north.zip --plaintext --include-data=false --directory north
 
 # A cumulative list is refused as a whole, and so is the key under another name.
 fedledger hospital revoke north-pet --directory north
@@ -25,7 +26,9 @@ expect_failure 'revoked or replaced key' join_from old-key
 join_from new-key
 wait $invite_pid
 
-# The ledger's state now holds only the new key of that name.
+# The name now has a new key. A directory from before that change refuses the old one too.
+fedledger validator restore north.zip --directory restored
+expect_failure '"north-pet" has the revoked or replaced key' fedledger hospital enroll north.csv --directory restored
 expect_failure '"north-pet" has the revoked or replaced key' enroll north.csv
 enroll north.csv --restore-key "$key"
 expect_output "north-pet +$key +1000 +false" list_workstations

@@ -87,7 +87,7 @@ func (client *Client) sendRequest(
 	ctx context.Context, request protocol.Request, body []byte,
 ) (*protocol.Response, error) {
 	switch {
-	case client.member == nil, request.Operation == protocol.GetStatus:
+	case client.member == nil, request.Operation == protocol.GetStatus, request.Operation == protocol.GetEntries:
 	case request.Operation == protocol.GetGovernance:
 		return client.member.getOverview(ctx, request.Proposal)
 	case request.Operation == protocol.SubmitAction && !request.Action.IsVote():
