@@ -69,7 +69,7 @@ func (attempt *Attempt) applyRules(now time.Time, output *Output) {
 	if isSilent && silenceEnd.Before(abandonAt) {
 		abandonAt = silenceEnd
 	}
-	attempt.isStalled = isSilent || output.hasPassed(now, attempt.stallAt)
+	attempt.isStalled = isSilent || output.hasPassed(now, attempt.stallAt) || output.hasPassed(now, attempt.deadline)
 	attempt.isAbandoned = output.hasPassed(now, abandonAt)
 }
 
