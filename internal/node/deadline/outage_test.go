@@ -243,3 +243,16 @@ func TestRestartAfterAPauseKeepsTheDeadline(t *testing.T) {
 	cluster.Upload(cluster.Workstations...)
 	cluster.RequirePublished(cluster.Workstations...)
 }
+
+// The validators that cannot send still hear a quorum. If their timers ran on, the others would adopt their deadline.
+func TestTimerPausesWhileNoQuorumHearsIt(t *testing.T) {
+	t.Parallel()
+	const lead = 8 * time.Second
+	cluster := newOutageCluster(t)
+	expected, deadline := cluster.startUploads()
+	cluster.RunFor(deadline.Sub(cluster.GetTime()) - lead)
+	cluster.runOutage(outageReceiveOnly, time.Minute)
+	cluster.RunFor(lead - requestLead)
+	cluster.startActiveUploads()
+	cluster.RequirePublished(expected...)
+}

@@ -80,6 +80,14 @@ var deadlineBugs = []bug{{
 	original: "timer.dueAt, _ =", replacement: "if !deadline.After(now) { timer.dueAt = now }; _, _ =",
 	detectors: []string{"node/deadline.TestRestOfThePhaseRemainsAfterAnOutage"},
 }, {
+	name: "timer runs without echoes", file: "node/deadline/pause.go",
+	original: "HasEchoQuorum", replacement: "HasQuorum",
+	detectors: []string{"node/deadline.TestTimerPausesWhileNoQuorumHearsIt"},
+}, {
+	name: "restart forgets a pause", file: "node/deadline/time_limit.go",
+	original: "length = max(length, timer.timeLimit.UntilDeadline)", replacement: "",
+	detectors: []string{"node/deadline.TestRestartAfterAPauseKeepsTheDeadline"},
+}, {
 	name: "idle notices count after a check-in", file: "round/execute.go",
 	original: " && len(state.CheckIns) == 0:", replacement: ":",
 	detectors: []string{"node/deadline.TestIdleTimeoutDoesNotShortenARoundWithACheckIn"},
