@@ -4,6 +4,7 @@ import logging
 import multiprocessing
 import os
 import signal
+import site
 import sys
 import threading
 import time
@@ -14,6 +15,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import FrameType
 
+from fedledger._signals import StopSignals, watch_stop_signals
 from fedledger._task import Task
 from fedledger._transport import (
     AgentError,
@@ -27,8 +29,7 @@ from fedledger._transport import (
 
 _LOGGER = logging.getLogger("fedledger")
 _SIGNAL_INTERVAL_SECONDS = 0.1
-# The command line is relative to this directory, which the program may leave before it calls run_trainer.
-_START_DIRECTORY = Path.cwd()
+_IMPORT_DIRECTORY = Path.cwd()
 
 
 class _RoundEnded(BaseException):
@@ -53,18 +54,19 @@ def run_trainer(
     if socket_path is None:
         train(next(receive_tasks()))
         return
-    runner = _Runner(train, socket_path, restart_timeout)
-    is_last = False
-    while not is_last:
-        try:
-            task, is_last = fetch_task(socket_path, runner.after_round, connect_timeout)
-            runner.run_task(task, is_last)
-        except AgentError:
-            raise
-        except RuntimeError:
-            # PyTorch's handler of SIGCHLD raises this in the main thread whenever a loader's worker dies.
-            _LOGGER.exception("a signal handler failed between two runs")
-            runner.may_be_damaged = True
+    with watch_stop_signals() as stop_signals:
+        runner = _Runner(train, socket_path, restart_timeout, stop_signals)
+        is_last = False
+        while not is_last:
+            try:
+                task, is_last = fetch_task(socket_path, runner.after_round, connect_timeout)
+                runner.run_task(task, is_last)
+            except AgentError:
+                raise
+            except RuntimeError:
+                # PyTorch's handler of SIGCHLD raises this in the main thread whenever a loader's worker dies.
+                _LOGGER.exception("a signal handler failed between two runs")
+                runner.may_be_damaged = True
 
 
 @dataclass
@@ -74,12 +76,15 @@ class _Runner:
     train: Callable[[Task], object]
     socket_path: Path
     restart_timeout: float | None
+    stop_signals: StopSignals
     after_round: int = 0
     may_be_damaged: bool = False
     """Whether the latest run ended with an exception, which can leave the process unable to train."""
 
     def run_task(self, task: Task, is_last: bool) -> None:
         self.after_round = task.round_number
+        self.stop_signals.poll_signals()
+        self.stop_signals.install_descriptor()
         reason = "train returned without calling task.send"
         try:
             _Run(task, is_last, self.socket_path, self.restart_timeout).call_trainer(self.train)
@@ -92,7 +97,7 @@ class _Runner:
             self.after_round = 0  # A restarted agent may offer the same round again.
             return
         except (Exception, SystemExit) as error:
-            if isinstance(error, SystemExit) and _is_exit_requested(error, task):
+            if isinstance(error, SystemExit) and _is_exit_requested(error, task, self.stop_signals):
                 raise
             _LOGGER.exception("training failed in round %d", task.round_number)
             reason = "".join(traceback.format_exception_only(error)).strip()
@@ -112,13 +117,30 @@ class _Runner:
         self.may_be_damaged = True
 
 
-def _is_exit_requested(error: SystemExit, task: Task) -> bool:
+def _is_exit_requested(error: SystemExit, task: Task, stop_signals: StopSignals) -> bool:
     """Return whether `error` asks to stop the trainer: it follows a signal, or has status 0 after `send`."""
-    handlers = [signal.getsignal(number) for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)]
-    handler_codes = [getattr(getattr(handler, "func", handler), "__code__", None) for handler in handlers]
-    is_from_handler = any(frame.f_code in handler_codes for frame, _ in traceback.walk_tb(error.__traceback__))
-    # A framework that defers a signal raises its own subclass.
-    return is_from_handler or type(error) is not SystemExit or (task._is_sent and not error.code)
+    # A framework that stops for another reason raises its own subclass.
+    return stop_signals.may_have_arrived() or type(error) is not SystemExit or (task._is_sent and not error.code)
+
+
+def _restore_search_paths() -> None:
+    """Make the command line find the same program, which may have changed its directory even before this import."""
+    main_module = sys.modules["__main__"]
+    main_path = Path(getattr(main_module, "__file__", ""))
+    main_spec = getattr(main_module, "__spec__", None)
+    os.chdir(_IMPORT_DIRECTORY)
+    if main_spec is not None and main_spec.has_location:
+        package_root = str(Path(main_spec.origin).parents[main_spec.name.count(".")])
+        if package_root not in site.getsitepackages():
+            roots = [*os.environ.get("PYTHONPATH", "").split(os.pathsep), package_root]
+            os.environ["PYTHONPATH"] = os.pathsep.join(dict.fromkeys(filter(None, roots)))
+        return
+    # The interpreter has formed __file__ from its initial directory and the script's argument.
+    for argument in sys.orig_argv[1:]:
+        parts = Path(argument).parts
+        if parts and main_path.parts[-len(parts) :] == parts:
+            os.chdir(Path(*main_path.parts[: -len(parts)]))
+            return
 
 
 def _restart_process() -> None:
@@ -127,7 +149,7 @@ def _restart_process() -> None:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     for worker in multiprocessing.active_children():
         worker.terminate()
-    os.chdir(_START_DIRECTORY)
+    _restore_search_paths()
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 

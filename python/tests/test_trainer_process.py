@@ -1,0 +1,100 @@
+"""`run_trainer` stops after a signal, and restarts from any working directory; `fedledger` must be on PATH."""
+
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import fedledger
+from founded_consortium import found_consortium, start_process
+
+SIGNAL_SCRIPT = """
+import asyncio, multiprocessing, signal, sys
+import fedledger
+
+def exit_from_scoped_handler():
+    previous = signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
+    try:
+        signal.raise_signal(signal.SIGTERM)
+    finally:
+        signal.signal(signal.SIGTERM, previous)
+
+def exit_after_handler():
+    signal.raise_signal(signal.SIGTERM)
+    sys.exit(7)
+
+async def exit_from_event_loop():
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, sys.exit, 7)
+    signal.raise_signal(signal.SIGTERM)
+    await asyncio.sleep(600)
+
+def fail_after_signal_of_worker():
+    worker = multiprocessing.get_context("fork").Process(target=signal.raise_signal, args=[signal.SIGTERM])
+    worker.start()
+    worker.join()
+    sys.exit(7)
+
+def train(task):
+    exec(sys.argv[1 + task.round_number])
+    task.send(task.get_arrays(), sample_count=10)
+
+signal.signal(signal.SIGTERM, lambda *_: None)
+fedledger.run_trainer(train, sys.argv[1])
+"""
+RESTART_SCRIPT = """
+import os, sys
+os.chdir(sys.argv[2])
+import fedledger
+
+def train(task):
+    if task.round_number == 1 or task.load_state("failed") is None:
+        if task.round_number == 2:
+            task.save_state("failed", b"")
+        raise OSError("the dataset is unavailable")
+    task.send(task.get_arrays(), sample_count=10)
+    os._exit(7)
+
+fedledger.run_trainer(train, sys.argv[1])
+"""
+
+
+def run_trainers(tmp_path: Path, commands: list[tuple[list[str], list[str]]]) -> list[int]:
+    """Return the exit statuses after two rounds. A command has the arguments before and after the agent's directory."""
+    fedledger.save_model({"head": np.zeros(3)}, tmp_path / "model")
+    with found_consortium(tmp_path / "model", len(commands), "submit_timeout=5s") as directories, ExitStack() as stack:
+        trainers = []
+        for directory, (program, arguments) in zip(directories, commands, strict=True):
+            agent = ["fedledger", "workstation", "run", "--directory", str(directory), "--last-round", "2"]
+            stack.enter_context(start_process(*agent))
+            trainers.append(stack.enter_context(start_process(sys.executable, *program, str(directory), *arguments)))
+        return [trainer.wait(timeout=120) for trainer in trainers]
+
+
+def test_exit_after_a_stop_signal_ends_the_trainer(tmp_path: Path) -> None:
+    # Each key holds the statements of rounds 1 and 2.
+    expected = {
+        ("exit_from_scoped_handler()", "pass"): 7,
+        ("exit_after_handler()", "pass"): 7,
+        ("signal.raise_signal(signal.SIGTERM)", "sys.exit(7)"): 7,
+        ("asyncio.run(exit_from_event_loop())", "pass"): 7,
+        ("fail_after_signal_of_worker()", "pass"): 0,
+    }
+    actual = run_trainers(tmp_path, [(["-c", SIGNAL_SCRIPT], list(statements)) for statements in expected])
+    assert actual == list(expected.values())
+
+
+def test_trainer_that_changes_directory_before_the_import_restarts(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("project").mkdir()
+    Path("project/train.py").write_text(RESTART_SCRIPT)
+    commands = [
+        (["project/train.py"], ["project"]),
+        (["-u", "./project/../project/train.py"], ["project"]),
+        ([str(tmp_path / "project/train.py")], ["/"]),
+        (["-m", "project.train"], [str(tmp_path / "project")]),
+    ]
+    assert run_trainers(tmp_path, commands) == [7] * len(commands)
