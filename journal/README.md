@@ -169,6 +169,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A flipped bit in `trust.json` made the agent report a rewritten ledger](bug-damaged-trust-reports-a-fork.md) | |
 | [The dashboard and the metrics hid lost credit](bug-dashboard-hid-lost-credit.md) | |
 | [A dead reverse connection blocked a validator's answers](bug-dead-reverse-connection.md) | |
+| [`task.deadline` had passed when the task arrived](bug-deadline-before-the-task.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
@@ -186,10 +187,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
 | [After more than f wrong clocks, a final statement changed](bug-final-statement-changes.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
+| [A first run that is longer than a round never finished](bug-first-run-never-finished.md) | |
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
+| [A hang after `task.send` cost all rounds if the agent restarted](bug-hang-outlasted-agent-restart.md) | |
 | [A light gateway with a hung disk stayed ready](bug-hung-disk-stays-ready.md) | |
 | [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
@@ -206,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
 | [Long names in an action blocked every event loop](bug-long-names-in-actions.md) | |
 | [A validator with a long round trip kept its workstations from its standby](bug-long-round-trip-stays-ready.md) | |
+| [A credited round was `absent` if its record was the newest and was lost](bug-lost-newest-record.md) | |
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
@@ -239,6 +243,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
 | [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
+| [`run_trainer` could not restart a script that changed its directory before the import](bug-restart-after-early-chdir.md) | |
 | [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
@@ -256,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [A member's standby was not monitored, and a pause raised an alert](bug-standby-alerts.md) | |
+| [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
 | [`audit sync` gave no verdict on a rollback across a change of validators](bug-sync-without-verdict-across-epochs.md) | |

@@ -47,6 +47,9 @@ func loadTrust(config Config) (*submission.Trust, error) {
 	return trust, nil
 }
 
+// GetLastReceiptRound returns the round of the receipt that the client's trust holds, or 0.
+func (client *Client) GetLastReceiptRound() uint64 { return client.trust.GetPinnedRound() }
+
 // trustSaver passes each change of a client's trust to Config.SaveTrust, in order.
 type trustSaver struct {
 	mutex         sync.Mutex

@@ -157,6 +157,12 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if receiptRound := agent.client.GetLastReceiptRound(); receiptRound > lastRecord.Round {
+		lastRecord, err = agent.replaceLostRecord(receiptRound)
+		if err != nil {
+			return err
+		}
+	}
 	agent.lastRecordedRound = lastRecord.Round
 	if agent.canResume(lastRecord) {
 		// The backlog must not write a record that a participation may replace.

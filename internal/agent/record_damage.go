@@ -43,3 +43,16 @@ func isReceiptConsistent(receipt *workstation.Receipt) bool {
 	return proofErr == nil && err == nil && entry.Round == receipt.Round && entry.SampleCount == receipt.SampleCount &&
 		entry.Workstation == receipt.Workstation && entry.Hospital == receipt.Hospital
 }
+
+// replaceLostRecord saves an incomplete record for round, whose receipt the saved trust shows although no record is
+// that recent. The records between the last remaining one and round count as lost too.
+func (agent *agent) replaceLostRecord(round uint64) (*Record, error) {
+	agent.logger.Warn("the record is missing; fetching it from the ledger", "round", round)
+	record := &Record{
+		Version: recordVersion, LedgerID: agent.ledgerID, Round: round, Outcome: workstation.OutcomeUnknown,
+		ReportedSampleCount: agent.reportedSampleCount, PendingRounds: agent.backlog.listRounds(),
+		PreviousRound: round - 1,
+	}
+	agent.backlog.addRounds(round)
+	return record, agent.Directory.saveRecord(record)
+}

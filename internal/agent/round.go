@@ -21,7 +21,7 @@ const SampleCountKey = "fedledger.sample_count"
 
 var (
 	errRoundEnded = errors.New("the round ended")
-	errRunTimeout = errors.New("the duration of a round passed")
+	errRunTimeout = errors.New("the timeout of a run without a sample count passed")
 	// errOutcomeUnknown reports a round that ended during the submission, which it may or may not have credited.
 	errOutcomeUnknown = errors.New("the round ended before the receipt arrived")
 )
@@ -244,7 +244,7 @@ func (work *participation) waitForRoster(ctx context.Context) error {
 func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 	submitTimeout, roundPeriod := work.round.GetSchedule()
 	deadline := estimateTaskDeadline(time.Now(), work.round.GetPeriodEnd(), submitTimeout, roundPeriod)
-	deadline = deadline.Add(-work.round.GetCutoffLead())
+	deadline = subtractCutoffLead(time.Now(), deadline, work.round.GetCutoffLead(), submitTimeout)
 	task := task{
 		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
 		studyFields: listStudyFields(work.round), uploadDeadline: &work.uploadDeadline,
@@ -275,9 +275,10 @@ func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 
 // runTrainer ends the run with ctx if the sample count is known. Otherwise the run gets the duration of a whole round,
 // however soon or late this one ends: without its count, the workstation could not check in for any later round.
+// That timeout doubles with each overrun, because a first run may build a cache that makes the later ones fit.
 func (work *participation) runTrainer(ctx context.Context, task task) ([]byte, error) {
 	if work.getSampleCount() == 0 {
-		timeout := work.round.GetCheckInTimeout() + max(work.round.GetSchedule())
+		timeout := (work.round.GetCheckInTimeout() + max(work.round.GetSchedule())) << work.overrunCount
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(work.agentContext, timeout, errRunTimeout)
 		defer cancel()

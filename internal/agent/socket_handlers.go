@@ -82,6 +82,9 @@ func (trainer *socketTrainer) serveEnd(writer http.ResponseWriter, request *http
 // serveLaterEnd waits until a task of a round later than after_round has ended, so that a trainer that hangs after its
 // update can notice that it loses rounds.
 func (trainer *socketTrainer) serveLaterEnd(writer http.ResponseWriter, request *http.Request) {
+	// A restarted agent has not seen this trainer, and would otherwise offer no task that could end.
+	trainer.changeState(func() { trainer.waitingCount++ })
+	defer trainer.changeState(func() { trainer.waitingCount-- })
 	trainer.respondWhen(writer, request, request.FormValue("after_round"), func(afterRound uint64) bool {
 		return trainer.offeredRound > afterRound && trainer.assignment == nil
 	})

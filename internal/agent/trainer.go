@@ -72,3 +72,9 @@ func estimateDeadline(now time.Time, submitTimeout, roundPeriod time.Duration) t
 	}
 	return time.UnixMilli(end).Add(-submitTimeout / 10)
 }
+
+// subtractCutoffLead moves deadline, a result of estimateDeadline, earlier by lead. That takes at most half of the time
+// until the end of uploads, which is less than half a period in a round that opens late in its period.
+func subtractCutoffLead(now, deadline time.Time, lead, submitTimeout time.Duration) time.Time {
+	return deadline.Add(-min(lead, (deadline.Sub(now)+submitTimeout/10)/2))
+}

@@ -35,10 +35,14 @@ func ComputeCutoffLead(context *round.Context, sendRate host.Rate, peers Peers) 
 
 // AddOpeningTimes gives response, an opening, the times from which a workstation derives its trainer's deadline.
 func AddOpeningTimes(response *protocol.Response, context *round.Context, local host.Host, peers Peers) {
-	response.CutoffLead = ComputeCutoffLead(context, local.GetLinkRates().GetProvenSendRate(), peers)
 	if period := time.Duration(context.Membership.Settings.RoundPeriod).Milliseconds(); period > 0 {
 		response.Remaining = time.Duration(period-local.Now().UnixMilli()%period) * time.Millisecond
 	}
+	// The proven rate may be far below the link's, so its lead takes at most half of the time that the round has left.
+	rates := local.GetLinkRates()
+	maxLead := max(response.Remaining, time.Duration(context.Membership.Settings.SubmitTimeout)) / 2
+	provenLead := min(maxLead, ComputeCutoffLead(context, rates.GetProvenSendRate(), peers))
+	response.CutoffLead = max(provenLead, ComputeCutoffLead(context, rates.Send, peers))
 }
 
 func (environment *environment) computeCutoff() time.Time {
