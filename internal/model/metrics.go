@@ -94,6 +94,12 @@ func (encoding Encoding) getWeightNoise() float64 {
 	return min(maxWeightNoise, encoding.NoiseRatio/2)
 }
 
+// ComputeMaxWeightChange returns that change for a workstation with rosterShare of the roster's weight. A heavy one
+// varies less, so that the reports of a whole roster always reach the coverage at which a metric is published.
+func (encoding Encoding) ComputeMaxWeightChange(rosterShare float64) float64 {
+	return float64(encoding.getWeightNoise() * (1 - rosterShare))
+}
+
 // getScoreSpan returns the width of the interval around 1/2 that holds every score with its noise.
 func (encoding Encoding) getScoreSpan() float64 {
 	return 1 + float64(2*encoding.NoiseRatio*metricNoiseDeviation*math.Sqrt(3*differencingDrawCount))
@@ -198,9 +204,8 @@ func (update *update) drawMetricIntegers(destination []int32, random io.Reader) 
 	// All tallies follow one number of votes, so that its rounding cancels in the quotient of two of them.
 	voteCount := roundRandomly(update.weight.getVoteCount(), generator)
 	weightNoise := update.encoding.getWeightNoise()
-	// A heavy workstation varies its weight less. The reports of a whole roster then always reach the coverage at which
-	// a metric is published, and a lone report never does.
-	weightWidth := 2 * weightNoise * (1 - float64(update.weight.SampleCount)/float64(update.weight.TotalSampleCount))
+	rosterShare := float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
+	weightWidth := 2 * update.encoding.ComputeMaxWeightChange(rosterShare)
 	for index, report := range update.metricReports {
 		coverage := 0.0
 		if report.isReported {

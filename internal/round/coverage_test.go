@@ -32,3 +32,23 @@ func TestLoggedEvaluationIsTheSameWhicheverWorkstationOmitsItsReport(t *testing.
 		t.Errorf("the logged values are %+v, expected one", values)
 	}
 }
+
+// One of two heavy workstations drops out. The other alone reports, and draws nearly the largest factor on its weight.
+func TestNoiseOnTheWeightDoesNotPublishALoneReport(t *testing.T) {
+	const voteCount = (1 << 14) * 1000 / 2200
+	fixture := newSizedFixture(repeatValue(1, 4))
+	fixture.Snapshot.Membership.Settings.Metrics = "auroc:0:1"
+	fixture.Snapshot.Membership.Settings.WeightCapRatio = 10
+	fixture.State, _ = round.Open(fixture.Snapshot)
+	fixture.sealRoster([][]uint32{{1000}, {1000}, {100}, {100}})
+	fixture.closeUploads(func(position int) bool { return position > 0 })
+	fixture.executeQuorum(protocol.PayloadResult, protocol.Result{
+		IsModelApplied: true,
+		MetricSums: model.MetricSums{{
+			Score: model.Tally{For: voteCount}, Coverage: model.Tally{For: voteCount * 113 / 100},
+		}},
+	})
+	if evaluation := fixture.Result.Evaluation; evaluation != nil {
+		t.Errorf("evaluation is %+v, expected none", evaluation)
+	}
+}

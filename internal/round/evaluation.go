@@ -16,6 +16,8 @@ const (
 	dropDeviationCount = 4
 	// noiseDeviationCount is the number of standard deviations in auditlog.MetricValue.Noise.
 	noiseDeviationCount = 2
+	// voteRoundingMargin is the relative error of a heavy workstation's number of votes.
+	voteRoundingMargin = 0.002
 )
 
 // evaluateModel returns what the result states about the round's model, or nil, and updates state.evaluation.
@@ -28,9 +30,15 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 	current := state.getCurrentModel()
 	evaluation := &auditlog.Evaluation{ModelDigest: current.Digest, ModelRound: current.Round}
 	weights, largestShare := closure.listWeights()
+	maxChange := encoding.ComputeMaxWeightChange(
+		largestShare * float64(closure.Weight.SampleCount) / float64(closure.Weight.TotalSampleCount))
 	for index, mean := range encoding.DecodeMetrics(result.MetricSums, closure.Weight) {
 		// Half of the weight outside the largest workstation must report, so that no mean is one workstation's value.
 		if mean.Coverage < (1+largestShare)/2 {
+			continue
+		}
+		// After dropouts, the noise on that workstation's weight could reach this coverage alone.
+		if maxChange > 0 && mean.Coverage <= largestShare*(1+maxChange+voteRoundingMargin) {
 			continue
 		}
 		metric := encoding.Metrics[index]
