@@ -8,6 +8,8 @@ Found by a model's trial of [the new noise](bug-noise-left-zeros-exact.md) on re
 | After 300 steps of AdamW, or with normalized rows, two models gave one workstation's rare codes | Rounding errors exceeded the tolerance for a common decay, and each normalized row has its own factor | The tolerance follows the decay, and a row that is only scaled is inactive | `TestDirectionsDoNotShowTheRareCodesOfAnEmbedding` |
 | The cosine with the model's head gave those codes | Decoys had no direction | Two thirds of a decoy's variance follow a random active line | The same |
 | The findings of a new class were exact if one light workstation alone changed a table of counts | The floor was shared with workstations that added none | The whole floor applies where it has no bias, and in a row of sums that the update outweighs | `TestLoneChangeOfCountsIsCoveredInALargeRoster` |
+| A tensor that was only pruned kept exact values | No element was active | The floor then follows all differences | `TestPruningAloneLeavesNoElementExact` |
+| Sums before their counts lost their floor | They were taken for the means of constant features | Only a decaying variance limits the floor | `TestSumsBeforeCountsKeepTheirFloor` |
 
 ## Still open
 

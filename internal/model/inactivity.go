@@ -41,6 +41,8 @@ type inactivityRule struct {
 	// shrinkage is the amount by which an L1 penalty has moved values toward zero, or 0. An elastic net adds
 	// shrinkageSlope times their magnitude.
 	shrinkage, shrinkageSlope float64
+	// hasZeroedValue is set if a sampled element has become zero.
+	hasZeroedValue bool
 }
 
 func (rule *inactivityRule) isInactive(difference, trained float64) bool {
@@ -101,6 +103,7 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	for index := range min(count, decaySampleCount) {
 		tensor.loadDifferences(difference[:], trained[:], int(index*decaySampleStride%count))
 		global := trained[0] - difference[0]
+		rule.hasZeroedValue = rule.hasZeroedValue || trained[0] == 0 && global != 0
 		// Equal values that have all risen to the minimum are no baseline, unless they have just been initialized.
 		if hasRepeatedMinimum && trained[0] == tensor.minTrained && (global <= 0 || global >= trained[0]) {
 			rule.baseline = tensor.minTrained

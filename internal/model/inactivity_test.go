@@ -152,3 +152,22 @@ func TestCovarianceMatrixStaysPositiveDefinite(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPruningAloneLeavesNoElementExact(t *testing.T) {
+	draws, _ := drawNoise([]float64{1, -2, 0.1, -0.2}, []float64{1, -2, 0, 0}, 1)
+	if noise := slices.Concat(draws...); slices.Contains(noise, 0) {
+		t.Errorf("noise=%g, expected no 0", noise)
+	}
+}
+
+// Sums before their counts have the shapes of means before their variances.
+func TestSumsBeforeCountsKeepTheirFloor(t *testing.T) {
+	zeros := make([]float64, 104)
+	consortium := newTestConsortium(buildFile(nil, newF32("0", zeros...), newF32("1", zeros...)))
+	consortium.encoding.NormLimit = 1e6
+	consortium.applyRound(buildFile(nil, newF32("0", append([]float64{100, 200, 300, 1e5}, zeros[4:]...)...),
+		newF32("1", append([]float64{1, 2, 3, 1000}, zeros[4:]...)...)))
+	if deviation := math.Sqrt(sumFloatSquares(readValues(consortium.global, "0")[4:]) / 100); deviation < 50 {
+		t.Errorf("the empty sums have the deviation %g, expected at least half of one patient's 100", deviation)
+	}
+}

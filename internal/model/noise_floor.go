@@ -75,8 +75,8 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 	inactiveCount := tensor.CountElements() - activeCount
 	evenFloor := math.Sqrt(tensor.squaredNorm / float64(inactiveCount))
 	switch {
-	case activeCount == 0 && tensor.minTrained == 0:
-		// A trainer has reset the tensor, and its zeros would get no other noise.
+	case activeCount == 0 && (tensor.minTrained == 0 || tensor.inactivity.hasZeroedValue):
+		// A trainer has only reset or pruned the tensor, so no active difference gives a scale.
 		tensor.floor = share * evenFloor
 		tensor.unknownUnitFloor = tensor.floor
 		tensor.reflectedFloor = tensor.floor
@@ -115,7 +115,9 @@ func (tensor *tensorUpdate) computeMaxFloorVariance(index int) float64 {
 	variances.loadDifferences(difference[:], trained[:], index)
 	scale := math.Sqrt(variances.squaredNorm / float64(variances.CountElements()))
 	isRaised := variances.inactivity.isInactive(difference[0], trained[0])
-	if trained[0] > vanishedVarianceShare*scale || isRaised && !tensor.isSecondTermOmitted {
+	// A count without data stays or is zero, whereas the variance of a constant feature decays.
+	hasVanished := difference[0] < 0 && trained[0] > 0 && trained[0] <= vanishedVarianceShare*scale
+	if !hasVanished || isRaised && !tensor.isSecondTermOmitted {
 		return math.Inf(1)
 	}
 	variance := max(trained[0], trained[0]-difference[0])

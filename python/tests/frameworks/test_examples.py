@@ -149,9 +149,12 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
         np.testing.assert_array_less(np.abs(errors[name]), 7, err_msg=name)
     # The floor on variances cuts off one side of their noise.
     names = [name for name in names if not name.endswith("running_var")]
-    noise, step = (np.concatenate([arrays[name][is_normal[name]] for name in names]) for arrays in (errors, steps))
-    assert noise.size > 0.9 * sum(errors[name].size for name in names)
-    assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
+    noise, step, is_exact = (np.concatenate([arrays[name] for name in names]) for arrays in (errors, steps, is_normal))
+    tolerance = 4 + 0.001 * np.sqrt(noise.size)
+    assert np.linalg.norm(noise) - np.sqrt(noise.size) < tolerance
+    # The variances of the other elements are upper bounds, so they give no lower bound on the norm.
+    assert is_exact.mean() > 0.9
+    assert abs(np.linalg.norm(noise[is_exact]) - np.sqrt(is_exact.sum())) < tolerance
     assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
     next_levels = [
         list(map(adapt_level, levels, np.transpose(reports)))
