@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -92,6 +93,16 @@ func classifyReadError(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+// FindUnreadableRecordFile returns the path in err if that is EIO in a file of the records of directory, or else "".
+func FindUnreadableRecordFile(directory string, err error) string {
+	pathError, hasPath := errors.AsType[*fs.PathError](err)
+	if !hasPath || !errors.Is(pathError, syscall.EIO) ||
+		filepath.Dir(pathError.Path) != filepath.Join(directory, recordDirectoryName) {
+		return ""
+	}
+	return pathError.Path
 }
 
 // Close releases the files. No other call may be in progress or follow.

@@ -218,6 +218,7 @@ func runNode(
 		loop.runGuarded(func() { heap.ReleaseWhenIdle(loop.ctx) })
 		if full, hasLog := core.(*node.Node); hasLog {
 			scrubber := &scrubber{loop: loop, core: full, disk: disk, dataDirectory: dataDirectory, logger: logger}
+			scrubber.openView = scrubber.openCurrentView
 			loop.runGuarded(func() { scrubber.scrubPeriodically(time.Duration(settings.ScrubInterval)) })
 		}
 		loop.runGuarded(func() { loop.stop(acceptor.Serve(loop.ctx, options.Listener)) })

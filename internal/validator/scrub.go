@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog/segment"
@@ -23,6 +22,9 @@ const scrubPauseFactor = 9
 // quarantinePollInterval is less than the time in which a refill fetches one segment.
 const quarantinePollInterval = 200 * time.Millisecond
 
+// readRetryDelay outlasts a brief outage of the disk, such as the failover of a storage path.
+const readRetryDelay = time.Minute
+
 // scrubber reads the whole data directory in the background, and has the node refill what is damaged. It reads through
 // a store.View, which bypasses the running store's caches and includes the files that only a restart would read.
 type scrubber struct {
@@ -31,6 +33,7 @@ type scrubber struct {
 	disk          *store.Disk
 	dataDirectory string
 	logger        *slog.Logger
+	openView      func() (*store.View, error)
 	// checkedSegments holds the sorted starts of the segments that have been read since the latest scrub began.
 	checkedSegments []int64
 }
@@ -77,7 +80,7 @@ func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
 		stepStartedAt = time.Now()
 		return ctx.Err()
 	}
-	err := repeatAfterReadError(func() error { return scrubber.scrubView(yield) })
+	err := scrubber.repeatAfterReadError(ctx, func() error { return scrubber.scrubView(yield) })
 	if err != nil {
 		return err
 	}
@@ -93,14 +96,21 @@ func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
 	return nil
 }
 
-// repeatAfterReadError returns store.ErrCorrupt if scrub fails twice with EIO. An unreadable sector in the records
-// would otherwise end every scrub, and never be replaced.
-func repeatAfterReadError(scrub func() error) error {
+// repeatAfterReadError returns store.ErrCorrupt if scrub fails with EIO in the same file of the records before and
+// after readRetryDelay. An unreadable sector there would otherwise end every scrub, and never be replaced.
+func (scrubber *scrubber) repeatAfterReadError(ctx context.Context, scrub func() error) error {
 	err := scrub()
-	if errors.Is(err, syscall.EIO) {
-		err = scrub()
+	path := store.FindUnreadableRecordFile(scrubber.dataDirectory, err)
+	if path == "" {
+		return err
 	}
-	if errors.Is(err, syscall.EIO) {
+	scrubber.logger.Warn("cannot read the records; the scrub will be repeated", "delay", readRetryDelay, "error", err)
+	sleepUnlessDone(ctx, readRetryDelay)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err = scrub()
+	if store.FindUnreadableRecordFile(scrubber.dataDirectory, err) == path {
 		return fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	}
 	return err
@@ -135,9 +145,13 @@ func (scrubber *scrubber) waitForMigration(ctx context.Context) {
 	}
 }
 
-func (scrubber *scrubber) scrubView(yield func() error) error {
+func (scrubber *scrubber) openCurrentView() (*store.View, error) {
 	scrubber.disk.SaveBatchCount()
-	view, err := store.OpenView(scrubber.dataDirectory)
+	return store.OpenView(scrubber.dataDirectory)
+}
+
+func (scrubber *scrubber) scrubView(yield func() error) error {
+	view, err := scrubber.openView()
 	if err != nil {
 		return err
 	}
