@@ -173,6 +173,10 @@ func (node *Node) Start() error {
 		GetStored:       func() *round.Context { return node.snapshots.stored },
 		InstallSnapshot: node.installSnapshot, Halt: node.history.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})
+	// A restore leaves a lost segment to the peers, and the first status must already count its entries as missing.
+	for _, start := range node.log.ListAbsentSegments() {
+		node.RepairSegment(start)
+	}
 	if digest := wire.HashBytes(node.InitialModel); node.InitialModel != nil && digest != node.Genesis.Model {
 		return fmt.Errorf("the initial model has digest %v, expected %v from the genesis file",
 			digest, node.Genesis.Model)

@@ -79,6 +79,7 @@ func (disk *Disk) startNumbering() error {
 
 // SaveBatchCount syncs the records, so that a later View or Open notices if it lacks any of them.
 func (disk *Disk) SaveBatchCount() {
+	disk.isRollbackPending.Store(false)
 	if failure := disk.runGuarded("write "+batchCountFileName, disk.saveBatchCount); failure != nil {
 		panic(failure)
 	}
@@ -88,6 +89,9 @@ func (disk *Disk) saveBatchCount() error {
 	content := binary.BigEndian.AppendUint64(nil, disk.batchCount.Load())
 	if err := disk.syncRecords(); err != nil {
 		return err
+	}
+	if disk.isRollbackPending.Load() {
+		return nil
 	}
 	path := disk.files.PathJoin(disk.directory, batchCountFileName)
 	return disk.replaceFile(path, computeBlobHeader(batchCountFileName, content), content)

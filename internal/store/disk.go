@@ -51,6 +51,8 @@ type Disk struct {
 	batchCount  atomic.Uint64
 	delayedSync delayedSync
 	rollback    error
+	// isRollbackPending preserves the evidence of rollback in BATCH_COUNT until the first SaveBatchCount.
+	isRollbackPending atomic.Bool
 
 	blobDirectory string
 	// blobWriters is a semaphore of maxBlobWriterCount.
@@ -136,12 +138,14 @@ func (disk *Disk) checkRecords() error {
 	disk.batchCount.Store(batchCount)
 	if errors.Is(err, ErrRolledBack) {
 		disk.rollback = err
+		disk.isRollbackPending.Store(true)
 		return nil
 	}
 	return err
 }
 
 // GetRollback returns an ErrRolledBack if Open found the records in an earlier state than they had reached, or nil.
+// Each Open finds that again until the caller has recorded it and called SaveBatchCount.
 func (disk *Disk) GetRollback() error { return disk.rollback }
 
 // open must remove no temporary file: after a failure it runs on, beside markIfCorrupt, which writes one.

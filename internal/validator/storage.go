@@ -48,6 +48,7 @@ func recordDataLoss(disk *store.Disk, dataDirectory string) error {
 	setRestored := func() { ledger.SetRestored(disk, true) }
 	if disk.GetRollback() != nil {
 		setRestored()
+		disk.SaveBatchCount()
 	}
 	return config.TakeRestoredMark(dataDirectory, setRestored)
 }

@@ -41,6 +41,15 @@ func (log *Log) ListSegments() (starts []int64) {
 	return starts
 }
 
+// ListAbsentSegments returns those of ListSegments that have no file.
+func (log *Log) ListAbsentSegments() []int64 {
+	names := log.store.ListSegments()
+	return slices.DeleteFunc(log.ListSegments(), func(start int64) bool {
+		_, isPresent := slices.BinarySearch(names, segment.FormatName(start))
+		return isPresent
+	})
+}
+
 // GetSegmentFile returns the unverified file of the segment at start. An absent one is empty.
 func (log *Log) GetSegmentFile(start int64) io.ReaderAt {
 	return segmentFile{log.store, segment.FormatName(start)}
