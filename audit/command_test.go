@@ -79,6 +79,7 @@ func TestCommandsOnRealLedger(t *testing.T) {
 
 	genesis := requireValue(workstation.ParseGenesis(requireValue(os.ReadFile(layout.GetGenesisPath()))))
 	creditCount := 0
+	var receipt workstation.Receipt
 	for index := range 20 {
 		output := runAudit(0, "prove", "--json", "--round", "2", "--workstation",
 			localcluster.GetWorkstationName(index), directory)
@@ -91,10 +92,21 @@ func TestCommandsOnRealLedger(t *testing.T) {
 			t.Errorf("prove printed %s (error %v), expected a valid receipt exactly if it is credited", output, err)
 		} else if proof.IsCredited {
 			creditCount++
+			receipt = proof.Receipt
 		}
 	}
 	if creditCount != 19 {
 		t.Errorf("%d workstations are proven credited, expected 19", creditCount)
+	}
+	// The validators may have lost the result that a workstation recorded, so a difference proves no tampering.
+	recordPath := filepath.Join(t.TempDir(), "record.json")
+	for isPublished, expectedCode := range map[bool]int{true: 0, false: 4} {
+		record := map[string]any{"receipt": receipt, "result": workstation.Result{IsPublished: isPublished}}
+		requireValue(0, os.WriteFile(recordPath, requireValue(json.Marshal(record)), 0o600))
+		runAudit(expectedCode, "receipt", recordPath, directory)
+		if output := runAudit(0, "receipt", recordPath); !strings.Contains(output, "is not verified") {
+			t.Errorf("receipt printed %q without a log, expected that the outcome is not verified", output)
+		}
 	}
 
 	entriesPath := filepath.Join(directory, "entries.jsonl")

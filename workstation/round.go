@@ -190,9 +190,18 @@ func (round *Round) WaitForRoster(ctx context.Context) (*Roster, error) {
 	}
 	options := operation{
 		name: "get the roster", round: round.GetNumber(), proveRefusal: round.proveEnd,
-		stallTimeout: minStallTimeout + time.Duration(round.opening.Settings.CheckInTimeout),
+		stallTimeout: minStallTimeout + time.Duration(round.opening.Settings.CheckInTimeout), watchesForRollback: true,
 	}
-	roster, err := runWithFailover(ctx, round.client, options, round.fetchRoster)
+	var attemptCount atomic.Int64
+	roster, err := runWithFailover(ctx, round.client, options,
+		func(ctx context.Context, attempt *attempt) (*Roster, error) {
+			if attemptCount.Add(1) > 1 && round.roster.Load() == nil {
+				if err := round.repeatCheckIn(ctx, attempt); err != nil {
+					return nil, err
+				}
+			}
+			return round.fetchRoster(ctx, attempt)
+		})
 	switch verified := round.roster.Load(); {
 	case isFinalFailure(err) && verified != nil && round.hasMaskedUpdate():
 		return new(*verified), nil // Validators keep no roster of an ended round.
@@ -200,6 +209,16 @@ func (round *Round) WaitForRoster(ctx context.Context) (*Roster, error) {
 		return nil, fmt.Errorf("round %d: %w", round.GetNumber(), ErrAlreadyCredited)
 	}
 	return roster, err
+}
+
+// repeatCheckIn serves validators that have returned to backups from before the check-in, and would wait for the
+// round's first one without end. It ignores a refusal, because the roster decides.
+func (round *Round) repeatCheckIn(ctx context.Context, attempt *attempt) error {
+	_, err := attempt.call(ctx, round.participation.GetCheckIn())
+	if _, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		return nil
+	}
+	return err
 }
 
 func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster, error) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -38,8 +39,8 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed re
 			directory = filepath.Clean(paths[1])
 		}
 		proof := file.CreditProof
-		if file.isRecord && !result.IsInLog && proof.ResultProof == nil {
-			proof.Outcome = "" // The verdict then covers only the record's receipt.
+		if file.isRecord && proof.ResultProof == nil {
+			proof.Outcome = "" // Nobody has signed it, so it cannot show who has changed what.
 		}
 		result.ReceiptReport, err = audit.VerifyCreditProof(command.Context(), genesis, directory, &proof)
 		if err != nil {
@@ -48,6 +49,10 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 the log contradicts a signed re
 
 		comparison := "not compared with a log"
 		switch {
+		case result.IsInLog && file.Outcome != "" && file.Outcome != result.Outcome:
+			return nil, fmt.Errorf("%w: the credit is in the log, but round %d is %s there and %s in the record's "+
+				"unsigned result; the copy is outdated, the record is altered, or the validators have lost that result",
+				audit.ErrIncomplete, result.Round, cmp.Or(result.Outcome, "in progress"), file.Outcome)
 		case result.IsInLog:
 			comparison = "in the log, where the round is " + cmp.Or(result.Outcome, "in progress")
 		case result.Outcome != "":

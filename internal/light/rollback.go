@@ -22,8 +22,7 @@ type rollbackDetector struct {
 	checkpoint string
 	// polledAt is the time of the last poll, or the start of the suspicion. It is zero while there is none.
 	polledAt time.Time
-	// query identifies the poll, and confirming lists the validators whose answers confirm the suspicion.
-	query      wire.Digest
+	// confirming lists the validators whose answers confirm the suspicion.
 	confirming []identity.PublicKey
 }
 
@@ -44,22 +43,30 @@ func (detector *rollbackDetector) update() {
 	case detector.polledAt.IsZero():
 		detector.polledAt = now
 	case now.Sub(detector.polledAt) >= light.TimeoutFactor.Scale(peers.IdleInterval):
-		request := protocol.Request{Operation: protocol.GetStatus, KnownEpoch: committee.Epoch}
-		query := wire.NewMessage(wire.KindQuery, protocol.Query{Client: light.self, Request: request})
+		query := detector.buildQuery()
 		detector.polledAt = now
-		detector.query = wire.HashBytes(query.Header)
 		for _, key := range behind {
 			light.Host.Send(key, query.WithMaxAnswerBytes(maxStatusBytes))
 		}
 	}
 }
 
+// buildQuery binds the poll to the verified round and epoch, because a status from before those says nothing of them.
+func (detector *rollbackDetector) buildQuery() wire.Message {
+	light := detector.light
+	request := protocol.Request{
+		Operation: protocol.GetStatus, KnownEpoch: light.trust.verifier.GetEpoch(),
+		Digest: new(wire.HashBytes(wire.Encode(light.context.Domain))),
+	}
+	return wire.NewMessage(wire.KindQuery, protocol.Query{Client: light.self, Request: request})
+}
+
 // handleAnswer counts an answer to the poll, and ignores any other.
 func (detector *rollbackDetector) handleAnswer(from identity.PublicKey, answer *protocol.QueryAnswer) {
 	light, status := detector.light, answer.Response.Status
 	committee := light.trust.verifier.GetCommittee()
-	if detector.query == (wire.Digest{}) || answer.Query != detector.query || status == nil ||
-		committee.FindIndex(from) < 0 {
+	if detector.polledAt.IsZero() || status == nil || committee.FindIndex(from) < 0 ||
+		answer.Query != wire.HashBytes(detector.buildQuery().Header) {
 		return
 	}
 	isSender := func(key identity.PublicKey) bool { return key == from }

@@ -46,7 +46,7 @@ const (
 	// GetEntries returns Entries from Start, at least one, at most MaxEntriesPerResponse, and none from End on.
 	GetEntries
 	// GetStatus waits until the validator has reached Phase of Round, and returns Status. Round 0 never waits, and
-	// is the only request that a validator answers while it catches up.
+	// is the only request that a validator answers while it catches up. Digest only distinguishes a query.
 	GetStatus
 	// GetGovernance returns Overview, with the manifest of Proposal.
 	GetGovernance

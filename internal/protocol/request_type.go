@@ -45,7 +45,7 @@ var requestTypes = map[Operation]requestType{
 	GetProofs:        {scalarLimits, listRange},
 	GetProvenEntries: {scalarLimits, listRange},
 	GetHead:          {scalarLimits, func(r *Request) []any { return []any{&r.Digest} }},
-	GetStatus:        {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Phase} }},
+	GetStatus:        {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Phase, &r.Digest} }},
 	GetGovernance:    {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	SubmitAction:     {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
 	BeginModelUpload: {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},

@@ -186,6 +186,13 @@ func (participation *Participation) HasCheckIn() bool {
 	return participation.checkIn != nil
 }
 
+// GetCheckIn returns the result of MakeCheckIn, which must have succeeded.
+func (participation *Participation) GetCheckIn() protocol.Request {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	return *participation.checkIn
+}
+
 // GetWeight returns the workstation's share of the roster's samples, which scales the update that Mask expects.
 // It fails when Mask would, whatever the update.
 func (participation *Participation) GetWeight() (model.Weight, error) {

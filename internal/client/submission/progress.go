@@ -20,12 +20,12 @@ type Progress struct {
 	Checkpoint string
 }
 
-// GetProgress returns what the latest opening, the pinned receipt and the latest epoch prove.
+// GetProgress returns what all verified entries, the pinned receipt and the latest epoch prove.
 func (trust *Trust) GetProgress() Progress {
 	trust.mutex.RLock()
 	defer trust.mutex.RUnlock()
 	progress := Progress{Round: max(trust.opening.round, trust.receipt.Round)}
-	checkpoints := []string{trust.opening.proof.GetCheckpoint(), trust.receipt.Checkpoint}
+	checkpoints := []string{trust.opening.proof.GetCheckpoint(), trust.receipt.Checkpoint, trust.longestCheckpoint}
 	for _, proof := range trust.verifier.ListEpochProofs(trust.verifier.GetEpoch() - 1) {
 		checkpoints = append(checkpoints, proof.GetCheckpoint())
 	}
@@ -37,6 +37,21 @@ func (trust *Trust) GetProgress() Progress {
 		}
 	}
 	return progress
+}
+
+// recordCheckpoint notes a verified checkpoint, which may be padded.
+func (trust *Trust) recordCheckpoint(checkpoint string) {
+	trust.mutex.Lock()
+	defer trust.mutex.Unlock()
+	head, _ := auditlog.ParseHead(checkpoint)
+	longest, _ := auditlog.ParseHead(trust.longestCheckpoint) // An absent checkpoint has the empty head.
+	if head.Size <= longest.Size {
+		return
+	}
+	canonical, err := trust.verifier.CanonicalizeCheckpoint(checkpoint)
+	if err == nil {
+		trust.longestCheckpoint = canonical
+	}
 }
 
 // recordOpening needs the mutex. proof is verified, but may be padded.

@@ -28,6 +28,8 @@ type Trust struct {
 	standbys   []auditlog.EpochValidator
 	receipt    pinnedReceipt
 	opening    provenOpening
+	// longestCheckpoint is the longest among those of the entries that this process has verified.
+	longestCheckpoint string
 	// revision counts the changes of what MarshalState returns.
 	revision uint64
 }
@@ -95,7 +97,11 @@ func verifyEntry[T any](trust *Trust, response *protocol.Response, entryType str
 	if response.Proof == nil {
 		return nil, fmt.Errorf("the response has no proof, expected that of a %s entry", entryType)
 	}
-	return auditlog.VerifyEntry[T](trust.GetVerifier(), *response.Proof, entryType)
+	entry, err := auditlog.VerifyEntry[T](trust.GetVerifier(), *response.Proof, entryType)
+	if err == nil {
+		trust.recordCheckpoint(response.Proof.GetCheckpoint())
+	}
+	return entry, err
 }
 
 // decodeCertified decodes data, whose digest an entry states.

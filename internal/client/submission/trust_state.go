@@ -36,7 +36,7 @@ type trustState struct {
 	Opening        auditlog.Proof            `json:"opening,omitzero"`
 }
 
-// pinnedReceipt is the checkpoint of a receipt, which every later checkpoint must extend.
+// pinnedReceipt is a checkpoint that covers a receipt, and which every later checkpoint must extend.
 type pinnedReceipt struct {
 	Round      uint64 `json:"round"`
 	Index      int64  `json:"index"`
@@ -142,6 +142,16 @@ func (trust *Trust) PinReceipt(round uint64, proof auditlog.Proof) error {
 	return nil
 }
 
+// extendPin needs the mutex. checkpoint extends the pinned one, and also covers the result of the receipt's round.
+func (trust *Trust) extendPin(checkpoint string) {
+	trust.receipt.IsExtended = true
+	canonical, err := trust.verifier.CanonicalizeCheckpoint(checkpoint)
+	if err == nil && canonical != trust.receipt.Checkpoint {
+		trust.receipt.Checkpoint = canonical
+		trust.revision++
+	}
+}
+
 // GetPinnedSize returns the value of protocol.Request.KnownSize.
 func (trust *Trust) GetPinnedSize() int64 {
 	trust.mutex.RLock()
@@ -165,14 +175,16 @@ func (trust *Trust) FindConflict(response *protocol.Response, round uint64) *aud
 	if head.Size > trust.receipt.Index+1 {
 		prefix = response.Prefix
 		isExtension, err := auditlog.IsExtension(head, pinned, prefix)
+		if isExtension && !trust.receipt.IsExtended {
+			trust.extendPin(response.Proof.GetCheckpoint())
+		}
 		if isExtension || err != nil {
-			trust.receipt.IsExtended = trust.receipt.IsExtended || isExtension
 			return nil
 		}
 	}
 	epochs := trust.verifier.ListEpochProofs(0)
 	return &auditlog.Conflict{
-		Reason: fmt.Sprintf("the certified log of round %d contradicts the receipt of round %d",
+		Reason: fmt.Sprintf("the certified log of round %d contradicts the receipt of round %d or what followed it",
 			round, trust.receipt.Round),
 		OwnCheckpoint: trust.receipt.Checkpoint, OtherCheckpoint: response.Proof.GetCheckpoint(), Prefix: prefix,
 		OwnEpochs: epochs, OtherEpochs: epochs,

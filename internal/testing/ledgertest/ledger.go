@@ -4,6 +4,7 @@ package ledgertest
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -123,6 +124,13 @@ func (ledger *Ledger) appendEntry(entry any) int64 {
 	close(ledger.changed)
 	ledger.changed = make(chan struct{})
 	return head.Size - 1
+}
+
+// CopyEntries appends the further entries of source, whose log extends that of ledger, without executing them.
+func (ledger *Ledger) CopyEntries(source *Ledger) {
+	for _, entry := range source.log.ReadEntries(ledger.frontier.Size, source.frontier.Size) {
+		ledger.appendEntry(json.RawMessage(entry))
+	}
 }
 
 func (ledger *Ledger) proveEntry(index int64) *auditlog.Proof {

@@ -79,7 +79,10 @@ func (session *Session) answerRequest(request *protocol.Request, body []byte) *p
 		return &protocol.Response{Status: status}
 	case protocol.GetOpening:
 		round := ledger.getCurrentRound()
+		head, _ := auditlog.ParseHead(ledger.checkpoint)
+		prefix, _ := ledger.log.ProvePrefix(request.KnownSize, head) // A size outside the log has none.
 		return &protocol.Response{
+			Prefix:     prefix,
 			Proof:      ledger.proveEntry(round.openIndex),
 			Opening:    wire.Encode(round.opening),
 			Enrollment: session.enrollment,
