@@ -83,7 +83,7 @@ allocation about 25, the model's SHA-256 14, and TLS 12.
 | Different settings at a site | `agent.TestFaultyCommandCostsOneRound` (shape), `TestRecordsOfAnotherLedgerAreRefused`; a site has no protocol setting of its own |
 | Death after many rounds | `go test ./internal/agent -run Soak -soak-rounds 500`; 80 rounds by default |
 | Integer counters and scalars; tensor order | `test_socket_trainers_average_a_model`, `test_layout_and_byte_order_are_converted` |
-| bfloat16 | `test_bfloat16_is_rounded_once_at_every_midpoint`, `test_torch_tensors_survive_a_task` |
+| bfloat16 | `test_steps_below_the_spacing_survive_on_average`, `test_torch_tensors_survive_a_task` |
 | Hidden message limit | `test_pytorch_network_learns_to_detect_lesions` (20 MB); `make measure-training` (400 MB) |
 | Link cut during training | `agent.TestValidatorOutagesDuringTraining`, `test_trainer_survives_a_restart_of_the_agent` |
 | Slow sites dropped silently | `agent.TestOverrunningTrainerCostsOneRound`, `TestFaultyCommandCostsOneRound` |

@@ -1,10 +1,13 @@
 package workstation
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"syscall"
 )
 
 // storedUpdateName matches the file in which format 2 kept an unmasked update, and that file's temporary name.
@@ -13,7 +16,13 @@ var storedUpdateName = regexp.MustCompile(`\d+-[0-9a-f]{16}\.update`)
 // eraseStoredUpdates removes the unmasked updates that format 2 has left in the default directories of key.
 func (client *Client) eraseStoredUpdates(key *Key) {
 	for _, directory := range listDefaultDirectories(key) {
-		entries, _ := os.ReadDir(directory) // Format 2 wrote only to a directory that it could read.
+		entries, err := os.ReadDir(directory)
+		// Format 2 could not write below a home directory that is inaccessible or, like /dev/null, is none.
+		isUnused := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) ||
+			errors.Is(err, syscall.ENOTDIR)
+		if err != nil && !isUnused {
+			client.logger.Error("cannot search for unmasked updates of an earlier version", "error", err)
+		}
 		for _, entry := range entries {
 			if !storedUpdateName.MatchString(entry.Name()) {
 				continue

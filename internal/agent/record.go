@@ -91,6 +91,9 @@ func (directory Directory) loadRecord(round uint64, archive *archiveReader) (*Re
 		return nil, err
 	}
 	record, err := DecodeRecordFile(path, content)
+	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		return nil, err
+	}
 	if err != nil || record.Round != round || !record.isIntact(content) {
 		return newDamagedRecord(round), nil
 	}

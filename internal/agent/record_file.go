@@ -2,6 +2,8 @@ package agent
 
 import (
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -24,12 +26,16 @@ func getEpochsPath(recordPath string, digest wire.Digest) string {
 
 // readEpochs returns nil if the file is missing or damaged. The log and any recent genesis file hold the same proofs,
 // so their loss must not make a receipt unreadable.
-func readEpochs(recordPath string, digest wire.Digest) (epochs []workstation.ProvenEntry) {
+func readEpochs(recordPath string, digest wire.Digest) (epochs []workstation.ProvenEntry, err error) {
 	content, err := os.ReadFile(getEpochsPath(recordPath, digest))
-	if err != nil || wire.HashBytes(content) != digest || json.Unmarshal(content, &epochs) != nil {
-		return nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
-	return epochs
+	if wire.HashBytes(content) != digest {
+		return nil, nil
+	}
+	err = json.Unmarshal(content, &epochs)
+	return epochs, err
 }
 
 func writeEpochs(recordPath string, epochs []workstation.ProvenEntry) (wire.Digest, error) {
@@ -38,7 +44,8 @@ func writeEpochs(recordPath string, epochs []workstation.ProvenEntry) (wire.Dige
 		return wire.Digest{}, err
 	}
 	digest := wire.HashBytes(content)
-	if readEpochs(recordPath, digest) != nil {
+	// An unreadable file is replaced, like a damaged one.
+	if stored, err := readEpochs(recordPath, digest); err == nil && stored != nil {
 		return digest, nil
 	}
 	return digest, durable.ReplaceFile(getEpochsPath(recordPath, digest), content, 0o600)
@@ -65,13 +72,18 @@ func writeRecordFile(path string, record Record) (err error) {
 }
 
 // DecodeRecordFile decodes the content of the file at path, and adds the epoch proofs that are stored beside it.
+// A failed read of those gives an *fs.PathError.
 func DecodeRecordFile(path string, content []byte) (*Record, error) {
 	var file recordFile
 	if err := json.Unmarshal(content, &file); err != nil {
 		return nil, err
 	}
 	if file.Receipt != nil && file.EpochsDigest != (wire.Digest{}) {
-		file.Receipt.Epochs = readEpochs(path, file.EpochsDigest)
+		epochs, err := readEpochs(path, file.EpochsDigest)
+		if err != nil {
+			return nil, err
+		}
+		file.Receipt.Epochs = epochs
 	}
 	return &file.Record, nil
 }

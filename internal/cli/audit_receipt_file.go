@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"tavora.example/fedledger/audit"
@@ -25,6 +26,9 @@ type receiptFile struct {
 func parseReceipt(path string, content []byte) (*receiptFile, error) {
 	proof := &audit.CreditProof{IsCredited: true}
 	record, err := agent.DecodeRecordFile(path, content)
+	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		return nil, err
+	}
 	if err := cmp.Or(err, json.Unmarshal(content, proof)); err != nil {
 		return nil, fmt.Errorf("expected a receipt or a workstation's record as one JSON object: %w", err)
 	}
