@@ -33,6 +33,20 @@ func saveRound(records store.Store, record roundRecord) {
 	records.Write(new(store.Batch).Set(savedRoundKey, wire.Encode(record)))
 }
 
+// ReadHospitals returns the hospitals of the round that a light gateway has stored in records, if any.
+func ReadHospitals(records store.Store) (_ []membership.Hospital, err error) {
+	defer store.RecoverFailure(&err)
+	data, isFound := records.Get(savedRoundKey)
+	if !isFound {
+		return nil, nil
+	}
+	record, err := wire.Decode[roundRecord](data)
+	if err != nil {
+		return nil, fmt.Errorf("read the stored round: %w", err)
+	}
+	return record.Opening.Hospitals, nil
+}
+
 func loadRound(records store.Store, genesis *membership.Genesis) (*savedRound, error) {
 	data, isFound := records.Get(savedRoundKey)
 	if !isFound {

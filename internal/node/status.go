@@ -64,6 +64,10 @@ func (node *Node) GetStatus() *protocol.Status {
 	status.HasLostLedger = node.firstStart.hasLostLedger
 	status.AwaitedHospitals = node.listAwaitedHospitals()
 	status.IsBlockMissing = node.ledger.IsBlockMissing()
+	roles := node.roleManager.roles
+	if roles != nil && roles.phase == protocol.PhaseRecovery && roles.aggregator.HasEvidenceOfLoss() {
+		_, status.RoundFailsAt = roles.timer.GetWindow()
+	}
 	status.MissingEntryCount = node.log.CountMissing()
 	status.MissingArtifactCount = node.countMissingArtifacts()
 	status.Rounds = node.recorder.ListRounds()

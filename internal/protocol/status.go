@@ -60,6 +60,8 @@ type Status struct {
 	AwaitedHospitals []string `json:"awaited_hospitals,omitempty"`
 	// IsBlockMissing reports that no peer has supplied the certified blocks after Height for several seconds.
 	IsBlockMissing bool `json:"block_missing,omitempty"`
+	// RoundFailsAt is the deadline of the recovery phase if shares or shards of the round are lost, and else zero.
+	RoundFailsAt time.Time `json:"round_fails_at,omitzero"`
 	// MissingEntryCount and MissingArtifactCount count the log entries, and the retained models and aggregates, that
 	// the validator has yet to store. It serves workstations meanwhile, but does not replace another one's disk.
 	MissingEntryCount    int64 `json:"missing_entry_count,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/durable/textfile"
+	"tavora.example/fedledger/internal/store"
 )
 
 // Role is the kind of process for which a directory was initialized.
@@ -26,10 +27,18 @@ func LoadRole(directory string) (Role, error) {
 		return RoleStandby, err
 	}
 	content, err := textfile.ReadFile(filepath.Join(directory, RequestFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		role, err := loadStoredRole(directory)
+		// The directory may be incomplete as yet, and a validator starts with corrupt records in order to refill them.
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrCorrupt) {
+			return RoleValidator, nil
+		}
+		return role, err
+	}
+	if err != nil {
 		return RoleValidator, err
 	}
-	// A validator does not need its request after the founding, so an absent or invalid one is no error.
+	// A validator does not need its request after the founding, so an invalid one is no error.
 	if request, parseError := ParseRequest(content); parseError == nil && request.Hospital.IsMember {
 		return RoleMember, nil
 	}

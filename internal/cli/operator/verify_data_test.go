@@ -195,6 +195,7 @@ func TestRestoreAcceptsNewlyMountedFileSystems(t *testing.T) {
 	directory := t.TempDir()
 	requireNoError(t, errors.Join(os.MkdirAll(filepath.Join(directory, "data", "lost+found"), 0o700),
 		os.MkdirAll(filepath.Join(directory, "data", "segments", "lost+found"), 0o700),
+		os.WriteFile(filepath.Join(directory, "data", "lost+found", "#12"), nil, 0o600),
 		restoreBackup(version1DataBackup, directory)))
 }
 
