@@ -177,11 +177,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [doctor reported faults at a healthy standby](bug-doctor-failed-a-healthy-standby.md) | |
+| [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [Faulty members could evict the shard that a restarted gateway fetched](bug-evicted-shard.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
+| [A failed start forgot that the disk was rolled back](bug-failed-start-forgets-rollback.md) | |
 | [Faulty members stalled the ledger with false inventories](bug-false-inventories.md) | |
 | [A light gateway showed "No check-ins" although workstations had checked in](bug-false-no-check-ins-notice.md) | |
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
@@ -203,6 +205,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |
+| [Late answers could halt a light gateway](bug-late-status-halts-light-gateway.md) | |
 | [Liars cost a returning or slow hospital its credit](bug-liars-cost-a-healthy-hospital-credit.md) | |
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
@@ -210,6 +213,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Long names in an action blocked every event loop](bug-long-names-in-actions.md) | |
 | [A validator with a long round trip kept its workstations from its standby](bug-long-round-trip-stays-ready.md) | |
 | [A credited round was `absent` if its record was the newest and was lost](bug-lost-newest-record.md) | |
+| [A lost result went unreported if the receipt survived](bug-lost-result-not-reported.md) | |
+| [A lost roster stalled a restored consortium, and nobody reported it](bug-lost-roster-stalls-silently.md) | |
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
@@ -274,5 +279,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
+| [`status --wait` returned while whole segments were absent](bug-wait-ignores-absent-segments.md) | |
 | [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
+| [A workstation discarded two read errors](bug-workstation-discards-read-errors.md) | |
 | [An approved 0 selected a setting's default](bug-zero-selects-default.md) | |

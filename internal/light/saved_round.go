@@ -34,8 +34,7 @@ func saveRound(records store.Store, record roundRecord) {
 }
 
 // ReadHospitals returns the hospitals of the round that a light gateway has stored in records, if any.
-func ReadHospitals(records store.Store) (_ []membership.Hospital, err error) {
-	defer store.RecoverFailure(&err)
+func ReadHospitals(records store.Store) ([]membership.Hospital, error) {
 	data, isFound := records.Get(savedRoundKey)
 	if !isFound {
 		return nil, nil

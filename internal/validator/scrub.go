@@ -80,7 +80,10 @@ func (scrubber *scrubber) scrubOnce(ctx context.Context) error {
 		stepStartedAt = time.Now()
 		return ctx.Err()
 	}
-	err := scrubber.repeatAfterReadError(ctx, func() error { return scrubber.scrubView(yield) })
+	err := scrubber.repeatAfterReadError(ctx, func() error {
+		stepStartedAt = time.Now() // The delay before a repetition is no step.
+		return scrubber.scrubView(yield)
+	})
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,8 @@ import (
 
 // loadStoredRole looks up the key of a directory without a role file, which the backups of format 3 omit, in its
 // genesis file and in its stored round.
-func loadStoredRole(directory string) (Role, error) {
+func loadStoredRole(directory string) (_ Role, err error) {
+	defer store.RecoverFailure(&err)
 	keyDirectory := config.GetKeyDirectory(directory)
 	if _, err := keyfile.LoadShareKeys(keyDirectory); !errors.Is(err, fs.ErrNotExist) {
 		return RoleValidator, nil // Only a validator has a share key, readable or not.
