@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/transport"
 )
@@ -58,6 +60,21 @@ func TestKeysThatOnlyTheLogHoldsAreRefused(t *testing.T) {
 			requireNoError(t, err)
 		}
 	}
+}
+
+func TestKeyThatOnlyTheLogHoldsIsRefusedUnderANewName(t *testing.T) {
+	t.Parallel()
+	renamed := newTestEnrollment("renamed", 1)
+	header := auditlog.Header{Type: auditlog.TypeWorkstation}
+	client := newEnrollmentClient(t, governance.ReplacedKeys{},
+		auditlog.Workstation{Header: header, Workstation: "scanner", Key: renamed.Key},
+		auditlog.Header{Type: auditlog.TypeRoundOpen, Round: 9})
+	knownissue.ExpectFailure(t, "a key that only the log holds is accepted under a new name", func() error {
+		if _, err := client.PrepareEnrollment(t.Context(), []governance.Enrollment{renamed}, nil); err == nil {
+			return errors.New("the enrollment is accepted, expected a refusal")
+		}
+		return nil
+	})
 }
 
 func TestEnrollmentOmitsUnchangedRows(t *testing.T) {
