@@ -117,6 +117,7 @@ func (manager *roleManager) enterPhase() {
 	roles.phase = state.Phase
 	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
+	roles.timer.IsVerifyingShardSince = roles.custodian.IsVerifyingShardSince
 	manager.normReports.expireLevels(state)
 	roles.timer.GetNormLevels = manager.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {
@@ -136,6 +137,7 @@ func (manager *roleManager) enterPhase() {
 			Index:             roles.self,
 			Hospital:          roles.self.GetHospital(),
 		})
+		roles.timer.IsGatewayComputing = roles.gateway.IsComputing
 	}
 	manager.Host.After(0, manager.onPhase)
 }

@@ -5,6 +5,7 @@ package custody
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -64,6 +65,8 @@ type holding struct {
 	// The other fields describe a batch. unverified is set while its shard waits for that of its parent.
 	commitment *protocol.BatchCommitment
 	unverified *record
+	// verifyingSince is when a worker got the shard, or zero.
+	verifyingSince time.Time
 	// isUnacceptable is set once the ledger cannot accept the batch, and isReleased once its shard is freed.
 	isUnacceptable, isReleased bool
 	spill                      spillState

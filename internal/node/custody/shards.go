@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
@@ -65,6 +66,7 @@ func (custodian *Custodian) verifyShard(held *holding, parentShard []uint32) {
 	received := held.unverified
 	manifest := received.Manifest
 	held.unverified = nil
+	held.verifyingSince = custodian.Host.Now()
 	evidence := received.evidence
 	received.evidence = nil
 	// The signers of a finalized batch have verified its evidence.
@@ -89,6 +91,14 @@ func (custodian *Custodian) verifyShard(held *holding, parentShard []uint32) {
 			err = batch.VerifyEvidence(manifest.Layers, evidence, int(custodian.Self), increment)
 		}
 		return received, err
+	})
+}
+
+// IsVerifyingShardSince reports whether a shard whose verification began before start is not yet verified and synced.
+func (custodian *Custodian) IsVerifyingShardSince(start time.Time) bool {
+	return slices.ContainsFunc(custodian.liveBatches, func(held *holding) bool {
+		return held.stored == nil && !held.verifyingSince.IsZero() && held.verifyingSince.Before(start) &&
+			custodian.holdings[held.subject] == held
 	})
 }
 

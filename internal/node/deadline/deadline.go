@@ -29,6 +29,9 @@ type Timer struct {
 	GetNormLevels func() model.NormLevels
 	// WatchGroups is that of the custodian. The roster notice needs it.
 	WatchGroups func() (isAnyPending func() bool)
+	// IsVerifyingShardSince and IsGatewayComputing describe the local work that the dropout notice waits for.
+	IsVerifyingShardSince func(start time.Time) bool
+	IsGatewayComputing    func() bool
 
 	host   host.Host
 	store  store.Store
@@ -57,7 +60,9 @@ type Timer struct {
 	outageAt time.Time
 	// gracePause is the time from dueAt to updatedAt in which the grace period did not run.
 	gracePause time.Duration
-	stall      ledgerStall
+	// overloadPause is the part of gracePause that local computation has caused.
+	overloadPause time.Duration
+	stall         ledgerStall
 	// isGroupPending covers the groups that had arrived by the middle of the grace period. It is nil until then.
 	isGroupPending func() bool
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.

@@ -91,11 +91,12 @@ func (timer *Timer) isPhaseOpenElsewhere(gracePeriod time.Duration) bool {
 // limit of groups, and nothing by sending them slowly.
 func (timer *Timer) pauseGracePeriod(elapsed time.Duration, isInOutage bool) {
 	hasBacklog := timer.isGroupPending != nil && timer.isGroupPending()
+	isOverloaded := timer.updateOverload(elapsed)
 	if !timer.isPaused && !timer.peers.HasRecentQuorum(timer.state.Committee) {
 		// The outage began at the last heartbeats.
 		elapsed = min(elapsed+timer.peers.ScaleTimeout(peers.OverdueTimeout), timer.getUsedGrace(timer.updatedAt))
 	}
-	timer.isPaused = hasBacklog || isInOutage
+	timer.isPaused = hasBacklog || isOverloaded || isInOutage
 	if timer.isPaused {
 		timer.gracePause += elapsed
 	}

@@ -88,6 +88,7 @@ func (batch *batch) startPreparation() {
 // recordCountersignature records the protocol.Countersign request of member, which then waits for the next commitment.
 func (gateway *Gateway) recordCountersignature(member *Member, request *protocol.Request) {
 	gateway.RequestUpdate(0)
+	gateway.members.recordResponse(member)
 	// An answer to a discarded draft only shows that the member waits for the next one.
 	if member.state != memberSealed || member.bundle.state != bundleCountersigning {
 		return
@@ -111,7 +112,7 @@ func (batch *batch) updatePreparation() {
 		return
 	}
 	sealer := batch.sealer
-	expiresAt := batch.computeExpiry()
+	expiresAt := getLater(batch.computeExpiry(), batch.computeOverloadExpiry())
 	batch.blameUnresponsiveMembers(expiresAt)
 	switch {
 	case batch.hasUnusableMember():
@@ -119,6 +120,7 @@ func (batch *batch) updatePreparation() {
 	case slices.Contains(batch.countersignatures, nil):
 		for position, member := range batch.members {
 			if batch.countersignatures[position] == nil {
+				member.recordRequest(sealer.Host.Now())
 				member.respond(&protocol.Response{Commitment: batch.commitment})
 			}
 		}
@@ -131,9 +133,13 @@ func (batch *batch) updatePreparation() {
 func (batch *batch) blameUnresponsiveMembers(expiresAt time.Time) {
 	isExpired := !batch.sealer.Host.Now().Before(expiresAt)
 	for position, member := range batch.members {
-		// A member that disconnects is charged one failure, like one that times out, so it cannot rebuild batches
-		// without limit.
-		if batch.countersignatures[position] == nil && (isExpired || member.state == memberDropped) {
+		switch {
+		case batch.countersignatures[position] != nil:
+		case isExpired && batch.sealer.members.canSuspend(member):
+			batch.sealer.members.suspendMember(batch.bundle, member)
+		case isExpired || member.state == memberDropped:
+			// A member that disconnects is charged one failure, like one that times out, so it cannot rebuild batches
+			// without limit.
 			timeout := expiresAt.Sub(batch.committedAt).Round(time.Millisecond)
 			refusal := refuseAsUnavailable("no countersignature arrived within %v", timeout)
 			batch.sealer.members.blameMember(batch.bundle, member, refusal)
@@ -145,7 +151,7 @@ func (batch *batch) blameUnresponsiveMembers(expiresAt time.Time) {
 func (batch *batch) hasUnusableMember() bool {
 	for position, member := range batch.members {
 		isSigned := batch.countersignatures[position] != nil
-		if member.state == memberDropped && (!isSigned || batch.sealer.isFinalized(member)) {
+		if member.state != memberSealed && (!isSigned || batch.sealer.isFinalized(member)) {
 			return true
 		}
 	}

@@ -61,16 +61,20 @@ func TestFalseEvidenceCostsOnlyItsAuthorTheCredit(t *testing.T) {
 
 func TestCountersignatureTimeoutGrowsWithTheModel(t *testing.T) {
 	const evidenceTime = 3300 * time.Millisecond
-	for parameterCount, expected := range map[int]bool{100: false, 1_000_000: true} {
-		cluster := nodetest.NewClusterOfSize(t, 4, 1, parameterCount, nodetest.InvestigateEveryRound)
-		member := cluster.Workstations[0]
+	for parameterCount, expected := range map[int]int{100: 2, 1_000_000: 1} {
+		cluster := nodetest.NewClusterOfSize(t, 4, 2, parameterCount, nodetest.InvestigateEveryRound)
+		slow, fast := cluster.Workstations[0], cluster.Workstations[1]
 		cluster.CheckIn(cluster.Workstations...)
-		cluster.Mask(member)
-		startDelayedUpload(cluster, member, func(int) time.Duration { return evidenceTime })
-		cluster.WaitForResponses(member)
-		if isCredited := member.Response.Proof != nil; isCredited != expected {
-			t.Errorf("parameterCount=%d: isCredited=%t, refusal %v", parameterCount, isCredited,
-				member.Response.Refusal)
+		cluster.Mask(slow, fast)
+		draftCount := 0
+		startDelayedUpload(cluster, slow, func(int) time.Duration {
+			draftCount++
+			return evidenceTime
+		})
+		startSlowUpload(cluster, fast, 0)
+		cluster.RequireSuccess(slow, fast)
+		if draftCount != expected {
+			t.Errorf("parameterCount=%d: draftCount=%d, expected %d", parameterCount, draftCount, expected)
 		}
 	}
 }

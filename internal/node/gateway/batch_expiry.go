@@ -1,8 +1,11 @@
 package gateway
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// computeExpiry returns when the batch drops the members that have not countersigned.
+// computeExpiry returns when the batch gives up on missing countersignatures, if the waiting members are fast.
 func (batch *batch) computeExpiry() time.Time {
 	sealer := batch.sealer
 	minTimeout := sealer.TimeoutFactor.Scale(maxLag + sealer.Round.GetEvidenceTime())
@@ -23,18 +26,67 @@ func (batch *batch) computeExpiry() time.Time {
 }
 
 // extendTimeout returns the end of timeout times the number of silent members for each one that has signed. When most
-// are silent the likely cause is overload, which dropping them would increase, since they then upload again. The
+// are silent the likely cause is overload, which another draft would increase, since all then sign again. The
 // extension ends one timeout before the cutoff, so that faulty members cost the others only time.
 func (batch *batch) extendTimeout(timeout time.Duration) time.Time {
-	silentCount := 0
+	silentCount := batch.countSilentMembers()
+	extended := timeout * time.Duration(silentCount/(1+len(batch.members)-silentCount))
+	cutoff := batch.sealer.computeCutoff()
+	return batch.progressAt.Add(max(timeout, min(extended, cutoff.Sub(batch.progressAt)-timeout)))
+}
+
+func (batch *batch) countSilentMembers() (silentCount int) {
 	for _, countersignature := range batch.countersignatures {
 		if countersignature == nil {
 			silentCount++
 		}
 	}
-	extended := timeout * time.Duration(silentCount/(1+len(batch.members)-silentCount))
-	cutoff := batch.sealer.computeCutoff()
-	return batch.progressAt.Add(max(timeout, min(extended, cutoff.Sub(batch.progressAt)-timeout)))
+	return silentCount
+}
+
+// computeOverloadExpiry returns the time until which the members that wait for the draft gain nothing from another one.
+// It depends on their own response times, so a faulty member cannot delay a fast one with it.
+func (batch *batch) computeOverloadExpiry() time.Time {
+	sealer := batch.sealer
+	if sealer.isRemote(batch.hospital) {
+		return time.Time{}
+	}
+	responseTimes := batch.listWaitingResponseTimes()
+	if len(responseTimes) == 0 {
+		return sealer.Host.Now().Add(responseTimeout)
+	}
+	responseTime := slices.Min(responseTimes)
+	start := getLater(batch.committedAt, batch.firstSignedAt)
+	timeout := responseTimeFactor * (responseTime - sealer.TimeoutFactor.Scale(maxLag+sealer.Round.GetEvidenceTime()))
+	if responseTime > sealer.TimeoutFactor.Scale(responseTimeout) {
+		start = batch.progressAt
+		if !batch.firstSignedAt.IsZero() && 2*batch.countSilentMembers() > len(batch.members) {
+			return start.Add(timeout)
+		}
+	}
+	// A silent member may have crashed. While another draft fits in the grace period, it keeps half of the spare time.
+	_, deadline := sealer.Timer.GetWindow()
+	graceEnd := deadline.Add(sealer.Round.Membership.Settings.GetUploadGracePeriod(sealer.Round.Layout.ParameterCount))
+	batchTime := computeBatchTime(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers)
+	if spareTime := graceEnd.Sub(start) - responseTime - batchTime; spareTime > 0 {
+		timeout = min(timeout, spareTime/2)
+	}
+	return start.Add(timeout)
+}
+
+// listWaitingResponseTimes covers the members that have signed the draft, and those that are ready for the next.
+func (batch *batch) listWaitingResponseTimes() (responseTimes []time.Duration) {
+	for position, member := range batch.members {
+		if batch.countersignatures[position] != nil {
+			responseTimes = append(responseTimes, member.responseTime)
+		}
+	}
+	for _, member := range batch.sealer.members.admitted {
+		if member.hospital == batch.hospital && (member.state == memberReady || member.state == memberDeferred) {
+			responseTimes = append(responseTimes, member.responseTime)
+		}
+	}
+	return responseTimes
 }
 
 // isDelayedByFailedMembers reports whether the batch has members without a failure in this phase, and all have signed.

@@ -12,6 +12,8 @@ const (
 	responseTimeout = 3 * time.Second
 	// maxLag is how much later than its fastest peers a punctual workstation or validator may be.
 	maxLag = 250 * time.Millisecond
+	// responseTimeFactor is how many times slower than a slow colleague a workstation may be under the same overload.
+	responseTimeFactor = 4
 	// minSealInterval holds on fast links too, because each batch also costs every validator a sync and a certificate
 	// (journal/sealing-rule.md).
 	minSealInterval = 5250 * time.Millisecond

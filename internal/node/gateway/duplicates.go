@@ -93,7 +93,8 @@ func (list *memberList) freeUploadSlot(workstation uint32) bool {
 		return true
 	}
 	stalled := list.findMember(workstation, func(member *Member) bool {
-		return member.state == memberUploading && member.upload.isStalled(list.Host.Now())
+		return member.state == memberSuspended ||
+			member.state == memberUploading && member.upload.isStalled(list.Host.Now())
 	})
 	if stalled != nil {
 		list.dropMember(stalled, refuseAsReplaced(workstation))

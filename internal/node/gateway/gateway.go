@@ -119,6 +119,7 @@ func (gateway *Gateway) Update() {
 			sealed.content.updatePreparation()
 		}
 	}
+	gateway.members.resumeMembers()
 	gateway.members.selectDeferredUpdates()
 	gateway.storage.releaseUnusedStorage()
 	gateway.startQueuedUploads()

@@ -29,6 +29,12 @@ type Member struct {
 	supersededSignatures []identity.Signature
 	// upload is set from memberUploading until memberDropped.
 	upload *Upload
+	// askedAt is when the member got the commitment that it has not answered, or zero.
+	askedAt time.Time
+	// responseTime is the duration of its latest answer, or 0.
+	responseTime time.Duration
+	// lateFailureCount counts its workstation's failures after the deadline.
+	lateFailureCount int
 }
 
 // withdrawConnection drops the member of connection unless it has another one. A delivered update is still credited.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
@@ -17,6 +18,8 @@ type memberList struct {
 	// failureCounts is by workstation, and histories by hospital index.
 	failureCounts map[uint32]int
 	histories     []history
+	// maxResponseTime is the longest Member.responseTime of the own hospital in the phase.
+	maxResponseTime time.Duration
 }
 
 func (list *memberList) addMember(member *Member) {
@@ -44,14 +47,23 @@ func (list *memberList) dropWorkstation(workstation uint32, refusal *protocol.Re
 
 // blameMember drops a member that has invalidated sealed, and charges its workstation one failure.
 func (list *memberList) blameMember(sealed *bundle, member *Member, refusal *protocol.Response) {
-	list.failureCounts[member.workstation]++
-	for _, other := range sealed.members {
-		other.isRebuilding = true
-	}
+	list.chargeFailure(sealed, member)
 	list.dropMember(member, refusal)
 	if list.failureCounts[member.workstation] >= maxFailureCount {
 		// The workstation may have been admitted again before this failure was counted.
 		list.dropWorkstation(member.workstation, refusal)
+	}
+}
+
+func (list *memberList) chargeFailure(sealed *bundle, member *Member) {
+	list.failureCounts[member.workstation]++
+	for _, other := range sealed.members {
+		other.isRebuilding = true
+	}
+	if list.isDue() {
+		for _, own := range list.byWorkstation[member.workstation] {
+			own.lateFailureCount++
+		}
 	}
 }
 

@@ -66,6 +66,7 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 		sealer.RequestUpdate(sealTime.Sub(now))
 		return false
 	}
+	ready = selectFewestFailures(ready)
 	sealer.sealMembers(hospital, ready[:min(len(ready), rule.maxSize)])
 	return true
 }

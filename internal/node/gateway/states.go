@@ -14,12 +14,14 @@ const (
 	memberQueued memberState = "queued"
 	// memberUploading: the workstation sends its update.
 	memberUploading memberState = "uploading"
-	// memberDeferred: the update is complete, and a different one of the same workstation is ready or sealed.
+	// memberDeferred: the update is complete, and another one of the same workstation may be ready or sealed.
 	memberDeferred memberState = "deferred"
 	// memberReady: the check-in or update is complete and waits for the sealing rule.
 	memberReady memberState = "ready"
 	// memberSealed: the member is in a bundle.
 	memberSealed memberState = "sealed"
+	// memberSuspended: the member has timed out in a draft. It joins another one after its late answer.
+	memberSuspended memberState = "suspended"
 	// memberDropped: the member is finalized, refused, replaced or disconnected. What was delivered is still credited.
 	memberDropped memberState = "dropped"
 )
@@ -31,7 +33,8 @@ var memberTransitions = map[memberState][]memberState{
 	memberUploading: {memberDeferred, memberReady, memberDropped},
 	memberDeferred:  {memberReady, memberDropped},
 	memberReady:     {memberSealed, memberDropped},
-	memberSealed:    {memberReady, memberDropped},
+	memberSealed:    {memberReady, memberSuspended, memberDropped},
+	memberSuspended: {memberDeferred, memberDropped},
 }
 
 type bundleState string

@@ -1,0 +1,35 @@
+package deadline
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+)
+
+const (
+	// maxShardWorkTime exceeds the time in which an idle validator verifies and syncs a shard, so that a faulty gateway
+	// cannot pause the grace period with a sequence of shards.
+	maxShardWorkTime = time.Second
+	// maxOverloadFactor times grace_period bounds the pauses for overload in one phase.
+	maxOverloadFactor = 10
+)
+
+// updateOverload reports whether local computation has paused the grace period of the uploads for the last elapsed.
+// Notices need a quorum, so the phase stays open only while more than n−q validators are overloaded or withhold theirs.
+func (timer *Timer) updateOverload(elapsed time.Duration) (isOverloaded bool) {
+	state := timer.state
+	settings := &state.Membership.Settings
+	if timer.phase != protocol.PhaseSubmit ||
+		timer.overloadPause >= maxOverloadFactor*time.Duration(settings.GracePeriod) {
+		return false
+	}
+	now := timer.updatedAt
+	// The second half is for the transfer of the last batch, and for the hospitals that are slower than a quorum.
+	isInSecondHalf := timer.getUsedGrace(now) >= settings.GetUploadGracePeriod(state.Layout.ParameterCount)/2
+	isOverloaded = isInSecondHalf && timer.IsGatewayComputing() ||
+		timer.IsVerifyingShardSince(now.Add(-timer.peers.ScaleTimeout(maxShardWorkTime)))
+	if isOverloaded {
+		timer.overloadPause += elapsed
+	}
+	return isOverloaded
+}

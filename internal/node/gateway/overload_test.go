@@ -1,0 +1,147 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// runUntilLastUploadTime leaves just enough time for an upload before the deadline.
+func runUntilLastUploadTime(cluster *nodetest.Cluster) {
+	cluster.RunFor(cluster.Workstations[0].FetchRoster(cluster.Validators[0]).Remaining - 6*nodetest.Latency)
+}
+
+func startSlowUpload(cluster *nodetest.Cluster, member *nodetest.Workstation, responseTime time.Duration) {
+	startDelayedUpload(cluster, member, func(int) time.Duration { return responseTime })
+}
+
+// No test in this file uploads an update twice.
+func TestSlowCountersignatureNeedsNoSecondUpload(t *testing.T) {
+	for name, isAtDeadline := range map[string]bool{"early": false, "at the deadline": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startSubmitPhase(t, 3)
+			if isAtDeadline {
+				runUntilLastUploadTime(cluster)
+			}
+			for index, responseTime := range []time.Duration{0, 0, 4 * time.Second} {
+				startSlowUpload(cluster, cluster.Workstations[index], responseTime)
+			}
+			cluster.RequireSuccess(cluster.Workstations[:3]...)
+		})
+	}
+}
+
+func TestSlowMemberIsCreditedBesideAStreamOfFastOnes(t *testing.T) {
+	cluster := startHospital(t)
+	slow := cluster.Workstations[hospitalSize-1]
+	startSlowUpload(cluster, slow, 4*time.Second)
+	for _, fast := range cluster.Workstations[:hospitalSize-1] {
+		startSlowUpload(cluster, fast, 0)
+		cluster.RunFor(44 * time.Second / hospitalSize)
+	}
+	cluster.RequireSuccess(cluster.Workstations[:hospitalSize]...)
+}
+
+func TestOverloadedWorkstationsAreCreditedWithOneCountersignature(t *testing.T) {
+	const workstationCount = 6
+	cluster := startSubmitPhase(t, workstationCount, func(settings *membership.Settings) {
+		settings.MaskLayerCount = 2
+	})
+	runUntilLastUploadTime(cluster)
+	countersignatureCount := 0
+	for index, member := range cluster.Workstations {
+		startDelayedUpload(cluster, member, func(int) time.Duration {
+			countersignatureCount++
+			return time.Duration(8+4*(index%workstationCount)) * time.Second
+		})
+	}
+	cluster.RequireSuccess(cluster.Workstations...)
+	cluster.RequirePublished(cluster.Workstations...)
+	if countersignatureCount != len(cluster.Workstations) {
+		t.Errorf("countersignatureCount=%d, expected %d", countersignatureCount, len(cluster.Workstations))
+	}
+}
+
+func TestSlowMemberIsCreditedBesideASilentOne(t *testing.T) {
+	for _, responseTime := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, 4 * time.Second} {
+		t.Run(responseTime.String(), func(t *testing.T) {
+			cluster := startSubmitPhase(t, 2)
+			runUntilLastUploadTime(cluster)
+			startSlowUpload(cluster, cluster.Workstations[0], -1)
+			startSlowUpload(cluster, cluster.Workstations[1], responseTime)
+			cluster.RequireSuccess(cluster.Workstations[1])
+		})
+	}
+}
+
+func TestPunctualUpdateIsCreditedAfterASlowVerification(t *testing.T) {
+	cluster := startSubmitPhase(t, 1)
+	runUntilLastUploadTime(cluster)
+	for _, validator := range cluster.Validators {
+		duration := time.Duration(validator.Index) * getGracePeriod(cluster)
+		validator.ExtraWorkTimes = map[wire.Kind]time.Duration{wire.KindShardDelivery: duration}
+	}
+	cluster.Upload(cluster.Workstations[0])
+}
+
+func TestPunctualUpdatesAreCreditedByGatewaysWithSlowWorkers(t *testing.T) {
+	cluster := startSubmitPhase(t, 2)
+	runUntilLastUploadTime(cluster)
+	for _, validator := range cluster.Validators {
+		validator.ExtraTimerWorkTime = 6 * time.Second
+	}
+	cluster.Upload(cluster.Workstations...)
+}
+
+// The other validators cannot distinguish this gateway from a faulty one that announces work without end.
+func TestOnlyOverloadedHospitalIsCreditedAfterTheGracePeriod(t *testing.T) {
+	cluster := startSubmitPhase(t, 1)
+	slow := cluster.Workstations[0]
+	cluster.Upload(cluster.Workstations[1:]...)
+	runUntilLastUploadTime(cluster)
+	startSlowUpload(cluster, slow, getGracePeriod(cluster)+time.Second)
+	cluster.WaitForResponses(slow)
+	knownissue.ExpectFailure(t, "a single overloaded hospital gets only the grace period", func() error {
+		if slow.Response.Proof == nil {
+			return fmt.Errorf("the punctual update is refused: %w", slow.Response.Refusal)
+		}
+		return nil
+	})
+}
+
+// Faulty member i answers draft i and each later one just after its timeout, and so returns for another draft.
+func TestReturningFaultyColleaguesCostNoCredit(t *testing.T) {
+	const faultyCount = 16
+	cluster := startSubmitPhase(t, faultyCount+1)
+	runUntilLastUploadTime(cluster)
+	for index, member := range cluster.Workstations[:faultyCount] {
+		startDelayedUpload(cluster, member, func(draftIndex int) time.Duration {
+			if draftIndex < index {
+				return 0
+			}
+			return max(300*time.Millisecond, 2600*time.Millisecond>>index)
+		})
+	}
+	honest := cluster.Workstations[faultyCount]
+	startSlowUpload(cluster, honest, 200*time.Millisecond)
+	cluster.RequireSuccess(honest)
+}
+
+func TestOverloadPausesTheGracePeriodForABoundedTime(t *testing.T) {
+	cluster := startSubmitPhase(t, 1)
+	runUntilLastUploadTime(cluster)
+	for _, validator := range cluster.Validators {
+		validator.ExtraWorkTimes = map[wire.Kind]time.Duration{wire.KindShardDelivery: time.Hour}
+	}
+	member := cluster.Workstations[0]
+	member.StartUpload(member.Home)
+	cluster.RunFor(11*getGracePeriod(cluster) + 2*time.Second)
+	if round := member.Home.Node.GetStatus().Round; round != 2 {
+		t.Errorf("round=%d after 11 grace periods, expected 2", round)
+	}
+}
