@@ -158,6 +158,11 @@ func (attempt *attempt) callWithBody(
 		attempt.callFailure = err
 		return nil, err
 	}
+	receivedAt := time.Now()
+	if err := attempt.client.requireRecentPoll(ctx, response.Epochs); err != nil {
+		return nil, err
+	}
+	response.Remaining -= time.Since(receivedAt)
 	if err := attempt.client.trust.FollowEpochs(response.Epochs); err != nil {
 		return nil, err
 	}

@@ -80,7 +80,13 @@ type Client struct {
 	creditedName atomic.Pointer[string]
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
 	epochConfirmedUnixNanos atomic.Int64
-	epochPoll               singleflight.Group
+	isConfirmationPending   atomic.Bool
+	// epochPolledUnixMillis is the time of the latest poll, or else of the founding, before which no epoch has ended.
+	epochPolledUnixMillis atomic.Int64
+	// offeredEpochs is the chain of a response that waits for the poll. Its gateway may be in no known epoch.
+	offeredEpochs atomic.Pointer[auditlog.Verifier]
+	epochPoll     singleflight.Group
+	refreshStart  sync.Once
 
 	mutex sync.Mutex
 	// round is the latest round; its secrets must outlive a second WaitForRound.
@@ -132,6 +138,7 @@ func NewClient(config Config) (*Client, error) {
 		ownAddress:      config.Address,
 		enrollmentVotes: newEnrollmentVotes(config.Genesis, config.Key.private.GetPublicKey()),
 	}
+	client.epochPolledUnixMillis.Store(config.Genesis.foundedUnixMillis)
 	client.eraseStoredUpdates(config.Key)
 	client.pool = newPool(client, dial, dialer.SilenceTimeout)
 	return client, nil

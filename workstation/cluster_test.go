@@ -104,8 +104,10 @@ type cluster struct {
 
 func newCluster(t *testing.T, hospitalCount, workstationCount int) *cluster {
 	ledger := ledgertest.New(hospitalCount, workstationCount, testParameterCount)
+	genesis := requireValue(ParseGenesis(requireValue(ledger.Genesis.Format())))
+	genesis.foundedUnixMillis = time.Now().UnixMilli()
 	return &cluster{
-		Ledger: ledger, t: t, genesis: requireValue(ParseGenesis(requireValue(ledger.Genesis.Format()))),
+		Ledger: ledger, t: t, genesis: genesis,
 		behaviors: map[string]behavior{}, receivers: map[protocol.Operation][]string{},
 	}
 }

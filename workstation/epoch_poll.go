@@ -3,6 +3,7 @@ package workstation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +20,13 @@ func (client *Client) confirmEpoch(ctx context.Context) error {
 	if age.Abs() < auditlog.TrustPeriod {
 		return nil
 	}
-	// A poll costs a TLS handshake with each validator. It outlives the attempt that starts it, so that attempts which
-	// are concurrent, or canceled during an overload, do not multiply that cost.
+	client.isConfirmationPending.Store(true)
+	return client.waitForPoll(ctx)
+}
+
+// waitForPoll joins or starts a poll, which costs a TLS handshake with each validator. It outlives the attempt that
+// starts it, so that attempts which are concurrent, or canceled during an overload, do not multiply that cost.
+func (client *Client) waitForPoll(ctx context.Context) error {
 	poll := client.epochPoll.DoChan("", func() (any, error) { return nil, client.followLatestEpoch(client.pool.ctx) })
 	select {
 	case result := <-poll:
@@ -31,18 +37,26 @@ func (client *Client) confirmEpoch(ctx context.Context) error {
 }
 
 func (client *Client) followLatestEpoch(ctx context.Context) error {
+	isAnyAnswered := false
 	for polledEpoch := uint64(0); polledEpoch < client.trust.GetEpoch(); {
 		polledEpoch = client.trust.GetEpoch()
-		verifier, err := client.pollEpochs(ctx)
+		verifier, isAnswered, err := client.pollEpochs(ctx)
 		if err != nil {
 			return err
 		}
+		isAnyAnswered = isAnyAnswered || isAnswered
 		err = client.trust.FollowEpochs(verifier.ListEpochProofs(0))
 		if err != nil {
 			return err
 		}
 	}
-	client.recordEpochConfirmation()
+	if isAnyAnswered {
+		client.recordPoll()
+	}
+	// A background poll may have run in a partition, so it does not replace the one before a failover.
+	if client.isConfirmationPending.Swap(false) {
+		client.recordEpochConfirmation()
+	}
 	return nil
 }
 
@@ -58,11 +72,14 @@ func (client *Client) recordStatus(gateway validator, status *protocol.Status) {
 	}
 }
 
-// pollEpochs returns the longest chain of epochs that any validator proves within the silence timeout. Two chains that
-// contradict each other are an error, and the client follows neither until its own validator answers.
-func (client *Client) pollEpochs(ctx context.Context) (*auditlog.Verifier, error) {
+// pollEpochs returns the longest chain of epochs that any validator or own gateway proves within the silence timeout.
+// Two chains that contradict each other are an error, and the client follows neither.
+func (client *Client) pollEpochs(ctx context.Context) (longest *auditlog.Verifier, isAnswered bool, err error) {
 	trusted := client.trust.GetVerifier()
-	validators := client.trust.GetValidators()
+	validators := slices.DeleteFunc(slices.Clone(client.trust.GetStandbys()), func(standby validator) bool {
+		return standby.Hospital != client.hospital
+	})
+	validators = append(validators, client.trust.GetValidators()...)
 	answers := make([]*auditlog.Verifier, len(validators))
 	var group sync.WaitGroup
 	for index, target := range validators {
@@ -70,19 +87,22 @@ func (client *Client) pollEpochs(ctx context.Context) (*auditlog.Verifier, error
 		group.Go(func() { answers[index], _ = client.fetchEpochs(ctx, target, trusted) })
 	}
 	group.Wait()
-	longest := trusted
+	longest = trusted
+	if offered := client.offeredEpochs.Swap(nil); offered != nil {
+		longest = offered
+	}
 	for index, answer := range answers {
 		if answer == nil {
 			continue
 		}
-		var err error
 		longest, err = longest.Extend(answer.ListEpochProofs(0))
 		if err != nil {
-			return nil, fmt.Errorf("hospital %q and another contradict each other, so this workstation needs its own "+
-				"validator or a recent genesis file: %w", validators[index].Hospital, err)
+			return nil, false, fmt.Errorf("hospital %q and another contradict each other, so this workstation needs "+
+				"a recent genesis file: %w", validators[index].Hospital, err)
 		}
 	}
-	return longest, ctx.Err()
+	isAnswered = slices.ContainsFunc(answers, func(answer *auditlog.Verifier) bool { return answer != nil })
+	return longest, isAnswered, ctx.Err()
 }
 
 func (client *Client) fetchEpochs(

@@ -18,7 +18,8 @@ type Genesis struct {
 	directory  *membership.Directory
 	committee  *identity.Committee
 	// verifier has followed the epochs that the file proves.
-	verifier *auditlog.Verifier
+	verifier          *auditlog.Verifier
+	foundedUnixMillis int64
 }
 
 // ParseGenesis parses a genesis file and verifies the signatures of all founding hospitals. A file from
@@ -34,7 +35,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	}
 	return &Genesis{
 		membership: &parsed.Membership, directory: membership.NewDirectory(&parsed.Membership),
-		committee: parsed.GetCommittee(), verifier: verifier,
+		committee: parsed.GetCommittee(), verifier: verifier, foundedUnixMillis: parsed.FoundedUnixMillis,
 	}, nil
 }
 

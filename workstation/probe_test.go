@@ -66,7 +66,8 @@ func TestGatewayGetsALimitedNumberOfCountersignatures(t *testing.T) {
 		cluster := newCluster(t, 4, 1)
 		update := cluster.prepareUpdate()
 		own := cluster.listOrder()[0]
-		cluster.setBehavior(rebuildForever(), own)
+		cluster.setBehavior(
+			restrictTo(rebuildForever(), protocol.BeginUpload, protocol.FinishUpload, protocol.Countersign), own)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*expected*time.Second)
 		defer cancel()
 		_, err := update.SubmitTo(ctx, own)
