@@ -24,6 +24,8 @@ type options struct {
 	maxCommitGap, maxResumeTime time.Duration
 	// maxCloseTime, unless 0, replaces the terms G + 4·L of the close bound.
 	maxCloseTime time.Duration
+	// maxRosterTime, unless 0, replaces the bound of checkRosterTimes.
+	maxRosterTime time.Duration
 	// splits lists the times in which a partition from outside the scenario left no quorum.
 	splits []interval
 }
@@ -35,6 +37,8 @@ type checker struct {
 	output      io.Writer
 	checkCounts map[string]int
 	violations  map[string][]string
+	// validatorChanges is in order of time.
+	validatorChanges []validatorChange
 }
 
 func (check *checker) require(promise string, isKept bool, format string, arguments ...any) bool {
@@ -67,6 +71,8 @@ func runCommand(arguments []string, output io.Writer) (exitCode int) {
 			return nil
 		})
 	flags.DurationVar(&check.maxCloseTime, "max-close", 0, "the whole close bound (default: its terms G + 4·L)")
+	flags.DurationVar(&check.maxRosterTime, "max-roster", 0,
+		"longest time from a round's end to the next roster (default: 5.25 s + check_in_timeout + G + 3·L)")
 	flags.Func("split", "`START,END` in Unix seconds, between which an outside partition left no quorum",
 		func(text string) error {
 			var start, end float64
@@ -99,8 +105,10 @@ func runCommand(arguments []string, output io.Writer) (exitCode int) {
 	check.checkHistory(log)
 	check.checkResults(log)
 	check.checkVerdicts(log)
+	check.validatorChanges = check.listValidatorChanges(log)
 	check.checkDeadlines(log)
-	check.checkProgress(log)
+	check.checkRosterTimes(log)
+	check.checkProgress()
 	check.checkResources()
 	return check.printVerdicts()
 }

@@ -35,15 +35,43 @@ func (check *checker) hasFault(validator int, isMatch func(faultPeriod) bool) bo
 	return false
 }
 
+// validatorChange is the start of an epoch after the first.
+type validatorChange struct {
+	startedAt  time.Time
+	validators map[string]member
+}
+
+func (check *checker) listValidatorChanges(log *replayedLog) (changes []validatorChange) {
+	for index := 1; index < len(log.rounds); index++ {
+		if previous := log.rounds[index-1]; log.rounds[index].epoch != previous.epoch && previous.result != nil {
+			changes = append(changes, validatorChange{check.getEndTime(log, index-1), log.rounds[index].validators})
+		}
+	}
+	return changes
+}
+
+func (check *checker) getValidatorsAt(instant time.Time) map[string]member {
+	for _, change := range slices.Backward(check.validatorChanges) {
+		if !instant.Before(change.startedAt) {
+			return change.validators
+		}
+	}
+	return indexByName(check.genesis.validators)
+}
+
+func (check *checker) hasQuorum(instant time.Time, isCounted func(faultPeriod) bool) bool {
+	return check.countConnected(instant, isCounted) >= getQuorum(len(check.getValidatorsAt(instant)))
+}
+
 // countConnected returns the size of the largest group of validators that reach each other at instant, if only the
-// faults that satisfy isCounted exist.
+// faults that satisfy isCounted exist. A hospital that is no founder has no recorded fault, and counts in that group.
 func (check *checker) countConnected(instant time.Time, isCounted func(faultPeriod) bool) (largest int) {
-	sides := make([]uint64, len(check.genesis.validators))
+	sides := make([]uint64, len(check.genesis.Membership.Hospitals))
 	isDown := map[int]bool{}
 	for _, faults := range check.report.Faults {
 		for _, period := range faults.Periods {
 			switch span := period.getInterval(); {
-			case faults.Validator >= len(sides): // A member has no vote.
+			case faults.Validator >= len(sides):
 			case !isCounted(period) || !period.isOutage() || instant.Before(span.start) || !instant.Before(span.end):
 			case period.Kind == "partition":
 				sides[faults.Validator] ^= hashValues(0, period.ScenarioIndex)
@@ -53,17 +81,23 @@ func (check *checker) countConnected(instant time.Time, isCounted func(faultPeri
 		}
 	}
 	sizes := map[uint64]int{}
-	for validator, side := range sides {
-		if !isDown[validator] {
+	validators := check.getValidatorsAt(instant)
+	addedCount := len(validators)
+	for index, side := range sides {
+		if _, isValidator := validators[check.genesis.Membership.Hospitals[index].Name]; !isValidator {
+			continue
+		}
+		addedCount--
+		if !isDown[index] {
 			sizes[side]++
 			largest = max(largest, sizes[side])
 		}
 	}
-	return largest
+	return largest + addedCount
 }
 
-// listQuorumLosses returns the intervals in which the faults that satisfy isCounted leave no quorum of the founders,
-// followed by the outside splits.
+// listQuorumLosses returns the intervals in which the faults that satisfy isCounted leave no quorum, followed by the
+// outside splits.
 func (check *checker) listQuorumLosses(isCounted func(faultPeriod) bool) (losses []interval) {
 	var instants []time.Time
 	for _, faults := range check.report.Faults {
@@ -71,10 +105,13 @@ func (check *checker) listQuorumLosses(isCounted func(faultPeriod) bool) (losses
 			instants = append(instants, period.StartedAt, period.getInterval().end)
 		}
 	}
+	for _, change := range check.validatorChanges {
+		instants = append(instants, change.startedAt)
+	}
 	slices.SortFunc(instants, time.Time.Compare)
 	wasLost := false
 	for _, instant := range instants {
-		isLost := check.countConnected(instant, isCounted) < getQuorum(len(check.genesis.validators))
+		isLost := !check.hasQuorum(instant, isCounted)
 		if isLost && !wasLost {
 			losses = append(losses, interval{start: instant})
 		} else if wasLost && !isLost {

@@ -60,6 +60,7 @@ type genesisFile struct {
 		Settings                struct {
 			RoundPeriod          duration `json:"round_period"`
 			GracePeriod          duration `json:"grace_period"`
+			CheckInTimeout       duration `json:"check_in_timeout"`
 			SubmitTimeout        duration `json:"submit_timeout"`
 			MinNeighborHospitals int      `json:"min_neighbor_hospitals"`
 			MinSurvivorFraction  float64  `json:"min_survivor_fraction"`

@@ -73,24 +73,14 @@ func (check *checker) readCommits() []commit {
 func convertUnixSeconds(seconds float64) time.Time { return time.UnixMicro(int64(seconds * 1e6)) }
 
 // checkProgress checks the stalls of the scenario's own faults. An outside fault is known only as a client saw it.
-func (check *checker) checkProgress(log *replayedLog) {
+func (check *checker) checkProgress() {
 	commits := check.readCommits()
 	if len(commits) == 0 {
 		fmt.Fprintln(check.output, "not checked: commit gaps and time to resume, which need the logs of "+
 			"--log-level debug")
 	}
-	epochEnd := farFuture
-	if count := slices.IndexFunc(log.rounds, func(round *roundLog) bool { return round.epoch > 1 }); count > 0 &&
-		log.rounds[count-1].result != nil {
-		fmt.Fprintf(check.output, "not checked: stalls, commit gaps and time to resume after round %d, because the "+
-			"quorum changes\n", count)
-		commits = slices.DeleteFunc(commits, func(each commit) bool { return each.round > count })
-		epochEnd = log.rounds[count-1].result.Time
-	}
 	for _, loss := range check.listQuorumLosses(func(period faultPeriod) bool { return period.ScenarioIndex >= 0 }) {
-		if loss.start.Before(epochEnd) {
-			check.checkQuorumLoss(loss, commits)
-		}
+		check.checkQuorumLoss(loss, commits)
 	}
 	losses, longestGaps := check.listQuorumLosses(isAnyFault), map[int]time.Duration{}
 	for position := 1; position < len(commits); position++ {
@@ -129,9 +119,9 @@ func (check *checker) checkQuorumLoss(loss interval, commits []commit) {
 	delay := commits[next].executedAt.Sub(loss.end)
 	fmt.Fprintf(check.output, "no quorum for %v in round %d; first commit %v later\n",
 		loss.end.Sub(loss.start).Round(time.Millisecond), commits[next].round, delay.Round(time.Millisecond))
-	isSplit := check.countConnected(loss.end.Add(-drainTime), func(period faultPeriod) bool {
+	isSplit := check.hasQuorum(loss.end.Add(-drainTime), func(period faultPeriod) bool {
 		return period.Kind != "partition"
-	}) >= getQuorum(len(check.genesis.validators))
+	})
 	if isSplit && (hasPendingWork || commits[next-1].isRecovering) {
 		check.require(promiseResume, delay <= check.maxResumeTime,
 			"the first commit is %v after the split, expected at most %v", delay, check.maxResumeTime)
