@@ -144,6 +144,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Scripted runs with real agents and power cuts](scripted-fault-runs.md) | |
 | [200,000 schedules](final-sweep.md) | |
 | [Final runs on 60 machines](final-runs.md) | |
+| [Review of four loosened tests](review-of-loosened-tests.md) | |
 
 ## Bugs
 

@@ -1,12 +1,14 @@
 package pacing_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ratednet"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
@@ -168,6 +170,7 @@ func TestTenGatewaysShareOneLink(t *testing.T) {
 		config.IsValidator = false
 		gateways = append(gateways, ratednet.NewEndpoint(config))
 	}
+	var longestQueue time.Duration
 	for round := range 6 {
 		startedAt := network.Elapsed
 		network.local.Site.Uplink.MaxDelay = 0
@@ -187,8 +190,17 @@ func TestTenGatewaysShareOneLink(t *testing.T) {
 			t.Errorf("round %d took %v with a queue of %v, expected at most %v and, from round 2, %v",
 				round, elapsed, maxDelay, minTime*5/4, maxSharedQueue)
 		}
+		if round > 1 {
+			longestQueue = max(longestQueue, maxDelay)
+		}
 		network.RunFor(10 * time.Minute)
 	}
+	knownissue.ExpectFailure(t, "gateways that share a link delay their votes", func() error {
+		if longestQueue > 200*time.Millisecond {
+			return fmt.Errorf("longestQueue=%v, expected at most 200ms, half of the view timeout", longestQueue)
+		}
+		return nil
+	})
 }
 
 func TestConfiguredRatesReplaceTheEstimate(t *testing.T) {
