@@ -8,8 +8,9 @@
   evidence again. The grace period also ran while every validator was still summing or verifying punctual batches.
 - **Fix.** The gateway keeps the update of a slow workstation of its own hospital, and puts it in a later batch once it answers. A draft expires only
   if somebody waits for it, and later if those who wait are slow themselves. A validator pauses the grace period of the uploads while a shard takes
-  it over 1 s, and in the second half while its own hospital computes. Notices need a quorum, so this holds a phase open only if more than n−q validators pause or withhold their notices.
+  it over 1 s, and in the second half while its own hospital computes and more than n−q other validators announce work.
 - **Rejected.** Longer fixed timeouts would cover fewer than 16 faulty colleagues. Waiting for any gateway that announces work would let one liar hold each round.
+  Without the condition on other validators, one hospital's staggered countersignatures and withheld notices stalled `TestInvestigatedRoundsEndDespiteStallsAndRestarts`.
 - **Tests.** `gateway/overload_test.go`. `TestCountersignatureTimeoutGrowsWithTheModel` required the refusal, and now counts the drafts at the same timeouts.
 - **Cost.** Under overload the uploads end up to ten `grace_period` later. A workstation that hangs after its upload, with its connection open,
   holds the grace period, and its update's memory or spool file, until the phase ends.

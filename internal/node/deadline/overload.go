@@ -26,10 +26,24 @@ func (timer *Timer) updateOverload(elapsed time.Duration) (isOverloaded bool) {
 	now := timer.updatedAt
 	// The second half is for the transfer of the last batch, and for the hospitals that are slower than a quorum.
 	isInSecondHalf := timer.getUsedGrace(now) >= settings.GetUploadGracePeriod(state.Layout.ParameterCount)/2
-	isOverloaded = isInSecondHalf && timer.IsGatewayComputing() ||
+	isOverloaded = isInSecondHalf && timer.IsGatewayComputing() && timer.isWorkWidespread() ||
 		timer.IsVerifyingShardSince(now.Add(-timer.peers.ScaleTimeout(maxShardWorkTime)))
 	if isOverloaded {
 		timer.overloadPause += elapsed
 	}
 	return isOverloaded
+}
+
+// isWorkWidespread reports whether more than n−q other validators announce work. Otherwise the slow workstations of one
+// hospital would hold the phase open whenever faulty validators withhold their notices.
+func (timer *Timer) isWorkWidespread() bool {
+	state := timer.state
+	busyCount := 0
+	for _, key := range state.Committee.Keys {
+		if timer.peers.IsConnectedAt(key, timer.updatedAt) &&
+			timer.peers.GetStatus(key).AnnouncesWork(state.Domain.Round, timer.phase) {
+			busyCount++
+		}
+	}
+	return busyCount > len(state.Committee.Keys)-state.Committee.GetQuorum()
 }
