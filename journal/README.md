@@ -156,6 +156,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
 | [A backup could hold a log without a checkpoint](bug-backup-without-checkpoint.md) | |
 | [Small batches used up a gateway's limit and lost punctual updates](bug-batch-limit-lost-updates.md) | |
+| [The checkers missed three kinds of stall and lost credit](bug-blind-spots-of-the-checkers.md) | |
 | [A removed key was served as the bootstrap peer](bug-bootstrap-peer-was-served.md) | |
 | [A validator counted as caught up before it had the log](bug-caught-up-without-the-log.md) | |
 | [A certificate without its block stalled a restored ledger for good](bug-certificate-without-its-block.md) | |
@@ -234,6 +235,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Two open faults around investigations](bug-open-limits-of-investigations.md) | |
 | [An outage around a deadline cost punctual workstations their credit](bug-outage-around-a-deadline.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
+| [Overload cost punctual workstations their credit](bug-overload-costs-credit.md) | |
+| [A workstation believed its own gateway's epoch](bug-own-gateway-hides-an-epoch.md) | |
 | [A validator with a new key treated its own workstations as remote](bug-own-workstations-stayed-remote.md) | |
 | [A padded certificate blocked a restarted light gateway](bug-padded-certificate.md) | |
 | [Padded shard deliveries held a gigabyte of memory](bug-padded-deliveries.md) | |

@@ -10,10 +10,11 @@
   if somebody waits for it, and later if those who wait are slow themselves. A validator pauses the grace period of the uploads while a shard takes
   it over 1 s, and in the second half while its own hospital computes and more than n−q other validators announce work.
 - **Rejected.** Longer fixed timeouts would cover fewer than 16 faulty colleagues. Waiting for any gateway that announces work would let one liar hold each round.
-  Without the condition on other validators, one hospital's staggered countersignatures and withheld notices stalled `TestInvestigatedRoundsEndDespiteStallsAndRestarts`.
+  Without the condition on other validators, one slow hospital would hold the phase open beside withheld notices.
+  Announcing a silent workstation as work without a limit stalled `TestInvestigatedRoundsEndDespiteStallsAndRestarts`.
 - **Tests.** `gateway/overload_test.go`. `TestCountersignatureTimeoutGrowsWithTheModel` required the refusal, and now counts the drafts at the same timeouts.
 - **Cost.** Under overload the uploads end up to ten `grace_period` later. A workstation that hangs after its upload, with its connection open,
-  holds the grace period, and its update's memory or spool file, until the phase ends.
+  can hold the grace period open, and its update's memory or spool file stays in use until the phase ends.
 
 One run each of 10 validators and 300 workstations on one core of a shared machine, with 20,000 parameters, two layers and a deadline of 12 s:
 

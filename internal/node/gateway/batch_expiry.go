@@ -66,7 +66,7 @@ func (batch *batch) computeOverloadExpiry() time.Time {
 	}
 	// A silent member may have crashed. While another draft fits in the grace period, it keeps half of the spare time.
 	_, deadline := sealer.Timer.GetWindow()
-	graceEnd := deadline.Add(sealer.Round.Membership.Settings.GetUploadGracePeriod(sealer.Round.Layout.ParameterCount))
+	graceEnd := deadline.Add(sealer.getUploadGracePeriod())
 	batchTime := computeBatchTime(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers)
 	if spareTime := graceEnd.Sub(start) - responseTime - batchTime; spareTime > 0 {
 		timeout = min(timeout, spareTime/2)

@@ -21,6 +21,10 @@ func (environment *environment) getGracePeriod() time.Duration {
 	return time.Duration(environment.Round.Membership.Settings.GracePeriod)
 }
 
+func (environment *environment) getUploadGracePeriod() time.Duration {
+	return environment.Round.Membership.Settings.GetUploadGracePeriod(environment.Round.Layout.ParameterCount)
+}
+
 func (environment *environment) isRemote(hospital identity.HospitalIndex) bool {
 	return hospital != environment.Hospital
 }

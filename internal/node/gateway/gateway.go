@@ -92,8 +92,8 @@ func (gateway *Gateway) Close() {
 
 // IsBusy reports whether the gateway holds a check-in or an update that it still expects to be finalized.
 func (gateway *Gateway) IsBusy() bool {
-	return len(gateway.members.admitted) > 0 || slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
-		return sealed.state != bundleBlocked && gateway.hasPendingMember(sealed)
+	return gateway.members.isAnyResponsive() || slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
+		return sealed.state != bundleBlocked && sealed.state != bundleCountersigning && gateway.hasPendingMember(sealed)
 	})
 }
 

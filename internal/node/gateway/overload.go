@@ -50,6 +50,14 @@ func (list *memberList) resumeMembers() {
 	}
 }
 
+// isAnyResponsive is false if each member has owed an answer for so long that the notices should not wait for it.
+func (list *memberList) isAnyResponsive() bool {
+	minAskedAt := list.Host.Now().Add(-max(list.getUploadGracePeriod(), responseTimeFactor*list.maxResponseTime))
+	return slices.ContainsFunc(list.admitted, func(member *Member) bool {
+		return member.askedAt.IsZero() || member.askedAt.After(minAskedAt)
+	})
+}
+
 // selectFewestFailures returns the members of ready, which is not empty, with the lowest lateFailureCount. After the
 // deadline, a faulty member thus times out in only one draft of a responsive one.
 func selectFewestFailures(ready []*Member) []*Member {

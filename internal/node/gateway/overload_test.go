@@ -145,3 +145,25 @@ func TestOverloadPausesTheGracePeriodForABoundedTime(t *testing.T) {
 		t.Errorf("round=%d after 11 grace periods, expected 2", round)
 	}
 }
+
+func TestOneSlowHospitalDoesNotExtendTheGracePeriodOfABareQuorum(t *testing.T) {
+	cluster := startSubmitPhase(t, 2)
+	cluster.Validators[3].Stop()
+	runUntilLastUploadTime(cluster)
+	startSlowUpload(cluster, cluster.Workstations[0], -1)
+	startSlowUpload(cluster, cluster.Workstations[1], 6*time.Second)
+	cluster.RunFor(getGracePeriod(cluster) + 2*time.Second)
+	if round := cluster.Validators[0].Node.GetStatus().Round; round != 2 {
+		t.Errorf("round=%d after the grace period, expected 2", round)
+	}
+}
+
+func TestWorkstationThatHangsEarlyDoesNotHoldTheGracePeriod(t *testing.T) {
+	cluster := startSubmitPhase(t, 1, usePhaseLength(30*time.Second))
+	startSlowUpload(cluster, cluster.Workstations[0], -1)
+	runUntilLastUploadTime(cluster)
+	cluster.RunFor(2 * time.Second)
+	if round := cluster.Validators[0].Node.GetStatus().Round; round != 2 {
+		t.Errorf("round=%d 2s after the deadline, expected 2", round)
+	}
+}
