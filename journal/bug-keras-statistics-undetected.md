@@ -6,7 +6,7 @@ Suspected by a model's review of the code, and shown by a test.
 
 **Cause.** Without names, only PyTorch's layout was recognized, by its counter. Keras has none, so its statistics passed through the optimizer as weights.
 
-**Fix.** Four vectors of one length are a BatchNorm if the first and the last are positive, the second is not, and only whole such layers follow.
+**Fix.** Four vectors of one length are a BatchNorm if the last is positive, the first mostly so, the second is not, and only whole such layers follow.
 Those conditions exclude LayerNorm and RMSNorm. A stored manifest does not change, so an existing consortium must propose its model again.
 
 **Test.** `model.TestServerMomentumKeepsAKerasVariancePositive` and `TestStatisticsInKerasOrderAreInferred`.

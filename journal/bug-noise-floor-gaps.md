@@ -10,6 +10,10 @@ Found by a model's trial of [the new noise](bug-noise-left-zeros-exact.md) on re
 | The findings of a new class were exact if one light workstation alone changed a table of counts | The floor was shared with workstations that added none | The whole floor applies where it has no bias, and in a row of sums that the update outweighs | `TestLoneChangeOfCountsIsCoveredInALargeRoster` |
 | A tensor that was only pruned kept exact values | No element was active | The floor then follows all differences | `TestPruningAloneLeavesNoElementExact` |
 | Sums before their counts lost their floor | They were taken for the means of constant features | Only a decaying variance limits the floor | `TestSumsBeforeCountsKeepTheirFloor` |
+| The padding row of an embedding moved, which cost 3 to 18 points | It passed for a rare code | A zero row among initialized weights gets no floor | `TestPaddingRowOfAnEmbeddingStaysZero` |
+| A Kaplan-Meier survival of 80% became 37% | The bias of the reflected floor added up over 1,725 empty cells | The floors' sum is bounded, and a factor keeps the table's expected sum. Empty cells of very sparse tables thus have little cover | `TestFloorKeepsTheSumsOfASparseHistogram` |
+| With centered inputs, the columns of a layer showed rare codes | Their tiny differences passed for a small unit | A column of values with both signs keeps half of the spread | `TestColumnsWithTinyDifferencesDoNotShowRareCodes` |
+| Without noise, new cells of a table got 0.9% of their values | A zero had [the smallest limit](bug-resolution-of-small-elements.md) | It has the tensor's | `TestZeroHasTheWholeLimitOfItsTensor` |
 
 ## Still open
 
@@ -20,3 +24,4 @@ Each has a test that is expected to fail.
 | The first regression remains if about half of the tensor is inactive | At zero, one workstation cannot tell a missing feature from a rare code. On paper, a limit by the element's value lets the floor of rare codes decay to nothing | `TestFloorSparesAMissingFeatureOfASparseRegression` |
 | Counts with a prior that differs by finding get no floor, so the findings of a class's only patient show | Such a row looks like a statistic in a small unit, which a floor from its columns would ruin. Not built | `TestUnequalPriorsDoNotShowThePatientOfAClass` |
 | Linear discriminant analysis loses 11 to 18 points, where the former noise cost 24 | A NumPy prototype drew the covariance's noise in its whitened basis, and reached 93.6% for 95.9%. Drawing that of the means there too gave 95.1%, but needs to know both tensors' roles, and hardly covers the directions of small eigenvalues | `TestCovarianceMatrixStaysPositiveDefinite` |
+| Up to a fifth of a sparse update's counts moves to empty cells. A Markov model gave a mortality of 26% for 24.4% | Noise on a zero is biased unless it can be negative, and the logarithm of a negative count is NaN. Without it, zeros are exact | `TestEmptyCellsOfCountsHaveNoBias` |

@@ -15,7 +15,7 @@ const (
 	// A value within fullLimitValueRatio of the tensor's root mean square has the whole limit, so a tensor can grow
 	// by any factor.
 	fullLimitValueRatio = 16
-	// minElementLimit lets a zero grow, and is above the limits that a network's weights usually reach.
+	// minElementLimit lets a tiny value grow, and is above the limits that a network's weights usually reach.
 	minElementLimit = 1 << 9
 )
 
@@ -41,6 +41,9 @@ func (limits elementLimits) areUnequal() bool { return limits.tensorLimit != 0 }
 
 // computeShare returns the limit of an element with the value global, relative to the tensor's. It requires areUnequal.
 func (limits elementLimits) computeShare(global float64) float64 {
+	if global == 0 {
+		return 1 // A zero says nothing about the element's unit.
+	}
 	return clampValue(limits.ratio*math.Abs(global), minElementLimit, limits.tensorLimit) / limits.tensorLimit
 }
 

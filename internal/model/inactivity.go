@@ -43,6 +43,8 @@ type inactivityRule struct {
 	shrinkage, shrinkageSlope float64
 	// hasZeroedValue is set if a sampled element has become zero.
 	hasZeroedValue bool
+	// nonzeroShare is the share of the sampled global values that are not zero.
+	nonzeroShare float64
 }
 
 func (rule *inactivityRule) isInactive(difference, trained float64) bool {
@@ -104,6 +106,9 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 		tensor.loadDifferences(difference[:], trained[:], int(index*decaySampleStride%count))
 		global := trained[0] - difference[0]
 		rule.hasZeroedValue = rule.hasZeroedValue || trained[0] == 0 && global != 0
+		if global != 0 {
+			rule.nonzeroShare += 1 / float64(min(count, decaySampleCount))
+		}
 		// Equal values that have all risen to the minimum are no baseline, unless they have just been initialized.
 		if hasRepeatedMinimum && trained[0] == tensor.minTrained && (global <= 0 || global >= trained[0]) {
 			rule.baseline = tensor.minTrained

@@ -171,3 +171,18 @@ func TestSumsBeforeCountsKeepTheirFloor(t *testing.T) {
 		t.Errorf("the empty sums have the deviation %g, expected at least half of one patient's 100", deviation)
 	}
 }
+
+func TestEmptyCellsOfCountsHaveNoBias(t *testing.T) {
+	knownissue.ExpectFailure(t, "the noise moves part of a table's counts to its empty cells", func() error {
+		zeros := make([]float64, 200)
+		draws, _ := drawNoise(zeros, slices.Concat(zeros[100:], slices.Repeat([]float64{1}, 100)), 1)
+		sum := 0.0
+		for _, noise := range draws[:100] {
+			sum += noise[0]
+		}
+		if sum > 10 {
+			return fmt.Errorf("100 empty cells have gained %g of 100 counts", sum)
+		}
+		return nil
+	})
+}

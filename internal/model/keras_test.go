@@ -8,9 +8,9 @@ import (
 	"tavora.example/fedledger/internal/model/safetensors"
 )
 
-// In a layout, k is a kernel, 0 and 1 are vectors of that value, and s is a vector with both signs.
+// In a layout, k is a kernel, 0 and 1 are vectors of that value, s has both signs, and g is mostly positive.
 func buildPositionalModel(layout string) []byte {
-	values := map[rune][]float64{'k': {1, -1, 1, -1}, '0': {0, 0}, '1': {1, 1}, 's': {-1, 1}}
+	values := map[rune][]float64{'k': {1, -1, 1, -1}, '0': {0, 0}, '1': {1, 1}, 's': {-1, 1}, 'g': {-0.01, 1}}
 	var tensors []safetensors.Tensor
 	for index, kind := range layout {
 		tensors = append(tensors, newF32(strconv.Itoa(index), values[kind]...))
@@ -28,6 +28,7 @@ func TestStatisticsInKerasOrderAreInferred(t *testing.T) {
 		"adjacent BatchNorms": {
 			"10011001", []Statistics{{VarianceIndex: 3, MeanIndex: 2}, {VarianceIndex: 7, MeanIndex: 6}},
 		},
+		"negative gamma":    {"kgss1", []Statistics{{VarianceIndex: 4, MeanIndex: 3}}},
 		"LayerNorms":        {"k0101010k", nil},
 		"RMSNorms":          {"k1111k", nil},
 		"bias and RMSNorms": {"ks11k", nil},

@@ -10,6 +10,8 @@ const (
 	maxUniformQuartileRatio = 12
 	maxSignedTableLength    = 256
 	minClassRowLength       = 32
+	// minPaddedShare of the values of an embedding with a padding row are not zero.
+	minPaddedShare = 0.75
 	// roundingDeviationCount is the distance from zero, in standard deviations of the roster's rounding error, below
 	// which a value of a non-negative tensor is not rounded down at random.
 	roundingDeviationCount = 8
@@ -21,6 +23,8 @@ type lineSummary struct {
 	activeSum, activeCount float64
 	// scale is the sum of a row's squared differences, or a column's summed shares of those sums.
 	scale float64
+	// globalSum and globalMagnitude are the sums of a column's global values and of their magnitudes.
+	globalSum, globalMagnitude float64
 	// decoyFactor is set by drawDecoys.
 	decoyFactor float64
 }
@@ -42,6 +46,10 @@ func (buffer *blockBuffer) summarizeLines(rule *inactivityRule) (changedRowCount
 	for rowIndex := range buffer.rows {
 		differences := getRow(buffer.block, buffer.differences, rowIndex)
 		isInactive := getRow(buffer.block, buffer.isInactive, rowIndex)
+		for index, trained := range getRow(buffer.block, buffer.trained, rowIndex) {
+			buffer.columns[index].globalSum += trained - differences[index]
+			buffer.columns[index].globalMagnitude += math.Abs(trained - differences[index])
+		}
 		row := lineSummary{scale: sumFloatSquares(differences)}
 		if inverse := 1 / row.scale; isFinite(inverse) {
 			changedRowCount++
@@ -92,13 +100,22 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 		trained := getRow(buffer.block, buffer.trained, rowIndex)
 		deviations := getRow(buffer.block, buffer.deviations, rowIndex)
 		squaredGlobalNorm := sumFloatSquares(deviations)
-		// Few others can be adding to a row of sums that this update outweighs, so it gets the whole floor.
-		isNewRow := row.scale > squaredGlobalNorm
+		// Few others can be adding to a row of sums that this update outweighs, so it gets a larger floor.
+		rowFloor := 0.0
+		if row.scale > squaredGlobalNorm && tensor.inactivity.nonzeroShare > 0 {
+			inactiveCount := float64(buffer.columnCount) - row.activeCount
+			rowFloor = maxNewRowMass * math.Sqrt(row.activeSum*row.activeCount) / inactiveCount
+		}
 		gain := maxRelativeChangeRatio * maxRelativeChangeRatio * row.scale / squaredGlobalNorm
 		// Global values of zero say nothing about units, so the second term of their row repeats the first.
 		isSpread := isFinite(gain)
 		meanSquare := row.scale / float64(buffer.columnCount)
 		floorVariance := row.limitVariance(tensor.floor * tensor.floor)
+		// A rare row of zeros among initialized weights is an embedding's padding, which no gradient would restore.
+		if row.scale+squaredGlobalNorm == 0 && tensor.minTrained < 0 &&
+			tensor.inactivity.nonzeroShare > minPaddedShare {
+			floorVariance = 0
+		}
 		for index, difference := range getRow(buffer.block, buffer.differences, rowIndex) {
 			column := &buffer.columns[index]
 			square := float64(difference * difference)
@@ -107,6 +124,10 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 				spread = 0
 			} else if isSpread {
 				columnFactor := column.scale * columnGain
+				// Weights around zero, unlike a statistic with an offset, tolerate noise in proportion to their values.
+				if math.Abs(column.globalSum) < column.globalMagnitude/2 {
+					columnFactor = (float64(columnFactor) + 1) / 2
+				}
 				global := deviations[index]
 				spread = min(meanSquare*columnFactor, gain*global*global*min(1, columnFactor))
 			}
@@ -120,11 +141,12 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 				if column.activeCount == 0 || tensor.minTrained < 0 && buffer.rowLength < minClassRowLength {
 					maxVariance = min(maxVariance, tensor.unknownUnitFloor*tensor.unknownUnitFloor)
 				}
-				floorVariances[index] = noiseRatio * noiseRatio * min(column.limitVariance(floorVariance), maxVariance)
-				if !isNewRow || difference != 0 {
-					floorVariances[index] = min(floorVariances[index],
-						tensor.computeNonNegativeFloorVariance(noiseRatio, deviation, trained[index]))
+				extraFloor := 0.0
+				if difference == 0 {
+					extraFloor = rowFloor
 				}
+				floorVariances[index] = min(noiseRatio*noiseRatio*min(column.limitVariance(floorVariance), maxVariance),
+					tensor.computeNonNegativeFloorVariance(noiseRatio, deviation, trained[index], extraFloor))
 				deviation = math.Sqrt(float64(deviation*deviation) + float64(floorVariances[index]))
 			}
 			deviations[index] = deviation
@@ -162,6 +184,10 @@ func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, sour
 	meanUnit := tensor.limit / scale * float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
 	deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
 	buffer.drawDecoys(tensor, source)
+	sumFactor := 1.0
+	if tensor.minTrained >= 0 {
+		sumFactor = computeSumFactor(deviations, buffer.trained)
+	}
 	buffer.integers = resizeSlice(buffer.integers, len(deviations))
 	for start := 0; start < len(deviations); start += tileLength {
 		end := min(start+tileLength, len(deviations))
@@ -176,7 +202,7 @@ func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, sour
 			}
 		} else {
 			// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN.
-			source.drawNonNegativeNoise(noise, trained)
+			source.drawNonNegativeNoise(noise, trained, sumFactor)
 		}
 		if tensor.elementLimits.areUnequal() {
 			tensor.elementLimits.scaleToTensorLimit(differences, noise, trained)

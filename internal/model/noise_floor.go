@@ -20,6 +20,10 @@ const (
 	maxMeanFloorRatio = 0.25
 	// From minSparseShare of inactive elements on, those of an unknown unit get the whole floor.
 	minSparseShare = 0.5
+	// The reflected floors of a tensor, or of a new row, add up to at most these multiples of the sum of its active
+	// differences. At the default ratio, an empty cell gains 0.4 of its floor.
+	maxReflectedMass = 0.55
+	maxNewRowMass    = 1.5
 	// fullFloorMemberCount is the largest roster of equal weights in which the whole floor may be reflected.
 	fullFloorMemberCount = 2
 )
@@ -38,6 +42,14 @@ func (histogram *exponentHistogram) findQuantile(share float64) (quantile float6
 		exponent++
 	}
 	return math.Float64frombits(uint64(exponent) << 52), totalCount
+}
+
+// sumValues returns the sum of the values, each rounded down to a power of two.
+func (histogram *exponentHistogram) sumValues() (sum float64) {
+	for exponent, count := range histogram[:len(histogram)-1] {
+		sum += float64(float64(count) * math.Float64frombits(uint64(exponent)<<52))
+	}
+	return sum
 }
 
 // measureFloors sets the inactivity rule and the floor of each changed tensor. It requires the tensors' summaries.
@@ -83,7 +95,8 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 	case quartile > 0 && inactiveCount > 0:
 		typical := min(maxQuartileRatio*quartile, math.Sqrt(tensor.squaredNorm/float64(activeCount)))
 		tensor.floor = min(typical, maxFloorNorm*evenFloor)
-		tensor.reflectedFloor = share * typical
+		evenMass := histogram.sumValues() / float64(inactiveCount)
+		tensor.reflectedFloor = min(share*typical, maxReflectedMass*evenMass)
 		tensor.decoyProbability = computeDecoyProbability(tensor.floor / typical)
 		// A few inactive elements are more likely features that this site lacks, in any unit, than rare codes.
 		sparsity := min(1, float64(inactiveCount)/float64(tensor.CountElements())/minSparseShare)
@@ -94,13 +107,15 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 
 // computeNonNegativeFloorVariance limits the variance of the floor on a trained value that already has noise with
 // deviation. A non-negative tensor gets all that boundNoise adds without a bias, and otherwise the reflected floor.
-func (tensor *tensorUpdate) computeNonNegativeFloorVariance(noiseRatio, deviation, trained float64) float64 {
+func (tensor *tensorUpdate) computeNonNegativeFloorVariance(
+	noiseRatio, deviation, trained, rowFloor float64,
+) float64 {
 	if tensor.minTrained < 0 {
 		return math.Inf(1)
 	}
 	// The margin keeps the rounded sum of both variances within the bound.
 	unbiased := 0.999 * maxUnbiasedDeviation * trained
-	reflected := noiseRatio * tensor.reflectedFloor
+	reflected := noiseRatio * max(tensor.reflectedFloor, rowFloor)
 	return max(reflected*reflected, float64(unbiased*unbiased)-float64(deviation*deviation))
 }
 

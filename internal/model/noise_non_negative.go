@@ -5,7 +5,9 @@ import "math"
 const (
 	// maxUnbiasedDeviation is the largest ratio of a deviation to the trained value at which boundNoise is symmetric.
 	// Beyond it, symmetric noise would gather at its two bounds, and repeated updates would show their midpoint.
-	maxUnbiasedDeviation = 0.625
+	maxUnbiasedDeviation = 0.6875
+	// minSumFactor leaves a floor in a block of zeros.
+	minSumFactor = 0.625
 	// The trapezoid rule integrates over a standard normal value with this range and step.
 	quadratureRange = 4.0
 	quadratureStep  = 0.5
@@ -21,22 +23,44 @@ func boundNoise(noise, deviation, trained float64) float64 {
 	return noise / math.Sqrt(math.Sqrt(1+float64(square*square)))
 }
 
-// drawNonNegativeNoise replaces each of a tile of deviations with a draw of boundNoise.
-func (source *noiseSource) drawNonNegativeNoise(deviations, trained []float64) {
+// computeSumFactor returns the factor on a block's noisy values that removes the bias of boundNoise from their sum.
+func computeSumFactor(deviations, trained []float64) float64 {
+	var sum, bias float64
+	for index, value := range trained {
+		sum += value
+		if deviation := deviations[index]; deviation > maxUnbiasedDeviation*value {
+			ratio := value / deviation / math.Sqrt2
+			bias += float64(deviation*math.Sqrt2/math.SqrtPi*math.Exp(-ratio*ratio)) - float64(value*math.Erfc(ratio))
+		}
+	}
+	if bias == 0 {
+		return 1
+	}
+	return max(minSumFactor, sum/(sum+bias))
+}
+
+// scaleNoisyValue returns the noise that multiplies the sum of trained and noise by sumFactor.
+func scaleNoisyValue(noise, trained, sumFactor float64) float64 {
+	return float64(sumFactor*noise) - float64((1-sumFactor)*trained)
+}
+
+// drawNonNegativeNoise replaces each of a tile of deviations with a draw of boundNoise, scaled by sumFactor.
+func (source *noiseSource) drawNonNegativeNoise(deviations, trained []float64, sumFactor float64) {
 	var buffer tile
 	noise := buffer[:copy(buffer[:], deviations)]
 	source.multiplyByNormals(noise, 1)
 	for index, deviation := range deviations {
-		deviations[index] = boundNoise(noise[index], deviation, trained[index])
+		bounded := boundNoise(noise[index], deviation, trained[index])
+		deviations[index] = scaleNoisyValue(bounded, trained[index], sumFactor)
 	}
 }
 
-// computeBoundedDeviation returns the root mean square of boundNoise, which is at most deviation.
-func computeBoundedDeviation(deviation, trained float64) float64 {
+// computeBoundedDeviation returns the root mean square of one element of drawNonNegativeNoise.
+func computeBoundedDeviation(deviation, trained, sumFactor float64) float64 {
 	var sum, totalDensity float64
 	for normal := -quadratureRange; normal <= quadratureRange; normal += quadratureStep {
 		density := math.Exp(-normal * normal / 2)
-		noise := boundNoise(float64(normal*deviation), deviation, trained)
+		noise := scaleNoisyValue(boundNoise(float64(normal*deviation), deviation, trained), trained, sumFactor)
 		sum += float64(density * noise * noise)
 		totalDensity += density
 	}

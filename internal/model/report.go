@@ -72,9 +72,11 @@ func (update *update) summarizeNoise() []noiseSummary {
 		tensor := &update.tensors[block.tensorIndex]
 		summary := &summaries[block.tensorIndex]
 		tensor.visitBlock(block, func(buffer *blockBuffer) {
-			for index, deviation := range buffer.computeDeviations(tensor, update.encoding.NoiseRatio) {
-				if deviation > 0 && tensor.minTrained >= 0 {
-					deviation = computeBoundedDeviation(deviation, buffer.trained[index])
+			deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
+			sumFactor := computeSumFactor(deviations, buffer.trained)
+			for index, deviation := range deviations {
+				if tensor.minTrained >= 0 {
+					deviation = computeBoundedDeviation(deviation, buffer.trained[index], sumFactor)
 				}
 				summary.squaredNorm += float64(deviation * deviation)
 				summary.maxDeviation = max(summary.maxDeviation, deviation)

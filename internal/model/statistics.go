@@ -132,11 +132,19 @@ func (manifest *Manifest) hasKerasBatchNormShapes(meanIndex int) bool {
 // isUnnamedBatchNorm adds a check of the initial values to that of the shapes. A bias of the same shape starts at zero
 // or has both signs, and would stop learning if it were kept positive like a variance.
 func (manifest *Manifest) isUnnamedBatchNorm(meanIndex int, tensors [][]byte) bool {
-	isPositive := func(index int) bool {
+	// The negative values may add up to maxShare of the positive ones.
+	isPositive := func(index int, maxShare float64) bool {
 		values := make([]float64, manifest.Tensors[index].CountElements())
 		manifest.Tensors[index].DType.DecodeFloats(values, tensors[index])
-		return len(values) > 0 && slices.Min(values) >= 0 && slices.Max(values) > 0
+		var positiveSum, negativeSum float64
+		for _, value := range values {
+			positiveSum += max(0, value)
+			negativeSum += max(0, -value)
+		}
+		return positiveSum > 0 && negativeSum <= maxShare*positiveSum
 	}
-	isKerasLayer := manifest.hasKerasBatchNormShapes(meanIndex) && isPositive(meanIndex-2) && !isPositive(meanIndex-1)
-	return (isKerasLayer || manifest.hasBatchNormShapes(meanIndex)) && isPositive(meanIndex+1)
+	// A trained gamma can have a few negative values.
+	isKerasLayer := manifest.hasKerasBatchNormShapes(meanIndex) && isPositive(meanIndex-2, 0.5) &&
+		!isPositive(meanIndex-1, 0)
+	return (isKerasLayer || manifest.hasBatchNormShapes(meanIndex)) && isPositive(meanIndex+1, 0)
 }

@@ -36,6 +36,8 @@ def compute_spread(previous: Any, squares: Any) -> Any:
     """Return the second term's variances in a block with the squared differences squares."""
     row_means = squares.mean(axis=1, keepdims=True)
     column_factors = np.nansum(squares / row_means, axis=0) / max(1, np.count_nonzero(row_means))
+    is_centered = np.abs(previous.sum(axis=0)) < np.abs(previous).sum(axis=0) / 2
+    column_factors = np.where(is_centered, (column_factors + 1) / 2, column_factors)
     value_factors = 4 * previous**2 / np.mean(previous**2, axis=1, keepdims=True)
     spread = row_means * np.minimum(column_factors, value_factors * np.minimum(1, column_factors))
     return np.where(np.isnan(spread), squares, spread)
@@ -45,7 +47,7 @@ def bound_variances(variances: Any, trained: Any) -> Any:
     """Return the mean squares of noise that keeps trained non-negative."""
     normals = np.linspace(-5, 5, 101)[:, None]
     noise = normals * np.sqrt(variances)
-    is_reflected = (trained == 0) | (variances > np.square(0.625 * trained))
+    is_reflected = (trained == 0) | (variances > np.square(0.6875 * trained))
     bounded = np.where(is_reflected, np.abs(trained + noise) - trained, noise / (1 + (noise / trained) ** 4) ** 0.25)
     return np.average(bounded**2, axis=0, weights=np.exp(-(normals[:, 0] ** 2) / 2))
 
@@ -87,5 +89,5 @@ def compute_noise_variances(previous: Any, trained: Any) -> tuple[Any, Any]:
     floors *= NOISE_RATIO**2
     if trained.min() < 0:
         return (variances + floors).ravel(), decoy_variances.ravel()
-    variances = np.minimum(variances, np.square(0.625 * trained)) + floors
+    variances = np.minimum(variances, np.square(0.6875 * trained)) + floors
     return bound_variances(variances.ravel(), trained.ravel()), decoy_variances.ravel()

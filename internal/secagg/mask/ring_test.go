@@ -141,3 +141,16 @@ func TestCoalitionOnTheRingExposesNoSmallSumAndForcesNoAbort(t *testing.T) {
 		}
 	})
 }
+
+func TestRandomRingOfUnevenHospitalsHasABoundedMeanDegree(t *testing.T) {
+	sizes := make([]int, 600)
+	for index := range sizes {
+		sizes[index] = 1 + index%60
+	}
+	graph := NewGraph(testDomain, wire.Digest{}, testModelDigest, newMembers(sizes), 60)
+	edgeCount := 0
+	graph.visitEdges(func(int, int) { edgeCount++ })
+	if meanDegree := 2 * edgeCount / len(graph.members); meanDegree > 80 {
+		t.Errorf("the mean degree is %d, expected at most 80", meanDegree)
+	}
+}

@@ -1,0 +1,85 @@
+package model
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func drawNormalValues(random *rand.Rand, count int) []float64 {
+	values := make([]float64, count)
+	for index := range values {
+		values[index] = random.NormFloat64()
+	}
+	return values
+}
+
+func TestPaddingRowOfAnEmbeddingStaysZero(t *testing.T) {
+	const rowCount, rowLength = 100, 16
+	random := rand.New(rand.NewPCG(1, 1))
+	global := drawNormalValues(random, rowCount*rowLength)
+	clear(global[:rowLength])
+	changes := newTestConsortium(buildTable(rowCount, global)).trainTable(4, func(_, index int, value float64) float64 {
+		return value + float64(index/rowLength%2)*random.NormFloat64()/10
+	})
+	if sumFloatSquares(changes[:rowLength]) != 0 || slices.Contains(changes[rowLength:], 0) {
+		t.Errorf("the padding row changes by %g, expected 0 there and nowhere else", changes[:rowLength])
+	}
+}
+
+func TestZeroHasTheWholeLimitOfItsTensor(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("costs", 20_000, 0)))
+	next, _ := runRound(manifest, global, buildFile(nil, newF32("costs", 20_000, 14_000)), newPlainEncoding(0, 4))
+	if actual := readValues(next, "costs")[1]; math.Abs(actual-14_000) > 0.01 {
+		t.Errorf("cost=%g, expected 14000", actual)
+	}
+}
+
+// Each workstation has a death on 100 of the first 400 of 1,825 days.
+func TestFloorKeepsTheSumsOfASparseHistogram(t *testing.T) {
+	consortium := newTestConsortium(buildTable(1, make([]float64, 1825)))
+	var earlySum, lateSum float64
+	for round := range 24 {
+		consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
+			if index < 400 && index%4 == workstation {
+				return 1
+			}
+			return 0
+		})
+		for index, value := range readValues(consortium.global, "table") {
+			if round >= 4 && index < 400 {
+				earlySum += value / 20
+			} else if round >= 4 {
+				lateSum += value / 20
+			}
+		}
+	}
+	if math.Abs(earlySum+lateSum-100) > 3 || lateSum > 10 {
+		t.Errorf("the early and late deaths are %.1f and %.1f, expected 100 in all and few late", earlySum, lateSum)
+	}
+}
+
+// Inputs are centered, so the columns of absent codes have tiny differences. One workstation has 16 rare codes.
+func TestColumnsWithTinyDifferencesDoNotShowRareCodes(t *testing.T) {
+	const rowCount, rowLength, commonCount, secretCount = 32, 1000, 200, 16
+	random := rand.New(rand.NewPCG(1, 1))
+	consortium := newTestConsortium(buildTable(rowCount, drawNormalValues(random, rowCount*rowLength)))
+	changes := consortium.trainTable(4, func(workstation, index int, value float64) float64 {
+		scale := 1e-4
+		if column := index % rowLength; column < commonCount {
+			scale = 1
+		} else if workstation == 0 && column < commonCount+secretCount {
+			scale = 0.05
+		}
+		return value + scale*random.NormFloat64()
+	})
+	norms := make([]float64, rowLength)
+	for index, change := range changes {
+		norms[index%rowLength] += change * change
+	}
+	count := countThresholdErrors(norms[commonCount:], func(column int) bool { return column < secretCount })
+	if count < secretCount/2 {
+		t.Errorf("the best threshold makes %d errors, expected at least %d", count, secretCount/2)
+	}
+}
