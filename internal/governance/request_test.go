@@ -9,6 +9,9 @@ func TestProposerCannotSubstituteTheShareKey(t *testing.T) {
 		ledger := newTestLedger(t, 4)
 		substituted := change
 		substituted.ShareKey = deriveShareKey("proposer")
+		if action := newProposeAction(substituted); action.Validate() == nil {
+			t.Errorf("the ledger would order %v with a substituted share key", change)
+		}
 		ledger.requireRefused(0, newProposeAction(substituted), "has not signed")
 		ledger.requireAccepted(0, newProposeAction(change))
 	}

@@ -32,6 +32,14 @@ var upgradeBugs = []bug{{
 	original: "snapshots.stored != nil && certifiedSize", replacement: "false && certifiedSize",
 	detectors: []string{"round/migration.TestSnapshotIsServedAfterAnUncertifiedUpgrade"},
 }, {
+	name: "protocol 3 runs under the current rules", file: "round/state.go",
+	original: "state.Governance.UseProtocol3Rules()", replacement: "",
+	detectors: []string{"round/migration.TestRecordedBlocksGiveTheirLog"},
+}, {
+	name: "a round of protocol 3 with check-ins opens again", file: "round/protocol3.go",
+	original: "len(state.CheckIns) > 0", replacement: "false",
+	detectors: []string{"round/migration.TestUpgradeFromEachStop"},
+}, {
 	name: "quotas span the upgrade", file: "node/execution.go",
 	original: "return node.state.Domain.Round - 1", replacement: "return node.state.Domain.Round",
 	detectors: []string{"node/deadline.TestQuotaSpentBeforeTheUpgradeDoesNotBlockANotice"},
