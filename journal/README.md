@@ -197,6 +197,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [A hang after `task.send` cost all rounds if the agent restarted](bug-hang-outlasted-agent-restart.md) | |
+| [The heap that grew for 500 rounds is no leak](bug-heap-growth.md) | |
 | [A light gateway with a hung disk stayed ready](bug-hung-disk-stays-ready.md) | |
 | [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |

@@ -18,10 +18,11 @@ const minStallTimeout = failover.MinStallTimeout
 type operation struct {
 	name  string
 	round uint64
-	// The next four fields are those of failover.Request.
-	stallTimeout, gracePeriod time.Duration
-	phaseEnd                  time.Time
-	spread                    int
+	// The next five fields are those of failover.Request.
+	stallTimeout                  time.Duration
+	gracePeriod, maxOverloadPause time.Duration
+	phaseEnd                      time.Time
+	spread                        int
 	// watchesForRollback is for the waits between rounds. Beside a transfer, the checks would add to an overload.
 	watchesForRollback bool
 	// proveRefusal, if not nil, asks a validator that refused for a certified entry that settles the
@@ -57,7 +58,7 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	defer client.pool.mutex.Unlock()
 	driver.state = client.pool.machine.StartOperation(failover.Request{
 		Round: options.round, Timeout: options.stallTimeout, GracePeriod: options.gracePeriod,
-		PhaseEnd: options.phaseEnd, Spread: options.spread,
+		MaxOverloadPause: options.maxOverloadPause, PhaseEnd: options.phaseEnd, Spread: options.spread,
 	})
 	return driver
 }

@@ -15,6 +15,12 @@ func (settings *Settings) GetEvidenceTime(updateLength int) time.Duration {
 	return proofTime + time.Duration(updateLength)*timePerParameter
 }
 
+// GetMaxOverloadPause returns for how long in all an overloaded validator pauses the grace period of the uploads.
+func (settings *Settings) GetMaxOverloadPause() time.Duration {
+	const gracePeriodCount = 10
+	return gracePeriodCount * time.Duration(settings.GracePeriod)
+}
+
 // GetUploadGracePeriod returns GracePeriod plus the evidence time of the drafts that faulty workstations can force.
 // Each draft takes it twice: until its first countersignature, and in the wait for the others.
 func (settings *Settings) GetUploadGracePeriod(updateLength int) time.Duration {

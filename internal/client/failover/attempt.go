@@ -102,6 +102,13 @@ func (attempt *Attempt) RecordUploadStart(now time.Time) {
 func (attempt *Attempt) RecordUploadEnd(now time.Time, receiptWithin time.Duration) {
 	attempt.promisedAt = now.Add(doubleDuration(receiptWithin, attempt.doublingCount))
 	attempt.isCommitted = !attempt.IsAtOwnGateway()
+	// A failover after the end of the phase earns nothing, and would add to the overload that delays the receipt.
+	request := &attempt.operation.request
+	isFailoverLate := attempt.promisedAt.After(request.PhaseEnd) || attempt.deadline.After(request.PhaseEnd)
+	closesAt := request.PhaseEnd.Add(request.GracePeriod + request.MaxOverloadPause)
+	if attempt.IsAtOwnGateway() && isFailoverLate && closesAt.After(attempt.promisedAt) {
+		attempt.promisedAt = closesAt
+	}
 }
 
 // Commit precedes each countersignature. It returns false if the attempt is withdrawn.

@@ -19,8 +19,8 @@ type Request struct {
 	Timeout time.Duration
 	// PhaseEnd, if not zero, is when the request would be late.
 	PhaseEnd time.Time
-	// GracePeriod is that of the round, for an upload.
-	GracePeriod time.Duration
+	// GracePeriod and MaxOverloadPause are those of the round, for an upload.
+	GracePeriod, MaxOverloadPause time.Duration
 	// Spread, if not 0, is the number of other hospitals' validators that the hospital's workstations use at once.
 	Spread int
 }
