@@ -51,12 +51,12 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	}
 	rule := sealer.getSealingRule(hospital)
 	if rule.isRationed {
-		// The last slots must hold all workstations that may still come, whatever max_batch_size is.
+		// The last slots must hold all workstations that may still come.
 		remainingCount := waiting.readyCount + waiting.arrivingCount + waiting.missingCount
 		rule.freeSlotCount = max(1, rule.freeSlotCount-(remainingCount-1)/sealer.maxBundleSize)
-		if rule.freeSlotCount == 1 {
-			rule.maxSize = sealer.maxBundleSize
-		}
+	}
+	if rule.maxSize < sealer.maxBundleSize && (rule.freeSlotCount == 1 || !sealer.hasTimeForPartialBatch()) {
+		rule.maxSize = sealer.maxBundleSize
 	}
 	sealTime, isScheduled := rule.computeSealTime(waiting)
 	if !isScheduled {
@@ -69,6 +69,21 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	ready = selectFewestFailures(ready)
 	sealer.sealMembers(hospital, ready[:min(len(ready), rule.maxSize)])
 	return true
+}
+
+// hasTimeForPartialBatch reports whether one more batch crosses the link before the cutoff, so that another can still
+// take the remaining updates. A batch needs the same time however few updates it has.
+func (sealer *sealer) hasTimeForPartialBatch() bool {
+	batchCount := 1
+	for _, sealed := range sealer.bundles.live {
+		if sealed.state != bundleFinalized {
+			batchCount++
+		}
+	}
+	sendRate := sealer.Host.GetLinkRates().GetProvenSendRate()
+	queueTime := time.Duration(batchCount) * computeBatchTime(sealer.Round, sendRate, sealer.Peers)
+	_, deadline := sealer.Timer.GetWindow()
+	return queueTime+ComputeCutoffLead(sealer.Round, sendRate, sealer.Peers) < deadline.Sub(sealer.Host.Now())
 }
 
 func (sealer *sealer) sealMembers(hospital identity.HospitalIndex, members []*Member) {

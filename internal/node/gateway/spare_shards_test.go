@@ -12,19 +12,16 @@ import (
 // Validator 3 is outside the quorum of gateway 0, which seals two batches.
 func TestSlowLinkCarriesSpareShardsOnlyWhenTheyAreNeeded(t *testing.T) {
 	for name, test := range map[string]struct {
-		startDelay time.Duration
 		// From silentAfter acknowledgements on, validator 1 sends none.
 		silentAfter, expectedCount int
 	}{
 		"only the head":              {silentAfter: 2, expectedCount: 1},
-		"after the cutoff":           {startDelay: 40 * time.Second, silentAfter: 2, expectedCount: 2},
 		"silent validator":           {silentAfter: 0, expectedCount: 2},
 		"validator silent for child": {silentAfter: 1, expectedCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startHospital(t, limitBatchSize(1))
 			cluster.Validators[0].LinkRates.Send = computeRate(6 * time.Second)
-			cluster.RunFor(test.startDelay)
 			shardCount := 0
 			acknowledgementCount := 0
 			cluster.Intercept = func(envelope *nodetest.Envelope) {
@@ -43,6 +40,31 @@ func TestSlowLinkCarriesSpareShardsOnlyWhenTheyAreNeeded(t *testing.T) {
 					shardCount, maxWait, test.expectedCount)
 			}
 		})
+	}
+}
+
+// max_batch_size does not apply after the cutoff, so the second update starts once the first is sealed.
+func TestSpareShardsAreNotHeldAfterTheCutoff(t *testing.T) {
+	cluster := startSubmitPhase(t, 2, usePhaseLength(45*time.Second))
+	gateway := cluster.Validators[0]
+	gateway.LinkRates.Send = computeRate(6 * time.Second)
+	cluster.RunFor(40 * time.Second)
+	shardCounts := map[int]int{}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardDelivery && len(envelope.Message.Body) > 0 {
+			shardCounts[envelope.To]++
+		}
+	}
+	start := cluster.Elapsed
+	cluster.Workstations[0].StartUpload(gateway)
+	cluster.WaitUntil("the first shard", func() bool { return len(shardCounts) > 0 })
+	cluster.Workstations[1].StartUpload(gateway)
+	cluster.RequireSuccess(cluster.Workstations[:2]...)
+	elapsed := cluster.Elapsed - start
+	cluster.RunFor(time.Second)
+	if shardCounts[3] != 2 || elapsed > 1500*time.Millisecond {
+		t.Errorf("validator 3 got %d shards and the receipts took %v, expected 2 and at most 1.5s",
+			shardCounts[3], elapsed)
 	}
 }
 
