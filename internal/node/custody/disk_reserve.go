@@ -3,8 +3,10 @@ package custody
 import (
 	"fmt"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
 
@@ -16,8 +18,8 @@ const (
 )
 
 // checkDiskReserve returns an error if the disk has no room for a member's batch after deliveryCount earlier ones.
-// Every shard stays until the round ends, and any number of members may be faulty. So a further batch needs room for as
-// many from each other gateway, and faulty members can neither fill the disk nor use up the budgets of honest ones.
+// Every shard stays until the round ends, and any number of members may be faulty. So a further batch needs room for
+// one from each gateway on the roster. A gateway whose batches stay unordered needs more, so it is refused first.
 func (custodian *Custodian) checkDiskReserve(account Account, deliveryCount int) error {
 	state := custodian.State
 	isMemberBatch := account.Phase == protocol.PhaseSubmit &&
@@ -32,11 +34,34 @@ func (custodian *Custodian) checkDiskReserve(account Account, deliveryCount int)
 	hospitals := state.Membership.Hospitals
 	gatewayCount := len(state.Committee.Keys) + len(membership.ListLightGateways(hospitals))
 	// A spilled shard is on the disk twice, and one more may be in the spool.
-	shardCount := 2*min(deliveryCount, account.GetBudget(state.Context)) + 1
-	gatewayBytes := gatewaySpoolBytes + shardCount*field.ElementSize*state.Layout.GetShardLength()
-	if requiredBytes := uint64(MinFreeDiskBytes + gatewayCount*gatewayBytes); freeBytes < requiredBytes {
+	shardCount := 2*min(custodian.countExcessBatches(account), account.GetBudget(state.Context)) + 1
+	shardBytes := countRosterGateways(state) * shardCount * field.ElementSize * state.Layout.GetShardLength()
+	requiredBytes := uint64(MinFreeDiskBytes + gatewayCount*gatewaySpoolBytes + shardBytes)
+	if freeBytes < requiredBytes {
 		return fmt.Errorf("data_directory has %d bytes available, expected at least %d for batch %d of a member",
 			freeBytes, requiredBytes, deliveryCount+1)
 	}
 	return nil
+}
+
+// countExcessBatches counts the deliveries of account that the ledger has not accepted, except for one, because an
+// honest gateway does not wait for the finalization of its previous batch.
+func (custodian *Custodian) countExcessBatches(account Account) int {
+	count := 0
+	for _, held := range custodian.holdings {
+		if held.account == account && custodian.State.GetVerdict(held.subject) != round.VerdictAccepted {
+			count++
+		}
+	}
+	return max(0, count-1)
+}
+
+// countRosterGateways counts one gateway for each hospital that has a workstation on the roster.
+func countRosterGateways(state *round.State) (count int) {
+	for hospital := range state.Membership.Hospitals {
+		if state.CountExpected(identity.HospitalIndex(hospital)) > 0 {
+			count++
+		}
+	}
+	return count
 }
