@@ -8,6 +8,9 @@ import (
 
 // answerParticipationRequest tells a validator about all workstations, and a light gateway only about its hospital's.
 func (node *Node) answerParticipationRequest(from identity.PublicKey, request *statistics.Request) error {
+	if node.reportLimiter.IsExhausted(from, node.Host.Now()) {
+		return nil
+	}
 	hospitalName := ""
 	isStandbyUp := false
 	if node.access.IsLightPeer(from) {
@@ -21,6 +24,8 @@ func (node *Node) answerParticipationRequest(from identity.PublicKey, request *s
 		return err
 	}
 	report.IsStandbyUp = isStandbyUp
-	node.Host.Send(from, wire.NewMessage(wire.KindParticipationReport, report))
+	message := wire.NewMessage(wire.KindParticipationReport, report)
+	node.reportLimiter.ChargeReport(from, node.Host.Now(), len(message.Header), len(node.state.Membership.Hospitals))
+	node.Host.Send(from, message)
 	return nil
 }

@@ -33,6 +33,7 @@ type replica struct {
 	state     *round.State
 	// participations serves only monitoring.
 	participations *statistics.HistoryFetcher
+	reportLimiter  statistics.ReportLimiter
 	// openedAt is when this process opened the round of state.
 	openedAt time.Time
 }
