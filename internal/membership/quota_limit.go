@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/identity"
 )
@@ -30,9 +31,14 @@ func (membership *Membership) CheckQuotaLimit(previous *Membership) error {
 	validatorCount := membership.CountValidators()
 	limit := ComputeMaxQuota(validatorCount)
 	for _, hospital := range membership.Hospitals {
+		// A quota cannot go below the hospital's enrollments, so only a suspension keeps it from blocking a validator.
+		if hospital.IsSuspended && previous.hasQuota(hospital.Name, hospital.Quota) {
+			continue
+		}
 		if hospital.Quota > limit && hospital.Quota-limit > previous.computeQuotaExcess(hospital.Name) {
 			return fmt.Errorf("hospital %q: quota is %d, expected at most %d with %d validators; lower it, and "+
-				"enroll further workstations under a member", hospital.Name, hospital.Quota, limit, validatorCount)
+				"enroll further workstations under a member (a suspended hospital may keep its quota)",
+				hospital.Name, hospital.Quota, limit, validatorCount)
 		}
 	}
 	return nil
@@ -47,4 +53,10 @@ func (membership *Membership) computeQuotaExcess(hospital string) int {
 		return 0
 	}
 	return membership.Hospitals[index].Quota - ComputeMaxQuota(membership.CountValidators())
+}
+
+func (membership *Membership) hasQuota(name string, quota int) bool {
+	return membership != nil && slices.ContainsFunc(membership.Hospitals, func(hospital Hospital) bool {
+		return hospital.Name == name && hospital.Quota == quota
+	})
 }
