@@ -103,7 +103,9 @@ class _Runner:
             reason = "".join(traceback.format_exception_only(error)).strip()
             # A restart precedes the report, so that the new process gets this task again.
             self._record_exception(is_failure=not task._is_sent)
-        if not task._is_sent:
+        if task._is_sent:
+            self.after_round = 0  # A restarted agent may need another update for the same round.
+        else:
             report_failure(self.socket_path, task.round_number, reason)
 
     def _record_exception(self, *, is_failure: bool) -> None:

@@ -46,11 +46,12 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
             **_parse_study_fields(lambda name: os.environ.get("FEDLEDGER_" + name.upper().replace("-", "_"), "")),
         )
         return
-    round_number, is_last = 0, False
+    after_round, is_last = 0, False
     while not is_last:
-        task, is_last = fetch_task(socket_path, round_number, connect_timeout)
-        round_number = task.round_number
+        task, is_last = fetch_task(socket_path, after_round, connect_timeout)
         yield task
+        # After an update, only a restarted agent that needs another one offers the same round.
+        after_round = 0 if task._is_sent else task.round_number
 
 
 def find_socket_path(directory: str | os.PathLike[str] | None) -> Path | None:

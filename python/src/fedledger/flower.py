@@ -137,7 +137,8 @@ def _load_app_table(project_path: Path) -> Any:
 
 def _parse_value(text: str) -> Any:
     try:
-        (value,) = tomllib.loads(f"value = {text}").values()
+        # Inside brackets, text with a TOML comment does not parse, and so stays whole.
+        ((value,),) = tomllib.loads(f"value = [{text}]").values()
     except ValueError:
         return text
     return value
@@ -150,9 +151,10 @@ def _parse_settings(text: str) -> list[tuple[str, Any]]:
         raise argparse.ArgumentTypeError(f"{text!r} is not of the form KEY=VALUE")
     if _parse_value(value) != value or not re.search(r"\s[\w.-]+\s*=", value):
         return [(key.strip(), _parse_value(value))]
-    if re.sub(_SETTING_PATTERN, "", text).strip():
-        raise argparse.ArgumentTypeError(f"{text!r} is ambiguous; write KEY=VALUE, and quote each value with a space")
-    return [(key, _parse_value(value)) for key, value in re.findall(_SETTING_PATTERN, text)]
+    pairs = re.findall(_SETTING_PATTERN, text)
+    if re.sub(_SETTING_PATTERN, "", text).strip() or any(value.endswith(",") for _, value in pairs):
+        raise argparse.ArgumentTypeError(f"{text!r} is ambiguous; quote each value that has a space or a comma")
+    return [(key, _parse_value(value)) for key, value in pairs]
 
 
 def main() -> None:

@@ -79,6 +79,7 @@ def run_command(task: fedledger.Task, monkeypatch: pytest.MonkeyPatch, run_confi
         ("lr=0.1 epochs=2", {"lr": 0.1, "epochs": 2}),
         ("name='a b=c' steps=[1, 2] mode=fast", {"name": "a b=c", "steps": [1, 2], "mode": "fast"}),
         ('name="a b=c"', {"name": "a b=c"}),
+        ("ward=1#c epochs=2", {"ward": "1#c", "epochs": 2}),
         ("path=/data/chest scans", {"path": "/data/chest scans"}),
     ],
 )
@@ -89,9 +90,10 @@ def test_run_config_argument(
     assert list_received(expected) == [expected] * 4
 
 
+@pytest.mark.parametrize("argument", ["name=chest scans lr=0.1", "epochs=1, lr=0.1", "mode=fast, lr=0.1"])
 def test_ambiguous_run_config_is_refused(
-    task: fedledger.Task, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+    task: fedledger.Task, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str], argument: str
 ) -> None:
     with pytest.raises(SystemExit):
-        run_command(task, monkeypatch, "name=chest scans lr=0.1")
+        run_command(task, monkeypatch, argument)
     assert "quote each value" in capsys.readouterr().err
