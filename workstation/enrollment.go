@@ -14,6 +14,8 @@ type enrollmentVotes struct {
 	mutex sync.Mutex
 	// confirmed starts as the enrollment in the genesis file, or else as nil.
 	confirmed *protocol.Enrollment
+	// isStated reports that confirmed is more recent than the genesis file.
+	isStated bool
 	// statements holds each hospital's latest statement since one was last accepted.
 	statements map[string]protocol.Enrollment
 }
@@ -37,8 +39,10 @@ func (client *Client) confirmEnrollment(source validator, stated protocol.Enroll
 	defer votes.mutex.Unlock()
 	isRepeated := votes.statements[source.Hospital] == stated
 	votes.statements[source.Hospital] = stated
+	// The genesis file may be outdated, so a hospital must repeat its enrollment after the others have been asked.
+	isCurrent := votes.isStated || isRepeated || client.trust.GetLatestRound() == 1
 	switch {
-	case votes.confirmed != nil && stated == *votes.confirmed:
+	case votes.confirmed != nil && isCurrent && stated == *votes.confirmed:
 	case votes.countVotes(stated) >= identity.GetThreshold(len(client.trust.GetValidators())):
 	case source.Hospital != client.hospital:
 		// This is no refusal, because one faulty validator could complete the refusals of honest ones.
@@ -49,6 +53,7 @@ func (client *Client) confirmEnrollment(source validator, stated protocol.Enroll
 		return &protocol.Refusal{Code: protocol.RefusalInvalid, Reason: reason}
 	}
 	votes.confirmed = &stated
+	votes.isStated = true
 	clear(votes.statements)
 	return nil
 }
