@@ -178,6 +178,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A departure voided an investigation whose shares were in transit](bug-departure-voids-an-investigation.md) | |
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
+| [The disk reserve refused an honest member's batches on an almost empty disk](bug-disk-reserve-refused-honest-members.md) | |
 | [doctor reported faults at a healthy standby](bug-doctor-failed-a-healthy-standby.md) | |
 | [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
@@ -194,6 +195,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A first run that is longer than a round never finished](bug-first-run-never-finished.md) | |
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
+| [After a restart, one remote validator could restore a workstation's founding enrollment](bug-founding-enrollment-restored.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [A hang after `task.send` cost all rounds if the agent restarted](bug-hang-outlasted-agent-restart.md) | |
@@ -243,6 +245,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Padded shard deliveries held a gigabyte of memory](bug-padded-deliveries.md) | |
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
 | [Accepted quotas exceeded what one gateway can serve](bug-quota-beyond-one-gateway.md) | |
+| [One hospital could block every new validator](bug-quota-blocked-a-validator.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
@@ -251,24 +254,29 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator repaired a shard that nobody needed](bug-repair-after-the-sum-is-known.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
+| [Requests for participation reports filled a validator's uplink](bug-reports-filled-the-uplink.md) | |
 | [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
 | [`run_trainer` could not restart a script that changed its directory before the import](bug-restart-after-early-chdir.md) | |
 | [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
+| [A trainer that had sent its update did not fetch the task of a resumed round](bug-resumed-task-not-fetched.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
 | [After a restore, an old list restored a revoked key](bug-revoked-key-returns-after-restore.md) | |
 | [Two of root's commands locked out the service user](bug-root-locks-out-service-user.md) | |
 | [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
+| [`--run-config` misread a comma or a `#`](bug-run-config-comma-and-comment.md) | |
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
+| [A second upload let each faulty workstation invalidate two drafts](bug-second-upload-doubled-drafts.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
+| [A small `max_batch_size` lost punctual updates on a slow link or in a failover](bug-small-batches-outlasted-the-grace-period.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [A member's standby was not monitored, and a pause raised an alert](bug-standby-alerts.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |

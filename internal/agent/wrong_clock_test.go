@@ -6,8 +6,13 @@ import (
 )
 
 func TestWrongClockDoesNotDelayTheDeadline(t *testing.T) {
-	const submitTimeout, period, remaining = 200 * time.Second, 10 * time.Minute, 590 * time.Second
-	const expected = remaining - submitTimeout/10
+	checkDeadlineWithWrongClocks(t, 590*time.Second)
+	checkDeadlineWithWrongClocks(t, 400*time.Second)
+}
+
+func checkDeadlineWithWrongClocks(t *testing.T, remaining time.Duration) {
+	const submitTimeout, period = 200 * time.Second, 10 * time.Minute
+	expected := remaining - submitTimeout/10
 	for offset := -period; offset <= period; offset += 15 * time.Second {
 		now := time.Unix(6000, 0).Add(offset - remaining)
 		actual := estimateTaskDeadline(now, now.Add(remaining), submitTimeout, period).Sub(now)

@@ -14,6 +14,8 @@ type operation struct {
 	// phaseLength is the time from the start to failover.Request.PhaseEnd.
 	phaseLength time.Duration
 	spread      int
+	// gracePeriod is that of an upload, which may exceed the setting.
+	gracePeriod time.Duration
 	// exchange talks to one validator. It returns nil for a dropout, which ends the operation.
 	exchange func(*connection) *protocol.Response
 	// proveRefusal, if not nil, returns the response that the validator proves after a refusal, or else nil.
@@ -67,6 +69,7 @@ func (workstation *workstation) runWithFailover(caller *actor, options operation
 		request.Timeout = request.GracePeriod
 		request.PhaseEnd = caller.getTrueTime().Add(options.phaseLength)
 	}
+	request.GracePeriod = max(request.GracePeriod, options.gracePeriod)
 	driver := &operationDriver{
 		operation: options, workstation: workstation, caller: caller,
 		state: workstation.failover.StartOperation(request),

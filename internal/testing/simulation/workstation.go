@@ -42,6 +42,7 @@ type workstation struct {
 // participation is one workstation's state in one round.
 type participation struct {
 	*workstation
+	gracePeriod      time.Duration
 	round            uint64
 	domain           wire.Domain
 	fault            workstationFault
@@ -121,6 +122,7 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 		return
 	}
 	current.participation, current.checkIn = current.makeCheckIn(opening, enrollment)
+	current.gracePeriod = opening.Settings.GetUploadGracePeriod(opening.GetUpdateLength())
 	current.misbehaveAtCheckIn(actor, opening, enrollment)
 	response := current.requestWithFailover(actor, current.checkIn)
 	if round := actor.history.rounds[current.round-1]; response.Refusal == nil && round.admittedAt == 0 {
@@ -194,6 +196,7 @@ func (current *participation) submitUpdate(actor *actor) *protocol.Response {
 	response := current.runWithFailover(actor, operation{
 		round: current.round, exchange: current.uploadUpdate, proveRefusal: proveByResult(current.round),
 		spread: failover.UploadSpread, phaseLength: current.uploadEnd - actor.Elapsed,
+		gracePeriod: current.gracePeriod,
 	})
 	if response == nil || response.Refusal != nil {
 		if response != nil && current.receipt != "" && response.Refusal.Code == protocol.RefusalInvalid &&
