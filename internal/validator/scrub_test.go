@@ -22,8 +22,8 @@ func checkDataDirectory(t *testing.T, dataDirectory string) *integrity.Report {
 func TestScrubRefillsEntriesThatAllValidatorsLostSilently(t *testing.T) {
 	t.Parallel()
 	consortium, _ := startConsortiumAfterRound(t)
-	deadline := time.Now().Add(testTimeout / 2)
 	waitForReports := func(description string, isReached func(*integrity.Report) bool) {
+		deadline := time.Now().Add(testTimeout / 2)
 		for index := range validatorCount {
 			for !isReached(checkDataDirectory(t, consortium.GetDataDirectory(index))) {
 				if time.Now().After(deadline) {

@@ -13,8 +13,12 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// browserTimeout only ends a test that is stuck.
-const browserTimeout = 3 * time.Minute
+const (
+	// browserTimeout ends one wait that is stuck.
+	browserTimeout = 3 * time.Minute
+	// tabTimeout ends the other calls. It covers a whole test, whose duration depends on the machine's load.
+	tabTimeout = 15 * time.Minute
+)
 
 // Start returns the context of a new tab. An uncaught exception in a page fails the test and ends that context.
 func Start(t *testing.T) context.Context {
@@ -39,7 +43,7 @@ func Start(t *testing.T) context.Context {
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium does not start as root otherwise.
 	}
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), browserTimeout)
+	ctx, cancelTimeout := context.WithTimeout(context.Background(), tabTimeout)
 	t.Cleanup(cancelTimeout)
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
 	t.Cleanup(cancelAllocator)
@@ -75,6 +79,8 @@ func Evaluate[T any](ctx context.Context, t *testing.T, expression string) T {
 // WaitForText waits until selector matches an element whose text contains expected.
 func WaitForText(ctx context.Context, t *testing.T, selector, expected string) {
 	t.Helper()
+	ctx, cancel := context.WithTimeout(ctx, browserTimeout)
+	defer cancel()
 	script := `[...document.querySelectorAll("` + selector + `")].slice(0, 1).map((element) => element.textContent)`
 	var actual []string
 	for {
