@@ -84,7 +84,9 @@ func (trust *Trust) FollowEpochs(proofs []auditlog.Proof) error {
 		return err
 	}
 	trust.verifier = verifier
-	_, trust.validators = verifier.GetEpochStart()
+	_, validators := verifier.GetEpochStart()
+	trust.standbys = removeDepartedStandbys(trust.standbys, trust.validators, validators)
+	trust.validators = validators
 	trust.revision++
 	return nil
 }
