@@ -40,6 +40,7 @@ type Node struct {
 	updates  *host.Debouncer
 	history  history
 	rollback rollbackDetector
+	slowLink node.SlowLinkDetector
 	// context is that of the latest known round, or of the genesis file. It says who may connect.
 	context *round.Context
 	// laterOpening, if not nil, supplies the validators' addresses until the process has reached its round.
@@ -107,6 +108,7 @@ func (light *Node) update() {
 		light.roles.update()
 		light.models.fetchModel(light.roles.view.Opening)
 		light.history.update(light)
+		light.updateSlowLink()
 	}
 	for _, session := range slices.Clone(light.waiting) {
 		session.advance()
@@ -204,6 +206,16 @@ func (light *Node) updateAccess() {
 	}
 }
 
+func (light *Node) updateSlowLink() {
+	var roundTrip time.Duration
+	if fetcher := light.history.participations; light.hasStandby() {
+		if isUp, _ := fetcher.GetStandbyState(light.context.Committee); isUp {
+			roundTrip = fetcher.GetQuorumRoundTrip(light.context.Committee)
+		}
+	}
+	light.slowLink.RecordRoundTrip(light.Host.Now(), roundTrip)
+}
+
 // describeUnreadiness returns why the process must send its clients elsewhere, or "".
 func (light *Node) describeUnreadiness() string {
 	switch {
@@ -222,5 +234,6 @@ func (light *Node) describeUnreadiness() string {
 // IsReady reports whether workstations can earn credit here.
 func (light *Node) IsReady() bool {
 	return light.describeUnreadiness() == "" && light.peers.IsHeardByQuorum(light.context.Committee) &&
-		(light.roles.gateway == nil || !light.roles.gateway.IsRejected()) && !light.models.isDiskHung()
+		(light.roles.gateway == nil || !light.roles.gateway.IsRejected()) && !light.models.isDiskHung() &&
+		!light.slowLink.IsLinkSlow(light.Host.Now(), light.peers)
 }

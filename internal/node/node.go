@@ -91,7 +91,7 @@ type Node struct {
 	shareKeys   shareKeyRing
 	roleManager roleManager
 	lag         lagDetector
-	slowLink    slowLinkDetector
+	slowLink    SlowLinkDetector
 	heartbeats  heartbeatSender
 	queries     queryServer
 	waiting     sessionList
@@ -120,7 +120,6 @@ func New(config Config) *Node {
 	node.shareKeys = shareKeyRing{replica: shared, actions: &node.actions, keys: config.ShareKeys}
 	node.roleManager = roleManager{replica: shared, shareKeys: &node.shareKeys, onPhase: node.handleDeferredMessages}
 	node.lag = lagDetector{replica: shared}
-	node.slowLink = slowLinkDetector{replica: shared}
 	node.heartbeats = heartbeatSender{replica: shared, roleManager: &node.roleManager, lag: &node.lag}
 	node.peerVersions = map[identity.PublicKey]peerVersion{shared.self: {version: wire.Version}}
 	node.queries = queryServer{node: node, handleRequest: (*Session).HandleRequest, sessions: map[queryID]*Session{}}
@@ -203,7 +202,7 @@ func (node *Node) update() {
 	}
 	node.roleManager.updateRoles(node.heartbeats.getPeerStatus)
 	node.lag.updatePhaseLag(node.waiting)
-	node.slowLink.updateSlowLink(node.roleManager.roles)
+	node.updateSlowLink()
 	node.firstStart.updateLostLedger()
 	node.logAwaitedHospitals()
 	if roles := node.roleManager.roles; roles != nil {
@@ -237,7 +236,7 @@ func (node *Node) hasCaughtUp() bool {
 func (node *Node) IsReady() bool {
 	return node.hasCaughtUp() && node.peers.IsHeardByQuorum(node.state.Committee) &&
 		(node.roleManager.roles.gateway == nil || !node.roleManager.roles.gateway.IsRejected()) &&
-		!node.slowLink.isLinkSlow()
+		!node.slowLink.IsLinkSlow(node.Host.Now(), node.peers)
 }
 
 // loopbackHost delivers a validator's messages to itself, so that no role has a special case for its own index.

@@ -6,35 +6,37 @@ import (
 	"tavora.example/fedledger/internal/node/peers"
 )
 
-// maxGatewayRoundTrip is the longest round trip to a quorum with which a validator serves in place of its standby. A
+// maxGatewayRoundTrip is the longest round trip to a quorum with which a gateway serves in place of its standby. A
 // batch takes several round trips, and must fit the grace period.
 const maxGatewayRoundTrip = 2 * time.Second
 
-// slowLinkDetector tracks whether this validator should leave its workstations to its standby.
-type slowLinkDetector struct {
-	*replica
+// SlowLinkDetector tracks whether a validator or a member's gateway should leave its workstations to its standby.
+type SlowLinkDetector struct {
 	// slowSince is zero unless a standby is connected and the round trip exceeds maxGatewayRoundTrip.
 	slowSince time.Time
 }
 
-// updateSlowLink ignores a slow link without a standby, because an upload to another hospital would cross it too.
-func (detector *slowLinkDetector) updateSlowLink(roles *roles) {
-	hasStandby := roles != nil &&
-		detector.peers.IsConnected(detector.state.Membership.Hospitals[roles.self.GetHospital()].Standby.Key)
-	var roundTrip time.Duration
-	if hasStandby {
-		roundTrip = detector.ledger.MeasureRoundTrip(peers.IdleInterval)
-	}
+// RecordRoundTrip takes the round trip to a quorum. roundTrip must be 0 without a standby, because an upload to another
+// hospital would cross the slow link too.
+func (detector *SlowLinkDetector) RecordRoundTrip(now time.Time, roundTrip time.Duration) {
 	switch {
 	case roundTrip <= maxGatewayRoundTrip:
 		detector.slowSince = time.Time{}
 	case detector.slowSince.IsZero():
-		detector.slowSince = detector.Host.Now()
+		detector.slowSince = now
 	}
 }
 
-// isLinkSlow waits for several measurements, because a burst of payloads also delays pings.
-func (detector *slowLinkDetector) isLinkSlow() bool {
-	return !detector.slowSince.IsZero() &&
-		detector.Host.Now().Sub(detector.slowSince) > 2*detector.peers.GetContactTimeout()
+// IsLinkSlow waits for several measurements, because a burst of payloads also delays pings.
+func (detector *SlowLinkDetector) IsLinkSlow(now time.Time, table *peers.Table) bool {
+	return !detector.slowSince.IsZero() && now.Sub(detector.slowSince) > 2*table.GetContactTimeout()
+}
+
+func (node *Node) updateSlowLink() {
+	roles := node.roleManager.roles
+	var roundTrip time.Duration
+	if roles != nil && node.peers.IsConnected(node.state.Membership.Hospitals[roles.self.GetHospital()].Standby.Key) {
+		roundTrip = node.ledger.MeasureRoundTrip(peers.IdleInterval)
+	}
+	node.slowLink.RecordRoundTrip(node.Host.Now(), roundTrip)
 }

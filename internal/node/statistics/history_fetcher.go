@@ -27,8 +27,8 @@ type HistoryFetcher struct {
 	peers   *peers.Table
 	sources map[identity.PublicKey]*historySource
 	// nextIndex counts the requests, and so selects the next validator.
-	nextIndex              int
-	updatedAt, requestedAt time.Time
+	nextIndex                         int
+	createdAt, updatedAt, requestedAt time.Time
 	// attemptCount counts the requests since missingRounds changed.
 	missingRounds []uint64
 	attemptCount  int
@@ -39,13 +39,15 @@ type historySource struct {
 	// digests holds the hash of its record for each missing round.
 	digests     map[uint64]wire.Digest
 	isStandbyUp bool
+	// roundTrip is the duration of the latest answered poll of the standby, or 0.
+	roundTrip time.Duration
 }
 
 // NewHistoryFetcher returns the fetcher of the process with key self.
 func NewHistoryFetcher(history *History, local host.Host, table *peers.Table, self identity.PublicKey) *HistoryFetcher {
 	return &HistoryFetcher{
 		History: history, host: local, peers: table, sources: map[identity.PublicKey]*historySource{},
-		nextIndex: int(self[0]),
+		nextIndex: int(self[0]), createdAt: local.Now(),
 	}
 }
 
@@ -71,7 +73,7 @@ func (fetcher *HistoryFetcher) Update(committee *identity.Committee, isStandbyPo
 		return
 	}
 	if fetcher.host.Now().Sub(fetcher.requestedAt) >= interval {
-		fetcher.sendRequest(committee)
+		fetcher.sendRequest(committee, isStandbyPolled)
 	}
 }
 
@@ -86,7 +88,7 @@ func (fetcher *HistoryFetcher) pruneSources(committee *identity.Committee) {
 	}
 }
 
-func (fetcher *HistoryFetcher) sendRequest(committee *identity.Committee) {
+func (fetcher *HistoryFetcher) sendRequest(committee *identity.Committee, isTimed bool) {
 	fetcher.requestedAt = fetcher.host.Now()
 	for range committee.Keys {
 		fetcher.nextIndex++
@@ -102,6 +104,9 @@ func (fetcher *HistoryFetcher) sendRequest(committee *identity.Committee) {
 		}
 		fetcher.attemptCount++
 		request := Request{Rounds: rounds[:min(len(rounds), maxRequestedRoundCount)]}
+		if isTimed {
+			request.SentAt = fetcher.requestedAt.Sub(fetcher.createdAt)
+		}
 		fetcher.host.Send(key, wire.NewMessage(wire.KindParticipationRequest, request))
 		return
 	}
@@ -118,6 +123,9 @@ func (fetcher *HistoryFetcher) HandleReport(
 		fetcher.sources[from] = &historySource{digests: map[uint64]wire.Digest{}}
 	}
 	fetcher.sources[from].isStandbyUp = report.IsStandbyUp
+	if report.RequestSentAt > 0 {
+		fetcher.sources[from].roundTrip = fetcher.host.Now().Sub(fetcher.createdAt) - report.RequestSentAt
+	}
 	missingRounds := fetcher.listMissingRounds()
 	for _, record := range report.Records[:min(len(report.Records), maxRequestedRoundCount)] {
 		roundNumber := record.Participation.Round
@@ -148,6 +156,19 @@ func (fetcher *HistoryFetcher) GetStandbyState(committee *identity.Committee) (i
 		}
 	}
 	return false, false
+}
+
+// GetQuorumRoundTrip returns the q-th smallest duration of the latest polls of the standby. f validators cannot raise
+// it above that of an honest one.
+func (fetcher *HistoryFetcher) GetQuorumRoundTrip(committee *identity.Committee) time.Duration {
+	roundTrips := make([]time.Duration, len(committee.Keys))
+	for index, key := range committee.Keys {
+		if source := fetcher.sources[key]; source != nil {
+			roundTrips[index] = source.roundTrip
+		}
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[committee.GetQuorum()-1]
 }
 
 func (fetcher *HistoryFetcher) isConfirmed(

@@ -3,6 +3,7 @@ package statistics
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
@@ -21,6 +22,8 @@ var ReportLimits = wire.Limits{MaxBytes: 2 << 20, MaxItemCount: maxReportBytes +
 type Request struct {
 	_      struct{} `cbor:",toarray"`
 	Rounds []uint64
+	// SentAt is the age of the sender's HistoryFetcher, or 0 if it measures no round trip.
+	SentAt time.Duration
 }
 
 // Report is the header of wire.KindParticipationReport. It holds the first requested rounds that its sender knows.
@@ -29,6 +32,8 @@ type Report struct {
 	Records []Record
 	// IsStandbyUp reports that the standby of the recipient's hospital is connected and at most one round behind.
 	IsStandbyUp bool
+	// RequestSentAt repeats Request.SentAt.
+	RequestSentAt time.Duration
 }
 
 // Record is a participation in a Report. All honest validators send one recipient the same record for a round.
@@ -45,6 +50,7 @@ func (recorder *Recorder) NewReport(request *Request, hospital string) (report R
 		return report, fmt.Errorf("request has %d rounds, expected at most %d",
 			len(request.Rounds), maxRequestedRoundCount)
 	}
+	report.RequestSentAt = request.SentAt
 	sizeBytes := 0
 	for _, roundNumber := range request.Rounds {
 		participation, isKnown := recorder.config.History.participations[roundNumber]
