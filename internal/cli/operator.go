@@ -28,6 +28,10 @@ func configureOperatorCommand(
 			return nil, err
 		}
 		defer client.Close()
+		client.OnActionLimit = func(round uint64) {
+			command.PrintErrf("this hospital has reached its limit of actions in round %d; waiting for round %d, "+
+				"at most until --timeout of %v has passed\n", round, round+1, *timeout)
+		}
 		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout,
 			fmt.Errorf("--timeout of %v has passed", *timeout))
 		defer cancel()

@@ -258,6 +258,8 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 	}
 	if index := membership.FindHospital(members.Hospitals, hospital); index >= 0 {
 		overview.ActionCount = executor.actionCounts[index]
+		overview.IsActionLimitReached = overview.ActionCount == MaxActionsPerRound ||
+			members.Hospitals[index].IsMember && executor.hasUsedQuota(identity.HospitalIndex(index))
 	}
 	for index := range overview.Proposals {
 		if proposal := &overview.Proposals[index]; proposal.ID != proposalID {

@@ -48,8 +48,12 @@ func (executor *Executor) ChargePayload(hospital identity.HospitalIndex, bodyByt
 	used := &executor.memberUsage[hospital]
 	used.PayloadCount++
 	used.BodyBytes += bodyBytes
-	quota := ComputeMemberQuota(executor.current.Hospitals, hospital)
-	if used.PayloadCount >= quota.PayloadCount || used.BodyBytes >= quota.BodyBytes {
+	if executor.hasUsedQuota(hospital) {
 		executor.isQuotaExhausted = true
 	}
+}
+
+func (executor *Executor) hasUsedQuota(member identity.HospitalIndex) bool {
+	used, quota := executor.memberUsage[member], ComputeMemberQuota(executor.current.Hospitals, member)
+	return used.PayloadCount >= quota.PayloadCount || used.BodyBytes >= quota.BodyBytes
 }

@@ -95,6 +95,8 @@ type Overview struct {
 	Manifest *model.Manifest `json:"-" cbor:"manifest,omitempty"`
 	// ActionCount is the Submission.Index that the round expects next from the operator's hospital.
 	ActionCount int `json:"-" cbor:"action_count,omitempty"`
+	// IsActionLimitReached reports that Round executes no further action of the operator's hospital.
+	IsActionLimitReached bool `json:"-" cbor:"action_limit_reached,omitempty"`
 	// Proposals holds the latest closed proposals, then the open ones.
 	Proposals []Proposal `json:"proposals"`
 	// Workstations holds those of the operator's hospital, with the changes that take effect in the next round.

@@ -27,6 +27,8 @@ var errNoAnswer = errors.New("no answer from the validator")
 type Client struct {
 	// Directory is the validator directory.
 	Directory string
+	// OnActionLimit, if not nil, is called when SubmitAction must wait for the end of round.
+	OnActionLimit func(round uint64)
 
 	dialer   transport.Dialer
 	address  string
@@ -145,6 +147,15 @@ func (client *Client) SubmitAction(
 ) (*governance.Outcome, error) {
 	if err := action.Validate(); err != nil {
 		return nil, err
+	}
+	if client.OnActionLimit != nil {
+		overview, err := client.GetOverview(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if overview.IsActionLimitReached {
+			client.OnActionLimit(overview.Round)
+		}
 	}
 	request := protocol.Request{Operation: protocol.SubmitAction, Action: action}
 	if modelFile != nil {
