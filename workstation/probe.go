@@ -3,6 +3,7 @@ package workstation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"tavora.example/fedledger/internal/client/failover"
@@ -10,7 +11,10 @@ import (
 	"tavora.example/fedledger/internal/transport"
 )
 
-var errNotReady = errors.New("the validator is not ready")
+var (
+	errNotReady = errors.New("the validator is not ready")
+	errIsolated = fmt.Errorf("%w, although it has caught up", errNotReady)
+)
 
 // probe asks whether a validator is ready. It outlives the call that starts it, so that later calls know the answer.
 type probe struct {
@@ -29,6 +33,8 @@ func (probe *probe) checkReadiness() {
 	// A rejected key is an answer, which the attempt will count as a refusal.
 	if err == nil || errors.Is(err, transport.ErrKeyRejected) {
 		verdict = failover.VerdictSucceeded
+	} else if errors.Is(err, errIsolated) {
+		verdict = failover.VerdictIsolated
 	}
 	pool.reportEvent(func(now time.Time) {
 		pool.releaseConnection(probe.target, probe.connection, err)
@@ -62,6 +68,9 @@ func (probe *probe) requestStatus(ctx context.Context) error {
 	}
 	if response.Status != nil {
 		probe.client.recordStatus(probe.target, response.Status)
+		if response.Status.IsIsolated {
+			return errIsolated
+		}
 	}
 	if response.Status == nil || !response.Status.IsReady {
 		return errNotReady

@@ -44,6 +44,9 @@ const (
 	// VerdictSilent is a timeout. It opens the gateway's circuit breaker, as does any failed probe of an own
 	// gateway.
 	VerdictSilent
+	// VerdictIsolated is a probe of a gateway that has caught up but is not ready. It counts as VerdictFailed while
+	// another gateway may be usable.
+	VerdictIsolated
 )
 
 // Machine holds what the operations of one workstation share.
@@ -75,7 +78,7 @@ func (machine *Machine) startProbe(now time.Time, gateway Gateway, output *Outpu
 func (machine *Machine) FinishProbe(now time.Time, gateway Gateway, verdict Verdict) {
 	duration := now.Sub(machine.probeStarts[gateway])
 	delete(machine.probeStarts, gateway)
-	machine.isBreakerOpen[gateway] = verdict == VerdictSilent || verdict == VerdictFailed && machine.isOwn(gateway)
+	machine.isBreakerOpen[gateway] = verdict == VerdictSilent || verdict != VerdictSucceeded && machine.isOwn(gateway)
 	for _, operation := range machine.operations {
 		operation.recordProbe(gateway, verdict, duration)
 	}

@@ -46,6 +46,8 @@ type candidate struct {
 	isLocal             bool
 	hasWithdrawnAttempt bool
 	failedAttemptCount  int
+	// hasLostUpload is set once an attempt at an own gateway has failed after the last byte of the update.
+	hasLostUpload bool
 	// probedAt and probeDuration describe the latest probe.
 	probedAt      time.Time
 	probeDuration time.Duration
@@ -238,7 +240,9 @@ func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, durati
 	if probed == nil || probed.state != candidateProbing {
 		return
 	}
-	if verdict != VerdictSucceeded {
+	// A gateway with a slow link or a hung disk is not ready so that its standby serves, but it may still earn credit.
+	isFallback := verdict == VerdictIsolated && probed.isLocal && operation.isInOutage
+	if verdict != VerdictSucceeded && !isFallback {
 		probed.state = candidateProbeFailed
 		return
 	}
