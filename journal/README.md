@@ -203,6 +203,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway with a hung disk stayed ready](bug-hung-disk-stays-ready.md) | |
 | [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
+| [A workstation never returned to a working gateway that was not ready](bug-isolated-gateway-lockout.md) | |
 | [`workstation join` ignored its flags in an existing directory](bug-join-ignores-flags.md) | |
 | [`workstation join` reported a revoked workstation as enrolled](bug-join-reports-revoked-name.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
@@ -223,6 +224,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
+| [A member's gateway with a slow link stayed ready beside its standby](bug-member-with-slow-link.md) | |
 | [A member's workstations never found its new gateway](bug-member-workstations-stranded.md) | |
 | [Members' unordered batches could fill a validator's disk](bug-members-fill-the-disk.md) | |
 | [Open: without disk space, faulty members make honest members' messages fail](bug-members-without-spool-space.md) | |
@@ -250,6 +252,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
 | [After a failover, one validator could cut or deny a workstation's credit](bug-remote-opening-statements.md) | |
+| [A removed hospital's workstation waited forever if it had a standby](bug-removed-hospital-with-standby.md) | |
 | [A founding workstation never earned under a new name](bug-renamed-founding-workstation.md) | |
 | [A validator repaired a shard that nobody needed](bug-repair-after-the-sum-is-known.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
@@ -274,10 +277,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
+| [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
+| [An action past a round's limit waited without a message](bug-silent-wait-at-action-limit.md) | |
 | [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A small `max_batch_size` lost punctual updates on a slow link or in a failover](bug-small-batches-outlasted-the-grace-period.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
+| [Stalled disks at f+1 validators ended the grace period](bug-stalled-disks-in-grace-period.md) | |
 | [A member's standby was not monitored, and a pause raised an alert](bug-standby-alerts.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
@@ -290,6 +296,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One unreadable model ended every scrub](bug-unreadable-model-ends-scrub.md) | |
 | [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
+| [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
 | [`status --wait` returned while whole segments were absent](bug-wait-ignores-absent-segments.md) | |

@@ -93,3 +93,12 @@ func (writer *writer) measureSyncTime(maxAge time.Duration) time.Duration {
 	}
 	return writer.lastSyncTime
 }
+
+// GetSyncAge returns for how long the sync in progress has lasted, or 0 without one.
+func (ledger *Ledger) GetSyncAge() time.Duration {
+	writer := &ledger.writer
+	if !writer.isSyncing {
+		return 0
+	}
+	return writer.host.Now().Sub(writer.startedAt)
+}

@@ -74,3 +74,6 @@ func (timer *timer) GetWindow() (start, deadline time.Time) {
 
 // GetDueTime implements gateway.Timer.
 func (timer *timer) GetDueTime() time.Time { return timer.dueAt }
+
+// AwaitsRepeatedUploads implements gateway.Timer. The validators do not wait for a light gateway that is down.
+func (*timer) AwaitsRepeatedUploads() bool { return false }

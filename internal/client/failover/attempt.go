@@ -166,6 +166,9 @@ func (attempt *Attempt) recordFailure(now time.Time) {
 	operation.removeAttempt(attempt)
 	failed := operation.getCandidate(attempt.Gateway)
 	failed.state = candidateAttemptFailed
+	if attempt.IsAtOwnGateway() && !attempt.promisedAt.IsZero() {
+		failed.hasLostUpload = true
+	}
 	// The first failure may only be the end of an idle connection, so a probe of a local gateway decides at once. After
 	// a further one the longest backoff applies, which leaves time to select a remote gateway.
 	failed.backoff.retryAt = now

@@ -55,11 +55,18 @@ func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusa
 }
 
 // reportAgreedRefusal waits for a gateway that got the update in time. It has the grace period to credit it, although
-// all others already refuse it as late.
+// all others already refuse it as late. An own gateway that has lost the update accepts it again after a restart.
 func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 	isHeld := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool { return !open.promisedAt.IsZero() })
-	if !isHeld || output.hasPassed(now, operation.refusedAt.Add(operation.request.GracePeriod)) {
+	topology := operation.machine.config.GetTopology()
+	isRepeatable := operation.agreedRefusal.Code == protocol.RefusalLate &&
+		slices.ContainsFunc(topology.LocalGateways, func(gateway Gateway) bool {
+			return operation.getCandidate(gateway).hasLostUpload && !operation.hasRefused[gateway.Key]
+		})
+	if !isHeld && !isRepeatable || output.hasPassed(now, operation.refusedAt.Add(operation.request.GracePeriod)) {
 		output.Refusal = operation.agreedRefusal
+	} else if isRepeatable {
+		operation.startReadyAttempts(now, operation.updateLocalCandidates(now, topology, output), output)
 	}
 }
 

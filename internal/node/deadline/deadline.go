@@ -21,6 +21,7 @@ type Ledger interface {
 	Submit(kind protocol.PayloadKind, body []byte) wire.Digest
 	WatchPending(kind protocol.PayloadKind) (isAnyPending func() bool)
 	IsPending(digest wire.Digest) bool
+	GetSyncAge() time.Duration
 }
 
 // Timer is the local deadline of one phase. After a restart, the peers' heartbeats restore it.
@@ -58,6 +59,8 @@ type Timer struct {
 	peerLead time.Duration
 	// outageAt is the time of the last update at which the started timer lacked a quorum, or zero.
 	outageAt time.Time
+	// resumedAt is the time of a restart within the phase or the end of the last long suspension, or zero.
+	resumedAt time.Time
 	// gracePause is the time from dueAt to updatedAt in which the grace period did not run.
 	gracePause time.Duration
 	// overloadPause is the part of gracePause that local computation has caused.
@@ -119,6 +122,7 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 	}
 	elapsed := now.Sub(timer.updatedAt)
 	timer.updatedAt = now
+	timer.recordResumption(elapsed)
 	isInOutage := timer.isInOutage(elapsed)
 	if isInOutage && !timer.startedAt.IsZero() {
 		timer.outageAt = now

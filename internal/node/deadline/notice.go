@@ -96,7 +96,9 @@ func (timer *Timer) pauseGracePeriod(elapsed time.Duration, isInOutage bool) {
 		// The outage began at the last heartbeats.
 		elapsed = min(elapsed+timer.peers.ScaleTimeout(peers.OverdueTimeout), timer.getUsedGrace(timer.updatedAt))
 	}
-	timer.isPaused = hasBacklog || isOverloaded || isInOutage
+	// Heartbeats go on while a disk stalls, but acknowledgements do not. Unlike overload, that pause has no bound.
+	isDiskStalled := timer.ledger.GetSyncAge() > timer.peers.GetContactTimeout()
+	timer.isPaused = hasBacklog || isOverloaded || isInOutage || isDiskStalled
 	if timer.isPaused {
 		timer.gracePause += elapsed
 	}

@@ -33,7 +33,7 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 	case isRemote && !gateway.Round.Committee.HasValidator(member.hospital):
 		// Any number of members may be faulty, and could take all remote slots from the validators' hospitals.
 		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")
-	case gateway.isDue() && gateway.Phase == protocol.PhaseSubmit:
+	case gateway.isUploadLate() && gateway.Phase == protocol.PhaseSubmit:
 		return gateway.refuseAsLate()
 	case gateway.members.failureCounts[member.workstation] >= maxFailureCount:
 		return refuseAsUnavailable("workstation %d has failed verification %d times at this gateway",

@@ -63,6 +63,9 @@ type Timer interface {
 	GetWindow() (start, deadline time.Time)
 	// GetDueTime returns when the deadline passed, or zero.
 	GetDueTime() time.Time
+	// AwaitsRepeatedUploads reports that the process has just restarted or was suspended, so punctual workstations
+	// may have to upload again. They may do so after the deadline.
+	AwaitsRepeatedUploads() bool
 }
 
 // Peers is what the validators state in their heartbeats. A *peers.Table implements it.

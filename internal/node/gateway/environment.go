@@ -17,6 +17,10 @@ type environment struct {
 
 func (environment *environment) isDue() bool { return !environment.Timer.GetDueTime().IsZero() }
 
+func (environment *environment) isUploadLate() bool {
+	return environment.isDue() && !environment.Timer.AwaitsRepeatedUploads()
+}
+
 func (environment *environment) getGracePeriod() time.Duration {
 	return time.Duration(environment.Round.Membership.Settings.GracePeriod)
 }

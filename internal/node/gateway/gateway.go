@@ -92,6 +92,9 @@ func (gateway *Gateway) Close() {
 
 // IsBusy reports whether the gateway holds a check-in or an update that it still expects to be finalized.
 func (gateway *Gateway) IsBusy() bool {
+	if gateway.Timer.AwaitsRepeatedUploads() && gateway.Progress.CountMissing(gateway.Hospital) > 0 {
+		return true
+	}
 	return gateway.members.isAnyResponsive() || slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
 		return sealed.state != bundleBlocked && sealed.state != bundleCountersigning && gateway.hasPendingMember(sealed)
 	})
@@ -105,7 +108,7 @@ func (gateway *Gateway) Update() {
 			member.connections = nil // The owner answers from the ledger's state.
 			gateway.members.dropMember(member,
 				refuseAsUnavailable("workstation %d is already finalized", member.workstation))
-		case gateway.isDue() && (member.state == memberQueued || member.state == memberUploading):
+		case gateway.isUploadLate() && (member.state == memberQueued || member.state == memberUploading):
 			gateway.members.dropMember(member, gateway.refuseAsLate())
 		}
 	}
