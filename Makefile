@@ -99,8 +99,9 @@ race-virtual-time:
 
 # The tests of fedledger-bench only run binaries that they build without the detector.
 race-real-time: witness-tools
-	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|/fedledger-bench$$' | \
+	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(PROCESS_PACKAGES)' | \
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
+	$(RACE_TEST) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)' | grep -v '/fedledger-bench$$')
 	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'
 
 fuzz: ## Run each fuzz target for FUZZ_TIME

@@ -248,6 +248,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
 | [Accepted quotas exceeded what one gateway can serve](bug-quota-beyond-one-gateway.md) | |
 | [One hospital could block every new validator](bug-quota-blocked-a-validator.md) | |
+| [A data race on a socket's egress counter](bug-race-on-the-egress-counter.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |

@@ -141,7 +141,7 @@ func (upgrader *upgrader) connect(ctx context.Context, address string) (net.Conn
 		cancel()
 		if err == nil {
 			socket := newBufferedSocket(connection)
-			socket.egressBytes = upgrader.egressBytes
+			socket.egressBytes.Store(upgrader.egressBytes)
 			socket.onRead = upgrader.onRead
 			socket.setTimeouts(upgrader.silenceTimeout, upgrader.silenceTimeout)
 			upgrader.socket.Store(socket)

@@ -25,7 +25,7 @@ func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 	}
 	peer.links[lane].redial.notify()
 	acknowledger := &acknowledger{interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval), due: newSignal()}
-	connection.socket.egressBytes = &mesh.egressBytes
+	connection.socket.egressBytes.Store(&mesh.egressBytes)
 	limitRead := peer.downlink.limitReads(ctx, connection)
 	connection.socket.onRead = func(length int) {
 		if !peer.isLocal {

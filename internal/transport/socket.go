@@ -24,7 +24,7 @@ const (
 type timedSocket struct {
 	net.Conn
 	// egressBytes, if set, counts the bytes written. onRead, if set, gets the length of each read.
-	egressBytes *atomic.Uint64
+	egressBytes atomic.Pointer[atomic.Uint64] // The write of an upgrade request can return after its response.
 	onRead      func(length int)
 
 	mutex sync.Mutex
@@ -122,8 +122,8 @@ func (socket *timedSocket) Write(data []byte) (totalCount int, err error) {
 		timeout := socket.setWriteDeadline(attempt)
 		count, err := socket.Conn.Write(data[totalCount:])
 		totalCount += count
-		if socket.egressBytes != nil {
-			socket.egressBytes.Add(uint64(count))
+		if egressBytes := socket.egressBytes.Load(); egressBytes != nil {
+			egressBytes.Add(uint64(count))
 		}
 		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
