@@ -202,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The heap that grew for 500 rounds is no leak](bug-heap-growth.md) | |
 | [A light gateway with a hung disk stayed ready](bug-hung-disk-stays-ready.md) | |
 | [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
+| [Partly open: a batch that a restart interrupts keeps its slot](bug-interrupted-batch-keeps-its-slot.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [A workstation never returned to a working gateway that was not ready](bug-isolated-gateway-lockout.md) | |
 | [`workstation join` ignored its flags in an existing directory](bug-join-ignores-flags.md) | |

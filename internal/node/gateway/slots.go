@@ -62,8 +62,14 @@ func (slots *slotCounter) countEarlierSlots(account custody.Account) int {
 	if count, isFixed := slots.earlierSlotCounts[account]; isFixed {
 		return count
 	}
-	return slots.Peers.CountUsedSlots(slots.Round.Committee, slots.Round.Domain.Round, slots.Phase,
-		account.IsRemote)
+	count := slots.Peers.CountUsedSlots(slots.Round.Committee, slots.Round.Domain.Round, slots.Phase, account.IsRemote)
+	hospital := &slots.Round.Membership.Hospitals[slots.Hospital]
+	if hospital.IsMember && !hospital.Standby.IsEnrolled() {
+		// These workstations have no other gateway. If the restart has interrupted the last bundle, their retries form
+		// it again, and validators acknowledge an equal bundle without another slot.
+		return min(count, max(0, slots.getSlotLimit(account)-1))
+	}
+	return count
 }
 
 // hasSlotFor reports whether a slot is free for hospital after each other waiting remote hospital has taken one.
