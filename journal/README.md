@@ -183,6 +183,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
+| [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
 | [Faulty members could evict the shard that a restarted gateway fetched](bug-evicted-shard.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |

@@ -38,6 +38,9 @@ type Action struct {
 	ProposalDigest wire.Digest `cbor:",omitzero"`
 	// Enroll adds workstations, and replaces the record of those that the hospital has enrolled before.
 	Enroll []Enrollment `cbor:",omitempty"`
+	// RequiresActive has a byte for each element of Enroll, or none. A 1 refuses the action unless that key is still
+	// active, so that it cannot undo a revocation that is ordered first.
+	RequiresActive []byte `cbor:",omitempty"`
 	// Revoke holds names of workstations.
 	Revoke   []string               `cbor:",omitempty"`
 	ShareKey *escrow.PublicShareKey `cbor:",omitempty"`
@@ -103,6 +106,9 @@ func (action *Action) Validate() error {
 			action.Approve, action.ProposalDigest)
 	case count > MaxWorkstationsPerAction:
 		return fmt.Errorf("action names %d workstations, expected at most %d", count, MaxWorkstationsPerAction)
+	case len(action.RequiresActive) > len(action.Enroll):
+		return fmt.Errorf("RequiresActive has %d bytes, expected at most %d",
+			len(action.RequiresActive), len(action.Enroll))
 	case action.getMaxTextBytes() > maxTextBytes:
 		return fmt.Errorf("action has a name or address of %d bytes, expected at most %d for a name and %d for an "+
 			"address", action.getMaxTextBytes(), membership.MaxNameBytes, membership.MaxAddressBytes)

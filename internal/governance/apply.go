@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -169,6 +170,9 @@ func (action *Action) EditOwnRecords(members *membership.Membership, hospital st
 	case action.EnrollStandby != nil:
 		return action.EnrollStandby.applyTo(members, record)
 	}
+	if err := action.checkActiveKeys(members, hospital); err != nil {
+		return err
+	}
 	idsByName, nameCount := make(map[string]int, len(members.Workstations)), 0
 	for id, workstation := range members.Workstations {
 		if idsByName[workstation.Name] = id; workstation.Hospital == hospital {
@@ -196,6 +200,22 @@ func (action *Action) EditOwnRecords(members *membership.Membership, hospital st
 				enrollment.Name, members.Workstations[id].Hospital)
 		default:
 			members.Workstations[id] = workstation
+		}
+	}
+	return nil
+}
+
+func (action *Action) checkActiveKeys(members *membership.Membership, hospital string) error {
+	isActive := map[identity.PublicKey]bool{}
+	for _, workstation := range members.Workstations {
+		if workstation.Hospital == hospital && !workstation.IsRevoked {
+			isActive[workstation.Key] = true
+		}
+	}
+	for index, requiresActive := range action.RequiresActive {
+		if enrollment := action.Enroll[index]; requiresActive != 0 && !isActive[enrollment.Key] {
+			return fmt.Errorf("the key of workstation %q was revoked or replaced during the enrollment",
+				enrollment.Name)
 		}
 	}
 	return nil

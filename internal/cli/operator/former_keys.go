@@ -51,7 +51,16 @@ func (client *Client) PrepareEnrollment(
 		if len(changed) == 0 {
 			changed = part[:1] // Only an outcome tells from which round the rows apply.
 		}
-		actions = append(actions, governance.Action{Enroll: changed})
+		action := governance.Action{Enroll: changed, RequiresActive: make([]byte, len(changed))}
+		for index, enrollment := range changed {
+			if isAccepted[enrollment.Key] && !slices.Contains(restoredKeys, enrollment.Key) {
+				action.RequiresActive[index] = 1
+			}
+		}
+		if !slices.Contains(action.RequiresActive, 1) {
+			action.RequiresActive = nil
+		}
+		actions = append(actions, action)
 	}
 	return actions, nil
 }

@@ -10,6 +10,7 @@ import (
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ledgertest"
@@ -75,6 +76,24 @@ func TestKeyThatOnlyTheLogHoldsIsRefusedUnderANewName(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestEnrollmentDoesNotUndoARevocationThatIsOrderedFirst(t *testing.T) {
+	t.Parallel()
+	enrollments := []governance.Enrollment{newTestEnrollment("scanner", 9)}
+	actions, err := newEnrollmentClient(t, governance.ReplacedKeys{}).PrepareEnrollment(t.Context(), enrollments, nil)
+	requireNoError(t, err)
+	for _, isRevoked := range []bool{false, true} {
+		members := &membership.Membership{
+			Hospitals:    []membership.Hospital{{Name: "north"}},
+			Workstations: []membership.Workstation{enrollments[0].GetWorkstation("north")},
+		}
+		members.Workstations[0].IsRevoked = isRevoked
+		err := actions[0].EditOwnRecords(members, "north")
+		if (err != nil) != isRevoked || members.Workstations[0].IsRevoked != isRevoked {
+			t.Errorf("isRevoked=%t: the record is %+v, with error %v", isRevoked, members.Workstations[0], err)
+		}
+	}
 }
 
 func TestEnrollmentOmitsUnchangedRows(t *testing.T) {
