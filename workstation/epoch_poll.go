@@ -90,6 +90,7 @@ func (client *Client) pollEpochs(ctx context.Context) (longest *auditlog.Verifie
 	longest = trusted
 	if offered := client.offeredEpochs.Swap(nil); offered != nil {
 		longest = offered
+		isAnswered = true
 	}
 	for index, answer := range answers {
 		if answer == nil {
@@ -101,7 +102,8 @@ func (client *Client) pollEpochs(ctx context.Context) (longest *auditlog.Verifie
 				"a recent genesis file: %w", validators[index].Hospital, err)
 		}
 	}
-	isAnswered = slices.ContainsFunc(answers, func(answer *auditlog.Verifier) bool { return answer != nil })
+	isAnswered = isAnswered ||
+		slices.ContainsFunc(answers, func(answer *auditlog.Verifier) bool { return answer != nil })
 	return longest, isAnswered, ctx.Err()
 }
 

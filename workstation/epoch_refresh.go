@@ -30,6 +30,14 @@ func (client *Client) requireRecentPoll(ctx context.Context, proofs []auditlog.P
 	return nil
 }
 
+// getCallTimeout returns the timeout of a single call, which includes that of a poll that its response must wait for.
+func (client *Client) getCallTimeout() time.Duration {
+	if client.getPollAge() >= auditlog.TrustPeriod {
+		return 2 * client.pool.silenceTimeout
+	}
+	return client.pool.silenceTimeout
+}
+
 func (client *Client) refreshEpochs(ctx context.Context) {
 	for ctx.Err() == nil {
 		if client.getPollAge() >= auditlog.TrustPeriod/2 {

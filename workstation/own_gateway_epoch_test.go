@@ -99,3 +99,15 @@ func TestOwnGatewayCannotMisleadAFirewalledWorkstation(t *testing.T) {
 		})
 	})
 }
+
+// The workstation of a later member learns of its gateway only through this request.
+func TestRefreshOfTheOwnGatewayOutlastsTheEpochPoll(t *testing.T) {
+	runFirewalled(t, "old ledger", func(t *testing.T, cluster firewalledCluster) {
+		time.Sleep(auditlog.TrustPeriod)
+		client := cluster.newClient(0, Config{})
+		own, _ := client.findOwnValidator()
+		if err := client.refreshValidators(t.Context(), own); err != nil {
+			t.Error(err)
+		}
+	})
+}

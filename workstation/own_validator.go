@@ -103,7 +103,7 @@ func (client *Client) refreshFromOtherGateways(ctx context.Context) {
 	if !isMember || client.confirmEpoch(ctx) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, client.pool.silenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, client.getCallTimeout())
 	defer cancel()
 	validators := client.trust.GetValidators()
 	target := validators[rand.IntN(len(validators))]
@@ -124,7 +124,7 @@ func (client *Client) refreshFromOtherGateways(ctx context.Context) {
 // server is not authenticated: it receives only this request, and only what a quorum has signed is kept. It returns nil
 // if the server has proved that it is the hospital's validator.
 func (client *Client) refreshValidators(ctx context.Context, own validator) error {
-	ctx, cancel := context.WithTimeout(ctx, client.pool.silenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, client.getCallTimeout())
 	defer cancel()
 	opened, own, err := client.dialAnyKey(ctx, own)
 	if errors.Is(err, transport.ErrKeyRejected) {

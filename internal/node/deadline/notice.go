@@ -52,6 +52,7 @@ func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 	gracePeriod := time.Duration(state.Membership.Settings.GracePeriod)
 	if timer.phase == protocol.PhaseSubmit {
 		gracePeriod = state.Membership.Settings.GetUploadGracePeriod(state.Layout.ParameterCount)
+		gracePeriod += timer.getGraceExtension()
 	}
 	usedGrace := timer.getUsedGrace(timer.host.Now())
 	if timer.phase == protocol.PhaseCheckIn && timer.isGroupPending == nil && usedGrace >= gracePeriod/2 {

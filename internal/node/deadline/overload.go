@@ -6,21 +6,16 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-const (
-	// maxShardWorkTime exceeds the time in which an idle validator verifies and syncs a shard, so that a faulty gateway
-	// cannot pause the grace period with a sequence of shards.
-	maxShardWorkTime = time.Second
-	// maxOverloadFactor times grace_period bounds the pauses for overload in one phase.
-	maxOverloadFactor = 10
-)
+// maxShardWorkTime exceeds the time in which an idle validator verifies and syncs a shard, so that a faulty gateway
+// cannot pause the grace period with a sequence of shards.
+const maxShardWorkTime = time.Second
 
 // updateOverload reports whether local computation has paused the grace period of the uploads for the last elapsed.
 // Notices need a quorum, so the phase stays open only while more than n−q validators are overloaded or withhold theirs.
 func (timer *Timer) updateOverload(elapsed time.Duration) (isOverloaded bool) {
 	state := timer.state
 	settings := &state.Membership.Settings
-	if timer.phase != protocol.PhaseSubmit ||
-		timer.overloadPause >= maxOverloadFactor*time.Duration(settings.GracePeriod) {
+	if timer.phase != protocol.PhaseSubmit || timer.overloadPause >= settings.GetMaxOverloadPause() {
 		return false
 	}
 	now := timer.updatedAt
@@ -32,6 +27,13 @@ func (timer *Timer) updateOverload(elapsed time.Duration) (isOverloaded bool) {
 		timer.overloadPause += elapsed
 	}
 	return isOverloaded
+}
+
+// getGraceExtension returns the time that an overloaded validator adds for the hospitals that are slower still.
+func (timer *Timer) getGraceExtension() time.Duration {
+	const pauseFactor = 3
+	remaining := timer.state.Membership.Settings.GetMaxOverloadPause() - timer.overloadPause
+	return max(0, min(pauseFactor*timer.overloadPause, remaining))
 }
 
 // isWorkWidespread reports whether more than n−q other validators announce work. Otherwise the slow workstations of one

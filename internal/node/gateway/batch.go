@@ -88,12 +88,16 @@ func (batch *batch) startPreparation() {
 // recordCountersignature records the protocol.Countersign request of member, which then waits for the next commitment.
 func (gateway *Gateway) recordCountersignature(member *Member, request *protocol.Request) {
 	gateway.RequestUpdate(0)
-	gateway.members.recordResponse(member)
 	// An answer to a discarded draft only shows that the member waits for the next one.
 	if member.state != memberSealed || member.bundle.state != bundleCountersigning {
+		gateway.members.recordResponse(member)
 		return
 	}
 	batch := getBatch(member.bundle)
+	// A wrong answer to this draft must not make the member count as computing again.
+	if batch.draft.challenge == *request.Digest || member.askedAt.Before(batch.committedAt) {
+		gateway.members.recordResponse(member)
+	}
 	position := slices.Index(batch.members, member)
 	if batch.draft.challenge != *request.Digest || batch.countersignatures[position] != nil {
 		return

@@ -58,18 +58,23 @@ func (batch *batch) computeOverloadExpiry() time.Time {
 	responseTime := slices.Min(responseTimes)
 	start := getLater(batch.committedAt, batch.firstSignedAt)
 	timeout := responseTimeFactor * (responseTime - sealer.TimeoutFactor.Scale(maxLag+sealer.Round.GetEvidenceTime()))
-	if responseTime > sealer.TimeoutFactor.Scale(responseTimeout) {
+	slowTime := sealer.TimeoutFactor.Scale(responseTimeout)
+	if responseTime > slowTime {
 		start = batch.progressAt
-		if !batch.firstSignedAt.IsZero() && 2*batch.countSilentMembers() > len(batch.members) {
-			return start.Add(timeout)
-		}
 	}
-	// A silent member may have crashed. While another draft fits in the grace period, it keeps half of the spare time.
+	isOverloaded := min(responseTime, sealer.members.maxLateResponseTime) > slowTime
+	if isOverloaded && !batch.firstSignedAt.IsZero() && 2*batch.countSilentMembers() > len(batch.members) {
+		return start.Add(timeout)
+	}
+	// A silent member may have crashed. While another draft may fit in the grace period, it keeps half of the spare
+	// time. Without an overload, a long responseTime may have been a pause that does not recur.
 	_, deadline := sealer.Timer.GetWindow()
-	graceEnd := deadline.Add(sealer.getUploadGracePeriod())
 	batchTime := computeBatchTime(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers)
-	if spareTime := graceEnd.Sub(start) - responseTime - batchTime; spareTime > 0 {
-		timeout = min(timeout, spareTime/2)
+	remaining := deadline.Add(sealer.getUploadGracePeriod()).Sub(start) - batchTime
+	if remaining > responseTime {
+		timeout = min(timeout, (remaining-responseTime)/2)
+	} else if !isOverloaded {
+		timeout = min(timeout, remaining/2)
 	}
 	return start.Add(timeout)
 }

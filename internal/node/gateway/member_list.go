@@ -20,6 +20,8 @@ type memberList struct {
 	histories     []history
 	// maxResponseTime is the longest Member.responseTime of the own hospital in the phase.
 	maxResponseTime time.Duration
+	// maxLateResponseTime counts only the time after the deadline. An earlier pause indicates no present overload.
+	maxLateResponseTime time.Duration
 }
 
 func (list *memberList) addMember(member *Member) {

@@ -21,10 +21,19 @@ func (list *memberList) recordResponse(member *Member) {
 		return
 	}
 	member.responseTime = list.Host.Now().Sub(member.askedAt)
-	member.askedAt = time.Time{}
 	if !list.isRemote(member.hospital) {
 		list.maxResponseTime = max(list.maxResponseTime, member.responseTime)
+		list.maxLateResponseTime = max(list.maxLateResponseTime, list.getLateWaitTime(member))
 	}
+	member.askedAt = time.Time{}
+}
+
+// getLateWaitTime returns for how long after the deadline member, which owes an answer, has done so.
+func (list *memberList) getLateWaitTime(member *Member) time.Duration {
+	if !list.isDue() {
+		return 0
+	}
+	return list.Host.Now().Sub(getLater(member.askedAt, list.Timer.GetDueTime()))
 }
 
 // suspendMember charges a member that has timed out in sealed one failure, and keeps its update.
@@ -53,6 +62,10 @@ func (list *memberList) resumeMembers() {
 // isAnyResponsive is false if each member has owed an answer for so long that the notices should not wait for it.
 func (list *memberList) isAnyResponsive() bool {
 	minAskedAt := list.Host.Now().Add(-max(list.getUploadGracePeriod(), responseTimeFactor*list.maxResponseTime))
+	if list.isDue() && list.maxResponseTime == 0 {
+		// Without any answer, the gateway cannot tell an overload from a hang.
+		minAskedAt = list.Timer.GetDueTime().Add(-list.getUploadGracePeriod())
+	}
 	return slices.ContainsFunc(list.admitted, func(member *Member) bool {
 		return member.askedAt.IsZero() || member.askedAt.After(minAskedAt)
 	})
@@ -70,11 +83,12 @@ func selectFewestFailures(ready []*Member) []*Member {
 // IsComputing reports whether an update of the own hospital waits for a worker of the gateway, or for a workstation
 // that is not much slower than its colleagues. Time on a link does not count, and other hospitals cannot cause it.
 func (gateway *Gateway) IsComputing() bool {
-	minAskedAt := gateway.Host.Now().Add(-responseTimeFactor * gateway.members.maxResponseTime)
+	members := gateway.members
 	return slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
 		return !gateway.isRemote(sealed.hospital) && (sealed.state == bundleSumming ||
 			sealed.state == bundleAssembling || sealed.state == bundleDelivering && sealed.delivery.isVerifying)
-	}) || slices.ContainsFunc(gateway.members.admitted, func(member *Member) bool {
-		return !gateway.isRemote(member.hospital) && member.askedAt.After(minAskedAt)
+	}) || slices.ContainsFunc(members.admitted, func(member *Member) bool {
+		return !gateway.isRemote(member.hospital) && !member.askedAt.IsZero() &&
+			members.getLateWaitTime(member) < responseTimeFactor*members.maxLateResponseTime
 	})
 }

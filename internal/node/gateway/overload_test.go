@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -140,10 +141,7 @@ func TestOverloadPausesTheGracePeriodForABoundedTime(t *testing.T) {
 	}
 	member := cluster.Workstations[0]
 	member.StartUpload(member.Home)
-	cluster.RunFor(11*getGracePeriod(cluster) + 2*time.Second)
-	if round := member.Home.Node.GetStatus().Round; round != 2 {
-		t.Errorf("round=%d after 11 grace periods, expected 2", round)
-	}
+	requireRoundEndsWithin(t, cluster, 11*getGracePeriod(cluster)+2*time.Second)
 }
 
 func TestOneSlowHospitalDoesNotExtendTheGracePeriodOfABareQuorum(t *testing.T) {
@@ -152,18 +150,78 @@ func TestOneSlowHospitalDoesNotExtendTheGracePeriodOfABareQuorum(t *testing.T) {
 	runUntilLastUploadTime(cluster)
 	startSlowUpload(cluster, cluster.Workstations[0], -1)
 	startSlowUpload(cluster, cluster.Workstations[1], 6*time.Second)
-	cluster.RunFor(getGracePeriod(cluster) + 2*time.Second)
-	if round := cluster.Validators[0].Node.GetStatus().Round; round != 2 {
-		t.Errorf("round=%d after the grace period, expected 2", round)
-	}
+	requireRoundEndsWithin(t, cluster, getGracePeriod(cluster)+2*time.Second)
 }
 
 func TestWorkstationThatHangsEarlyDoesNotHoldTheGracePeriod(t *testing.T) {
 	cluster := startSubmitPhase(t, 1, usePhaseLength(30*time.Second))
 	startSlowUpload(cluster, cluster.Workstations[0], -1)
 	runUntilLastUploadTime(cluster)
-	cluster.RunFor(2 * time.Second)
+	requireRoundEndsWithin(t, cluster, 2*time.Second)
+}
+
+func TestSlowestHospitalOfAnOverloadedConsortiumIsCredited(t *testing.T) {
+	cluster := startSubmitPhase(t, 2)
+	runUntilLastUploadTime(cluster)
+	for index, seconds := range []int{30, 30, 6, 12, 6, 12, 6, 12} {
+		startSlowUpload(cluster, cluster.Workstations[index], time.Duration(seconds)*time.Second)
+	}
+	cluster.RequireSuccess(cluster.Workstations...)
+}
+
+func TestWorkstationThatWasPausedOnceIsCreditedBesideHungColleagues(t *testing.T) {
+	for _, hungCount := range []int{1, 3} {
+		cluster := startSubmitPhase(t, 1+hungCount, usePhaseLength(40*time.Second))
+		for _, hung := range cluster.Workstations[1 : 1+hungCount] {
+			startSlowUpload(cluster, hung, -1)
+		}
+		startDelayedUpload(cluster, cluster.Workstations[0], func(draftIndex int) time.Duration {
+			if draftIndex == 0 {
+				return 35 * time.Second
+			}
+			return 0
+		})
+		cluster.RequireSuccess(cluster.Workstations[0])
+	}
+}
+
+func TestPausesBeforeTheDeadlineDoNotExtendTheGracePeriod(t *testing.T) {
+	cluster := startSubmitPhase(t, 2, usePhaseLength(40*time.Second))
+	for index := range cluster.Validators {
+		startSlowUpload(cluster, cluster.Workstations[2*index], 29*time.Second)
+	}
+	runUntilLastUploadTime(cluster)
+	for index := range cluster.Validators {
+		startSlowUpload(cluster, cluster.Workstations[2*index+1], -1)
+	}
+	requireRoundEndsWithin(t, cluster, getGracePeriod(cluster)+2*time.Second)
+}
+
+func TestAnswersToNoDraftDoNotExtendTheGracePeriod(t *testing.T) {
+	cluster := startSubmitPhase(t, 1)
+	runUntilLastUploadTime(cluster)
+	for _, member := range cluster.Workstations {
+		var answer func(nodetest.Session, *protocol.Response)
+		answer = func(session nodetest.Session, response *protocol.Response) {
+			if response.Commitment == nil {
+				return
+			}
+			request, err := member.Update.Countersign(response.Commitment)
+			cluster.RequireNoError(err)
+			request.Digest = new(wire.Digest)
+			cluster.RunAfter(time.Second, func() {
+				session.HandleRequest(&request, func(next *protocol.Response) { answer(session, next) })
+			})
+		}
+		member.SendUpdate(member.Home, answer)
+	}
+	requireRoundEndsWithin(t, cluster, getGracePeriod(cluster)+2*time.Second)
+}
+
+func requireRoundEndsWithin(t *testing.T, cluster *nodetest.Cluster, timeout time.Duration) {
+	t.Helper()
+	cluster.RunFor(timeout)
 	if round := cluster.Validators[0].Node.GetStatus().Round; round != 2 {
-		t.Errorf("round=%d 2s after the deadline, expected 2", round)
+		t.Errorf("round=%d after %v, expected 2", round, timeout)
 	}
 }
