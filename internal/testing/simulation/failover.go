@@ -165,7 +165,9 @@ func (workstation *workstation) probeGateway(prober *actor, gateway failover.Gat
 		opened.close()
 		// A final refusal stands for a key that the handshake rejects. The attempt will count it.
 		isReady := response.Status != nil && response.Status.IsReady
-		if !isReady && !isFinalRefusal(response) {
+		if response.Status != nil && response.Status.IsIsolated {
+			verdict = failover.VerdictIsolated
+		} else if !isReady && !isFinalRefusal(response) {
 			verdict = opened.classifyFailure()
 		}
 	}
