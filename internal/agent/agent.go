@@ -224,9 +224,12 @@ func (agent *agent) loadLastRecord() (*Record, error) {
 	}
 	var lastRecord *Record
 	for _, round := range slices.Backward(rounds) {
-		record, err := agent.Directory.LoadRecord(round)
+		record, err := agent.Directory.loadRecord(round, nil)
 		if err != nil {
 			return nil, err
+		}
+		if record.epochsError != nil {
+			agent.logger.Warn("cannot read the receipt's epoch proofs", "round", round, "error", record.epochsError)
 		}
 		lastRecord = cmp.Or(lastRecord, record)
 		if !record.isDamaged {

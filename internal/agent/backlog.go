@@ -79,7 +79,7 @@ func (agent *agent) runBacklog(ctx context.Context, finished <-chan struct{}) er
 
 func (agent *agent) completeBacklog(ctx context.Context) error {
 	for _, round := range slices.Backward(agent.backlog.listRounds()) {
-		record, err := agent.Directory.LoadRecord(round)
+		record, err := agent.Directory.loadRecord(round, nil)
 		// An operator may delete old records.
 		isComplete := errors.Is(err, fs.ErrNotExist) || err == nil && record.Result != nil
 		if err == nil && !isComplete {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -49,6 +50,9 @@ type Record struct {
 
 	// isDamaged marks the stand-in for a record that is not intact.
 	isDamaged bool
+	// epochsError is the failed read of the file of unreadEpochsDigest. Receipt then lacks its epoch proofs.
+	epochsError        error
+	unreadEpochsDigest wire.Digest
 }
 
 func (directory Directory) getRecordPath(round uint64) string {
@@ -77,10 +81,10 @@ func (directory Directory) copyDamagedRecord(round uint64) error {
 // LoadRecord reads the record of a recent round. The error wraps fs.ErrNotExist if there is none. A damaged one has
 // an unknown outcome and no result, like one that a restart has interrupted.
 func (directory Directory) LoadRecord(round uint64) (*Record, error) {
-	return directory.loadRecord(round, nil)
+	return requireEpochs(directory.loadRecord(round, nil))
 }
 
-// loadRecord also searches archive, unless that is nil.
+// loadRecord also searches archive, unless that is nil. It accepts a record whose epoch proofs are unreadable.
 func (directory Directory) loadRecord(round uint64, archive *archiveReader) (*Record, error) {
 	path := directory.getRecordPath(round)
 	content, err := os.ReadFile(path)
@@ -90,10 +94,7 @@ func (directory Directory) loadRecord(round uint64, archive *archiveReader) (*Re
 	if err != nil {
 		return nil, err
 	}
-	record, err := DecodeRecordFile(path, content)
-	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
-		return nil, err
-	}
+	record, err := decodeRecord(path, content)
 	if err != nil || record.Round != round || !record.isIntact(content) {
 		return newDamagedRecord(round), nil
 	}
@@ -187,6 +188,6 @@ func (directory Directory) findRecordRange(
 			return 0, nil, nil, err
 		}
 	}
-	last, err = directory.LoadRecord(lastRound)
+	last, err = directory.loadRecord(lastRound, nil)
 	return max(firstRound, oldestRound), last, archive, err
 }

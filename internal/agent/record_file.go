@@ -53,7 +53,7 @@ func writeEpochs(recordPath string, epochs []workstation.ProvenEntry) (wire.Dige
 
 // writeRecordFile writes the epoch proofs first, so that no crash leaves a record without them.
 func writeRecordFile(path string, record Record) (err error) {
-	file := recordFile{Record: record}
+	file := recordFile{Record: record, EpochsDigest: record.unreadEpochsDigest}
 	file.Version = recordVersion
 	if record.Receipt != nil && len(record.Receipt.Epochs) > 0 {
 		file.EpochsDigest, err = writeEpochs(path, record.Receipt.Epochs)
@@ -74,16 +74,27 @@ func writeRecordFile(path string, record Record) (err error) {
 // DecodeRecordFile decodes the content of the file at path, and adds the epoch proofs that are stored beside it.
 // A failed read of those gives an *fs.PathError.
 func DecodeRecordFile(path string, content []byte) (*Record, error) {
+	return requireEpochs(decodeRecord(path, content))
+}
+
+// requireEpochs turns the epochsError of record into an error.
+func requireEpochs(record *Record, err error) (*Record, error) {
+	if err == nil && record.epochsError != nil {
+		return nil, record.epochsError
+	}
+	return record, err
+}
+
+func decodeRecord(path string, content []byte) (*Record, error) {
 	var file recordFile
 	if err := json.Unmarshal(content, &file); err != nil {
 		return nil, err
 	}
 	if file.Receipt != nil && file.EpochsDigest != (wire.Digest{}) {
-		epochs, err := readEpochs(path, file.EpochsDigest)
-		if err != nil {
-			return nil, err
+		file.Receipt.Epochs, file.epochsError = readEpochs(path, file.EpochsDigest)
+		if file.epochsError != nil {
+			file.unreadEpochsDigest = file.EpochsDigest
 		}
-		file.Receipt.Epochs = epochs
 	}
 	return &file.Record, nil
 }

@@ -126,7 +126,7 @@ func (trainer *socketTrainer) serveResult(
 		http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
 		return
 	}
-	record, err := trainer.directory.LoadRecord(round)
+	record, err := trainer.directory.loadRecord(round, nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		record = &Record{
 			Version: recordVersion,
