@@ -174,6 +174,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`task.deadline` had passed when the task arrived](bug-deadline-before-the-task.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
+| [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
 | [A departure voided an investigation whose shares were in transit](bug-departure-voids-an-investigation.md) | |
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
@@ -216,6 +217,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Late answers could halt a light gateway](bug-late-status-halts-light-gateway.md) | |
 | [Liars cost a returning or slow hospital its credit](bug-liars-cost-a-healthy-hospital-credit.md) | |
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
+| [A light gateway keeps lost check-ins (open)](bug-light-gateway-keeps-lost-check-ins.md) | |
+| [A light gateway misses a lost roster](bug-light-gateway-misses-a-lost-roster.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
 | [Long names in an action blocked every event loop](bug-long-names-in-actions.md) | |
@@ -296,6 +299,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Tests that passed by their seed](bug-tests-passed-by-their-seed.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |
+| [Unreadable epoch proofs stop the agent](bug-unreadable-epoch-proofs-stop-the-agent.md) | |
 | [One unreadable model ended every scrub](bug-unreadable-model-ends-scrub.md) | |
 | [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |

@@ -54,6 +54,7 @@ func (roles *roles) update() {
 			return
 		}
 		view.SetRoster(fetched.value.(*round.Roster))
+		roles.light.rollback.recordRoster(fetched.Proof)
 	}
 	if view.Phase == protocol.PhaseRecovery {
 		return

@@ -15,15 +15,25 @@ import (
 // maxStatusBytes holds the status of a validator with the most peers.
 const maxStatusBytes = 256 << 10
 
-// rollbackDetector halts the gateway if a quorum continues the ledger without a round or epoch that it has verified.
+// rollbackDetector halts the gateway if a quorum continues without a round, roster or epoch that it has verified.
 type rollbackDetector struct {
 	light *Node
-	// checkpoint certifies the opening of light.context. It is empty in the data of releases that did not store it.
+	// checkpoint certifies the roster or else the opening of light.context. It is empty in the data of releases that
+	// did not store it.
 	checkpoint string
+	// rosterLogSize counts the entries up to and including the round's roster. It is 0 until that is verified.
+	rosterLogSize int64
 	// polledAt is the time of the last poll, or the start of the suspicion. It is zero while there is none.
 	polledAt time.Time
-	// confirming lists the validators whose answers confirm the suspicion.
-	confirming []identity.PublicKey
+	// confirming lists the validators whose answers to the query with queryDigest confirm the suspicion.
+	confirming  []identity.PublicKey
+	queryDigest wire.Digest
+}
+
+// recordRoster takes the verified proof of the current round's roster.
+func (detector *rollbackDetector) recordRoster(proof *auditlog.Proof) {
+	index, checkpoint, _ := proof.VerifyInclusion() // It cannot fail for a verified proof.
+	*detector = rollbackDetector{light: detector.light, checkpoint: checkpoint, rosterLogSize: index + 1}
 }
 
 // update polls the validators while the heartbeats of a quorum state an earlier one. Heartbeats do not suffice,
@@ -34,12 +44,14 @@ func (detector *rollbackDetector) update() {
 	now := light.Host.Now()
 	behind := slices.DeleteFunc(slices.Clone(committee.Keys), func(key identity.PublicKey) bool {
 		status := light.peers.GetStatus(key)
+		lacksRoster := detector.rosterLogSize > 0 && status.Round == light.context.Domain.Round &&
+			status.Phase == protocol.PhaseCheckIn
 		return !light.peers.IsConnectedAt(key, now) ||
-			status.Round >= light.context.Domain.Round && status.Epoch >= committee.Epoch
+			status.Round >= light.context.Domain.Round && status.Epoch >= committee.Epoch && !lacksRoster
 	})
 	switch {
 	case len(behind) < light.trust.verifier.GetDenialThreshold() || light.trust.conflict != nil:
-		*detector = rollbackDetector{light: light, checkpoint: detector.checkpoint}
+		detector.polledAt, detector.confirming = time.Time{}, nil
 	case detector.polledAt.IsZero():
 		detector.polledAt = now
 	case now.Sub(detector.polledAt) >= light.TimeoutFactor.Scale(peers.IdleInterval):
@@ -51,12 +63,12 @@ func (detector *rollbackDetector) update() {
 	}
 }
 
-// buildQuery binds the poll to the verified round and epoch, because a status from before those says nothing of them.
+// buildQuery binds the poll to the verified round, roster and epoch, because an earlier status says nothing of them.
 func (detector *rollbackDetector) buildQuery() wire.Message {
 	light := detector.light
 	request := protocol.Request{
 		Operation: protocol.GetStatus, KnownEpoch: light.trust.verifier.GetEpoch(),
-		Digest: new(wire.HashBytes(wire.Encode(light.context.Domain))),
+		Digest: new(wire.HashBytes(fmt.Append(wire.Encode(light.context.Domain), detector.rosterLogSize))),
 	}
 	return wire.NewMessage(wire.KindQuery, protocol.Query{Client: light.self, Request: request})
 }
@@ -69,16 +81,20 @@ func (detector *rollbackDetector) handleAnswer(from identity.PublicKey, answer *
 		answer.Query != wire.HashBytes(detector.buildQuery().Header) {
 		return
 	}
+	// Different honest validators may lack different epochs, so answers to different queries must not be added.
+	if answer.Query != detector.queryDigest {
+		detector.queryDigest, detector.confirming = answer.Query, nil
+	}
 	isSender := func(key identity.PublicKey) bool { return key == from }
 	detector.confirming = slices.DeleteFunc(detector.confirming, isSender)
 	epochStart, _ := light.trust.verifier.GetEpochStart()
-	if status.ContinuesWithout(light.context.Domain.Round, epochStart.Size) {
+	if status.ContinuesWithout(light.context.Domain.Round, max(epochStart.Size, detector.rosterLogSize)) {
 		detector.confirming = append(detector.confirming, from)
 	}
 	if len(detector.confirming) >= light.trust.verifier.GetDenialThreshold() {
 		light.trust.haltOnConflict(&auditlog.Conflict{
-			Reason: fmt.Sprintf("a quorum continues from a log that lacks the certified round %d or epoch %d",
-				light.context.Domain.Round, committee.Epoch),
+			Reason: fmt.Sprintf("a quorum continues from a log that lacks the certified round %d, its roster "+
+				"or epoch %d", light.context.Domain.Round, committee.Epoch),
 			OwnCheckpoint: detector.checkpoint, OwnEpochs: light.trust.verifier.ListEpochProofs(0),
 		})
 	}
