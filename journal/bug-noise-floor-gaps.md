@@ -10,10 +10,12 @@ Found by a model's trial of [the new noise](bug-noise-left-zeros-exact.md) on re
 | The findings of a new class were exact if one light workstation alone changed a table of counts | The floor was shared with workstations that added none | The whole floor applies where it has no bias, and in a row of sums that the update outweighs | `TestLoneChangeOfCountsIsCoveredInALargeRoster` |
 | A tensor that was only pruned kept exact values | No element was active | The floor then follows all differences | `TestPruningAloneLeavesNoElementExact` |
 | Sums before their counts lost their floor | They were taken for the means of constant features | Only a decaying variance limits the floor | `TestSumsBeforeCountsKeepTheirFloor` |
-| The padding row of an embedding moved, which cost 3 to 18 points | It passed for a rare code | A zero row among initialized weights gets no floor | `TestPaddingRowOfAnEmbeddingStaysZero` |
+| The padding row of an embedding moved, which cost 3 to 18 points | It passed for a rare code | An unchanged zero row at a usual padding index gets no floor. Exempting all zero rows showed rare codes | `TestPaddingRowOfAnEmbeddingStaysZero` |
 | A Kaplan-Meier survival of 80% became 37% | The bias of the reflected floor added up over 1,725 empty cells | The floors' sum is bounded, and a factor keeps the table's expected sum. Empty cells of very sparse tables thus have little cover | `TestFloorKeepsTheSumsOfASparseHistogram` |
 | With centered inputs, the columns of a layer showed rare codes | Their tiny differences passed for a small unit | A column of values with both signs keeps half of the spread | `TestColumnsWithTinyDifferencesDoNotShowRareCodes` |
-| Without noise, new cells of a table got 0.9% of their values | A zero had [the smallest limit](bug-resolution-of-small-elements.md) | It has the tensor's | `TestZeroHasTheWholeLimitOfItsTensor` |
+| Without noise, new cells of a table got 0.9% of their values | A zero had [the smallest limit](bug-resolution-of-small-elements.md) | It has the tensor's, as does every element without noise | `TestZeroHasTheWholeLimitOfItsTensor` |
+| So did the rows of a transposed kernel, a regression's coefficients and the biases of rare labels | The same | In weights, the second term is again at least the value times the tensor's relative change | `TestRowsWithTinyDifferencesDoNotShowRareCodes` |
+| One large constant absorbed the correction of a table's sum | The factor applied to whole values | It applies to their changed parts | `TestUnchangedLargeCountDoesNotAbsorbTheBiasOfOthers` |
 
 ## Still open
 

@@ -56,7 +56,7 @@ func TestModelCheckReportsRangeAndNorm(t *testing.T) {
 	}
 	tensor := report.Tensors[0]
 	if tensor.MaxDifference != 0.375 || tensor.IsUnchanged || report.NormLimit != 1 || tensor.NormLimit != 1 ||
-		math.Abs(tensor.NoiseDeviation-0.130922826) > 1e-9 || math.Abs(tensor.MaxNoiseDeviation-0.261680948) > 1e-9 {
+		math.Abs(tensor.NoiseDeviation-0.130941183) > 1e-9 || math.Abs(tensor.MaxNoiseDeviation-0.261725589) > 1e-9 {
 		t.Errorf("report is %+v, expected the difference 0.375, the limit 1 and noise of 0.131 up to 0.262", report)
 	}
 }

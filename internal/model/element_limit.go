@@ -25,9 +25,9 @@ type elementLimits struct {
 	ratio, tensorLimit float64
 }
 
-// newElementLimits takes the tensor's global data and its limit.
+// newElementLimits takes the tensor's global data and its limit. The settings of plain averaging have none.
 func (encoding Encoding) newElementLimits(spec TensorSpec, global []byte, limit float64) elementLimits {
-	if encoding.NormLimit != 0 || limit <= minElementLimit || !spec.isEncoded() {
+	if encoding.NormLimit != 0 || encoding.NoiseRatio == 0 || limit <= minElementLimit || !spec.isEncoded() {
 		return elementLimits{}
 	}
 	ratio := fullLimitValueRatio * limit / spec.computeNorm(global) * math.Sqrt(float64(spec.CountElements()))

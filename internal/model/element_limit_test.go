@@ -38,6 +38,7 @@ func TestSmallVarianceIsResolvedBesideAHugeOne(t *testing.T) {
 func TestServerOptimizerUsesTheLimitOfEachElement(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newF32("a", -0.01, 1e9)))
 	encoding := newPlainEncoding(0, 1)
+	encoding.NoiseRatio = 1e-9
 	update := requireValue(encodeUpdate(manifest, global, buildFile(nil, newF32("a", -0.02, 1.1e9)), encoding,
 		Weight{1, 1}))
 	next, _ := manifest.ApplyOptimizer(Optimizer{Algorithm: FedAvgM, LearningRate: 2}, TrainingState{Model: global},

@@ -45,6 +45,8 @@ type inactivityRule struct {
 	hasZeroedValue bool
 	// nonzeroShare is the share of the sampled global values that are not zero.
 	nonzeroShare float64
+	// weightScale is the result of findWeightScale. If it is positive, squaredWeightNorm is the global one.
+	weightScale, squaredWeightNorm float64
 }
 
 func (rule *inactivityRule) isInactive(difference, trained float64) bool {
@@ -99,13 +101,14 @@ func (rule *inactivityRule) isRegularized(global, trained float64) bool {
 func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	rule := inactivityRule{tolerance: max(decayTolerance, tensor.DType.GetSpacing(1))}
 	hasRepeatedMinimum := tensor.minTrained > 0 && tensor.minTrainedCount > 1
-	var factors, magnitudes, falls []float64
+	var globals, factors, magnitudes, falls []float64
 	var difference, trained [1]float64
 	count := uint64(tensor.CountElements())
 	for index := range min(count, decaySampleCount) {
 		tensor.loadDifferences(difference[:], trained[:], int(index*decaySampleStride%count))
 		global := trained[0] - difference[0]
 		rule.hasZeroedValue = rule.hasZeroedValue || trained[0] == 0 && global != 0
+		globals = append(globals, global)
 		if global != 0 {
 			rule.nonzeroShare += 1 / float64(min(count, decaySampleCount))
 		}
@@ -124,6 +127,11 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	}
 	rule.decay = findCommonValue(factors, rule.tolerance, minDecayCount)
 	rule.tolerance = max(rule.tolerance, min(decayErrorShare*(1-rule.decay), maxDecayTolerance))
+	rule.weightScale = tensor.findWeightScale(globals)
+	if rule.weightScale > 0 {
+		norm := tensor.computeNorm(tensor.global)
+		rule.squaredWeightNorm = norm * norm
+	}
 	rule.fitShrinkage(magnitudes, falls)
 	return rule
 }

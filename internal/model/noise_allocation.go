@@ -1,6 +1,9 @@
 package model
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// maxRelativeChangeRatio limits the second term of an element's noise, relative to its global value, to this
@@ -10,8 +13,10 @@ const (
 	maxUniformQuartileRatio = 12
 	maxSignedTableLength    = 256
 	minClassRowLength       = 32
+	minWeightCount          = 16
 	// minPaddedShare of the values of an embedding with a padding row are not zero.
-	minPaddedShare = 0.75
+	minPaddedShare    = 0.75
+	minVocabularySize = 32
 	// roundingDeviationCount is the distance from zero, in standard deviations of the roster's rounding error, below
 	// which a value of a non-negative tensor is not rounded down at random.
 	roundingDeviationCount = 8
@@ -79,6 +84,30 @@ func (tensor *tensorUpdate) hasUnequalUnits(quartile float64, activeCount int) b
 		math.Sqrt(tensor.squaredNorm/float64(activeCount)) > maxUniformQuartileRatio*quartile
 }
 
+// findWeightScale returns the upper quartile of the magnitudes of globals, a sample that it overwrites, if the tensor
+// looks like a layer's weights or biases, and otherwise 0. Raw statistics are mostly positive.
+func (tensor *tensorUpdate) findWeightScale(globals []float64) float64 {
+	slices.Sort(globals)
+	upperIndex := 3 * len(globals) / 4
+	isLongVector := tensor.getRowLength() == tensor.CountElements() && len(globals) > maxSignedTableLength
+	if len(globals) < minWeightCount || globals[len(globals)/4] >= 0 || !isLongVector && globals[upperIndex] <= 0 {
+		return 0
+	}
+	for index, value := range globals {
+		globals[index] = math.Abs(value)
+	}
+	slices.Sort(globals)
+	return globals[upperIndex]
+}
+
+// mayBePadding reports whether an unchanged row of zeros can be the padding of an embedding, which no gradient would
+// restore. Only the usual indexes count, because other such rows are rare codes.
+func (tensor *tensorUpdate) mayBePadding(row int) bool {
+	rowCount := tensor.CountElements() / tensor.getRowLength()
+	isEmbedding := rowCount >= minVocabularySize || tensor.inactivity.nonzeroShare > minPaddedShare
+	return tensor.minTrained < 0 && isEmbedding && (row <= 1 || row == rowCount-1)
+}
+
 // computeDeviations returns the standard deviation of the normal noise on each difference of the block. It depends on
 // no limit and on no other tensor (journal/bug-noise-ignored-element-scales.md).
 //
@@ -93,6 +122,10 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 	buffer.deviations = append(buffer.deviations[:0], buffer.differences...)
 	// Each global value is read just before its deviation replaces it.
 	subtractFrom(buffer.deviations, buffer.trained)
+	// In weights, the second term is at least the tensor's relative change. That covers lines with tiny differences.
+	weightScale := tensor.inactivity.weightScale
+	// The limit of 1 keeps one element that grows by a large factor from drowning all others.
+	weightGain := min(1, tensor.squaredNorm/tensor.inactivity.squaredWeightNorm)
 	buffer.floorVariances = resizeSlice(buffer.floorVariances, len(buffer.deviations))
 	clear(buffer.floorVariances)
 	for rowIndex, row := range buffer.rows {
@@ -111,9 +144,7 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 		isSpread := isFinite(gain)
 		meanSquare := row.scale / float64(buffer.columnCount)
 		floorVariance := row.limitVariance(tensor.floor * tensor.floor)
-		// A rare row of zeros among initialized weights is an embedding's padding, which no gradient would restore.
-		if row.scale+squaredGlobalNorm == 0 && tensor.minTrained < 0 &&
-			tensor.inactivity.nonzeroShare > minPaddedShare {
+		if row.scale+squaredGlobalNorm == 0 && tensor.mayBePadding(buffer.start/buffer.rowLength+rowIndex) {
 			floorVariance = 0
 		}
 		for index, difference := range getRow(buffer.block, buffer.differences, rowIndex) {
@@ -130,6 +161,10 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 				}
 				global := deviations[index]
 				spread = min(meanSquare*columnFactor, gain*global*global*min(1, columnFactor))
+			}
+			if weightScale > 0 && isFinite(weightGain) {
+				magnitude := min(math.Abs(deviations[index]), weightScale)
+				spread = max(spread, weightGain*magnitude*magnitude)
 			}
 			deviation := noiseRatio * math.Sqrt(square+spread)
 			if tensor.minTrained >= 0 {
@@ -186,7 +221,7 @@ func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, sour
 	buffer.drawDecoys(tensor, source)
 	sumFactor := 1.0
 	if tensor.minTrained >= 0 {
-		sumFactor = computeSumFactor(deviations, buffer.trained)
+		sumFactor = computeSumFactor(deviations, buffer.differences, buffer.trained)
 	}
 	buffer.integers = resizeSlice(buffer.integers, len(deviations))
 	for start := 0; start < len(deviations); start += tileLength {
@@ -202,7 +237,7 @@ func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, sour
 			}
 		} else {
 			// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN.
-			source.drawNonNegativeNoise(noise, trained, sumFactor)
+			source.drawNonNegativeNoise(noise, differences, trained, sumFactor)
 		}
 		if tensor.elementLimits.areUnequal() {
 			tensor.elementLimits.scaleToTensorLimit(differences, noise, trained)

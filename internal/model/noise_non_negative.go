@@ -24,10 +24,10 @@ func boundNoise(noise, deviation, trained float64) float64 {
 }
 
 // computeSumFactor returns the factor on a block's noisy values that removes the bias of boundNoise from their sum.
-func computeSumFactor(deviations, trained []float64) float64 {
+func computeSumFactor(deviations, differences, trained []float64) float64 {
 	var sum, bias float64
 	for index, value := range trained {
-		sum += value
+		sum += min(value, math.Abs(differences[index]))
 		if deviation := deviations[index]; deviation > maxUnbiasedDeviation*value {
 			ratio := value / deviation / math.Sqrt2
 			bias += float64(deviation*math.Sqrt2/math.SqrtPi*math.Exp(-ratio*ratio)) - float64(value*math.Erfc(ratio))
@@ -39,19 +39,28 @@ func computeSumFactor(deviations, trained []float64) float64 {
 	return max(minSumFactor, sum/(sum+bias))
 }
 
+// limitSumFactor applies sumFactor only to the part of trained that has changed, so a large constant absorbs no bias.
+func limitSumFactor(sumFactor, difference, trained float64) float64 {
+	if math.Abs(difference) >= trained {
+		return sumFactor
+	}
+	return 1 - (1-sumFactor)*math.Abs(difference)/trained
+}
+
 // scaleNoisyValue returns the noise that multiplies the sum of trained and noise by sumFactor.
 func scaleNoisyValue(noise, trained, sumFactor float64) float64 {
 	return float64(sumFactor*noise) - float64((1-sumFactor)*trained)
 }
 
 // drawNonNegativeNoise replaces each of a tile of deviations with a draw of boundNoise, scaled by sumFactor.
-func (source *noiseSource) drawNonNegativeNoise(deviations, trained []float64, sumFactor float64) {
+func (source *noiseSource) drawNonNegativeNoise(deviations, differences, trained []float64, sumFactor float64) {
 	var buffer tile
 	noise := buffer[:copy(buffer[:], deviations)]
 	source.multiplyByNormals(noise, 1)
 	for index, deviation := range deviations {
 		bounded := boundNoise(noise[index], deviation, trained[index])
-		deviations[index] = scaleNoisyValue(bounded, trained[index], sumFactor)
+		factor := limitSumFactor(sumFactor, differences[index], trained[index])
+		deviations[index] = scaleNoisyValue(bounded, trained[index], factor)
 	}
 }
 

@@ -20,6 +20,7 @@ func TestPaddingRowOfAnEmbeddingStaysZero(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	global := drawNormalValues(random, rowCount*rowLength)
 	clear(global[:rowLength])
+	clear(global[50*rowLength:][:rowLength]) // This is a rare code without a pretrained vector.
 	changes := newTestConsortium(buildTable(rowCount, global)).trainTable(4, func(_, index int, value float64) float64 {
 		return value + float64(index/rowLength%2)*random.NormFloat64()/10
 	})
@@ -30,7 +31,9 @@ func TestPaddingRowOfAnEmbeddingStaysZero(t *testing.T) {
 
 func TestZeroHasTheWholeLimitOfItsTensor(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newF32("costs", 20_000, 0)))
-	next, _ := runRound(manifest, global, buildFile(nil, newF32("costs", 20_000, 14_000)), newPlainEncoding(0, 4))
+	encoding := newPlainEncoding(0, 4)
+	encoding.NoiseRatio = 1e-9
+	next, _ := runRound(manifest, global, buildFile(nil, newF32("costs", 20_000, 14_000)), encoding)
 	if actual := readValues(next, "costs")[1]; math.Abs(actual-14_000) > 0.01 {
 		t.Errorf("cost=%g, expected 14000", actual)
 	}
@@ -81,5 +84,72 @@ func TestColumnsWithTinyDifferencesDoNotShowRareCodes(t *testing.T) {
 	count := countThresholdErrors(norms[commonCount:], func(column int) bool { return column < secretCount })
 	if count < secretCount/2 {
 		t.Errorf("the best threshold makes %d errors, expected at least %d", count, secretCount/2)
+	}
+}
+
+// The same with one row for each code or label, which may have a single element.
+func TestRowsWithTinyDifferencesDoNotShowRareCodes(t *testing.T) {
+	const rowCount, commonCount, secretCount = 1000, 200, 16
+	for _, rowLength := range []int{1, 32} {
+		random := rand.New(rand.NewPCG(1, 1))
+		consortium := newTestConsortium(buildTable(rowCount, drawNormalValues(random, rowCount*rowLength)))
+		changes := consortium.trainTable(4, func(workstation, index int, value float64) float64 {
+			scale := 1e-4
+			if row := index / rowLength; row < commonCount {
+				scale = 1
+			} else if workstation == 0 && row < commonCount+secretCount {
+				scale = 0.05
+			}
+			return value + scale*random.NormFloat64()
+		})
+		var norms []float64
+		for row := range slices.Chunk(changes[commonCount*rowLength:], rowLength) {
+			norms = append(norms, sumFloatSquares(row))
+		}
+		count := countThresholdErrors(norms, func(row int) bool { return row < secretCount })
+		if count < secretCount/2 {
+			t.Errorf("rowLength=%d: errorCount=%d, expected at least %d", rowLength, count, secretCount/2)
+		}
+	}
+}
+
+func TestPaddingRowStaysZeroInAnEmbeddingOfZeros(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	consortium := newTestConsortium(buildTable(100, make([]float64, 1600)))
+	changes := consortium.trainTable(4, func(_, index int, _ float64) float64 {
+		return float64(index/16%2) * random.NormFloat64()
+	})
+	if sumFloatSquares(changes[:16]) != 0 || slices.Contains(changes[16:], 0) {
+		t.Errorf("the padding row changes by %g, expected 0 there and nowhere else", changes[:16])
+	}
+}
+
+func TestElementsHaveNoLimitsOfTheirOwnWithoutNoise(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("costs", 20_000, 1e-6)))
+	next, _ := runRound(manifest, global, buildFile(nil, newF32("costs", 20_000, 14_000)), newPlainEncoding(0, 4))
+	if actual := readValues(next, "costs")[1]; math.Abs(actual-14_000) > 0.01 {
+		t.Errorf("cost=%g, expected 14000", actual)
+	}
+}
+
+func TestUnchangedLargeCountDoesNotAbsorbTheBiasOfOthers(t *testing.T) {
+	global := make([]float64, 3000)
+	trained := slices.Repeat([]float64{0, 0, 1}, 1000)
+	global[0] = 1e6
+	trained[0] = 1e6
+	if draws, _ := drawNoise(global, trained, 1); math.Abs(draws[0][0]) > 5 {
+		t.Errorf("noise=%g, expected less than a few counts", draws[0][0])
+	}
+}
+
+func TestOneGrowingElementDoesNotDrownTheWeights(t *testing.T) {
+	global := drawNormalValues(rand.New(rand.NewPCG(1, 1)), 400)
+	consortium := newTestConsortium(buildTable(1, global))
+	consortium.encoding.NormLimit = 1e5
+	trained := drawNormalValues(rand.New(rand.NewPCG(2, 2)), len(global))
+	trained[0] = 9000
+	consortium.applyRound(buildTable(1, trained))
+	if distance := computeDistance(readValues(consortium.global, "table")[1:], trained[1:]); distance > 40 {
+		t.Errorf("the other weights have noise of norm %g, expected about 20", distance)
 	}
 }

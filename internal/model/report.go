@@ -73,10 +73,11 @@ func (update *update) summarizeNoise() []noiseSummary {
 		summary := &summaries[block.tensorIndex]
 		tensor.visitBlock(block, func(buffer *blockBuffer) {
 			deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
-			sumFactor := computeSumFactor(deviations, buffer.trained)
+			sumFactor := computeSumFactor(deviations, buffer.differences, buffer.trained)
 			for index, deviation := range deviations {
 				if tensor.minTrained >= 0 {
-					deviation = computeBoundedDeviation(deviation, buffer.trained[index], sumFactor)
+					factor := limitSumFactor(sumFactor, buffer.differences[index], buffer.trained[index])
+					deviation = computeBoundedDeviation(deviation, buffer.trained[index], factor)
 				}
 				summary.squaredNorm += float64(deviation * deviation)
 				summary.maxDeviation = max(summary.maxDeviation, deviation)

@@ -43,6 +43,16 @@ def compute_spread(previous: Any, squares: Any) -> Any:
     return np.where(np.isnan(spread), squares, spread)
 
 
+def compute_least_spread(previous: Any, squared_norm: float) -> Any:
+    """Return the least variances of the second term, which are 0 unless the matrix previous looks like weights."""
+    sample = np.sort(previous.ravel()[np.arange(min(previous.size, 1024)) * 2654435761 % previous.size])
+    upper_index = 3 * sample.size // 4
+    is_long_vector = len(previous) == 1 and sample.size > 256
+    if sample.size < 16 or sample[sample.size // 4] >= 0 or (not is_long_vector and sample[upper_index] <= 0):
+        return 0
+    return np.minimum(previous**2, np.sort(sample**2)[upper_index]) * min(1, squared_norm / np.sum(previous**2))
+
+
 def bound_variances(variances: Any, trained: Any) -> Any:
     """Return the mean squares of noise that keeps trained non-negative."""
     normals = np.linspace(-5, 5, 101)[:, None]
@@ -85,7 +95,7 @@ def compute_noise_variances(previous: Any, trained: Any) -> tuple[Any, Any]:
                 # The direction of a decoy can put all of its variance on one element.
                 line_variance = NOISE_RATIO**2 * 6 * typical_square * squares[block].shape[axis]
                 decoy_variances[block] += (counts == 0) * line_variance
-    variances *= NOISE_RATIO**2
+    variances = NOISE_RATIO**2 * np.maximum(variances, squares + compute_least_spread(previous, squares.sum()))
     floors *= NOISE_RATIO**2
     if trained.min() < 0:
         return (variances + floors).ravel(), decoy_variances.ravel()
