@@ -63,7 +63,14 @@ func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 		slices.ContainsFunc(topology.LocalGateways, func(gateway Gateway) bool {
 			return operation.getCandidate(gateway).hasLostUpload && !operation.hasRefused[gateway.Key]
 		})
-	if !isHeld && !isRepeatable || output.hasPassed(now, operation.refusedAt.Add(operation.request.GracePeriod)) {
+	timeout := operation.request.GracePeriod
+	isOwnGatewayWorking := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
+		return !open.promisedAt.IsZero() && open.IsAtOwnGateway() && open.silentSince.IsZero()
+	})
+	if isOwnGatewayWorking && operation.agreedRefusal.Code == protocol.RefusalLate {
+		timeout += operation.request.MaxOverloadPause
+	}
+	if !isHeld && !isRepeatable || output.hasPassed(now, operation.refusedAt.Add(timeout)) {
 		output.Refusal = operation.agreedRefusal
 	} else if isRepeatable {
 		operation.startReadyAttempts(now, operation.updateLocalCandidates(now, topology, output), output)
