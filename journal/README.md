@@ -185,6 +185,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
+| [`run_trainer` took an event loop's signals](bug-event-loop-loses-signals.md) | |
 | [Faulty members could evict the shard that a restarted gateway fetched](bug-evicted-shard.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
@@ -256,6 +257,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A data race on a socket's egress counter](bug-race-on-the-egress-counter.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
+| [Other validators' refusals ended an upload during an overload](bug-refusals-end-an-overloaded-upload.md) | |
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
 | [After a failover, one validator could cut or deny a workstation's credit](bug-remote-opening-statements.md) | |
 | [A removed hospital's workstation waited forever if it had a standby](bug-removed-hospital-with-standby.md) | |

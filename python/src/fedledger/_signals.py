@@ -23,8 +23,12 @@ class StopSignals:
                 self.is_stop_requested |= not {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}.isdisjoint(numbers)
 
     def install_descriptor(self) -> int:
-        """Return the previous wakeup descriptor. An event loop replaces it while it handles signals."""
-        return signal.set_wakeup_fd(self.write_descriptor, warn_on_full_buffer=False)
+        """Return the previous wakeup descriptor. That of an event loop stays, because its handlers depend on it."""
+        previous_descriptor = signal.set_wakeup_fd(self.write_descriptor, warn_on_full_buffer=False)
+        if previous_descriptor not in (-1, self.write_descriptor):
+            with suppress(OSError, ValueError):  # Its event loop may have closed it.
+                signal.set_wakeup_fd(previous_descriptor)
+        return previous_descriptor
 
     def may_have_arrived(self) -> bool:
         self.poll_signals()
