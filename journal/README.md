@@ -306,6 +306,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
+| [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
 | [`status --wait` returned while whole segments were absent](bug-wait-ignores-absent-segments.md) | |

@@ -89,8 +89,12 @@ func (tensor *tensorUpdate) hasUnequalUnits(quartile float64, activeCount int) b
 func (tensor *tensorUpdate) findWeightScale(globals []float64) float64 {
 	slices.Sort(globals)
 	upperIndex := 3 * len(globals) / 4
-	isLongVector := tensor.getRowLength() == tensor.CountElements() && len(globals) > maxSignedTableLength
-	if len(globals) < minWeightCount || globals[len(globals)/4] >= 0 || !isLongVector && globals[upperIndex] <= 0 {
+	if len(globals) < minWeightCount {
+		return 0
+	}
+	isVector := tensor.getRowLength() == tensor.CountElements()
+	isLongSignedVector := isVector && len(globals) > maxSignedTableLength && globals[0] < 0
+	if !isLongSignedVector && (globals[len(globals)/4] >= 0 || !isVector && globals[upperIndex] <= 0) {
 		return 0
 	}
 	for index, value := range globals {
@@ -106,6 +110,13 @@ func (tensor *tensorUpdate) mayBePadding(row int) bool {
 	rowCount := tensor.CountElements() / tensor.getRowLength()
 	isEmbedding := rowCount >= minVocabularySize || tensor.inactivity.nonzeroShare > minPaddedShare
 	return tensor.minTrained < 0 && isEmbedding && (row <= 1 || row == rowCount-1)
+}
+
+// mayBeScalarPadding is mayBePadding for the element at index of an embedding of width 1, which is noised as one row.
+func (tensor *tensorUpdate) mayBeScalarPadding(index int) bool {
+	count := tensor.CountElements()
+	return len(tensor.Shape) == 2 && tensor.Shape[1] == 1 && count >= minVocabularySize && tensor.minTrained < 0 &&
+		(index <= 1 || index == count-1)
 }
 
 // computeDeviations returns the standard deviation of the normal noise on each difference of the block. It depends on
@@ -170,7 +181,8 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 			if tensor.minTrained >= 0 {
 				deviation = min(deviation, maxUnbiasedDeviation*trained[index])
 			}
-			if buffer.isInactive[rowIndex*buffer.columnCount+index] {
+			isPadding := difference == 0 && trained[index] == 0 && tensor.mayBeScalarPadding(buffer.start+index)
+			if buffer.isInactive[rowIndex*buffer.columnCount+index] && !isPadding {
 				maxVariance := tensor.computeMaxFloorVariance(buffer.start + rowIndex*buffer.rowLength + index)
 				// An active column gives the unit of a class's row, but a short signed row may be that of a feature.
 				if column.activeCount == 0 || tensor.minTrained < 0 && buffer.rowLength < minClassRowLength {

@@ -47,8 +47,10 @@ def compute_least_spread(previous: Any, squared_norm: float) -> Any:
     """Return the least variances of the second term, which are 0 unless the matrix previous looks like weights."""
     sample = np.sort(previous.ravel()[np.arange(min(previous.size, 1024)) * 2654435761 % previous.size])
     upper_index = 3 * sample.size // 4
-    is_long_vector = len(previous) == 1 and sample.size > 256
-    if sample.size < 16 or sample[sample.size // 4] >= 0 or (not is_long_vector and sample[upper_index] <= 0):
+    is_vector = len(previous) == 1
+    is_long_signed_vector = is_vector and sample.size > 256 and sample[0] < 0
+    has_offset = sample[sample.size // 4] >= 0 or (not is_vector and sample[upper_index] <= 0)
+    if sample.size < 16 or (has_offset and not is_long_signed_vector):
         return 0
     return np.minimum(previous**2, np.sort(sample**2)[upper_index]) * min(1, squared_norm / np.sum(previous**2))
 

@@ -1,0 +1,155 @@
+package model
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"tavora.example/fedledger/internal/testing/knownissue"
+)
+
+// computeNaiveBayesAccuracy returns the exact accuracy, in percent, of the means of two equally likely classes. All
+// features have the variance 1, and the true means -trueMean and trueMean.
+func computeNaiveBayesAccuracy(means []float64, trueMean float64) float64 {
+	featureCount := len(means) / 2
+	var margin, threshold, variance float64
+	for index, lower := range means[:featureCount] {
+		upper := means[featureCount+index]
+		margin += (upper - lower) * trueMean
+		threshold += (upper - lower) * (upper + lower) / 2
+		variance += (upper - lower) * (upper - lower)
+	}
+	scale := math.Sqrt(2 * variance)
+	return 50 + 25*(math.Erf((margin-threshold)/scale)+math.Erf((margin+threshold)/scale))
+}
+
+// checkNaiveBayesAccuracy averages the class means of four sites. Each feature is siteOffset higher at two of them, and
+// that much lower at the others.
+func checkNaiveBayesAccuracy(siteOffset float64) error {
+	const featureCount, trueMean, warmUpRoundCount, roundCount = 30, 0.25, 10, 30
+	trueMeans := make([]float64, 2*featureCount)
+	for index := range trueMeans {
+		trueMeans[index] = trueMean * float64(2*(index/featureCount)-1)
+	}
+	consortium := newTestConsortium(buildTable(2, make([]float64, len(trueMeans))))
+	actual := 0.0
+	for round := range warmUpRoundCount + roundCount {
+		consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
+			return trueMeans[index] + siteOffset*float64(2*((workstation+index)%2)-1)
+		})
+		if round >= warmUpRoundCount {
+			actual += computeNaiveBayesAccuracy(readValues(consortium.global, "table"), trueMean) / roundCount
+		}
+	}
+	if expected := computeNaiveBayesAccuracy(trueMeans, trueMean); actual < expected-2 {
+		return fmt.Errorf("accuracy=%.1f%%, expected within 2 points of %.1f%%", actual, expected)
+	}
+	return nil
+}
+
+func TestNaiveBayesKeepsItsAccuracyWithSimilarSites(t *testing.T) {
+	if err := checkNaiveBayesAccuracy(0.1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNaiveBayesKeepsItsAccuracyWithDifferentSites(t *testing.T) {
+	knownissue.ExpectFailure(t, "the noise on a mean follows the sites' offsets, which never shrink",
+		func() error { return checkNaiveBayesAccuracy(0.5) })
+}
+
+// checkPaddingRow trains the first half of the rows of an embedding, except the row of zeros at paddingIndex.
+func checkPaddingRow(rowCount, rowLength, paddingIndex int) error {
+	random := rand.New(rand.NewPCG(1, 1))
+	global := drawNormalValues(random, rowCount*rowLength)
+	clear(global[paddingIndex*rowLength:][:rowLength])
+	consortium := newTestConsortium(buildTable(rowCount, global))
+	consortium.trainTable(4, func(_, index int, value float64) float64 {
+		if row := index / rowLength; row == paddingIndex || row > rowCount/2 {
+			return value
+		}
+		return value + random.NormFloat64()/10
+	})
+	padding := readValues(consortium.global, "table")[paddingIndex*rowLength:][:rowLength]
+	if norm := math.Sqrt(sumFloatSquares(padding)); norm != 0 {
+		return fmt.Errorf("padding row %d has the norm %g, expected 0", paddingIndex, norm)
+	}
+	return nil
+}
+
+func TestPaddingRowStaysZeroAtTheUsualIndexes(t *testing.T) {
+	for _, paddingIndex := range []int{0, 1, 99} {
+		if err := checkPaddingRow(100, 16, paddingIndex); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestPaddingRowStaysZeroAtAnyIndex(t *testing.T) {
+	knownissue.ExpectFailure(t, "a padding row gets noise unless it is the first, second or last",
+		func() error { return checkPaddingRow(100, 16, 3) })
+}
+
+func TestPaddingRowStaysZeroInAnEmbeddingOfWidthOne(t *testing.T) {
+	if err := checkPaddingRow(100, 1, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPaddingRowStaysZeroInAnEmbeddingOfFourRows(t *testing.T) {
+	knownissue.ExpectFailure(t, "the padding row of an embedding of at most 4 rows gets noise",
+		func() error { return checkPaddingRow(4, 16, 0) })
+}
+
+// checkRareElementsAreHidden trains a vector of length elements with the initial mean and deviation. All workstations
+// have data for the first 50, and one for 16 more. The other elements have tiny gradients, as an absent label has.
+func checkRareElementsAreHidden(length int, mean, deviation float64) error {
+	const commonCount, secretCount = 50, 16
+	random := rand.New(rand.NewPCG(1, 1))
+	global := drawNormalValues(random, length)
+	for index, value := range global {
+		global[index] = mean + deviation*value
+	}
+	consortium := newTestConsortium(buildTable(1, global))
+	changes := consortium.trainTable(4, func(workstation, index int, value float64) float64 {
+		switch {
+		case index < commonCount:
+			return value + random.NormFloat64()/10
+		case workstation == 0 && index < commonCount+secretCount:
+			return value + 5e-3
+		default:
+			return value - 1e-4*(1+random.Float64())
+		}
+	})
+	count := countThresholdErrors(changes[commonCount:], func(index int) bool { return index < secretCount })
+	if count < secretCount/2 {
+		return fmt.Errorf("the best threshold makes %d errors, expected at least %d", count, secretCount/2)
+	}
+	return nil
+}
+
+func TestLongBiasAndCenteredCoefficientsDoNotShowRareElements(t *testing.T) {
+	for _, mean := range []float64{-8, 0} {
+		if err := checkRareElementsAreHidden(257, mean, 1); err != nil {
+			t.Errorf("mean=%g: %v", mean, err)
+		}
+	}
+}
+
+func TestShortNegativeBiasDoesNotShowRareLabels(t *testing.T) {
+	if err := checkRareElementsAreHidden(256, -8, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRegressionFromZerosDoesNotShowRareCodes(t *testing.T) {
+	knownissue.ExpectFailure(t, "tiny differences get tiny noise in a vector that starts at zero",
+		func() error { return checkRareElementsAreHidden(1000, 0, 0) })
+}
+
+func TestMostlyPositiveCoefficientsDoNotShowRareCodes(t *testing.T) {
+	if err := checkRareElementsAreHidden(1000, 0.1, 0.1); err != nil {
+		t.Error(err)
+	}
+}

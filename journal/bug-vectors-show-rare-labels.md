@@ -1,0 +1,25 @@
+# Short or mostly positive vectors showed rare labels
+
+**Found by** a model's fourth trial of the default noise, with four workstations.
+
+**Symptom.** Two exported models showed 7.5 of one workstation's 8 rare labels through 250 negative output biases, and 6.6 of 8 rare codes in a
+centered regression with 84% positive coefficients. 275925f showed at most 0.5. The padding row of an embedding of width 1 got noise, which
+lowered an unmasked sum from 87.6% to 58.8%.
+
+**Cause.** Only tensors that look like weights get noise in proportion to their values. That rule left out a negative vector of at most 256 elements,
+and any vector with a non-negative lower quartile. An embedding of width 1 is noised as one row, so it had no padding row.
+
+**Fix.** A vector counts as weights if its lower quartile is negative, or if it has over 256 elements and any negative one. The usual padding indexes are exempt at width 1 too.
+
+**Tests.** `TestShortNegativeBiasDoesNotShowRareLabels`, `TestMostlyPositiveCoefficientsDoNotShowRareCodes`, `TestPaddingRowStaysZeroInAnEmbeddingOfWidthOne`.
+
+**Open,** each with an expected failure in `noise_known_issues_test.go`, and no fix tried:
+
+| Case | Measured | 275925f |
+|---|---|---|
+| A centered regression that starts at zero | Shows 8 of 8 rare codes | The same |
+| A padding row at index 3 | 84.3% for 90.3% | 90.3% |
+| A padding row among 4 rows | Moves by up to 0.03, with no loss seen | Stays zero |
+| Gaussian naive Bayes with different sites | 88.4% for 91.2% | 87.3% |
+
+Each of four trials broke the rules that infer a tensor's kind from its values. Declaring padding rows and kinds in the manifest is untried.
