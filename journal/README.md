@@ -242,6 +242,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Gaps and a regression of the noise's floor](bug-noise-floor-gaps.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
+| [A restarted validator cut the grace period short](bug-notice-before-the-first-heartbeat.md) | |
 | [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |
 | [Two open faults around investigations](bug-open-limits-of-investigations.md) | |
 | [An outage around a deadline cost punctual workstations their credit](bug-outage-around-a-deadline.md) | |

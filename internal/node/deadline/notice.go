@@ -59,7 +59,7 @@ func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 		timer.isGroupPending = timer.WatchGroups()
 	}
 	isBusy = isBusy || !timer.peers.HasRecentQuorum(state.Committee) || timer.isPhaseOpenElsewhere(gracePeriod) ||
-		timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase)
+		timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase) || timer.awaitsFirstHeartbeat()
 	// An outage that began late in the grace period has not paused it yet, but shows as a missing heartbeat.
 	isOver := usedGrace >= gracePeriod && timer.peers.HasQuorumWithin(state.Committee, 3*peers.BusyInterval/2)
 	return isBusy && !isOver
@@ -80,6 +80,24 @@ func (timer *Timer) isPhaseOpenElsewhere(gracePeriod time.Duration) bool {
 		}
 		gateway, _ := state.FindGateway(key)
 		if status.IsBusy || !status.IsDue && state.CountMissing(gateway.GetHospital()) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsFirstHeartbeat reports, within reconnectionTime of createdAt, whether this process has no status of a gateway
+// with a missing workstation. A restarted validator may hear a quorum before that gateway announces its work.
+func (timer *Timer) awaitsFirstHeartbeat() bool {
+	state := timer.state
+	now := timer.host.Now()
+	if now.Sub(timer.createdAt) >= timer.peers.ScaleTimeout(reconnectionTime) {
+		return false
+	}
+	for _, key := range state.ListGatewayKeys() {
+		gateway, _ := state.FindGateway(key)
+		hasStatus := timer.peers.GetStatus(key).Round != 0 || timer.peers.IsConnectedAt(key, now)
+		if !hasStatus && state.CountMissing(gateway.GetHospital()) > 0 {
 			return true
 		}
 	}
