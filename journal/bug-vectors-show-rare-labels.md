@@ -9,7 +9,8 @@ lowered an unmasked sum from 87.6% to 58.8%.
 **Cause.** Only tensors that look like weights get noise in proportion to their values. That rule left out a negative vector of at most 256 elements,
 and any vector with a non-negative lower quartile. An embedding of width 1 is noised as one row, so it had no padding row.
 
-**Fix.** A vector counts as weights if its lower quartile is negative, or if it has over 256 elements and any negative one. The usual padding indexes are exempt at width 1 too.
+**Fix.** A vector counts as weights if its lower quartile is negative, or if it has over 256 elements and any negative one. The usual padding indexes are exempt at width 1 too,
+if most values are nonzero. A fifth trial showed that without this condition, a one-column kernel that starts at zero kept exact zeros there (`TestAbsentCodesGetNoiseInAColumnVector`).
 
 **Tests.** `TestShortNegativeBiasDoesNotShowRareLabels`, `TestMostlyPositiveCoefficientsDoNotShowRareCodes`, `TestPaddingRowStaysZeroInAnEmbeddingOfWidthOne`.
 
@@ -21,5 +22,8 @@ and any vector with a non-negative lower quartile. An embedding of width 1 is no
 | A padding row at index 3 | 84.3% for 90.3% | 90.3% |
 | A padding row among 4 rows | Moves by up to 0.03, with no loss seen | Stays zero |
 | Gaussian naive Bayes with different sites | 88.4% for 91.2% | 87.3% |
+| 300 raw means, some negative | 73.9% for 87.2% | 70.2% |
+| 20 negated raw means | 81.0% for 86.5% | 82.9% |
 
-Each of four trials broke the rules that infer a tensor's kind from its values. Declaring padding rows and kinds in the manifest is untried.
+This fix brought back the last two. It stays, because a leak is worse.
+Each of five trials broke the rules that infer a tensor's kind from its values. Declaring padding rows and kinds in the manifest is untried.

@@ -116,7 +116,7 @@ func (tensor *tensorUpdate) mayBePadding(row int) bool {
 func (tensor *tensorUpdate) mayBeScalarPadding(index int) bool {
 	count := tensor.CountElements()
 	return len(tensor.Shape) == 2 && tensor.Shape[1] == 1 && count >= minVocabularySize && tensor.minTrained < 0 &&
-		(index <= 1 || index == count-1)
+		tensor.inactivity.nonzeroShare > minPaddedShare && (index <= 1 || index == count-1)
 }
 
 // computeDeviations returns the standard deviation of the normal noise on each difference of the block. It depends on

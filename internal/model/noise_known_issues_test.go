@@ -153,3 +153,78 @@ func TestMostlyPositiveCoefficientsDoNotShowRareCodes(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// checkRawMeans averages a vector of length raw feature means, multiplied by sign, and checks the error of the pH.
+// Each mean is 0.2 standard deviations higher at two of four sites, and that much lower at the others.
+func checkRawMeans(length int, baseExcess, sign float64) error {
+	const roundCount, phIndex, maxError = 20, 1, 0.5
+	// The features are base excess, pH, sodium and NT-proBNP.
+	means, deviations := []float64{baseExcess, 7.38, 139, 3000}, []float64{4, 0.07, 4, 3000}
+	expected := make([]float64, length)
+	for index := range expected {
+		expected[index] = sign * means[index%len(means)]
+	}
+	consortium := newTestConsortium(buildTable(1, expected))
+	var phErrors []float64
+	for range roundCount {
+		consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
+			return expected[index] + 0.2*deviations[index%len(means)]*float64(2*((workstation+index)%2)-1)
+		})
+		actual := readValues(consortium.global, "table")
+		for index := phIndex; index < length; index += len(means) {
+			phErrors = append(phErrors, (actual[index]-expected[index])/deviations[phIndex])
+		}
+	}
+	if rmsError := math.Sqrt(sumFloatSquares(phErrors) / float64(len(phErrors))); rmsError > maxError {
+		return fmt.Errorf("the pH error is %.2f standard deviations, expected at most %g", rmsError, maxError)
+	}
+	return nil
+}
+
+func TestPositiveRawMeansStayAccurate(t *testing.T) {
+	for _, length := range []int{20, 300} {
+		if err := checkRawMeans(length, 2, 1); err != nil {
+			t.Errorf("length=%d: %v", length, err)
+		}
+	}
+}
+
+func TestLongVectorOfSignedRawMeansStaysAccurate(t *testing.T) {
+	knownissue.ExpectFailure(t, "over 256 raw means get the noise of weights if any is negative",
+		func() error { return checkRawMeans(300, -2, 1) })
+}
+
+func TestShortVectorOfNegatedRawMeansStaysAccurate(t *testing.T) {
+	knownissue.ExpectFailure(t, "a short vector of negative offsets gets the noise of weights",
+		func() error { return checkRawMeans(20, 2, -1) })
+}
+
+// checkAbsentCodesGetNoise trains 200 coefficients in rowCount rows from zero. Only codes 50 to 149 have data.
+func checkAbsentCodesGetNoise(rowCount int) error {
+	random := rand.New(rand.NewPCG(1, 1))
+	consortium := newTestConsortium(buildTable(rowCount, make([]float64, 200)))
+	changes := consortium.trainTable(4, func(_, index int, value float64) float64 {
+		if index < 50 || index >= 150 {
+			return value
+		}
+		return value + random.NormFloat64()/10
+	})
+	for _, index := range []int{0, 1, len(changes) - 1} {
+		if changes[index] == 0 {
+			return fmt.Errorf("the coefficient of absent code %d is 0, expected noise", index)
+		}
+	}
+	return nil
+}
+
+func TestAbsentCodesGetNoiseInARowVector(t *testing.T) {
+	if err := checkAbsentCodesGetNoise(1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAbsentCodesGetNoiseInAColumnVector(t *testing.T) {
+	if err := checkAbsentCodesGetNoise(200); err != nil {
+		t.Error(err)
+	}
+}
