@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
@@ -45,8 +44,6 @@ var (
 type Genesis struct {
 	parsed    *membership.Genesis
 	witnessed witnessRequirement
-	// getTime is the auditor's own clock. If it is nil, no time counts as a future one.
-	getTime func() time.Time
 }
 
 // ParseGenesis parses a genesis file and verifies the signatures of all founding hospitals.
@@ -59,7 +56,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Genesis{parsed: parsed, getTime: time.Now}, nil
+	return &Genesis{parsed: parsed}, nil
 }
 
 // requireOwnLedger leaves a malformed checkpoint to the verification of its signatures.

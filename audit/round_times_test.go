@@ -36,6 +36,7 @@ func TestStatementsSurviveWrongClocks(t *testing.T) {
 		for _, hour := range hours[1:] {
 			log.publishRoundAt(getTestHour(hour))
 		}
+		log.publishRoundAt(getTestHour(40)) // No gap before hour 23 can hold the rounds up to this one.
 		var actual []uint64
 		for _, hour := range []int{0, 10} {
 			period := Period{getTestHour(hour), getTestHour(hour + 10)}

@@ -15,9 +15,6 @@ import (
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
-// maxClockOffset is how far a correct agreed time may be ahead of the auditor's clock.
-const maxClockOffset = 5 * time.Minute
-
 // Period selects the rounds whose result has an agreed time in [From, To). A zero time is no limit.
 type Period struct {
 	From time.Time `json:"from,omitzero"`
@@ -60,8 +57,9 @@ type Credit struct {
 // Statement is the credit of each hospital that is or was a member, sorted by name.
 type Statement struct {
 	Period
-	// IsFinal reports that a round has ended at or after To, so no later round can fall in the period. Under a
-	// witness policy that round is also witnessed. A round that is dated in the future does not count.
+	// IsFinal reports that a round has ended at or after To, and that no correction of wrong clocks can move it, so
+	// no later round can fall in the period. After a gap of over 5 minutes between rounds, that takes as long as the
+	// gap, up to 7 days. Under a witness policy, only witnessed rounds count.
 	IsFinal bool `json:"final"`
 	// Checkpoint is the part of the log that the statement rests on. If IsFinal, it ends with the first such round,
 	// so every longer copy of the log gives the same statement. Otherwise it is the directory's checkpoint.
@@ -102,17 +100,16 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 // locatePeriod computes the time of each round, and returns the range of the entries that the statement depends on.
 func (builder *statementBuilder) locatePeriod(replay *replay) (start, end int64) {
 	builder.times = roundTimes{byRound: []time.Time{time.UnixMilli(replay.genesis.parsed.FoundedUnixMillis)}}
-	for _, result := range replay.history.Results {
-		builder.times.addResult(result.Time)
-	}
 	period := builder.statement.Period
+	// A rewrite could replace the results that are not witnessed with a correction.
+	results := replay.history.Results
+	witnessedCount := replay.genesis.witnessed.countWitnessedResults(results)
+	builder.times.addResults(results[:witnessedCount])
+	builder.isEndSettled = builder.times.isSettled(builder.times.findFirstRound(period.To))
+	builder.times.addResults(results[witnessedCount:])
 	start = replay.findOpening(builder.times.findFirstRound(period.From))
-	closingRound := builder.times.findFirstRound(period.To)
-	end = replay.findOpening(closingRound+1) + 1
-	if getTime := replay.genesis.getTime; getTime != nil && closingRound < uint64(len(builder.times.byRound)) {
-		builder.isEndMisdated = builder.times.byRound[closingRound].After(getTime().Add(maxClockOffset))
-	}
-	if period.To.IsZero() || builder.isEndMisdated || !replay.genesis.witnessed.isWitnessed(end) {
+	end = replay.findOpening(builder.times.findFirstRound(period.To)+1) + 1
+	if period.To.IsZero() || !builder.isEndSettled || !replay.genesis.witnessed.isWitnessed(end) {
 		return start, replay.head.Size
 	}
 	return start, min(end, replay.head.Size)
@@ -128,9 +125,9 @@ type statementBuilder struct {
 	// pending holds the contributions of the round in progress.
 	pending      []*auditlog.Contribution
 	isPeriodOver bool
-	// isEndMisdated reports that the first round after the period is dated in the future, so a correction may move it.
-	isEndMisdated bool
-	times         roundTimes
+	// isEndSettled reports that no correction of the agreed time can move the first round after the period.
+	isEndSettled bool
+	times        roundTimes
 }
 
 func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byte) {
@@ -151,7 +148,7 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 		builder.pending = builder.pending[:0]
 	case *auditlog.RoundOpen:
 		// The block that ends a round ends with this entry.
-		builder.statement.IsFinal = builder.isPeriodOver && !builder.isEndMisdated &&
+		builder.statement.IsFinal = builder.isPeriodOver && builder.isEndSettled &&
 			replay.genesis.witnessed.isWitnessed(replay.tree.Size)
 		if builder.statement.IsFinal {
 			builder.completeStatement(replay)

@@ -19,7 +19,8 @@ func formatStatement(t *testing.T, log *testLog, period Period) string {
 }
 
 func TestStatementCountsEndedRoundsOfHalfOpenPeriod(t *testing.T) {
-	log := newGovernedLog(newTestGenesis(8))
+	log := newGovernedLog(newDatedGenesis())
+	longerLog := log.cloneLog().endRound(auditlog.OutcomeAborted).openRound()
 	round2Time, round3Time := testStartTime.Add(2*time.Hour), testStartTime.Add(3*time.Hour)
 	for period, expected := range map[Period]string{
 		{}: "'=new,site 1 0 100 0 false|hospital-0 3 1 300 100 false|hospital-1 1 1 100 100 " +
@@ -34,7 +35,11 @@ func TestStatementCountsEndedRoundsOfHalfOpenPeriod(t *testing.T) {
 		}: "'=new,site 1 0 100 0 false|hospital-0 1 0 100 0 false|hospital-1 0 0 0 0 false|hospital-2 1 0 100 0 " +
 			"false|hospital-3 0 0 0 0 false",
 	} {
-		records, err := csv.NewReader(strings.NewReader(formatStatement(t, log, period))).ReadAll()
+		copied := log
+		if period.To.Equal(round3Time) {
+			copied = longerLog // Rounds are an hour apart, so a statement is final one round after its closing round.
+		}
+		records, err := csv.NewReader(strings.NewReader(formatStatement(t, copied, period))).ReadAll()
 		requireSuccess(t, err)
 		var rows []string
 		for _, record := range records[1:] {
@@ -49,7 +54,8 @@ func TestStatementCountsEndedRoundsOfHalfOpenPeriod(t *testing.T) {
 }
 
 func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
-	shortLog := newTestLog(newTestGenesis(8)).publishRound(0, 1).publishRound(2)
+	citedLog := newTestLog(newDatedGenesis()).publishRound(0, 1).publishRound(2)
+	shortLog := citedLog.cloneLog().publishRound(1)
 	longLog := shortLog.cloneLog().sealRoster(3).endRound(auditlog.OutcomePublished)
 	longLog.appendEntry(auditlog.Hospital{
 		Header: longLog.newHeader(auditlog.TypeHospital), Hospital: "later",
@@ -60,7 +66,7 @@ func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
 	if actual := formatStatement(t, longLog, Period{To: end.In(time.FixedZone("", 3600))}); actual != expected {
 		t.Errorf("statement is\n%s\nexpected\n%s", actual, expected)
 	}
-	citation := strings.Join(strings.Split(shortLog.signCheckpoint(), "\n")[:3], " ")
+	citation := strings.Join(strings.Split(citedLog.signCheckpoint(), "\n")[:3], " ")
 	if !strings.HasSuffix(expected, ","+citation+",0,0,200,200,0,0,0,0,0,0,0,0\n") {
 		t.Errorf("statement is\n%s\nexpected it to cite %s", expected, citation)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -75,7 +76,7 @@ func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, erro
 			&source{name: "witness " + strings.Join(cosigners, ", "), checkpoint: file.Checkpoint, head: head})
 	}
 	requirement.size = options.Policy.quorum.computeWitnessedSize(cosignedSizes)
-	return &Genesis{parsed: genesis.parsed, witnessed: requirement, getTime: genesis.getTime}, nil
+	return &Genesis{parsed: genesis.parsed, witnessed: requirement}, nil
 }
 
 // parseWitnessedFile verifies the validators' signatures. Their epoch may have ended, or be one that a rewritten log
@@ -117,6 +118,10 @@ func (requirement witnessRequirement) isWitnessed(size int64) bool {
 	return !requirement.isRequired || size <= requirement.size
 }
 
+func (requirement witnessRequirement) countWitnessedResults(results []roundEnd) int {
+	return sort.Search(len(results), func(index int) bool { return !requirement.isWitnessed(results[index].Index + 1) })
+}
+
 // checkWitnesses follows the replay of a valid log.
 func (replay *replay) checkWitnesses() error {
 	requirement := replay.genesis.witnessed
@@ -138,8 +143,8 @@ func (replay *replay) checkWitnesses() error {
 	}
 	// Validators can keep a cosignature recent but useless by serving an old checkpoint to its submitter.
 	results := replay.history.Results
-	position := slices.IndexFunc(results, func(end roundEnd) bool { return !requirement.isWitnessed(end.Index + 1) })
-	if position >= 0 && results[position].Time.Before(requirement.notBefore) {
+	position := requirement.countWitnessedResults(results)
+	if position < len(results) && results[position].Time.Before(requirement.notBefore) {
 		return fmt.Errorf("%w: round %d ended at %s and is not witnessed, expected all rounds before %s to be",
 			ErrIncomplete, position+1, formatTime(results[position].Time), formatTime(requirement.notBefore))
 	}

@@ -126,9 +126,10 @@ func TestNobodyInventsAWitnessedHead(t *testing.T) {
 }
 
 func TestStatementIsFinalOnlyOnceWitnessed(t *testing.T) {
-	first := newTestLog(newTestGenesis(8)).publishRound(0)
-	log := first.cloneLog().publishRound(1)
-	for witnessed, expected := range map[*testLog]bool{first: false, log: true} {
+	first := newTestLog(newDatedGenesis()).publishRound(0)
+	second := first.cloneLog().publishRound(1)
+	log := second.cloneLog().publishRound(2)
+	for witnessed, expected := range map[*testLog]bool{first: false, second: false, log: true} {
 		genesis, err := log.requireWitnesses(t, 2, witnessed.cosignHead(t, 2, "a"), witnessed.cosignHead(t, 2, "b"))
 		requireSuccess(t, err)
 		statement, err := ComputeStatement(t.Context(), genesis, log.writeDirectory(t), Period{To: getTestHour(2)})

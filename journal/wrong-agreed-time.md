@@ -28,6 +28,6 @@ The log itself tells the cases apart. Rounds dated by clocks that ran ahead foll
 the statement moves them there, at the cost of a second pass. Otherwise the new round counts at its predecessor's time.
 The first version let a quorum move the whole log back, one round at a time, so a round now moves at most once.
 
-What remains: a statement computed before the correction can call itself final too early, and open proposals expire at
+A statement is [final only once no round of it can move](bug-final-statement-changes.md). Open proposals still expire at
 the wrong time. With real processes and two of four clocks a year ahead for one round, the next round had the true time,
 and the month's statement had all 8 rounds.

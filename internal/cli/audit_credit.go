@@ -36,7 +36,8 @@ RFC 3339 (2027-01-31T12:00:00Z).`,
 		}
 		if !period.To.IsZero() && !statement.IsFinal {
 			command.PrintErrln("warning: the statement is not final until this copy has a round that ended after the " +
-				"period, and under --witness-policy until that round is witnessed")
+				"period. After a gap of over 5 minutes between rounds, it also needs a round that is later by that " +
+				"gap, or by 7 days. Under --witness-policy, only witnessed rounds count")
 		}
 		writeCSV := statement.WriteWorkstationCSV
 		if !*isByWorkstation {
