@@ -2,11 +2,13 @@ package audit
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +24,9 @@ type syncer struct {
 	local   *source
 	// references holds the sources and the witnessed heads, none of which the log may contradict.
 	references []*source
-	file       *os.File
+	// verifier has the latest epoch that any source has proven.
+	verifier *auditlog.Verifier
+	file     *os.File
 	// tree and tailOffset describe the entries of the local checkpoint.
 	tree       *sampledTree
 	tailOffset int64
@@ -54,10 +58,11 @@ func (syncer *syncer) scanEntries(ctx context.Context) error {
 
 // downloadLargestLog returns the source whose verified entries the file now holds.
 func (syncer *syncer) downloadLargestLog(ctx context.Context) (*source, error) {
-	if forked := syncer.tree.findForkedSource(syncer.references); forked != nil {
+	currentHeads := syncer.genesis.witnessed.listCurrentHeads(syncer.verifier)
+	if forked := syncer.tree.findForkedSource(slices.Concat(currentHeads, syncer.sources)); forked != nil {
 		return nil, syncer.saveConflict(ErrFork, syncer.local, forked)
 	}
-	for _, known := range append([]*source{syncer.local}, syncer.genesis.witnessed.heads...) {
+	for _, known := range append([]*source{syncer.local}, currentHeads...) {
 		if largest := syncer.sources[0]; largest.head.Size > 0 && largest.head.Size < known.head.Size {
 			return nil, syncer.saveConflict(ErrRollback, known, largest)
 		}
@@ -67,8 +72,9 @@ func (syncer *syncer) downloadLargestLog(ctx context.Context) (*source, error) {
 			if source.err = syncer.downloadWithRetries(ctx, source); source.err == nil {
 				return source, nil
 			}
-			if _, isLocal := errors.AsType[*fs.PathError](source.err); isLocal || errors.Is(source.err, ErrFork) ||
-				ctx.Err() != nil {
+			_, isLocal := errors.AsType[*fs.PathError](source.err)
+			_, isUnprovenFork := errors.AsType[*unprovenForkError](source.err)
+			if isLocal || isUnprovenFork || errors.Is(source.err, ErrFork) || ctx.Err() != nil {
 				return nil, source.err
 			}
 		}
@@ -132,13 +138,19 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 		}
 		return syncer.explainMismatch(ctx, source)
 	}
-	if witnessed := tree.findForkedSource(syncer.genesis.witnessed.heads); err == nil && witnessed != nil {
+	if err != nil {
+		return err
+	}
+	requirement := syncer.genesis.witnessed
+	witnessed, unprovenError := requirement.findEndedEpochFork(syncer.verifier, tree)
+	witnessed = cmp.Or(witnessed, tree.findForkedSource(requirement.listCurrentHeads(syncer.verifier)))
+	if witnessed != nil {
 		return errors.Join(syncer.saveConflict(ErrFork, witnessed, source), syncer.file.Truncate(syncer.tailOffset))
 	}
-	if forked := tree.findForkedSource(syncer.sources); err == nil && forked != nil {
+	if forked := tree.findForkedSource(syncer.sources); forked != nil {
 		return errors.Join(syncer.saveConflict(ErrFork, source, forked), syncer.truncateEntries(syncer.tailOffset))
 	}
-	return err
+	return unprovenError
 }
 
 // resumeTail keeps the whole lines of the tail, up to maxSize entries in all, and returns the tree that ends with them.

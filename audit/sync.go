@@ -59,6 +59,7 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 	syncer := &syncer{
 		logDirectory: local,
 		sources:      sources,
+		verifier:     trust.GetVerifier(),
 		references:   slices.Concat(genesis.witnessed.heads, sources),
 		local:        &source{name: directory, checkpoint: local.checkpoint, head: local.head},
 	}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,23 +42,29 @@ type witnessRequirement struct {
 	notBefore  time.Time
 	// heads holds each head with a cosignature of any age. The log must extend them all.
 	heads []*source
+	// witnessedHeads is parallel to heads.
+	witnessedHeads []witnessedHead
+	quorum         *policyNode
 	// size is the number of entries that recent cosignatures cover under the policy.
 	size int64
 }
 
 // RequireWitnesses returns a root of trust with which Sync, Verify and the operations that include it also require the
-// log to extend what the witnesses have cosigned. A contradiction is ErrFork.
+// log to extend what the witnesses have cosigned. A contradiction is ErrFork, or ErrIncomplete if it rests
+// on the keys of an ended epoch and on too few witnesses for the policy.
 func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, error) {
 	if options.Policy == nil || options.NotBefore.IsZero() {
 		return nil, errors.New("WitnessOptions.Policy and WitnessOptions.NotBefore are required")
 	}
 	requirement := witnessRequirement{isRequired: true, notBefore: options.NotBefore.Truncate(time.Second)}
+	requirement.quorum = options.Policy.quorum
 	cosignedSizes := map[*policyNode]int64{}
 	for _, name := range slices.Sorted(maps.Keys(options.Files)) {
-		file, head, err := genesis.parseWitnessedFile(options.Files[name])
+		file, witnessed, err := genesis.parseWitnessedFile(options.Files[name])
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
+		head := witnessed.head
 		var cosigners []string
 		for _, witness := range options.Policy.witnesses {
 			_, signedAt, err := witness.verifyCosignature(head, file.CosignedCheckpoint)
@@ -65,6 +72,7 @@ func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, erro
 				continue
 			}
 			cosigners = append(cosigners, witness.name)
+			witnessed.cosigners = append(witnessed.cosigners, witness)
 			if !signedAt.Before(requirement.notBefore) {
 				cosignedSizes[witness] = max(cosignedSizes[witness], head.Size)
 			}
@@ -72,8 +80,9 @@ func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, erro
 		if len(cosigners) == 0 {
 			return nil, fmt.Errorf("%s has no valid cosignature by a witness of the policy", name)
 		}
-		requirement.heads = append(requirement.heads,
-			&source{name: "witness " + strings.Join(cosigners, ", "), checkpoint: file.Checkpoint, head: head})
+		witnessed.name = "witness " + strings.Join(cosigners, ", ")
+		requirement.heads = append(requirement.heads, witnessed.source)
+		requirement.witnessedHeads = append(requirement.witnessedHeads, witnessed)
 	}
 	requirement.size = options.Policy.quorum.computeWitnessedSize(cosignedSizes)
 	return &Genesis{parsed: genesis.parsed, witnessed: requirement}, nil
@@ -81,20 +90,21 @@ func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, erro
 
 // parseWitnessedFile verifies the validators' signatures. Their epoch may have ended, or be one that a rewritten log
 // no longer holds, so they are followed from the founders on.
-func (genesis *Genesis) parseWitnessedFile(content []byte) (file witnessedFile, head auditlog.Head, err error) {
+func (genesis *Genesis) parseWitnessedFile(content []byte) (file witnessedFile, witnessed witnessedHead, err error) {
 	if err := json.Unmarshal(content, &file); err != nil {
-		return file, head, fmt.Errorf("expected the JSON file that 'fedledger audit witness' writes: %w", err)
+		return file, witnessed, fmt.Errorf("expected the JSON file that 'fedledger audit witness' writes: %w", err)
 	}
 	if err := genesis.requireOwnLedger(file.Checkpoint); err != nil {
-		return file, head, err
+		return file, witnessed, err
 	}
 	verifier, err := auditlog.NewVerifier(genesis.parsed.GetCommittee()).Extend(file.Epochs)
 	if err != nil {
-		return file, head, err
+		return file, witnessed, err
 	}
-	head, _ = auditlog.ParseHead(file.Checkpoint) // VerifyCheckpoint reports a malformed checkpoint.
-	head, err = verifier.Rewind(head.Epoch).VerifyCheckpoint(file.Checkpoint)
-	return file, head, err
+	stated, _ := auditlog.ParseHead(file.Checkpoint) // VerifyCheckpoint reports a malformed checkpoint.
+	witnessed = witnessedHead{source: &source{checkpoint: file.Checkpoint}, signers: verifier.Rewind(stated.Epoch)}
+	witnessed.head, err = witnessed.signers.VerifyCheckpoint(file.Checkpoint)
+	return file, witnessed, err
 }
 
 // formatWitnessText returns the text that witnesses cosign. Some refuse a checkpoint with the epoch line.
@@ -125,12 +135,21 @@ func (requirement witnessRequirement) countWitnessedResults(results []roundEnd) 
 // checkWitnesses follows the replay of a valid log.
 func (replay *replay) checkWitnesses() error {
 	requirement := replay.genesis.witnessed
-	if forked := replay.tree.findForkedSource(requirement.heads); forked != nil {
+	currentHeads := requirement.listCurrentHeads(replay.trusted)
+	forked, unprovenError := requirement.findEndedEpochFork(replay.trusted, replay.tree)
+	if forked != nil && forked.head.Size > replay.head.Size {
+		return fmt.Errorf("%w: the log was rewritten: %s cosigned %d entries in an epoch that has ended earlier in "+
+			"this copy", ErrFork, forked.name, forked.head.Size)
+	}
+	if forked = cmp.Or(forked, replay.tree.findForkedSource(currentHeads)); forked != nil {
 		return fmt.Errorf("%w: the log was rewritten: %s cosigned its first %d entries with root %s, but in this "+
 			"copy they have root %s, and quorums of validators signed both", ErrFork, forked.name, forked.head.Size,
 			formatRoot(forked.head.Root), formatRoot(replay.tree.roots[forked.head.Size]))
 	}
-	for _, witnessed := range requirement.heads {
+	if unprovenError != nil {
+		return unprovenError
+	}
+	for _, witnessed := range currentHeads {
 		if witnessed.head.Size > replay.head.Size {
 			return fmt.Errorf("%w: %s cosigned %d entries, but this copy has %d; sync with the same witness options, "+
 				"which reports a rollback if the validators have no more",

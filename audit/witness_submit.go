@@ -140,12 +140,12 @@ func SubmitCheckpoint(
 // evidence of a rewrite.
 func (directory *logDirectory) extendsWitnessedFile(ctx context.Context) bool {
 	content, readError := directory.readOptionalFile(witnessedFileName)
-	_, head, err := directory.genesis.parseWitnessedFile(content)
-	if readError != nil || err != nil || head.Size > directory.head.Size {
+	_, witnessed, err := directory.genesis.parseWitnessedFile(content)
+	if readError != nil || err != nil || witnessed.head.Size > directory.head.Size {
 		return false
 	}
-	prefix, err := directory.provePrefix(ctx, head.Size)
-	return err == nil && prefix.Root == head.Root
+	prefix, err := directory.provePrefix(ctx, witnessed.head.Size)
+	return err == nil && prefix.Root == witnessed.head.Root
 }
 
 // requestCosignatures asks all witnesses concurrently. Both results are parallel to witnesses.

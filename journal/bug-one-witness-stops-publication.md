@@ -5,6 +5,5 @@
   hour later each audit was `incomplete`.
 - **Cause:** Any refusal ended the command, to keep the last file as evidence.
 - **Fix:** The file is renewed if the log extends its head, since it is then no evidence. The exit code stays 5 or 6: a
-  refusal is unsigned, and a true one beside colluding witnesses looks the same. For the same reason, a witness that
-  holds a quorum's keys of an ended epoch can still raise a false `fork`.
+  refusal is unsigned, and a true one beside colluding witnesses looks the same.
 - **Test:** `TestOneRefusalDoesNotStopTheWitnessedFileUnlessItIsEvidence`.

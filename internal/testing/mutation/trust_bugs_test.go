@@ -55,7 +55,7 @@ var trustBugs = []bug{{
 	detectors: []string{"node/catchup.TestEpochProofIsStoredInCanonicalForm"},
 }, {
 	name: "a log may contradict its witnesses", file: "../audit/witness.go",
-	original: "findForkedSource(requirement.heads)", replacement: "findForkedSource(nil)",
+	original: "findForkedSource(currentHeads)", replacement: "findForkedSource(nil)",
 	detectors: []string{"../audit.TestVerifyUnderWitnessPolicy"},
 }, {
 	name: "old cosignatures satisfy the witness policy", file: "../audit/witness.go",
