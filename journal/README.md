@@ -312,5 +312,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
 | [`status --wait` returned while whole segments were absent](bug-wait-ignores-absent-segments.md) | |
 | [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
+| [One witness could raise a false `fork` with the keys of an ended epoch](bug-witness-forges-a-fork.md) | |
 | [A workstation discarded two read errors](bug-workstation-discards-read-errors.md) | |
 | [An approved 0 selected a setting's default](bug-zero-selects-default.md) | |
