@@ -46,7 +46,8 @@ type Roster struct {
 	NormBudget uint64
 	// EncodedLimit is an absolute value that all coordinates may have within NormBudget.
 	EncodedLimit int32
-	// Weight is the workstation's sample count, at most WeightCap. Its share of the aggregate is Weight/TotalWeight.
+	// Weight is the workstation's sample count, at most WeightCap, unless the roster has raised it to cover far heavier
+	// updates. Its share of the aggregate is Weight/TotalWeight.
 	Weight, WeightCap, TotalWeight uint64
 }
 

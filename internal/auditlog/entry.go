@@ -81,6 +81,8 @@ type Roster struct {
 	// A member's weight is its sample count, at most WeightCap. Entries of format version 1 have neither field.
 	WeightCap   uint32 `json:"weight_cap,omitempty"`
 	TotalWeight uint64 `json:"total_weight,omitempty"`
+	// WeightFloor, unless 0, is the weight to which the roster raises some members with a lower sample count.
+	WeightFloor uint32 `json:"weight_floor,omitempty"`
 	// ScaleLimit is model.Encoding.ScaleLimit, from which the budgets follow. Only a round with two mask layers has it.
 	ScaleLimit uint64 `json:"scale_limit,omitempty"`
 }

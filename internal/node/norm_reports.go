@@ -33,8 +33,10 @@ func (reports *normReports) addLevels(
 	}
 	// A workstation may have received the roster before this validator, which then cannot know its weight.
 	report := model.NormReport{Levels: levels, SampleCount: 1}
-	if checkIn := state.CheckIns[workstation]; checkIn != nil && state.Roster != nil {
-		report.SampleCount = state.Roster.GetWeight(checkIn.SampleCount).SampleCount
+	if state.Roster != nil {
+		if position, isFound := state.Roster.FindPosition(workstation); isFound {
+			report.SampleCount = state.Roster.GetMemberWeight(position).SampleCount
+		}
 	}
 	reports.byWorkstation[workstation] = report
 }

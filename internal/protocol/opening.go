@@ -64,10 +64,16 @@ type Roster struct {
 	GuiltyHospitals []string `cbor:",omitempty"`
 	// HasRandomRing is set from protocol 4 on if there are member hospitals, without which the graph has no ring.
 	HasRandomRing bool `cbor:",omitempty"`
+	// WeightFloor is the weight of the positions in RaisedMembers, whose sample counts are below it.
+	WeightFloor   uint32 `cbor:",omitempty"`
+	RaisedMembers Bitmap `cbor:",omitempty"`
 }
 
-// GetWeight returns the capped weight of a member that checked in with sampleCount, and the roster's total.
-func (roster *Roster) GetWeight(sampleCount uint32) model.Weight {
+// GetWeight returns the weight of the member at position, which checked in with sampleCount, and the roster's total.
+func (roster *Roster) GetWeight(position int, sampleCount uint32) model.Weight {
+	if roster.RaisedMembers.IsSet(position) {
+		sampleCount = roster.WeightFloor
+	}
 	return model.Weight{SampleCount: uint64(min(sampleCount, roster.WeightCap)), TotalSampleCount: roster.TotalWeight}
 }
 

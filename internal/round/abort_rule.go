@@ -14,7 +14,6 @@ const coverMargin = 8
 
 // checkUnmaskingIsSafe applies the abort rule. f hospitals can subtract their own updates from the aggregate, so what
 // remains without any f must have enough survivors, enough of comparable weight, and none that they could isolate.
-// It sets state.isCoverMissing if the second condition fails.
 func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, action string) error {
 	faultLimit := identity.GetFaultLimit(len(state.Committee.Keys))
 	minSurvivorCount := state.Directory.ComputeMinSurvivorCount()
@@ -35,7 +34,6 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 	})
 	minCoverCount := computeMinCoverCount(minSurvivorCount)
 	if coverCount < minCoverCount {
-		state.isCoverMissing = true
 		return fmt.Errorf("%d workstations with at least 1/%d of the largest weight (%d) %s outside the %d hospitals "+
 			"with the most, expected at least %d",
 			coverCount, maxCoverRatio, maxWeight, action, faultLimit, minCoverCount)

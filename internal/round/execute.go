@@ -160,7 +160,6 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 	replacement := state.applyGovernance(next)
 	state.carryModel(next, replacement)
 	state.carryInvestigation(next)
-	state.carryCoverCap(next)
 	next.Frontier = state.Frontier.Clone()
 	return next
 }

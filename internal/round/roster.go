@@ -72,8 +72,7 @@ func (state *State) sealRoster() {
 			MaskPublicKey: checkIn.Commitments.GetMaskPublicKey(),
 		})
 	}
-	roster.capWeights(state.Directory.ComputeMinSurvivorCount(), state.Membership.Settings.GetWeightCapRatio(),
-		state.Snapshot.CoverCapLastRound != 0)
+	roster.assignWeights(state.Context)
 	roster.addMaskLayers(state.Context)
 	roster.GuiltyHospitals = state.ListGuiltyHospitals()
 	roster.Bytes = wire.Encode(roster.Roster)
@@ -91,6 +90,7 @@ func (state *State) sealRoster() {
 		WorkstationCount: len(roster.Members),
 		SampleCount:      sampleCount,
 		WeightCap:        roster.WeightCap,
+		WeightFloor:      roster.WeightFloor,
 		TotalWeight:      roster.TotalWeight,
 		ScaleLimit:       roster.ScaleLimit,
 		Time:             state.GetTime(),

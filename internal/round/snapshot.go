@@ -56,8 +56,6 @@ type Snapshot struct {
 	Investigation *investigation.Subject `cbor:",omitempty"`
 	// IsAfterFailure is set from a failed round or investigation until the next published round.
 	IsAfterFailure bool `cbor:",omitempty"`
-	// CoverCapLastRound is the last round whose weights computeCoverCap limits, or 0.
-	CoverCapLastRound uint64 `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

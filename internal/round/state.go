@@ -83,8 +83,6 @@ type State struct {
 	nextSubject *investigation.Subject
 	// evaluation is Snapshot.Evaluation with the round's own result.
 	evaluation protocol.EvaluationSummary
-	// isCoverMissing is set if the round has aborted because too few survivors have a comparable weight.
-	isCoverMissing bool
 	// migrated is nil unless an earlier protocol version opened the round.
 	migrated legacyRound
 }

@@ -151,7 +151,7 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 	if position < 0 || !bytes.Equal(roster.GetLayerKeys(position), layerKeys) {
 		return nil, model.Weight{}, ErrNotOnRoster
 	}
-	weight := roster.GetWeight(participation.checkIn.CheckIn.SampleCount)
+	weight := roster.GetWeight(position, participation.checkIn.CheckIn.SampleCount)
 	encoding := participation.opening.Settings.GetEncoding(participation.opening.NormLevels, len(roster.Members))
 	encoding.ScaleLimit = roster.ScaleLimit
 	participation.roster = &verifiedRoster{

@@ -39,6 +39,7 @@ type plainUpdate struct {
 	round       uint64
 	values      []int32
 	masked      []uint32
+	weight      uint64
 }
 
 type roundHistory struct {
@@ -49,6 +50,8 @@ type roundHistory struct {
 	hospitalCount int
 	roster        *auditlog.Roster
 	credits       map[*workstation]bool
+	// raised lists the credited workstations that have masked their update with the weight floor.
+	raised []*workstation
 	// sum and sampleCount add up the plaintexts of the credited workstations.
 	sum         []int32
 	sampleCount uint64
@@ -161,6 +164,9 @@ func (history *history) checkContribution(contribution *auditlog.Contribution) {
 		world.fail("%s is credited after the close of round %d", author.name, contribution.Round)
 	}
 	world.count("credits")
+	if update.weight > uint64(contribution.SampleCount) {
+		round.raised = append(round.raised, update.workstation)
+	}
 	round.credits[update.workstation], round.sampleCount = true, round.sampleCount+uint64(contribution.SampleCount)
 	for index, value := range update.values {
 		round.sum[index] += value
@@ -210,6 +216,13 @@ func (history *history) checkAccusation(equivocation *auditlog.Equivocation) {
 	}
 }
 
+func (round *roundHistory) getWeight(credited *workstation) uint32 {
+	if slices.Contains(round.raised, credited) {
+		return round.roster.WeightFloor
+	}
+	return min(credited.sampleCount, round.roster.WeightCap)
+}
+
 func (round *roundHistory) encodeSum() []byte { return field.AsBytes(round.sum) }
 
 // checkAbortRule requires credits in more than m hospitals, without which some update has too few neighbors.
@@ -221,7 +234,7 @@ func (history *history) checkAbortRule(round *roundHistory) {
 		hospitals[workstation.home.name] = true
 		// More than f hospitals may have a faulty gateway, but the workstations of members keep their updates secret.
 		if workstation.home.hospital.isHonest() || workstation.home.isMember() {
-			honestWeights = append(honestWeights, min(workstation.sampleCount, round.roster.WeightCap))
+			honestWeights = append(honestWeights, round.getWeight(workstation))
 		}
 	}
 	slices.Sort(honestWeights)

@@ -16,7 +16,7 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	var budget uint64
 	for workstation := range round.credits {
 		weight := credited
-		weight.SampleCount = uint64(min(workstation.sampleCount, round.roster.WeightCap))
+		weight.SampleCount = uint64(round.getWeight(workstation))
 		budget += encoding.ComputeBudget(weight, len(round.sum))
 		credited.SampleCount += weight.SampleCount
 	}

@@ -63,7 +63,7 @@ func (history *history) checkEvaluation(round *roundHistory) {
 	var scoreSum, weightSum float64
 	for _, workstation := range history.world.workstations {
 		if round.credits[workstation] {
-			weight := float64(min(workstation.sampleCount, round.roster.WeightCap))
+			weight := float64(round.getWeight(workstation))
 			scoreSum += weight * workstation.getScore(round.opening.Round)
 			weightSum += weight
 		}

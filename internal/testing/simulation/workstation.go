@@ -186,7 +186,7 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	requireNoError(err, "mask an update")
 	current.addGarbage(actor.world, buffer)
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{
-		current.workstation, current.round, values, current.update.GetVector(),
+		current.workstation, current.round, values, current.update.GetVector(), weight.SampleCount,
 	}
 	return true
 }
