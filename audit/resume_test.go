@@ -125,12 +125,12 @@ func TestCacheHidesNoFault(t *testing.T) {
 		requireError(t, proveRound(genesis, forgedDirectory, 1), ErrTampered, "the signature")
 	}
 
-	witnessed := &Genesis{parsed: genesis.parsed}
-	witnessed.witnessed.heads = []*source{{name: "witness", head: auditlog.Head{Size: 5}}}
+	witnessed, err := prefix.requireWitnesses(t, 1, newTestLog(genesis).publishRound(3).cosignHead(t, 1, "a"))
+	requireSuccess(t, err)
 	requireError(t, proveRound(witnessed, valid, 1), ErrFork, "rewritten")
 
 	writeTestFile(t, valid, formatSegmentName(0), readTestFile(t, forgedDirectory, formatSegmentName(0)))
-	_, err := ComputeStatement(t.Context(), genesis, valid, Period{})
+	_, err = ComputeStatement(t.Context(), genesis, valid, Period{})
 	requireError(t, err, ErrTampered, "root")
 	requireError(t, proveRound(genesis, valid, 1), ErrTampered, "root")
 }
