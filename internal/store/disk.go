@@ -88,7 +88,7 @@ func openDisk(files vfs.FS, directory string) (*Disk, error) {
 		// A killed process may have renamed a blob without syncing the directory, and callers take a listed blob as
 		// durable.
 		err := errors.Join(disk.removeTemporaryFiles(disk.blobDirectory), disk.syncDirectory(disk.blobDirectory),
-			ignoreAbsence(disk.removeTemporaryFiles(disk.segmentDirectory)))
+			ignoreSegmentDamage(disk.removeTemporaryFiles(disk.segmentDirectory)))
 		if err != nil {
 			return nil, errors.Join(&Failure{Operation: "open " + directory, Cause: err}, disk.Close())
 		}

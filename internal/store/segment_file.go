@@ -33,17 +33,25 @@ func (disk *Disk) ReadSegment(name string, buffer []byte, offset int64) (byteCou
 		byteCount, err = file.ReadAt(buffer, offset)
 		_ = file.Close() // It was only read.
 	}
-	// An unreadable sector is damage that a new file repairs. As a Failure it would stop each restart at the scrub.
-	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
-		disk.requireSuccess("read segment "+name, ignoreAbsence(err))
+	if !errors.Is(err, io.EOF) {
+		disk.requireSuccess("read segment "+name, ignoreSegmentDamage(err))
 	}
 	return byteCount
 }
 
-// ListSegments implements Store.
+// ignoreSegmentDamage returns nil for an absent file or an unreadable sector, which a refill from the peers repairs. As
+// a Failure, either would stop each restart.
+func ignoreSegmentDamage(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return nil
+	}
+	return ignoreAbsence(err)
+}
+
+// ListSegments implements Store. It omits the names that an unreadable sector of the directory hides.
 func (disk *Disk) ListSegments() []string {
 	names, err := disk.segmentFiles.List(disk.segmentDirectory)
-	disk.requireSuccess("list segments", ignoreAbsence(err))
+	disk.requireSuccess("list segments", ignoreSegmentDamage(err))
 	slices.Sort(names)
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, temporarySuffix) })
 }
