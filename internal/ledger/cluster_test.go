@@ -228,6 +228,9 @@ func (node *node) sendHeartbeats() {
 }
 
 func (node *node) ValidatePayload(_ *identity.Committee, payload *protocol.Payload) error {
+	if payload.Kind.IsLegacy() {
+		return fmt.Errorf("kind %d is of an earlier protocol", payload.Kind)
+	}
 	if strings.HasPrefix(string(payload.Body), bodyInvalid) && !node.isByzantine {
 		return errors.New("the body is marked invalid")
 	}

@@ -29,6 +29,8 @@ func (instance *instance) getQuota(payload *protocol.Payload) mempool.Quota {
 	author := payload.Author.GetGateway()
 	hospitals := instance.ledger.config.GetHospitals()
 	switch {
+	case payload.Kind.IsLegacy():
+		return mempool.Quota{} // The pool holds it only while a block requires it.
 	case !committee.IsLightGateway(author):
 		return mempool.ValidatorQuota
 	case committee.HasValidator(author.GetHospital()):
