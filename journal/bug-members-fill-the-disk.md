@@ -5,6 +5,6 @@
   and any number of members may be faulty.
 - **Cause.** Each gateway had a limit, but nothing bounded the total. An acknowledged shard must stay until the round ends.
 - **Fix.** A member's further batch is refused unless the disk has 1 GiB, and room for as many batches from every gateway, up to the budget.
-  A first batch and a finalized one are always stored. A fixed pool would have let faulty members take the room of honest ones.
+  First and finalized batches were [still exempt](bug-finalized-batches-fill-the-disk.md). A fixed pool would have let faulty members take the room of honest ones.
 - **Test.** `TestUnorderedBatchesOfAMemberLeaveDiskSpaceForOthers`.
 - **Cost.** One `statfs` for each such batch. If more than n−q validators are that short of disk, members get fewer batches.

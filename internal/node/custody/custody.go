@@ -120,7 +120,7 @@ func (custodian *Custodian) reserveSlot(account Account, subject wire.Digest) *h
 		custodian.sendReply(account.Gateway, protocol.DeliveryReply{Subject: subject, Refusal: refusal})
 		return nil
 	}
-	if err := custodian.checkDiskReserve(account, usage.deliveryCount); err != nil && !isFinalized {
+	if err := custodian.checkDiskReserve(account, usage.deliveryCount); err != nil {
 		custodian.sendReply(account.Gateway, protocol.DeliveryReply{Subject: subject, Refusal: err.Error()})
 		return nil
 	}
