@@ -170,7 +170,11 @@ func (receiver *receiver) receiveContent(ctx context.Context, announced announce
 		return receiver.routeMessage(ctx, message)
 	}
 	if receiver.isPooled(announced.getSize()) {
-		return receiver.mesh.receivePool.runWithMemory(ctx, source, announced.getSize(), handle)
+		return receiver.mesh.receivePool.runWithMemory(ctx, arrival{
+			source: source, sizeBytes: announced.getSize(), setWaiting: receiver.acknowledger.setKeepAlive,
+			isHeldBack: func() bool { return receiver.peer.pacer.GetProgress(announced.kind).IsDownlinkFull },
+			abort:      func() { receiver.connection.Close() },
+		}, handle)
 	}
 	return handle(source)
 }
