@@ -14,6 +14,8 @@ const (
 	redundantCountPerFailure = 3
 	// maxDoublingCount bounds how often the interval between the repetitions of a request doubles.
 	maxDoublingCount = 3
+	// maxUndoubledCount repetitions at the first interval outlast a partition that is too short for IsReachable.
+	maxUndoubledCount = 2
 )
 
 // Item is something of which the owner of a Fetcher needs answers from different sources.
@@ -40,8 +42,8 @@ type Fetcher struct {
 	// sources is forgotten whenever no item is left.
 	sources   map[identity.PublicKey]*source
 	hasAnswer bool
-	// receivedAt is when the ReceivedCount of an item last grew.
-	receivedAt time.Time
+	// receivedAt is when the ReceivedCount of an item last grew, and answeredAt when any answer last arrived.
+	receivedAt, answeredAt time.Time
 }
 
 type fetch struct {
@@ -65,6 +67,8 @@ type source struct {
 	hasWithheld bool
 	// doublingCount outlives a request, or the copies of answers that are merely late could fill the link.
 	doublingCount int
+	// undoubledCount counts the repetitions since its last awaited answer that have not raised doublingCount.
+	undoubledCount int
 }
 
 // NewFetcher returns a fetcher of the answers that arrive in inbox.
@@ -237,7 +241,13 @@ func (fetcher *Fetcher) repeatRequests(work *fetch) (sentCount int) {
 		interval := 2 * fetcher.inbox.getStallTimeout() << asked.doublingCount
 		isSilent := outstanding.IsOverdue() && outstanding.countLiveBytes() == 0
 		if isSilent && min(now.Sub(work.askedAt[outstanding.from]), now.Sub(fetcher.receivedAt)) >= interval {
-			asked.doublingCount = min(asked.doublingCount+1, maxDoublingCount)
+			// No answer of the last interval was of use, so any that arrived was a copy, and copies may fill the link.
+			mayBePartitioned := fetcher.inbox.IsReachable != nil && now.Sub(fetcher.answeredAt) >= interval
+			if mayBePartitioned && asked.undoubledCount < maxUndoubledCount {
+				asked.undoubledCount++
+			} else {
+				asked.doublingCount = min(asked.doublingCount+1, maxDoublingCount)
+			}
 			work.askedAt[outstanding.from] = now
 			fetcher.inbox.Host.Send(outstanding.from, work.Request)
 			sentCount++
@@ -270,10 +280,12 @@ func (fetcher *Fetcher) declineRequest(declined *request) {
 // counts as a failure unless the owner adds it to ReceivedCount.
 func (fetcher *Fetcher) HandleAnswer(from identity.PublicKey, id any) (wasAwaited bool) {
 	fetcher.hasAnswer = true
+	fetcher.answeredAt = fetcher.inbox.Host.Now()
 	outstanding := fetcher.getSource(from).outstanding
 	wasAwaited = outstanding != nil && outstanding.fetch.ID == id
 	if wasAwaited {
 		fetcher.getSource(from).hasWithheld = false
+		fetcher.getSource(from).undoubledCount = 0
 		fetcher.removeRequest(outstanding)
 	}
 	return wasAwaited

@@ -12,7 +12,8 @@ import (
 )
 
 // measureResumption returns the time from the end of a partition of duration until a request reaches the source.
-func measureResumption(duration time.Duration) time.Duration {
+// With hasUselessAnswers, another validator stays connected and keeps answering unasked.
+func measureResumption(duration time.Duration, hasUselessAnswers bool) time.Duration {
 	cluster := newCluster(100*mbit, true)
 	isAsked := false
 	cluster.validators[1].handleMessage = func(int, wire.Message) { isAsked = cluster.Elapsed >= duration }
@@ -21,6 +22,9 @@ func measureResumption(duration time.Duration) time.Duration {
 		IsReachable: func(identity.PublicKey) bool { return true },
 	})
 	for !isAsked && cluster.Elapsed < time.Minute {
+		if hasUselessAnswers {
+			fetcher.HandleAnswer(cluster.keys[2], nil)
+		}
 		fetcher.Update(transfer.Item{
 			Request: wire.Message{Kind: wire.KindShardRequest}, SizeBytes: shardBytes, NeededCount: 1,
 			Sources: cluster.keys[1:2],
@@ -30,20 +34,28 @@ func measureResumption(duration time.Duration) time.Duration {
 	return cluster.Elapsed - duration
 }
 
-// The heartbeats do not show a partition of under 5 s. The close bound allows 2 s for the repetition of a request.
-func TestFetchResumesWithoutBackoffAfterAnUndetectedPartition(t *testing.T) {
-	const expected = 2 * transfer.StallTimeout
-	var maxDelay time.Duration
+// maxResumptionDelay is what the close bound allows for the repetition of a request.
+const maxResumptionDelay = 2 * transfer.StallTimeout
+
+// checkResumption covers the partitions of under 5 s, which the heartbeats do not show.
+func checkResumption(hasUselessAnswers bool) error {
 	for duration := 100 * time.Millisecond; duration < 5*time.Second; duration += 400 * time.Millisecond {
-		maxDelay = max(maxDelay, measureResumption(duration))
-	}
-	if maxDelay > 2*expected {
-		t.Errorf("maxDelay is %v, expected at most one doubling of %v", maxDelay, expected)
-	}
-	knownissue.ExpectFailure(t, "a fetch backs off in a partition of under 5 s", func() error {
-		if maxDelay > expected {
-			return fmt.Errorf("a request is repeated %v after the partition, expected at most %v", maxDelay, expected)
+		if delay := measureResumption(duration, hasUselessAnswers); delay > maxResumptionDelay {
+			return fmt.Errorf("a request is repeated %v after a partition of %v, expected at most %v",
+				delay, duration, maxResumptionDelay)
 		}
-		return nil
+	}
+	return nil
+}
+
+func TestFetchResumesWithoutBackoffAfterAnUndetectedPartition(t *testing.T) {
+	if err := checkResumption(false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestUselessAnswersCauseNoBackoffInAnUndetectedPartition(t *testing.T) {
+	knownissue.ExpectFailure(t, "a faulty source makes a fetch back off in a partition of under 5 s", func() error {
+		return checkResumption(true)
 	})
 }
