@@ -153,6 +153,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | Entry | Superseded |
 |---|---|
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
+| [A repair resumed 2 s late after a partition of under 5 s](bug-backoff-in-a-short-partition.md) | |
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
 | [A backup could hold a log without a checkpoint](bug-backup-without-checkpoint.md) | |
 | [Small batches used up a gateway's limit and lost punctual updates](bug-batch-limit-lost-updates.md) | |
@@ -194,6 +195,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway showed "No check-ins" although workstations had checked in](bug-false-no-check-ins-notice.md) | |
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
 | [After more than f wrong clocks, a final statement changed](bug-final-statement-changes.md) | |
+| [Members' finalized and first batches could fill a validator's disk](bug-finalized-batches-fill-the-disk.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
 | [A first run that is longer than a round never finished](bug-first-run-never-finished.md) | |
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
@@ -216,6 +218,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |
 | [Late answers could halt a light gateway](bug-late-status-halts-light-gateway.md) | |
+| [After an upgrade, a payload of the old protocol stayed pending and got its author banned](bug-legacy-payload-stays-pending.md) | |
 | [Liars cost a returning or slow hospital its credit](bug-liars-cost-a-healthy-hospital-credit.md) | |
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
 | [A light gateway keeps lost check-ins (open)](bug-light-gateway-keeps-lost-check-ins.md) | |
@@ -233,7 +236,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A member's gateway with a slow link stayed ready beside its standby](bug-member-with-slow-link.md) | |
 | [A member's workstations never found its new gateway](bug-member-workstations-stranded.md) | |
 | [Members' unordered batches could fill a validator's disk](bug-members-fill-the-disk.md) | |
-| [Open: without disk space, faulty members make honest members' messages fail](bug-members-without-spool-space.md) | |
+| [Without disk space, faulty members made honest members' messages fail](bug-members-without-spool-space.md) | |
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
 | [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
@@ -302,6 +305,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Tests that passed by their seed](bug-tests-passed-by-their-seed.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |
+| [An unreadable `segments/` directory prevented every start](bug-unlistable-segments.md) | |
 | [Unreadable epoch proofs stop the agent](bug-unreadable-epoch-proofs-stop-the-agent.md) | |
 | [One unreadable model ended every scrub](bug-unreadable-model-ends-scrub.md) | |
 | [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
