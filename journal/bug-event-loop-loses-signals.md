@@ -6,7 +6,11 @@
 
 **Cause.** `run_trainer` replaced the wakeup descriptor, through which alone asyncio learns of a signal.
 
-**Fix.** Another descriptor is put back at once. With one installed, any `sys.exit` ends the trainer. That is open
-(`test_event_loop_handler_alone_is_no_stop_request`).
+**Fix.** The first fix put the other descriptor back, and so had to take any `sys.exit` for a requested stop. `run_trainer` now keeps
+its own descriptor, and a thread forwards each signal to the trainer's. It replaces `signal.set_wakeup_fd` while it runs, to learn of
+loops that start or close in a run. Wrapping the handlers instead would miss those, and change how asyncio treats Ctrl+C.
 
-**Test.** `test_event_loop_keeps_its_signal_handler`.
+**Cost.** One idle thread. A library that has bound `set_wakeup_fd` before `run_trainer` starts, and calls it in a run, keeps its descriptor.
+While that is installed, any `sys.exit` still ends the trainer.
+
+**Test.** `python/tests/test_signals.py`, and with real processes `test_exit_after_a_stop_signal_ends_the_trainer`.

@@ -30,6 +30,9 @@ async def exit_from_event_loop():
     signal.raise_signal(signal.SIGTERM)
     await asyncio.sleep(600)
 
+async def handle_signals():
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, print)
+
 def fail_after_signal_of_worker():
     worker = multiprocessing.get_context("fork").Process(target=signal.raise_signal, args=[signal.SIGTERM])
     worker.start()
@@ -80,6 +83,7 @@ def test_exit_after_a_stop_signal_ends_the_trainer(tmp_path: Path) -> None:
         ("signal.raise_signal(signal.SIGTERM)", "sys.exit(7)"): 7,
         ("asyncio.run(exit_from_event_loop())", "pass"): 7,
         ("fail_after_signal_of_worker()", "pass"): 0,
+        ("asyncio.run(handle_signals()); sys.exit(7)", "pass"): 0,
     }
     actual = run_trainers(tmp_path, [(["-c", SIGNAL_SCRIPT], list(statements)) for statements in expected])
     assert actual == list(expected.values())
