@@ -12,7 +12,7 @@ import (
 )
 
 func TestRootWritesFilesForTheirOwner(t *testing.T) {
-	if os.Geteuid() != 0 {
+	if os.Geteuid() != 0 && os.Getenv("CI") == "" {
 		t.Skip("only root can change the owner of a file")
 	}
 	const directoryOwner, fileOwner = 65532, 65531

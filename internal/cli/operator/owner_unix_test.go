@@ -13,7 +13,7 @@ import (
 )
 
 func TestRootCopiesSegmentsForTheOwnerOfTheBackupDirectory(t *testing.T) {
-	if os.Geteuid() != 0 {
+	if os.Geteuid() != 0 && os.Getenv("CI") == "" {
 		t.Skip("only root can change the owner of a file")
 	}
 	const owner = 65532
