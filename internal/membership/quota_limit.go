@@ -35,21 +35,23 @@ func (membership *Membership) CheckQuotaLimit(previous *Membership) error {
 		if hospital.IsSuspended && previous.hasQuota(hospital.Name, hospital.Quota) {
 			continue
 		}
-		if hospital.Quota > limit && hospital.Quota-limit > previous.computeQuotaExcess(hospital.Name) {
+		if hospital.Quota > limit && hospital.Quota-limit > previous.computeQuotaExcess(hospital) {
 			return fmt.Errorf("hospital %q: quota is %d, expected at most %d with %d validators; lower it, and "+
-				"enroll further workstations under a member (a suspended hospital may keep its quota)",
+				"enroll further workstations under a member (a hospital may keep its quota while it is suspended)",
 				hospital.Name, hospital.Quota, limit, validatorCount)
 		}
 	}
 	return nil
 }
 
-func (membership *Membership) computeQuotaExcess(hospital string) int {
+// computeQuotaExcess returns the excess that the changed record of a hospital may keep. One that resumes may keep none,
+// because validators may have been added during its suspension.
+func (membership *Membership) computeQuotaExcess(changed Hospital) int {
 	if membership == nil {
 		return 0
 	}
-	index := FindHospital(membership.Hospitals, hospital)
-	if index < 0 {
+	index := FindHospital(membership.Hospitals, changed.Name)
+	if index < 0 || membership.Hospitals[index].IsSuspended && !changed.IsSuspended {
 		return 0
 	}
 	return membership.Hospitals[index].Quota - ComputeMaxQuota(membership.CountValidators())
