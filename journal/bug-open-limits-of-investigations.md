@@ -1,12 +1,29 @@
 # Two open faults around investigations
 
-**Found by** models' reviews of mask layers. Both are reproduced in `investigator/missing_shares_test.go` as expected failures. No fix was built.
+**Found by** models' reviews of mask layers. The tests are in `investigator/missing_shares_test.go`.
 
-**Lost shares block a roster for 10 minutes** (`TestLossesInSuccessiveRoundsDoNotBlockTheRoster`). An investigation needs the shares of the previous round, so f losses
-in each of two rounds can leave fewer than k. If a validator is also silent, the others wait for it. They cannot tell that from liars that claim a loss while
-an honest holder is briefly away, so a shorter wait would let a source of garbage escape. The fault costs time and no credit.
+## Lost shares blocked a roster for 10 minutes (partly fixed)
 
-**Suspended hospitals count twice against the survivor minimum** (`TestSuspendedHospitalsDoNotAbortARoundWithFewWorkstations`). They stay in the minimum, and the rule also
-disregards the f largest of the others. With f hospitals suspended and 40% of the workstations on, 60 hospitals have 352 survivors for a minimum of 410, and each round aborts.
-Lowering the minimum would let f hospitals shrink the promised sum by getting convicted. Disregarding fewer hospitals is safe only if the suspended ones still count toward f,
-which the ledger cannot know. Either changes a privacy promise. A quorum can lower the quotas or `min_survivor_fraction`.
+**Cause.** An investigation needs the shares of the previous round, so f losses in each of two rounds can leave fewer than k. If a validator was also silent,
+the others waited for it even if its shares could not have sufficed.
+
+**Fix.** A validator reports the loss once a secret has fewer than k nonzero shares, counting one for each holder that has not released.
+Only a holder's first release counts, so that outcome is certain, and liars cannot cause it (`TestLossesInSuccessiveRoundsDoNotBlockTheRoster`).
+
+**Open.** If the silent holder could complete k, the roster still waits for it (`TestStoppedHolderOfANeededShareDoesNotBlockTheRoster`, expected to fail).
+The others see the same messages as when f liars claim a loss while an honest holder restarts, so any shorter wait lets a source of garbage escape
+within the fault limit. The fault costs time and no credit.
+
+## Suspended hospitals count toward the survivor minimum (open)
+
+`TestSuspendedHospitalsDoNotAbortARoundWithFewWorkstations` is expected to fail. With f hospitals suspended and 40% of the workstations on, 60 hospitals have
+352 survivors outside the f largest for a minimum of 410, and each round aborts. The same happens if the f hospitals are merely absent.
+
+The rule has two inputs, and a change of either weakens privacy:
+
+| Change | Result |
+|---|---|
+| Leave suspended hospitals out of the minimum | Built and reverted. It fails `round.TestFaultyHospitalsCannotLowerTheSurvivorMinimum`: by getting convicted, f hospitals lower s from 410 to 120 without a vote, and a round of 246 updates is unmasked |
+| Disregard one hospital less for each suspended one | On paper. One infected workstation convicts a hospital, which stays suspended after its repair. With f such hospitals, the workstations of f faulty ones would meet the minimum alone |
+
+A quorum can resume or remove the hospitals, or lower `min_survivor_fraction`. It cannot lower a quota below the enrollments.

@@ -18,6 +18,8 @@ type Transition struct {
 	// StartsEpoch reports that the validators' keys have changed, and Departed lists the validators that have left.
 	StartsEpoch bool
 	Departed    []auditlog.EpochValidator
+	// HasDeferredDeparture reports that an approved proposal stays open because of Boundary.DefersDepartures.
+	HasDeferredDeparture bool
 	// Entries follow the round's result in the log.
 	Entries []any
 }
@@ -35,14 +37,19 @@ type Boundary struct {
 	ApplyChange func(members *membership.Membership, change *Change) (changed *membership.Membership, reason string)
 	// AllowsSeveralReplacements is the rule of protocols 1 to 3, which keep only the last model of a round.
 	AllowsSeveralReplacements bool
+	// DefersDepartures keeps open a proposal by which a validator's key would leave, with all later ones.
+	DefersDepartures bool
 }
+
+// DeferDepartures sets Boundary.DefersDepartures. It precedes FinishRound.
+func (executor *Executor) DeferDepartures() { executor.defersDepartures = true }
 
 // FinishRound ends the round. Its arguments are those of Boundary.
 func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition {
 	boundary := &Boundary{
 		Round: executor.round, State: executor.state, Current: executor.current, Next: executor.next,
 		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: executor.applyApprovedChange,
-		AllowsSeveralReplacements: executor.isProtocol3,
+		AllowsSeveralReplacements: executor.isProtocol3, DefersDepartures: executor.defersDepartures,
 	}
 	return boundary.ComputeTransition()
 }
@@ -85,11 +92,14 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 		case proposal.IsApproved(boundary.Current) && !transition.StartsEpoch && !isDeferring:
 			isDeferring = transition.Replacement != nil && proposal.Change.ReplacesModel() &&
 				!boundary.AllowsSeveralReplacements
+			if !isDeferring {
+				boundary.applyProposal(transition, &proposal)
+				isDeferring = transition.HasDeferredDeparture
+			}
 			if isDeferring {
 				undecided = append(undecided, proposal)
 				continue
 			}
-			boundary.applyProposal(transition, &proposal)
 		default:
 			undecided = append(undecided, proposal)
 			continue
@@ -118,7 +128,6 @@ func (boundary *Boundary) applyProposal(transition *Transition, proposal *Propos
 		proposal.Reason = truncateReason(reason)
 		return
 	}
-	proposal.Outcome = auditlog.OutcomeApplied
 	previous := auditlog.ListEpochValidators(boundary.Current.Hospitals)
 	next := auditlog.ListEpochValidators(members.Hospitals)
 	for _, validator := range previous {
@@ -126,6 +135,11 @@ func (boundary *Boundary) applyProposal(transition *Transition, proposal *Propos
 			transition.Departed = append(transition.Departed, validator)
 		}
 	}
+	if boundary.DefersDepartures && len(transition.Departed) > 0 {
+		transition.Departed, transition.HasDeferredDeparture = nil, true
+		return
+	}
+	proposal.Outcome = auditlog.OutcomeApplied
 	transition.StartsEpoch = len(transition.Departed) > 0 || len(next) != len(previous)
 	transition.Membership = members
 	if proposal.Change.ReplacesModel() {

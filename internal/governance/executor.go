@@ -26,6 +26,8 @@ type Executor struct {
 	// retainedModels holds those that a proposal may pin or restore.
 	retainedModels []ModelReference
 	isProtocol3    bool
+	// defersDepartures is set by DeferDepartures.
+	defersDepartures bool
 }
 
 type outcomeKey struct {

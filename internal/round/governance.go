@@ -13,6 +13,16 @@ import (
 var ErrEndedForChange = errors.New("no workstation had checked in, so the round ended early to apply a governance " +
 	"change")
 
+// errEndedForDeparture is the abort reason of a round that has only served an investigation, for which the removal or
+// replacement of a validator was deferred.
+var errEndedForDeparture = errors.New("the investigation of the previous round was over, so the round ended early to " +
+	"apply a governance change")
+
+// HasEndedForChange reports whether abortReason is that of a round that ended before its roster to apply a change.
+func HasEndedForChange(abortReason string) bool {
+	return abortReason == ErrEndedForChange.Error() || abortReason == errEndedForDeparture.Error()
+}
+
 // getMaxArtifactBytes returns the size of a model or an aggregate of members, whichever is larger.
 func getMaxArtifactBytes(members *membership.Membership) int {
 	return max(members.Manifest.GetFileSize(), 4*members.Settings.GetUpdateLength(&members.Manifest))
@@ -42,8 +52,13 @@ func (state *State) executeGovernance(payload *protocol.Payload) {
 // applyGovernance gives next the membership that follows the ended round, and logs the changes.
 func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Change) {
 	state.Governance.SuspendHospitals(state.ListGuiltyHospitals())
+	// A validator that left now could not release its shares for the investigation, which may need them.
+	if state.nextSubject != nil && !state.Snapshot.IsProtocol3() {
+		state.Governance.DeferDepartures()
+	}
 	transition := state.Governance.FinishRound(state.UnixMillis, len(state.CheckIns) == 0)
 	next.Membership, next.Governance = *transition.Membership, transition.State
+	next.HasDeferredDeparture = transition.HasDeferredDeparture
 	if transition.Replacement != nil {
 		next.Model = transition.Replacement.Model
 	}

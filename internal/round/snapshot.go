@@ -56,6 +56,8 @@ type Snapshot struct {
 	Investigation *investigation.Subject `cbor:",omitempty"`
 	// IsAfterFailure is set from a failed round or investigation until the next published round.
 	IsAfterFailure bool `cbor:",omitempty"`
+	// HasDeferredDeparture is set if the removal or replacement of a validator waits for the end of Investigation.
+	HasDeferredDeparture bool `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

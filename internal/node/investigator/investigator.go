@@ -23,9 +23,6 @@ import (
 // Within the fault limit, the shares of the honest validators always open it.
 const shareTimeout = 10 * time.Minute
 
-// orderingTimePerLeader times f+3 exceeds the term L of docs/guarantees.md.
-const orderingTimePerLeader = time.Second
-
 // Config holds the dependencies of an Investigator.
 type Config struct {
 	Host   host.Host
@@ -49,6 +46,8 @@ type Investigator struct {
 	// attemptedCount releases were ordered at the last attempt to recover secrets, which is nil until one succeeds.
 	attemptedCount int
 	secrets        []escrow.Scalar
+	// areSharesLost is set once the missing releases cannot open the layer either.
+	areSharesLost bool
 	// lossSuspectedAt is the start of shareTimeout, or zero.
 	lossSuspectedAt time.Time
 	// voteCount counts the submitted findings, and lastVote is the digest of the latest.
@@ -114,8 +113,26 @@ func (investigator *Investigator) updateRecovery() {
 	shares := append([][]byte(nil), current.Shares...)
 	investigator.runWork(func() func() {
 		secrets, _ := escrow.RecoverSecrets(identity.GetThreshold(len(shares)), current.ListTargets(), shares)
-		return func() { investigator.secrets = secrets }
+		areSharesLost := secrets == nil && hasTooFewShares(shares, len(current.ListTargets()))
+		return func() { investigator.secrets, investigator.areSharesLost = secrets, areSharesLost }
 	})
+}
+
+// hasTooFewShares reports whether one of secretCount secrets stays below the threshold even if each holder without an
+// element in releases has its share. Only a holder's first release counts, so waiting could not change that.
+func hasTooFewShares(releases [][]byte, secretCount int) bool {
+	for index := range secretCount {
+		shareCount := 0
+		for _, release := range releases {
+			if release == nil || escrow.Scalar(release[index*escrow.ScalarLength:]) != (escrow.Scalar{}) {
+				shareCount++
+			}
+		}
+		if shareCount < identity.GetThreshold(len(releases)) {
+			return true
+		}
+	}
+	return false
 }
 
 // updateLoss follows a failed attempt. It asks to end the investigation once no further shares can be expected.
@@ -126,14 +143,8 @@ func (investigator *Investigator) updateLoss() {
 	if !isSuspected || investigator.lossSuspectedAt.IsZero() {
 		investigator.lossSuspectedAt = now
 	}
-	// A validator that left with the investigated round may have held a needed share, even within the fault limit. The
-	// roster then waits only until the connected quorum's shares are ordered, and not for the faulty validators.
-	timeout := shareTimeout
-	if len(investigator.State.Snapshot.Departed) > 0 {
-		timeout = investigator.Peers.ScaleTimeout(time.Duration(committee.GetThreshold()+2) * orderingTimePerLeader)
-	}
-	isFinal := investigator.attemptedCount == len(committee.Keys)
-	if !investigator.hasReportedLoss && (isFinal || now.Sub(investigator.lossSuspectedAt) >= timeout) {
+	isFinal := investigator.attemptedCount == len(committee.Keys) || investigator.areSharesLost
+	if !investigator.hasReportedLoss && (isFinal || now.Sub(investigator.lossSuspectedAt) >= shareTimeout) {
 		investigator.hasReportedLoss = true
 		investigator.Ledger.Submit(protocol.PayloadFindings, wire.Encode(protocol.Findings{AreSharesLost: true}))
 	}

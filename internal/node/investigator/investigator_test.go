@@ -214,10 +214,35 @@ func TestRosterDoesNotWaitForTheSharesOfADepartedValidator(t *testing.T) {
 		if envelope.From == 3 && len(envelope.ListPayloads(protocol.PayloadLayerShares)) > 0 {
 			envelope.IsDropped = true
 			cluster.Validators[3].Stop()
-			cluster.Validators[4].Stop()
 		}
 	}
+	cluster.WaitUntil("the removal", func() bool { return cluster.Validators[0].Node.GetStatus().Epoch == 2 })
+	cluster.Validators[4].Stop()
+	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted)
+}
+
+// A later proposal keeps its order after the removal, and then needs a quorum of the remaining validators.
+func TestFailedInvestigationDefersARemovalNoFurther(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 5, 1, nodetest.InvestigateEveryRound)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.ApproveChange(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-4"})
+	cluster.ApproveChange(governance.Change{Kind: governance.SetQuota, Name: "hospital-0", Quota: 9})
+	cluster.Upload(cluster.Workstations...)
+	for _, validator := range cluster.Validators[:4] {
+		deleteShares(validator)
+	}
+	cluster.Validators[4].Stop()
 	requireOutcome(t, cluster, 1, auditlog.OutcomeFailed)
+	cluster.RunFor(5 * time.Second)
+	var rounds []uint64
+	for _, decision := range nodetest.ListEntries[auditlog.Decision](cluster.Validators[0], auditlog.TypeDecision) {
+		rounds = append(rounds, decision.Round)
+	}
+	if expected := []uint64{2, 3}; !slices.Equal(rounds, expected) {
+		t.Errorf("the proposals are decided in rounds %v, expected %v", rounds, expected)
+	}
 }
 
 func TestLostSharesEndTheInvestigationAndCauseAnother(t *testing.T) {
@@ -228,10 +253,11 @@ func TestLostSharesEndTheInvestigationAndCauseAnother(t *testing.T) {
 		})
 		uploadGarbage(cluster, 0, 1)
 		// The sum is unmasked from the shares in memory, and the investigation reads those on the disk.
-		for _, validator := range cluster.Validators[:3] {
-			deleteShares(validator)
-		}
-		if isValidatorDown {
+		deleteShares(cluster.Validators[0])
+		deleteShares(cluster.Validators[1])
+		if !isValidatorDown {
+			deleteShares(cluster.Validators[2])
+		} else {
 			cluster.Validators[3].Stop()
 			cluster.RunFor(9*time.Minute + 30*time.Second)
 			if ends := nodetest.ListEntries[any](cluster.Validators[0], auditlog.TypeInvestigationEnd); len(ends) > 0 {

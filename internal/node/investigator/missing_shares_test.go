@@ -2,7 +2,6 @@ package investigator_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -35,6 +35,7 @@ func runDeparture(t *testing.T, intercept func(*nodetest.Envelope), missingIndex
 	cluster.Upload(cluster.Workstations...)
 	deleteShares(cluster.Validators[0])
 	deleteShares(cluster.Validators[1])
+	cluster.WaitUntil("the removal", func() bool { return cluster.Validators[5].Node.GetStatus().Epoch == 2 })
 	cluster.Validators[6].Stop()
 	return cluster
 }
@@ -53,35 +54,53 @@ func TestDepartureDoesNotVoidAnInvestigationWhoseSharesAreInTransit(t *testing.T
 func TestSourceIsNamedAlthoughANeededShareDeparts(t *testing.T) {
 	t.Parallel()
 	cluster := runDeparture(t, nil, 2, 3)
-	knownissue.ExpectFailure(t, "a departure can void one investigation", func() error {
-		if outcome := cluster.WaitForInvestigation(1); outcome != auditlog.OutcomeCompleted {
-			return fmt.Errorf("the investigation is %s, expected %s", outcome, auditlog.OutcomeCompleted)
-		}
-		return nil
-	})
+	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted, "hospital-0")
+	results := nodetest.ListEntries[auditlog.RoundResult](cluster.Validators[0], auditlog.TypeRoundResult)
+	if len(results) != 2 || !round.HasEndedForChange(results[1].AbortReason) {
+		t.Errorf("the results are %+v, expected that round 2 ends for the removal", results)
+	}
+	cluster.RunRound(cluster.Workstations[1:6]...)
 }
 
-// Each round has f = 2 faults: two disks lose their shares in round 1, and one more disk and one validator in round 2.
-func TestLossesInSuccessiveRoundsDoNotBlockTheRoster(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.NewCluster(t, 7, 1, nodetest.InvestigateEveryRound)
+// runSuccessiveLosses has at most f = 2 faults in each round: two disks lose their shares in round 1, and validator 3
+// stops in round 2, when the disks with laterIndexes lose theirs. hasEnded is read after a minute.
+func runSuccessiveLosses(t *testing.T, laterIndexes ...int) (cluster *nodetest.Cluster, hasEnded bool) {
+	cluster = nodetest.NewCluster(t, 7, 1, nodetest.InvestigateEveryRound)
 	checkInWithout(cluster, 5, 6)
 	cluster.Mask(cluster.Workstations...)
 	cluster.Upload(cluster.Workstations...)
 	deleteShares(cluster.Validators[0])
 	deleteShares(cluster.Validators[1])
 	cluster.RunUntil(time.Minute, func() bool { return cluster.Validators[3].Node.GetStatus().Round == 2 })
-	deleteShares(cluster.Validators[2])
+	for _, index := range laterIndexes {
+		deleteShares(cluster.Validators[index])
+	}
 	cluster.Validators[3].Stop()
 	cluster.RunFor(time.Minute)
-	knownissue.ExpectFailure(t, "lost shares can block a roster for 10 minutes", func() error {
-		if len(nodetest.ListEntries[any](cluster.Validators[0], auditlog.TypeInvestigationEnd)) == 0 {
+	return cluster, len(nodetest.ListEntries[any](cluster.Validators[0], auditlog.TypeInvestigationEnd)) > 0
+}
+
+func TestLossesInSuccessiveRoundsDoNotBlockTheRoster(t *testing.T) {
+	t.Parallel()
+	cluster, hasEnded := runSuccessiveLosses(t, 2)
+	if !hasEnded {
+		t.Fatal("the investigation is open after a minute")
+	}
+	requireOutcome(t, cluster, 1, auditlog.OutcomeFailed)
+}
+
+// The shares of the stopped validator would complete the k = 3 that open the layer.
+func TestStoppedHolderOfANeededShareDoesNotBlockTheRoster(t *testing.T) {
+	t.Parallel()
+	cluster, hasEnded := runSuccessiveLosses(t)
+	knownissue.ExpectFailure(t, "a roster waits up to 10 minutes for a needed share", func() error {
+		if !hasEnded {
 			return errors.New("the investigation is open after a minute")
 		}
 		return nil
 	})
-	cluster.RunFor(9 * time.Minute)
-	requireOutcome(t, cluster, 1, auditlog.OutcomeFailed)
+	cluster.Validators[3].Start()
+	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted)
 }
 
 // With 40% of the workstations on, five hospitals have 6 survivors outside their f largest, and the minimum is 7.

@@ -82,7 +82,7 @@ func NewParticipation(state *round.State) Participation {
 			states[id] = StateAbsent
 		}
 	}
-	hasEndedForChange := state.Result != nil && state.Result.AbortReason == round.ErrEndedForChange.Error()
+	hasEndedForChange := state.Result != nil && round.HasEndedForChange(state.Result.AbortReason)
 	return Participation{
 		Round: state.Domain.Round, IsIdle: members.IsPaused || hasEndedForChange, States: states,
 		StandbyCreditCounts: countStandbyCredits(state),

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 )
@@ -82,13 +81,6 @@ func (history *history) checkVerdict(verdict *auditlog.Verdict) {
 // checkInvestigationEnd requires a complete investigation that has convicted whoever falsified the opened layer.
 func (history *history) checkInvestigationEnd(end *auditlog.InvestigationEnd) {
 	round := history.rounds[end.Round-1]
-	hasDeparted := func(key identity.PublicKey) bool { return history.getCurrentCommittee().FindIndex(key) < 0 }
-	holders := history.getCommittee(round.opening.Epoch).Keys
-	if end.Outcome == auditlog.OutcomeFailed && slices.ContainsFunc(holders, hasDeparted) {
-		history.world.count("investigations failed after a departure")
-		history.getCurrentRound().investigatedAt = history.world.Elapsed
-		return
-	}
 	if end.Outcome != auditlog.OutcomeCompleted || round.hasOpenedGarbage() != round.hasVerdict {
 		history.world.fail("the investigation of round %d is %s with hasVerdict=%t",
 			end.Round, end.Outcome, round.hasVerdict)

@@ -130,7 +130,7 @@ func (history *history) summarizeRounds(inspection *node.Inspection) recentRound
 		}
 		participation := findParticipation(inspection, result.Round)
 		result.IsIdle = participation != nil && participation.IsIdle ||
-			result.AbortReason == round.ErrEndedForChange.Error()
+			round.HasEndedForChange(result.AbortReason)
 		results = append(results, result)
 		for _, hospital := range slices.Sorted(maps.Keys(summary.creditsByHospital)) {
 			getCredit(hospital).addRound(result.Outcome, summary.creditsByHospital[hospital])
