@@ -177,7 +177,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
-| [A departure voided an investigation whose shares were in transit](bug-departure-voids-an-investigation.md) | |
+| [A departure voided an investigation](bug-departure-voids-an-investigation.md) | |
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [The disk reserve refused an honest member's batches on an almost empty disk](bug-disk-reserve-refused-honest-members.md) | |
@@ -276,6 +276,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
+| [A resumed hospital kept a quota above the limit](bug-resumed-quota-above-the-limit.md) | |
 | [A trainer that had sent its update did not fetch the task of a resumed round](bug-resumed-task-not-fetched.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
 | [After a restore, an old list restored a revoked key](bug-revoked-key-returns-after-restore.md) | |
