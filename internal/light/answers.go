@@ -50,8 +50,10 @@ func (session *Session) answerRoster() *protocol.Response {
 	switch roundNumber := session.pending.Round; {
 	case roundNumber < view.Domain.Round:
 		return session.refuseEndedRound()
-	case roundNumber > view.Domain.Round || view.Phase == protocol.PhaseCheckIn:
+	case roundNumber > view.Domain.Round:
 		return nil
+	case view.Phase == protocol.PhaseCheckIn:
+		return session.refuseLostCheckIn()
 	}
 	fetched := light.reader.readRoster(view.Opening)
 	timer := light.roles.timer

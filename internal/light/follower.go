@@ -63,7 +63,7 @@ func (follower *follower) findEvent(roundNumber, index uint64) *round.Event {
 		event := &stated.Events[index-stated.Start]
 		digest, isHashed := stated.digests[index]
 		if !isHashed {
-			digest = wire.HashBytes(wire.Encode(event))
+			digest = hashEvent(event)
 			stated.digests[index] = digest
 		}
 		counts[digest]++

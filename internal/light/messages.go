@@ -78,6 +78,9 @@ func (light *Node) recordEvents(from identity.PublicKey, report *round.EventRepo
 	}
 	wasConfirmed := light.follower.findEvent(next.round, next.eventCount) != nil
 	light.follower.recordReport(from, report)
+	if light.roles != nil {
+		light.roles.auditReport(from, report)
+	}
 	if !wasConfirmed && light.follower.findEvent(next.round, next.eventCount) != nil {
 		light.updates.Request(0)
 	}
@@ -88,6 +91,9 @@ func (light *Node) recordPeerStatus(from identity.PublicKey, status peers.Status
 	previous := light.peers.GetStatus(from)
 	wasConnected := light.peers.IsConnected(from)
 	light.peers.Record(from, status)
+	if light.roles != nil {
+		light.roles.auditStatus(from, previous, status)
+	}
 	if !wasConnected {
 		light.sendStatus(from, light.getPeerStatus())
 	}

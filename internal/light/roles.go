@@ -16,6 +16,7 @@ type roles struct {
 	// view has applied the first eventCount events.
 	view       *round.HospitalView
 	eventCount uint64
+	audit      eventAudit
 	// timer, outbox and gateway serve view.Phase. They are nil in PhaseRecovery, and until the roster has arrived.
 	timer   *timer
 	outbox  *outbox
@@ -23,6 +24,7 @@ type roles struct {
 }
 
 func (roles *roles) applyEvents() {
+	roles.discardDeniedEvents()
 	view := roles.view
 	for {
 		event := roles.light.follower.findEvent(view.Domain.Round, roles.eventCount)
@@ -31,6 +33,7 @@ func (roles *roles) applyEvents() {
 		}
 		view.ApplyEvent(*event)
 		roles.eventCount++
+		roles.audit.digests = append(roles.audit.digests, hashEvent(event))
 	}
 	if roles.gateway != nil && roles.timer.phase != view.Phase {
 		roles.closeGateway()

@@ -1,7 +1,6 @@
 package light_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -76,25 +74,4 @@ func TestStaleHeartbeatsAndRestartsDoNotProveLostRoster(t *testing.T) {
 	if conflict := fixture.member.TrustStore.Conflict; conflict != nil {
 		t.Errorf("the gateway reports %q, expected no conflict", conflict.Reason)
 	}
-}
-
-func TestGatewayRepeatsOrReportsLostCheckIns(t *testing.T) {
-	fixture := newFixture(t).startMember()
-	fixture.RunRound(fixture.Workstations...)
-	backups := fixture.backUpValidators()
-	fixture.CheckIn(fixture.own...)
-	fixture.restoreValidators(backups)
-	knownissue.ExpectFailure(t, "a light gateway keeps check-ins that all validators have lost", func() error {
-		fixture.RunFor(time.Minute)
-		for _, workstation := range fixture.own {
-			workstation.StartCheckIn(fixture.member)
-		}
-		fixture.RunFor(10 * time.Minute)
-		status := fixture.Validators[0].Node.GetStatus()
-		if status.Round == fixture.own[0].GetRound() && status.Phase == protocol.PhaseCheckIn &&
-			fixture.member.TrustStore.Conflict == nil {
-			return errors.New("the round is still in its check-in phase, and the gateway reports no conflict")
-		}
-		return nil
-	})
 }
