@@ -53,6 +53,8 @@ type Node struct {
 	hasQuorum bool
 	// roles is nil until the validators have confirmed a round to this process.
 	roles *roles
+	// hasOpenedGateway is false until the first phase that the process serves, which an earlier one may have begun.
+	hasOpenedGateway bool
 	// endedView is that of the round that the process followed before the current one, or nil.
 	endedView *round.HospitalView
 

@@ -79,6 +79,10 @@ func (roles *roles) openGateway() {
 	light := roles.light
 	view := roles.view
 	roles.timer = &timer{host: light.Host, peers: light.peers, context: view.Context, phase: view.Phase}
+	if !light.hasOpenedGateway {
+		roles.timer.resumption.RecordRestart(light.Host.Now())
+	}
+	light.hasOpenedGateway = true
 	roles.outbox = &outbox{config: &light.Config, view: view, self: roles.self}
 	roles.gateway = gateway.New(gateway.Config{
 		Host:              light.Host,

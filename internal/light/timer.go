@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/node/deadline"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -18,12 +19,14 @@ type timer struct {
 	// start and deadline are zero until f+1 validators have stated a deadline.
 	start, deadline  time.Time
 	updatedAt, dueAt time.Time
+	resumption       deadline.Resumption
 }
 
 func (timer *timer) update() {
 	now := timer.host.Now()
 	elapsed := now.Sub(timer.updatedAt)
 	timer.updatedAt = now
+	timer.resumption.Update(now, timer.peers, !timer.peers.IsHeardByQuorum(timer.context.Committee))
 	deadline, isFound := timer.peers.FindDeadline(timer.context.Committee, timer.context.Domain.Round, timer.phase)
 	switch {
 	case !timer.dueAt.IsZero():
@@ -75,5 +78,7 @@ func (timer *timer) GetWindow() (start, deadline time.Time) {
 // GetDueTime implements gateway.Timer.
 func (timer *timer) GetDueTime() time.Time { return timer.dueAt }
 
-// AwaitsRepeatedUploads implements gateway.Timer. The validators do not wait for a light gateway that is down.
-func (*timer) AwaitsRepeatedUploads() bool { return false }
+// AwaitsRepeatedUploads implements gateway.Timer.
+func (timer *timer) AwaitsRepeatedUploads() bool {
+	return timer.phase == protocol.PhaseSubmit && timer.resumption.IsRecent(timer.host.Now(), timer.peers)
+}

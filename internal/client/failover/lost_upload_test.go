@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
-// checkRepeatedUpload crashes the own gateway for downtime after it has the update, which all others refuse as late.
-func checkRepeatedUpload(downtime time.Duration) error {
+const lostUploadGracePeriod = 10 * time.Second
+
+// loseUpload crashes the own gateway after it has the update, which all others refuse as late.
+func loseUpload() (*scriptedDriver, *Operation) {
 	driver := newScriptedDriver(4)
-	operation := driver.machine.StartOperation(Request{Round: 1, Timeout: time.Hour, GracePeriod: 10 * time.Second})
+	operation := driver.machine.StartOperation(Request{Round: 1, Timeout: time.Hour, GracePeriod: lostUploadGracePeriod})
 	attempt := operation.Advance(startTime).Attempts[0]
 	attempt.RecordUploadEnd(startTime, time.Second)
 	attempt.Finish(startTime, VerdictFailed)
@@ -20,6 +21,12 @@ func checkRepeatedUpload(downtime time.Duration) error {
 		refusal := protocol.Refusal{Code: protocol.RefusalLate}
 		operation.StartAttempt(startTime, gateway).FinishWithRefusal(startTime, refusal)
 	}
+	return driver, operation
+}
+
+// checkRepeatedUpload restarts the own gateway after downtime, in which no gateway is ready.
+func checkRepeatedUpload(downtime time.Duration) error {
+	driver, operation := loseUpload()
 	for elapsed := time.Duration(0); elapsed < downtime+2*maxBackoff; elapsed += latency {
 		output := operation.Advance(startTime.Add(elapsed))
 		if output.Refusal != nil {
@@ -46,6 +53,41 @@ func TestLostUploadIsRepeatedAtARestartedGateway(t *testing.T) {
 }
 
 func TestLostUploadIsRepeatedAfterALongLossOfQuorum(t *testing.T) {
-	knownissue.ExpectFailure(t, "a workstation waits only grace_period for a gateway that lost its update",
-		func() error { return checkRepeatedUpload(time.Minute) })
+	if err := checkRepeatedUpload(time.Minute); err != nil {
+		t.Error(err)
+	}
+}
+
+// The first validator of the order is faulty and proves nothing. The others prove the end of the round once it is over.
+func TestWaitForAGatewayThatStaysDownEndsWithTheRound(t *testing.T) {
+	const roundLength = 35 * time.Second
+	driver, operation := loseUpload()
+	requestCount := 0
+	for elapsed := time.Duration(0); elapsed < roundLength+lostUploadGracePeriod; elapsed += latency {
+		now := startTime.Add(elapsed)
+		output := operation.Advance(now)
+		if output.Refusal != nil {
+			t.Fatalf("the upload ends after %v with %v, expected a proof after %v", elapsed, output.Refusal, roundLength)
+		}
+		for _, gateway := range output.Probes {
+			verdict := VerdictSucceeded
+			if gateway == driver.order[0] {
+				verdict = VerdictFailed
+			}
+			driver.machine.FinishProbe(now, gateway, verdict)
+		}
+		for _, attempt := range output.Attempts {
+			requestCount++
+			refusal := protocol.Refusal{Code: protocol.RefusalLate}
+			isProofRequested := attempt.RequestProof(now, refusal) != ProofSkipped
+			if isProofRequested && elapsed >= roundLength && attempt.Gateway != driver.order[1] {
+				if expected := 2 * int(elapsed/lostUploadGracePeriod); requestCount > expected {
+					t.Errorf("requestCount=%d, expected at most %d", requestCount, expected)
+				}
+				return
+			}
+			attempt.FinishWithRefusal(now, refusal)
+		}
+	}
+	t.Error("no honest validator is asked for a proof within one grace period of the round's end")
 }

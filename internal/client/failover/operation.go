@@ -42,6 +42,8 @@ type Operation struct {
 	refusedAt        time.Time
 	isProofRequested bool
 	hasAttempted     bool
+	// hasDiscardedRefusals is set once the operation has waited a grace period for an own gateway that lost the update.
+	hasDiscardedRefusals bool
 	// isInOutage is set from the time that a selection finds no gateway until a remote one is ready again.
 	isInOutage    bool
 	outageBackoff backoff

@@ -32,7 +32,8 @@ func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) Pr
 		return ProofAwaited
 	}
 	// One proof of the end of a phase saves asking f others. Only one is requested, so f liars cost one timeout.
-	if refusal.Code == protocol.RefusalInvalid || operation.isProofRequested {
+	// A repeated question must reach an honest validator's proof, because only that ends the wait for a lost upload.
+	if refusal.Code == protocol.RefusalInvalid || operation.isProofRequested && !operation.hasDiscardedRefusals {
 		return ProofSkipped
 	}
 	operation.isProofRequested = true
@@ -70,11 +71,30 @@ func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 	if isOwnGatewayWorking && operation.agreedRefusal.Code == protocol.RefusalLate {
 		timeout += operation.request.MaxOverloadPause
 	}
-	if !isHeld && !isRepeatable || output.hasPassed(now, operation.refusedAt.Add(timeout)) {
-		output.Refusal = operation.agreedRefusal
-	} else if isRepeatable {
+	isExpired := output.hasPassed(now, operation.refusedAt.Add(timeout))
+	switch {
+	case isRepeatable && isExpired:
+		operation.discardRefusals()
+		output.wakeBy(now)
+	case isRepeatable:
 		operation.startReadyAttempts(now, operation.updateLocalCandidates(now, topology, output), output)
+	case !isHeld || isExpired:
+		output.Refusal = operation.agreedRefusal
 	}
+}
+
+// discardRefusals makes the operation ask the other hospitals again, which now prove the end of the round if it is over.
+// Their refusals show only that the deadline has passed, and without a quorum the grace period does not run.
+func (operation *Operation) discardRefusals() {
+	for gateway, listed := range operation.candidates {
+		if listed.hasFailed() && !operation.machine.isOwn(gateway) {
+			listed.state = candidateUnknown
+		}
+	}
+	clear(operation.hasRefused)
+	operation.refusals = nil
+	operation.agreedRefusal = nil
+	operation.hasDiscardedRefusals = true
 }
 
 // computeConcurrency returns the number of gateways to ask at once: one for each refusal so far, up to the number of

@@ -58,9 +58,8 @@ type Timer struct {
 	// peerLead is how much earlier than deadline that of f+1 peers was at updatedAt.
 	peerLead time.Duration
 	// outageAt is the time of the last update at which the started timer lacked a quorum, or zero.
-	outageAt time.Time
-	// resumedAt is the time of a restart within the phase or the end of the last long suspension, or zero.
-	resumedAt time.Time
+	outageAt   time.Time
+	resumption Resumption
 	// gracePause is the time from dueAt to updatedAt in which the grace period did not run.
 	gracePause time.Duration
 	// overloadPause is the part of gracePause that local computation has caused.
@@ -122,8 +121,10 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 	}
 	elapsed := now.Sub(timer.updatedAt)
 	timer.updatedAt = now
-	timer.recordResumption(elapsed)
 	isInOutage := timer.isInOutage(elapsed)
+	if !timer.startedAt.IsZero() {
+		timer.resumption.Update(now, timer.peers, !timer.peers.IsHeardByQuorum(timer.state.Committee))
+	}
 	if isInOutage && !timer.startedAt.IsZero() {
 		timer.outageAt = now
 	}

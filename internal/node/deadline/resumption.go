@@ -3,6 +3,7 @@ package deadline
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -13,24 +14,36 @@ const (
 	repeatedUploadTimeout = 4 * time.Second
 )
 
-// recordResumption takes elapsed, the time between the last two updates.
-func (timer *Timer) recordResumption(elapsed time.Duration) {
-	if timer.hasInterruptedUploads(elapsed) {
-		timer.resumedAt = timer.updatedAt
-	}
+// Resumption tracks whether a restart or a suspension of a gateway may have interrupted punctual uploads.
+type Resumption struct {
+	// resumedAt is the time of the restart, or the end of the last long suspension or of the outage after either.
+	resumedAt time.Time
+	updatedAt time.Time
 }
 
-func (timer *Timer) hasInterruptedUploads(elapsed time.Duration) bool {
-	return !timer.startedAt.IsZero() &&
-		elapsed > max(minDisconnectingSuspension, timer.peers.ScaleTimeout(minDisconnectingSuspension))
+// RecordRestart takes the time at which the restarted process resumes the phase.
+func (resumption *Resumption) RecordRestart(now time.Time) { resumption.resumedAt = now }
+
+// Update runs several times a second. isInOutage holds while workstations do not retry here, for lack of a quorum.
+func (resumption *Resumption) Update(now time.Time, table *peers.Table, isInOutage bool) {
+	if resumption.isSuspended(now, table) || isInOutage && resumption.IsRecent(now, table) {
+		resumption.resumedAt = now
+	}
+	resumption.updatedAt = now
+}
+
+func (resumption *Resumption) isSuspended(now time.Time, table *peers.Table) bool {
+	return !resumption.updatedAt.IsZero() &&
+		now.Sub(resumption.updatedAt) > max(minDisconnectingSuspension, table.ScaleTimeout(minDisconnectingSuspension))
+}
+
+// IsRecent reports whether workstations may still return with the interrupted uploads.
+func (resumption *Resumption) IsRecent(now time.Time, table *peers.Table) bool {
+	// A request may precede the first update after the suspension.
+	return now.Sub(resumption.resumedAt) < table.ScaleTimeout(repeatedUploadTimeout) || resumption.isSuspended(now, table)
 }
 
 // AwaitsRepeatedUploads implements gateway.Timer. The grace period runs meanwhile, so the close bound is unchanged.
 func (timer *Timer) AwaitsRepeatedUploads() bool {
-	if timer.phase != protocol.PhaseSubmit {
-		return false
-	}
-	// A request may precede the first update after the suspension.
-	return timer.host.Now().Sub(timer.resumedAt) < timer.peers.ScaleTimeout(repeatedUploadTimeout) ||
-		timer.hasInterruptedUploads(timer.host.Now().Sub(timer.updatedAt))
+	return timer.phase == protocol.PhaseSubmit && timer.resumption.IsRecent(timer.host.Now(), timer.peers)
 }

@@ -41,7 +41,7 @@ func (timer *Timer) startWithinTimeLimit(now time.Time) {
 		saved, err := wire.Decode[timeLimit](data)
 		if err == nil && saved.Round == timer.timeLimit.Round && saved.Phase == timer.phase {
 			timer.timeLimit = *saved
-			timer.resumedAt = now
+			timer.resumption.RecordRestart(now)
 		}
 	}
 	// A pause may have moved the deadline beyond the end of the period, from which GetWindow computes it.

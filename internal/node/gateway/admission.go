@@ -12,6 +12,7 @@ func (gateway *Gateway) admit(connection *Connection, workstation uint32, state 
 		workstation: workstation,
 		hospital:    identity.HospitalIndex(gateway.Round.Directory.GetEligibleHospital(workstation)),
 		requestedAt: gateway.Host.Now(),
+		isRepeated:  gateway.Timer.AwaitsRepeatedUploads(),
 	}
 	if refusal := gateway.findRefusal(member); refusal != nil {
 		connection.respond(refusal)

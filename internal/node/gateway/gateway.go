@@ -108,7 +108,8 @@ func (gateway *Gateway) Update() {
 			member.connections = nil // The owner answers from the ledger's state.
 			gateway.members.dropMember(member,
 				refuseAsUnavailable("workstation %d is already finalized", member.workstation))
-		case gateway.isUploadLate() && (member.state == memberQueued || member.state == memberUploading):
+		case gateway.isUploadLate() && !member.isRepeated &&
+			(member.state == memberQueued || member.state == memberUploading):
 			gateway.members.dropMember(member, gateway.refuseAsLate())
 		}
 	}
