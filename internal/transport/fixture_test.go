@@ -176,7 +176,10 @@ type relay struct {
 }
 
 func startRelay(t testing.TB, target string, chunkDelay time.Duration) *relay {
-	listener := listenInMemory(t)
+	return serveRelay(t, listenInMemory(t), target, chunkDelay)
+}
+
+func serveRelay(t testing.TB, listener net.Listener, target string, chunkDelay time.Duration) *relay {
 	started := &relay{address: listener.Addr().String(), chunkDelay: chunkDelay}
 	started.target.Store(&target)
 	// The virtual clock stops with the test, so each forward must first wake up and find its connection closed.

@@ -72,7 +72,7 @@ func (link *link) run(ctx context.Context) {
 			_ = connection.Close()
 		default:
 			link.stopSender()
-			link.sender = startSender(connection, link, factor.Scale(acknowledgementTimeout))
+			link.sender = startSender(connection, link, factor.Scale(acknowledgementTimeout)+link.peer.roundTrip.get())
 			link.reportReachability(nil)
 		}
 	}
@@ -93,12 +93,23 @@ func (link *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 }
 
 func (link *link) dialPath(ctx context.Context, path string) (io.ReadWriteCloser, *bufferedSocket, error) {
+	timeout := link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout) + 2*link.peer.roundTrip.get()
+	connection, socket, err := link.dialWithTimeout(ctx, path, timeout)
+	if errors.Is(err, ErrSilent) {
+		link.startRoundTripProbe()
+	}
+	return connection, socket, err
+}
+
+func (link *link) dialWithTimeout(
+	ctx context.Context, path string, silenceTimeout time.Duration,
+) (io.ReadWriteCloser, *bufferedSocket, error) {
 	upgrader := &upgrader{
 		certificate: link.mesh.certificate, serverKey: link.peer.key, egressBytes: &link.mesh.egressBytes,
-		silenceTimeout: link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout),
+		silenceTimeout: silenceTimeout,
 		onRead:         func(length int) { link.peer.downlink.chargeRead(ctx, length) },
 	}
-	connection, err := upgrader.upgrade(ctx, *link.peer.address.Load(), path)
+	connection, err := upgrader.upgrade(link.peer.roundTrip.traceHandshake(ctx), *link.peer.address.Load(), path)
 	return connection, upgrader.socket.Load(), err
 }
 

@@ -110,14 +110,15 @@ type Mesh struct {
 }
 
 type peer struct {
-	key      identity.PublicKey
-	address  atomic.Pointer[string]
-	links    [wire.LaneCount]*link
-	limiters [wire.LaneCount]*inboundLimiter
-	expected expectedAnswers
-	ctx      context.Context
-	cancel   context.CancelFunc
-	pacer    *pacing.Peer
+	key       identity.PublicKey
+	address   atomic.Pointer[string]
+	links     [wire.LaneCount]*link
+	limiters  [wire.LaneCount]*inboundLimiter
+	expected  expectedAnswers
+	roundTrip roundTripEstimate
+	ctx       context.Context
+	cancel    context.CancelFunc
+	pacer     *pacing.Peer
 	// isLocal is fixed at the start.
 	isLocal bool
 	// memberQuota is -1 unless the peer is a gateway of a member.
