@@ -106,7 +106,10 @@ func (custodian *Custodian) IsHeld(subject wire.Digest) bool {
 }
 
 // reserveSlot returns a new holding for subject. It answers a repeated or refused delivery, and returns nil.
-func (custodian *Custodian) reserveSlot(account Account, subject wire.Digest) *holding {
+// commitment is nil for a group.
+func (custodian *Custodian) reserveSlot(
+	account Account, subject wire.Digest, commitment *protocol.BatchCommitment,
+) *holding {
 	if held := custodian.holdings[subject]; held != nil {
 		custodian.acknowledge(held)
 		return nil
@@ -114,6 +117,7 @@ func (custodian *Custodian) reserveSlot(account Account, subject wire.Digest) *h
 	// A finalized batch is needed for the sum even if this validator saw other batches of its gateway first.
 	// Invalid deliveries are limited in any case: each costs a verification, during which the batch is not repaired.
 	usage := custodian.computeUsage(account)
+	usage.isSlotShared = custodian.replacesMemberBatch(account, commitment)
 	isFinalized := custodian.State.GetVerdict(subject) == round.VerdictAccepted
 	if custodian.invalidCounts[account] >= usage.slotLimit || usage.CountFreeSlots() <= 0 && !isFinalized {
 		refusal := fmt.Sprintf("the limit of %d deliveries is reached", usage.slotLimit)

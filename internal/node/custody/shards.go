@@ -48,7 +48,7 @@ func (custodian *Custodian) HandleShard(
 	account := Account{
 		Phase: protocol.PhaseSubmit, Gateway: from, IsRemote: manifest.Commitment.Hospital != from.GetHospital(),
 	}
-	held := custodian.reserveSlot(account, subject)
+	held := custodian.reserveSlot(account, subject, &manifest.Commitment)
 	if held != nil {
 		held.commitment = &manifest.Commitment
 		held.unverified = &record{Manifest: manifest, Proof: delivery.Proof, shard: shard, evidence: delivery.Evidence}

@@ -39,7 +39,7 @@ func (custodian *Custodian) HandleCheckIns(from identity.GatewayIndex, delivery 
 	account := Account{
 		Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsRemote: group.Hospital != group.Gateway.GetHospital(),
 	}
-	held := custodian.reserveSlot(account, group.ComputeDigest(state.Domain))
+	held := custodian.reserveSlot(account, group.ComputeDigest(state.Domain), nil)
 	if held != nil {
 		custodian.keepGroup(held, *group)
 		custodian.verifyAndStore(held, func() (*record, error) { return custodian.openShares(delivery) })

@@ -57,6 +57,8 @@ type Usage struct {
 	// slotLimit applies to the deliveries that are not rejected, and deliveryLimit to all.
 	slotLimit, deliveryLimit     int
 	deliveryCount, rejectedCount int
+	// isSlotShared states that the next delivery needs no slot of its own.
+	isSlotShared bool
 }
 
 // NewUsage returns the usage of account before its first delivery.
@@ -75,6 +77,9 @@ func (usage *Usage) Add(isRejected bool) {
 
 // CountFreeSlots returns how much of the limit is left. A rejection returns its slot.
 func (usage *Usage) CountFreeSlots() int {
+	if usage.isSlotShared {
+		return usage.deliveryLimit - usage.deliveryCount
+	}
 	return min(usage.slotLimit+usage.rejectedCount, usage.deliveryLimit) - usage.deliveryCount
 }
 
@@ -86,6 +91,20 @@ func (custodian *Custodian) computeUsage(account Account) Usage {
 		}
 	}
 	return usage
+}
+
+// replacesMemberBatch reports whether commitment, which may be nil, has the parent of a pending batch of a member's
+// gateway, as after its restart. The ledger accepts only one of them, and limitMemberShards bounds their memory.
+func (custodian *Custodian) replacesMemberBatch(account Account, commitment *protocol.BatchCommitment) bool {
+	if commitment == nil || custodian.State.Committee.HasValidator(account.Gateway.GetHospital()) {
+		return false
+	}
+	for _, held := range custodian.holdings {
+		if held.account == account && !held.isUnacceptable && held.commitment.Parent == commitment.Parent {
+			return true
+		}
+	}
+	return false
 }
 
 // CountUsedSlots returns how much of each limit is used, as far as this validator knows.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -55,7 +54,8 @@ func TestRestartDuringTheLastBatchOfAMemberCostsNoCredit(t *testing.T) {
 }
 
 func TestChangedLastBatchOfARestartedMemberIsCredited(t *testing.T) {
-	knownissue.ExpectFailure(t, "a batch that a restart interrupts keeps its slot", func() error {
-		return retryLastBatch(t, 1)
-	})
+	err := retryLastBatch(t, 1)
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -65,8 +65,8 @@ func (slots *slotCounter) countEarlierSlots(account custody.Account) int {
 	count := slots.Peers.CountUsedSlots(slots.Round.Committee, slots.Round.Domain.Round, slots.Phase, account.IsRemote)
 	hospital := &slots.Round.Membership.Hospitals[slots.Hospital]
 	if hospital.IsMember && !hospital.Standby.IsEnrolled() {
-		// These workstations have no other gateway. If the restart has interrupted the last bundle, their retries form
-		// it again, and validators acknowledge an equal bundle without another slot.
+		// These workstations have no other gateway. If the restart has interrupted the last bundle, validators need no
+		// further slot for an equal one, or for a batch that replaces it.
 		return min(count, max(0, slots.getSlotLimit(account)-1))
 	}
 	return count
