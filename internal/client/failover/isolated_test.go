@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tavora.example/fedledger/internal/identity"
 )
 
 var isolated = behavior{reply{delay: latency, verdict: VerdictIsolated}, success}
@@ -30,5 +32,20 @@ func TestReadyGatewayPrecedesAnIsolatedOwnOne(t *testing.T) {
 	result := newDriverWithOpenBreaker(healthy).runOperation(time.Minute)
 	if len(result.attempts) != 1 || !strings.HasPrefix(result.attempts[0], "1@") {
 		t.Errorf("the attempts are %v, expected one at gateway 1", result.attempts)
+	}
+}
+
+func TestIsolatedOwnGatewayServesBesideAnUnusableStandby(t *testing.T) {
+	standbys := map[string]behavior{"dead": dead, "silent": silent, "busy": busy, "stalled": stalled}
+	for name, standby := range standbys {
+		driver := newScriptedDriver(4, Gateway{Hospital: ownHospital, Key: identity.PublicKey{100}})
+		driver.machine.FinishProbe(startTime, driver.order[0], VerdictIsolated)
+		driver.setBehavior(isolated, 0, 1)
+		driver.setBehavior(standby, 1, 2)
+		driver.setBehavior(silent, 2, 5)
+		result := driver.runOperation(MinStallTimeout + 3*silenceTimeout)
+		if !result.isSettled {
+			t.Errorf("%s standby: the attempts are %v, expected a last one at gateway 0", name, result.attempts)
+		}
 	}
 }

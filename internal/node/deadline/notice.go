@@ -75,7 +75,10 @@ func (timer *Timer) isPhaseOpenElsewhere(gracePeriod time.Duration) bool {
 	for _, key := range state.ListGatewayKeys() {
 		status := timer.peers.GetStatus(key)
 		isInPhase := status.Round == state.Domain.Round && status.Phase == timer.phase
-		if !isInPhase || !followsOutage && !timer.peers.IsConnectedAt(key, now) {
+		// A restarted light gateway states no round until it has verified the opening.
+		isStarting := followsOutage && status.Round == 0 && timer.peers.IsConnectedAt(key, now) &&
+			state.Committee.FindIndex(key) < 0
+		if !isInPhase && !isStarting || !followsOutage && !timer.peers.IsConnectedAt(key, now) {
 			continue
 		}
 		gateway, _ := state.FindGateway(key)

@@ -74,18 +74,22 @@ func newOutageCluster(t *testing.T) *outageCluster {
 			settings.CheckInTimeout = membership.Duration(outagePhaseTimeout)
 			settings.SubmitTimeout = membership.Duration(outagePhaseTimeout)
 		})
-	for _, validator := range cluster.Validators[:outageTargetCount] {
-		validator.AdjustConfig = func(config *node.Config) {
-			config.Host = suspendableHost{config.Host, &cluster.resumeAt}
-		}
-		restartValidator(cluster.Cluster, validator.Index)
-	}
+	cluster.makeTargetsSuspendable()
 	cluster.Validators[outageValidatorCount].Start()
 	for index, validator := range cluster.Validators {
 		cluster.WaitUntil("readiness", validator.Core.IsReady)
 		cluster.active = append(cluster.active, cluster.Workstations[2*index])
 	}
 	return cluster
+}
+
+func (cluster *outageCluster) makeTargetsSuspendable() {
+	for _, validator := range cluster.Validators[:outageTargetCount] {
+		validator.AdjustConfig = func(config *node.Config) {
+			config.Host = suspendableHost{config.Host, &cluster.resumeAt}
+		}
+		restartValidator(cluster.Cluster, validator.Index)
+	}
 }
 
 func (cluster *outageCluster) runOutage(kind outageKind, duration time.Duration) {

@@ -3,18 +3,24 @@ package deadline_test
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // loseUpload crashes the first two validators and the gateway of punctual just after the deadline, while that
 // workstation has yet to countersign.
 func (cluster *outageCluster) loseUpload(punctual *nodetest.Workstation) {
 	_, deadline := cluster.startUploads()
+	cluster.Upload(slices.DeleteFunc(slices.Clone(cluster.active), func(other *nodetest.Workstation) bool {
+		return other == punctual
+	})...)
 	cluster.RunFor(deadline.Sub(cluster.GetTime()) - 500*time.Millisecond)
 	punctual.SendUpdate(punctual.Home, func(nodetest.Session, *protocol.Response) {})
 	cluster.RunFor(600 * time.Millisecond)
@@ -40,6 +46,25 @@ func TestUploadIsRepeatedAtAGatewayThatRestartsLongBeforeTheQuorum(t *testing.T)
 			cluster.Upload(punctual)
 		})
 	}
+}
+
+// The gateway's first heartbeats state no round, because it has yet to verify the opening.
+func TestUploadIsRepeatedAtAMemberThatRestartsWithTheQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := newOutageCluster(t)
+	punctual := cluster.active[outageValidatorCount]
+	cluster.loseUpload(punctual)
+	cluster.RunFor(20 * time.Second)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindQueryAnswer {
+			envelope.Delay = 500 * time.Millisecond
+		}
+	}
+	for _, gateway := range []*nodetest.Validator{cluster.Validators[0], cluster.Validators[1], punctual.Home} {
+		gateway.Start()
+	}
+	cluster.RunFor(3 * time.Second)
+	cluster.Upload(punctual)
 }
 
 // slowReader runs cluster for interval before each read of at most chunkBytes.
@@ -95,4 +120,81 @@ func TestRepeatedUploadMayTakeTheRestOfTheGracePeriod(t *testing.T) {
 	if refusal == nil || refusal.Code != protocol.RefusalLate {
 		t.Errorf("the refusal of an upload of 12 s is %v, expected %s", refusal, protocol.RefusalLate)
 	}
+}
+
+// startLongOutage crashes two validators for a minute, just after the deadline, and returns after their restart. The
+// workstations of the first hospital have no receipt yet.
+func startLongOutage(t *testing.T, hospitalSize, batchLimit int) (*nodetest.Cluster, []*nodetest.Workstation) {
+	cluster := nodetest.NewCluster(t, outageValidatorCount, hospitalSize, func(settings *membership.Settings) {
+		settings.OwnBatchLimit = batchLimit
+	})
+	own := cluster.Workstations[:hospitalSize]
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	deadline := cluster.Validators[0].Node.Inspect().Deadline
+	cluster.Upload(cluster.Workstations[hospitalSize:]...)
+	cluster.RunFor(deadline.Sub(cluster.GetTime()) - 500*time.Millisecond)
+	for _, punctual := range own {
+		punctual.SendUpdate(punctual.Home, func(nodetest.Session, *protocol.Response) {})
+	}
+	cluster.RunFor(600 * time.Millisecond)
+	for _, validator := range cluster.Validators[:outageTargetCount] {
+		validator.Stop()
+		cluster.RunAfter(time.Minute, validator.Start)
+	}
+	cluster.RunFor(time.Minute)
+	cluster.WaitUntil("readiness", cluster.Validators[0].Core.IsReady)
+	return cluster, own
+}
+
+func TestRepeatedUploadsOfALargeHospitalFitItsBatchLimit(t *testing.T) {
+	t.Parallel()
+	cluster, own := startLongOutage(t, 20, membership.GetDefaultSettings().OwnBatchLimit)
+	returning := own[1:]
+	for _, workstation := range returning {
+		workstation.StartUpload(workstation.Home)
+		cluster.RunFor(100 * time.Millisecond)
+	}
+	cluster.RequireSuccess(returning...)
+}
+
+// The gateway is suspended, so the time since its deadline exceeds the grace period, which has not run. The second
+// batch is its last.
+func TestPauseOfTheGracePeriodDoesNotShortenTheCountersignatureTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := &outageCluster{}
+	cluster.Cluster = nodetest.NewCluster(t, outageValidatorCount, 3, func(settings *membership.Settings) {
+		settings.OwnBatchLimit = 2
+	})
+	cluster.makeTargetsSuspendable()
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	deadline := cluster.Validators[0].Node.Inspect().Deadline
+	fast, slow := cluster.Workstations[0], cluster.Workstations[1]
+	cluster.Upload(cluster.Workstations[2:]...)
+	cluster.RunFor(deadline.Sub(cluster.GetTime()) - 500*time.Millisecond)
+	for _, punctual := range []*nodetest.Workstation{fast, slow} {
+		punctual.SendUpdate(punctual.Home, func(session nodetest.Session, _ *protocol.Response) {
+			cluster.RunAfter(3*time.Second, session.Close)
+		})
+	}
+	cluster.RunFor(600 * time.Millisecond)
+	cluster.runOutage(outageSuspension, 30*time.Second)
+	cluster.RunFor(2 * time.Second)
+	fast.StartUpload(fast.Home)
+	var countersignSlowly func(nodetest.Session, *protocol.Response)
+	countersignSlowly = func(session nodetest.Session, response *protocol.Response) {
+		if response.Commitment == nil {
+			slow.Response = response
+			return
+		}
+		request, err := slow.Update.Countersign(response.Commitment)
+		cluster.RequireNoError(err)
+		cluster.RunAfter(time.Second, func() {
+			session.HandleRequest(&request, func(next *protocol.Response) { countersignSlowly(session, next) })
+		})
+	}
+	slow.Response = nil
+	slow.SendUpdate(slow.Home, countersignSlowly)
+	cluster.RequireSuccess(fast, slow)
 }

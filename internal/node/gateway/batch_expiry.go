@@ -19,9 +19,8 @@ func (batch *batch) computeExpiry() time.Time {
 	}
 	// Each faulty member can invalidate one more draft after the deadline. So the drafts share the first half of the
 	// grace period: each gets half of what remains of it, and further countersignatures do not extend that.
-	dueAt := sealer.Timer.GetDueTime()
-	attemptsEnd := dueAt.Add(sealer.getGracePeriod() / 2)
-	start := getLater(dueAt, batch.firstSignedAt)
+	attemptsEnd := sealer.getGraceStart().Add(sealer.getGracePeriod() / 2)
+	start := getLater(sealer.Timer.GetDueTime(), batch.firstSignedAt)
 	return getEarlier(expiresAt, start.Add(max(minTimeout, attemptsEnd.Sub(start)/2)))
 }
 

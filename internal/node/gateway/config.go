@@ -74,5 +74,6 @@ type Peers interface {
 	IsHeardByQuorum(committee *identity.Committee) bool
 	GetReceiveRate(validator identity.PublicKey) host.Rate
 	GetQuorumReceiveRate(committee *identity.Committee) host.Rate
+	FindDueTime(committee *identity.Committee, round uint64, phase protocol.Phase) (dueAt time.Time, isFound bool)
 	CountUsedSlots(committee *identity.Committee, round uint64, phase protocol.Phase, isRemote bool) int
 }

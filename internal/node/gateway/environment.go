@@ -17,6 +17,16 @@ type environment struct {
 
 func (environment *environment) isDue() bool { return !environment.Timer.GetDueTime().IsZero() }
 
+// getGraceStart returns the due time plus the pauses of the validators' grace period so far. The phase must be due.
+func (environment *environment) getGraceStart() time.Time {
+	context := environment.Round
+	start, isFound := environment.Peers.FindDueTime(context.Committee, context.Domain.Round, environment.Phase)
+	if !isFound {
+		return environment.Host.Now() // The grace period has just begun, or lacks a quorum.
+	}
+	return getLater(start, environment.Timer.GetDueTime())
+}
+
 func (environment *environment) isUploadLate() bool {
 	return environment.isDue() && !environment.Timer.AwaitsRepeatedUploads()
 }

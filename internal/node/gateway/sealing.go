@@ -62,6 +62,11 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	if !isScheduled {
 		return false
 	}
+	if rule.isDue && sealer.needsSlotsForRepeatedUploads(hospital, rule, waiting) {
+		// Each batch takes half of the time that is left, so few are needed, and a slow upload delays none too long.
+		latest := sealer.getGraceStart().Add(sealer.getGracePeriod() - rule.batchTime)
+		sealTime = waiting.oldestReadyAt.Add(latest.Sub(waiting.oldestReadyAt) / 2)
+	}
 	if now := sealer.Host.Now(); sealTime.After(now) {
 		sealer.RequestUpdate(sealTime.Sub(now))
 		return false
@@ -69,6 +74,21 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	ready = selectFewestFailures(ready)
 	sealer.sealMembers(hospital, ready[:min(len(ready), rule.maxSize)])
 	return true
+}
+
+// needsSlotsForRepeatedUploads reports whether more updates may still arrive after the deadline than there are slots
+// left after the next batch.
+func (sealer *sealer) needsSlotsForRepeatedUploads(
+	hospital identity.HospitalIndex, rule sealingRule, waiting backlog,
+) bool {
+	if sealer.Phase != protocol.PhaseSubmit || sealer.isRemote(hospital) || waiting.readyCount >= rule.maxSize {
+		return false
+	}
+	expectedCount := waiting.arrivingCount
+	if sealer.Timer.AwaitsRepeatedUploads() {
+		expectedCount += waiting.missingCount
+	}
+	return expectedCount >= rule.freeSlotCount
 }
 
 // hasTimeForPartialBatch reports whether one more batch crosses the link before the cutoff, so that another can still

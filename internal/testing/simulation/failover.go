@@ -63,7 +63,8 @@ func (workstation *workstation) drawStallTimeout(world *world) time.Duration {
 func (workstation *workstation) runWithFailover(caller *actor, options operation) *protocol.Response {
 	request := failover.Request{
 		Round: options.round, Timeout: workstation.drawStallTimeout(caller.world), Spread: options.spread,
-		GracePeriod: time.Duration(caller.schedule.Settings.GracePeriod),
+		GracePeriod:      time.Duration(caller.schedule.Settings.GracePeriod),
+		MaxOverloadPause: caller.schedule.Settings.GetMaxOverloadPause(),
 	}
 	if caller.schedule.UsesClientTimeouts && options.phaseLength > 0 {
 		request.Timeout = request.GracePeriod
