@@ -31,5 +31,11 @@ One run each of 10 validators and 300 workstations on one core of a shared machi
 
 **Open.** If at most n−q hospitals are overloaded, the others cannot tell them from liars, and close after the grace period
 (`TestOnlyOverloadedHospitalIsCreditedAfterTheGracePeriod`, an expected failure). A standby or a member signs no notice, so the same holds for it.
+No rule fixes that. All that such a hospital sends before its batch, a liar can send without end, so a wait of T for the one is a wait of T for
+the other in every round, and an overload of more than T still loses. `grace_period` is that T. A signed upload is no proof of progress either, because the liar's workstations sign too.
+
+Gaps of over 500 ms between a validator's updates pause its grace period without a limit (`deadline.TestGracePeriodResumesWhenStarvedValidatorsRecover`).
+That stays: it takes more than n−q starved or faulty validators, it ends with the load, and a limit would drop punctual updates.
+
 Three runs on a core that other work also saturated stalled or lost credits: two with 16 validators and 400 workstations, on earlier forms of the fix, and one of the size above.
 Even status requests timed out there. A workstation leaves a gateway whose heartbeats stop, and after a lost credit it still asks f+1 validators to confirm that.

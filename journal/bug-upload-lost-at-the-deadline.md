@@ -6,13 +6,18 @@ were `late`. A suspension of all validators for 4 s had the same effect.
 **Cause.** An update is lost with the process until its batch is delivered, and with the connection until it is countersigned. The second
 upload was late, and the refusals of f+1 other validators were final.
 
-**Fix.** For 4 s after a restart within the phase or a suspension of over 2 s, a validator accepts uploads and, if its hospital has missing
-workstations, announces work. A workstation whose own gateway has lost its update retries there for `grace_period` after the others' refusals.
+**Fix.** For 4 s after a restart within the phase or a suspension of over 2 s, a gateway accepts uploads and, if its hospital has missing
+workstations, announces work. Those 4 s start once a quorum hears it, and an upload that begins in them may take the rest of the grace period.
+A workstation whose own gateway has lost its update retries there until a validator proves the end of the round. It asks once in each `grace_period`.
 
-**Cost.** The phase can use up to 4 s more of its grace period, in which that validator also accepts a late update. A workstation whose
-gateway stays down learns `late` up to `grace_period` later.
+The first form of the fix still lost credit in four ways. The workstation gave up after `grace_period`, which does not run without a quorum.
+An upload was dropped after the 4 s. A light gateway refused the upload. And on real processes, validators closed while a restarted light
+gateway still stated no round; after an outage they now wait for such a one.
 
-**Open.** The credit is lost if the gateway is down for longer, even without a quorum
-(`failover.TestLostUploadIsRepeatedAfterALongLossOfQuorum`, expected to fail), or if the second upload takes over 4 s.
+**Cost.** The phase can use more of its grace period, in which that gateway also accepts a late update. A workstation whose
+gateway stays down learns `late` up to `grace_period` after the end of the round.
 
-**Tests.** `deadline.TestUploadIsRepeatedAfterAnOutageAroundTheDeadline`, `failover.TestLostUploadIsRepeatedAtARestartedGateway`.
+**No fix is possible** for a gateway that stays down while a quorum runs. The others cannot tell it from one that never returns, or a
+workstation's second upload from a late one.
+
+**Tests.** `deadline/resumption_test.go`, `deadline/repeated_upload_test.go` and `failover/lost_upload_test.go`.

@@ -96,10 +96,11 @@ func (roles *roles) discardDeniedEvents() {
 // repeats it after the refusal.
 func (session *Session) refuseLostCheckIn() *protocol.Response {
 	roles := session.light.roles
-	workstation, isWorkstation := roles.view.Directory.FindWorkstation(session.key)
-	if !roles.audit.hasDiscardedEvents || !isWorkstation || roles.view.HasCompleted(protocol.PhaseCheckIn, workstation) {
+	view := roles.view
+	workstation, isWorkstation := view.Directory.FindWorkstation(session.key)
+	if !roles.audit.hasDiscardedEvents || !isWorkstation || view.HasCompleted(protocol.PhaseCheckIn, workstation) {
 		return nil
 	}
 	return protocol.Refuse(protocol.RefusalUnavailable,
-		"the validators no longer state the check-in of workstation %d for round %d", workstation, roles.view.Domain.Round)
+		"the validators no longer state the check-in of workstation %d for round %d", workstation, view.Domain.Round)
 }

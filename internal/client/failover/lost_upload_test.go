@@ -13,7 +13,8 @@ const lostUploadGracePeriod = 10 * time.Second
 // loseUpload crashes the own gateway after it has the update, which all others refuse as late.
 func loseUpload() (*scriptedDriver, *Operation) {
 	driver := newScriptedDriver(4)
-	operation := driver.machine.StartOperation(Request{Round: 1, Timeout: time.Hour, GracePeriod: lostUploadGracePeriod})
+	request := Request{Round: 1, Timeout: time.Hour, GracePeriod: lostUploadGracePeriod}
+	operation := driver.machine.StartOperation(request)
 	attempt := operation.Advance(startTime).Attempts[0]
 	attempt.RecordUploadEnd(startTime, time.Second)
 	attempt.Finish(startTime, VerdictFailed)
@@ -67,7 +68,7 @@ func TestWaitForAGatewayThatStaysDownEndsWithTheRound(t *testing.T) {
 		now := startTime.Add(elapsed)
 		output := operation.Advance(now)
 		if output.Refusal != nil {
-			t.Fatalf("the upload ends after %v with %v, expected a proof after %v", elapsed, output.Refusal, roundLength)
+			t.Fatalf("the upload ends after %v with %v, expected a proof", elapsed, output.Refusal)
 		}
 		for _, gateway := range output.Probes {
 			verdict := VerdictSucceeded

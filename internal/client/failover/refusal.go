@@ -83,7 +83,7 @@ func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 	}
 }
 
-// discardRefusals makes the operation ask the other hospitals again, which now prove the end of the round if it is over.
+// discardRefusals asks the other hospitals again, which now prove the end of the round if it is over.
 // Their refusals show only that the deadline has passed, and without a quorum the grace period does not run.
 func (operation *Operation) discardRefusals() {
 	for gateway, listed := range operation.candidates {

@@ -100,7 +100,8 @@ func repeatUploadSlowly(t *testing.T, chunkCount int, interval time.Duration) *p
 		t.Fatalf("the start of the upload is refused: %v", response.Refusal)
 	}
 	body := field.AsBytes(punctual.Update.GetVector())
-	_, err := session.GetUpload().ReadFrom(slowReader{bytes.NewReader(body), cluster, interval, 1 + len(body)/chunkCount})
+	reader := slowReader{bytes.NewReader(body), cluster, interval, 1 + len(body)/chunkCount}
+	_, err := session.GetUpload().ReadFrom(reader)
 	cluster.RequireNoError(err)
 	response := call(protocol.Request{Operation: protocol.FinishUpload})
 	if response.Commitment == nil {

@@ -40,7 +40,8 @@ func (resumption *Resumption) isSuspended(now time.Time, table *peers.Table) boo
 // IsRecent reports whether workstations may still return with the interrupted uploads.
 func (resumption *Resumption) IsRecent(now time.Time, table *peers.Table) bool {
 	// A request may precede the first update after the suspension.
-	return now.Sub(resumption.resumedAt) < table.ScaleTimeout(repeatedUploadTimeout) || resumption.isSuspended(now, table)
+	return now.Sub(resumption.resumedAt) < table.ScaleTimeout(repeatedUploadTimeout) ||
+		resumption.isSuspended(now, table)
 }
 
 // AwaitsRepeatedUploads implements gateway.Timer. The grace period runs meanwhile, so the close bound is unchanged.
