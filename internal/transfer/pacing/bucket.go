@@ -119,6 +119,7 @@ func (bucket *bucket) getChunkSize() int { return max(bucket.countBytes(chunkTim
 
 func (bucket *bucket) refillTokens() {
 	now := bucket.link.clock.Now()
+	bucket.estimator.forgetIdleGain(now)
 	bucket.tokens += float64(bucket.getRate()) * now.Sub(bucket.refilledAt).Seconds()
 	bucket.refilledAt = now
 	unusedTokens := max(bucket.tokens-float64(bucket.countBytes(bucket.burstTime)), 0)

@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"cmp"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -10,6 +11,8 @@ import (
 const (
 	// The capacity is a moving average over memoryTime.
 	memoryTime = 400 * time.Millisecond
+	// After idleTime without a sample, the other traffic on the link may have changed.
+	idleTime = time.Minute
 	// usedFactor is the fraction of a rate from which a throughput counts as all of it.
 	usedFactor = 0.9
 	// minAssumedRate (1 Mbit/s) is the rate that a link is assumed to reach before it has carried anything.
@@ -22,6 +25,9 @@ type estimator struct {
 	capacity   host.Rate
 	floor      floor
 	isMeasured bool
+	// queuedCapacity averages the capacity over the samples with a queue near targetQueue since the last idleTime.
+	// Without such a sample it is 0.
+	queuedCapacity host.Rate
 	// peakThroughput is the highest of all samples, or minAssumedRate.
 	peakThroughput host.Rate
 	// rate applies until expiresAt.
@@ -58,7 +64,7 @@ func (estimator *estimator) getRate(now time.Time) host.Rate {
 // addSample spreads the correction of the queue over reactionTime, so that its effect shows before it overshoots.
 func (estimator *estimator) addSample(now time.Time, added sample, reactionTime time.Duration) {
 	estimator.peakThroughput = max(estimator.peakThroughput, added.throughput)
-	if now.Sub(estimator.expiresAt) > time.Minute {
+	if now.Sub(estimator.expiresAt) > idleTime {
 		estimator.floor.surplus = 0 // The other traffic may have ended.
 	}
 	// Otherwise there was too little to send, which says nothing about the link.
@@ -84,6 +90,21 @@ func (estimator *estimator) updateCapacity(added sample) {
 	estimator.isMeasured = estimator.isMeasured || added.throughput >= estimator.floor.getRate()
 	// A process that has stalled reads a burst of any rate.
 	estimator.capacity += (min(added.throughput, estimator.capacity/minShare) - estimator.capacity) * added.getWeight()
+	if added.queue >= targetQueue/2 && !added.isQueued() {
+		previous := cmp.Or(estimator.queuedCapacity, estimator.capacity)
+		estimator.queuedCapacity = previous + (estimator.capacity-previous)*added.getWeight()/2
+	}
+}
+
+// forgetIdleGain returns to queuedCapacity once the link is idle. Gateways that share a link each gain the rate of
+// those that finish earlier, and would otherwise start the next round at far more than the link together.
+func (estimator *estimator) forgetIdleGain(now time.Time) {
+	if estimator.queuedCapacity > 0 && now.Sub(estimator.expiresAt) > idleTime {
+		if estimator.queuedCapacity < usedFactor*estimator.capacity {
+			estimator.capacity = estimator.queuedCapacity
+		}
+		estimator.queuedCapacity = 0
+	}
 }
 
 // recordPosition raises the capacity of a downlink that delivers all of it while too few validators send for a sample.

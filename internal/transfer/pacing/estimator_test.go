@@ -159,10 +159,9 @@ func TestAnotherUploadDoesNotTakeTheLink(t *testing.T) {
 	})
 }
 
-func TestTenGatewaysShareOneLink(t *testing.T) {
-	const gatewayCount, bytesPerSecond = 10, 1000 * mbit
-	// Each gateway takes the others for foreign traffic, and so tolerates some of their queue. Unpaced, it exceeds 1 s.
-	const maxSharedQueue = 500 * time.Millisecond
+// checkSharedLink lets ten gateways disperse at once in each of roundCount rounds, of which two measure the link.
+func checkSharedLink(t *testing.T, bytesPerSecond, roundCount int) error {
+	const gatewayCount = 10
 	network := newNetwork(60, bytesPerSecond, pacing.Limits{})
 	var gateways []*ratednet.Endpoint
 	for range gatewayCount {
@@ -171,7 +170,7 @@ func TestTenGatewaysShareOneLink(t *testing.T) {
 		gateways = append(gateways, ratednet.NewEndpoint(config))
 	}
 	var longestQueue time.Duration
-	for round := range 6 {
+	for round := range roundCount {
 		startedAt := network.Elapsed
 		network.local.Site.Uplink.MaxDelay = 0
 		pendingCount := gatewayCount * len(network.peers)
@@ -186,20 +185,30 @@ func TestTenGatewaysShareOneLink(t *testing.T) {
 		elapsed := network.Elapsed - startedAt
 		maxDelay := network.local.Site.Uplink.MaxDelay
 		t.Logf("round %d: %v of %v, queue %v", round, elapsed, minTime, maxDelay)
-		if elapsed > minTime*5/4 || round > 1 && maxDelay > maxSharedQueue {
-			t.Errorf("round %d took %v with a queue of %v, expected at most %v and, from round 2, %v",
-				round, elapsed, maxDelay, minTime*5/4, maxSharedQueue)
+		if elapsed > minTime*5/4 {
+			t.Errorf("round %d took %v, expected at most %v", round, elapsed, minTime*5/4)
 		}
 		if round > 1 {
 			longestQueue = max(longestQueue, maxDelay)
 		}
 		network.RunFor(10 * time.Minute)
 	}
+	if longestQueue > shortQueue {
+		return fmt.Errorf("longestQueue=%v, expected at most %v", longestQueue, shortQueue)
+	}
+	return nil
+}
+
+func TestTenGatewaysShareOneLink(t *testing.T) {
+	if err := checkSharedLink(t, 1000*mbit, 6); err != nil {
+		t.Error(err)
+	}
+}
+
+// Each gateway takes the others for foreign traffic, and their floors together exceed the link.
+func TestTenGatewaysShareOneSlowLink(t *testing.T) {
 	knownissue.ExpectFailure(t, "gateways that share a link delay their votes", func() error {
-		if longestQueue > 200*time.Millisecond {
-			return fmt.Errorf("longestQueue=%v, expected at most 200ms, half of the view timeout", longestQueue)
-		}
-		return nil
+		return checkSharedLink(t, 300*mbit, 3)
 	})
 }
 
