@@ -18,6 +18,6 @@ gateway still stated no round; after an outage they now wait for such a one.
 gateway stays down learns `late` up to `grace_period` after the end of the round.
 
 **No fix is possible** for a gateway that stays down while a quorum runs. The others cannot tell it from one that never returns, or a
-workstation's second upload from a late one.
+workstation's second upload from a late one (`deadline.TestUploadIsRepeatedAtAGatewayThatMissesTheGracePeriod`, an expected failure).
 
 **Tests.** `deadline/resumption_test.go`, `deadline/repeated_upload_test.go` and `failover/lost_upload_test.go`.

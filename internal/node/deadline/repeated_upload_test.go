@@ -2,6 +2,7 @@ package deadline_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -65,6 +67,26 @@ func TestUploadIsRepeatedAtAMemberThatRestartsWithTheQuorum(t *testing.T) {
 	}
 	cluster.RunFor(3 * time.Second)
 	cluster.Upload(punctual)
+}
+
+// The other validators cannot distinguish this gateway from one that never restarts.
+func TestUploadIsRepeatedAtAGatewayThatMissesTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	cluster := newOutageCluster(t)
+	punctual := cluster.active[0]
+	cluster.loseUpload(punctual)
+	cluster.Validators[1].Start()
+	cluster.RunFor(2 * time.Duration(cluster.Genesis.Membership.Settings.GracePeriod))
+	punctual.Home.Start()
+	cluster.WaitUntil("the gateway's readiness", punctual.Home.Core.IsReady)
+	punctual.StartUpload(punctual.Home)
+	cluster.WaitForResponses(punctual)
+	knownissue.ExpectFailure(t, "a quorum waits only grace_period for a crashed gateway", func() error {
+		if punctual.Response.Proof == nil {
+			return fmt.Errorf("the repeated upload is refused: %w", punctual.Response.Refusal)
+		}
+		return nil
+	})
 }
 
 // slowReader runs cluster for interval before each read of at most chunkBytes.
