@@ -164,6 +164,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [A hospital could choose its position on the neighbor ring](bug-chosen-ring-position.md) | |
 | [Five suspected ways to exceed the close bound](bug-close-bound-suspicions.md) | |
+| [The countersignature timeout ignored pauses of the grace period](bug-countersignature-timeout-ignored-pauses.md) | |
 | [A metric's coverage named the workstation that reported NaN](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
@@ -201,13 +202,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [After a restart, one remote validator could restore a workstation's founding enrollment](bug-founding-enrollment-restored.md) | |
+| [Partly open: gateways that share a link fill its queue](bug-gateways-share-a-link.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [A hang after `task.send` cost all rounds if the agent restarted](bug-hang-outlasted-agent-restart.md) | |
 | [The heap that grew for 500 rounds is no leak](bug-heap-growth.md) | |
 | [A light gateway with a hung disk stayed ready](bug-hung-disk-stays-ready.md) | |
 | [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
-| [Partly open: a batch that a restart interrupts keeps its slot](bug-interrupted-batch-keeps-its-slot.md) | |
+| [A batch that a restart interrupted kept its slot](bug-interrupted-batch-keeps-its-slot.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [A workstation never returned to a working gateway that was not ready](bug-isolated-gateway-lockout.md) | |
 | [`workstation join` ignored its flags in an existing directory](bug-join-ignores-flags.md) | |
@@ -221,11 +223,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After an upgrade, a payload of the old protocol stayed pending and got its author banned](bug-legacy-payload-stays-pending.md) | |
 | [Liars cost a returning or slow hospital its credit](bug-liars-cost-a-healthy-hospital-credit.md) | |
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
-| [A light gateway keeps lost check-ins (open)](bug-light-gateway-keeps-lost-check-ins.md) | |
+| [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
 | [A light gateway misses a lost roster](bug-light-gateway-misses-a-lost-roster.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
 | [Long names in an action blocked every event loop](bug-long-names-in-actions.md) | |
+| [A member with a round trip above 2 s never connected](bug-long-round-trip-never-connects.md) | |
 | [A validator with a long round trip kept its workstations from its standby](bug-long-round-trip-stays-ready.md) | |
 | [A credited round was `absent` if its record was the newest and was lost](bug-lost-newest-record.md) | |
 | [A lost result went unreported if the receipt survived](bug-lost-result-not-reported.md) | |
@@ -267,6 +270,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A removed hospital's workstation waited forever if it had a standby](bug-removed-hospital-with-standby.md) | |
 | [A founding workstation never earned under a new name](bug-renamed-founding-workstation.md) | |
 | [A validator repaired a shard that nobody needed](bug-repair-after-the-sum-is-known.md) | |
+| [Repeated uploads used up a gateway's batches](bug-repeated-uploads-exhaust-the-slots.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
 | [Requests for participation reports filled a validator's uplink](bug-reports-filled-the-uplink.md) | |
