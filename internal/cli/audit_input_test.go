@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"tavora.example/fedledger/audit"
 	"tavora.example/fedledger/internal/durable/textfile"
 )
 
@@ -36,6 +38,20 @@ func TestReceiptFileInEachSavedForm(t *testing.T) {
 		decoded, err := textfile.ReadFile(path)
 		if actual := fmt.Sprint(parseReceipt(path, decoded)); err != nil || !strings.Contains(actual, expected) {
 			t.Errorf("%q gives %s with read error %v, expected %q", content, actual, err, expected)
+		}
+	}
+}
+
+func TestOnlyTensorNamesInARecordAreCaseSensitive(t *testing.T) {
+	for clipping, isTampered := range map[string]bool{
+		`{"tensor_factors": {"B": 0.5, "b": 0.25}}`:    false,
+		`{"tensor_factors": {"b": 0.5, "b": 0.25}}`:    true,
+		`{"tensor_factors": {}, "Tensor_Factors": {}}`: true,
+	} {
+		content := `{"version": 2, "receipt": {"entry": "e", "proof": "p"}, "clipping": ` + clipping + "}"
+		_, err := parseReceipt(filepath.Join(t.TempDir(), "record.json"), []byte(content))
+		if (err != nil) != isTampered || errors.Is(err, audit.ErrTampered) != isTampered {
+			t.Errorf("clipping %s gives error %v, expected tampered=%t", clipping, err, isTampered)
 		}
 	}
 }

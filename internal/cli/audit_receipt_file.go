@@ -32,7 +32,7 @@ func parseReceipt(path string, content []byte) (*receiptFile, error) {
 	if err := cmp.Or(err, json.Unmarshal(content, proof)); err != nil {
 		return nil, fmt.Errorf("expected a receipt or a workstation's record as one JSON object: %w", err)
 	}
-	err = requireDistinctNames(json.NewDecoder(bytes.NewReader(content)))
+	err = requireDistinctNames(json.NewDecoder(bytes.NewReader(content)), false)
 	if err == nil && record.Receipt != nil {
 		err = addRecordedReceipt(proof, record)
 	}
@@ -77,26 +77,31 @@ func addRecordedReceipt(proof *audit.CreditProof, record *agent.Record) error {
 }
 
 // requireDistinctNames reads one value. It refuses an object that repeats a name, also in another case, because
-// encoding/json keeps the last of them and another reader may use the first.
-func requireDistinctNames(decoder *json.Decoder) error {
+// encoding/json keeps the last of them and another reader may use the first. isCaseSensitive exempts the value's own
+// names from the rule on case, as the keys of a map.
+func requireDistinctNames(decoder *json.Decoder, isCaseSensitive bool) error {
 	first, err := decoder.Token()
 	if err != nil || first != json.Delim('{') && first != json.Delim('[') {
 		return err
 	}
 	isUsed := map[string]bool{}
 	for decoder.More() {
+		var name json.Token
 		if first == json.Delim('{') {
-			name, err := decoder.Token()
+			name, err = decoder.Token()
 			if err != nil {
 				return err
 			}
-			folded := strings.ToLower(strings.ToUpper(fmt.Sprint(name)))
-			if isUsed[folded] {
+			key := fmt.Sprint(name)
+			if !isCaseSensitive {
+				key = strings.ToLower(strings.ToUpper(key))
+			}
+			if isUsed[key] {
 				return fmt.Errorf("%w: the field %.80q occurs twice", audit.ErrTampered, name)
 			}
-			isUsed[folded] = true
+			isUsed[key] = true
 		}
-		if err := requireDistinctNames(decoder); err != nil {
+		if err := requireDistinctNames(decoder, name == "tensor_factors"); err != nil {
 			return err
 		}
 	}
