@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/validator"
 )
 
@@ -45,8 +45,8 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 			"Correct " + configPath + ", or give the validator's directory with --directory. 'fedledger hospital " +
 				"init' creates a new one."}}
 	}
-	findings := append(checkKeyPermissions(config.GetKeyDirectory(directory)),
-		checkDisk(config.ResolvePath(directory, settings.DataDirectory))...)
+	dataDirectory := config.ResolvePath(directory, settings.DataDirectory)
+	findings := append(checkKeyPermissions(config.GetKeyDirectory(directory)), checkDisk(dataDirectory)...)
 	nodeConfig, err := validator.LoadNodeConfig(directory, settings)
 	if err == nil && nodeConfig.InitialModel != nil {
 		err = founding.CheckFirstModel(&nodeConfig.Genesis.Charter, nodeConfig.InitialModel)
@@ -60,10 +60,10 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	findings = append(findings, newSuccess("configuration", "%s, the keys and the genesis file of %q are valid",
 		configPath, nodeConfig.Genesis.Name))
 	findings = append(findings, CheckKernels())
-	findings = append(findings, checkData(ctx, config.ResolvePath(directory, settings.DataDirectory))...)
+	findings = append(findings, checkData(ctx, dataDirectory)...)
 
 	findings = append(findings, checkHistory(directory))
-	local := queryLocalValidator(ctx, directory, nodeConfig.Genesis)
+	local := queryLocalValidator(ctx, directory)
 	switch {
 	case local.status != nil && local.status.Conflict != "":
 		findings = append(findings, Finding{"process", SeverityFailure, "it has halted: " + local.status.Conflict,
@@ -79,7 +79,11 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		findings = append(findings, checkDashboard(ctx, settings.DashboardAddress, nodeConfig.Key.GetPublicKey()))
 		findings = append(findings, checkResources(local.status)...)
 	}
-	probes := probeHospitals(ctx, nodeConfig.Key, membership.ListValidators(local.hospitals))
+	validators := auditlog.ListEpochValidators(local.hospitals)
+	if local.hospitals == nil {
+		validators = loadStoredValidators(directory, dataDirectory, nodeConfig.Genesis)
+	}
+	probes := probeHospitals(ctx, nodeConfig.Key, validators)
 	if local.status != nil {
 		findings = append(findings, checkEnrolledStandby(local.status, probes)...)
 	}

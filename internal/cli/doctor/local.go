@@ -27,17 +27,15 @@ type localValidator struct {
 	// status is nil if err is not.
 	status *protocol.Status
 	err    error
-	// hospitals is from the genesis file unless areHospitalsCurrent.
-	hospitals           []membership.Hospital
-	areHospitalsCurrent bool
+	// hospitals is nil unless the process is ready and has listed them.
+	hospitals []membership.Hospital
 	// isMember is true if the process is a member's gateway.
 	isMember bool
 }
 
-func queryLocalValidator(ctx context.Context, directory string, genesis *membership.Genesis) (local localValidator) {
+func queryLocalValidator(ctx context.Context, directory string) (local localValidator) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	local.hospitals = genesis.Membership.Hospitals
 	local.isMember = founding.IsMemberDirectory(directory)
 	client, err := operator.NewClient(directory, "")
 	if err != nil {
@@ -56,7 +54,6 @@ func queryLocalValidator(ctx context.Context, directory string, genesis *members
 		return local
 	}
 	local.hospitals = hospitals
-	local.areHospitalsCurrent = true
 	return local
 }
 

@@ -14,7 +14,7 @@ func checkLostShares(probes []probe) []Finding {
 	var remaining time.Duration
 	for _, probe := range probes {
 		if probe.err == nil && !probe.status.RoundFailsAt.IsZero() {
-			names = append(names, probe.hospital.Name)
+			names = append(names, probe.hospital.Hospital)
 			round = max(round, probe.status.Round)
 			remaining = max(remaining, probe.status.RoundFailsAt.Sub(probe.status.Time))
 		}

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 )
@@ -23,7 +23,7 @@ const (
 
 // probe is the result of one status request to a hospital's address on the ledger.
 type probe struct {
-	hospital membership.Hospital
+	hospital auditlog.EpochValidator
 	isSelf   bool
 	// status is nil if err is not.
 	status *protocol.Status
@@ -32,7 +32,7 @@ type probe struct {
 	clockOffset time.Duration
 }
 
-func probeHospitals(ctx context.Context, key *identity.PrivateKey, hospitals []membership.Hospital) []probe {
+func probeHospitals(ctx context.Context, key *identity.PrivateKey, hospitals []auditlog.EpochValidator) []probe {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	probes := make([]probe, len(hospitals))
@@ -72,7 +72,7 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 		if probe.err == nil || probe.isSelf {
 			reachableCount++
 		}
-		switch name := fmt.Sprintf("%q at %s", probe.hospital.Name, probe.hospital.Address); {
+		switch name := fmt.Sprintf("%q at %s", probe.hospital.Hospital, probe.hospital.Address); {
 		case probe.isSelf && probe.err != nil && local.status != nil:
 			findings = append(findings, Finding{check, SeverityWarning,
 				fmt.Sprintf("the own address on the ledger, %s: %v", probe.hospital.Address, probe.err),
@@ -85,7 +85,7 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 			})
 		case local.status != nil && isOfMember(local.status):
 			// A member's connections carry both directions, and a validator's status does not list them.
-			if !isConnected(local.status, probe.hospital.Name) {
+			if !isConnected(local.status, probe.hospital.Hospital) {
 				findings = append(findings, Finding{check, SeverityWarning, "this gateway does not hear " + name,
 					"Give the gateway's process the network access and the HTTPS_PROXY of this shell."})
 			}
@@ -93,7 +93,7 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 			findings = append(findings, Finding{check, SeverityWarning, name + " does not hear this validator",
 				"Give the validator's process the network access and the HTTPS_PROXY of this shell, and admit " +
 					"incoming connections to its address."})
-		case local.status != nil && !isConnected(local.status, probe.hospital.Name):
+		case local.status != nil && !isConnected(local.status, probe.hospital.Hospital):
 			findings = append(findings, Finding{check, SeverityWarning, "this validator does not hear " + name,
 				fmt.Sprintf("Admit incoming connections to listen_address %q, and ask that hospital to run "+
 					"'fedledger doctor'.", listenAddress)})
@@ -102,8 +102,8 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 	quorum := identity.GetQuorum(len(probes))
 	summary := newSuccess(check, "%d of %d validators are reachable; the quorum is %d",
 		reachableCount, len(probes), quorum)
-	if !local.areHospitalsCurrent {
-		summary.Detail += "; these are the founders, because the local validator did not list the current members"
+	if local.hospitals == nil {
+		summary.Detail += "; these are the last stored ones, because the local process did not list the current ones"
 	}
 	if reachableCount < quorum {
 		summary.Severity = SeverityFailure
@@ -117,7 +117,7 @@ func checkWaitingPeers(probes []probe) []Finding {
 	var names []string
 	for _, probe := range probes {
 		if probe.err == nil && !probe.isSelf && len(probe.status.AwaitedHospitals) > 0 {
-			names = append(names, probe.hospital.Name)
+			names = append(names, probe.hospital.Hospital)
 		}
 	}
 	if len(names) == 0 {
