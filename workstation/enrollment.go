@@ -40,7 +40,9 @@ func (client *Client) confirmEnrollment(source validator, stated protocol.Enroll
 	isRepeated := votes.statements[source.Hospital] == stated
 	votes.statements[source.Hospital] = stated
 	// The genesis file may be outdated, so a hospital must repeat its enrollment after the others have been asked.
-	isCurrent := votes.isStated || isRepeated || client.trust.GetLatestRound() == 1
+	// The same holds for the confirmed enrollment once any hospital has stated another one.
+	isUndisputed := votes.countVotes(stated) == len(votes.statements)
+	isCurrent := isRepeated || isUndisputed && (votes.isStated || client.trust.GetLatestRound() == 1)
 	switch {
 	case votes.confirmed != nil && isCurrent && stated == *votes.confirmed:
 	case votes.countVotes(stated) >= identity.GetThreshold(len(client.trust.GetValidators())):
