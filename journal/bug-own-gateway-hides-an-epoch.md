@@ -12,5 +12,21 @@
 - **Cost.** Two TLS handshakes an hour with each validator. After a start or a long suspension, the first response waits 3 s if a validator is silent or a
   firewall drops packets. A faulty quorum of an ended epoch can stop a workstation that has missed that end, until it gets a recent genesis file.
 
-**No fix is possible** for a workstation that reaches only its gateway. It gets the same bytes as in a consortium whose epoch has not ended, where it must
-earn credit. `TestOwnGatewayCannotMisleadAFirewalledWorkstation` is the expected failure.
+## A workstation that reaches only its gateway
+
+No fix is possible while such a workstation must earn credit. `TestOwnGatewayCannotMisleadAFirewalledWorkstation` is the expected failure.
+
+Take a workstation whose latest epoch is e, and two executions. In A, e is current and everyone is honest. In B, e has ended, and the gateway holds the keys of
+a quorum of e. The workstation's inputs are its files, its clock and the gateway's bytes. That quorum can certify any entry, including enrollments of keys
+that the gateway generates, which in A belong to honest new workstations. So the gateway of B can run all other parties of A, and the inputs are equal.
+In A the workstation must send an update that those parties together can unmask. It therefore sends the same update in B.
+
+| Design considered | Why it fails |
+|---|---|
+| Signed times or nonces, or an expiry of epochs | The former quorum signs them, and renews its epoch |
+| The gateway relays a poll of the validators | The workstation can wait for only q answers, and the gateway signs q |
+| Require more than q answers | A workstation stops while f validators are down, and all keys of an ended epoch may be faulty |
+| Require a direct answer from another hospital | A workstation behind a firewall never earns credit |
+| Forward-secure signatures | They rely on erasure, and a faulty validator keeps its key. So does a backup, which must be able to sign after a restore |
+
+Only an input from outside the gateway separates A from B: a route to an honest validator, or a recent genesis file. The client uses both.
