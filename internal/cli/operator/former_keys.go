@@ -12,7 +12,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/protocol"
 )
 
 // replacedKeysProtocol is the first version whose state has governance.ReplacedKeys.
@@ -75,24 +74,24 @@ func (client *Client) refuseFormerKeys(
 		return err
 	}
 	isFormer := map[identity.PublicKey]bool{}
-	addKey := func(name string, key identity.PublicKey) {
-		if _, isOwn := recordsByName[name]; isOwn {
-			isFormer[key] = true
+	for _, workstation := range slices.Concat(genesis.Membership.Workstations, overview.Workstations) {
+		if _, isOwn := recordsByName[workstation.Name]; isOwn {
+			isFormer[workstation.Key] = true
 		}
 	}
-	for _, workstation := range slices.Concat(genesis.Membership.Workstations, overview.Workstations) {
-		addKey(workstation.Name, workstation.Key)
-	}
-	replacesKey := false
+	hasUnknownKey := false
 	for _, candidate := range candidates {
 		isFormer[candidate.Key] = isFormer[candidate.Key] || overview.ReplacedKeys.ContainsKey(candidate.Key)
-		_, isEnrolled := recordsByName[candidate.Name]
-		replacesKey = replacesKey || isEnrolled && !isFormer[candidate.Key]
+		hasUnknownKey = hasUnknownKey || !isFormer[candidate.Key]
 	}
-	// The log can be long, so it is read only for a row that an outdated list could hold.
-	if replacesKey && (genesis.Version < replacedKeysProtocol || overview.ReplacedKeys.IsTruncated) {
-		if err := client.scanLoggedKeys(ctx, overview, addKey); err != nil {
-			return fmt.Errorf("search the log for replaced keys, which --restore-key skips for its key: %w", err)
+	if hasUnknownKey && (genesis.Version < replacedKeysProtocol || overview.ReplacedKeys.IsTruncated) {
+		keys, err := client.scanLoggedKeys(ctx, overview, recordsByName)
+		if err != nil {
+			return fmt.Errorf("search the log for replaced keys, which the next attempt continues and which "+
+				"--restore-key skips for its key: %w", err)
+		}
+		for _, key := range keys {
+			isFormer[key] = true
 		}
 	}
 	var refusals []error
@@ -104,41 +103,6 @@ func (client *Client) refuseFormerKeys(
 		}
 	}
 	return errors.Join(refusals...)
-}
-
-// scanLoggedKeys visits the workstation entries in the prefix of the log that overview.ReplacedKeys does not cover.
-// A member's gateway verifies the entries that it relays.
-func (client *Client) scanLoggedKeys(
-	ctx context.Context, overview *governance.Overview, visit func(name string, key identity.PublicKey),
-) error {
-	isCovered := false
-	for index := int64(0); ; {
-		request := protocol.Request{
-			Operation: protocol.GetEntries, Start: index, End: index + protocol.MaxEntriesPerResponse,
-			KnownEpoch: overview.Epoch,
-		}
-		response, err := client.sendRequest(ctx, request, nil)
-		if err != nil {
-			return err
-		}
-		if len(response.Entries) == 0 {
-			return fmt.Errorf("the response has no entry at index %d", index)
-		}
-		index += int64(len(response.Entries))
-		for _, line := range response.Entries {
-			if entry := parseEntryOfType[auditlog.Workstation](line, auditlog.TypeWorkstation); entry != nil {
-				visit(entry.Workstation, entry.Key)
-			}
-			if entry := parseEntryOfType[auditlog.Upgrade](line, auditlog.TypeUpgrade); entry != nil {
-				isCovered = entry.Protocol >= replacedKeysProtocol && !overview.ReplacedKeys.IsTruncated
-			}
-			// The changes of the round that an upgrade ends follow its entry, and precede the next opening.
-			round, isOpening := auditlog.ParseOpenedRound(line)
-			if isOpening && (isCovered || round >= overview.Round) {
-				return nil
-			}
-		}
-	}
 }
 
 // parseEntryOfType returns nil for an entry of another type, and decodes almost none of those.

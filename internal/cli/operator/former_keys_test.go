@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/transport"
 )
@@ -27,7 +25,7 @@ func newEnrollmentClient(t *testing.T, keys governance.ReplacedKeys, entries ...
 	overview := &governance.Overview{Round: 9, Epoch: 1, ReplacedKeys: keys}
 	overview.Workstations = append(overview.Workstations, newTestEnrollment("scanner", 9).GetWorkstation("north"))
 	address := ledgertest.New(4, 1, 1).StartServer(t, func(response *protocol.Response) {
-		*response = protocol.Response{Overview: overview}
+		*response = protocol.Response{Overview: overview, Status: response.Status}
 		for _, entry := range entries {
 			response.Entries = append(response.Entries, auditlog.FormatEntry(entry))
 		}
@@ -70,12 +68,10 @@ func TestKeyThatOnlyTheLogHoldsIsRefusedUnderANewName(t *testing.T) {
 	client := newEnrollmentClient(t, governance.ReplacedKeys{},
 		auditlog.Workstation{Header: header, Workstation: "scanner", Key: renamed.Key},
 		auditlog.Header{Type: auditlog.TypeRoundOpen, Round: 9})
-	knownissue.ExpectFailure(t, "a key that only the log holds is accepted under a new name", func() error {
-		if _, err := client.PrepareEnrollment(t.Context(), []governance.Enrollment{renamed}, nil); err == nil {
-			return errors.New("the enrollment is accepted, expected a refusal")
-		}
-		return nil
-	})
+	_, err := client.PrepareEnrollment(t.Context(), []governance.Enrollment{renamed}, nil)
+	if err == nil || !strings.Contains(err.Error(), "has the revoked or replaced") {
+		t.Errorf("the error is %v, expected a refusal of the key", err)
+	}
 }
 
 func TestEnrollmentDoesNotUndoARevocationThatIsOrderedFirst(t *testing.T) {
@@ -99,7 +95,8 @@ func TestEnrollmentDoesNotUndoARevocationThatIsOrderedFirst(t *testing.T) {
 func TestEnrollmentOmitsUnchangedRows(t *testing.T) {
 	t.Parallel()
 	enrollments := []governance.Enrollment{newTestEnrollment("scanner", 9), newTestEnrollment("added", 1)}
-	actual, err := newEnrollmentClient(t, governance.ReplacedKeys{}).PrepareEnrollment(t.Context(), enrollments, nil)
+	client := newEnrollmentClient(t, governance.ReplacedKeys{}, auditlog.Header{Type: auditlog.TypeRoundOpen, Round: 9})
+	actual, err := client.PrepareEnrollment(t.Context(), enrollments, nil)
 	if expected := []governance.Action{{Enroll: enrollments[1:]}}; err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the actions are %v with error %v, expected %v", actual, err, expected)
 	}

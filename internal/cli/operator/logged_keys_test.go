@@ -1,0 +1,73 @@
+package operator
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/apiclient"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/ledgertest"
+	"tavora.example/fedledger/internal/transport"
+)
+
+// scanTestLog searches a log of 8 rounds for the keys of "scanner", whose key in round 1 has keySeed, and returns the
+// number of requests. The first rosterCount rounds have a roster, which changes the history.
+func scanTestLog(t *testing.T, directory string, keySeed byte, rosterCount int) int32 {
+	ledger := ledgertest.New(4, 1, 1)
+	for round := range 7 {
+		if round < rosterCount {
+			ledger.SealRoster()
+		}
+		ledger.EndRound(auditlog.OutcomeAborted)
+	}
+	expected := []identity.PublicKey{newTestEnrollment("scanner", keySeed).Key}
+	var requestCount atomic.Int32
+	address := ledger.StartServer(t, func(response *protocol.Response) {
+		requestCount.Add(1)
+		response.Entries = slices.Clone(response.Entries)
+		for index, line := range response.Entries {
+			result := parseEntryOfType[auditlog.RoundResult](line, auditlog.TypeRoundResult)
+			if result != nil && result.Round == 1 {
+				response.Entries[index] = auditlog.FormatEntry(auditlog.Workstation{
+					Header: auditlog.Header{Type: auditlog.TypeWorkstation}, Workstation: "scanner", Key: expected[0],
+				})
+			}
+		}
+	})
+	dialer := transport.Dialer{Key: ledgertest.DeriveKey(ledgertest.FormatWorkstation(0)), SilenceTimeout: testTimeout}
+	serverKey := ledgertest.DeriveKey(ledgertest.FormatHospital(0)).GetPublicKey()
+	client := &Client{Directory: directory, endpoint: apiclient.NewEndpoint(dialer, address, serverKey)}
+	defer client.Close()
+	recordsByName := map[string]membership.Workstation{"scanner": {}}
+	actual, err := client.scanLoggedKeys(t.Context(), &governance.Overview{Round: 8, Epoch: 1}, recordsByName)
+	if err != nil || !slices.Equal(actual, expected) {
+		t.Fatalf("the keys are %v with error %v, expected %v", actual, err, expected)
+	}
+	return requestCount.Load()
+}
+
+func TestKeySearchIsRepeatedOnlyAfterDamageOrInAnotherHistory(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	fullCount := scanTestLog(t, directory, 1, 0)
+	if count := scanTestLog(t, directory, 1, 0); count != 3 || fullCount <= count {
+		t.Errorf("the searches took %d and %d requests, expected more than 3 and then 3", fullCount, count)
+	}
+	path := filepath.Join(directory, keyScanFileName)
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	content[len(content)/2] ^= 1
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	if count := scanTestLog(t, directory, 1, 0); count != fullCount {
+		t.Errorf("the search after damage took %d requests, expected %d", count, fullCount)
+	}
+	scanTestLog(t, directory, 2, 1)
+	scanTestLog(t, directory, 3, 0)
+}
