@@ -185,6 +185,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [doctor reported faults at a healthy standby](bug-doctor-failed-a-healthy-standby.md) | |
 | [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
+| [Without a quorum, `doctor` probed the founders](bug-doctor-probes-the-founders.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
 | [`run_trainer` took an event loop's signals](bug-event-loop-loses-signals.md) | |
@@ -226,6 +227,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
 | [A light gateway misses a lost roster](bug-light-gateway-misses-a-lost-roster.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
+| [A replaced key that only the log held was accepted under a new name](bug-logged-key-under-a-new-name.md) | |
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
 | [Long names in an action blocked every event loop](bug-long-names-in-actions.md) | |
 | [A member with a round trip above 2 s never connected](bug-long-round-trip-never-connects.md) | |
@@ -262,11 +264,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Accepted quotas exceeded what one gateway can serve](bug-quota-beyond-one-gateway.md) | |
 | [One hospital could block every new validator](bug-quota-blocked-a-validator.md) | |
 | [A data race on a socket's egress counter](bug-race-on-the-egress-counter.md) | |
+| [`audit receipt` called an unaltered record tampered](bug-receipt-folds-tensor-names.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [Other validators' refusals ended an upload during an overload](bug-refusals-end-an-overloaded-upload.md) | |
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
 | [After a failover, one validator could cut or deny a workstation's credit](bug-remote-opening-statements.md) | |
+| [In a failover, one remote validator could hide a changed enrollment](bug-remote-validator-hides-an-enrollment.md) | |
 | [A removed hospital's workstation waited forever if it had a standby](bug-removed-hospital-with-standby.md) | |
 | [A founding workstation never earned under a new name](bug-renamed-founding-workstation.md) | |
 | [A validator repaired a shard that nobody needed](bug-repair-after-the-sum-is-known.md) | |
