@@ -181,11 +181,26 @@ func TestRepeatedUploadsOfALargeHospitalFitItsBatchLimit(t *testing.T) {
 	cluster.RequireSuccess(returning...)
 }
 
-// The gateway is suspended, so the time since its deadline exceeds the grace period, which has not run. The second
-// batch is its last.
 func TestPauseOfTheGracePeriodDoesNotShortenTheCountersignatureTimeout(t *testing.T) {
 	t.Parallel()
-	cluster := &outageCluster{}
+	cluster, fast, slow := suspendGatewayAfterDeadline(t)
+	fast.StartUpload(fast.Home)
+	cluster.startSlowUpload(slow, time.Second)
+	cluster.RequireSuccess(fast, slow)
+}
+
+func TestPauseOfTheGracePeriodDoesNotShortenTheTimeoutOfSlowWorkstations(t *testing.T) {
+	t.Parallel()
+	cluster, fast, slow := suspendGatewayAfterDeadline(t)
+	cluster.startSlowUpload(fast, 2500*time.Millisecond)
+	cluster.startSlowUpload(slow, 3500*time.Millisecond)
+	cluster.RequireSuccess(fast, slow)
+}
+
+// suspendGatewayAfterDeadline returns two workstations whose uploads a suspension has interrupted. The time since the
+// deadline exceeds the grace period, which has not run. The gateway's next batch is its last.
+func suspendGatewayAfterDeadline(t *testing.T) (cluster *outageCluster, fast, slow *nodetest.Workstation) {
+	cluster = &outageCluster{}
 	cluster.Cluster = nodetest.NewCluster(t, outageValidatorCount, 3, func(settings *membership.Settings) {
 		settings.OwnBatchLimit = 2
 	})
@@ -193,7 +208,7 @@ func TestPauseOfTheGracePeriodDoesNotShortenTheCountersignatureTimeout(t *testin
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations...)
 	deadline := cluster.Validators[0].Node.Inspect().Deadline
-	fast, slow := cluster.Workstations[0], cluster.Workstations[1]
+	fast, slow = cluster.Workstations[0], cluster.Workstations[1]
 	cluster.Upload(cluster.Workstations[2:]...)
 	cluster.RunFor(deadline.Sub(cluster.GetTime()) - 500*time.Millisecond)
 	for _, punctual := range []*nodetest.Workstation{fast, slow} {
@@ -204,7 +219,10 @@ func TestPauseOfTheGracePeriodDoesNotShortenTheCountersignatureTimeout(t *testin
 	cluster.RunFor(600 * time.Millisecond)
 	cluster.runOutage(outageSuspension, 30*time.Second)
 	cluster.RunFor(2 * time.Second)
-	fast.StartUpload(fast.Home)
+	return cluster, fast, slow
+}
+
+func (cluster *outageCluster) startSlowUpload(slow *nodetest.Workstation, responseTime time.Duration) {
 	var countersignSlowly func(nodetest.Session, *protocol.Response)
 	countersignSlowly = func(session nodetest.Session, response *protocol.Response) {
 		if response.Commitment == nil {
@@ -213,11 +231,10 @@ func TestPauseOfTheGracePeriodDoesNotShortenTheCountersignatureTimeout(t *testin
 		}
 		request, err := slow.Update.Countersign(response.Commitment)
 		cluster.RequireNoError(err)
-		cluster.RunAfter(time.Second, func() {
+		cluster.RunAfter(responseTime, func() {
 			session.HandleRequest(&request, func(next *protocol.Response) { countersignSlowly(session, next) })
 		})
 	}
 	slow.Response = nil
 	slow.SendUpdate(slow.Home, countersignSlowly)
-	cluster.RequireSuccess(fast, slow)
 }

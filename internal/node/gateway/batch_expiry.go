@@ -67,9 +67,12 @@ func (batch *batch) computeOverloadExpiry() time.Time {
 	}
 	// A silent member may have crashed. While another draft may fit in the grace period, it keeps half of the spare
 	// time. Without an overload, a long responseTime may have been a pause that does not recur.
-	_, deadline := sealer.Timer.GetWindow()
+	_, graceStart := sealer.Timer.GetWindow()
+	if sealer.isDue() {
+		graceStart = sealer.getGraceStart()
+	}
 	batchTime := computeBatchTime(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers)
-	remaining := deadline.Add(sealer.getUploadGracePeriod()).Sub(start) - batchTime
+	remaining := graceStart.Add(sealer.getUploadGracePeriod()).Sub(start) - batchTime
 	if remaining > responseTime {
 		timeout = min(timeout, (remaining-responseTime)/2)
 	} else if !isOverloaded {
