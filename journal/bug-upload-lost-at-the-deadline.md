@@ -8,14 +8,14 @@ upload was late, and the refusals of f+1 other validators were final.
 
 **Fix.** For 4 s after a restart within the phase or a suspension of over 2 s, a gateway accepts uploads and, if its hospital has missing
 workstations, announces work. Those 4 s start once a quorum hears it, and an upload that begins in them may take the rest of the grace period.
-A workstation whose own gateway has lost its update retries there until a validator proves the end of the round. It asks once in each `grace_period`.
+A workstation whose own gateway has lost its update retries there until a validator proves the end of the round. It asks [at intervals](bug-lost-upload-delays-the-next-check-in.md).
 
 The first form of the fix still lost credit in four ways. The workstation gave up after `grace_period`, which does not run without a quorum.
 An upload was dropped after the 4 s. A light gateway refused the upload. And on real processes, validators closed while a restarted light
 gateway still stated no round; after an outage they now wait for such a one.
 
 **Cost.** The phase can use more of its grace period, in which that gateway also accepts a late update. A workstation whose
-gateway stays down learns `late` up to `grace_period` after the end of the round.
+gateway stays down learns `late` up to one such interval after the end of the round.
 
 **No fix is possible** for a gateway that stays down while a quorum runs. The others cannot tell it from one that never returns, or a
 workstation's second upload from a late one (`deadline.TestUploadIsRepeatedAtAGatewayThatMissesTheGracePeriod`, an expected failure).

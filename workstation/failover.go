@@ -18,9 +18,10 @@ const minStallTimeout = failover.MinStallTimeout
 type operation struct {
 	name  string
 	round uint64
-	// The next five fields are those of failover.Request.
+	// The next six fields are those of failover.Request.
 	stallTimeout                  time.Duration
 	gracePeriod, maxOverloadPause time.Duration
+	checkInTimeout                time.Duration
 	phaseEnd                      time.Time
 	spread                        int
 	// watchesForRollback is for the waits between rounds. Beside a transfer, the checks would add to an overload.
@@ -58,7 +59,8 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	defer client.pool.mutex.Unlock()
 	driver.state = client.pool.machine.StartOperation(failover.Request{
 		Round: options.round, Timeout: options.stallTimeout, GracePeriod: options.gracePeriod,
-		MaxOverloadPause: options.maxOverloadPause, PhaseEnd: options.phaseEnd, Spread: options.spread,
+		MaxOverloadPause: options.maxOverloadPause, CheckInTimeout: options.checkInTimeout,
+		PhaseEnd: options.phaseEnd, Spread: options.spread,
 	})
 	return driver
 }

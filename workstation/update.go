@@ -103,7 +103,7 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 		stallTimeout: max(time.Duration(opening.Settings.GracePeriod), update.round.client.pool.silenceTimeout),
 		gracePeriod:  opening.Settings.GetUploadGracePeriod(opening.GetUpdateLength()),
 		phaseEnd:     update.round.getUploadEnd(), spread: failover.UploadSpread,
-		maxOverloadPause: opening.Settings.GetMaxOverloadPause(),
+		maxOverloadPause: opening.Settings.GetMaxOverloadPause(), checkInTimeout: update.round.GetCheckInTimeout(),
 	})
 	if err != nil {
 		return nil, err

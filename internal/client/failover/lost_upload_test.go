@@ -59,10 +59,21 @@ func TestLostUploadIsRepeatedAfterALongLossOfQuorum(t *testing.T) {
 	}
 }
 
-// The first validator of the order is faulty and proves nothing. The others prove the end of the round once it is over.
 func TestWaitForAGatewayThatStaysDownEndsWithTheRound(t *testing.T) {
-	const roundLength = 35 * time.Second
 	driver, operation := loseUpload()
+	requireProofAfterRoundEnd(t, driver, operation)
+}
+
+func TestWaitForAGatewayThatStaysDownEndsWithinTheNextCheckIn(t *testing.T) {
+	driver, operation := loseUpload()
+	operation.request.GracePeriod = 2 * time.Minute
+	operation.request.CheckInTimeout = 3 * lostUploadGracePeriod
+	requireProofAfterRoundEnd(t, driver, operation)
+}
+
+// The first validator of the order is faulty and proves nothing. The others prove the end of the round once it is over.
+func requireProofAfterRoundEnd(t *testing.T, driver *scriptedDriver, operation *Operation) {
+	const roundLength = 35 * time.Second
 	requestCount := 0
 	for elapsed := time.Duration(0); elapsed < roundLength+lostUploadGracePeriod; elapsed += latency {
 		now := startTime.Add(elapsed)
@@ -90,5 +101,5 @@ func TestWaitForAGatewayThatStaysDownEndsWithTheRound(t *testing.T) {
 			attempt.FinishWithRefusal(now, refusal)
 		}
 	}
-	t.Error("no honest validator is asked for a proof within one grace period of the round's end")
+	t.Errorf("no honest validator is asked for a proof within %v of the round's end", lostUploadGracePeriod)
 }

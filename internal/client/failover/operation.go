@@ -19,8 +19,8 @@ type Request struct {
 	Timeout time.Duration
 	// PhaseEnd, if not zero, is when the request would be late.
 	PhaseEnd time.Time
-	// GracePeriod and MaxOverloadPause are those of the round, for an upload.
-	GracePeriod, MaxOverloadPause time.Duration
+	// GracePeriod, MaxOverloadPause and CheckInTimeout are those of the round, for an upload.
+	GracePeriod, MaxOverloadPause, CheckInTimeout time.Duration
 	// Spread, if not 0, is the number of other hospitals' validators that the hospital's workstations use at once.
 	Spread int
 }

@@ -65,6 +65,10 @@ func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 			return operation.getCandidate(gateway).hasLostUpload && !operation.hasRefused[gateway.Key]
 		})
 	timeout := operation.request.GracePeriod
+	if checkInTimeout := operation.request.CheckInTimeout; isRepeatable && checkInTimeout > 0 {
+		// The workstation must learn of the end of the round while the next check-in is still open.
+		timeout = min(timeout, checkInTimeout/3)
+	}
 	isOwnGatewayWorking := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
 		return !open.promisedAt.IsZero() && open.IsAtOwnGateway() && open.silentSince.IsZero()
 	})

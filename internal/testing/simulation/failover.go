@@ -65,6 +65,7 @@ func (workstation *workstation) runWithFailover(caller *actor, options operation
 		Round: options.round, Timeout: workstation.drawStallTimeout(caller.world), Spread: options.spread,
 		GracePeriod:      time.Duration(caller.schedule.Settings.GracePeriod),
 		MaxOverloadPause: caller.schedule.Settings.GetMaxOverloadPause(),
+		CheckInTimeout:   time.Duration(caller.schedule.Settings.CheckInTimeout),
 	}
 	if caller.schedule.UsesClientTimeouts && options.phaseLength > 0 {
 		request.Timeout = request.GracePeriod
