@@ -33,6 +33,8 @@ One run each of 10 validators and 300 workstations on one core of a shared machi
 (`TestOnlyOverloadedHospitalIsCreditedAfterTheGracePeriod`, an expected failure). A standby or a member signs no notice, so the same holds for it.
 No rule fixes that. All that such a hospital sends before its batch, a liar can send without end, so a wait of T for the one is a wait of T for
 the other in every round, and an overload of more than T still loses. `grace_period` is that T. A signed upload is no proof of progress either, because the liar's workstations sign too.
+One attempt waited ten more grace periods for a busy gateway while all validators were connected. A liar then held the round as long, which failed
+`TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod` and three more tests of `deadline`. It would add 100 s to the longest round, which takes 556 s of its 600.
 
 Gaps of over 500 ms between a validator's updates pause its grace period without a limit (`deadline.TestGracePeriodResumesWhenStarvedValidatorsRecover`).
 That stays: it takes more than n−q starved or faulty validators, it ends with the load, and a limit would drop punctual updates.

@@ -68,7 +68,8 @@ func (batch *batch) computeOverloadExpiry() time.Time {
 	// A silent member may have crashed. While another draft may fit in the grace period, it keeps half of the spare
 	// time. Without an overload, a long responseTime may have been a pause that does not recur.
 	_, graceStart := sealer.Timer.GetWindow()
-	if sealer.isDue() {
+	if sealer.isDue() && !isOverloaded {
+		// An overload causes pauses itself, and another draft would prolong it, so those are no spare time.
 		graceStart = sealer.getGraceStart()
 	}
 	batchTime := computeBatchTime(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers)
