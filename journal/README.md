@@ -236,6 +236,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A lost result went unreported if the receipt survived](bug-lost-result-not-reported.md) | |
 | [A lost roster stalled a restored consortium, and nobody reported it](bug-lost-roster-stalls-silently.md) | |
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
+| [The wait for a lost upload could outlast the next check-in](bug-lost-upload-delays-the-next-check-in.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
 | [A member's gateway with a slow link stayed ready beside its standby](bug-member-with-slow-link.md) | |
