@@ -51,7 +51,9 @@ func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition
 		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: executor.applyApprovedChange,
 		AllowsSeveralReplacements: executor.isProtocol3, DefersDepartures: executor.defersDepartures,
 	}
-	return boundary.ComputeTransition()
+	transition := boundary.ComputeTransition()
+	executor.carryLargeManifest(transition)
+	return transition
 }
 
 func (executor *Executor) applyApprovedChange(

@@ -26,7 +26,7 @@ func (executor *Executor) applyChange(
 	if err != nil {
 		return nil, err
 	}
-	changed, err := change.applyTo(members)
+	changed, err := executor.attachLargeManifest(change).applyTo(members)
 	if err == nil && !executor.isProtocol3 {
 		err = changed.CheckQuotaLimit(members)
 	}

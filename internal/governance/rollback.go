@@ -21,8 +21,8 @@ func NewRollbackChange(target ModelReference, manifest *model.Manifest, optimize
 		Kind: RollBack, Round: target.Round, Model: target.Model, ManifestDigest: target.Manifest,
 		Settings: membership.ListOptimizerValues(optimizer),
 	}
-	// A genesis file may have a larger manifest than a proposal. Its digest suffices while it is the current one.
-	if len(wire.Encode(manifest)) <= MaxManifestBytes {
+	// A genesis file may have a larger manifest than a proposal. Its digest suffices, because the state keeps it.
+	if fitsProposal(manifest) {
 		change.Manifest = manifest
 	}
 	return change

@@ -33,6 +33,9 @@ type State struct {
 	IdleRoundCount uint64
 	// ReplacedKeys is indexed by hospital. Execution does not read it; an operator's commands do.
 	ReplacedKeys map[string]ReplacedKeys `cbor:",omitempty"`
+	// LargeManifest is the founding manifest if it has been replaced and exceeds MaxManifestBytes, so that no proposal
+	// for a rollback can carry it.
+	LargeManifest *model.Manifest `cbor:",omitempty"`
 }
 
 // Proposal is a motion and its votes.
