@@ -38,24 +38,28 @@ func measureResumption(duration time.Duration, hasUselessAnswers bool) time.Dura
 const maxResumptionDelay = 2 * transfer.StallTimeout
 
 // checkResumption covers the partitions of under 5 s, which the heartbeats do not show.
-func checkResumption(hasUselessAnswers bool) error {
+func checkResumption(hasUselessAnswers bool, maxDelay time.Duration) error {
 	for duration := 100 * time.Millisecond; duration < 5*time.Second; duration += 400 * time.Millisecond {
-		if delay := measureResumption(duration, hasUselessAnswers); delay > maxResumptionDelay {
+		if delay := measureResumption(duration, hasUselessAnswers); delay > maxDelay {
 			return fmt.Errorf("a request is repeated %v after a partition of %v, expected at most %v",
-				delay, duration, maxResumptionDelay)
+				delay, duration, maxDelay)
 		}
 	}
 	return nil
 }
 
 func TestFetchResumesWithoutBackoffAfterAnUndetectedPartition(t *testing.T) {
-	if err := checkResumption(false); err != nil {
+	if err := checkResumption(false, maxResumptionDelay); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestUselessAnswersCauseNoBackoffInAnUndetectedPartition(t *testing.T) {
+	// The known issue is one doubling of the interval. A second one fails the test.
+	if err := checkResumption(true, 2*maxResumptionDelay); err != nil {
+		t.Error(err)
+	}
 	knownissue.ExpectFailure(t, "a faulty source makes a fetch back off in a partition of under 5 s", func() error {
-		return checkResumption(true)
+		return checkResumption(true, maxResumptionDelay)
 	})
 }
