@@ -145,6 +145,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [200,000 schedules](final-sweep.md) | |
 | [Final runs on 60 machines](final-runs.md) | |
 | [Review of four loosened tests](review-of-loosened-tests.md) | |
+| [Observations that no run had explained](unexplained-observations.md) | |
 
 ## Bugs
 

@@ -8,4 +8,4 @@
 | A low estimate of the downlink stays low | Fixed in 0aad762 | `pacing.TestLowDownlinkEstimateRecoversWhileFewPeersSend` |
 | Quotas given to single validators | **Open.** With 2 liars of 7 at 100 Mbit/s a commit takes 8 s, and L + Q is 6.9 s. Each holder must upload its payloads to all. Proofs of availability would end that, and were not attempted | `ledger.TestQuotasForSingleValidatorsStayInsideTheBoundOfAStep`, expected to fail |
 | Backoff in a partition of under 5 s | [Fixed](bug-backoff-in-a-short-partition.md), unless a faulty source also sends useless answers | `transfer.TestFetchResumesWithoutBackoffAfterAnUndetectedPartition` |
-| Remote chains under a flood: 333 s for 261 | Calculated only, and stated in `docs/guarantees.md`. Neither reproduced nor changed. With either figure the round takes two periods | None |
+| Remote chains under a flood: 333 s for 261 | 333 s is the stated bound for that attack, by calculation. A source cannot tell a liar's 60 requests from a victim's. Priority for one head of each hospital was tried: the worst simulated adversary then takes 119 s, but it starts no chains at honest gateways. On paper a victim's other 40 heads would share the link with the flood, for no gain, so nothing changed | `custody.TestOnlyRepairsThatAnHonestValidatorCanNeedHavePriority` covers the limit. The attack was not simulated |

@@ -7,4 +7,3 @@ A model's reading raised these. Each behaves as read.
 | `governance approve ID` without `--digest` approves whatever has that ID | The ledger never reuses an ID, so it is the proposal that `show ID` printed. The command refuses an ID that does not exist yet, and any while two proposals await approval (`TestApprovalWithoutADigestMustBeUnambiguous`) |
 | `replace-key` keeps the workstations and the standby that a thief enrolled | Keeping them is promised, because a routine change of key must not stop a hospital. The new key can revoke them, and the walkthrough says to check them |
 | A hospital can keep its workstation quota from being lowered below its enrollment | The proposal is refused with that reason. Pay follows the sample quota, which a quorum can lower to one sample for each workstation, and a quorum can suspend the hospital |
-| A manifest above 192 KiB cannot be restored after another has replaced it | The rollback is refused with that reason, and the file can still be exported. Open proposals are part of each snapshot, so 148 of 1 MiB would exceed a snapshot's limit |
