@@ -220,6 +220,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Server momentum made a Keras variance negative](bug-keras-statistics-undetected.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
+| [A founding model with a manifest above 192 KiB could not be restored](bug-large-manifest-not-restorable.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |
 | [Late answers could halt a light gateway](bug-late-status-halts-light-gateway.md) | |
 | [After an upgrade, a payload of the old protocol stayed pending and got its author banned](bug-legacy-payload-stays-pending.md) | |
