@@ -48,10 +48,6 @@ func (state *State) executePayload(payload *protocol.Payload) {
 		state.Investigation.RecordShares(payload.Author, decodeValidated[protocol.Recovery](payload))
 	case payload.Kind == protocol.PayloadFindings && isInvestigating:
 		state.Investigation.RecordFindings(payload.Author, decodeValidated[protocol.Findings](payload))
-		// With a roster, this round could be investigated too, and faulty hospitals could defer the change forever.
-		if state.Snapshot.HasDeferredDeparture && !state.Investigation.IsOpen() {
-			state.abortRound(errEndedForDeparture)
-		}
 	case payload.Kind == protocol.PayloadRosterNotice && phase == protocol.PhaseCheckIn && !isInvestigating:
 		if state.countNotice(payload) {
 			state.sealRoster()

@@ -50,6 +50,11 @@ func (state *State) admitCheckIns(certificate *protocol.CheckInCertificate) {
 
 // sealRoster ends the check-in phase. A roster that could not be unmasked even with no dropout aborts the round.
 func (state *State) sealRoster() {
+	// With a roster, this round could be investigated too, and faulty hospitals could defer the change forever.
+	if state.Snapshot.HasDeferredDeparture {
+		state.abortRound(errEndedForDeparture)
+		return
+	}
 	if len(state.CheckIns) == 0 && state.Governance.IsChangeWaiting() {
 		state.abortRound(ErrEndedForChange)
 		return

@@ -19,6 +19,11 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 	if timer.submittedKind == noticeKind || timer.state.Investigation.IsOpen() || timer.isAbortDeferred() {
 		return
 	}
+	// This round gets no roster, so the notices only date its result.
+	if timer.state.Snapshot.HasDeferredDeparture {
+		timer.submitNotice(noticeKind)
+		return
+	}
 	if !timer.IsDue() {
 		timer.submitEarlyNotice()
 		return

@@ -62,6 +62,21 @@ func TestSourceIsNamedAlthoughANeededShareDeparts(t *testing.T) {
 	cluster.RunRound(cluster.Workstations[1:6]...)
 }
 
+func TestRoundOfADeferredDepartureIsDatedAfterTheInvestigation(t *testing.T) {
+	t.Parallel()
+	const shareDelay = 300 * time.Millisecond
+	cluster := runDeparture(t, func(envelope *nodetest.Envelope) {
+		if len(envelope.ListPayloads(protocol.PayloadLayerShares)) > 0 {
+			envelope.Delay = shareDelay
+		}
+	})
+	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted, "hospital-0")
+	results := nodetest.ListEntries[auditlog.RoundResult](cluster.Validators[0], auditlog.TypeRoundResult)
+	if interval := results[1].Time.Sub(results[0].Time); interval < shareDelay {
+		t.Errorf("the time of result 2 is %v after that of result 1, expected at least %v", interval, shareDelay)
+	}
+}
+
 // runSuccessiveLosses has at most f = 2 faults in each round: two disks lose their shares in round 1, and validator 3
 // stops in round 2, when the disks with laterIndexes lose theirs. hasEnded is read after a minute.
 func runSuccessiveLosses(t *testing.T, laterIndexes ...int) (cluster *nodetest.Cluster, hasEnded bool) {
