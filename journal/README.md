@@ -179,6 +179,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
+| [The round of a deferred departure had the previous round's time](bug-departure-round-has-a-stale-time.md) | |
 | [A departure voided an investigation](bug-departure-voids-an-investigation.md) | |
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
