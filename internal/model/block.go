@@ -64,6 +64,8 @@ type blockBuffer struct {
 	isInactive    []bool
 	integers      []int32
 	rows, columns []lineSummary
+	// residuals is the storage of markBackground.
+	residuals []float64
 }
 
 var blockBufferPool = sync.Pool{New: func() any { return new(blockBuffer) }}

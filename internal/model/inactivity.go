@@ -41,6 +41,9 @@ type inactivityRule struct {
 	// shrinkage is the amount by which an L1 penalty has moved values toward zero, or 0. An elastic net adds
 	// shrinkageSlope times their magnitude.
 	shrinkage, shrinkageSlope float64
+	// mayHaveBackground enables markBackgrounds, and slope is then the result of fitSlope.
+	mayHaveBackground bool
+	slope             float64
 	// hasZeroedValue is set if a sampled element has become zero.
 	hasZeroedValue bool
 	// nonzeroShare is the share of the sampled global values that are not zero.
@@ -67,6 +70,9 @@ func (buffer *blockBuffer) markInactiveElements(rule *inactivityRule) {
 		for index, difference := range differences {
 			isInactive[index] = isScaled || rule.isInactive(difference, trained[index])
 		}
+	}
+	if rule.mayHaveBackground {
+		buffer.markBackgrounds(rule.slope)
 	}
 }
 
@@ -101,7 +107,7 @@ func (rule *inactivityRule) isRegularized(global, trained float64) bool {
 func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	rule := inactivityRule{tolerance: max(decayTolerance, tensor.DType.GetSpacing(1))}
 	hasRepeatedMinimum := tensor.minTrained > 0 && tensor.minTrainedCount > 1
-	var globals, factors, magnitudes, falls []float64
+	var globals, differences, factors, magnitudes, falls []float64
 	var difference, trained [1]float64
 	count := uint64(tensor.CountElements())
 	for index := range min(count, decaySampleCount) {
@@ -109,6 +115,7 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 		global := trained[0] - difference[0]
 		rule.hasZeroedValue = rule.hasZeroedValue || trained[0] == 0 && global != 0
 		globals = append(globals, global)
+		differences = append(differences, difference[0])
 		if global != 0 {
 			rule.nonzeroShare += 1 / float64(min(count, decaySampleCount))
 		}
@@ -127,7 +134,9 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	}
 	rule.decay = findCommonValue(factors, rule.tolerance, minDecayCount)
 	rule.tolerance = max(rule.tolerance, min(decayErrorShare*(1-rule.decay), maxDecayTolerance))
+	rule.slope = fitSlope(globals, differences)
 	rule.weightScale = tensor.findWeightScale(globals)
+	rule.mayHaveBackground = tensor.minTrained < 0 && !tensor.isStatistic
 	if rule.weightScale > 0 {
 		norm := tensor.computeNorm(tensor.global)
 		rule.squaredWeightNorm = norm * norm

@@ -156,7 +156,7 @@ func (tensor *tensorUpdate) surveyActiveElements(blocks []block) *exponentHistog
 				if buffer.isInactive[index] {
 					continue
 				}
-				histogram[math.Float64bits(difference)&exponentMask>>52]++
+				histogram[getExponent(difference)]++
 				if activeCount%activeSampleStride == 0 {
 					elementIndex := buffer.start + index/buffer.columnCount*buffer.rowLength + index%buffer.columnCount
 					samples[blockIndex] = append(samples[blockIndex], int32(elementIndex))

@@ -144,8 +144,9 @@ func TestShortNegativeBiasDoesNotShowRareLabels(t *testing.T) {
 }
 
 func TestRegressionFromZerosDoesNotShowRareCodes(t *testing.T) {
-	knownissue.ExpectFailure(t, "tiny differences get tiny noise in a vector that starts at zero",
-		func() error { return checkRareElementsAreHidden(1000, 0, 0) })
+	if err := checkRareElementsAreHidden(1000, 0, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestMostlyPositiveCoefficientsDoNotShowRareCodes(t *testing.T) {

@@ -11,11 +11,25 @@ NOISE_RATIO = 0.5
 BLOCK_LENGTH = 2**17
 
 
+def list_sample_indexes(element_count: int) -> Any:
+    return np.arange(min(element_count, 1024)) * 2654435761 % element_count
+
+
+def list_blocks(row_count: int, row_length: int) -> list[Any]:
+    width = min(row_length, BLOCK_LENGTH // min(row_count, 64))
+    height = BLOCK_LENGTH // width
+    return [
+        np.s_[row : row + height, column : column + width]
+        for row in range(0, row_count, height)
+        for column in range(0, row_length, width)
+    ]
+
+
 def find_inactive_elements(previous: Any, trained: Any) -> Any:
     """Return which elements of two flat arrays are unchanged, zero, or have only the tensor's common decay."""
     tolerance = 2.0**-17
     is_inactive = (np.abs(trained - previous) <= 2.0**-22 * np.abs(trained)) | (trained == 0)
-    sample = np.arange(min(trained.size, 1024)) * 2654435761 % trained.size
+    sample = list_sample_indexes(trained.size)
     factors = trained[sample] / previous[sample]
     factors = np.sort(factors[(factors > 0) & (factors < 1)])
     starts = np.searchsorted(factors, factors * (1 - tolerance))
@@ -25,6 +39,39 @@ def find_inactive_elements(previous: Any, trained: Any) -> Any:
         tolerance = max(tolerance, min((1 - decay) / 8, 2.0**-10))
         is_inactive |= np.abs(trained - decay * previous) <= tolerance * np.abs(trained)
     return is_inactive
+
+
+def fit_slope(previous: Any, differences: Any) -> float:
+    """Return the factor of the flat array previous that a weight decay adds to differences, or 0."""
+    sample = list_sample_indexes(previous.size)
+    previous, differences = previous[sample], differences[sample]
+    slopes = np.diff(differences) / np.diff(previous)
+    if not np.isfinite(slopes).any():
+        return 0
+    slope = np.quantile(slopes[np.isfinite(slopes)], 0.5, method="higher")
+    residual, magnitude = np.quantile(np.abs([differences - slope * previous, differences]), 0.5, 1, method="higher")
+    return float(slope * (residual <= 0.75 * magnitude))
+
+
+def find_backgrounds(differences: Any, residuals: Any, is_active: Any) -> Any:
+    """Return which elements belong to the smallest residuals of their row, if those have a common sign."""
+    max_exponents = np.frexp(np.sqrt(np.mean(residuals**2, axis=1, keepdims=True)))[1] - 1
+    distances = np.clip(max_exponents - np.frexp(residuals)[1], 0, 32)
+    sign_bits = np.signbit(residuals)
+    cells = 66 * np.arange(len(residuals))[:, None] + 33 * sign_bits + 32 - distances
+    counts = np.bincount(cells[is_active], minlength=66 * len(residuals)).reshape(-1, 2, 33).cumsum(axis=2)
+    larger_counts = counts[:, :, -1:] - counts
+    is_opposed = 16 * larger_counts[:, ::-1] > larger_counts.sum(axis=1, keepdims=True)
+    scores = (counts - 3 * counts[:, ::-1]) * is_opposed
+    is_background = np.zeros(residuals.shape, bool)
+    for row in np.flatnonzero(scores.max(axis=(1, 2)) >= max(16, residuals.shape[1] // 16)):
+        sign_bit, rank = divmod(scores[row].argmax(), 33)
+        has_sign = sign_bits[row] == sign_bit
+        has_small_unit = ~has_sign & is_active[row] & (distances[row] >= 3)
+        has_small_unit &= 8 * np.abs(residuals[row]) > np.abs(differences[row])
+        is_isolated = np.convolve(has_small_unit, np.ones(13), "same") == 0
+        is_background[row] = has_sign & (distances[row] >= 32 - rank) & is_isolated
+    return is_background
 
 
 def find_quantile(squares: Any, share: float) -> Any:
@@ -45,7 +92,7 @@ def compute_spread(previous: Any, squares: Any) -> Any:
 
 def compute_least_spread(previous: Any, squared_norm: float) -> Any:
     """Return the least variances of the second term, which are 0 unless the matrix previous looks like weights."""
-    sample = np.sort(previous.ravel()[np.arange(min(previous.size, 1024)) * 2654435761 % previous.size])
+    sample = np.sort(previous.ravel()[list_sample_indexes(previous.size)])
     upper_index = 3 * sample.size // 4
     is_vector = len(previous) == 1
     is_long_signed_vector = is_vector and sample.size > 256 and sample[0] < 0
@@ -65,12 +112,18 @@ def bound_variances(variances: Any, trained: Any) -> Any:
 
 
 @np.errstate(all="ignore")
-def compute_noise_variances(previous: Any, trained: Any) -> tuple[Any, Any]:
+def compute_noise_variances(previous: Any, trained: Any, *, is_statistic: bool) -> tuple[Any, Any]:
     """Return the mean square of one workstation's noise on each difference, and the mean variance of a decoy there."""
     row_count = next((length for length in trained.shape if 1 < length < trained.size), 1)
     previous, trained = (values.astype(np.float64).reshape(row_count, -1) for values in (previous, trained))
     squares = np.square(trained - previous)
     is_active = ~find_inactive_elements(previous.ravel(), trained.ravel()).reshape(trained.shape)
+    if trained.min() < 0 and not is_statistic:
+        differences = trained - previous
+        residuals = differences - fit_slope(previous.ravel(), differences.ravel()) * previous
+        for block in list_blocks(*trained.shape):
+            is_active[block] &= ~find_backgrounds(differences[block], residuals[block], is_active[block])
+            is_active[block] &= ~find_backgrounds(differences[block].T, residuals[block].T, is_active[block].T).T
     share, typical_square = 1.0, 0.0
     if is_active.any():
         quartile = find_quantile(squares[is_active], 0.25)
@@ -84,19 +137,15 @@ def compute_noise_variances(previous: Any, trained: Any) -> tuple[Any, Any]:
         floors = np.minimum(floors, np.square(4 * sparsity * find_quantile(squares[is_active], sparsity / 4)))
     variances = squares.copy()
     decoy_variances = np.zeros(trained.shape)
-    width = min(trained.shape[1], BLOCK_LENGTH // min(row_count, 64))
-    height = BLOCK_LENGTH // width
-    for row in range(0, row_count, height):
-        for column in range(0, trained.shape[1], width):
-            block = np.s_[row : row + height, column : column + width]
-            variances[block] += share * compute_spread(previous[block], squares[block])
-            for axis in (0, 1):
-                counts = is_active[block].sum(axis=axis, keepdims=True)
-                sums = squares[block].sum(axis=axis, keepdims=True, where=is_active[block])
-                floors[block] = np.fmin(floors[block], sums / counts)
-                # The direction of a decoy can put all of its variance on one element.
-                line_variance = NOISE_RATIO**2 * 6 * typical_square * squares[block].shape[axis]
-                decoy_variances[block] += (counts == 0) * line_variance
+    for block in list_blocks(*trained.shape):
+        variances[block] += share * compute_spread(previous[block], squares[block])
+        for axis in (0, 1):
+            counts = is_active[block].sum(axis=axis, keepdims=True)
+            sums = squares[block].sum(axis=axis, keepdims=True, where=is_active[block])
+            floors[block] = np.fmin(floors[block], sums / counts)
+            # The direction of a decoy can put all of its variance on one element.
+            line_variance = NOISE_RATIO**2 * 6 * typical_square * squares[block].shape[axis]
+            decoy_variances[block] += (counts == 0) * line_variance
     variances = NOISE_RATIO**2 * np.maximum(variances, squares + compute_least_spread(previous, squares.sum()))
     floors *= NOISE_RATIO**2
     if trained.min() < 0:

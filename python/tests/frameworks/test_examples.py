@@ -126,7 +126,8 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
         for name, factor in zip(names, factors * counts[index] / sum(counts), strict=True):
             trained = update[name].astype(np.float64)
             steps[name] += factor * (trained - previous[name]).ravel()
-            variance, decoy_variance = compute_noise_variances(previous[name], trained)
+            is_statistic = name.endswith(("running_mean", "running_var"))
+            variance, decoy_variance = compute_noise_variances(previous[name], trained, is_statistic=is_statistic)
             variances[name] += factor**2 * variance
             decoy_variances[name] += factor**2 * decoy_variance
 
