@@ -44,6 +44,8 @@ type inactivityRule struct {
 	// mayHaveBackground enables markBackgrounds, and slope is then the result of fitSlope.
 	mayHaveBackground bool
 	slope             float64
+	// mayHavePriors enables markPriors.
+	mayHavePriors bool
 	// hasZeroedValue is set if a sampled element has become zero.
 	hasZeroedValue bool
 	// nonzeroShare is the share of the sampled global values that are not zero.
@@ -70,6 +72,9 @@ func (buffer *blockBuffer) markInactiveElements(rule *inactivityRule) {
 		for index, difference := range differences {
 			isInactive[index] = isScaled || rule.isInactive(difference, trained[index])
 		}
+	}
+	if rule.mayHavePriors {
+		buffer.markPriors()
 	}
 	if rule.mayHaveBackground {
 		buffer.markBackgrounds(rule.slope)
@@ -136,6 +141,7 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	rule.tolerance = max(rule.tolerance, min(decayErrorShare*(1-rule.decay), maxDecayTolerance))
 	rule.slope = fitSlope(globals, differences)
 	rule.weightScale = tensor.findWeightScale(globals)
+	rule.mayHavePriors = tensor.minTrained >= 0 && !tensor.isStatistic
 	rule.mayHaveBackground = tensor.minTrained < 0 && !tensor.isStatistic
 	if rule.weightScale > 0 {
 		norm := tensor.computeNorm(tensor.global)

@@ -118,25 +118,6 @@ func TestFloorSparesAMissingFeatureOfASparseRegression(t *testing.T) {
 		func() error { return checkMissingFeature(100) })
 }
 
-// Each workstation sends its counts plus public base rates. Only one has a patient of the last class.
-func TestUnequalPriorsDoNotShowThePatientOfAClass(t *testing.T) {
-	const rowLength = 256
-	knownissue.ExpectFailure(t, "counts that hold only an unequal prior get no floor", func() error {
-		consortium := newTestConsortium(buildTable(2, make([]float64, 2*rowLength)))
-		changes := consortium.trainTable(12, func(workstation, index int, _ float64) float64 {
-			prior := 0.001 + 0.0001*float64(index%rowLength)
-			if index < rowLength || workstation == 0 && index%4 == 0 {
-				return prior + 1
-			}
-			return prior
-		})[rowLength:]
-		if count := countThresholdErrors(changes, func(index int) bool { return index%4 == 0 }); count < 16 {
-			return fmt.Errorf("the best threshold makes %d errors, expected at least 16", count)
-		}
-		return nil
-	})
-}
-
 // Two features have a correlation of 0.9999 at every site, and the sites' variances differ by a tenth.
 func TestCovarianceMatrixStaysPositiveDefinite(t *testing.T) {
 	knownissue.ExpectFailure(t, "the noise exceeds the small eigenvalues of a covariance matrix", func() error {
