@@ -14,6 +14,11 @@ const (
 	maxSignedTableLength    = 256
 	minClassRowLength       = 32
 	minWeightCount          = 16
+	// Raw statistics have one sign in minSignShare of their values and minSignMass of their summed magnitudes.
+	minSignShare = 2.0 / 3
+	minSignMass  = 0.95
+	// The variance of the binary exponents of normal values is 2.7, and that of Laplace ones 3.5.
+	maxWeightExponentVariance = 4.5
 	// minPaddedShare of the values of an embedding with a padding row are not zero.
 	minPaddedShare    = 0.75
 	minVocabularySize = 32
@@ -93,6 +98,9 @@ func (tensor *tensorUpdate) findWeightScale(globals []float64) float64 {
 		return 0
 	}
 	isVector := tensor.getRowLength() == tensor.CountElements()
+	if isVector && areRawStatistics(globals) {
+		return 0
+	}
 	isLongSignedVector := isVector && len(globals) > maxSignedTableLength && globals[0] < 0
 	if !isLongSignedVector && (globals[len(globals)/4] >= 0 || !isVector && globals[upperIndex] <= 0) {
 		return 0
@@ -102,6 +110,26 @@ func (tensor *tensorUpdate) findWeightScale(globals []float64) float64 {
 	}
 	slices.Sort(globals)
 	return globals[upperIndex]
+}
+
+// areRawStatistics reports whether values mostly have one sign, and magnitudes that are too unequal for weights.
+func areRawStatistics(values []float64) bool {
+	var counts, masses [2]float64
+	var exponentSum, squaredExponentSum int
+	for _, value := range values {
+		if value != 0 {
+			counts[getSignBit(value)]++
+			masses[getSignBit(value)] += math.Abs(value)
+			_, exponent := math.Frexp(value)
+			exponentSum += exponent
+			squaredExponentSum += exponent * exponent
+		}
+	}
+	count := counts[0] + counts[1]
+	signBit := getSignBit(masses[0] - masses[1])
+	meanExponent := float64(exponentSum) / count
+	return counts[signBit] > minSignShare*count && masses[signBit] > minSignMass*(masses[0]+masses[1]) &&
+		float64(squaredExponentSum)/count-float64(meanExponent*meanExponent) > maxWeightExponentVariance
 }
 
 // mayBePadding reports whether an unchanged row of zeros can be the padding of an embedding, which no gradient would

@@ -191,13 +191,15 @@ func TestPositiveRawMeansStayAccurate(t *testing.T) {
 }
 
 func TestLongVectorOfSignedRawMeansStaysAccurate(t *testing.T) {
-	knownissue.ExpectFailure(t, "over 256 raw means get the noise of weights if any is negative",
-		func() error { return checkRawMeans(300, -2, 1) })
+	if err := checkRawMeans(300, -2, 1); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestShortVectorOfNegatedRawMeansStaysAccurate(t *testing.T) {
-	knownissue.ExpectFailure(t, "a short vector of negative offsets gets the noise of weights",
-		func() error { return checkRawMeans(20, 2, -1) })
+	if err := checkRawMeans(20, 2, -1); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkAbsentCodesGetNoise trains 200 coefficients in rowCount rows from zero. Only codes 50 to 149 have data.

@@ -90,6 +90,14 @@ def compute_spread(previous: Any, squares: Any) -> Any:
     return np.where(np.isnan(spread), squares, spread)
 
 
+def are_raw_statistics(values: Any) -> bool:
+    """Return whether values mostly have one sign, and magnitudes that are too unequal for weights."""
+    values = values[values != 0]
+    common = values[np.sign(values) == np.sign(values.sum())]
+    has_one_sign = 3 * common.size > 2 * values.size and abs(common.sum()) > 0.95 * np.abs(values).sum()
+    return bool(has_one_sign and np.frexp(values)[1].var() > 4.5)
+
+
 def compute_least_spread(previous: Any, squared_norm: float) -> Any:
     """Return the least variances of the second term, which are 0 unless the matrix previous looks like weights."""
     sample = np.sort(previous.ravel()[list_sample_indexes(previous.size)])
@@ -97,7 +105,7 @@ def compute_least_spread(previous: Any, squared_norm: float) -> Any:
     is_vector = len(previous) == 1
     is_long_signed_vector = is_vector and sample.size > 256 and sample[0] < 0
     has_offset = sample[sample.size // 4] >= 0 or (not is_vector and sample[upper_index] <= 0)
-    if sample.size < 16 or (has_offset and not is_long_signed_vector):
+    if sample.size < 16 or (has_offset and not is_long_signed_vector) or (is_vector and are_raw_statistics(sample)):
         return 0
     return np.minimum(previous**2, np.sort(sample**2)[upper_index]) * min(1, squared_norm / np.sum(previous**2))
 
