@@ -133,18 +133,36 @@ func areRawStatistics(values []float64) bool {
 }
 
 // mayBePadding reports whether an unchanged row of zeros can be the padding of an embedding, which no gradient would
-// restore. Only the usual indexes count, because other such rows are rare codes.
+// restore. Of several such rows, only the usual indexes count, because the others are rare codes.
 func (tensor *tensorUpdate) mayBePadding(row int) bool {
 	rowCount := tensor.CountElements() / tensor.getRowLength()
 	isEmbedding := rowCount >= minVocabularySize || tensor.inactivity.nonzeroShare > minPaddedShare
-	return tensor.minTrained < 0 && isEmbedding && (row <= 1 || row == rowCount-1)
+	return tensor.minTrained < 0 && (tensor.hasOneZeroRow || isEmbedding && (row <= 1 || row == rowCount-1))
+}
+
+// checkOneZeroRow reports whether the global values of a matrix have one row of zeros, and at least two other rows.
+func (tensor *tensorUpdate) checkOneZeroRow() bool {
+	if len(tensor.Shape) != 2 || tensor.Shape[0] < 3 {
+		return false
+	}
+	zeroRowCount := 0
+	for row := range slices.Chunk(tensor.global, len(tensor.global)/tensor.Shape[0]) {
+		var value [1]float64
+		for ; len(row) > 0 && value[0] == 0; row = row[tensor.DType.GetSize():] {
+			tensor.DType.DecodeFloats(value[:], row)
+		}
+		if value[0] == 0 {
+			zeroRowCount++
+		}
+	}
+	return zeroRowCount == 1
 }
 
 // mayBeScalarPadding is mayBePadding for the element at index of an embedding of width 1, which is noised as one row.
 func (tensor *tensorUpdate) mayBeScalarPadding(index int) bool {
 	count := tensor.CountElements()
 	return len(tensor.Shape) == 2 && tensor.Shape[1] == 1 && count >= minVocabularySize && tensor.minTrained < 0 &&
-		tensor.inactivity.nonzeroShare > minPaddedShare && (index <= 1 || index == count-1)
+		tensor.inactivity.nonzeroShare > minPaddedShare && (tensor.hasOneZeroRow || index <= 1 || index == count-1)
 }
 
 // computeDeviations returns the standard deviation of the normal noise on each difference of the block. It depends on

@@ -65,6 +65,7 @@ func (update *update) measureFloors() {
 			continue
 		}
 		tensor.inactivity = tensor.inferInactivityRule()
+		tensor.hasOneZeroRow = tensor.checkOneZeroRow()
 		if index > 0 && tensor.minTrained >= 0 && slices.Equal(tensor.Shape, update.tensors[index-1].Shape) {
 			update.tensors[index-1].variances = tensor
 		}

@@ -87,8 +87,9 @@ func TestPaddingRowStaysZeroAtTheUsualIndexes(t *testing.T) {
 }
 
 func TestPaddingRowStaysZeroAtAnyIndex(t *testing.T) {
-	knownissue.ExpectFailure(t, "a padding row gets noise unless it is the first, second or last",
-		func() error { return checkPaddingRow(100, 16, 3) })
+	if err := checkPaddingRow(100, 16, 3); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestPaddingRowStaysZeroInAnEmbeddingOfWidthOne(t *testing.T) {
@@ -98,8 +99,9 @@ func TestPaddingRowStaysZeroInAnEmbeddingOfWidthOne(t *testing.T) {
 }
 
 func TestPaddingRowStaysZeroInAnEmbeddingOfFourRows(t *testing.T) {
-	knownissue.ExpectFailure(t, "the padding row of an embedding of at most 4 rows gets noise",
-		func() error { return checkPaddingRow(4, 16, 0) })
+	if err := checkPaddingRow(4, 16, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkRareElementsAreHidden trains a vector of length elements with the initial mean and deviation. All workstations

@@ -43,6 +43,8 @@ type tensorUpdate struct {
 	variances *tensorUpdate
 	// isSecondTermOmitted is the result of hasUnequalUnits.
 	isSecondTermOmitted bool
+	// hasOneZeroRow is the result of checkOneZeroRow.
+	hasOneZeroRow bool
 	// decoyProbability is that of each row or column without an active element.
 	decoyProbability float64
 }
