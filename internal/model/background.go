@@ -10,7 +10,7 @@ import (
 // independent, so a sign test on the smallest differences finds a background (journal/bug-noise-missed-backgrounds.md).
 
 const (
-	// A background scores 1 for each element of its sign, and -opposedSignWeight for each other. Independent signs reach
+	// A background scores 1 for each value of its sign, and -opposedSignWeight for each other. Independent signs reach
 	// minBackgroundScore with a probability of about 10⁻⁴.
 	minBackgroundScore = 16
 	opposedSignWeight  = 3
@@ -20,7 +20,7 @@ const (
 	backgroundExponentCount = 32
 	// More than minOpposedShare of the larger differences have the other sign, unlike those of a lagging statistic.
 	minOpposedShare = 1.0 / 16
-	// A difference of the other sign has a small unit from minUnitDistance exponents below that half on. Features of one
+	// A residual of the other sign has a small unit from minUnitDistance exponents below that half on. Features of one
 	// kind are usually adjacent, so no element within unitRadius of it is background.
 	minUnitDistance = 3
 	unitRadius      = 6
