@@ -65,7 +65,7 @@ func (source *modelSource) resolveRollbackArgument(
 		if err != nil || digest.UnmarshalText([]byte(digestText)) != nil {
 			return 0, digest, fmt.Errorf("the model is %q, expected DIGEST@ROUND", argument)
 		}
-		return round, digest, nil
+		return round, digest, source.checkRoundHasEnded(round)
 	}
 	round, err = strconv.ParseUint(argument, 10, 64)
 	if err != nil {
@@ -80,8 +80,11 @@ func (source *modelSource) resolveRollbackArgument(
 func findDigestRound(models []protocol.ListedModel, digest wire.Digest) (uint64, error) {
 	var latest protocol.ListedModel
 	isFound := false
-	for _, listed := range models {
-		if listed.Digest != digest {
+	for index, listed := range models {
+		// DIGEST@ROUND selects the replacement if it has the digest of its round's result.
+		isSuperseded := index+1 < len(models) &&
+			models[index+1].Round == listed.Round && models[index+1].Digest == digest
+		if listed.Digest != digest || isSuperseded {
 			continue
 		}
 		if isFound && (listed.Manifest != latest.Manifest || listed.AppliedRoundCount != latest.AppliedRoundCount ||

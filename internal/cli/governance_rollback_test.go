@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -54,8 +55,23 @@ func TestRollbackOfProtocol3CanBeUndoneByALaterRound(t *testing.T) {
 
 func TestRollbackAcceptsADigestWithItsRound(t *testing.T) {
 	expected := wire.Digest{1}
-	round, digest, err := new(modelSource).resolveRollbackArgument(t.Context(), expected.String()+"@7", nil)
+	source := &modelSource{opening: &submission.Opening{}}
+	source.opening.Domain.Round = 8
+	if _, _, err := source.resolveRollbackArgument(t.Context(), expected.String()+"@8", nil); err == nil {
+		t.Error("round 8 is accepted, expected an error because it has not ended")
+	}
+	round, digest, err := source.resolveRollbackArgument(t.Context(), expected.String()+"@7", nil)
 	if round != 7 || digest != expected || err != nil {
 		t.Errorf("round=%d, digest=%v and error=%v, expected 7, %v and none", round, digest, err, expected)
+	}
+}
+
+func TestRollbackByDigestIgnoresAnEntryReplacedInItsRound(t *testing.T) {
+	models := []protocol.ListedModel{
+		{RetainedModel: protocol.RetainedModel{Round: 5, AppliedRoundCount: 5, IsReplaced: true}},
+		{RetainedModel: protocol.RetainedModel{Round: 5}},
+	}
+	if round, err := findDigestRound(models, wire.Digest{}); round != 5 || err != nil {
+		t.Errorf("round=%d and error=%v, expected 5 and none", round, err)
 	}
 }

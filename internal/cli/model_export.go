@@ -120,12 +120,18 @@ func newModelExportCommand() *cobra.Command {
 // findRoundModelDigest returns the certified digest of the model of round, which is the one that the next round opened
 // with. After a rollback or a proposed model, that is not the model in the round's result.
 func (source *modelSource) findRoundModelDigest(ctx context.Context, round uint64) (wire.Digest, error) {
-	lastRound := source.opening.Domain.Round - 1
-	switch {
-	case round > lastRound:
-		return wire.Digest{}, fmt.Errorf("the round is %d, expected an ended round from 0 to %d", round, lastRound)
-	case round == lastRound:
+	if err := source.checkRoundHasEnded(round); err != nil {
+		return wire.Digest{}, err
+	}
+	if round+1 == source.opening.Domain.Round {
 		return source.opening.Model, nil
 	}
 	return source.GetOpeningModelDigest(ctx, round+1)
+}
+
+func (source *modelSource) checkRoundHasEnded(round uint64) error {
+	if lastRound := source.opening.Domain.Round - 1; round > lastRound {
+		return fmt.Errorf("the round is %d, expected an ended round from 0 to %d", round, lastRound)
+	}
+	return nil
 }
