@@ -1,4 +1,4 @@
-# A metric's coverage named the workstation that reported NaN
+# A metric's coverage named the workstation that reported NaN (partly fixed)
 
 Found by a model's trial of rounds on real processes.
 
@@ -17,4 +17,13 @@ After dropouts, that factor could publish a lone report, so the coverage must al
 `round.TestLoggedEvaluationIsTheSameWhicheverWorkstationOmitsItsReport` covers the log.
 
 **Cost.** A small consortium's log shows the coverage 1 despite a missing report, and then understates the noise, by a third for 3 reports of 4.
-The best model and the alert use the unrounded coverage. A hospital that averages the aggregates of many rounds can still estimate the missing weight.
+The best model and the alert use the unrounded coverage.
+
+**Open.** A hospital that averages the raw aggregates of 50 rounds names a workstation that never reports in 23 of 24 trials
+(`model.TestAveragedAggregatesDoNotNameTheWorkstationWithoutAReport`, expected to fail). A weighted mean of the reports needs an estimate of their weight, and that estimate is the leak.
+
+| Change | Result |
+|---|---|
+| Four times the noise, near the most that keeps a weight positive | Measured. One round gives 32 of 200, where a blind guess gives 25, but 200 rounds still give 51 of 80 |
+| One fixed factor for each workstation | On paper. A round from which a workstation is absent shows whether it had reported |
+| A count of the reports instead of their weight | On paper. It has the same leak, biases the weighted mean, and can publish a mean that one heavy report dominates |

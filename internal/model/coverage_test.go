@@ -1,14 +1,30 @@
 package model
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
-// A hospital reads the raw aggregate, and takes the workstation whose public weight is nearest to the missing coverage.
 func TestAggregateDoesNotNameTheWorkstationWithoutAReport(t *testing.T) {
-	const drawCount, totalSampleCount = 200, 7320
+	if err := checkMissingReportIsHidden(200, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAveragedAggregatesDoNotNameTheWorkstationWithoutAReport(t *testing.T) {
+	knownissue.ExpectFailure(t, "the mean coverage of many rounds names the workstation", func() error {
+		return checkMissingReportIsHidden(24, 50)
+	})
+}
+
+// checkMissingReportIsHidden acts drawCount times as a hospital that averages the raw aggregates of roundCount rounds,
+// and takes the workstation whose public weight is nearest to the missing coverage.
+func checkMissingReportIsHidden(drawCount, roundCount int) error {
+	const totalSampleCount = 7320
 	sampleCounts := []float64{410, 1250, 730, 980, 560, 1420, 860, 1110}
 	manifest, global := inferModel(buildFile(nil, newF32("weight", 0)))
 	encoding := newDefaultEncoding()
@@ -24,8 +40,11 @@ func TestAggregateDoesNotNameTheWorkstationWithoutAReport(t *testing.T) {
 			report := map[bool]string{false: "0.9", true: "nan"}[index == victimIndex]
 			trained := buildFile(map[string]string{MetricKeyPrefix + "accuracy": report}, newF32("weight", 0))
 			weight := Weight{uint64(count), totalSampleCount}
-			requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, source))
-			missingCount -= float64(SumMetrics(update[1:])[0].Coverage.For) * totalSampleCount / rosterVoteCount
+			for range roundCount {
+				requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, source))
+				coverage := float64(SumMetrics(update[1:])[0].Coverage.For) / rosterVoteCount
+				missingCount -= coverage * totalSampleCount / float64(roundCount)
+			}
 		}
 		nearestIndex := 0
 		for index, count := range sampleCounts {
@@ -37,8 +56,9 @@ func TestAggregateDoesNotNameTheWorkstationWithoutAReport(t *testing.T) {
 			namedCount++
 		}
 	}
-	t.Logf("namedCount=%d of %d", namedCount, drawCount)
 	if namedCount > drawCount/3 {
-		t.Error("expected at most a third, where a blind guess gives an eighth")
+		return fmt.Errorf("namedCount=%d of %d, expected at most a third, where a blind guess gives an eighth",
+			namedCount, drawCount)
 	}
+	return nil
 }
