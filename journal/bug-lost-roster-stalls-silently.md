@@ -7,7 +7,7 @@
   finalized check-in.
 - **Fix:** The checkpoint of every verified entry counts, so an agent that has seen the roster writes `conflict.json`.
   One that still waits for the roster has no evidence; it repeats its check-in in each further attempt.
-- **Limit:** If such a workstation missed the whole rest of the lost round, the restored quorum may release the other of
-  its two secrets. Every retried check-in has that exposure, which needs a quorum's loss of data.
+- **Limit:** If such a workstation missed the whole rest of the lost round, a quorum that has kept its share keys may release
+  [the other of its two secrets](bug-restore-keeps-share-keys.md).
 - **Test:** `TestClientReportsALostRoster`, `TestWaitForRosterRepeatsALostCheckIn`.
 - **Cost:** One more request after a failed or stalled wait for the roster.

@@ -1,6 +1,8 @@
 package keyfile
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 
 	"tavora.example/fedledger/internal/durable"
@@ -32,4 +34,16 @@ func (directory ShareKeyStore) DeleteKey(publicKey escrow.PublicShareKey) error 
 		}
 	}
 	return durable.SyncDirectory(string(directory))
+}
+
+// DeleteAllKeys durably removes every share key, also an unreadable one. The directory need not exist.
+func (directory ShareKeyStore) DeleteAllKeys() error {
+	numbers, err := listShareKeyNumbers(string(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, number := range numbers {
+		err = errors.Join(err, durable.RemoveFile(getShareKeyPath(string(directory), number)))
+	}
+	return err
 }

@@ -103,7 +103,7 @@ func (archive *backupArchive) readFile(name string) ([]byte, error) {
 
 // RestoreBackup puts the files of backupPath where the backup's configuration names them, relative to directory.
 // It overwrites nothing: an existing file must equal the backup's, and a backup with data needs an empty data
-// directory.
+// directory. After a loss of data, it deletes the share keys.
 func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	archive, err := openBackup(backupPath)
 	if err != nil {
@@ -127,6 +127,10 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 		}
 	}
+	err = deleteShareKeysAfterLoss(directory, dataDirectory, hasData)
+	if err != nil {
+		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
+	}
 	// Pebble's marker of its MANIFEST sorts last among the data, so the store refuses an interrupted restore.
 	for _, name := range names {
 		if err := extractFile(archive.Reader, name, directory, paths[name]); err != nil {
@@ -140,6 +144,18 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	}
 	contents.LostSegmentCount = lostSegmentCount
 	return contents, nil
+}
+
+// deleteShareKeysAfterLoss deletes the share keys unless the validator keeps its data or has never run. A quorum that
+// has lost a round could otherwise admit one of its check-ins again, and release that workstation's other secret.
+func deleteShareKeysAfterLoss(directory, dataDirectory string, isDataRestored bool) error {
+	if !isDataRestored {
+		hasOwnData, err := containsFiles(dataDirectory)
+		if err != nil || hasOwnData || config.IsFirstStartAllowed(directory) {
+			return err
+		}
+	}
+	return keyfile.ShareKeyStore(config.GetKeyDirectory(directory)).DeleteAllKeys()
 }
 
 func (archive *backupArchive) checkRestoredFiles(dataDirectory string, hasData bool) (BackupContents, error) {
