@@ -36,7 +36,10 @@ expect_failure 'timeout' fedledger validator status --directory north --wait --t
 start_validator west
 wait_until_ready "${hospitals[@]}"
 for name in "${gateways[@]}" "${workstations[@]}"; do wait_until grep -sq '"own_checkpoint": *"[^"]' $name/conflict.json; done
-expect_failure 'rollback' fedledger audit sync log --genesis genesis.json --key-directory auditor
+# The new share keys end the round of the backups, so the restored log diverges from the auditor's copy.
+has_later_round() { (($(get_field round fedledger validator status --directory "$1") > backup_round)); }
+for name in "${hospitals[@]}"; do wait_until has_later_round $name; done
+expect_failure 'fork: .* neither extends the other' fedledger audit sync log --genesis genesis.json --key-directory auditor
 
 # These are steps 5 and 6 of docs/trust.md.
 for name in "${gateways[@]}"; do
