@@ -166,7 +166,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A hospital could choose its position on the neighbor ring](bug-chosen-ring-position.md) | |
 | [Five suspected ways to exceed the close bound](bug-close-bound-suspicions.md) | |
 | [The countersignature timeout ignored pauses of the grace period](bug-countersignature-timeout-ignored-pauses.md) | |
-| [A metric's coverage named the workstation that reported NaN](bug-coverage-named-a-workstation.md) | |
+| [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [A member's cumulative lists blocked its revocation](bug-cumulative-lists-block-revocation.md) | |
@@ -289,12 +289,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
 | [`run_trainer` could not restart a script that changed its directory before the import](bug-restart-after-early-chdir.md) | |
 | [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
+| [A restored quorum released both secrets of a workstation (partly fixed)](bug-restore-keeps-share-keys.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
 | [A resumed hospital kept a quota above the limit](bug-resumed-quota-above-the-limit.md) | |
 | [A trainer that had sent its update did not fetch the task of a resumed round](bug-resumed-task-not-fetched.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |
 | [After a restore, an old list restored a revoked key](bug-revoked-key-returns-after-restore.md) | |
+| [`DIGEST@ROUND` accepted a round that had not ended](bug-rollback-to-a-future-round.md) | |
 | [Two of root's commands locked out the service user](bug-root-locks-out-service-user.md) | |
 | [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
 | [`--run-config` misread a comma or a `#`](bug-run-config-comma-and-comment.md) | |
