@@ -46,6 +46,32 @@ def train(task):
 signal.signal(signal.SIGTERM, lambda *_: None)
 fedledger.run_trainer(train, sys.argv[1])
 """
+BASE_EXCEPTION_SCRIPT = """
+import asyncio, signal, sys, time
+import fedledger
+
+async def block_event_loop():
+    time.sleep(600)
+
+async def run_in_group(coroutine):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(coroutine)
+
+async def cancel_on_signal(number):
+    asyncio.get_running_loop().add_signal_handler(number, asyncio.current_task().cancel)
+    signal.raise_signal(number)
+    await asyncio.sleep(600)
+
+def train(task):
+    if task.round_number == 1:
+        exec(sys.argv[2])
+    task.send(task.get_arrays(), sample_count=10)
+
+try:
+    fedledger.run_trainer(train, sys.argv[1])
+except BaseException:
+    sys.exit(7)
+"""
 RESTART_SCRIPT = """
 import os, sys
 os.chdir(sys.argv[2])
@@ -86,6 +112,20 @@ def test_exit_after_a_stop_signal_ends_the_trainer(tmp_path: Path) -> None:
         ("asyncio.run(handle_signals()); sys.exit(7)", "pass"): 0,
     }
     actual = run_trainers(tmp_path, [(["-c", SIGNAL_SCRIPT], list(statements)) for statements in expected])
+    assert actual == list(expected.values())
+
+
+def test_base_exception_ends_the_trainer_only_on_a_stop_request(tmp_path: Path) -> None:
+    expected = {
+        "asyncio.run(run_in_group(run_in_group(block_event_loop())))": 0,
+        "asyncio.run(cancel_on_signal(signal.SIGALRM))": 0,
+        "raise BaseException('a panic in a native extension')": 0,
+        "raise BaseExceptionGroup('', [SystemExit(1), ValueError()])": 0,
+        "asyncio.run(cancel_on_signal(signal.SIGTERM))": 7,
+        "raise KeyboardInterrupt": 7,
+        "raise BaseExceptionGroup('', [ValueError(), KeyboardInterrupt()])": 7,
+    }
+    actual = run_trainers(tmp_path, [(["-c", BASE_EXCEPTION_SCRIPT], [statement]) for statement in expected])
     assert actual == list(expected.values())
 
 

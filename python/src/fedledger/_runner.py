@@ -89,16 +89,13 @@ class _Runner:
         try:
             _Run(task, is_last, self.socket_path, self.restart_timeout).call_trainer(self.train)
             self.may_be_damaged = False
-        except _RoundEnded:
-            advice = "return before the next round" if task._is_sent else "call task.send by task.deadline"
-            _LOGGER.warning("round %d ended during training; %s", task.round_number, advice)
-            # A round that ends before the deadline says nothing about the trainer.
-            self._record_exception(is_failure=not is_last and time.time() > task.deadline)
-            self.after_round = 0  # A restarted agent may offer the same round again.
-            return
-        except (Exception, SystemExit) as error:
-            if isinstance(error, SystemExit) and _is_exit_requested(error, task, self.stop_signals):
+        except BaseException as error:
+            causes = _flatten_exception(error)
+            if any(_is_exit_requested(cause, task, self.stop_signals) for cause in causes):
                 raise
+            if any(isinstance(cause, _RoundEnded) for cause in causes):
+                self._record_interruption(task, is_last)
+                return
             _LOGGER.exception("training failed in round %d", task.round_number)
             reason = "".join(traceback.format_exception_only(error)).strip()
             # A restart precedes the report, so that the new process gets this task again.
@@ -107,6 +104,13 @@ class _Runner:
             self.after_round = 0  # A restarted agent may need another update for the same round.
         else:
             report_failure(self.socket_path, task.round_number, reason)
+
+    def _record_interruption(self, task: Task, is_last: bool) -> None:
+        advice = "return before the next round" if task._is_sent else "call task.send by task.deadline"
+        _LOGGER.warning("round %d ended during training; %s", task.round_number, advice)
+        # A round that ends before the deadline says nothing about the trainer.
+        self._record_exception(is_failure=not is_last and time.time() > task.deadline)
+        self.after_round = 0  # A restarted agent may offer the same round again.
 
     def _record_exception(self, *, is_failure: bool) -> None:
         # The command line of a notebook, a prompt or a script on standard input would not run the trainer again.
@@ -119,8 +123,20 @@ class _Runner:
         self.may_be_damaged = True
 
 
-def _is_exit_requested(error: SystemExit, task: Task, stop_signals: StopSignals) -> bool:
+def _flatten_exception(error: BaseException) -> list[BaseException]:
+    """Return `error`, or the leaves of an exception group such as that of `asyncio.TaskGroup`."""
+    if isinstance(error, BaseExceptionGroup):
+        return [leaf for member in error.exceptions for leaf in _flatten_exception(member)]
+    return [error]
+
+
+def _is_exit_requested(error: BaseException, task: Task, stop_signals: StopSignals) -> bool:
     """Return whether `error` asks to stop the trainer: it follows a signal, or has status 0 after `send`."""
+    if isinstance(error, Exception | _RoundEnded):
+        return False
+    if not isinstance(error, SystemExit):
+        # The handler of a stop signal may have cancelled the main task, which then raises asyncio.CancelledError.
+        return isinstance(error, KeyboardInterrupt) or stop_signals.may_have_arrived()
     # A framework that stops for another reason raises its own subclass.
     return stop_signals.may_have_arrived() or type(error) is not SystemExit or (task._is_sent and not error.code)
 
