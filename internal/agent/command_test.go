@@ -34,7 +34,7 @@ func TestFaultyCommandCostsOneRound(t *testing.T) {
 			{"kill -KILL $$", OutcomeTrainerFailed, "signal: killed"},
 			{"kill -TERM $$", OutcomeTrainerFailed, "signal: terminated"},
 			{"true", OutcomeTrainerFailed, "did not write $FEDLEDGER_OUTPUT"},
-			{writeOutput(make([]byte, 2<<20)), OutcomeTrainerFailed, "has 2097152 bytes"},
+			{writeOutput(make([]byte, 2<<20)), workstation.OutcomeRefused, "has 2097152 bytes"},
 			{writeOutput(valid[:len(valid)-1]), workstation.OutcomeRefused, "truncated file"},
 			{writeOutput([]byte("\x80\x04\x95 pickled model")), workstation.OutcomeRefused, "a Python pickle"},
 			{writeOutput(encodeModel("", 1, 2, 3)), workstation.OutcomeRefused, `"weight" has shape [3], expected [2]`},

@@ -29,3 +29,19 @@ func TestContentOfARefusedFileStaysOnTheWorkstation(t *testing.T) {
 		})
 	}
 }
+
+func TestOversizedUpdateIsRefusedAndEndsTheTask(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, shortTimeout)
+		client, _ := startSocketTest(cluster)
+		client.requireTask(t, 1)
+		for _, trained := range [][]byte{make([]byte, 2<<20), encodeModel("", 1, 2)} {
+			record := client.requireOutcome(t, 1, trained, workstation.OutcomeRefused)
+			if !strings.Contains(record.Reason, "has 2097152 bytes") {
+				t.Errorf("the reason is %q, expected the size of the first update", record.Reason)
+			}
+		}
+		client.requireTask(t, 2)
+		client.requireOutcome(t, 2, encodeModel("", 1, 2), workstation.OutcomeFinalized)
+	})
+}

@@ -297,6 +297,8 @@ func (work *participation) runTrainer(ctx context.Context, task task) ([]byte, e
 		return nil, work.newFailure(workstation.OutcomeLate, overrun.Error())
 	case cause != nil:
 		return nil, fmt.Errorf("%w before the trainer returned a model", cause)
+	case errors.Is(err, errFileTooLarge):
+		return nil, work.newFailure(workstation.OutcomeRefused, "trained model: "+err.Error())
 	}
 	return nil, work.newFailure(OutcomeTrainerFailed, err.Error())
 }

@@ -152,12 +152,14 @@ func (trainer *socketTrainer) acceptUpdate(round uint64, request *http.Request) 
 		return nil
 	}
 	trained, err := offered.readTrainedFile(request.Body, request.ContentLength)
-	if err != nil {
+	// An incomplete request may be repeated, whereas an oversized file is the result of the run.
+	if err != nil && !errors.Is(err, errFileTooLarge) {
 		return err
 	}
 	trainer.changeState(func() {
 		if !offered.isAnswered {
 			offered.trained, offered.isAnswered = trained, true
+			offered.failure = err
 		}
 	})
 	return nil

@@ -26,10 +26,6 @@ func TestRetriesGetTheSameTaskAndReceipt(t *testing.T) {
 	if actual := client.requireTask(t, 1).Get("Fedledger-Seed"); actual != seed {
 		t.Errorf("a restarted trainer got seed %s, expected %s", actual, seed)
 	}
-	if _, err := client.sendUpdate(t.Context(), 1, make([]byte, 2<<20)); err == nil ||
-		!strings.Contains(err.Error(), "has 2097152 bytes") {
-		t.Errorf("oversized update: error is %v, expected its size", err)
-	}
 	client.requireOutcome(t, 9, encodeModel("", 1, 2), OutcomeAbsent)
 	first := client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized)
 	if client.requireTask(t, 2).Get("Fedledger-Seed") == seed {

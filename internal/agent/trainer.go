@@ -2,11 +2,14 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
 )
+
+var errFileTooLarge = errors.New("oversized file")
 
 // task is what a trainer receives in one round.
 type task struct {
@@ -38,9 +41,12 @@ type trainer interface {
 // readTrainedFile reads sizeBytes from reader. The limit admits F64 tensors in place of F16 and extra metadata, so
 // that such a file is refused with the tensor's name instead of its size.
 func (task task) readTrainedFile(reader io.Reader, sizeBytes int64) ([]byte, error) {
-	if limit := 4*int64(len(task.model)) + 1<<20; sizeBytes < 0 || sizeBytes > limit {
-		return nil, fmt.Errorf("the trained file has %d bytes, expected 0 to %d for a model of %d bytes",
-			sizeBytes, limit, len(task.model))
+	if sizeBytes < 0 {
+		return nil, errors.New("the update has no Content-Length")
+	}
+	if limit := 4*int64(len(task.model)) + 1<<20; sizeBytes > limit {
+		return nil, fmt.Errorf("%w: it has %d bytes, expected at most %d for a model of %d bytes",
+			errFileTooLarge, sizeBytes, limit, len(task.model))
 	}
 	trained := make([]byte, sizeBytes)
 	if count, err := io.ReadFull(reader, trained); err != nil {
