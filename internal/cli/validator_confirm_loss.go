@@ -16,7 +16,7 @@ func newValidatorConfirmLossCommand() *cobra.Command {
 because any of them may hold the only copy of the latest entries. This command ends the wait for each HOSPITAL.
 Entries that only those hospitals hold are abandoned, so ask each of them first. A quorum of hospitals must confirm.
 Without a HOSPITAL, it only abandons a certified block that no validator holds.
-The confirmation lasts until the ledger has gone on, or until the validator stops.`,
+Confirmations accumulate. They last until the ledger has gone on, or until the validator stops.`,
 	}
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, hospitals []string,

@@ -64,6 +64,12 @@ func (ledger *Ledger) ConfirmLoss(lostKeys []identity.PublicKey) {
 	ledger.instance.advance()
 }
 
+// IsConfirmedLost reports whether the ConfirmLoss in effect has named key.
+func (ledger *Ledger) IsConfirmedLost(key identity.PublicKey) bool {
+	index := ledger.instance.committee.FindIndex(key)
+	return index >= 0 && ledger.instance.replica.IsConfirmedLost(index)
+}
+
 // updateDataLoss ends the restored state, or resumes the ledger if the rest of its certified chain is lost.
 func (instance *instance) updateDataLoss() {
 	if instance.self < 0 {

@@ -49,7 +49,7 @@ func (session *Session) answerLossConfirmation() {
 	session.respond(&protocol.Response{Status: session.node.GetStatus()})
 }
 
-// confirmLoss lets the validator go on without the data of the hospitals with names.
+// confirmLoss lets the validator go on without the data of the hospitals with names, or of those named earlier.
 func (node *Node) confirmLoss(names []string) error {
 	if len(node.listAwaitedHospitals()) == 0 && !node.ledger.IsBlockMissing() {
 		return errors.New("the validator waits for no hospital and no block, so there is no loss to confirm")
@@ -58,6 +58,12 @@ func (node *Node) confirmLoss(names []string) error {
 		return errors.New("the validator holds no ledger of the latest epoch to continue; run 'fedledger doctor'")
 	}
 	hospitals := membership.ListValidators(node.state.Membership.Hospitals)
+	// The checks below apply to the union, because a hospital that was named earlier may have returned with its data.
+	for _, hospital := range hospitals {
+		if node.ledger.IsConfirmedLost(hospital.Key) && !slices.Contains(names, hospital.Name) {
+			names = append(slices.Clip(names), hospital.Name)
+		}
+	}
 	var keys []identity.PublicKey
 	for _, name := range names {
 		index := slices.IndexFunc(hospitals, func(hospital membership.Hospital) bool { return hospital.Name == name })
