@@ -157,6 +157,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A repair resumed 2 s late after a partition of under 5 s](bug-backoff-in-a-short-partition.md) | |
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
 | [A backup could hold a log without a checkpoint](bug-backup-without-checkpoint.md) | |
+| [An exception group or a cancellation ended `run_trainer`](bug-base-exception-ends-trainer.md) | |
 | [Small batches used up a gateway's limit and lost punctual updates](bug-batch-limit-lost-updates.md) | |
 | [The checkers missed three kinds of stall and lost credit](bug-blind-spots-of-the-checkers.md) | |
 | [A removed key was served as the bootstrap peer](bug-bootstrap-peer-was-served.md) | |
@@ -263,6 +264,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An outage around a deadline cost punctual workstations their credit](bug-outage-around-a-deadline.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
 | [Overload cost punctual workstations their credit](bug-overload-costs-credit.md) | |
+| [An oversized update was trained again until the round ended](bug-oversized-update-retrains.md) | |
 | [A workstation believed its own gateway's epoch](bug-own-gateway-hides-an-epoch.md) | |
 | [A validator with a new key treated its own workstations as remote](bug-own-workstations-stayed-remote.md) | |
 | [A padded certificate blocked a restarted light gateway](bug-padded-certificate.md) | |
@@ -301,6 +303,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
 | [`--run-config` misread a comma or a `#`](bug-run-config-comma-and-comment.md) | |
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
+| [A second `confirm-loss` discarded the first](bug-second-loss-confirmation.md) | |
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
 | [A second upload let each faulty workstation invalidate two drafts](bug-second-upload-doubled-drafts.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
