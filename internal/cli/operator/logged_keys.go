@@ -62,6 +62,8 @@ func (client *Client) scanLoggedKeys(
 		return nil, err
 	}
 	defer scan.saveProgress(path)
+	// The scan takes keys only at an opening, because a restore can lose the entries after the saved one.
+	keys := slices.Clone(scan.Keys)
 	isUpgraded := scan.IsUpgraded
 	for index := scan.OpeningIndex; ; {
 		entries, err := client.fetchEntries(ctx, index, protocol.MaxEntriesPerResponse, overview.Epoch)
@@ -70,8 +72,8 @@ func (client *Client) scanLoggedKeys(
 		}
 		for _, line := range entries {
 			if entry := parseEntryOfType[auditlog.Workstation](line, auditlog.TypeWorkstation); entry != nil {
-				if _, isOwn := recordsByName[entry.Workstation]; isOwn && !slices.Contains(scan.Keys, entry.Key) {
-					scan.Keys = append(scan.Keys, entry.Key)
+				if _, isOwn := recordsByName[entry.Workstation]; isOwn && !slices.Contains(keys, entry.Key) {
+					keys = append(keys, entry.Key)
 				}
 			}
 			if entry := parseEntryOfType[auditlog.Upgrade](line, auditlog.TypeUpgrade); entry != nil {
@@ -79,6 +81,7 @@ func (client *Client) scanLoggedKeys(
 			}
 			// The changes of the round that an upgrade ends follow its entry, and precede the next opening.
 			if round, isOpening := auditlog.ParseOpenedRound(line); isOpening {
+				scan.Keys = keys
 				scan.Opening, scan.OpeningIndex, scan.IsUpgraded = string(line), index, isUpgraded
 				if isUpgraded && !overview.ReplacedKeys.IsTruncated || round >= overview.Round {
 					return scan.Keys, nil

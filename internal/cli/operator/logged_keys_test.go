@@ -17,9 +17,21 @@ import (
 	"tavora.example/fedledger/internal/transport"
 )
 
-// scanTestLog searches a log of 8 rounds for the keys of "scanner", whose key in round 1 has keySeed, and returns the
-// number of requests. The first rosterCount rounds have a roster, which changes the history.
+// scanTestLog requires that searchTestLog finds only the key with keySeed, and returns the number of requests.
 func scanTestLog(t *testing.T, directory string, keySeed byte, rosterCount int) int32 {
+	actual, requestCount, err := searchTestLog(t, directory, keySeed, rosterCount, false)
+	expected := []identity.PublicKey{newTestEnrollment("scanner", keySeed).Key}
+	if err != nil || !slices.Equal(actual, expected) {
+		t.Fatalf("the keys are %v with error %v, expected %v", actual, err, expected)
+	}
+	return requestCount
+}
+
+// searchTestLog searches a log of 8 rounds for the keys of "scanner", whose key in round 1 has keySeed. The first
+// rosterCount rounds have a roster, which changes the history. If endsAtKey, no entry after that key's is served.
+func searchTestLog(
+	t *testing.T, directory string, keySeed byte, rosterCount int, endsAtKey bool,
+) ([]identity.PublicKey, int32, error) {
 	ledger := ledgertest.New(4, 1, 1)
 	for round := range 7 {
 		if round < rosterCount {
@@ -27,17 +39,23 @@ func scanTestLog(t *testing.T, directory string, keySeed byte, rosterCount int) 
 		}
 		ledger.EndRound(auditlog.OutcomeAborted)
 	}
-	expected := []identity.PublicKey{newTestEnrollment("scanner", keySeed).Key}
+	key := newTestEnrollment("scanner", keySeed).Key
 	var requestCount atomic.Int32
+	var hasEnded atomic.Bool
 	address := ledger.StartServer(t, func(response *protocol.Response) {
 		requestCount.Add(1)
 		response.Entries = slices.Clone(response.Entries)
 		for index, line := range response.Entries {
+			if hasEnded.Load() {
+				response.Entries = response.Entries[:index]
+				return
+			}
 			result := parseEntryOfType[auditlog.RoundResult](line, auditlog.TypeRoundResult)
 			if result != nil && result.Round == 1 {
 				response.Entries[index] = auditlog.FormatEntry(auditlog.Workstation{
-					Header: auditlog.Header{Type: auditlog.TypeWorkstation}, Workstation: "scanner", Key: expected[0],
+					Header: auditlog.Header{Type: auditlog.TypeWorkstation}, Workstation: "scanner", Key: key,
 				})
+				hasEnded.Store(endsAtKey)
 			}
 		}
 	})
@@ -47,10 +65,15 @@ func scanTestLog(t *testing.T, directory string, keySeed byte, rosterCount int) 
 	defer client.Close()
 	recordsByName := map[string]membership.Workstation{"scanner": {}}
 	actual, err := client.scanLoggedKeys(t.Context(), &governance.Overview{Round: 8, Epoch: 1}, recordsByName)
-	if err != nil || !slices.Equal(actual, expected) {
-		t.Fatalf("the keys are %v with error %v, expected %v", actual, err, expected)
-	}
-	return requestCount.Load()
+	return actual, requestCount.Load(), err
+}
+
+func TestInterruptedKeySearchKeepsNoKeyOfALostRound(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, _, err := searchTestLog(t, directory, 1, 0, true)
+	requireError(t, err, "no entry at index")
+	scanTestLog(t, directory, 2, 1)
 }
 
 func TestKeySearchIsRepeatedOnlyAfterDamageOrInAnotherHistory(t *testing.T) {
