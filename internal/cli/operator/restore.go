@@ -127,10 +127,6 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 		}
 	}
-	err = deleteShareKeysAfterLoss(directory, dataDirectory, hasData)
-	if err != nil {
-		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
-	}
 	// Pebble's marker of its MANIFEST sorts last among the data, so the store refuses an interrupted restore.
 	for _, name := range names {
 		if err := extractFile(archive.Reader, name, directory, paths[name]); err != nil {
@@ -142,12 +138,17 @@ func RestoreBackup(backupPath, directory string) (BackupContents, error) {
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("%s is restored, but no validator can start with it: %w", backupPath, err)
 	}
+	err = deleteShareKeysAfterLoss(directory, dataDirectory, hasData)
+	if err != nil {
+		return BackupContents{}, fmt.Errorf("%s is restored, but a share key remains: %w", backupPath, err)
+	}
 	contents.LostSegmentCount = lostSegmentCount
 	return contents, nil
 }
 
 // deleteShareKeysAfterLoss deletes the share keys unless the validator keeps its data or has never run. A quorum that
 // has lost a round could otherwise admit one of its check-ins again, and release that workstation's other secret.
+// The validator's record of its last release prevents that too, unless the directory is itself from an older snapshot.
 func deleteShareKeysAfterLoss(directory, dataDirectory string, isDataRestored bool) error {
 	if !isDataRestored {
 		hasOwnData, err := containsFiles(dataDirectory)

@@ -33,3 +33,13 @@ func TestRestoreAfterDataLossDeletesTheShareKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedRestoreKeepsTheShareKeys(t *testing.T) {
+	directory := t.TempDir()
+	_, err := keyfile.CreateShareKey(config.GetKeyDirectory(directory))
+	requireNoError(t, err)
+	backupPath := editBackup(t, "genesis.json", "{")
+	requireError(t, restoreBackup(backupPath, directory), "no validator can start with it")
+	_, err = keyfile.LoadShareKeys(config.GetKeyDirectory(directory))
+	requireNoError(t, err)
+}
