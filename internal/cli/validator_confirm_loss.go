@@ -15,13 +15,22 @@ func newValidatorConfirmLossCommand() *cobra.Command {
 		Long: `After a quorum has lost its data, restored validators wait until they have heard from every validator,
 because any of them may hold the only copy of the latest entries. This command ends the wait for each HOSPITAL.
 Entries that only those hospitals hold are abandoned, so ask each of them first. A quorum of hospitals must confirm.
-Without a HOSPITAL, it only abandons a certified block that no validator holds.
+Without a HOSPITAL, it ends the wait for no hospital: it only abandons a certified block that no validator holds.
+At a validator that waits for no hospital and no block, it changes nothing and succeeds.
 Confirmations accumulate. They last until the ledger has gone on, or until the validator stops.`,
 	}
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, hospitals []string,
 	) (*report, error) {
-		status, err := client.ConfirmLoss(ctx, hospitals)
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// A validator without a ledger may begin to wait later, so its refusal stands.
+		if len(status.AwaitedHospitals) == 0 && !status.IsBlockMissing && !status.HasLostLedger {
+			return newReport(status, "the validator waits for no hospital and no block, so nothing was confirmed"), nil
+		}
+		status, err = client.ConfirmLoss(ctx, hospitals)
 		if err != nil {
 			return nil, err
 		}
