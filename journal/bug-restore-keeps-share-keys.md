@@ -1,4 +1,4 @@
-# A restored quorum released both secrets of a workstation (partly fixed)
+# A restored quorum released both secrets of a workstation
 
 - **Found by:** a model's review of the [repeated check-in](bug-lost-roster-stalls-silently.md), and then a trial on real processes.
 - **Symptom:** A workstation checked in and was suspended, so the round released its mask key. All validators then returned to backups of that
@@ -7,6 +7,5 @@
 - **Fix:** `restore` deletes the share keys, unless the validator keeps its data or has never run. A fix in the client would not stop a gateway from replaying the check-in.
 - **Test:** `operator.TestRestoreAfterDataLossDeletesTheShareKeys`, `node.TestRestoredQuorumRefusesALostCheckIn`.
 - **Cost:** The validator holds no shares until the next round, as after a restore into a new directory. A restored quorum admits no check-in in the round of its backups.
-- **Open:** A validator that starts on an emptied or copied data directory without `restore` keeps its keys (`node.TestEmptiedQuorumRefusesALostCheckIn`,
-  expected to fail). Two fixes were considered and not built. Deleting the keys at each start without data would also cost a round where a survivor has the whole ledger.
-  Deleting them only if too few peers have kept their data would rely on the answers of faulty peers.
+- **Follow-up:** A quorum that started without `restore` [kept its keys](bug-emptied-quorum-keeps-share-keys.md), and a refused restore
+  [lost them](bug-refused-restore-deletes-share-keys.md).

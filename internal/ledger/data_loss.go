@@ -38,6 +38,9 @@ func readRestored(records store.Store) bool {
 	return isRestored != nil && *isRestored
 }
 
+// IsRestored reports whether SetRestored is in effect.
+func (ledger *Ledger) IsRestored() bool { return ledger.isRestored }
+
 // ListAwaited returns the validators that a restored one must hear from, or catch up with, before it signs.
 func (ledger *Ledger) ListAwaited() (keys []identity.PublicKey) {
 	for _, validator := range ledger.instance.replica.ListAwaited() {

@@ -118,6 +118,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 		retained, _ := node.listArtifacts()
 		node.artifacts.Retain(retained)
 	}
+	node.roleManager.deleteSecretsAfterDeparture()
 	node.storeManifest()
 	node.snapshots.storeSnapshot()
 	firstKeptRound := snapshot.Domain.Round

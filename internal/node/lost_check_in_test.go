@@ -2,25 +2,98 @@ package node_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
-// checkLostCheckInIsRefused releases the mask key of a dropout in round 2, which all validators then lose. The first
-// restoredCount are left as 'validator restore' leaves them, and the others start with an empty store.
-func checkLostCheckInIsRefused(t *testing.T, restoredCount int) error {
+// validatorDirectory holds what a validator keeps outside its data directory.
+type validatorDirectory struct {
+	nodetest.MemoryReleaseStore
+	index, createdCount int
+	keys                []*escrow.PrivateShareKey
+}
+
+func (directory *validatorDirectory) CreateKey() (*escrow.PrivateShareKey, error) {
+	directory.createdCount++
+	key := escrow.DeriveShareKey([32]byte{byte(directory.index), byte(directory.createdCount)})
+	directory.keys = append(directory.keys, key)
+	return key, nil
+}
+
+func (directory *validatorDirectory) DeleteKey(publicKey escrow.PublicShareKey) error {
+	directory.keys = slices.DeleteFunc(directory.keys, func(key *escrow.PrivateShareKey) bool {
+		return key.HasPublicKey(publicKey)
+	})
+	return nil
+}
+
+// attachDirectories restarts each validator with a validatorDirectory and without the permission for a first start.
+func attachDirectories(cluster *nodetest.Cluster) (directories []*validatorDirectory) {
+	for _, validator := range cluster.Validators {
+		directory := &validatorDirectory{index: validator.Index, keys: []*escrow.PrivateShareKey{validator.ShareKey}}
+		directories = append(directories, directory)
+		validator.AdjustConfig = func(config *node.Config) {
+			config.IsFirstStartForbidden = true
+			config.ShareKeys = slices.Clone(directory.keys)
+			config.ShareKeyStore = directory
+			config.ReleaseStore = directory
+		}
+		validator.Stop()
+		validator.Start()
+	}
+	waitForOpenRound(cluster, 1)
+	return directories
+}
+
+func waitForOpenRound(cluster *nodetest.Cluster, minRound uint64) {
+	cluster.WaitForAll("an open round", func(validator *nodetest.Validator) bool {
+		status := validator.Node.GetStatus()
+		return status.IsReady && status.Round >= minRound
+	})
+}
+
+func cloneDisks(cluster *nodetest.Cluster) (disks []*memorystore.Store) {
+	for _, validator := range cluster.Validators {
+		disks = append(disks, validator.Disk.Clone())
+	}
+	return disks
+}
+
+func stopValidators(cluster *nodetest.Cluster) {
+	for _, validator := range cluster.Validators {
+		validator.Stop()
+	}
+	cluster.RunFor(time.Second)
+}
+
+// dataLoss describes how all validators lose round 2.
+type dataLoss struct {
+	// The first restoredCount validators are left as 'validator restore' leaves them. The others start with an empty
+	// store or, if isCopied, with an unmarked copy.
+	restoredCount int
+	isCopied      bool
+	// saveError is that of each validator's ReleaseStore in round 2.
+	saveError error
+}
+
+// checkLostCheckInIsRefused releases the mask key of a dropout in round 2, which all validators then lose.
+func checkLostCheckInIsRefused(t *testing.T, loss dataLoss) {
+	t.Parallel()
 	cluster := nodetest.NewCluster(t, 4, 1)
+	directories := attachDirectories(cluster)
 	cluster.RunRound(cluster.Workstations...)
 	cluster.RunFor(time.Second)
-	var backups []*memorystore.Store
-	for _, validator := range cluster.Validators {
-		backups = append(backups, validator.Disk.Clone())
+	backups := cloneDisks(cluster)
+	for _, directory := range directories {
+		directory.SaveError = loss.saveError
 	}
 	dropout := cluster.Workstations[3]
 	survivors := cluster.Workstations[:3]
@@ -28,46 +101,93 @@ func checkLostCheckInIsRefused(t *testing.T, restoredCount int) error {
 	cluster.Mask(survivors...)
 	cluster.Upload(survivors...)
 	cluster.RequirePublished(survivors...)
-	for _, validator := range cluster.Validators {
-		validator.Stop()
-	}
-	cluster.RunFor(time.Second)
+	stopValidators(cluster)
 	for index, validator := range cluster.Validators {
 		validator.Disk = memorystore.New()
-		if index < restoredCount {
+		if index < loss.restoredCount || loss.isCopied {
 			validator.Disk = backups[index]
+		}
+		if index < loss.restoredCount {
 			ledger.SetRestored(validator.Disk, true)
+			directories[index].keys = nil
 		}
-		validator.AdjustConfig = func(config *node.Config) {
-			config.IsFirstStartForbidden = true
-			if index < restoredCount {
-				config.ShareKeys = nil
-			}
-		}
+		// The first process ends before it has the ledger.
+		validator.Start()
+		validator.Stop()
 		validator.Start()
 	}
-	cluster.WaitForAll("round 2", func(validator *nodetest.Validator) bool {
-		status := validator.Node.GetStatus()
-		return status.IsReady && status.Round == 2
-	})
+	waitForOpenRound(cluster, 2)
 	dropout.StartCheckIn(dropout.Home)
 	cluster.RunFor(time.Minute)
 	if dropout.Response != nil && dropout.Response.Refusal == nil {
-		return errors.New("a check-in whose mask key was released is admitted again")
+		t.Fatal("a check-in whose mask key was released is admitted again")
 	}
-	return nil
+	cluster.RunRound(cluster.Workstations...)
 }
 
 func TestRestoredQuorumRefusesALostCheckIn(t *testing.T) {
-	t.Parallel()
-	if err := checkLostCheckInIsRefused(t, 4); err != nil {
-		t.Error(err)
-	}
+	checkLostCheckInIsRefused(t, dataLoss{restoredCount: 4})
 }
 
 func TestEmptiedQuorumRefusesALostCheckIn(t *testing.T) {
+	checkLostCheckInIsRefused(t, dataLoss{restoredCount: 1})
+}
+
+func TestCopiedQuorumRefusesALostCheckIn(t *testing.T) {
+	checkLostCheckInIsRefused(t, dataLoss{isCopied: true})
+}
+
+func TestEmptiedQuorumWithoutReleaseRecordsRefusesALostCheckIn(t *testing.T) {
+	checkLostCheckInIsRefused(t, dataLoss{restoredCount: 1, saveError: errors.New("no space left on device")})
+}
+
+func TestCopiedQuorumReleasesNoShareUnderASecondClosure(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "an emptied validator keeps its share key", func() error {
-		return checkLostCheckInIsRefused(t, 1)
-	})
+	cluster := nodetest.NewCluster(t, 4, 1)
+	attachDirectories(cluster)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	copies := cloneDisks(cluster)
+	cluster.Upload(cluster.Workstations[:3]...)
+	cluster.RequirePublished(cluster.Workstations[:3]...)
+	stopValidators(cluster)
+	recoveryCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		for _, payload := range envelope.ListPayloads(protocol.PayloadRecovery) {
+			recoveryCount++
+			shares := nodetest.Decode[protocol.Recovery](payload.Body).Shares
+			if slices.Max(shares) != 0 {
+				t.Fatalf("validator %d releases shares under a second closure", payload.Author)
+			}
+		}
+	}
+	for index, validator := range cluster.Validators {
+		validator.Disk = copies[index]
+		validator.Start()
+	}
+	waitForOpenRound(cluster, 1)
+	cluster.Upload(cluster.Workstations...)
+	cluster.RunFor(5 * time.Second)
+	if recoveryCount == 0 {
+		t.Error("no validator has sent a recovery message")
+	}
+}
+
+func TestWipesInSuccessiveRoundsCostNoShareKey(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 4, 1)
+	directories := attachDirectories(cluster)
+	for index, validator := range cluster.Validators {
+		validator.Stop()
+		validator.Disk = memorystore.New()
+		validator.Start()
+		waitForOpenRound(cluster, uint64(index+1))
+		cluster.RunRound(cluster.Workstations...)
+		cluster.RunFor(time.Second)
+		round := validator.Node.GetStatus().Round
+		if createdCount := directories[index].createdCount; createdCount != 0 || round != uint64(index+2) {
+			t.Fatalf("validator %d has created %d share keys and is in round %d, expected 0 and %d",
+				index, createdCount, round, index+2)
+		}
+	}
 }

@@ -44,6 +44,8 @@ type Config struct {
 	ShareKeys []*escrow.PrivateShareKey
 	// ShareKeyStore makes and deletes share keys. Without it they do not rotate.
 	ShareKeyStore ShareKeyStore
+	// ReleaseStore, if not nil, outlives Store, so that a lost round's check-ins are not opened again.
+	ReleaseStore ReleaseStore
 	// ShareKeyLifetime is the agreed time after which the share key rotates. With 0 only a missing one is replaced.
 	ShareKeyLifetime time.Duration
 	// BootstrapPeer, if not nil, is a current validator. It is needed if none that the stored state names is reachable.
@@ -89,6 +91,7 @@ type Node struct {
 	firstStart  firstStartGuard
 	actions     actionSubmitter
 	shareKeys   shareKeyRing
+	releases    releaseGuard
 	roleManager roleManager
 	lag         lagDetector
 	slowLink    SlowLinkDetector
@@ -118,7 +121,11 @@ func New(config Config) *Node {
 	node.firstStart = firstStartGuard{replica: shared}
 	node.actions = actionSubmitter{replica: shared}
 	node.shareKeys = shareKeyRing{replica: shared, actions: &node.actions, keys: config.ShareKeys}
-	node.roleManager = roleManager{replica: shared, shareKeys: &node.shareKeys, onPhase: node.handleDeferredMessages}
+	node.releases = releaseGuard{replica: shared}
+	node.roleManager = roleManager{
+		replica: shared, shareKeys: &node.shareKeys, releases: &node.releases, onPhase: node.handleDeferredMessages,
+		departure: departureDetector{replica: shared, rejections: map[identity.PublicKey]rejectionPeriod{}},
+	}
 	node.lag = lagDetector{replica: shared}
 	node.heartbeats = heartbeatSender{replica: shared, roleManager: &node.roleManager, lag: &node.lag}
 	node.peerVersions = map[identity.PublicKey]peerVersion{shared.self: {version: wire.Version}}
@@ -184,6 +191,10 @@ func (node *Node) Start() error {
 	if err != nil {
 		return err
 	}
+	err = node.releases.loadRelease(snapshot.Domain.Round, node.ledger.IsRestored())
+	if err != nil {
+		return fmt.Errorf("read the record of released shares: %w", err)
+	}
 	node.openRound(snapshot)
 	node.ledger.Start(node.state.Committee, snapshot.Height, snapshot.Anchor)
 	node.deleteLegacyShares()
@@ -208,6 +219,7 @@ func (node *Node) update() {
 	if roles := node.roleManager.roles; roles != nil {
 		node.shareKeys.updateShareKeys(roles.self.GetHospital())
 	}
+	node.roleManager.deleteSecretsAfterDeparture()
 	node.updateAccess()
 	computedDigests := node.roleManager.updateFinishing()
 	node.certifier.RetrySignatures()

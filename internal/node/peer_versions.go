@@ -17,6 +17,7 @@ type peerVersion struct {
 
 // HandlePeerVersion records the protocol version with which the validator with key answered a dial.
 func (node *Node) HandlePeerVersion(key identity.PublicKey, version int) {
+	delete(node.roleManager.departure.rejections, key)
 	index := node.state.Committee.FindIndex(key)
 	if index < 0 {
 		return

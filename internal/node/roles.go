@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -47,6 +48,7 @@ func (roles *roles) closeRound() {
 type roleManager struct {
 	*replica
 	shareKeys *shareKeyRing
+	releases  *releaseGuard
 	// onPhase runs in the event after the roles have entered a phase.
 	onPhase func()
 
@@ -58,6 +60,7 @@ type roleManager struct {
 	// endedStripes holds the stripes of the latest published round, or is nil.
 	endedStripes *aggregator.StripeServer
 	normReports  normReports
+	departure    departureDetector
 }
 
 // startRoles takes up the roles of the current round, if this node is one of its validators.
@@ -72,15 +75,21 @@ func (manager *roleManager) startRoles() {
 		manager.submitUpgrade()
 		return
 	}
+	manager.deleteSecretsOfLostRounds()
+	var shareKey *escrow.PrivateShareKey
+	if !manager.releases.isRoundReleased() {
+		shareKey = manager.shareKeys.findShareKey(state.Membership.Hospitals[self].ShareKey)
+	}
 	custodian := custody.New(custody.Config{
 		Host:     manager.Host,
 		Store:    manager.Store,
 		Key:      manager.Key,
-		ShareKey: manager.shareKeys.findShareKey(state.Membership.Hospitals[self].ShareKey),
+		ShareKey: shareKey,
 		State:    state,
 		Self:     identity.ValidatorIndex(self),
 		OnStored: func() { manager.requestUpdate(0) },
 
+		ApproveRelease:       manager.releases.approveRelease,
 		MeasureFreeDiskBytes: manager.MeasureFreeDiskBytes,
 	})
 	manager.roles = &roles{

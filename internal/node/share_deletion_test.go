@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
 )
 
 func TestDepartedValidatorDeletesTheSharesOfAnInvestigatedRound(t *testing.T) {
@@ -22,6 +23,82 @@ func TestDepartedValidatorDeletesTheSharesOfAnInvestigatedRound(t *testing.T) {
 	if names := cluster.Validators[4].Disk.ListBlobs(custody.BlobDirectory); len(names) > 0 {
 		t.Errorf("the departed validator keeps the shares in %v", names)
 	}
+}
+
+// requireNoSecrets fails unless validator holds neither a share nor a share key.
+func requireNoSecrets(t *testing.T, validator *nodetest.Validator, directory *validatorDirectory) {
+	t.Helper()
+	if names := validator.Disk.ListBlobs(custody.BlobDirectory); len(names) > 0 || len(directory.keys) > 0 {
+		t.Errorf("the departed validator keeps %d share keys and the shares in %v", len(directory.keys), names)
+	}
+}
+
+func TestOnlyADepartedValidatorDeletesItsShareKey(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 5, 1)
+	directories := attachDirectories(cluster)
+	cluster.RunRound(cluster.Workstations...)
+	cluster.ApproveChange(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-4"})
+	cluster.RunFor(5 * time.Second)
+	requireNoSecrets(t, cluster.Validators[4], directories[4])
+	for index, directory := range directories[:4] {
+		if len(directory.keys) != 1 || directory.createdCount != 0 {
+			t.Errorf("validator %d has %d share keys, of which %d are new, expected 1 and 0",
+				index, len(directory.keys), directory.createdCount)
+		}
+	}
+}
+
+// removeStoppedValidator removes validator 4 of 5, which has stopped with the shares of round 1.
+func removeStoppedValidator(t *testing.T) (*nodetest.Cluster, *validatorDirectory) {
+	cluster := nodetest.NewCluster(t, 5, 1)
+	directories := attachDirectories(cluster)
+	survivors := cluster.Workstations[:4]
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(survivors...)
+	cluster.Validators[4].Stop()
+	cluster.ApproveChange(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-4"})
+	cluster.Upload(survivors...)
+	cluster.RequirePublished(survivors...)
+	cluster.RunFor(time.Minute)
+	if len(cluster.Validators[4].Disk.ListBlobs(custody.BlobDirectory)) == 0 {
+		t.Fatal("the stopped validator holds no shares")
+	}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From == 4 || envelope.To == 4
+	}
+	return cluster, directories[4]
+}
+
+func TestValidatorDeletesItsSecretsWhenATrustedEpochLacksIt(t *testing.T) {
+	cluster, directory := removeStoppedValidator(t)
+	removed := cluster.Validators[4]
+	removed.TrustStore = cluster.Validators[0].TrustStore
+	removed.Start()
+	requireNoSecrets(t, removed, directory)
+}
+
+func TestValidatorDeletesItsSecretsWhenAQuorumKeepsRejectingItsKey(t *testing.T) {
+	cluster, directory := removeStoppedValidator(t)
+	removed := cluster.Validators[4]
+	removed.Start()
+	rejectDials := func(peers []*nodetest.Validator, duration time.Duration) {
+		for range duration / time.Second {
+			for _, peer := range peers {
+				removed.Node.HandlePeerRejection(peer.Key.GetPublicKey())
+			}
+			cluster.RunFor(time.Second)
+		}
+	}
+	rejectDials(cluster.Validators[:4], 2*time.Second)
+	rejectDials(cluster.Validators[:3], time.Minute)
+	// An answered dial ends a peer's rejection.
+	removed.Node.HandlePeerVersion(cluster.Validators[3].Key.GetPublicKey(), wire.Version)
+	rejectDials(cluster.Validators[:4], 2*time.Second)
+	if len(directory.keys) != 1 || len(removed.Disk.ListBlobs(custody.BlobDirectory)) == 0 {
+		t.Fatal("the validator has deleted secrets before a quorum has kept rejecting it")
+	}
+	rejectDials(cluster.Validators[:4], time.Minute)
+	requireNoSecrets(t, removed, directory)
 }
 
 type countingShareKeyStore struct{ createdCount, deletedCount int }

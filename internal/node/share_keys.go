@@ -14,7 +14,7 @@ import (
 // shareKeyRetryDelay follows a failure of the ShareKeyStore.
 const shareKeyRetryDelay = 10 * time.Second
 
-// ShareKeyStore holds the private share keys. Its methods run outside the event loop, one at a time.
+// ShareKeyStore holds the private share keys. A rotation calls it outside the event loop, one call at a time.
 type ShareKeyStore interface {
 	// CreateKey returns a fresh random key that survives a power loss.
 	CreateKey() (*escrow.PrivateShareKey, error)
@@ -61,7 +61,7 @@ func (ring *shareKeyRing) updateShareKeys(self identity.HospitalIndex) {
 		ring.callShareKeyStore(func() (func(), error) {
 			err := ring.ShareKeyStore.DeleteKey(obsolete)
 			// A subslice would keep the deleted private key reachable in memory.
-			return func() { ring.keys = slices.Clone(ring.keys[1:]) }, err
+			return func() { ring.keys = slices.Clone(ring.keys[min(1, len(ring.keys)):]) }, err
 		})
 		return
 	}

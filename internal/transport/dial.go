@@ -21,6 +21,8 @@ import (
 var (
 	ErrWrongServerKey = errors.New("the server has another identity key")
 	ErrKeyRejected    = errors.New("the validator does not know this identity key")
+	// errKeyRejectedByServer is an ErrKeyRejected after the server has proven its key. Anyone can forge an earlier one.
+	errKeyRejectedByServer = fmt.Errorf("%w", ErrKeyRejected)
 )
 
 const (
@@ -92,15 +94,23 @@ func (upgrader *upgrader) RoundTrip(request *http.Request) (*http.Response, erro
 		DisableCompression:     true,
 	}
 	defer transport.CloseIdleConnections()
+	var isAuthenticated atomic.Bool
 	trace := &httptrace.ClientTrace{
-		TLSHandshakeDone: func(tls.ConnectionState, error) { upgrader.socket.Load().suspendReadTimeout() },
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
+			isAuthenticated.Store(err == nil)
+			upgrader.socket.Load().suspendReadTimeout()
+		},
 	}
 	response, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if err != nil {
 		if socket := upgrader.socket.Load(); socket != nil {
 			_ = socket.Close()
 		}
-		return nil, classifyHandshakeError(err)
+		err = classifyHandshakeError(err)
+		if errors.Is(err, ErrKeyRejected) && isAuthenticated.Load() {
+			err = errKeyRejectedByServer
+		}
+		return nil, err
 	}
 	if plaintext, isUpgraded := response.Body.(io.ReadWriter); isUpgraded {
 		response.Body = &stream{plaintext: plaintext, socket: upgrader.socket.Load()}

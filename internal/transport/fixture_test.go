@@ -79,6 +79,7 @@ type testValidator struct {
 	address    string
 	deliveries chan delivery
 	connected  chan identity.PublicKey
+	rejections chan identity.PublicKey
 	stop       func()
 }
 
@@ -90,6 +91,7 @@ func startTestValidator(
 	validator := &testValidator{
 		key: newTestKey(number).GetPublicKey(), address: listener.Addr().String(),
 		deliveries: make(chan delivery, 10_000), connected: make(chan identity.PublicKey, 1000),
+		rejections: make(chan identity.PublicKey, 1),
 	}
 	spoolDirectory := t.TempDir()
 	var err error
@@ -99,6 +101,12 @@ func startTestValidator(
 			validator.deliveries <- delivery{from, message, release}
 		},
 		HandleConnected: func(key identity.PublicKey) { validator.connected <- key },
+		HandleRejection: func(key identity.PublicKey) {
+			select {
+			case validator.rejections <- key:
+			default:
+			}
+		},
 		NewSpoolFile: func() SpoolFile {
 			file, _ := os.CreateTemp(spoolDirectory, "") // A nil file fails its first write.
 			return file

@@ -169,6 +169,9 @@ func (link *link) reportReachability(err error) {
 	}
 	logger := link.mesh.config.Logger
 	link.reportVersion(err)
+	if link.mesh.config.HandleRejection != nil && errors.Is(err, errKeyRejectedByServer) {
+		link.mesh.config.HandleRejection(link.peer.key)
+	}
 	if err == nil {
 		logger.Info("connected to peer", "address", *link.peer.address.Load())
 		for _, other := range link.peer.links[wire.LaneConsensus+1:] {

@@ -70,7 +70,9 @@ type MeshConfig struct {
 	HandleConnected func(key identity.PublicKey)
 	// HandleVersion, if not nil, gets the peer's protocol version after each answered dial on that lane.
 	HandleVersion func(key identity.PublicKey, version int)
-	Logger        *slog.Logger
+	// HandleRejection, if not nil, reports each dial on that lane that the authenticated peer refuses for its key.
+	HandleRejection func(key identity.PublicKey)
+	Logger          *slog.Logger
 	// TimeoutFactor multiplies the timeouts, redial delays and acknowledgement interval of links.
 	TimeoutFactor host.TimeoutFactor
 	Limits        pacing.Limits

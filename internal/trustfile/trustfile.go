@@ -1,5 +1,5 @@
-// Package trustfile keeps a validator's trusted epochs and the evidence of a conflict beside its configuration, where
-// they outlive the data directory.
+// Package trustfile keeps a validator's trusted epochs, the evidence of a conflict and its last release of shares
+// beside its configuration, where they outlive the data directory.
 package trustfile
 
 import (
@@ -22,7 +22,7 @@ const (
 
 const formatVersion = 1
 
-// Directory is the path of a validator directory. It implements node.TrustStore.
+// Directory is the path of a validator directory. It implements node.TrustStore and node.ReleaseStore.
 type Directory string
 
 // content is the format of both files.

@@ -120,6 +120,7 @@ func LoadNodeConfig(directory string, settings config.Config) (loaded node.Confi
 	}
 	loaded.TimeoutFactor = settings.TimeoutFactor
 	loaded.TrustStore = trustfile.Directory(directory)
+	loaded.ReleaseStore = trustfile.Directory(directory)
 	genesisPath := config.ResolvePath(directory, settings.GenesisPath)
 	genesisFile, err := textfile.ReadFile(genesisPath)
 	if err != nil {
@@ -151,6 +152,11 @@ func runNode(
 		Key: nodeConfig.Key, Logger: logger, TimeoutFactor: settings.TimeoutFactor, Limits: newLinkLimits(settings),
 		IsDialOnly:   options.IsLightGateway,
 		NewSpoolFile: func() transport.SpoolFile { return messageSpool.NewFile(custody.MinFreeDiskBytes) },
+	}
+	if !options.IsLightGateway {
+		meshConfig.HandleRejection = func(key identity.PublicKey) {
+			loop.post(classUrgent, func() { core.(*node.Node).HandlePeerRejection(key) })
+		}
 	}
 	mesh, err := loop.connectMesh(meshConfig,
 		func(from identity.PublicKey, message wire.Message) {

@@ -32,6 +32,7 @@ for name in "${voters[@]}"; do start_validator $name; done
 wait_until expect_failure '\["west"\] may hold later' fedledger doctor --directory north
 expect_failure 'timeout' fedledger validator status --directory north --wait --timeout 2s
 [ -z "$(find . -name conflict.json)" ]
+expect_sync_verdict 1 'no validator served the log'
 
 start_validator west
 wait_until_ready "${hospitals[@]}"
@@ -39,7 +40,9 @@ for name in "${gateways[@]}" "${workstations[@]}"; do wait_until grep -sq '"own_
 # The new share keys end the round of the backups, so the restored log diverges from the auditor's copy.
 has_later_round() { (($(get_field round fedledger validator status --directory "$1") > backup_round)); }
 for name in "${hospitals[@]}"; do wait_until has_later_round $name; done
-expect_failure 'fork: .* neither extends the other' fedledger audit sync log --genesis genesis.json --key-directory auditor
+expect_sync_verdict 6 'fork: .* neither extends the other'
+# The documented loop of confirmations ends also at a validator that has rejoined.
+expect_output 'nothing was confirmed' fedledger validator confirm-loss west --directory north
 
 # These are steps 5 and 6 of docs/trust.md.
 for name in "${gateways[@]}"; do

@@ -5,6 +5,8 @@ apply_change add-hospital central/request.json
 wait_until_ready central
 voters=(north south east central)
 apply_change remove-hospital west
+has_no_share_key() { [ -z "$(find "$1/keys" -name 'share-*')" ]; }
+wait_until has_no_share_key west
 
 # The removed hospital's own copy reaches the entry that removes it.
 holds_removal() { export_log west-log --directory west && [ "$(grep -c '"type":"epoch"' west-log/entries.jsonl)" = 2 ]; }

@@ -14,6 +14,13 @@ is_prefix() { cmp -n "$(wc -c < "$1/entries.jsonl")" "$1/entries.jsonl" "$2/entr
 # holds_log HOSPITAL DIRECTORY reports that the hospital's own log extends the one in DIRECTORY.
 holds_log() { export_log current-log --directory "$1" && is_prefix "$2" current-log; }
 
+# expect_sync_verdict EXIT_CODE PATTERN requires that result of the auditor's sync.
+expect_sync_verdict() {
+  local output exit_code=0
+  output=$(fedledger audit sync log --genesis genesis.json --key-directory auditor 2>&1) || exit_code=$?
+  [ $exit_code = "$1" ] && grep -E -e "$2" <<< "$output" || { echo "exit code $exit_code, output: $output"; return 1; }
+}
+
 stop_workstations() { for name in north-mri {north,south,east,west}-ct; do stop_process $name; done; }
 
 # pause_training returns once no validator's log can grow any more.

@@ -72,6 +72,7 @@ var pureMembers = map[string]string{
 	"crypto/ed25519": `.*Size|PrivateKey|NewKeyFromSeed|Sign|Verify`,
 	"fmt":            `Errorf|Sprint.*|Append.*|Sscanf|State|Stringer`,
 	"io":             `.*`,
+	"io/fs":          `ErrNotExist`,
 	"log/slog":       `Logger|New|DiscardHandler`,
 	"math/rand/v2":   `(New)?ChaCha8|New|Rand`,
 	"sync":           `Mutex|RWMutex|Pool|Once.*`,

@@ -62,6 +62,23 @@ var dataLossBugs = []bug{{
 		"light.TestGatewayReportsLostRoundsOnlyOnceTheLedgerContinuesWithoutThem",
 	},
 }, {
+	name: "data loss: a share key outlives a lost round", file: "node/roles.go",
+	original: "manager.deleteSecretsOfLostRounds()", replacement: "manager.releases.lastRound = 0",
+	detectors: []string{"node.TestEmptiedQuorumRefusesALostCheckIn"},
+}, {
+	name: "data loss: a missing record means no release", file: "node/release_guard.go",
+	original: "case isRestored:", replacement: "case false:",
+	detectors: []string{"node.TestEmptiedQuorumWithoutReleaseRecordsRefusesALostCheckIn"},
+}, {
+	name: "data loss: shares are released under two closures", file: "node/release_guard.go",
+	original: "digest != guard.lastClosure", replacement: "false",
+	detectors: []string{"node.TestCopiedQuorumReleasesNoShareUnderASecondClosure"},
+}, {
+	name: "data loss: each wipe costs the share key", file: "node/release_guard.go",
+	original:    "case !errors.Is(err, fs.ErrNotExist):",
+	replacement: "case !errors.Is(err, fs.ErrNotExist) && !isRestored:",
+	detectors:   []string{"node.TestWipesInSuccessiveRoundsCostNoShareKey"},
+}, {
 	name: "data loss: caught up without the log", file: "cli/operator/completeness.go",
 	original: "case status.MissingEntryCount > 0:", replacement: "case false:",
 	detectors: []string{"cli/operator.TestWaitCoversTheLogAndTheModels"},

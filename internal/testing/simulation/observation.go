@@ -153,6 +153,8 @@ func (handler logHandler) Handle(_ context.Context, record slog.Record) error {
 		world.sendCertificates(process.validator, StallInvalidPayloads)
 	}
 	isUnexpected := process.hospital.isHonest() && (record.Level >= slog.LevelError ||
+		strings.Contains(record.Message, "the ledger may have lost a round") ||
+		strings.Contains(record.Message, "the ledger has lost an earlier closure") ||
 		record.Message == "invalid message" && process.sender != nil && process.sender.hospital.isHonest())
 	if !isUnexpected && world.trace == nil {
 		return nil

@@ -33,8 +33,9 @@ type validator struct {
 	shareKeys     []*escrow.PrivateShareKey
 	firstShareKey *escrow.PrivateShareKey
 	disk          *memorystore.Store
-	// trustStore also survives the loss of disk.
-	trustStore nodetest.MemoryTrustStore
+	// trustStore and releaseStore also survive the loss of disk.
+	trustStore   nodetest.MemoryTrustStore
+	releaseStore nodetest.MemoryReleaseStore
 	// backups holds a copy of disk from the start of each phase.
 	backups []*memorystore.Store
 	// syncedBlobs holds the content of each blob that any process of this validator has written.
@@ -107,6 +108,7 @@ func (validator *validator) start() {
 	// Twins would replace each other's share keys without end.
 	if !validator.hospital.IsTwin {
 		config.ShareKeyStore, config.ShareKeyLifetime = validator, world.schedule.ShareKeyLifetime
+		config.ReleaseStore = &validator.releaseStore
 	}
 	// The first f+1 validators include a correct one, from which the others can fetch the model.
 	if validator.index <= len(world.schedule.Hospitals)/3 || world.random.IntN(4) > 0 ||

@@ -1,0 +1,14 @@
+# West gets a new key while its validator is down, so that the old one never sees the change.
+init_hospital west-new west 5
+fedledger genesis install genesis.json --directory west-new --fingerprint $fingerprint
+start_validator west-new
+list_secrets() { find "$1" -name 'share-*.key' -o -name 'custody-*'; }
+stop_process west
+apply_change replace-key west-new/request.json
+fedledger validator status --directory west-new --wait-rounds 2
+[ -n "$(list_secrets west)" ]
+start_validator west
+has_no_secrets() { [ -z "$(list_secrets "$1")" ]; }
+wait_until has_no_secrets west
+[ -n "$(list_secrets west-new/keys)" ]
+if grep 'deleting the share' west-new.log; then false; fi

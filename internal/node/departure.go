@@ -1,0 +1,65 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+)
+
+// minRejectionDuration excludes the dials that were in progress when the peers admitted this validator.
+const minRejectionDuration = 10 * time.Second
+
+// rejectionPeriod spans a peer's consecutive refusals of this validator's key.
+type rejectionPeriod struct{ firstAt, lastAt time.Time }
+
+// departureDetector tells whether the validator is removed or replaced. One that awaits its admission is neither.
+type departureDetector struct {
+	*replica
+	rejections map[identity.PublicKey]rejectionPeriod
+	// isDeparted serves only deleteSecretsAfterDeparture.
+	isDeparted bool
+}
+
+// HandlePeerRejection records that the validator with key, which is authenticated, has refused this one's key.
+func (node *Node) HandlePeerRejection(key identity.PublicKey) {
+	committee := node.state.Committee
+	if committee.FindIndex(node.self) < 0 || committee.FindIndex(key) < 0 {
+		return
+	}
+	rejections := node.roleManager.departure.rejections
+	period := rejections[key]
+	period.lastAt = node.Host.Now()
+	if period.firstAt.IsZero() {
+		period.firstAt = period.lastAt
+	}
+	rejections[key] = period
+}
+
+// hasDeparted takes the evidence of a trusted later epoch, of the last round, or of the peers' refusals.
+func (detector *departureDetector) hasDeparted() bool {
+	isSelf := func(validator auditlog.EpochValidator) bool { return validator.Key == detector.self }
+	isInCommittee := detector.state.Committee.FindIndex(detector.self) >= 0
+	switch {
+	case isInCommittee && detector.isRejectedByQuorum():
+		return true
+	case detector.isEpochEnded():
+		_, validators := detector.certifier.GetVerifier().GetEpochStart()
+		return isInCommittee && !slices.ContainsFunc(validators, isSelf)
+	default:
+		return !isInCommittee && slices.ContainsFunc(detector.state.Snapshot.Departed, isSelf)
+	}
+}
+
+// isRejectedByQuorum is all that a validator learns if it was down during its departure. A quorum includes an honest
+// validator that has executed this one's admission, and that therefore refuses it only after its departure.
+func (detector *departureDetector) isRejectedByQuorum() bool {
+	rejectionCount := 0
+	for key, period := range detector.rejections {
+		if period.lastAt.Sub(period.firstAt) >= minRejectionDuration && detector.state.Committee.FindIndex(key) >= 0 {
+			rejectionCount++
+		}
+	}
+	return rejectionCount >= detector.state.Committee.GetQuorum()
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"sync"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// A ledger that has lost a round can admit one of its check-ins again, and call for the other secret of that
+// workstation. Each validator therefore records its last release of shares outside the data directory. Within the fault
+// limit the ledger never returns to a point before it, so the loss of one disk costs no share key.
+
+// unknownReleaseRound replaces the round of a missing record after a loss of data.
+const unknownReleaseRound = math.MaxUint64
+
+// ReleaseStore keeps the last release of secret shares. Each change is durable when its method returns.
+type ReleaseStore interface {
+	// LoadRelease returns the last arguments of SaveRelease. The error wraps fs.ErrNotExist without a usable record.
+	LoadRelease() (round uint64, closure wire.Digest, err error)
+	SaveRelease(round uint64, closure wire.Digest) error
+	DeleteRelease() error
+}
+
+// releaseGuard keeps the validator from releasing the shares of one check-in under two closures.
+type releaseGuard struct {
+	*replica
+	// lastRound and lastClosure describe the last release. lastClosure is zero if only a bound on the round is known.
+	lastRound   uint64
+	lastClosure wire.Digest
+
+	// mutex guards ReleaseStore and savedRound, because the workers of two rounds may run in any order.
+	mutex      sync.Mutex
+	savedRound uint64
+}
+
+// loadRelease reads the record. Without one, it assumes a release in each round that precedes currentRound, and in all
+// rounds if isRestored.
+func (guard *releaseGuard) loadRelease(currentRound uint64, isRestored bool) (err error) {
+	if guard.ReleaseStore == nil {
+		return nil
+	}
+	guard.lastRound, guard.lastClosure, err = guard.ReleaseStore.LoadRelease()
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case isRestored:
+		guard.resetRelease(unknownReleaseRound)
+	default:
+		guard.resetRelease(currentRound - 1)
+	}
+	return nil
+}
+
+// resetRelease records that the shares and share keys that the validator holds were not released after lastRound.
+func (guard *releaseGuard) resetRelease(lastRound uint64) {
+	guard.lastRound = lastRound
+	guard.lastClosure = wire.Digest{}
+	guard.mutex.Lock()
+	defer guard.mutex.Unlock()
+	guard.saveReleaseLocked(lastRound, wire.Digest{})
+}
+
+// isReleasedRoundLost reports whether the ledger precedes the roster of the last release. A validator that has caught
+// up may lack the block of the closure, but not the roster, which a quorum has executed before the first upload.
+func (guard *releaseGuard) isReleasedRoundLost() bool {
+	current := guard.state.Domain.Round
+	return current < guard.lastRound || current == guard.lastRound && guard.state.Phase == protocol.PhaseCheckIn
+}
+
+// isRoundReleased reports whether the validator may have released shares of the current round.
+func (guard *releaseGuard) isRoundReleased() bool { return guard.state.Domain.Round <= guard.lastRound }
+
+// approveRelease implements custody.Config.ApproveRelease.
+func (guard *releaseGuard) approveRelease(closure *round.Closure) (saveRelease func(), isApproved bool) {
+	if guard.ReleaseStore == nil {
+		return func() {}, true
+	}
+	number := closure.Roster.Domain.Round
+	digest := wire.HashBytes(wire.Encode([]any{wire.HashBytes(closure.Roster.Bytes), closure.IsCredited}))
+	if number < guard.lastRound || number == guard.lastRound && digest != guard.lastClosure {
+		guard.Logger.Warn("releasing no shares, because the ledger has lost an earlier closure of this round",
+			"round", number)
+		return nil, false
+	}
+	guard.lastRound = number
+	guard.lastClosure = digest
+	return func() {
+		guard.mutex.Lock()
+		defer guard.mutex.Unlock()
+		if number > guard.savedRound {
+			guard.saveReleaseLocked(number, digest)
+		}
+	}, true
+}
+
+// saveReleaseLocked deletes a record that it cannot replace, as on a full disk, because a missing one is the safe case.
+func (guard *releaseGuard) saveReleaseLocked(number uint64, closure wire.Digest) {
+	guard.savedRound = number
+	err := guard.ReleaseStore.SaveRelease(number, closure)
+	if err == nil {
+		return
+	}
+	guard.Logger.Warn("cannot record the release of shares, so a loss of data will cost the share key", "error", err)
+	err = guard.ReleaseStore.DeleteRelease()
+	if err != nil {
+		panic(&store.Failure{Operation: "delete the outdated record of released shares", Cause: err})
+	}
+}
