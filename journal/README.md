@@ -166,6 +166,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
 | [A hospital could choose its position on the neighbor ring](bug-chosen-ring-position.md) | |
 | [Five suspected ways to exceed the close bound](bug-close-bound-suspicions.md) | |
+| [The documented loop of loss confirmations could hang](bug-confirm-loss-loop-hangs.md) | |
 | [The countersignature timeout ignored pauses of the grace period](bug-countersignature-timeout-ignored-pauses.md) | |
 | [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
@@ -179,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
+| [A removed or replaced validator kept its share key, and its shares if it was down](bug-departed-validator-keeps-share-key.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
 | [The round of a deferred departure had the previous round's time](bug-departure-round-has-a-stale-time.md) | |
 | [A departure voided an investigation](bug-departure-voids-an-investigation.md) | |
@@ -189,6 +191,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [Without a quorum, `doctor` probed the founders](bug-doctor-probes-the-founders.md) | |
+| [An emptied or copied quorum released both secrets of a workstation](bug-emptied-quorum-keeps-share-keys.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
 | [`run_trainer` took an event loop's signals](bug-event-loop-loses-signals.md) | |
@@ -220,6 +223,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`workstation join` reported a revoked workstation as enrolled](bug-join-reports-revoked-name.md) | |
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Server momentum made a Keras variance negative](bug-keras-statistics-undetected.md) | |
+| [An interrupted search of the log remembered a key of a lost round](bug-key-search-keeps-a-lost-key.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [A founding model with a manifest above 192 KiB could not be restored](bug-large-manifest-not-restorable.md) | |
@@ -277,6 +281,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
 | [Other validators' refusals ended an upload during an overload](bug-refusals-end-an-overloaded-upload.md) | |
+| [A refused restore deleted the share keys](bug-refused-restore-deletes-share-keys.md) | |
 | [After a loss of the records, a damaged segment stayed until the next scrub](bug-registered-segment-is-not-scrubbed.md) | |
 | [After a failover, one validator could cut or deny a workstation's credit](bug-remote-opening-statements.md) | |
 | [In a failover, one remote validator could hide a changed enrollment](bug-remote-validator-hides-an-enrollment.md) | |
@@ -291,7 +296,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
 | [`run_trainer` could not restart a script that changed its directory before the import](bug-restart-after-early-chdir.md) | |
 | [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
-| [A restored quorum released both secrets of a workstation (partly fixed)](bug-restore-keeps-share-keys.md) | |
+| [A restored quorum released both secrets of a workstation](bug-restore-keeps-share-keys.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
 | [A resumed hospital kept a quota above the limit](bug-resumed-quota-above-the-limit.md) | |
