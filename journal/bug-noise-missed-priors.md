@@ -16,8 +16,7 @@ With NumPy trainers and the real encoder, the best threshold's errors rose from 
 
 **Cost.** These tables now have the bias of the floor. Naive Bayes lost 0 to 2 points, and 4 on summed counts.
 
-**Open.** Priors from 0.1 to 2 hide the lattice, so the cells with the smallest ones have little cover. In frequencies per class, one patient's values are far above the floor, which follows the other classes
-(`TestFrequenciesDoNotShowThePatientOfAClass`, expected to fail; no fix was tried).
+**Later.** Larger priors and frequencies per class [have their own entry](bug-noise-missed-steps.md).
 
 **Empty cells cannot be both hidden and unbiased.** Let X ≥ 0 be a model's value of a cell that is empty everywhere. By Markov's inequality, E[X] ≥ t·P(X ≥ t). If a share p of the empty cells is to reach the
 value t of one patient, each thus gains at least p·t. Without a bias, X is exactly 0, which was [the leak of 275925f](bug-noise-left-zeros-exact.md). Negative counts would make logarithms NaN.

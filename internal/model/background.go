@@ -44,8 +44,8 @@ func (histogram *signHistogram) findBackground(minScore int) (signBit, minDistan
 			if score < minScore {
 				continue
 			}
-			opposedCount := sumCounts(opposed[:distance])
-			if float64(opposedCount) > minOpposedShare*float64(sumCounts(common[:distance])+opposedCount) {
+			opposedCount := sumValues(opposed[:distance])
+			if float64(opposedCount) > minOpposedShare*float64(sumValues(common[:distance])+opposedCount) {
 				signBit = candidateBit
 				minDistance = distance
 				minScore = score + 1
@@ -55,9 +55,9 @@ func (histogram *signHistogram) findBackground(minScore int) (signBit, minDistan
 	return signBit, minDistance
 }
 
-func sumCounts(counts []int) (sum int) {
-	for _, count := range counts {
-		sum += count
+func sumValues[Value int | float64](values []Value) (sum Value) {
+	for _, value := range values {
+		sum += value
 	}
 	return sum
 }

@@ -44,8 +44,8 @@ type inactivityRule struct {
 	// mayHaveBackground enables markBackgrounds, and slope is then the result of fitSlope.
 	mayHaveBackground bool
 	slope             float64
-	// mayHavePriors enables markPriors.
-	mayHavePriors bool
+	// mayHavePriors enables markPriors, and mayHaveLineBaselines enables markLineBaselines.
+	mayHavePriors, mayHaveLineBaselines bool
 	// hasZeroedValue is set if a sampled element has become zero.
 	hasZeroedValue bool
 	// nonzeroShare is the share of the sampled global values that are not zero.
@@ -72,6 +72,9 @@ func (buffer *blockBuffer) markInactiveElements(rule *inactivityRule) {
 		for index, difference := range differences {
 			isInactive[index] = isScaled || rule.isInactive(difference, trained[index])
 		}
+	}
+	if rule.mayHaveLineBaselines {
+		buffer.markLineBaselines()
 	}
 	if rule.mayHavePriors {
 		buffer.markPriors()
@@ -140,8 +143,10 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	rule.decay = findCommonValue(factors, rule.tolerance, minDecayCount)
 	rule.tolerance = max(rule.tolerance, min(decayErrorShare*(1-rule.decay), maxDecayTolerance))
 	rule.slope = fitSlope(globals, differences)
-	rule.weightScale = tensor.findWeightScale(globals)
+	rule.weightScale = tensor.findWeightScale(globals, differences)
 	rule.mayHavePriors = tensor.minTrained >= 0 && !tensor.isStatistic
+	// Values of 16 bits are often equal by chance.
+	rule.mayHaveLineBaselines = tensor.DType.GetSize() > 2 && tensor.getRowLength() < tensor.CountElements()
 	rule.mayHaveBackground = tensor.minTrained < 0 && !tensor.isStatistic
 	if rule.weightScale > 0 {
 		norm := tensor.computeNorm(tensor.global)

@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"regexp"
 	"slices"
 )
 
@@ -19,6 +20,8 @@ const (
 	minSignMass  = 0.95
 	// The variance of the binary exponents of normal values is 2.7, and that of Laplace ones 3.5.
 	maxWeightExponentVariance = 4.5
+	// minUnitCorrelation is that between the exponents of raw statistics and those of their differences.
+	minUnitCorrelation = 0.6
 	// minPaddedShare of the values of an embedding with a padding row are not zero.
 	minPaddedShare    = 0.75
 	minVocabularySize = 32
@@ -26,6 +29,8 @@ const (
 	// which a value of a non-negative tensor is not rounded down at random.
 	roundingDeviationCount = 8
 )
+
+var embeddingName = regexp.MustCompile(`(?i)embed|(^|[._])emb`)
 
 // lineSummary describes a row or a column of a block.
 type lineSummary struct {
@@ -91,14 +96,14 @@ func (tensor *tensorUpdate) hasUnequalUnits(quartile float64, activeCount int) b
 
 // findWeightScale returns the upper quartile of the magnitudes of globals, a sample that it overwrites, if the tensor
 // looks like a layer's weights or biases, and otherwise 0. Raw statistics are mostly positive.
-func (tensor *tensorUpdate) findWeightScale(globals []float64) float64 {
+func (tensor *tensorUpdate) findWeightScale(globals, differences []float64) float64 {
+	isVector := tensor.getRowLength() == tensor.CountElements()
+	if isVector && areRawStatistics(globals, differences) {
+		return 0
+	}
 	slices.Sort(globals)
 	upperIndex := 3 * len(globals) / 4
 	if len(globals) < minWeightCount {
-		return 0
-	}
-	isVector := tensor.getRowLength() == tensor.CountElements()
-	if isVector && areRawStatistics(globals) {
 		return 0
 	}
 	isLongSignedVector := isVector && len(globals) > maxSignedTableLength && globals[0] < 0
@@ -112,57 +117,58 @@ func (tensor *tensorUpdate) findWeightScale(globals []float64) float64 {
 	return globals[upperIndex]
 }
 
-// areRawStatistics reports whether values mostly have one sign, and magnitudes that are too unequal for weights.
-func areRawStatistics(values []float64) bool {
+// areRawStatistics reports whether values mostly have one sign, and magnitudes that are too unequal for weights. They
+// must also predict the magnitudes of their differences, as units do and the values of heavy-tailed weights do not.
+func areRawStatistics(values, differences []float64) bool {
 	var counts, masses [2]float64
-	var exponentSum, squaredExponentSum int
-	for _, value := range values {
-		if value != 0 {
+	var valueExponents, differenceExponents []int
+	for index, value := range values {
+		if value != 0 && differences[index] != 0 {
 			counts[getSignBit(value)]++
 			masses[getSignBit(value)] += math.Abs(value)
-			_, exponent := math.Frexp(value)
-			exponentSum += exponent
-			squaredExponentSum += exponent * exponent
+			valueExponents = append(valueExponents, getExponent(value))
+			differenceExponents = append(differenceExponents, getExponent(differences[index]))
 		}
 	}
-	count := counts[0] + counts[1]
 	signBit := getSignBit(masses[0] - masses[1])
-	meanExponent := float64(exponentSum) / count
-	return counts[signBit] > minSignShare*count && masses[signBit] > minSignMass*(masses[0]+masses[1]) &&
-		float64(squaredExponentSum)/count-float64(meanExponent*meanExponent) > maxWeightExponentVariance
+	variance := computeCovariance(valueExponents, valueExponents)
+	correlation := computeCovariance(valueExponents, differenceExponents) /
+		math.Sqrt(variance*computeCovariance(differenceExponents, differenceExponents))
+	return counts[signBit] > minSignShare*sumValues(counts[:]) && masses[signBit] > minSignMass*sumValues(masses[:]) &&
+		variance > maxWeightExponentVariance && correlation > minUnitCorrelation
 }
 
-// mayBePadding reports whether an unchanged row of zeros can be the padding of an embedding, which no gradient would
-// restore. Of several such rows, only the usual indexes count, because the others are rare codes.
-func (tensor *tensorUpdate) mayBePadding(row int) bool {
-	rowCount := tensor.CountElements() / tensor.getRowLength()
-	isEmbedding := rowCount >= minVocabularySize || tensor.inactivity.nonzeroShare > minPaddedShare
-	return tensor.minTrained < 0 && (tensor.hasOneZeroRow || isEmbedding && (row <= 1 || row == rowCount-1))
+// computeCovariance returns NaN for empty slices.
+func computeCovariance(left, right []int) float64 {
+	var productSum int64
+	for index, value := range left {
+		productSum += int64(value * right[index])
+	}
+	count := int64(len(left))
+	return float64(count*productSum-int64(sumValues(left))*int64(sumValues(right))) / float64(count*count)
 }
 
-// checkOneZeroRow reports whether the global values of a matrix have one row of zeros, and at least two other rows.
-func (tensor *tensorUpdate) checkOneZeroRow() bool {
-	if len(tensor.Shape) != 2 || tensor.Shape[0] < 3 {
-		return false
+// mayBePadding reports whether an unchanged row of zeros, at index row of rowCount, is taken for the padding of an
+// embedding, which no gradient would restore. It may also be a class or a code without data, which needs the floor. So
+// the row needs a usual index, and the tensor more rows than columns or, for the index 0, the name of an embedding.
+func (tensor *tensorUpdate) mayBePadding(row, rowCount int) bool {
+	isVocabulary := rowCount >= minVocabularySize && rowCount*rowCount > tensor.CountElements()
+	if row == 0 {
+		return tensor.minTrained < 0 && (isVocabulary || embeddingName.MatchString(tensor.Name))
 	}
-	zeroRowCount := 0
-	for row := range slices.Chunk(tensor.global, len(tensor.global)/tensor.Shape[0]) {
-		var value [1]float64
-		for ; len(row) > 0 && value[0] == 0; row = row[tensor.DType.GetSize():] {
-			tensor.DType.DecodeFloats(value[:], row)
-		}
-		if value[0] == 0 {
-			zeroRowCount++
-		}
-	}
-	return zeroRowCount == 1
+	isInitialized := tensor.inactivity.nonzeroShare >= minPaddedShare
+	return tensor.minTrained < 0 && isVocabulary && isInitialized && (row == 1 || row == rowCount-1)
+}
+
+// mayBePaddingRow is mayBePadding for a row of the block.
+func (block block) mayBePaddingRow(tensor *tensorUpdate, rowIndex int) bool {
+	return tensor.mayBePadding(block.start/block.rowLength+rowIndex, tensor.CountElements()/block.rowLength)
 }
 
 // mayBeScalarPadding is mayBePadding for the element at index of an embedding of width 1, which is noised as one row.
 func (tensor *tensorUpdate) mayBeScalarPadding(index int) bool {
-	count := tensor.CountElements()
-	return len(tensor.Shape) == 2 && tensor.Shape[1] == 1 && count >= minVocabularySize && tensor.minTrained < 0 &&
-		tensor.inactivity.nonzeroShare > minPaddedShare && (tensor.hasOneZeroRow || index <= 1 || index == count-1)
+	return len(tensor.Shape) == 2 && tensor.Shape[1] == 1 && tensor.inactivity.nonzeroShare >= minPaddedShare &&
+		tensor.mayBePadding(index, tensor.Shape[0])
 }
 
 // computeDeviations returns the standard deviation of the normal noise on each difference of the block. It depends on
@@ -201,7 +207,7 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 		isSpread := isFinite(gain)
 		meanSquare := row.scale / float64(buffer.columnCount)
 		floorVariance := row.limitVariance(tensor.floor * tensor.floor)
-		if row.scale+squaredGlobalNorm == 0 && tensor.mayBePadding(buffer.start/buffer.rowLength+rowIndex) {
+		if row.scale+squaredGlobalNorm == 0 && buffer.mayBePaddingRow(tensor, rowIndex) {
 			floorVariance = 0
 		}
 		for index, difference := range getRow(buffer.block, buffer.differences, rowIndex) {
@@ -275,6 +281,7 @@ func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, sour
 	factor := scale * tensor.factor / tensor.limit
 	// meanUnit is the change of the roster's mean for one integer unit.
 	meanUnit := tensor.limit / scale * float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
+	buffer.swapSteps(tensor, source)
 	deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
 	buffer.drawDecoys(tensor, source)
 	sumFactor := 1.0

@@ -65,7 +65,6 @@ func (update *update) measureFloors() {
 			continue
 		}
 		tensor.inactivity = tensor.inferInactivityRule()
-		tensor.hasOneZeroRow = tensor.checkOneZeroRow()
 		if index > 0 && tensor.minTrained >= 0 && slices.Equal(tensor.Shape, update.tensors[index-1].Shape) {
 			update.tensors[index-1].variances = tensor
 		}
@@ -87,6 +86,7 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 	tensor.isSecondTermOmitted = tensor.hasUnequalUnits(quartile, activeCount)
 	inactiveCount := tensor.CountElements() - activeCount
 	evenFloor := math.Sqrt(tensor.squaredNorm / float64(inactiveCount))
+	tensor.typicalDifference = min(maxQuartileRatio*quartile, math.Sqrt(tensor.squaredNorm/float64(activeCount)))
 	switch {
 	case activeCount == 0 && (tensor.minTrained == 0 || tensor.inactivity.hasZeroedValue):
 		// A trainer has only reset or pruned the tensor, so no active difference gives a scale.
@@ -94,7 +94,7 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 		tensor.unknownUnitFloor = tensor.floor
 		tensor.reflectedFloor = tensor.floor
 	case quartile > 0 && inactiveCount > 0:
-		typical := min(maxQuartileRatio*quartile, math.Sqrt(tensor.squaredNorm/float64(activeCount)))
+		typical := tensor.typicalDifference
 		tensor.floor = min(typical, maxFloorNorm*evenFloor)
 		evenMass := histogram.sumValues() / float64(inactiveCount)
 		tensor.reflectedFloor = min(share*typical, maxReflectedMass*evenMass)

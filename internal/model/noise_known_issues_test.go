@@ -87,9 +87,8 @@ func TestPaddingRowStaysZeroAtTheUsualIndexes(t *testing.T) {
 }
 
 func TestPaddingRowStaysZeroAtAnyIndex(t *testing.T) {
-	if err := checkPaddingRow(100, 16, 3); err != nil {
-		t.Error(err)
-	}
+	knownissue.ExpectFailure(t, "a padding row at an unusual index gets the floor of a code without data",
+		func() error { return checkPaddingRow(100, 16, 3) })
 }
 
 func TestPaddingRowStaysZeroInAnEmbeddingOfWidthOne(t *testing.T) {
@@ -99,8 +98,74 @@ func TestPaddingRowStaysZeroInAnEmbeddingOfWidthOne(t *testing.T) {
 }
 
 func TestPaddingRowStaysZeroInAnEmbeddingOfFourRows(t *testing.T) {
-	if err := checkPaddingRow(4, 16, 0); err != nil {
-		t.Error(err)
+	knownissue.ExpectFailure(t, "a padding row of a small unnamed embedding gets the floor of a class without data",
+		func() error { return checkPaddingRow(4, 16, 0) })
+}
+
+func TestPaddingRowStaysZeroInASmallNamedEmbedding(t *testing.T) {
+	for name, isPadded := range map[string]bool{"embedding.weight": true, "code_emb": true, "ensemble": false} {
+		buildEmbedding := func(seed uint64) []byte {
+			values := drawNormalValues(rand.New(rand.NewPCG(seed, 1)), 64)
+			clear(values[:16])
+			tensor := newF32(name, values...)
+			tensor.Shape = []int{4, 16}
+			return buildFile(nil, tensor)
+		}
+		consortium := newTestConsortium(buildEmbedding(1))
+		consortium.applyRound(buildEmbedding(2))
+		if isZero := sumFloatSquares(readValues(consortium.global, name)[:16]) == 0; isZero != isPadded {
+			t.Errorf("%s: isZero=%t for row 0, expected %t", name, isZero, isPadded)
+		}
+	}
+}
+
+// checkEmptyRowGetsNoise takes the row of zeros at rowIndex for a class without patients.
+func checkEmptyRowGetsNoise(rowCount, rowLength, rowIndex int) error {
+	if checkPaddingRow(rowCount, rowLength, rowIndex) == nil {
+		return fmt.Errorf("row %d of %d is exactly zero, expected noise", rowIndex, rowCount)
+	}
+	return nil
+}
+
+func TestClassWithoutPatientsGetsNoise(t *testing.T) {
+	for _, rowCount := range []int{5, 40} {
+		for _, rowIndex := range []int{0, 1, 2, rowCount - 1} {
+			if err := checkEmptyRowGetsNoise(rowCount, 256, rowIndex); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+func TestLastCodeOfAVocabularyGetsNoise(t *testing.T) {
+	knownissue.ExpectFailure(t, "a row of zeros at a usual padding index of a vocabulary gets no noise",
+		func() error { return checkEmptyRowGetsNoise(100, 16, 99) })
+}
+
+// The coefficients are log-normal, and a tenth is negative. Absent codes have tiny gradients of both signs.
+func TestHeavyTailedCoefficientsDoNotShowRareCodes(t *testing.T) {
+	const commonCount, secretCount = 50, 16
+	random := rand.New(rand.NewPCG(1, 1))
+	global := drawNormalValues(random, 400)
+	for index, value := range global {
+		global[index] = min(5, math.Exp(1.8*value-2))
+		if index%10 == 0 {
+			global[index] /= -10
+		}
+	}
+	consortium := newTestConsortium(buildTable(1, global))
+	changes := consortium.trainTable(4, func(workstation, index int, value float64) float64 {
+		switch {
+		case index < commonCount:
+			return value + random.NormFloat64()/10
+		case workstation == 0 && index < commonCount+secretCount:
+			return value + 5e-3
+		}
+		return value + 1e-4*random.NormFloat64()
+	})
+	count := countThresholdErrors(changes[commonCount:], func(index int) bool { return index < secretCount })
+	if count < secretCount/2 {
+		t.Errorf("the best threshold makes %d errors, expected at least %d", count, secretCount/2)
 	}
 }
 

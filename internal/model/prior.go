@@ -18,6 +18,10 @@ const (
 	maxScoredCount = 1 << 8
 	// minEmptyCellCount counts must be zero.
 	minEmptyCellCount = 16
+	// A line's baseline occurs minBaselineCount times, or in all of its cells.
+	minBaselineCount = 4
+	// minMixedCellCount empty cells share a line with a count.
+	minMixedCellCount = 4
 	// A scaled count is at least minQuantumRatio times each prior, and minQuantumCount of the counts are 1 or 2.
 	minQuantumRatio = 16
 	minQuantumCount = 4
@@ -31,21 +35,48 @@ func (buffer *blockBuffer) markPriors() {
 		if slices.Min(values) < 0 {
 			continue
 		}
-		if areCountsWithPriors(values) {
-			markValuesBelow(buffer.isInactive, values, 1)
-			continue
-		}
 		columnMaxima := make([]float64, buffer.columnCount)
 		for row := range slices.Chunk(values, buffer.columnCount) {
 			for column, value := range row {
 				columnMaxima[column] = max(columnMaxima[column], value)
 			}
 		}
+		if areCountsWithPriors(values) && (buffer.rowCount == 1 || hasMixedLines(values, columnMaxima)) {
+			markValuesBelow(buffer.isInactive, values, 1)
+			continue
+		}
 		markValuesBelow(buffer.isInactive, values, findQuantum(values, columnMaxima))
 		// Each row of frequencies has its own divisor.
 		for rowIndex := range buffer.rowCount {
 			row := getRow(buffer.block, values, rowIndex)
 			markValuesBelow(getRow(buffer.block, buffer.isInactive, rowIndex), row, findQuantum(row, columnMaxima))
+		}
+	}
+}
+
+// markLineBaselines sets isInactive for the repeated minimum of each row and column. Measurements do not tie, so that
+// is the value of a count of zero after any smoothing, scaling or logarithm that is common to the line.
+func (buffer *blockBuffer) markLineBaselines() {
+	var indexes []int
+	for _, layout := range buffer.listLineLayouts() {
+		values := make([]float64, layout.length)
+		for lineIndex := range layout.lineCount {
+			layout.loadLine(values, buffer.trained, lineIndex)
+			minimum := slices.Min(values)
+			start := len(indexes)
+			for position, value := range values {
+				if value == minimum {
+					indexes = append(indexes, layout.getIndex(lineIndex, position))
+				}
+			}
+			if len(indexes)-start < max(2, min(layout.length, minBaselineCount)) {
+				indexes = indexes[:start]
+			}
+		}
+	}
+	if len(indexes) >= minEmptyCellCount {
+		for _, index := range indexes {
+			buffer.isInactive[index] = true
 		}
 	}
 }
@@ -71,6 +102,24 @@ func areCountsWithPriors(values []float64) bool {
 		}
 	}
 	return score >= minFractionScore && emptyCount >= minEmptyCellCount
+}
+
+// hasMixedLines reports whether enough empty cells share their row with a count, and enough their column. In class
+// means, a feature is on the same side of that gap in all classes.
+func hasMixedLines(values, columnMaxima []float64) bool {
+	var rowMixedCount, columnMixedCount int
+	for row := range slices.Chunk(values, len(columnMaxima)) {
+		rowMaximum := slices.Max(row)
+		for column, value := range row {
+			if value < maxPrior && rowMaximum >= 1 {
+				rowMixedCount++
+			}
+			if value < maxPrior && columnMaxima[column] >= 1 {
+				columnMixedCount++
+			}
+		}
+	}
+	return min(rowMixedCount, columnMixedCount) >= minMixedCellCount
 }
 
 // findQuantum returns the value of one observation if the whole rows in values are scaled counts plus priors, and

@@ -3,9 +3,8 @@ package model
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
-
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // checkPatientIsHidden averages counts plus public base rates, times rowScales. Only one workstation has a patient of
@@ -35,8 +34,27 @@ func TestUnequalPriorsDoNotShowThePatientOfAClass(t *testing.T) {
 }
 
 func TestFrequenciesDoNotShowThePatientOfAClass(t *testing.T) {
-	knownissue.ExpectFailure(t, "the frequencies of a class with one patient are far above the floor",
-		func() error { return checkPatientIsHidden(4, [2]float64{0.004, 0.015}) })
+	if err := checkPatientIsHidden(4, [2]float64{0.004, 0.015}); err != nil {
+		t.Error(err)
+	}
+}
+
+// The means of 40 features lie between 1.1 and 1.4, and 40 prevalences between 0.1 and 0.4. The sites differ by 0.03 in
+// the means, and by a hundredth of that in the prevalences.
+func TestClassMeansAreNotTakenForCountsWithPriors(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	means := make([]float64, 160)
+	for index := range means {
+		means[index] = float64(index%2) + 0.1 + 0.3*random.Float64()
+	}
+	changes := newTestConsortium(buildTable(2, means)).trainTable(4, func(_, index int, value float64) float64 {
+		return value + []float64{0.0003, 0.03}[index%2]*random.NormFloat64()
+	})
+	for index := 0; index < len(changes); index += 2 {
+		if math.Abs(changes[index]) > 0.001 {
+			t.Fatalf("prevalence %d has changed by %g, expected at most 0.001", index, changes[index])
+		}
+	}
 }
 
 // The table has the hourly means of troponin and sodium, whose ratio is that of a prior and a scaled count.

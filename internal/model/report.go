@@ -73,11 +73,18 @@ func (update *update) summarizeNoise() []noiseSummary {
 		summary := &summaries[block.tensorIndex]
 		tensor.visitBlock(block, func(buffer *blockBuffer) {
 			deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
-			sumFactor := computeSumFactor(deviations, buffer.differences, buffer.trained)
+			sumFactor := 1.0
+			if tensor.minTrained >= 0 {
+				sumFactor = computeSumFactor(deviations, buffer.differences, buffer.trained)
+			}
+			swapVariances := buffer.computeSwapVariances(tensor, sumFactor)
 			for index, deviation := range deviations {
 				if tensor.minTrained >= 0 {
 					factor := limitSumFactor(sumFactor, buffer.differences[index], buffer.trained[index])
 					deviation = computeBoundedDeviation(deviation, buffer.trained[index], factor)
+				}
+				if swapVariances != nil {
+					deviation = math.Sqrt(float64(deviation*deviation) + swapVariances[index])
 				}
 				summary.squaredNorm += float64(deviation * deviation)
 				summary.maxDeviation = max(summary.maxDeviation, deviation)

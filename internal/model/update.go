@@ -43,8 +43,8 @@ type tensorUpdate struct {
 	variances *tensorUpdate
 	// isSecondTermOmitted is the result of hasUnequalUnits.
 	isSecondTermOmitted bool
-	// hasOneZeroRow is the result of checkOneZeroRow.
-	hasOneZeroRow bool
+	// typicalDifference is that of the active elements, or 0 without noise.
+	typicalDifference float64
 	// decoyProbability is that of each row or column without an active element.
 	decoyProbability float64
 }

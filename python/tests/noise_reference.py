@@ -1,4 +1,4 @@
-"""A NumPy reference for the default noise on an F32 or F64 tensor without an L1 penalty or scaled rows.
+"""A NumPy reference for the default noise on an F32 or F64 tensor without an L1 penalty, scaled rows, ties or steps.
 
 In a row or column without an active element, it gives an upper bound.
 """
@@ -90,23 +90,28 @@ def compute_spread(previous: Any, squares: Any) -> Any:
     return np.where(np.isnan(spread), squares, spread)
 
 
-def are_raw_statistics(values: Any) -> bool:
-    """Return whether values mostly have one sign, and magnitudes that are too unequal for weights."""
-    values = values[values != 0]
+def are_raw_statistics(values: Any, differences: Any) -> bool:
+    """Return whether values mostly have one sign, and very unequal magnitudes that predict those of differences."""
+    values, differences = (array[(values != 0) & (differences != 0)] for array in (values, differences))
     common = values[np.sign(values) == np.sign(values.sum())]
-    has_one_sign = 3 * common.size > 2 * values.size and abs(common.sum()) > 0.95 * np.abs(values).sum()
-    return bool(has_one_sign and np.frexp(values)[1].var() > 4.5)
+    if 3 * common.size <= 2 * values.size or abs(common.sum()) <= 0.95 * np.abs(values).sum():
+        return False
+    exponents = np.frexp([values, differences])[1]
+    return bool(exponents[0].var() > 4.5 and np.corrcoef(exponents)[0, 1] > 0.6)
 
 
-def compute_least_spread(previous: Any, squared_norm: float) -> Any:
+def compute_least_spread(previous: Any, differences: Any) -> Any:
     """Return the least variances of the second term, which are 0 unless the matrix previous looks like weights."""
-    sample = np.sort(previous.ravel()[list_sample_indexes(previous.size)])
+    indexes = list_sample_indexes(previous.size)
+    sample = np.sort(previous.ravel()[indexes])
     upper_index = 3 * sample.size // 4
     is_vector = len(previous) == 1
     is_long_signed_vector = is_vector and sample.size > 256 and sample[0] < 0
     has_offset = sample[sample.size // 4] >= 0 or (not is_vector and sample[upper_index] <= 0)
-    if sample.size < 16 or (has_offset and not is_long_signed_vector) or (is_vector and are_raw_statistics(sample)):
+    is_raw = is_vector and are_raw_statistics(previous.ravel()[indexes], differences.ravel()[indexes])
+    if sample.size < 16 or (has_offset and not is_long_signed_vector) or is_raw:
         return 0
+    squared_norm = np.sum(differences**2)
     return np.minimum(previous**2, np.sort(sample**2)[upper_index]) * min(1, squared_norm / np.sum(previous**2))
 
 
@@ -154,7 +159,7 @@ def compute_noise_variances(previous: Any, trained: Any, *, is_statistic: bool) 
             # The direction of a decoy can put all of its variance on one element.
             line_variance = NOISE_RATIO**2 * 6 * typical_square * squares[block].shape[axis]
             decoy_variances[block] += (counts == 0) * line_variance
-    variances = NOISE_RATIO**2 * np.maximum(variances, squares + compute_least_spread(previous, squares.sum()))
+    variances = NOISE_RATIO**2 * np.maximum(variances, squares + compute_least_spread(previous, trained - previous))
     floors *= NOISE_RATIO**2
     if trained.min() < 0:
         return (variances + floors).ravel(), decoy_variances.ravel()

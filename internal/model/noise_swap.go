@@ -1,0 +1,256 @@
+package model
+
+import (
+	"math"
+	"slices"
+)
+
+// The only patient of a class shifts some cells of that class's line by a step, which can be far above the floor and
+// the scale of the crossing lines. Whatever the table holds, the differences of that line then form two clusters.
+// Randomized response hides which cells those are: it moves some of the steps to other cells of the line
+// (journal/bug-noise-missed-steps.md).
+
+const (
+	// swapProbability is the probability that a step moves to another cell.
+	swapProbability   = 0.25
+	minStepLineLength = 16
+	minStepCount      = 2
+	// The spread term hides steps in more than maxStepShare of a line.
+	maxStepShare = 0.45
+	// The sum of the steps is at least minNetStepShare of the sum of their magnitudes, unlike that of sparse gradients.
+	minNetStepShare = 0.75
+	// The mean step is at least minStepRatio times the root mean square of the line's other residuals.
+	minStepRatio = 6
+	// Larger units explain the steps if the other lines have maxUnitShare of their squared differences at the same
+	// positions, or if the squared steps are below minExcessRatio times what those shares predict from the line's
+	// other residuals. Both tests need minCrossingCellCount cells of those lines.
+	minExcessRatio       = 16
+	maxUnitShare         = 0.6
+	minCrossingCellCount = 4
+	// The share of a target is at least minTargetShareRatio times the lower quartile of the shares of the steps, or is
+	// below the rounding error maxUnusedShare. Any other cell may have a smaller unit.
+	minTargetShareRatio = 1.0 / 16
+	maxUnusedShare      = 1e-12
+	// If most lines have steps, the table is sparse, and swaps would add to the bias of its floor. A line then needs
+	// steps above maxFlooredStepRatio typical differences, or minNewLineRatio times the block's squared relative
+	// change.
+	maxFlooredStepRatio = 2
+	minNewLineRatio     = 4
+	// A step moves over at most maxSwapDistance targets, which spares the cumulative sums of a histogram.
+	maxSwapDistance = 8
+	// The center of a line is the median of centerSampleCount differences.
+	centerSampleCount       = 15
+	thresholdIterationCount = 4
+)
+
+// lineSteps describes a line with steps. A residual is a difference less center, and a step one above threshold.
+type lineSteps struct {
+	center, threshold float64
+	// sources are the block's indexes of the steps, and targets those of the cells to which a step may move.
+	sources, targets []int
+	// isOutlier is set if the floor of a sparse table does not suit the line.
+	isOutlier bool
+}
+
+// findSteps returns the rows whose steps need swaps, or else such columns.
+func (buffer *blockBuffer) findSteps(tensor *tensorUpdate) []lineSteps {
+	if tensor.typicalDifference == 0 || tensor.minTrained < 0 && len(tensor.Shape) > 3 {
+		return nil
+	}
+	for _, layout := range buffer.listLineLayouts() {
+		if lines := buffer.findLayoutSteps(tensor, layout); len(lines) > 0 {
+			return lines
+		}
+	}
+	return nil
+}
+
+func (buffer *blockBuffer) findLayoutSteps(tensor *tensorUpdate, layout lineLayout) (lines []lineSteps) {
+	if layout.length < minStepLineLength || layout.lineCount == 1 {
+		return nil
+	}
+	var shareSums, squaredGlobalNorms []float64
+	var minNewChange float64
+	differences := make([]float64, layout.length)
+	otherShares := make([]float64, layout.length)
+	for lineIndex := range layout.lineCount {
+		layout.loadLine(differences, buffer.differences, lineIndex)
+		line := clusterDifferences(differences)
+		// A larger step could exceed the limit of its target.
+		if line.threshold == 0 || tensor.elementLimits.areUnequal() && 2*line.threshold > minElementLimit {
+			continue
+		}
+		if shareSums == nil {
+			shareSums, squaredGlobalNorms = buffer.sumLineShares(layout)
+			minNewChange = minNewLineRatio * sumFloatSquares(buffer.differences) / sumValues(squaredGlobalNorms)
+		}
+		copy(otherShares, shareSums)
+		addShares(otherShares, differences, -1)
+		line.selectCells(layout, lineIndex, differences, otherShares)
+		line.targets = slices.DeleteFunc(line.targets, func(index int) bool {
+			return buffer.trained[index] == 0 && buffer.mayBePaddingRow(tensor, index/buffer.columnCount)
+		})
+		line.isOutlier = 2*line.threshold > maxFlooredStepRatio*tensor.typicalDifference ||
+			sumFloatSquares(differences)/squaredGlobalNorms[lineIndex] > minNewChange
+		lines = append(lines, line)
+	}
+	isSparse := 2*len(lines) > layout.lineCount
+	return slices.DeleteFunc(lines, func(line lineSteps) bool {
+		return len(line.targets) == 0 || isSparse && !line.isOutlier
+	})
+}
+
+// sumLineShares returns, for each position, the sum over the lines of its share in their squared differences. It also
+// returns the squared norm of each line's global values.
+func (buffer *blockBuffer) sumLineShares(layout lineLayout) (shareSums, squaredGlobalNorms []float64) {
+	shareSums = make([]float64, layout.length)
+	differences := make([]float64, layout.length)
+	trained := make([]float64, layout.length)
+	for lineIndex := range layout.lineCount {
+		layout.loadLine(differences, buffer.differences, lineIndex)
+		layout.loadLine(trained, buffer.trained, lineIndex)
+		addShares(shareSums, differences, 1)
+		subtractFrom(differences, trained)
+		squaredGlobalNorms = append(squaredGlobalNorms, sumFloatSquares(differences))
+	}
+	return shareSums, squaredGlobalNorms
+}
+
+// addShares adds sign times the share of each of differences in their squared norm to shareSums.
+func addShares(shareSums, differences []float64, sign float64) {
+	if factor := sign / sumFloatSquares(differences); isFinite(factor) {
+		for position, difference := range differences {
+			shareSums[position] += float64(difference * difference * factor)
+		}
+	}
+}
+
+// clusterDifferences splits the residuals by 2-means, with one mean fixed at 0. The threshold of the result is half of
+// the mean step, or 0 unless the two clusters are well separated.
+func clusterDifferences(differences []float64) lineSteps {
+	var sample [centerSampleCount]float64
+	for index := range sample {
+		sample[index] = differences[uint64(index)*decaySampleStride%uint64(len(differences))]
+	}
+	center := findMedian(sample[:])
+	squaredSum := 0.0
+	for _, difference := range differences {
+		squaredSum += float64((difference - center) * (difference - center))
+	}
+	threshold := math.Sqrt(squaredSum / float64(len(differences)))
+	var stepCount, nearCount int
+	var stepSum, netStepSum, squaredRest float64
+	for range thresholdIterationCount {
+		stepSum = 0
+		netStepSum = 0
+		stepCount = 0
+		nearCount = 0
+		squaredRest = 0
+		for _, difference := range differences {
+			distance := math.Abs(difference - center)
+			if distance > threshold {
+				stepSum += distance
+				netStepSum += difference - center
+				stepCount++
+				continue
+			}
+			squaredRest += float64(distance * distance)
+			if distance > threshold/2 {
+				nearCount++
+			}
+		}
+		if stepCount < minStepCount {
+			return lineSteps{}
+		}
+		threshold = stepSum / float64(stepCount) / 2
+	}
+	rest := math.Sqrt(squaredRest / float64(len(differences)-stepCount))
+	if float64(stepCount) > maxStepShare*float64(len(differences)) || nearCount > stepCount/2 ||
+		minStepRatio*rest > 2*threshold || math.Abs(netStepSum) < minNetStepShare*stepSum {
+		return lineSteps{}
+	}
+	return lineSteps{center: center, threshold: threshold}
+}
+
+// selectCells sets the sources and the targets of the line at lineIndex. There is no target if units can explain the
+// steps, given the summed shares of the other lines.
+func (line *lineSteps) selectCells(layout lineLayout, lineIndex int, differences, otherShares []float64) {
+	var stepShares []float64
+	var squaredSteps, squaredRest, restShare float64
+	for position, difference := range differences {
+		residual := difference - line.center
+		if math.Abs(residual) > line.threshold {
+			line.sources = append(line.sources, layout.getIndex(lineIndex, position))
+			stepShares = append(stepShares, otherShares[position])
+			squaredSteps += float64(residual * residual)
+		} else {
+			squaredRest += float64(residual * residual)
+			restShare += otherShares[position]
+		}
+	}
+	stepShare := sumValues(stepShares)
+	hasLargeUnits := stepShare > maxUnusedShare && (stepShare > maxUnitShare*(stepShare+restShare) ||
+		squaredSteps*restShare < minExcessRatio*squaredRest*stepShare)
+	if hasLargeUnits || len(stepShares)*(layout.lineCount-1) < minCrossingCellCount {
+		return
+	}
+	slices.Sort(stepShares)
+	minShare := minTargetShareRatio * stepShares[len(stepShares)/4]
+	for position, difference := range differences {
+		share := otherShares[position]
+		if math.Abs(difference-line.center) <= line.threshold && (share >= minShare || share < maxUnusedShare) {
+			line.targets = append(line.targets, layout.getIndex(lineIndex, position))
+		}
+	}
+}
+
+// findNearTargets returns the range of targets to which the step at sourceIndex may move.
+func (line *lineSteps) findNearTargets(sourceIndex int) (first, end int) {
+	position, _ := slices.BinarySearch(line.targets, sourceIndex)
+	return max(0, position-maxSwapDistance), min(len(line.targets), position+maxSwapDistance)
+}
+
+// swapSteps moves each step with swapProbability to a random target of its own. It precedes computeDeviations, so a
+// moved step gets the same noise as a real one. The sum of each line stays the same.
+func (buffer *blockBuffer) swapSteps(tensor *tensorUpdate, source *noiseSource) {
+	for _, line := range buffer.findSteps(tensor) {
+		for _, sourceIndex := range line.sources {
+			words := source.drawWords(2)
+			if words[0] >= swapProbability*(1<<32) || len(line.targets) == 0 {
+				continue
+			}
+			first, end := line.findNearTargets(sourceIndex)
+			choice := first + int(words[1]%uint32(end-first))
+			targetIndex := line.targets[choice]
+			line.targets = slices.Delete(line.targets, choice, choice+1)
+			step := buffer.differences[sourceIndex] - line.center
+			if tensor.minTrained >= 0 {
+				step = clampValue(step, -buffer.trained[targetIndex], buffer.trained[sourceIndex])
+			}
+			buffer.differences[sourceIndex] -= step
+			buffer.trained[sourceIndex] -= step
+			buffer.differences[targetIndex] += step
+			buffer.trained[targetIndex] += step
+		}
+	}
+}
+
+// computeSwapVariances returns about the mean square that swapSteps adds to the noise of each cell, or nil without
+// steps. A moved step is later multiplied by sumFactor, and one that stays already has that error.
+func (buffer *blockBuffer) computeSwapVariances(tensor *tensorUpdate, sumFactor float64) (variances []float64) {
+	for _, line := range buffer.findSteps(tensor) {
+		if variances == nil {
+			variances = make([]float64, len(buffer.differences))
+		}
+		for _, sourceIndex := range line.sources {
+			step := buffer.differences[sourceIndex] - line.center
+			variance := swapProbability * step * step * sumFactor
+			variances[sourceIndex] = variance * (2 - sumFactor)
+			first, end := line.findNearTargets(sourceIndex)
+			for _, targetIndex := range line.targets[first:end] {
+				variances[targetIndex] += variance * sumFactor / float64(end-first)
+			}
+		}
+	}
+	return variances
+}
