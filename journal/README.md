@@ -256,11 +256,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
 | [An open model proposal kept its approvers busy](bug-model-proposal-cost.md) | |
 | [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
+| [Two exemptions from the noise leaked](bug-noise-exemptions-leaked.md) | |
 | [Gaps and a regression of the noise's floor](bug-noise-floor-gaps.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [A centered linear model that starts at zero showed rare codes](bug-noise-missed-backgrounds.md) | |
 | [Unequal priors showed the findings of a class's only patient](bug-noise-missed-priors.md) | |
+| [Tables per class showed the findings of one patient](bug-noise-missed-steps.md) | |
 | [Padding rows and signed raw means got too much noise](bug-noise-on-padding-and-raw-means.md) | |
 | [A restarted validator cut the grace period short](bug-notice-before-the-first-heartbeat.md) | |
 | [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |
