@@ -77,6 +77,7 @@ func (process *process) GetLinkRates() host.LinkRates {
 	scale := host.Rate(process.world.getBodyScale(wire.KindShardDelivery))
 	rates.Send /= scale
 	rates.Receive /= scale
+	rates.ProvenSend /= scale
 	return rates
 }
 

@@ -1,0 +1,76 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/testing/simulation"
+)
+
+const shortPhaseRoundCount = 2
+
+// newShortPhaseSchedule has an upload phase that ends before a gateway can detect the loss of its link.
+func newShortPhaseSchedule(seed uint64) (*simulation.Schedule, *simulation.Hospital) {
+	schedule, hospital := newStandbySchedule(seed, shortPhaseRoundCount)
+	schedule.Settings.SubmitTimeout = membership.Duration(5 * time.Second)
+	schedule.WorkstationStartDelay = 3 * time.Second
+	return schedule, hospital
+}
+
+// useSlowLink makes a batch take about 5 s on the link that the hospital's gateways share.
+func useSlowLink(schedule *simulation.Schedule, hospital *simulation.Hospital) {
+	schedule.BodyScale = 2_000_000 / schedule.ParameterCount
+	hospital.LinkBytesPerSecond = 20_000_000 / 8
+}
+
+func addLinkLoss(schedule *simulation.Schedule, kind simulation.FaultKind) {
+	schedule.Faults = []simulation.Fault{{
+		Kind: kind, Round: schedule.RoundCount, Phase: protocol.PhaseSubmit, Delay: 50 * time.Millisecond,
+		Duration: time.Minute, Targets: []int{standbyHospital},
+	}}
+}
+
+func TestStandbyServesAfterALinkLossShortlyBeforeTheDeadline(t *testing.T) {
+	for _, kind := range []simulation.FaultKind{simulation.FaultIsolation, simulation.FaultSendFailure} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			schedule, _ := newShortPhaseSchedule(1)
+			addLinkLoss(schedule, kind)
+			requireCount(t, runSchedule(t, schedule), "receipts", shortPhaseRoundCount*workstationsPerRound)
+		})
+	}
+}
+
+func TestStandbyRepeatsNoLateBatchOnASlowLink(t *testing.T) {
+	const workstationCount = 10
+	for _, submitTimeout := range []time.Duration{3 * time.Second, 5 * time.Second} {
+		t.Run(submitTimeout.String(), func(t *testing.T) {
+			t.Parallel()
+			schedule, hospital := newShortPhaseSchedule(2)
+			schedule.Settings.SubmitTimeout = membership.Duration(submitTimeout)
+			useSlowLink(schedule, hospital)
+			hospital.WorkstationCount = workstationCount
+			result := runSchedule(t, schedule)
+			requireCount(t, result, "receipts", shortPhaseRoundCount*(workstationCount+3))
+			requireCount(t, result, "standby batches", 0)
+		})
+	}
+}
+
+func TestStandbyServesAfterALateLinkLossOnASlowLink(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "a late link loss costs the round on a slow link", func() error {
+		schedule, hospital := newShortPhaseSchedule(0)
+		schedule.RoundCount = 1
+		useSlowLink(schedule, hospital)
+		addLinkLoss(schedule, simulation.FaultIsolation)
+		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != workstationsPerRound {
+			return fmt.Errorf("%d receipts, expected %d", actual, workstationsPerRound)
+		}
+		return nil
+	})
+}
