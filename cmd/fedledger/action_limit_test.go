@@ -14,15 +14,17 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
-// cancelingWriter ends a command at its first output.
+// cancelingWriter ends a command once its output contains expected.
 type cancelingWriter struct {
-	text   string
-	cancel context.CancelFunc
+	text, expected string
+	cancel         context.CancelFunc
 }
 
 func (writer *cancelingWriter) Write(data []byte) (int, error) {
 	writer.text += string(data)
-	writer.cancel()
+	if strings.Contains(writer.text, writer.expected) {
+		writer.cancel()
+	}
 	return len(data), nil
 }
 
@@ -44,7 +46,8 @@ func TestCommandReportsThatItsActionWaitsForTheNextRound(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, round.CheckIn(ctx, 1)) // Round 1 now stays open until check_in_timeout.
 
-	errorOutput := &cancelingWriter{cancel: cancel}
+	const expected = "limit of actions in round 1; waiting for round 2"
+	errorOutput := &cancelingWriter{cancel: cancel, expected: expected}
 	for count := 0; count <= governance.MaxActionsPerRound && err == nil; count++ {
 		command := cli.NewRootCommand()
 		command.SetOut(io.Discard)
@@ -54,7 +57,6 @@ func TestCommandReportsThatItsActionWaitsForTheNextRound(t *testing.T) {
 		})
 		err = command.ExecuteContext(ctx)
 	}
-	const expected = "limit of actions in round 1; waiting for round 2"
 	if !strings.Contains(errorOutput.text, expected) {
 		t.Errorf("the command prints %q and returns %v, expected %q", errorOutput.text, err, expected)
 	}

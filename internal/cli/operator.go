@@ -32,6 +32,10 @@ func configureOperatorCommand(
 			command.PrintErrf("this hospital has reached its limit of actions in round %d; waiting for round %d, "+
 				"at most until --timeout of %v has passed\n", round, round+1, *timeout)
 		}
+		client.OnSlowRequest = func(awaited string) {
+			command.PrintErrf("waiting for %s, at most until --timeout of %v has passed; 'fedledger doctor' shows "+
+				"faults\n", awaited, *timeout)
+		}
 		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout,
 			fmt.Errorf("--timeout of %v has passed", *timeout))
 		defer cancel()

@@ -3,12 +3,16 @@ package node
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// modelFetchTimeout is the least time without a byte of a proposed model after which a request for it is refused.
+const modelFetchTimeout = 30 * time.Second
 
 // operatorTask is the state of an operator's request that waits for a model or for the ledger.
 type operatorTask struct {
@@ -20,7 +24,10 @@ type operatorTask struct {
 	// uploadedFile is the file of model until it is stored, if the operator sent it.
 	uploadedFile   []byte
 	isModelChecked bool
-	outcome        *governance.Outcome
+	// progressAt is when the fetch of model began or last progressed, after passCount passes over all peers.
+	progressAt time.Time
+	passCount  int
+	outcome    *governance.Outcome
 }
 
 // ModelUpload receives the file of a proposed model outside the event loop.
@@ -196,5 +203,26 @@ func (session *Session) checkProposedModel() {
 	} else if node.artifacts.Has(task.model.Model) {
 		request.isAnswering = true
 		node.artifacts.Read(task.model.Model, check)
+	} else {
+		session.refuseStalledFetch()
+	}
+}
+
+// refuseStalledFetch ends a task whose model no peer sends. A transfer may take any time while its bytes arrive.
+func (session *Session) refuseStalledFetch() {
+	node := session.node
+	task := session.pending.task
+	now := node.Host.Now()
+	passCount, isArriving := node.catchup.GetArtifactProgress(task.model.Model)
+	if isArriving || task.progressAt.IsZero() {
+		task.progressAt = now
+		task.passCount = passCount
+	}
+	// Silent peers can make a pass outlast the timeout. The first pass may have begun before progressAt.
+	timeout := node.TimeoutFactor.Scale(modelFetchTimeout)
+	if now.Sub(task.progressAt) >= timeout && passCount >= task.passCount+2 {
+		session.refuse(protocol.RefusalUnavailable, "no reachable validator has sent model %v for %v; only those of "+
+			"the proposer and the approvers hold it, so repeat the command once one of them runs, or have the model "+
+			"proposed again", task.model.Model, timeout)
 	}
 }

@@ -29,6 +29,8 @@ type Client struct {
 	Directory string
 	// OnActionLimit, if not nil, is called when SubmitAction must wait for the end of round.
 	OnActionLimit func(round uint64)
+	// OnSlowRequest, if not nil, is called on another goroutine with what a request awaits after slowRequestDelay.
+	OnSlowRequest func(awaited string)
 
 	dialer   transport.Dialer
 	address  string
@@ -88,6 +90,7 @@ func (client *Client) Close() {
 func (client *Client) sendRequest(
 	ctx context.Context, request protocol.Request, body []byte,
 ) (*protocol.Response, error) {
+	defer client.watchRequest(request)()
 	switch {
 	case client.member == nil, request.Operation == protocol.GetStatus, request.Operation == protocol.GetEntries:
 	case request.Operation == protocol.GetGovernance:

@@ -14,7 +14,6 @@ import (
 // fetchArtifact asks for the most urgent artifact that is missing. The header of wire.KindArtifactRequest and of
 // wire.KindArtifact is the digest; an answer without a body says that the peer lacks it.
 func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
-	state := service.GetState()
 	digests, sizeBytes := service.ListArtifacts()
 	missing := slices.DeleteFunc(digests, func(digest wire.Digest) bool {
 		return service.Artifacts.Has(digest) || service.isWriting[digest] || slices.Contains(computedDigests, digest)
@@ -26,14 +25,11 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	}
 	// An artifact that no peer has can stay missing for good. Each pass over all peers therefore moves it behind the
 	// other artifacts, and after the first pass its requests are spaced.
-	countPasses := func(digest wire.Digest) int {
-		return service.artifactAttemptCounts[digest] / len(state.Committee.Keys)
-	}
 	digest := slices.MinFunc(missing, func(left, right wire.Digest) int {
-		return countPasses(left) - countPasses(right)
+		return service.countPasses(left) - service.countPasses(right)
 	})
 	now := service.Host.Now()
-	if countPasses(digest) > 0 && now.Before(service.artifactRetryAt) {
+	if service.countPasses(digest) > 0 && now.Before(service.artifactRetryAt) {
 		return
 	}
 	var items []transfer.Item
@@ -49,6 +45,16 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 		service.artifactRetryAt = now.Add(time.Duration(sentCount) * minRepeatInterval)
 		service.artifactAttemptCounts[digest]++
 	}
+}
+
+// GetArtifactProgress returns how often all peers have been asked for the missing artifact with digest, and whether its
+// bytes are arriving or being stored.
+func (service *Service) GetArtifactProgress(digest wire.Digest) (passCount int, isArriving bool) {
+	return service.countPasses(digest), service.artifacts.IsReceiving(digest) || service.isWriting[digest]
+}
+
+func (service *Service) countPasses(digest wire.Digest) int {
+	return service.artifactAttemptCounts[digest] / len(service.GetState().Committee.Keys)
 }
 
 func (service *Service) isCurrent(status peers.Status) bool {

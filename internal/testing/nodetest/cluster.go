@@ -50,6 +50,8 @@ type Cluster struct {
 	Workstations []*Workstation
 	// Intercept, if not nil, may change each message that a node or BroadcastPayload sends.
 	Intercept func(*Envelope)
+	// CountReceivedBytes, if not nil, scripts host.Progress for messages that Intercept delays.
+	CountReceivedBytes func(from identity.PublicKey, to int, kind wire.Kind) int
 	// Delivered lists the messages that have reached a running validator.
 	Delivered []Envelope
 
