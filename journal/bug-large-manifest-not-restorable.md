@@ -7,4 +7,4 @@
   Only the founding manifest can be that large, so there is at most one.
 - **Rejected.** A higher limit for proposals: open ones are part of each snapshot, and 148 of 1 MiB exceed a snapshot's limit.
 - **Tests.** `governance.TestRollbackRestoresAReplacedManifestThatFitsNoProposal`, `TestSnapshotOfProtocol3KeepsNoReplacedManifest`.
-- **Cost.** Up to 1 MiB in each later snapshot of such a consortium. A manifest that an earlier protocol replaced is in no snapshot, so that rollback is still refused.
+- **Cost.** Up to 1 MiB in each later snapshot of such a consortium. A manifest that an earlier protocol replaced [comes from the genesis file](bug-founding-manifest-replaced-before-upgrade.md).

@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -25,7 +26,9 @@ type Executor struct {
 	isQuotaExhausted bool
 	// retainedModels holds those that a proposal may pin or restore.
 	retainedModels []ModelReference
-	isProtocol3    bool
+	// foundingManifest is nil until SetFoundingManifest.
+	foundingManifest *model.Manifest
+	isProtocol3      bool
 	// defersDepartures is set by DeferDepartures.
 	defersDepartures bool
 }

@@ -1,12 +1,20 @@
 package governance
 
 import (
+	"cmp"
+
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
 
 func fitsProposal(manifest *model.Manifest) bool {
 	return len(wire.Encode(manifest)) <= MaxManifestBytes
+}
+
+// SetFoundingManifest states the manifest of the genesis file, which the ledger ID fixes. State.LargeManifest lacks it
+// if a protocol before 4 has replaced it.
+func (executor *Executor) SetFoundingManifest(manifest *model.Manifest) {
+	executor.foundingManifest = manifest
 }
 
 // carryLargeManifest sets transition.State.LargeManifest.
@@ -17,10 +25,10 @@ func (executor *Executor) carryLargeManifest(transition *Transition) {
 	}
 }
 
-// attachLargeManifest returns change, or a copy with State.LargeManifest if change is a rollback to that manifest.
+// attachLargeManifest returns change, or a copy with the founding manifest if change is a rollback to that manifest.
 func (executor *Executor) attachLargeManifest(change *Change) *Change {
-	manifest := executor.state.LargeManifest
-	if manifest == nil || change.Kind != RollBack || change.Manifest != nil ||
+	manifest := cmp.Or(executor.state.LargeManifest, executor.foundingManifest)
+	if manifest == nil || executor.isProtocol3 || change.Kind != RollBack || change.Manifest != nil ||
 		wire.HashBytes(wire.Encode(manifest)) != change.ManifestDigest {
 		return change
 	}

@@ -58,3 +58,25 @@ func TestSnapshotOfProtocol3KeepsNoReplacedManifest(t *testing.T) {
 		t.Error("LargeManifest is set, which changes the digest of a snapshot of protocol 3")
 	}
 }
+
+func TestRollbackRestoresAFoundingManifestThatProtocol3Replaced(t *testing.T) {
+	ledger := newLedgerWithLargeManifest(t)
+	manifest := ledger.members.Manifest
+	target := ModelReference{Model: wire.Digest{1}, Manifest: wire.HashBytes(wire.Encode(&manifest))}
+	rollback := NewRollbackChange(target, &manifest, model.Optimizer{})
+	ledger.executor.UseProtocol3Rules()
+	ledger.replaceWithFlatModel(5)
+	prepareRound := func() {
+		ledger.executor.SetRetainedModels([]ModelReference{target})
+		ledger.executor.SetFoundingManifest(&manifest)
+	}
+	prepareRound()
+	ledger.executor.UseProtocol3Rules()
+	ledger.requireRefused(0, newProposeAction(rollback), "a rollback that carries none")
+	ledger.finishRound()
+	prepareRound()
+	ledger.applyChange(rollback, false)
+	if actual := wire.HashBytes(wire.Encode(&ledger.members.Manifest)); actual != target.Manifest {
+		t.Errorf("the manifest is %v after the rollback, expected %v", actual, target.Manifest)
+	}
+}

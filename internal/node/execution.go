@@ -101,6 +101,7 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 // openRound starts the round after snapshot and drops what earlier rounds no longer need.
 func (node *Node) openRound(snapshot *round.Snapshot) {
 	state, entry := round.Open(snapshot)
+	state.Governance.SetFoundingManifest(&node.Genesis.Membership.Manifest)
 	node.state = state
 	node.openedAt = node.Host.Now()
 	node.log.Append(snapshot.Frontier, [][]byte{entry})

@@ -90,7 +90,7 @@ func exportStoredLog(ctx context.Context, view *store.View, outputDirectory stri
 	}
 	export := &LogExport{EntryCount: size, UncertifiedCount: log.GetSize() - size}
 	// A crash can lose the latest entries with their checkpoint, although they have receipts. Their blocks are synced.
-	state, err := integrity.ReplayBlocks(view)
+	state, err := integrity.ReplayBlocks(view, nil)
 	if err != nil {
 		export.Warning = "later entries may exist, because the stored blocks are unreadable: " + err.Error()
 	} else if state != nil {

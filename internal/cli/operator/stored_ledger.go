@@ -32,7 +32,7 @@ type storedLedger struct {
 // readLedger also requires that records belong to files.
 func (files *serviceFiles) readLedger(records store.Store) (stored storedLedger, err error) {
 	defer store.RecoverFailure(&err)
-	state, err := integrity.ReplayBlocks(records)
+	state, err := integrity.ReplayBlocks(records, &files.genesis.Membership.Manifest)
 	if err != nil || state == nil {
 		return stored, err
 	}
