@@ -53,7 +53,10 @@ func (syncer *syncer) scanEntries(ctx context.Context) error {
 	// checkEnd moves the reader from the end of the last segment to entries.jsonl.
 	err = reader.checkEnd(&syncer.tree.Frontier)
 	syncer.tailOffset = reader.offset
-	return err
+	if err != nil {
+		return err
+	}
+	return syncer.sampleSkippedHeads(ctx, syncer.tree)
 }
 
 // downloadLargestLog returns the source whose verified entries the file now holds.

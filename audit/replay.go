@@ -83,7 +83,7 @@ func replayDirectory(
 		return reader.explainMissingIndex(err)
 	}
 	err = cmp.Or(reader.checkEnd(&replay.tree.Frontier), replay.indexError, replay.checkProtocol(),
-		replay.checkSigningEpoch(), reader.requireCompleteSync(), replay.sampleSkippedHeads(ctx),
+		replay.checkSigningEpoch(), reader.requireCompleteSync(), replay.sampleSkippedHeads(ctx, replay.tree),
 		replay.checkWitnesses())
 	if err != nil {
 		return err

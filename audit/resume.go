@@ -96,15 +96,15 @@ func (replay *replay) skipVerifiedPrefix() {
 	}
 }
 
-// sampleSkippedHeads adds the roots at the witnessed heads that precede the start of the replay.
-func (replay *replay) sampleSkippedHeads(ctx context.Context) error {
-	for _, witnessed := range replay.genesis.witnessed.heads {
-		if _, isSampled := replay.tree.roots[witnessed.head.Size]; !isSampled && witnessed.head.Size > 0 {
-			prefix, err := replay.provePrefix(ctx, witnessed.head.Size)
+// sampleSkippedHeads adds the roots at the witnessed heads that precede the start of tree.
+func (directory *logDirectory) sampleSkippedHeads(ctx context.Context, tree *sampledTree) error {
+	for _, witnessed := range directory.genesis.witnessed.heads {
+		if _, isSampled := tree.roots[witnessed.head.Size]; !isSampled && witnessed.head.Size > 0 {
+			prefix, err := directory.provePrefix(ctx, witnessed.head.Size)
 			if err != nil {
 				return err
 			}
-			replay.tree.roots[witnessed.head.Size] = prefix.Root
+			tree.roots[witnessed.head.Size] = prefix.Root
 		}
 	}
 	return nil
