@@ -123,7 +123,9 @@ func (certifier *Certifier) SignHeadForGateways(
 		return
 	}
 	if certifier.deferred == nil {
-		certifier.broadcastAt = certifier.Host.Now().Truncate(broadcastPeriod).Add(broadcastPeriod)
+		// Add keeps the monotonic reading that Truncate strips, so a step of the wall clock delays nothing.
+		now := certifier.Host.Now()
+		certifier.broadcastAt = now.Add(broadcastPeriod - now.Sub(now.Truncate(broadcastPeriod)))
 	}
 	certifier.deferred = entry
 	certifier.sendSignature(gateways, entry.signature)
