@@ -18,7 +18,7 @@ An oversized file ends the task with the outcome `refused` and its size, on the 
 
 ## Test
 
-`TestOversizedUpdateIsRefusedAndEndsTheTask`. It replaces a step of `TestRetriesGetTheSameTaskAndReceipt` that required the 400.
+`TestOversizedUpdateIsRefusedAndEndsTheTask`. `TestRetriesGetTheSameTaskAndReceipt` repeats an update after a 400.
 
 ## Cost
 

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"bytes"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,6 +27,16 @@ func TestRetriesGetTheSameTaskAndReceipt(t *testing.T) {
 	seed := client.requireTask(t, 1).Get("Fedledger-Seed")
 	if actual := client.requireTask(t, 1).Get("Fedledger-Seed"); actual != seed {
 		t.Errorf("a restarted trainer got seed %s, expected %s", actual, seed)
+	}
+	// The length of a MultiReader is unknown, so the request has no Content-Length.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://agent/v1/rounds/1/update",
+		io.MultiReader(bytes.NewReader(encodeModel("", 1, 2))))
+	requireNoError(t, err)
+	response, err := client.Do(request)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusBadRequest {
+		t.Errorf("an update without Content-Length gets %s, expected 400", response.Status)
 	}
 	client.requireOutcome(t, 9, encodeModel("", 1, 2), OutcomeAbsent)
 	first := client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized)

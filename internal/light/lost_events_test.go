@@ -49,6 +49,21 @@ func TestWorkstationsRepeatCheckInsThatAllValidatorsHaveLost(t *testing.T) {
 	fixture.requireCredit()
 }
 
+func TestRepeatedCheckInWithoutARosterRequestReplacesALostOne(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	fixture.RunRound(fixture.Workstations...)
+	backups := fixture.backUpValidators()
+	fixture.CheckIn(fixture.own...)
+	fixture.restoreValidators(backups)
+	fixture.RunFor(time.Minute)
+	for _, workstation := range fixture.own {
+		workstation.StartCheckIn(fixture.member)
+	}
+	fixture.RequireSuccess(fixture.own...)
+	fixture.CheckIn(fixture.others...)
+	fixture.requireCredit()
+}
+
 func TestPendingCheckInIsAdmittedAfterALossOfEarlierOnes(t *testing.T) {
 	fixture := newFixture(t).startMember()
 	fixture.RunRound(fixture.Workstations...)
