@@ -154,6 +154,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | Entry | Superseded |
 |---|---|
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
+| [`governance approve` waited in silence for a model that no validator had](bug-approval-waits-for-missing-model.md) | |
 | [A repair resumed 2 s late after a partition of under 5 s](bug-backoff-in-a-short-partition.md) | |
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
 | [A backup could hold a log without a checkpoint](bug-backup-without-checkpoint.md) | |
@@ -179,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`task.deadline` had passed when the task arrived](bug-deadline-before-the-task.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
+| [A step of the wall clock postponed a checkpoint signature](bug-deferred-signature-wall-clock.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
 | [A removed or replaced validator kept its share key, and its shares if it was down](bug-departed-validator-keeps-share-key.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
@@ -209,6 +211,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [After a restart, one remote validator could restore a workstation's founding enrollment](bug-founding-enrollment-restored.md) | |
+| [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
 | [Partly open: gateways that share a link fill its queue](bug-gateways-share-a-link.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
@@ -228,6 +231,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [A founding model with a manifest above 192 KiB could not be restored](bug-large-manifest-not-restorable.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |
+| [A link loss shortly before the upload deadline cost the round beside a healthy standby](bug-late-link-loss.md) | |
 | [Late answers could halt a light gateway](bug-late-status-halts-light-gateway.md) | |
 | [After an upgrade, a payload of the old protocol stayed pending and got its author banned](bug-legacy-payload-stays-pending.md) | |
 | [Liars cost a returning or slow hospital its credit](bug-liars-cost-a-healthy-hospital-credit.md) | |
@@ -327,6 +331,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A member's standby was not monitored, and a pause raised an alert](bug-standby-alerts.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
+| [`audit sync` ignored a witnessed head before the end of the archive](bug-sync-skips-archived-witnessed-head.md) | |
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
 | [`audit sync` gave no verdict on a rollback across a change of validators](bug-sync-without-verdict-across-epochs.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
@@ -342,6 +347,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
+| [`/api/receipt` answered 409 after `validator status --wait`](bug-wait-ends-before-checkpoint.md) | |
 | [`status --wait` returned while whole segments were absent](bug-wait-ignores-absent-segments.md) | |
 | [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
 | [One witness could raise a false `fork` with the keys of an ended epoch](bug-witness-forges-a-fork.md) | |
