@@ -11,7 +11,8 @@ import fedledger
 from founded_consortium import found_consortium, start_process
 
 SIGNAL_SCRIPT = """
-import asyncio, multiprocessing, signal, sys
+import asyncio, multiprocessing, os, signal, sys
+import uvloop
 import fedledger
 
 def exit_from_scoped_handler():
@@ -25,13 +26,16 @@ def exit_after_handler():
     signal.raise_signal(signal.SIGTERM)
     sys.exit(7)
 
-async def exit_from_event_loop():
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, sys.exit, 7)
+async def exit_from_event_loop(status=7):
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, sys.exit, status)
     signal.raise_signal(signal.SIGTERM)
     await asyncio.sleep(600)
 
 async def handle_signals():
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, print)
+
+async def exit_without_signal():
+    sys.exit(7)
 
 def fail_after_signal_of_worker():
     worker = multiprocessing.get_context("fork").Process(target=signal.raise_signal, args=[signal.SIGTERM])
@@ -87,6 +91,22 @@ def train(task):
 
 fedledger.run_trainer(train, sys.argv[1])
 """
+CHILD_SCRIPT = """
+import multiprocessing, os, sys
+import fedledger
+
+def train(task):
+    raise OSError("the dataset is unavailable")
+
+if __name__ == "__main__":
+    if "HAS_STARTED" in os.environ:
+        sys.exit(7)
+    os.environ["HAS_STARTED"] = "1"
+    child = multiprocessing.get_context(sys.argv[2]).Process(target=fedledger.run_trainer, args=(train, sys.argv[1]))
+    child.start()
+    child.join()
+    sys.exit(child.exitcode)
+"""
 
 
 def run_trainers(tmp_path: Path, commands: list[tuple[list[str], list[str]]]) -> list[int]:
@@ -108,11 +128,21 @@ def test_exit_after_a_stop_signal_ends_the_trainer(tmp_path: Path) -> None:
         ("exit_after_handler()", "pass"): 7,
         ("signal.raise_signal(signal.SIGTERM)", "sys.exit(7)"): 7,
         ("asyncio.run(exit_from_event_loop())", "pass"): 7,
+        ("uvloop.run(exit_from_event_loop(143))", "pass"): 143,
+        ("uvloop.run(exit_from_event_loop(0))", "os._exit(7)"): 0,
+        ("uvloop.run(exit_without_signal())", "pass"): 0,
         ("fail_after_signal_of_worker()", "pass"): 0,
         ("asyncio.run(handle_signals()); sys.exit(7)", "pass"): 0,
     }
     actual = run_trainers(tmp_path, [(["-c", SIGNAL_SCRIPT], list(statements)) for statements in expected])
     assert actual == list(expected.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="uvloop hides whether a stop signal has arrived")
+def test_any_exit_status_after_a_signal_within_uvloop_ends_the_trainer(tmp_path: Path) -> None:
+    command = (["-c", SIGNAL_SCRIPT], ["uvloop.run(exit_from_event_loop())", "pass"])
+    others = [(["-c", SIGNAL_SCRIPT], ["pass", "pass"])] * 3
+    assert run_trainers(tmp_path, [command, *others]) == [7, 0, 0, 0]
 
 
 def test_base_exception_ends_the_trainer_only_on_a_stop_request(tmp_path: Path) -> None:
@@ -142,3 +172,10 @@ def test_trainer_that_changes_directory_before_the_import_restarts(
         (["-m", "project.train"], [str(tmp_path / "project")]),
     ]
     assert run_trainers(tmp_path, commands) == [7] * len(commands)
+
+
+def test_trainer_in_a_child_process_outlives_two_failures(tmp_path: Path) -> None:
+    (tmp_path / "child.py").write_text(CHILD_SCRIPT)
+    commands = [([str(tmp_path / "child.py")], [method]) for method in ("spawn", "fork", "forkserver")]
+    commands.append((["-c", SIGNAL_SCRIPT], ["pass", "pass"]))
+    assert run_trainers(tmp_path, commands) == [0] * len(commands)

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import FrameType
 
-from fedledger._signals import StopSignals, watch_stop_signals
+from fedledger._signals import StopSignals, suggests_hidden_signal, watch_stop_signals
 from fedledger._task import Task
 from fedledger._transport import (
     AgentError,
@@ -47,13 +47,15 @@ def run_trainer(
 
     On the socket, an exception is logged and reported to the agent. A run that outlasts its round, or after `send` the
     next one, is interrupted with SIGUSR1. The process executes its command line again if that run continues for
-    `restart_timeout` seconds, as in a hung native call, or if two consecutive runs fail; None prevents both. For a
-    command, the agent does the equivalent.
+    `restart_timeout` seconds, as in a hung native call, or if two consecutive runs fail; None prevents both, and so
+    does a call in a child of multiprocessing. For a command, the agent does the equivalent.
     """
     socket_path = find_socket_path(directory)
     if socket_path is None:
         train(next(receive_tasks()))
         return
+    if multiprocessing.parent_process() is not None:
+        restart_timeout = None  # The command line would fail, or run the parent's program.
     with watch_stop_signals() as stop_signals:
         runner = _Runner(train, socket_path, restart_timeout, stop_signals)
         is_last = False
@@ -134,6 +136,8 @@ def _is_exit_requested(error: BaseException, task: Task, stop_signals: StopSigna
     """Return whether `error` asks to stop the trainer: it follows a signal, or has status 0 after `send`."""
     if isinstance(error, Exception | _RoundEnded):
         return False
+    if suggests_hidden_signal(error):
+        return True
     if not isinstance(error, SystemExit):
         # The handler of a stop signal may have cancelled the main task, which then raises asyncio.CancelledError.
         return isinstance(error, KeyboardInterrupt) or stop_signals.may_have_arrived()

@@ -1,13 +1,17 @@
 """Detection of stop signals, whichever handlers the trainer has installed for them."""
 
+import asyncio
 import os
 import selectors
 import signal
 import threading
+import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from signal import set_wakeup_fd as _set_wakeup_fd
+
+_STOP_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT, signal.SIGHUP})
 
 
 @dataclass
@@ -31,7 +35,7 @@ class StopSignals:
         """Update `is_stop_requested`, and empty the pipe."""
         with self.lock, suppress(BlockingIOError):
             while numbers := os.read(self.read_descriptor, 4096):
-                self.is_stop_requested |= not {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}.isdisjoint(numbers)
+                self.is_stop_requested |= not _STOP_SIGNALS.isdisjoint(numbers)
                 with suppress(OSError):  # There may be no event loop, or a closed one.
                     os.write(self.forwarding_descriptor, numbers)
 
@@ -78,6 +82,16 @@ class StopSignals:
             _set_wakeup_fd(-1)
             with suppress(OSError, ValueError):  # Its event loop may have closed it.
                 _set_wakeup_fd(previous_descriptor)
+
+
+def suggests_hidden_signal(error: BaseException) -> bool:
+    """Return whether `error` has left a loop of uvloop, which hides all signals, as a stop signal's handler would."""
+    frames = traceback.walk_tb(error.__traceback__)
+    if not any(frame.f_globals.get("__name__") == "uvloop.loop" for frame, _ in frames):
+        return False
+    if isinstance(error, SystemExit):
+        return not error.code or error.code in [128 + number for number in _STOP_SIGNALS]
+    return isinstance(error, asyncio.CancelledError)
 
 
 @contextmanager
