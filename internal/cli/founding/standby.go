@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/config"
@@ -40,6 +41,9 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 	if err != nil {
 		return nil, err
 	}
+	if err := checkListenAddress(directory, application); err != nil {
+		return nil, err
+	}
 	key, err := createIdentity(directory)
 	if errors.Is(err, fs.ErrExist) {
 		key, err = keyfile.LoadIdentity(keyDirectory)
@@ -52,6 +56,25 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 		Standby: standby, PossessionProof: governance.ProvePossession(key, application.Hospital),
 	}
 	return enrollment, saveJSONFile(filepath.Join(directory, StandbyFileName), enrollment)
+}
+
+// checkListenAddress refuses a configuration that makes the standby listen elsewhere than application says.
+func checkListenAddress(directory string, application StandbyApplication) error {
+	configuration, err := config.Load(directory)
+	if err != nil {
+		return err
+	}
+	expected := application.ListenAddress
+	if expected == "" {
+		host, _, _ := net.SplitHostPort(configuration.ListenAddress)
+		_, port, _ := net.SplitHostPort(application.Address)
+		expected = net.JoinHostPort(host, port)
+	}
+	if configuration.ListenAddress != expected {
+		return fmt.Errorf("%s has listen_address %q, expected %q; edit it, or keep it with --listen-address %[2]q",
+			filepath.Join(directory, config.FileName), configuration.ListenAddress, expected)
+	}
+	return nil
 }
 
 // LoadStandby reads the file that InitializeStandby wrote at path.
