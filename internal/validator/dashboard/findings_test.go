@@ -1,6 +1,8 @@
 package dashboard
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -35,6 +37,17 @@ func TestMetricsOfInvestigations(t *testing.T) {
 		`&amp;",status="guilty"} 1`,
 		`fedledger_investigation_cases{hospital="hospital-3",status="guilty"} 1`,
 	)
+}
+
+func TestLightGatewayStatesNoCountOfVerdicts(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2)
+	ledger.requireMetrics(t, `fedledger_investigation_cases{hospital="hospital-2",status="guilty"} 0`)
+	ledger.status.IsLightGateway = true
+	_, body := ledger.sendRequest(t, http.MethodGet, "", "/metrics")
+	if strings.Contains(body, "fedledger_investigation_cases") || !strings.Contains(body, "fedledger_recent_rounds") {
+		t.Errorf("the metrics are %s, expected results and no verdicts", body)
+	}
 }
 
 func TestInvestigationsInBrowser(t *testing.T) {

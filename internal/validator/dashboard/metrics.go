@@ -60,7 +60,9 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addLastRoundMetrics(collector.inspection.Status.Rounds)
 	sink.addNormMetrics(collector.inspection, collector.recent.Results)
 	sink.addEvaluationMetrics(newEvaluationState(collector.inspection), collector.recent.Results)
-	sink.addFindingMetrics(collector.recent)
+	if !collector.inspection.Status.IsLightGateway {
+		sink.addFindingMetrics(collector.recent)
+	}
 	sink.addOwnHospitalMetrics(summarizeOwnHospital(collector.inspection))
 	sink.addLabeledGauge("build_info", "1, with the program's version.", "version", GetProgramVersion(), 1)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
