@@ -238,6 +238,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
 | [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
 | [A light gateway misses a lost roster](bug-light-gateway-misses-a-lost-roster.md) | |
+| [A light gateway reported 0 verdicts for its convicted hospital](bug-light-gateway-reported-no-verdict.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [A replaced key that only the log held was accepted under a new name](bug-logged-key-under-a-new-name.md) | |
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
@@ -260,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
 | [An open model proposal kept its approvers busy](bug-model-proposal-cost.md) | |
 | [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
+| [A moved standby kept its old port](bug-moved-standby-kept-its-port.md) | |
 | [Two exemptions from the noise leaked](bug-noise-exemptions-leaked.md) | |
 | [Gaps and a regression of the noise's floor](bug-noise-floor-gaps.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
@@ -302,6 +304,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
 | [`run_trainer` could not restart a script that changed its directory before the import](bug-restart-after-early-chdir.md) | |
 | [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
+| [`run_trainer`'s restart ended a trainer in a child process](bug-restart-of-a-child-process.md) | |
 | [A restored quorum released both secrets of a workstation](bug-restore-keeps-share-keys.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
@@ -344,6 +347,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
+| [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
