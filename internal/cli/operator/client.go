@@ -92,7 +92,8 @@ func (client *Client) sendRequest(
 ) (*protocol.Response, error) {
 	defer client.watchRequest(request)()
 	switch {
-	case client.member == nil, request.Operation == protocol.GetStatus, request.Operation == protocol.GetEntries:
+	case client.member == nil, request.Operation == protocol.GetStatus, request.Operation == protocol.GetEntries,
+		request.Operation == protocol.GetCheckpoint:
 	case request.Operation == protocol.GetGovernance:
 		return client.member.getOverview(ctx, request.Proposal)
 	case request.Operation == protocol.SubmitAction && !request.Action.IsVote():

@@ -101,8 +101,8 @@ func (client *Client) resumeKeyScan(ctx context.Context, path string, overview *
 		return keyScan{}, nil
 	}
 	// A request for an entry beyond the log would wait for it.
-	status, err := client.GetStatus(ctx)
-	if err != nil || status.LogSize <= scan.OpeningIndex {
+	isLogged, err := client.hasEntry(ctx, scan.OpeningIndex, overview.Epoch)
+	if err != nil || !isLogged {
 		return keyScan{}, err
 	}
 	entries, err := client.fetchEntries(ctx, scan.OpeningIndex, 1, overview.Epoch)
@@ -110,6 +110,24 @@ func (client *Client) resumeKeyScan(ctx context.Context, path string, overview *
 		return keyScan{}, err
 	}
 	return scan, nil
+}
+
+// hasEntry reports whether the log extends to index. A light gateway's status has no size, so it relays a checkpoint.
+func (client *Client) hasEntry(ctx context.Context, index int64, epoch uint64) (bool, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return false, err
+	}
+	if !status.IsLightGateway {
+		return index < status.LogSize, nil
+	}
+	request := protocol.Request{Operation: protocol.GetCheckpoint, KnownSize: index + 1, KnownEpoch: epoch}
+	response, err := client.sendRequest(ctx, request, nil)
+	if err != nil {
+		return false, err
+	}
+	head, err := auditlog.ParseHead(response.Checkpoint)
+	return index < head.Size, err
 }
 
 // fetchEntries returns 1 to maxCount entries.

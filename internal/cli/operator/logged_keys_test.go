@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/client/apiclient"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
@@ -44,6 +45,9 @@ func searchTestLog(
 	var hasEnded atomic.Bool
 	address := ledger.StartServer(t, func(response *protocol.Response) {
 		requestCount.Add(1)
+		if response.Status != nil && founding.IsLightGateway(directory) {
+			response.Status.IsLightGateway, response.Status.LogSize = true, 0
+		}
 		response.Entries = slices.Clone(response.Entries)
 		for index, line := range response.Entries {
 			if hasEnded.Load() {
@@ -74,6 +78,20 @@ func TestInterruptedKeySearchKeepsNoKeyOfALostRound(t *testing.T) {
 	_, _, err := searchTestLog(t, directory, 1, 0, true)
 	requireError(t, err, "no entry at index")
 	scanTestLog(t, directory, 2, 1)
+}
+
+func TestMemberContinuesItsKeySearch(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, _, err := founding.InitializeHospital(directory,
+		founding.Application{Name: "clinic", Address: "clinic:7400", IsMember: true}, "")
+	requireNoError(t, err)
+	fullCount := scanTestLog(t, directory, 1, 7)
+	if count := scanTestLog(t, directory, 1, 7); count != 4 || fullCount <= count {
+		t.Errorf("the searches took %d and %d requests, expected more than 4 and then 4", fullCount, count)
+	}
+	// The saved opening is beyond the end of this history.
+	scanTestLog(t, directory, 2, 0)
 }
 
 func TestKeySearchIsRepeatedOnlyAfterDamageOrInAnotherHistory(t *testing.T) {
