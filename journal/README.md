@@ -252,6 +252,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The wait for a lost upload could outlast the next check-in](bug-lost-upload-delays-the-next-check-in.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
+| [Each enrollment at a member read the whole log](bug-member-repeated-the-key-search.md) | |
 | [A member's gateway with a slow link stayed ready beside its standby](bug-member-with-slow-link.md) | |
 | [A member's workstations never found its new gateway](bug-member-workstations-stranded.md) | |
 | [Members' unordered batches could fill a validator's disk](bug-members-fill-the-disk.md) | |
