@@ -33,3 +33,25 @@ func TestFaultyHospitalsCannotLowerTheSurvivorMinimum(t *testing.T) {
 		})
 	}
 }
+
+// A hospital stays suspended after its repair, so f others may be faulty in the same round.
+func TestSuspendedHospitalsDoNotReduceTheFaultLimitOfTheAbortRule(t *testing.T) {
+	const faultLimit, honestHospitalCount, hospitalSize = 19, 22, 40
+	// The minimum of 410 lies between the honest updates of these two rounds, 396 and 418.
+	for checkInCount, expectsAbort := range map[int]bool{18: true, 19: false} {
+		members := *newSizedFixture(slices.Repeat([]int{hospitalSize}, 60)).Membership
+		for index := faultLimit + honestHospitalCount; index < len(members.Hospitals); index++ {
+			members.Hospitals[index].IsSuspended = true
+		}
+		snapshot, _ := round.NewGenesisSnapshot(&membership.Genesis{Charter: membership.Charter{Membership: members}})
+		state, _ := round.Open(snapshot)
+		consortium := &fixture{State: state}
+		consortium.sealRoster(slices.Concat(
+			slices.Repeat([][]uint32{slices.Repeat([]uint32{1250}, hospitalSize)}, faultLimit),
+			slices.Repeat([][]uint32{slices.Repeat([]uint32{1250}, checkInCount)}, honestHospitalCount)))
+		if reason := consortium.closeUploads(selectAll); (reason != "") != expectsAbort {
+			t.Errorf("with %d honest updates the abort reason is %q, expected an abort: %t",
+				checkInCount*honestHospitalCount, reason, expectsAbort)
+		}
+	}
+}

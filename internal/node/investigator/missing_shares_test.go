@@ -118,6 +118,24 @@ func TestStoppedHolderOfANeededShareDoesNotBlockTheRoster(t *testing.T) {
 	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted)
 }
 
+// The running validators see the same releases as in the previous test, but here validators 0 and 1 lie to protect the
+// garbage of hospital 0, and validator 3 only restarts.
+func TestSourceIsNamedAlthoughTheHolderOfANeededShareRestarts(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 7, 1, nodetest.InvestigateEveryRound)
+	checkInWithout(cluster, 5, 6)
+	cluster.Mask(cluster.Workstations[1:]...)
+	cluster.Workstations[0].MaskGarbage(0, 1)
+	cluster.Upload(cluster.Workstations...)
+	deleteShares(cluster.Validators[0])
+	deleteShares(cluster.Validators[1])
+	cluster.WaitUntil("round 2", func() bool { return cluster.Validators[3].Node.GetStatus().Round == 2 })
+	cluster.Validators[3].Stop()
+	cluster.RunFor(2 * time.Minute)
+	cluster.Validators[3].Start()
+	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted, "hospital-0")
+}
+
 // With 40% of the workstations on, five hospitals have 6 survivors outside their f largest, and the minimum is 7.
 func TestSuspendedHospitalsDoNotAbortARoundWithFewWorkstations(t *testing.T) {
 	t.Parallel()
