@@ -72,8 +72,16 @@ func TestQuotasForSingleValidatorsStayInsideTheBoundOfAStep(t *testing.T) {
 	limit := computeOrderingBound(faultyCount) +
 		rate.ComputeTime(faultyCount*(mempool.QuotaBodyBytes+mempool.StandbyQuotaBodyBytes))
 	knownissue.ExpectFailure(t, "quotas given to single validators exceed the term Q", func() error {
-		if actual := cluster.requireCommit(honestNodes[1], time.Minute); actual > limit {
+		actual := cluster.requireCommit(honestNodes[1], time.Minute)
+		if actual > limit {
 			return fmt.Errorf("the commit took %v, expected at most %v", actual, limit)
+		}
+		// A notice waits for the pending certificates of faulty authors too, so a commit that passes them is no gain.
+		cluster.RunFor(limit - actual)
+		for _, honest := range honestNodes {
+			if honest.ledger.instance.pool.FindOldest(nil) != nil {
+				return fmt.Errorf("node %d has pending payloads after %v, expected none", honest.index, limit)
+			}
 		}
 		return nil
 	})
