@@ -85,6 +85,28 @@ func TestHealedPartitionResumesWithoutOldConnections(t *testing.T) {
 	})
 }
 
+// Package transfer repeats a lost request late, but a partition that the heartbeats do not show loses none.
+func TestShortPartitionLosesNoMessage(t *testing.T) {
+	// A dial that starts just before the end of the partition must time out first.
+	const maxDelay = peerSilenceTimeout + maxRedialDelay
+	for duration := 100 * time.Millisecond; duration < 5*time.Second; duration += 400 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, link := startTestPair(t, 0)
+			link.partition()
+			first.Send(second.key, wire.NewMessage(wire.KindShardRequest, 0))
+			first.Send(second.key, wire.NewMessage(wire.KindShardResponse, 0).WithBody(makeRandomBytes(100_000)))
+			time.Sleep(duration)
+			link.heal()
+			healedAt := time.Now()
+			kinds := []wire.Kind{second.receiveMessage(t).Kind, second.receiveMessage(t).Kind}
+			if delay := time.Since(healedAt); kinds[0] == kinds[1] || delay > maxDelay {
+				t.Errorf("the kinds %v arrive %v after a partition of %v, expected both within %v",
+					kinds, delay, duration, maxDelay)
+			}
+		})
+	}
+}
+
 func TestRestartedPeerGetsQueuedMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, link := startTestPair(t, 0)
