@@ -17,7 +17,10 @@ gateway still stated no round; after an outage they now wait for such a one.
 **Cost.** The phase can use more of its grace period, in which that gateway also accepts a late update. A workstation whose
 gateway stays down learns `late` up to one such interval after the end of the round.
 
-**No fix is possible** for a gateway that stays down while a quorum runs. The others cannot tell it from one that never returns, or a
-workstation's second upload from a late one (`deadline.TestUploadIsRepeatedAtAGatewayThatMissesTheGracePeriod`, an expected failure).
+**A limit, not a fault:** a hospital's only gateway stays down beyond the grace period while a quorum runs. No promise covers that. Credit needs a healthy
+hospital, whose validator is in the connected quorum and whose link carries the last batch within `grace_period`, and the update has no receipt.
+Two promises forbid a longer wait: f hospitals cannot hold a phase past the grace period, and a restart moves no deadline. The others cannot tell this
+gateway from one that never returns. `deadline.TestUploadAtAGatewayThatMissesTheGracePeriodIsLate` requires the end of the round and the refusal.
+It replaces an expected failure with the same steps, which required a receipt. Beside a standby the loss [was a fault](bug-standby-refuses-a-repeated-upload.md).
 
 **Tests.** `deadline/resumption_test.go`, `deadline/repeated_upload_test.go` and `failover/lost_upload_test.go`.

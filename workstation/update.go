@@ -192,6 +192,9 @@ func (update *Update) countersignBatches(
 
 func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*protocol.Response, error) {
 	request := protocol.Request{Operation: protocol.BeginUpload, Round: update.round.GetNumber()}
+	attempt.client.pool.mutex.Lock()
+	request.IsRepeated = attempt.state.IsRepeatedUpload()
+	attempt.client.pool.mutex.Unlock()
 	// The norm says something about the training data, so only the own hospital learns it, and only if it is needed.
 	if attempt.isAtOwnGateway() && update.round.opening.Settings.NormLimit == 0 {
 		request.NormLevels = update.normLevels

@@ -34,7 +34,7 @@ var requestTypes = map[Operation]requestType{
 	GetOpening:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.KnownSize, &r.IsRoundEnded} }},
 	SubmitCheckIn:    {MemberRequestLimits, listCheckIn},
 	GetRoster:        {scalarLimits, listRound},
-	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.NormLevels} }},
+	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.NormLevels, &r.IsRepeated} }},
 	FinishUpload:     {scalarLimits, listRound},
 	Countersign:      {countersignLimits, listCountersignature},
 	GetReceipt:       {scalarLimits, listRound},

@@ -2,7 +2,6 @@ package deadline_test
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -69,24 +67,24 @@ func TestUploadIsRepeatedAtAMemberThatRestartsWithTheQuorum(t *testing.T) {
 	cluster.Upload(punctual)
 }
 
-// The other validators cannot distinguish this gateway from one that never restarts.
-func TestUploadIsRepeatedAtAGatewayThatMissesTheGracePeriod(t *testing.T) {
+// The other validators cannot distinguish this gateway from one that never restarts, so the round ends without it.
+func TestUploadAtAGatewayThatMissesTheGracePeriodIsLate(t *testing.T) {
 	t.Parallel()
 	cluster := newOutageCluster(t)
 	punctual := cluster.active[0]
 	cluster.loseUpload(punctual)
 	cluster.Validators[1].Start()
 	cluster.RunFor(2 * time.Duration(cluster.Genesis.Membership.Settings.GracePeriod))
+	if round := cluster.Validators[1].Node.GetStatus().Round; round != 2 {
+		t.Fatalf("the round is %d after two grace periods, expected 2", round)
+	}
 	punctual.Home.Start()
 	cluster.WaitUntil("the gateway's readiness", punctual.Home.Core.IsReady)
 	punctual.StartUpload(punctual.Home)
 	cluster.WaitForResponses(punctual)
-	knownissue.ExpectFailure(t, "a quorum waits only grace_period for a crashed gateway", func() error {
-		if punctual.Response.Proof == nil {
-			return fmt.Errorf("the repeated upload is refused: %w", punctual.Response.Refusal)
-		}
-		return nil
-	})
+	if refusal := punctual.Response.Refusal; refusal == nil || refusal.Code != protocol.RefusalLate {
+		t.Errorf("the refusal of the repeated upload is %v, expected %s", refusal, protocol.RefusalLate)
+	}
 }
 
 // slowReader runs cluster for interval before each read of at most chunkBytes.

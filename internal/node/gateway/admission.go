@@ -6,13 +6,15 @@ import (
 )
 
 // admit gives connection a new member in state for workstation. If it cannot, it refuses the request and returns nil.
-func (gateway *Gateway) admit(connection *Connection, workstation uint32, state memberState) *Member {
+// isRepeated is that of protocol.Request. Only a standby honors it, so that a false claim cannot delay the last batch
+// of a hospital's first gateway.
+func (gateway *Gateway) admit(connection *Connection, workstation uint32, state memberState, isRepeated bool) *Member {
 	member := &Member{
 		state:       state,
 		workstation: workstation,
 		hospital:    identity.HospitalIndex(gateway.Round.Directory.GetEligibleHospital(workstation)),
 		requestedAt: gateway.Host.Now(),
-		isRepeated:  gateway.Timer.AwaitsRepeatedUploads(),
+		isRepeated:  gateway.Timer.AwaitsRepeatedUploads() || isRepeated && gateway.Index.IsStandby(),
 	}
 	if refusal := gateway.findRefusal(member); refusal != nil {
 		connection.respond(refusal)
@@ -34,7 +36,7 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 	case isRemote && !gateway.Round.Committee.HasValidator(member.hospital):
 		// Any number of members may be faulty, and could take all remote slots from the validators' hospitals.
 		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")
-	case gateway.isUploadLate() && gateway.Phase == protocol.PhaseSubmit:
+	case gateway.isUploadLate() && !member.isRepeated && gateway.Phase == protocol.PhaseSubmit:
 		return gateway.refuseAsLate()
 	case gateway.members.failureCounts[member.workstation] >= maxFailureCount:
 		return refuseAsUnavailable("workstation %d has failed verification %d times at this gateway",

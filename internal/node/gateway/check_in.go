@@ -35,7 +35,7 @@ func (gateway *Gateway) addCheckIn(connection *Connection, request *checkInReque
 	if gateway.isDue() && hospital >= 0 && hospital != int(gateway.Hospital) {
 		return
 	}
-	member := gateway.admit(connection, workstation, memberVerifying)
+	member := gateway.admit(connection, workstation, memberVerifying, false)
 	if member == nil {
 		return
 	}

@@ -95,7 +95,7 @@ func (connection *Connection) Forward(
 		gateway.addCheckIn(connection, &checkInRequest{signed: request.CheckIn, ciphertexts: request.Ciphertexts})
 	case operation == protocol.BeginUpload:
 		// The connection gets ReceiptWithin once the workstation may send its update to GetUpload.
-		gateway.admit(connection, workstation, memberQueued)
+		gateway.admit(connection, workstation, memberQueued, request.IsRepeated)
 	case connection.member == nil:
 		connection.respond(refuseAsUnavailable("this connection has no upload in progress for round %d", request.Round))
 	case connection.member.state == memberDropped:

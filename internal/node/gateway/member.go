@@ -19,7 +19,7 @@ type Member struct {
 	requestedAt, readyAt time.Time
 	// isRebuilding is set once another member has invalidated a bundle of this one.
 	isRebuilding bool
-	// isRepeated marks an upload that began while Timer.AwaitsRepeatedUploads. It may end in the grace period.
+	// isRepeated marks an upload that may replace a punctual one that was lost. It may end in the grace period.
 	isRepeated bool
 	// bundle is set in memberSealed, and refusal in memberDropped.
 	bundle  *bundle

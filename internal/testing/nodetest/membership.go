@@ -52,6 +52,27 @@ func (cluster *Cluster) AddHospital() *Validator {
 	return added
 }
 
+// AddStandby enrolls a standby gateway for the validator's hospital, and waits until it is ready in the next round.
+func (validator *Validator) AddStandby() *Validator {
+	cluster := validator.cluster
+	name := fmt.Sprint("hospital-", validator.Index)
+	added := &Validator{
+		Index: len(cluster.Validators), Key: identity.NewKeyFromSeed(deriveSeed(name, "standby")),
+		Disk: memorystore.New(), cluster: cluster, isStandby: true,
+	}
+	cluster.Validators = append(cluster.Validators, added)
+	outcome := validator.SubmitAction(&governance.Action{EnrollStandby: &governance.StandbyEnrollment{
+		Standby:         membership.Standby{Key: added.Key.GetPublicKey(), Address: name + "-standby:1"},
+		PossessionProof: governance.ProvePossession(added.Key, name),
+	}})
+	cluster.WaitForAll("the next round", func(running *Validator) bool {
+		return running.Node.GetStatus().Round > outcome.Round
+	})
+	added.Start()
+	cluster.WaitUntil("the standby's readiness", added.Core.IsReady)
+	return added
+}
+
 func (cluster *Cluster) listRunning() []*Validator {
 	var running []*Validator
 	for _, validator := range cluster.Validators {

@@ -52,7 +52,8 @@ type Validator struct {
 	// ExtraTimerWorkTime lengthens the jobs that its timers start, as its periodic update does.
 	ExtraTimerWorkTime time.Duration
 
-	cluster *Cluster
+	cluster   *Cluster
+	isStandby bool
 	// extraWorkTime is that of the message or timer being handled.
 	extraWorkTime time.Duration
 }
@@ -87,7 +88,8 @@ func (validator *Validator) Start() {
 	if validator.AdjustConfig != nil {
 		validator.AdjustConfig(&config)
 	}
-	if membership.FindLightGateway(cluster.Genesis.Membership.Hospitals, validator.Key.GetPublicKey()) >= 0 {
+	isMember := membership.FindLightGateway(cluster.Genesis.Membership.Hospitals, validator.Key.GetPublicKey()) >= 0
+	if isMember || validator.isStandby {
 		config.InitialModel = nil
 		started.node = light.New(config)
 	} else {

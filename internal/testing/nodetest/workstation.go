@@ -20,6 +20,8 @@ type Workstation struct {
 	Home *Validator
 	// NormLevels is sent with each upload, to any gateway.
 	NormLevels model.NormLevels
+	// IsRepeated is that of protocol.Request.
+	IsRepeated bool
 
 	Trust         *submission.Trust
 	Opening       *submission.Opening
@@ -125,6 +127,7 @@ func (workstation *Workstation) send(
 ) {
 	request.Round = workstation.GetRound()
 	request.NormLevels = workstation.NormLevels
+	request.IsRepeated = workstation.IsRepeated
 	session.HandleRequest(&request, func(response *protocol.Response) {
 		workstation.cluster.RunAfter(jobDuration, func() { reply(session, response) })
 	})

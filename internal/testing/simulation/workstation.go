@@ -229,7 +229,10 @@ func (world *world) requireLogged(proof *auditlog.Proof) {
 }
 
 func (current *participation) uploadUpdate(opened *connection) *protocol.Response {
-	response := opened.call(protocol.Request{Operation: protocol.BeginUpload, Round: current.round}, nil)
+	isRepeated := opened.attempt != nil && opened.attempt.IsRepeatedUpload()
+	response := opened.call(protocol.Request{
+		Operation: protocol.BeginUpload, Round: current.round, IsRepeated: isRepeated,
+	}, nil)
 	if response.Refusal != nil || response.Proof != nil {
 		return response
 	}

@@ -1,0 +1,80 @@
+package deadline_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+)
+
+// crashBesideStandby ends the validator of punctual for good at offset after the deadline, while that workstation has
+// yet to countersign. All other hospitals have a receipt.
+func crashBesideStandby(
+	t *testing.T, offset time.Duration,
+) (cluster *outageCluster, punctual *nodetest.Workstation, standby *nodetest.Validator) {
+	cluster = newOutageCluster(t)
+	punctual = cluster.active[2]
+	standby = punctual.Home.AddStandby()
+	cluster.RunFor(time.Second)
+	_, deadline := cluster.startUploads()
+	cluster.Upload(slices.Delete(slices.Clone(cluster.active), 2, 3)...)
+	cluster.RunFor(deadline.Sub(cluster.GetTime()) - 500*time.Millisecond)
+	punctual.SendUpdate(punctual.Home, func(nodetest.Session, *protocol.Response) {})
+	cluster.RunFor(500*time.Millisecond + offset)
+	punctual.Home.Stop()
+	return cluster, punctual, standby
+}
+
+// A workstation leaves a gateway at once if the connection ends, and after 1 s of silence.
+func TestUploadIsRepeatedAtTheStandbyAfterACrashAroundTheDeadline(t *testing.T) {
+	t.Parallel()
+	for _, offsetMillis := range []int{-400, 100, 900, 1500} {
+		offset := time.Duration(offsetMillis) * time.Millisecond
+		for _, failoverDelay := range []time.Duration{100 * time.Millisecond, 1200 * time.Millisecond} {
+			cluster, punctual, standby := crashBesideStandby(t, offset)
+			cluster.RunFor(failoverDelay)
+			punctual.IsRepeated = true
+			punctual.StartUpload(standby)
+			cluster.WaitForResponses(punctual)
+			if punctual.Response.Proof == nil {
+				t.Errorf("offset=%v, failoverDelay=%v: the refusal is %v, expected a receipt",
+					offset, failoverDelay, punctual.Response.Refusal)
+			}
+		}
+	}
+}
+
+func TestOnlyAStandbyAcceptsALateUploadAndOnlyARepeatedOne(t *testing.T) {
+	t.Parallel()
+	cluster, punctual, standby := crashBesideStandby(t, 100*time.Millisecond)
+	for gateway, isRepeated := range map[*nodetest.Validator]bool{standby: false, cluster.Validators[0]: true} {
+		punctual.IsRepeated = isRepeated
+		punctual.StartUpload(gateway)
+		cluster.WaitForResponses(punctual)
+		if refusal := punctual.Response.Refusal; refusal == nil || refusal.Code != protocol.RefusalLate {
+			t.Errorf("isRepeated=%t: the refusal is %v, expected %s", isRepeated, refusal, protocol.RefusalLate)
+		}
+	}
+	if status := cluster.Validators[0].Node.GetStatus(); status.Phase != protocol.PhaseSubmit {
+		t.Errorf("the phase is %v, expected refusals within the grace period", status.Phase)
+	}
+}
+
+func TestStalledRepeatedUploadDoesNotHoldTheRoundPastTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	cluster, punctual, standby := crashBesideStandby(t, 100*time.Millisecond)
+	number := punctual.GetRound()
+	session := nodetest.OpenSession(standby.Core, punctual.Key.GetPublicKey())
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: number, IsRepeated: true}
+	session.HandleRequest(&request, func(response *protocol.Response) { punctual.Response = response })
+	cluster.RunFor(time.Second)
+	if punctual.Response == nil || punctual.Response.Refusal != nil {
+		t.Fatalf("the response is %+v, expected the start of the upload", punctual.Response)
+	}
+	cluster.RunFor(time.Duration(cluster.Genesis.Membership.Settings.GracePeriod) + time.Second)
+	if actual := cluster.Validators[0].Node.GetStatus().Round; actual != number+1 {
+		t.Errorf("the round is %d after the grace period, expected %d", actual, number+1)
+	}
+}
