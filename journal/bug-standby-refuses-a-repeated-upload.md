@@ -8,8 +8,8 @@ in transit. The outcome was `late` beside a working standby. Without the signal 
 **Cause.** Only a gateway that had itself restarted accepted uploads after the deadline. The standby could not tell the second upload from a late one.
 
 **Fix.** `BeginUpload` has `IsRepeated`. A workstation sets it at an own gateway if one of those has failed or is silent after the last byte of the update,
-and has not refused it. A standby accepts such an upload until the phase ends. The validators still wait for the crashed gateway's last announcement of work,
-for 3 s, and then for the standby's. With the same script, a kill at +0.3 s and suspensions at −0.3, +0.3 and +1.5 s each end as `finalized`.
+and has not refused it. A standby accepts such an upload until the phase ends. The validators [wait](bug-short-gateway-crash-loses-credit.md) for the crashed gateway
+meanwhile. With the same script, a kill at +0.3 s and suspensions at −0.3, +0.3 and +1.5 s each end as `finalized`.
 
 A standby that accepts every late upload would need no field. But each slow trainer would then send a batch over the link that its validator's last batch needs.
 

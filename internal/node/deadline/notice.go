@@ -1,8 +1,10 @@
 package deadline
 
 import (
+	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -64,7 +66,8 @@ func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 		timer.isGroupPending = timer.WatchGroups()
 	}
 	isBusy = isBusy || !timer.peers.HasRecentQuorum(state.Committee) || timer.isPhaseOpenElsewhere(gracePeriod) ||
-		timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase) || timer.awaitsFirstHeartbeat()
+		timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase) ||
+		timer.awaitsFirstHeartbeat() || timer.awaitsRestartingGateway()
 	// An outage that began late in the grace period has not paused it yet, but shows as a missing heartbeat.
 	isOver := usedGrace >= gracePeriod && timer.peers.HasQuorumWithin(state.Committee, 3*peers.BusyInterval/2)
 	return isBusy && !isOver
@@ -92,6 +95,28 @@ func (timer *Timer) isPhaseOpenElsewhere(gracePeriod time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// awaitsRestartingGateway reports whether a gateway with a missing workstation was connected when the uploads became
+// due, or later, and has not stated that it is done. It may have crashed with punctual updates, which its workstations
+// repeat after its restart.
+func (timer *Timer) awaitsRestartingGateway() bool {
+	state := timer.state
+	return timer.phase == protocol.PhaseSubmit &&
+		slices.ContainsFunc(state.ListGatewayKeys(), func(key identity.PublicKey) bool {
+			status := timer.peers.GetStatus(key)
+			isInRound := status.Round == state.Domain.Round
+			// A restarted light gateway states no round until it has verified the opening, and then check-in until it
+			// has the round's events.
+			isStarting := status.Round == 0 && state.Committee.FindIndex(key) < 0 ||
+				isInRound && status.Phase == protocol.PhaseCheckIn
+			isOpen := isInRound && status.Phase == timer.phase && (status.IsBusy || !status.IsDue)
+			if !isStarting && !isOpen || !timer.peers.IsConnectedAt(key, timer.dueAt) {
+				return false
+			}
+			gateway, _ := state.FindGateway(key)
+			return state.CountMissing(gateway.GetHospital()) > 0
+		})
 }
 
 // awaitsFirstHeartbeat reports, within reconnectionTime of createdAt, whether this process has no status of a gateway
