@@ -326,6 +326,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
+| [A gateway that restarted within the grace period lost its punctual updates](bug-short-gateway-crash-loses-credit.md) | |
 | [An action past a round's limit waited without a message](bug-silent-wait-at-action-limit.md) | |
 | [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
