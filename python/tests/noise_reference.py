@@ -1,14 +1,29 @@
-"""A NumPy reference for the default noise on an F32 or F64 tensor without an L1 penalty, scaled rows, ties or steps.
+"""A NumPy reference for the default noise on an F32 or F64 tensor of a network.
 
-In a row or column without an active element, it gives an upper bound.
+It omits the rules for L1 penalties, scaled rows, tables per class and covariances.
 """
 
-from typing import Any
+import itertools
+import math
+from statistics import NormalDist
+from typing import Any, NamedTuple
 
 import numpy as np
 
 NOISE_RATIO = 0.5
 BLOCK_LENGTH = 2**17
+DECOY_SAMPLE_COUNT = 64
+
+
+class Noise(NamedTuple):
+    """The distribution of one workstation's noise on each element of a flattened tensor.
+
+    With decoy_probability, a decoy adds decoy_variances times a standard exponential value to variances.
+    """
+
+    variances: Any
+    decoy_variances: Any
+    decoy_probability: float
 
 
 def list_sample_indexes(element_count: int) -> Any:
@@ -125,8 +140,8 @@ def bound_variances(variances: Any, trained: Any) -> Any:
 
 
 @np.errstate(all="ignore")
-def compute_noise_variances(previous: Any, trained: Any, *, is_statistic: bool) -> tuple[Any, Any]:
-    """Return the mean square of one workstation's noise on each difference, and the mean variance of a decoy there."""
+def compute_noise(previous: Any, trained: Any, *, is_statistic: bool, factor: float) -> Noise:
+    """Return the noise on the differences from previous to trained, after its multiplication by factor."""
     row_count = next((length for length in trained.shape if 1 < length < trained.size), 1)
     previous, trained = (values.astype(np.float64).reshape(row_count, -1) for values in (previous, trained))
     squares = np.square(trained - previous)
@@ -137,31 +152,67 @@ def compute_noise_variances(previous: Any, trained: Any, *, is_statistic: bool) 
         for block in list_blocks(*trained.shape):
             is_active[block] &= ~find_backgrounds(differences[block], residuals[block], is_active[block])
             is_active[block] &= ~find_backgrounds(differences[block].T, residuals[block].T, is_active[block].T).T
-    share, typical_square = 1.0, 0.0
+    share, typical_square, has_raw_coefficients = 1.0, 0.0, False
     if is_active.any():
         quartile = find_quantile(squares[is_active], 0.25)
         mean_square = squares.sum() / is_active.sum()
-        typical_square = min((4 * quartile) ** 2, mean_square)
+        if row_count == 1 and trained.min() < 0 and not is_statistic and mean_square > (12 * quartile) ** 2:
+            sample = list_sample_indexes(trained.size)
+            has_raw_coefficients = not are_raw_statistics(trained[0, sample], (trained - previous)[0, sample])
+        code_quantile = find_quantile(squares[is_active], 0.75) if has_raw_coefficients else quartile
+        typical_square = min((4 * code_quantile) ** 2, mean_square)
         if trained.min() >= 0 or trained.size <= 256:
             share = float(mean_square <= (12 * quartile) ** 2)
-    floors = ~is_active * min(typical_square, 4 * squares.sum() / max(1, np.sum(~is_active)))
-    if is_active.any() and trained.min() < 0 and trained.shape[1] < 32:
-        sparsity = min(1, 2 * np.mean(~is_active))
-        floors = np.minimum(floors, np.square(4 * sparsity * find_quantile(squares[is_active], sparsity / 4)))
+    squared_floor = min(typical_square, 4 * squares.sum() / max(1, np.sum(~is_active)))
+    floors = ~is_active * squared_floor
+    has_decoys = np.zeros(trained.shape, bool)
+    has_unknown_unit = np.full(trained.shape, trained.min() < 0 and trained.shape[1] < 32)
     variances = squares.copy()
-    decoy_variances = np.zeros(trained.shape)
     for block in list_blocks(*trained.shape):
         variances[block] += share * compute_spread(previous[block], squares[block])
+        has_unknown_unit[block] |= ~is_active[block].any(axis=0)
         for axis in (0, 1):
             counts = is_active[block].sum(axis=axis, keepdims=True)
             sums = squares[block].sum(axis=axis, keepdims=True, where=is_active[block])
             floors[block] = np.fmin(floors[block], sums / counts)
-            # The direction of a decoy can put all of its variance on one element.
-            line_variance = NOISE_RATIO**2 * 6 * typical_square * squares[block].shape[axis]
-            decoy_variances[block] += (counts == 0) * line_variance
+            has_decoys[block] |= counts == 0
+    if is_active.any():
+        sparsity = min(1, 2 * np.mean(~is_active))
+        unit_share = max(sparsity / 4, has_raw_coefficients * 0.75 * sparsity**2)
+        max_floor = np.square(4 * sparsity * find_quantile(squares[is_active], unit_share))
+        floors[has_unknown_unit] = np.minimum(floors[has_unknown_unit], max_floor)
     variances = NOISE_RATIO**2 * np.maximum(variances, squares + compute_least_spread(previous, trained - previous))
     floors *= NOISE_RATIO**2
+    # Half of the floor's variance in a line without an active element goes to decoys.
+    decoy_probability = squared_floor / typical_square / 12 if typical_square else 0
+    decoy_variances = has_decoys * floors / 2
+    floors -= decoy_variances
     if trained.min() < 0:
-        return (variances + floors).ravel(), decoy_variances.ravel()
-    variances = np.minimum(variances, np.square(0.6875 * trained)) + floors
-    return bound_variances(variances.ravel(), trained.ravel()), decoy_variances.ravel()
+        variances += floors
+    else:
+        variances = np.minimum(variances, np.square(0.6875 * trained)) + floors
+        variances = bound_variances(variances.ravel(), trained.ravel())
+    decoy_variances /= decoy_probability or 1
+    return Noise(factor**2 * variances.ravel(), factor**2 * decoy_variances.ravel(), decoy_probability)
+
+
+def compute_normal_scores(errors: Any, noises: list[Noise], rounding_variances: Any) -> Any:
+    """Return values that are standard normal if errors is the sum of noises and of normal rounding errors.
+
+    Without decoys, that is the error divided by its deviation. With them, it is the normal quantile of the error's
+    probability under the mixture of variances.
+    """
+    variances = rounding_variances + sum(noise.variances for noise in noises)
+    scores = errors / np.sqrt(variances)
+    indexes = np.flatnonzero(sum(noise.decoy_variances for noise in noises))
+    decoy_variances = np.array([noise.decoy_variances[indexes] for noise in noises])
+    probabilities = np.array([noise.decoy_probability for noise in noises])
+    exponentials = -np.log((np.arange(DECOY_SAMPLE_COUNT) + 0.5) / DECOY_SAMPLE_COUNT)
+    samples = np.random.default_rng(0).permuted(np.tile(exponentials, (len(noises), 1)), axis=1).T
+    tails = np.zeros(indexes.size)
+    for is_decoy in itertools.product([False, True], repeat=len(noises)):
+        deviations = np.sqrt(variances[indexes] + (samples * is_decoy) @ decoy_variances)
+        erfcs = np.vectorize(math.erfc, otypes=[float])(np.abs(errors[indexes]) / deviations / math.sqrt(2))
+        tails += np.where(is_decoy, probabilities, 1 - probabilities).prod() * erfcs.mean(axis=0) / 2
+    scores[indexes] = np.copysign([NormalDist().inv_cdf(max(tail, 1e-300)) for tail in tails], errors[indexes])
+    return scores

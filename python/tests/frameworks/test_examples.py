@@ -15,7 +15,7 @@ import pytest
 import safetensors.numpy
 
 from local_consortium import WORKSTATION_COUNT
-from noise_reference import compute_noise_variances
+from noise_reference import Noise, compute_noise, compute_normal_scores
 
 REPOSITORY = Path(__file__).parents[3]
 # Runs the trainer and keeps its files, so that the test can average the same updates in the clear.
@@ -119,43 +119,30 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
     limits = np.max([compute_limits(tensors, levels) for levels in possible_levels], axis=0)
 
     steps: dict[str, Any] = dict.fromkeys(names, 0.0)
-    variances: dict[str, Any] = dict.fromkeys(names, 0.0)
-    decoy_variances: dict[str, Any] = dict.fromkeys(names, 0.0)
+    noises: dict[str, list[Noise]] = {name: [] for name in names}
     for index, (update, factors) in enumerate(zip(updates, all_factors, strict=True)):
         print(f"round {round_number}, {counts[index]} samples: smallest clipping factor {factors.min():.2g}")
         for name, factor in zip(names, factors * counts[index] / sum(counts), strict=True):
             trained = update[name].astype(np.float64)
             steps[name] += factor * (trained - previous[name]).ravel()
             is_statistic = name.endswith(("running_mean", "running_var"))
-            variance, decoy_variance = compute_noise_variances(previous[name], trained, is_statistic=is_statistic)
-            variances[name] += factor**2 * variance
-            decoy_variances[name] += factor**2 * decoy_variance
+            noises[name].append(compute_noise(previous[name], trained, is_statistic=is_statistic, factor=factor))
 
     errors = {}
-    is_normal = {}
     for name, limit in zip(names, limits, strict=True):
         values = previous[name].astype(np.float64).ravel()
         expected = values + steps[name]
         if name.endswith("running_var"):
             expected = np.maximum(expected, values / 4)
-        # Rounding to integers and to the dtype exceeds the noise on an element that has hardly changed, and then has
-        # at most this variance.
-        rounding_variance = WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
-        rounding_variance += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
-        is_normal[name] = (decoy_variances[name] == 0) & (variances[name] > 4 * rounding_variance)
-        variances[name] += rounding_variance
-        # A decoy has a Laplace distribution, which exceeds 19 deviations as rarely as a normal one exceeds 7.
-        variances[name] += (19 / 7) ** 2 * decoy_variances[name]
-        errors[name] = (following[name].ravel() - expected) / np.sqrt(variances[name])
+        # Rounding to integers and to the dtype exceeds the noise in a tensor that has hardly changed.
+        rounding_variances = WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
+        rounding_variances += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
+        errors[name] = compute_normal_scores(following[name].ravel() - expected, noises[name], rounding_variances)
         np.testing.assert_array_less(np.abs(errors[name]), 7, err_msg=name)
     # The floor on variances cuts off one side of their noise.
     names = [name for name in names if not name.endswith("running_var")]
-    noise, step, is_exact = (np.concatenate([arrays[name] for name in names]) for arrays in (errors, steps, is_normal))
-    tolerance = 4 + 0.001 * np.sqrt(noise.size)
-    assert np.linalg.norm(noise) - np.sqrt(noise.size) < tolerance
-    # The variances of the other elements are upper bounds, so they give no lower bound on the norm.
-    assert is_exact.mean() > 0.9
-    assert abs(np.linalg.norm(noise[is_exact]) - np.sqrt(is_exact.sum())) < tolerance
+    noise, step = (np.concatenate([arrays[name] for name in names]) for arrays in (errors, steps))
+    assert abs(np.linalg.norm(noise) - np.sqrt(noise.size)) < 4 + 0.001 * np.sqrt(noise.size)
     assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
     next_levels = [
         list(map(adapt_level, levels, np.transpose(reports)))
