@@ -19,10 +19,9 @@ Found by a model's trial of [the new noise](bug-noise-left-zeros-exact.md) on re
 
 ## Still open
 
-Each has a test that is expected to fail. [Unequal priors](bug-noise-missed-priors.md) were fixed later.
+Each has a test that is expected to fail. [Unequal priors](bug-noise-missed-priors.md) and [covariances](bug-noise-ignored-correlations.md) were fixed later.
 
 | Fault | Attempt | Test |
 |---|---|---|
 | The first regression remains if about half of the tensor is inactive | At zero, one workstation cannot tell a missing feature from a rare code. On paper, a limit by the element's value lets the floor of rare codes decay to nothing | `TestFloorSparesAMissingFeatureOfASparseRegression` |
-| Linear discriminant analysis loses 11 to 18 points, where the former noise cost 24 | A NumPy prototype drew the covariance's noise in its whitened basis, and reached 93.6% for 95.9%. Drawing that of the means there too gave 95.1%, but needs to know both tensors' roles, and hardly covers the directions of small eigenvalues | `TestCovarianceMatrixStaysPositiveDefinite` |
 | Up to a fifth of a sparse update's counts moves to empty cells. A Markov model gave a mortality of 26% for 24.4% | Noise on a zero is biased unless it can be negative, and the logarithm of a negative count is NaN. Without it, zeros are exact | `TestEmptyCellsOfCountsHaveNoBias` |

@@ -1,6 +1,6 @@
 # Tables per class showed the findings of one patient
 
-**Found by** a model's trial for frequencies, and by a model's comparison of model kinds for the others.
+**Found by** a model's trial for frequencies, and by a model's [comparison of model kinds](noise-by-model-kind.md) for the others.
 
 **Symptom.** A threshold on the difference of two models gave all or nearly all findings of a class's first patient, in tables of frequencies, rates, smoothed
 probabilities, their logarithms, centroids, and counts with priors above 0.5. In all but the first two, it also gave a patient's rare findings in a large class.

@@ -15,5 +15,5 @@ The first attempt had a fixed ratio of limit to value, which clipped a tensor of
 **Test.** `model.TestSmallVarianceIsResolvedBesideAHugeOne` and `TestServerOptimizerUsesTheLimitOfEachElement`.
 
 **Cost.** An element that grows by over 2¹⁴ times and by over 512, beside large ones, clips its tensor for a round or two each time. So with `noise_ratio=0`,
-which is meant to give plain means, all elements keep the tensor's limit and resolution. Validators apply
+which is meant to give plain means, all elements keep the tensor's limit and resolution, [except in statistics](bug-resolution-without-noise-or-own-level.md). Validators apply
 aggregates differently in protocol 4. No block's execution computes a model, and [no validator applies a round of protocol 3](protocol-4.md), so the old rule is gone.

@@ -14,7 +14,7 @@ if most values are nonzero. A fifth trial showed that without this condition, a 
 
 **Tests.** `TestShortNegativeBiasDoesNotShowRareLabels`, `TestMostlyPositiveCoefficientsDoNotShowRareCodes`, `TestPaddingRowStaysZeroInAnEmbeddingOfWidthOne`.
 
-**Left open then.** Naive Bayes still is, with an expected failure. The [regression](bug-noise-missed-backgrounds.md), and [padding rows and raw means](bug-noise-on-padding-and-raw-means.md) were fixed later.
+**Left open then.** [Naive Bayes](bug-noise-ignored-correlations.md), the [regression](bug-noise-missed-backgrounds.md), and [padding rows and raw means](bug-noise-on-padding-and-raw-means.md) were fixed later.
 
 | Case | Measured | 275925f |
 |---|---|---|

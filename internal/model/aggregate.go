@@ -53,7 +53,8 @@ func (manifest *Manifest) ApplyOptimizer(
 		steps[index] = tensorStep{
 			dtype: manifest.Tensors[index].DType, global: globalTensors[index], next: nextTensors[index],
 			resolution: limit / scale, round: encoding.Round, isVariance: roles[index] == roleVariance,
-			elementLimits: encoding.newElementLimits(manifest.Tensors[index], globalTensors[index], limit),
+			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
+				limit),
 		}
 		if roles[index] == roleWeight {
 			steps[index].optimizer = weightStep

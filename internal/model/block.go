@@ -59,8 +59,12 @@ type blockBuffer struct {
 	differences, trained, deviations []float64
 	// floorVariances is the part of each squared deviation that is the floor.
 	floorVariances []float64
-	// offsets is the part of the noise that gives decoys their direction, or is empty.
-	offsets       []float64
+	// offsets is the part of the noise that gives decoys their direction or is common to lines, or is empty.
+	offsets []float64
+	// commonVariances is the part of each squared deviation that drawCommonNoise has drawn, or is empty.
+	commonVariances []float64
+	// sumFactors is set by computeSumFactors.
+	sumFactors    []float64
 	isInactive    []bool
 	integers      []int32
 	rows, columns []lineSummary
@@ -83,6 +87,19 @@ func (tensor *tensorUpdate) visitBlock(block block, visit func(buffer *blockBuff
 			block.start+row*block.rowLength)
 	}
 	visit(buffer)
+}
+
+// extendOffsets gives each element the offset 0 if there are none yet.
+func (buffer *blockBuffer) extendOffsets() {
+	if len(buffer.offsets) == 0 {
+		buffer.offsets = resizeSlice(buffer.offsets, len(buffer.differences))
+		clear(buffer.offsets)
+	}
+}
+
+// getElementIndex converts an index in the block to one in its tensor.
+func (block block) getElementIndex(index int) int {
+	return block.start + index/block.columnCount*block.rowLength + index%block.columnCount
 }
 
 // getRow returns one row of the elements of block.

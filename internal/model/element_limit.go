@@ -7,7 +7,7 @@ import (
 )
 
 // One integer unit is about 2⁻²⁶ of a tensor's limit, which follows its largest differences. That would leave no
-// resolution for the variance of pH beside that of a platelet count. So under a large adaptive limit, an element with a
+// resolution for the variance of pH beside that of a platelet count. So under a large limit, an element with a
 // small global value has a smaller limit and unit of its own (journal/bug-resolution-of-small-elements.md).
 const (
 	// minElementLimitRatio is the least ratio of such an element's limit to its global value.
@@ -25,9 +25,13 @@ type elementLimits struct {
 	ratio, tensorLimit float64
 }
 
-// newElementLimits takes the tensor's global data and its limit. The settings of plain averaging have none.
-func (encoding Encoding) newElementLimits(spec TensorSpec, global []byte, limit float64) elementLimits {
-	if encoding.NormLimit != 0 || encoding.NoiseRatio == 0 || limit <= minElementLimit || !spec.isEncoded() {
+// newElementLimits takes the tensor's global data and its limit. Under a fixed limit or without noise, as in plain
+// averaging, only normalization statistics have any, because their limit always follows their largest values.
+func (encoding Encoding) newElementLimits(
+	spec TensorSpec, role tensorRole, global []byte, limit float64,
+) elementLimits {
+	isPlain := role == roleWeight && (encoding.NormLimit != 0 || encoding.NoiseRatio == 0)
+	if isPlain || limit <= minElementLimit || !spec.isEncoded() {
 		return elementLimits{}
 	}
 	ratio := fullLimitValueRatio * limit / spec.computeNorm(global) * math.Sqrt(float64(spec.CountElements()))

@@ -47,3 +47,20 @@ func TestServerOptimizerUsesTheLimitOfEachElement(t *testing.T) {
 		t.Errorf("next=%g, expected [-0.03 1.2e9]", actual)
 	}
 }
+
+// The variance of creatinine falls from 1 to 0.09 beside that of platelets per microliter.
+func TestSmallVarianceIsResolvedWithoutNoise(t *testing.T) {
+	buildLayer := func(variance, plateletVariance float64) []byte {
+		return buildFile(nil, newF32("running_mean", 1, 250e3), newF32("running_var", variance, plateletVariance))
+	}
+	for _, normLimit := range []float64{0, 64} {
+		consortium := newTestConsortium(buildLayer(1, 5e9))
+		consortium.encoding = Encoding{NormLimit: normLimit, StatisticsLimit: 16}
+		for range 4 {
+			consortium.applyRound(buildLayer(0.09, 4e9), buildLayer(0.09, 6e9))
+		}
+		if actual := readValues(consortium.global, "running_var")[0]; math.Abs(actual-0.09) > 0.001 {
+			t.Errorf("normLimit=%g: variance=%g, expected 0.09", normLimit, actual)
+		}
+	}
+}

@@ -46,6 +46,8 @@ type inactivityRule struct {
 	slope             float64
 	// mayHavePriors enables markPriors, and mayHaveLineBaselines enables markLineBaselines.
 	mayHavePriors, mayHaveLineBaselines bool
+	// mayBeCoefficients is set for a signed vector whose trained values are no raw statistics.
+	mayBeCoefficients bool
 	// hasZeroedValue is set if a sampled element has become zero.
 	hasZeroedValue bool
 	// nonzeroShare is the share of the sampled global values that are not zero.
@@ -115,7 +117,7 @@ func (rule *inactivityRule) isRegularized(global, trained float64) bool {
 func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	rule := inactivityRule{tolerance: max(decayTolerance, tensor.DType.GetSpacing(1))}
 	hasRepeatedMinimum := tensor.minTrained > 0 && tensor.minTrainedCount > 1
-	var globals, differences, factors, magnitudes, falls []float64
+	var globals, trainedValues, differences, factors, magnitudes, falls []float64
 	var difference, trained [1]float64
 	count := uint64(tensor.CountElements())
 	for index := range min(count, decaySampleCount) {
@@ -123,6 +125,7 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 		global := trained[0] - difference[0]
 		rule.hasZeroedValue = rule.hasZeroedValue || trained[0] == 0 && global != 0
 		globals = append(globals, global)
+		trainedValues = append(trainedValues, trained[0])
 		differences = append(differences, difference[0])
 		if global != 0 {
 			rule.nonzeroShare += 1 / float64(min(count, decaySampleCount))
@@ -148,6 +151,8 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	// Values of 16 bits are often equal by chance.
 	rule.mayHaveLineBaselines = tensor.DType.GetSize() > 2 && tensor.getRowLength() < tensor.CountElements()
 	rule.mayHaveBackground = tensor.minTrained < 0 && !tensor.isStatistic
+	rule.mayBeCoefficients = rule.mayHaveBackground && tensor.getRowLength() == tensor.CountElements() &&
+		!areRawStatistics(trainedValues, differences)
 	if rule.weightScale > 0 {
 		norm := tensor.computeNorm(tensor.global)
 		rule.squaredWeightNorm = norm * norm

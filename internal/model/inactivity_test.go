@@ -120,18 +120,15 @@ func TestFloorSparesAMissingFeatureOfASparseRegression(t *testing.T) {
 
 // Two features have a correlation of 0.9999 at every site, and the sites' variances differ by a tenth.
 func TestCovarianceMatrixStaysPositiveDefinite(t *testing.T) {
-	knownissue.ExpectFailure(t, "the noise exceeds the small eigenvalues of a covariance matrix", func() error {
-		consortium := newTestConsortium(buildTable(2, []float64{1, 0, 0, 1}))
-		for round := 1; round <= 20; round++ {
-			consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
-				return (1 + 0.1*float64(workstation)) * []float64{1, 0.9999, 0.9999, 1}[index]
-			})
-			if values := readValues(consortium.global, "table"); values[0]*values[3] <= values[1]*values[2] {
-				return fmt.Errorf("round %d: covariances=%g, expected a positive determinant", round, values)
-			}
+	consortium := newTestConsortium(buildTable(2, []float64{1, 0, 0, 1}))
+	for round := 1; round <= 20; round++ {
+		consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
+			return (1 + 0.1*float64(workstation)) * []float64{1, 0.9999, 0.9999, 1}[index]
+		})
+		if values := readValues(consortium.global, "table"); values[0]*values[3] <= values[1]*values[2] {
+			t.Fatalf("round %d: covariances=%g, expected a positive determinant", round, values)
 		}
-		return nil
-	})
+	}
 }
 
 func TestPruningAloneLeavesNoElementExact(t *testing.T) {

@@ -14,6 +14,9 @@ const (
 	// maxInitialElementCount is the most elements that count in the level of a tensor without reports. The norm of all
 	// values of a large tensor would leave no resolution for a small step.
 	maxInitialElementCount = 4096
+	// maxSharedLevelExcess is the most by which a level that several tensors share exceeds that of one's values. With
+	// the factor of so many tensors, that one can still grow over 1,000 times in a round.
+	maxSharedLevelExcess = 4
 	// statisticsShare is the part of a fixed norm limit that statistics use if they change by Encoding.StatisticsLimit.
 	statisticsShare = 0.5
 	// minReferenceVariance is BatchNorm's usual epsilon. It lets a tensor of zeros grow.
@@ -65,16 +68,30 @@ func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) 
 	maxLevel := cmp.Or(encoding.NormLevels.getMax(), MaxNormLevel)
 	for index, spec := range manifest.Tensors {
 		level := encoding.NormLevels.GetLevel(index)
-		if level == 0 && spec.isEncoded() {
+		isShared := index >= maxLevelCount || index+maxLevelCount < len(manifest.Tensors)
+		switch {
+		case !spec.isEncoded():
+		case level == 0:
 			// Without reports, the only known scale is that of the tensor's values. A frozen tensor never gets a level,
 			// so maxLevel keeps a faulty workstation from changing it by more than the trained ones.
-			elementShare := min(1, maxInitialElementCount/float64(spec.CountElements()))
-			norm := spec.computeNorm(globalTensors[index]) * math.Sqrt(elementShare)
-			level = min(cmp.Or(ComputeNormLevel(norm), UnitNormLevel), maxLevel)
+			level = min(spec.computeValueLevel(globalTensors[index]), maxLevel)
+		case isShared:
+			// The level may be that of a tensor in a much larger unit, which would leave this one no resolution.
+			maxSharedLevel := spec.computeValueLevel(globalTensors[index]) + maxSharedLevelExcess
+			if spec.computeNorm(globalTensors[index]) == 0 {
+				maxSharedLevel += maxSharedLevelExcess // Zeros say nothing about the unit.
+			}
+			level = min(level, maxSharedLevel)
 		}
 		limits[index] = factor * level.getNorm()
 	}
 	return limits
+}
+
+// computeValueLevel returns the level of the values in data, or UnitNormLevel for zeros.
+func (spec TensorSpec) computeValueLevel(data []byte) NormLevel {
+	elementShare := min(1, maxInitialElementCount/float64(spec.CountElements()))
+	return cmp.Or(ComputeNormLevel(spec.computeNorm(data)*math.Sqrt(elementShare)), UnitNormLevel)
 }
 
 // listFixedLimits gives each weight tensor the fixed limit. Raw statistics would dwarf the weights in that norm, so the

@@ -89,3 +89,22 @@ func TestFirstLimitResolvesASmallStepOfALargeTensor(t *testing.T) {
 		t.Errorf("relativeError=%.2g, expected at most 0.1", relativeError)
 	}
 }
+
+// The first tensor has differences of 10⁹, and shares its level with the last one.
+func TestTensorThatSharesAHugeLevelKeepsItsResolution(t *testing.T) {
+	buildModel := func(variance, weight float64) []byte {
+		tensors := []safetensors.Tensor{newF32("0", variance)}
+		for index := 1; index < maxLevelCount; index++ {
+			tensors = append(tensors, newF32(strconv.Itoa(index), 1))
+		}
+		return buildFile(nil, append(tensors, newF32(strconv.Itoa(maxLevelCount), weight))...)
+	}
+	consortium := newTestConsortium(buildModel(5e9, 0.3))
+	consortium.encoding.NoiseRatio = 0
+	for _, weight := range []float64{0.5, 1, 1.9} {
+		consortium.applyRound(buildModel(4e9, weight), buildModel(6e9, weight))
+	}
+	if actual := readValues(consortium.global, strconv.Itoa(maxLevelCount))[0]; math.Abs(actual-1.9) > 0.001 {
+		t.Errorf("weight=%g, expected 1.9", actual)
+	}
+}

@@ -7,9 +7,23 @@ type lineLayout struct {
 
 // listLineLayouts returns the layout of the rows and that of the columns.
 func (block block) listLineLayouts() [2]lineLayout {
-	return [2]lineLayout{
-		{lineCount: block.rowCount, lineStride: block.columnCount, length: block.columnCount, stride: 1},
-		{lineCount: block.columnCount, lineStride: 1, length: block.rowCount, stride: block.columnCount},
+	rows := lineLayout{lineCount: block.rowCount, lineStride: block.columnCount, length: block.columnCount, stride: 1}
+	return [2]lineLayout{rows, rows.transpose()}
+}
+
+// getLongLineLayout returns the layout of the rows, or that of the columns if those are longer.
+func (block block) getLongLineLayout() lineLayout {
+	layouts := block.listLineLayouts()
+	if block.rowCount > block.columnCount {
+		return layouts[1]
+	}
+	return layouts[0]
+}
+
+// transpose returns the layout of the crossing lines.
+func (layout lineLayout) transpose() lineLayout {
+	return lineLayout{
+		lineCount: layout.length, lineStride: layout.stride, length: layout.lineCount, stride: layout.lineStride,
 	}
 }
 

@@ -240,12 +240,12 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 				if column.activeCount == 0 || tensor.minTrained < 0 && buffer.rowLength < minClassRowLength {
 					maxVariance = min(maxVariance, tensor.unknownUnitFloor*tensor.unknownUnitFloor)
 				}
-				extraFloor := 0.0
+				reflectedFloor := buffer.limitReflectedFloor(tensor.reflectedFloor, &row, column)
 				if difference == 0 {
-					extraFloor = rowFloor
+					reflectedFloor = max(reflectedFloor, rowFloor)
 				}
 				floorVariances[index] = min(noiseRatio*noiseRatio*min(column.limitVariance(floorVariance), maxVariance),
-					tensor.computeNonNegativeFloorVariance(noiseRatio, deviation, trained[index], extraFloor))
+					tensor.computeNonNegativeFloorVariance(noiseRatio, deviation, trained[index], reflectedFloor))
 				deviation = math.Sqrt(float64(deviation*deviation) + float64(floorVariances[index]))
 			}
 			deviations[index] = deviation
@@ -275,41 +275,66 @@ func (update *update) writeBlock(destination []int32, block block, scale float64
 	})
 }
 
+// prepareNoise draws all that several elements of the block share.
+func (buffer *blockBuffer) prepareNoise(tensor *tensorUpdate, noiseRatio float64, source *noiseSource) {
+	buffer.swapSteps(tensor, source)
+	buffer.computeDeviations(tensor, noiseRatio)
+	buffer.offsets = buffer.offsets[:0]
+	buffer.drawCommonNoise(tensor, noiseRatio, source)
+	buffer.drawDecoys(tensor, source)
+	if tensor.minTrained >= 0 {
+		buffer.computeSumFactors()
+	}
+}
+
+// drawNoise fills a tile with the noise of the block's elements from start on. A tensor without negative values keeps
+// none. Whatever its name, it may hold variances or counts, which a negative value would turn into NaN.
+func (buffer *blockBuffer) drawNoise(noise []float64, start int, tensor *tensorUpdate, source *noiseSource) {
+	if tensor.whitening == nil {
+		buffer.drawNormalNoise(noise, start, source)
+		if tensor.minTrained >= 0 {
+			buffer.keepNonNegative(noise, start)
+		}
+		return
+	}
+	for index, trained := range buffer.trained[start:][:len(noise)] {
+		noise[index] = tensor.whitenedNoise[buffer.getElementIndex(start+index)]
+		if tensor.minTrained >= 0 && trained+noise[index] < 0 {
+			noise[index] = -noise[index] - float64(2*trained)
+		}
+	}
+}
+
 // drawBlockIntegers sets buffer.integers.
 func (update *update) drawBlockIntegers(buffer *blockBuffer, scale float64, source *noiseSource) {
 	tensor := &update.tensors[buffer.tensorIndex]
 	factor := scale * tensor.factor / tensor.limit
 	// meanUnit is the change of the roster's mean for one integer unit.
 	meanUnit := tensor.limit / scale * float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
-	buffer.swapSteps(tensor, source)
-	deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
-	buffer.drawDecoys(tensor, source)
-	sumFactor := 1.0
-	if tensor.minTrained >= 0 {
-		sumFactor = computeSumFactor(deviations, buffer.differences, buffer.trained)
+	if tensor.whitening == nil {
+		buffer.prepareNoise(tensor, update.encoding.NoiseRatio, source)
 	}
-	buffer.integers = resizeSlice(buffer.integers, len(deviations))
-	for start := 0; start < len(deviations); start += tileLength {
-		end := min(start+tileLength, len(deviations))
+	buffer.integers = resizeSlice(buffer.integers, len(buffer.differences))
+	var noiseBuffer tile
+	for start := 0; start < len(buffer.integers); start += tileLength {
+		end := min(start+tileLength, len(buffer.integers))
 		differences := buffer.differences[start:end]
 		trained := buffer.trained[start:end]
 		integers := buffer.integers[start:end]
-		noise := deviations[start:end]
-		if tensor.minTrained < 0 {
-			source.multiplyByNormals(noise, 1)
-			for index := start; index < min(end, len(buffer.offsets)); index++ {
-				noise[index-start] += buffer.offsets[index]
-			}
-		} else {
-			// Whatever its name, the tensor may hold variances or counts, which a negative value would turn into NaN.
-			source.drawNonNegativeNoise(noise, differences, trained, sumFactor)
-		}
+		noise := noiseBuffer[:end-start]
+		buffer.drawNoise(noise, start, tensor, source)
 		if tensor.elementLimits.areUnequal() {
 			tensor.elementLimits.scaleToTensorLimit(differences, noise, trained)
 		}
 		words := source.drawWords(len(differences))
 		roundSums(integers, differences, noise, words, factor)
 		if tensor.minTrained >= 0 {
+			// Noise can take a large trained value to within one unit of zero, so the test needs the noisy value.
+			for index, value := range noise {
+				differences[index] += value
+				trained[index] += value
+				noise[index] = 0
+			}
 			// Rounding a fall by at most the global value adds a variance of at most that value times meanUnit.
 			truncateNearZero(integers, differences, noise, trained, words, factor,
 				roundingDeviationCount*roundingDeviationCount*meanUnit)

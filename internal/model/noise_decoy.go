@@ -26,7 +26,6 @@ func computeDecoyProbability(floorRatio float64) float64 {
 // drawDecoys multiplies the floor's variance in each row and column without an active element by a random factor with
 // mean 1. It follows computeDeviations.
 func (buffer *blockBuffer) drawDecoys(tensor *tensorUpdate, source *noiseSource) {
-	buffer.offsets = buffer.offsets[:0]
 	if tensor.decoyProbability == 0 {
 		return
 	}
@@ -62,8 +61,7 @@ func countInactiveLines(row, column *lineSummary) float64 {
 // drawDecoyDirections moves part of each decoy's variance to buffer.offsets, as a multiple of a random active line.
 // Gradients lie in a small public subspace, so a projection would remove independent noise.
 func (buffer *blockBuffer) drawDecoyDirections(tensor *tensorUpdate, source *noiseSource) {
-	buffer.offsets = resizeSlice(buffer.offsets, len(buffer.deviations))
-	clear(buffer.offsets)
+	buffer.extendOffsets()
 	var direction []float64
 	for axis, lines := range [][]lineSummary{buffer.rows, buffer.columns} {
 		for lineIndex := range lines {

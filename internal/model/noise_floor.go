@@ -12,6 +12,8 @@ const (
 	// maxQuartileRatio caps the floor at a multiple of the lower quartile of the active differences, rounded down to a
 	// power of two. Elements of a large scale thus do not set it, and normal differences reach their root mean square.
 	maxQuartileRatio = 4
+	// codeCoefficientShare replaces that quartile among coefficients in unequal units.
+	codeCoefficientShare = 0.75
 	// maxFloorNorm limits the norm of the floors of a sparse tensor, as a multiple of that of its differences.
 	maxFloorNorm = 2
 	// A variance has vanished if it is below this share of the root mean square of its tensor's differences.
@@ -44,14 +46,6 @@ func (histogram *exponentHistogram) findQuantile(share float64) (quantile float6
 	return math.Float64frombits(uint64(exponent) << 52), totalCount
 }
 
-// sumValues returns the sum of the values, each rounded down to a power of two.
-func (histogram *exponentHistogram) sumValues() (sum float64) {
-	for exponent, count := range histogram[:len(histogram)-1] {
-		sum += float64(float64(count) * math.Float64frombits(uint64(exponent)<<52))
-	}
-	return sum
-}
-
 // measureFloors sets the inactivity rule and the floor of each changed tensor. It requires the tensors' summaries.
 func (update *update) measureFloors() {
 	tensorBlocks := make([][]block, len(update.tensors))
@@ -81,12 +75,19 @@ func (update *update) measureFloors() {
 // setFloor sets the floors of the tensor, which consists of blocks. The reflected one is at most share times a typical
 // active difference.
 func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
-	histogram := tensor.surveyActiveElements(blocks)
+	histogram, activeMass := tensor.surveyActiveElements(blocks)
 	quartile, activeCount := histogram.findQuantile(0.25)
 	tensor.isSecondTermOmitted = tensor.hasUnequalUnits(quartile, activeCount)
 	inactiveCount := tensor.CountElements() - activeCount
 	evenFloor := math.Sqrt(tensor.squaredNorm / float64(inactiveCount))
-	tensor.typicalDifference = min(maxQuartileRatio*quartile, math.Sqrt(tensor.squaredNorm/float64(activeCount)))
+	rootMeanSquare := math.Sqrt(tensor.squaredNorm / float64(activeCount))
+	// A raw feature has a large statistic but a small coefficient, so the codes have the largest coefficients.
+	hasRawCoefficients := tensor.inactivity.mayBeCoefficients && rootMeanSquare > maxUniformQuartileRatio*quartile
+	codeQuantile := quartile
+	if hasRawCoefficients {
+		codeQuantile, _ = histogram.findQuantile(codeCoefficientShare)
+	}
+	tensor.typicalDifference = min(maxQuartileRatio*codeQuantile, rootMeanSquare)
 	switch {
 	case activeCount == 0 && (tensor.minTrained == 0 || tensor.inactivity.hasZeroedValue):
 		// A trainer has only reset or pruned the tensor, so no active difference gives a scale.
@@ -96,12 +97,16 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 	case quartile > 0 && inactiveCount > 0:
 		typical := tensor.typicalDifference
 		tensor.floor = min(typical, maxFloorNorm*evenFloor)
-		evenMass := histogram.sumValues() / float64(inactiveCount)
+		evenMass := activeMass / float64(inactiveCount)
 		tensor.reflectedFloor = min(share*typical, maxReflectedMass*evenMass)
 		tensor.decoyProbability = computeDecoyProbability(tensor.floor / typical)
 		// A few inactive elements are more likely features that this site lacks, in any unit, than rare codes.
 		sparsity := min(1, float64(inactiveCount)/float64(tensor.CountElements())/minSparseShare)
-		quantile, _ := histogram.findQuantile(sparsity / 4)
+		unitShare := sparsity / 4
+		if hasRawCoefficients {
+			unitShare = max(unitShare, codeCoefficientShare*sparsity*sparsity)
+		}
+		quantile, _ := histogram.findQuantile(unitShare)
 		tensor.unknownUnitFloor = maxQuartileRatio * sparsity * quantile
 	}
 }
@@ -109,14 +114,14 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 // computeNonNegativeFloorVariance limits the variance of the floor on a trained value that already has noise with
 // deviation. A non-negative tensor gets all that boundNoise adds without a bias, and otherwise the reflected floor.
 func (tensor *tensorUpdate) computeNonNegativeFloorVariance(
-	noiseRatio, deviation, trained, rowFloor float64,
+	noiseRatio, deviation, trained, reflectedFloor float64,
 ) float64 {
 	if tensor.minTrained < 0 {
 		return math.Inf(1)
 	}
 	// The margin keeps the rounded sum of both variances within the bound.
 	unbiased := 0.999 * maxUnbiasedDeviation * trained
-	reflected := noiseRatio * max(tensor.reflectedFloor, rowFloor)
+	reflected := noiseRatio * reflectedFloor
 	return max(reflected*reflected, float64(unbiased*unbiased)-float64(deviation*deviation))
 }
 
@@ -143,8 +148,10 @@ func (tensor *tensorUpdate) computeMaxFloorVariance(index int) float64 {
 	return maxMeanFloorRatio * maxMeanFloorRatio * variance
 }
 
-// surveyActiveElements sets tensor.activeIndexes, and returns the histogram of the active differences.
-func (tensor *tensorUpdate) surveyActiveElements(blocks []block) *exponentHistogram {
+// surveyActiveElements sets tensor.activeIndexes, and returns the histogram and the sum of the magnitudes of the
+// active differences.
+func (tensor *tensorUpdate) surveyActiveElements(blocks []block) (*exponentHistogram, float64) {
+	masses := make([]float64, len(blocks))
 	var total exponentHistogram
 	var mutex sync.Mutex
 	samples := make([][]int32, len(blocks))
@@ -153,17 +160,19 @@ func (tensor *tensorUpdate) surveyActiveElements(blocks []block) *exponentHistog
 		tensor.visitBlock(blocks[blockIndex], func(buffer *blockBuffer) {
 			buffer.markInactiveElements(&tensor.inactivity)
 			activeCount := 0
+			mass := 0.0
 			for index, difference := range buffer.differences {
 				if buffer.isInactive[index] {
 					continue
 				}
 				histogram[getExponent(difference)]++
+				mass += math.Abs(difference)
 				if activeCount%activeSampleStride == 0 {
-					elementIndex := buffer.start + index/buffer.columnCount*buffer.rowLength + index%buffer.columnCount
-					samples[blockIndex] = append(samples[blockIndex], int32(elementIndex))
+					samples[blockIndex] = append(samples[blockIndex], int32(buffer.getElementIndex(index)))
 				}
 				activeCount++
 			}
+			masses[blockIndex] = mass
 		})
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -172,5 +181,5 @@ func (tensor *tensorUpdate) surveyActiveElements(blocks []block) *exponentHistog
 		}
 	})
 	tensor.activeIndexes = slices.Concat(samples...)
-	return &total
+	return &total, sumValues(masses)
 }

@@ -55,8 +55,9 @@ func TestNaiveBayesKeepsItsAccuracyWithSimilarSites(t *testing.T) {
 }
 
 func TestNaiveBayesKeepsItsAccuracyWithDifferentSites(t *testing.T) {
-	knownissue.ExpectFailure(t, "the noise on a mean follows the sites' offsets, which never shrink",
-		func() error { return checkNaiveBayesAccuracy(0.5) })
+	if err := checkNaiveBayesAccuracy(0.5); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkPaddingRow trains the first half of the rows of an embedding, except the row of zeros at paddingIndex.

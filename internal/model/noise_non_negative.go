@@ -8,6 +8,8 @@ const (
 	maxUnbiasedDeviation = 0.6875
 	// minSumFactor leaves a floor in a block of zeros.
 	minSumFactor = 0.625
+	// From minOwnSumCount active elements on, a line keeps its own sum.
+	minOwnSumCount = 8
 	// The trapezoid rule integrates over a standard normal value with this range and step.
 	quadratureRange = 4.0
 	quadratureStep  = 0.5
@@ -52,19 +54,66 @@ func scaleNoisyValue(noise, trained, sumFactor float64) float64 {
 	return float64(sumFactor*noise) - float64((1-sumFactor)*trained)
 }
 
-// drawNonNegativeNoise replaces each of a tile of deviations with a draw of boundNoise, scaled by sumFactor.
-func (source *noiseSource) drawNonNegativeNoise(deviations, differences, trained []float64, sumFactor float64) {
-	var buffer tile
-	noise := buffer[:copy(buffer[:], deviations)]
-	source.multiplyByNormals(noise, 1)
-	for index, deviation := range deviations {
-		bounded := boundNoise(noise[index], deviation, trained[index])
-		factor := limitSumFactor(sumFactor, differences[index], trained[index])
-		deviations[index] = scaleNoisyValue(bounded, trained[index], factor)
+// computeSumFactors sets the factor on each noisy value. A long line with enough data keeps its own sum, because it may
+// count something else than the others, as deaths beside patients at risk do. It follows computeDeviations.
+func (buffer *blockBuffer) computeSumFactors() {
+	blockFactor := computeSumFactor(buffer.deviations, buffer.differences, buffer.trained)
+	buffer.sumFactors = resizeSlice(buffer.sumFactors, len(buffer.deviations))
+	layout := buffer.getLongLineLayout()
+	deviations := make([]float64, layout.length)
+	differences := make([]float64, layout.length)
+	trained := make([]float64, layout.length)
+	for lineIndex, line := range buffer.getLongLines() {
+		layout.loadLine(deviations, buffer.deviations, lineIndex)
+		layout.loadLine(differences, buffer.differences, lineIndex)
+		layout.loadLine(trained, buffer.trained, lineIndex)
+		factor := blockFactor
+		if line.activeCount >= minOwnSumCount {
+			factor = computeSumFactor(deviations, differences, trained)
+		}
+		for position, value := range trained {
+			index := layout.getIndex(lineIndex, position)
+			buffer.sumFactors[index] = limitSumFactor(factor, differences[position], value)
+		}
 	}
 }
 
-// computeBoundedDeviation returns the root mean square of one element of drawNonNegativeNoise.
+// getLongLines returns the summaries of the lines of getLongLineLayout.
+func (buffer *blockBuffer) getLongLines() []lineSummary {
+	if buffer.rowCount > buffer.columnCount {
+		return buffer.columns
+	}
+	return buffer.rows
+}
+
+// limitReflectedFloor lowers floor to what the active differences of the element's long line allow, if that line keeps
+// its own sum.
+func (buffer *blockBuffer) limitReflectedFloor(floor float64, row, column *lineSummary) float64 {
+	line := row
+	if buffer.rowCount > buffer.columnCount {
+		line = column
+	}
+	if line.activeCount < minOwnSumCount {
+		return floor
+	}
+	inactiveCount := float64(max(buffer.rowCount, buffer.columnCount)) - line.activeCount
+	lineFloor := maxReflectedMass * math.Sqrt(line.activeSum*line.activeCount) / inactiveCount
+	// A line that differs from the others only by chance keeps their floor.
+	if lineFloor < floor/2 {
+		return lineFloor
+	}
+	return floor
+}
+
+// keepNonNegative applies boundNoise and the sum factors to a tile of normal noise on the elements from start on.
+func (buffer *blockBuffer) keepNonNegative(noise []float64, start int) {
+	for index, trained := range buffer.trained[start:][:len(noise)] {
+		bounded := boundNoise(noise[index], buffer.deviations[start+index], trained)
+		noise[index] = scaleNoisyValue(bounded, trained, buffer.sumFactors[start+index])
+	}
+}
+
+// computeBoundedDeviation returns the root mean square of one element of keepNonNegative.
 func computeBoundedDeviation(deviation, trained, sumFactor float64) float64 {
 	var sum, totalDensity float64
 	for normal := -quadratureRange; normal <= quadratureRange; normal += quadratureStep {

@@ -153,3 +153,55 @@ func TestOneGrowingElementDoesNotDrownTheWeights(t *testing.T) {
 		t.Errorf("the other weights have noise of norm %g, expected about 20", distance)
 	}
 }
+
+// The first row has each site's 40 deaths in 730 days, and the second its patients at risk.
+func TestDeathsBesidePatientsAtRiskKeepTheirSum(t *testing.T) {
+	const dayCount, deathCount, warmUpRoundCount, roundCount = 730, 40, 10, 10
+	for rowCount, strides := range map[int][2]int{2: {dayCount, 1}, dayCount: {1, 2}} {
+		consortium := newTestConsortium(buildTable(rowCount, make([]float64, 2*dayCount)))
+		sum := 0.0
+		for round := range warmUpRoundCount + roundCount {
+			consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
+				day := index / strides[1] % dayCount
+				if index/strides[0]%2 == 1 {
+					return float64((80 + 10*workstation) * (dayCount + 100 - day) / dayCount)
+				}
+				if day < 16*deathCount && day%16 == 4*workstation {
+					return 1
+				}
+				return 0
+			})
+			for index, value := range readValues(consortium.global, "table") {
+				if round >= warmUpRoundCount && index/strides[0]%2 == 0 {
+					sum += value / roundCount
+				}
+			}
+		}
+		if math.Abs(sum-deathCount) > 2 {
+			t.Errorf("rowCount=%d: the deaths add up to %.1f, expected %d", rowCount, sum, deathCount)
+		}
+	}
+}
+
+// A regression has 20 coefficients per raw unit, 50 of common codes, and 60 of absent ones. One workstation has 16 of
+// those.
+func TestRawCoefficientsDoNotLowerTheFloorOfRareCodes(t *testing.T) {
+	const rawCount, presentCount, secretCount = 20, 70, 16
+	random := rand.New(rand.NewPCG(1, 1))
+	consortium := newTestConsortium(buildTable(1, make([]float64, presentCount+60)))
+	changes := consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
+		switch {
+		case index < rawCount:
+			return random.NormFloat64() / 300
+		case index < presentCount:
+			return random.NormFloat64()
+		case workstation == 0 && index < presentCount+secretCount:
+			return 0.5
+		}
+		return 0
+	})
+	count := countThresholdErrors(changes[presentCount:], func(index int) bool { return index < secretCount })
+	if count < secretCount/2 {
+		t.Errorf("the best threshold makes %d errors, expected at least %d", count, secretCount/2)
+	}
+}

@@ -17,10 +17,10 @@ const (
 	minStepCount      = 2
 	// The spread term hides steps in more than maxStepShare of a line.
 	maxStepShare = 0.45
-	// The sum of the steps is at least minNetStepShare of the sum of their magnitudes, unlike that of sparse gradients.
-	minNetStepShare = 0.75
+	// The squared residuals of one sign exceed the others by minNetShare of all, unlike those of sparse gradients.
+	minNetShare = 0.4
 	// The mean step is at least minStepRatio times the root mean square of the line's other residuals.
-	minStepRatio = 6
+	minStepRatio = 5
 	// Larger units explain the steps if the other lines have maxUnitShare of their squared differences at the same
 	// positions, or if the squared steps are below minExcessRatio times what those shares predict from the line's
 	// other residuals. Both tests need minCrossingCellCount cells of those lines.
@@ -43,9 +43,10 @@ const (
 	thresholdIterationCount = 4
 )
 
-// lineSteps describes a line with steps. A residual is a difference less center, and a step one above threshold.
+// lineSteps describes a line with steps. A residual is a difference less center, and a step one with sign
+// whose magnitude exceeds threshold.
 type lineSteps struct {
-	center, threshold float64
+	center, sign, threshold float64
 	// sources are the block's indexes of the steps, and targets those of the cells to which a step may move.
 	sources, targets []int
 	// isOutlier is set if the floor of a sparse table does not suit the line.
@@ -125,51 +126,59 @@ func addShares(shareSums, differences []float64, sign float64) {
 	}
 }
 
-// clusterDifferences splits the residuals by 2-means, with one mean fixed at 0. The threshold of the result is half of
-// the mean step, or 0 unless the two clusters are well separated.
+// clusterDifferences splits the residuals on their heavier side by 2-means, with one mean fixed at 0. The threshold of
+// the result is half of the mean step, or 0 unless the two clusters are well separated.
 func clusterDifferences(differences []float64) lineSteps {
 	var sample [centerSampleCount]float64
 	for index := range sample {
 		sample[index] = differences[uint64(index)*decaySampleStride%uint64(len(differences))]
 	}
-	center := findMedian(sample[:])
-	squaredSum := 0.0
+	line := lineSteps{center: findMedian(sample[:])}
+	var squaredSum, signedSquaredSum float64
 	for _, difference := range differences {
-		squaredSum += float64((difference - center) * (difference - center))
+		residual := difference - line.center
+		squaredSum += float64(residual * residual)
+		signedSquaredSum += float64(residual * math.Abs(residual))
 	}
-	threshold := math.Sqrt(squaredSum / float64(len(differences)))
+	if math.Abs(signedSquaredSum) < minNetShare*squaredSum {
+		return lineSteps{}
+	}
+	line.sign = math.Copysign(1, signedSquaredSum)
+	line.threshold = math.Sqrt(squaredSum / float64(len(differences)))
 	var stepCount, nearCount int
-	var stepSum, netStepSum, squaredRest float64
+	var squaredRest float64
 	for range thresholdIterationCount {
-		stepSum = 0
-		netStepSum = 0
+		stepSum := 0.0
 		stepCount = 0
 		nearCount = 0
 		squaredRest = 0
 		for _, difference := range differences {
-			distance := math.Abs(difference - center)
-			if distance > threshold {
+			distance := float64((difference - line.center) * line.sign)
+			if distance > line.threshold {
 				stepSum += distance
-				netStepSum += difference - center
 				stepCount++
 				continue
 			}
 			squaredRest += float64(distance * distance)
-			if distance > threshold/2 {
+			if distance > line.threshold/2 {
 				nearCount++
 			}
 		}
 		if stepCount < minStepCount {
 			return lineSteps{}
 		}
-		threshold = stepSum / float64(stepCount) / 2
+		line.threshold = stepSum / float64(stepCount) / 2
 	}
 	rest := math.Sqrt(squaredRest / float64(len(differences)-stepCount))
 	if float64(stepCount) > maxStepShare*float64(len(differences)) || nearCount > stepCount/2 ||
-		minStepRatio*rest > 2*threshold || math.Abs(netStepSum) < minNetStepShare*stepSum {
+		minStepRatio*rest > 2*line.threshold {
 		return lineSteps{}
 	}
-	return lineSteps{center: center, threshold: threshold}
+	return line
+}
+
+func (line *lineSteps) isStep(difference float64) bool {
+	return (difference-line.center)*line.sign > line.threshold
 }
 
 // selectCells sets the sources and the targets of the line at lineIndex. There is no target if units can explain the
@@ -179,7 +188,7 @@ func (line *lineSteps) selectCells(layout lineLayout, lineIndex int, differences
 	var squaredSteps, squaredRest, restShare float64
 	for position, difference := range differences {
 		residual := difference - line.center
-		if math.Abs(residual) > line.threshold {
+		if line.isStep(difference) {
 			line.sources = append(line.sources, layout.getIndex(lineIndex, position))
 			stepShares = append(stepShares, otherShares[position])
 			squaredSteps += float64(residual * residual)
@@ -198,7 +207,7 @@ func (line *lineSteps) selectCells(layout lineLayout, lineIndex int, differences
 	minShare := minTargetShareRatio * stepShares[len(stepShares)/4]
 	for position, difference := range differences {
 		share := otherShares[position]
-		if math.Abs(difference-line.center) <= line.threshold && (share >= minShare || share < maxUnusedShare) {
+		if !line.isStep(difference) && (share >= minShare || share < maxUnusedShare) {
 			line.targets = append(line.targets, layout.getIndex(lineIndex, position))
 		}
 	}
@@ -236,14 +245,18 @@ func (buffer *blockBuffer) swapSteps(tensor *tensorUpdate, source *noiseSource) 
 }
 
 // computeSwapVariances returns about the mean square that swapSteps adds to the noise of each cell, or nil without
-// steps. A moved step is later multiplied by sumFactor, and one that stays already has that error.
-func (buffer *blockBuffer) computeSwapVariances(tensor *tensorUpdate, sumFactor float64) (variances []float64) {
+// steps. A moved step is later multiplied by its sum factor, and one that stays already has that error.
+func (buffer *blockBuffer) computeSwapVariances(tensor *tensorUpdate) (variances []float64) {
 	for _, line := range buffer.findSteps(tensor) {
 		if variances == nil {
 			variances = make([]float64, len(buffer.differences))
 		}
 		for _, sourceIndex := range line.sources {
 			step := buffer.differences[sourceIndex] - line.center
+			sumFactor := 1.0
+			if tensor.minTrained >= 0 {
+				sumFactor = buffer.sumFactors[sourceIndex]
+			}
 			variance := swapProbability * step * step * sumFactor
 			variances[sourceIndex] = variance * (2 - sumFactor)
 			first, end := line.findNearTargets(sourceIndex)

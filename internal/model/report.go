@@ -1,6 +1,9 @@
 package model
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // TensorReport describes the update of one averaged tensor. Differences are trained - global.
 type TensorReport struct {
@@ -71,17 +74,22 @@ func (update *update) summarizeNoise() []noiseSummary {
 	for _, block := range update.manifest.listBlocks() {
 		tensor := &update.tensors[block.tensorIndex]
 		summary := &summaries[block.tensorIndex]
+		if tensor.whitening != nil {
+			if block.start == 0 {
+				variances := tensor.whitening.computeVariances()
+				*summary = noiseSummary{sumValues(variances), math.Sqrt(slices.Max(variances))}
+			}
+			continue
+		}
 		tensor.visitBlock(block, func(buffer *blockBuffer) {
 			deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
-			sumFactor := 1.0
 			if tensor.minTrained >= 0 {
-				sumFactor = computeSumFactor(deviations, buffer.differences, buffer.trained)
+				buffer.computeSumFactors()
 			}
-			swapVariances := buffer.computeSwapVariances(tensor, sumFactor)
+			swapVariances := buffer.computeSwapVariances(tensor)
 			for index, deviation := range deviations {
 				if tensor.minTrained >= 0 {
-					factor := limitSumFactor(sumFactor, buffer.differences[index], buffer.trained[index])
-					deviation = computeBoundedDeviation(deviation, buffer.trained[index], factor)
+					deviation = computeBoundedDeviation(deviation, buffer.trained[index], buffer.sumFactors[index])
 				}
 				if swapVariances != nil {
 					deviation = math.Sqrt(float64(deviation*deviation) + swapVariances[index])

@@ -45,6 +45,9 @@ type tensorUpdate struct {
 	isSecondTermOmitted bool
 	// typicalDifference is that of the active elements, or 0 without noise.
 	typicalDifference float64
+	// whitening, if not nil, replaces all other rules for the noise, and whitenedNoise is then its draw.
+	whitening     *whitening
+	whitenedNoise []float64
 	// decoyProbability is that of each row or column without an active element.
 	decoyProbability float64
 }
@@ -108,7 +111,8 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 		tensors[index] = tensorUpdate{
 			TensorSpec: manifest.Tensors[index], global: globalTensors[index], trained: trainedTensors[index],
 			isStatistic: roles[index] != roleWeight, limit: limit,
-			elementLimits: encoding.newElementLimits(manifest.Tensors[index], globalTensors[index], limit),
+			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
+				limit),
 		}
 	}
 	return &update{
@@ -160,6 +164,7 @@ func (update *update) measureTensors() error {
 		}
 	}
 	update.measureFloors()
+	update.findWhitenings()
 	update.measureClippingNorms()
 	return nil
 }
@@ -200,6 +205,15 @@ func (update *update) drawIntegers(destination []int32, random io.Reader) error 
 	for index := range seeds {
 		if _, err := io.ReadFull(random, seeds[index][:]); err != nil {
 			return fmt.Errorf("read a seed for the noise: %w", err)
+		}
+	}
+	for index := range update.tensors {
+		if tensor := &update.tensors[index]; tensor.whitening != nil {
+			var seed [32]byte
+			if _, err := io.ReadFull(random, seed[:]); err != nil {
+				return fmt.Errorf("read a seed for the noise of tensor %q: %w", tensor.Name, err)
+			}
+			tensor.whitenedNoise = tensor.whitening.drawNoise(newNoiseSource(seed))
 		}
 	}
 	scale := update.encoding.getScale(update.weight, len(destination))

@@ -33,6 +33,7 @@ var unstableUses = map[string]bool{
 	"internal/model/noise.go math.Erfinv":            true,
 	"internal/model/noise_non_negative.go math.Erfc": true,
 	"internal/model/noise_decoy.go math.Log":         true,
+	"internal/model/noise_whitening.go math.Log":     true,
 	"internal/model/noise_non_negative.go math.Exp":  true,
 }
 
