@@ -199,6 +199,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
 | [`run_trainer` took an event loop's signals](bug-event-loop-loses-signals.md) | |
 | [Faulty members could evict the shard that a restarted gateway fetched](bug-evicted-shard.md) | |
+| [The examples' check of the noise had been loosened](bug-examples-test-was-loosened.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
 | [A failed start forgot that the disk was rolled back](bug-failed-start-forgets-rollback.md) | |
@@ -210,6 +211,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
 | [A first run that is longer than a round never finished](bug-first-run-never-finished.md) | |
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
+| [The floor of the noise used the unit of other elements](bug-floor-used-another-unit.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [After a restart, one remote validator could restore a workstation's founding enrollment](bug-founding-enrollment-restored.md) | |
 | [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
@@ -266,6 +268,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A moved standby kept its old port](bug-moved-standby-kept-its-port.md) | |
 | [Two exemptions from the noise leaked](bug-noise-exemptions-leaked.md) | |
 | [Gaps and a regression of the noise's floor](bug-noise-floor-gaps.md) | |
+| [Independent noise cost naive Bayes and discriminant analysis their accuracy](bug-noise-ignored-correlations.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
 | [A centered linear model that starts at zero showed rare codes](bug-noise-missed-backgrounds.md) | |
@@ -303,6 +306,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
 | [Requests for participation reports filled a validator's uplink](bug-reports-filled-the-uplink.md) | |
 | [A small element had no resolution beside a huge one](bug-resolution-of-small-elements.md) | |
+| [Small values had no resolution without noise, or under a shared level](bug-resolution-without-noise-or-own-level.md) | |
 | [One response made a client allocate 3 GB](bug-response-without-item-limit.md) | |
 | [`run_trainer` could not restart a script that changed its directory before the import](bug-restart-after-early-chdir.md) | |
 | [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
