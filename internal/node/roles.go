@@ -29,6 +29,8 @@ type roles struct {
 	phase   protocol.Phase
 	timer   *deadline.Timer
 	gateway *gateway.Gateway
+	// idleSince is when the round first had a reason to end without a check-in, or zero.
+	idleSince time.Time
 }
 
 func (roles *roles) close() {
@@ -192,7 +194,7 @@ func (manager *roleManager) updateGateway(canStart bool) {
 const maxPausedRoundAge = time.Hour
 
 // updateIdleRound asks to end the round if nobody checks in, and a change is waiting or the round has reached
-// maxPausedRoundAge. It reports whether the phase's timer may run.
+// maxPausedRoundAge. It reports whether the phase's timer may run, which takes a check-in.
 func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
 	state := manager.state
 	roles := manager.roles
@@ -204,13 +206,18 @@ func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
 	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
 		return len(state.CheckIns) > 0
 	}
-	isPeerBusy := manager.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase)
-	isCheckInPending := isPeerBusy || roles.gateway.IsBusy() ||
-		len(manager.ledger.ListPending(protocol.PayloadCheckIns)) > 0
-	if !isCheckInPending && manager.Host.Now().Sub(manager.openedAt) >= state.Governance.GetIdleTimeout() {
+	now, settings := manager.Host.Now(), &state.Membership.Settings
+	if roles.idleSince.IsZero() {
+		roles.idleSince = now
+	}
+	// A faulty gateway or workstation can announce work without end.
+	isBusy := now.Sub(roles.idleSince) < time.Duration(settings.CheckInTimeout+settings.GracePeriod) &&
+		(roles.gateway.IsBusy() || manager.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase))
+	isCheckInPending := isBusy || len(manager.ledger.ListPending(protocol.PayloadCheckIns)) > 0
+	if !isCheckInPending && now.Sub(manager.openedAt) >= state.Governance.GetIdleTimeout() {
 		roles.timer.SubmitIdleNotice()
 	}
-	return true
+	return false
 }
 
 // retainAggregator keeps that of the current round if next lists it as the last published one, because the votes of

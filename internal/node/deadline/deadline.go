@@ -112,8 +112,8 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 	return now, deadline
 }
 
-// UpdateDeadline starts, pauses or expires the timer. canStart reports that a check-in is finalized or a change
-// is waiting or, in PhaseSubmit, that the roster is certified.
+// UpdateDeadline starts, pauses or expires the timer. canStart reports that a check-in is finalized or, in
+// PhaseSubmit, that the roster is certified.
 func (timer *Timer) UpdateDeadline(canStart bool) {
 	now := timer.host.Now()
 	if timer.startedAt.IsZero() && canStart && !timer.IsDue() {

@@ -64,9 +64,7 @@ func TestIdleTimeoutDoesNotShortenARoundWithACheckIn(t *testing.T) {
 	for _, workstation := range cluster.Workstations {
 		workstation.Prepare(workstation.Home)
 	}
-	enrollment := governance.Enrollment{Name: "workstation-3", Key: own.Key.GetPublicKey(), MaxSampleCount: 1}
-	action := governance.Action{Enroll: []governance.Enrollment{enrollment}}
-	own.Home.BroadcastPayload(1, protocol.PayloadGovernance, governance.Submission{Action: action})
+	enrollAtFaultyHospital(cluster)
 	cluster.RunFor(800 * time.Millisecond)
 	falsifyHeartbeats(cluster, func(status *peers.Status) {
 		*status = peers.Status{Epoch: 1, Round: 1, Phase: protocol.PhaseCheckIn, IsDue: true}
@@ -115,4 +113,42 @@ func TestRestartsOfAllValidatorsExtendAPhaseOnce(t *testing.T) {
 		t.Fatalf("round 1 is in phase %v after 3 times submit_timeout of running time, expected its end", status.Phase)
 	}
 	cluster.RequirePublished(cluster.Workstations[1:]...)
+}
+
+func enrollAtFaultyHospital(cluster *nodetest.Cluster) {
+	own := cluster.Workstations[faultyIndex]
+	enrollment := governance.Enrollment{Name: "workstation-3", Key: own.Key.GetPublicKey(), MaxSampleCount: 1}
+	action := governance.Action{Enroll: []governance.Enrollment{enrollment}}
+	own.Home.BroadcastPayload(1, protocol.PayloadGovernance, governance.Submission{Action: action})
+}
+
+func TestWaitingChangeDoesNotShortenTheCheckIn(t *testing.T) {
+	const changeLead = 800 * time.Millisecond
+	cluster := nodetest.NewCluster(t, 4, 1)
+	last := cluster.Workstations[0]
+	last.Prepare(last.Home)
+	enrollAtFaultyHospital(cluster)
+	cluster.RunFor(changeLead)
+	cluster.CheckIn(cluster.Workstations[1:]...)
+	cluster.RunFor(nodetest.PhaseTimeout - changeLead/2)
+	last.StartCheckIn(last.Home)
+	cluster.RequireSuccess(last)
+}
+
+func TestFalseAnnouncementDelaysAWaitingChangeByOnePhaseAtMost(t *testing.T) {
+	const gracePeriod = 2 * time.Second
+	cluster := nodetest.NewCluster(t, 4, 1, func(settings *membership.Settings) {
+		settings.GracePeriod = membership.Duration(gracePeriod)
+	})
+	falsifyHeartbeats(cluster, func(status *peers.Status) {
+		*status = peers.Status{Epoch: 1, Round: 1, Phase: protocol.PhaseCheckIn, IsBusy: true}
+	})
+	cluster.RunFor(time.Minute)
+	enrollAtFaultyHospital(cluster)
+	for _, expectedRound := range []uint64{1, 2} {
+		cluster.RunFor((nodetest.PhaseTimeout+gracePeriod)/2 + time.Second)
+		if actual := cluster.Validators[0].Node.GetStatus().Round; actual != expectedRound {
+			t.Fatalf("the round is %d, expected %d", actual, expectedRound)
+		}
+	}
 }
