@@ -22,3 +22,23 @@ has_healthy_peers() {
     ! grep -E '^warning +(peers|standby)' doctor.txt
 }
 for name in standby clinic; do wait_until has_healthy_peers $name; done
+
+# A standby of format 2 has kept a ledger without its models, which is frozen since its upgrade.
+stop_process standby
+stop_process south
+rm -r standby/data
+cp -r south/data standby/data
+rm -r standby/data/blobs/*
+start_validator south
+start_gateway standby
+address=127.0.0.1:$((PORT + 13))
+apply_change address west $address
+stop_process west
+edit_file west/config.toml "s/^listen_address = .*/listen_address = '$address'/"
+start_validator west
+wait_until has_healthy_peers standby
+expect_output '^ok +stored data' cat doctor.txt
+fedledger gateway status --directory standby --wait-rounds 2
+stop_process standby
+if fedledger doctor --directory standby > doctor.txt; then exit 1; fi
+expect_output '^ok +peers +4 of 4' cat doctor.txt

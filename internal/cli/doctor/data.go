@@ -18,7 +18,7 @@ const (
 )
 
 // checkData reads all records and blobs in dataDirectory.
-func checkData(ctx context.Context, dataDirectory string) []Finding {
+func checkData(ctx context.Context, dataDirectory string, isLightGateway bool) []Finding {
 	var findings []Finding
 	if names, _ := fs.Glob(os.DirFS(dataDirectory), store.QuarantinePrefix+"*"); len(names) > 0 {
 		findings = append(findings, Finding{dataCheck, SeverityWarning,
@@ -38,6 +38,10 @@ func checkData(ctx context.Context, dataDirectory string) []Finding {
 		return append(findings, Finding{dataCheck, SeverityFailure, err.Error(),
 			"Run this command as the validator's user. If the data is damaged, stop the validator, " +
 				"move data_directory aside and start it again; it refills from its peers."})
+	}
+	// A standby of format 2 stored a ledger without its models, which no light gateway uses.
+	if isLightGateway {
+		report.MissingEntryCount, report.MissingArtifacts = 0, nil
 	}
 	return append(findings, gradeData(report)...)
 }

@@ -60,7 +60,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	findings = append(findings, newSuccess("configuration", "%s, the keys and the genesis file of %q are valid",
 		configPath, nodeConfig.Genesis.Name))
 	findings = append(findings, CheckKernels())
-	findings = append(findings, checkData(ctx, dataDirectory)...)
+	findings = append(findings, checkData(ctx, dataDirectory, founding.IsLightGateway(directory))...)
 
 	findings = append(findings, checkHistory(directory))
 	local := queryLocalValidator(ctx, directory)

@@ -15,7 +15,7 @@ import (
 // which checkData or checkHistory reports.
 func loadStoredValidators(directory, dataDirectory string, genesis *membership.Genesis) []auditlog.EpochValidator {
 	validators := auditlog.ListEpochValidators(genesis.Membership.Hospitals)
-	hospitals, _ := readStoredHospitals(dataDirectory)
+	hospitals, _ := readStoredHospitals(dataDirectory, founding.IsLightGateway(directory))
 	if len(hospitals) > 0 {
 		validators = auditlog.ListEpochValidators(hospitals)
 	}
@@ -33,13 +33,16 @@ func loadStoredValidators(directory, dataDirectory string, genesis *membership.G
 }
 
 // readStoredHospitals returns the hospitals of the round that a validator or a light gateway has stored, or nil.
-func readStoredHospitals(dataDirectory string) (_ []membership.Hospital, err error) {
+func readStoredHospitals(dataDirectory string, isLightGateway bool) (_ []membership.Hospital, err error) {
 	defer store.RecoverFailure(&err)
 	view, err := store.OpenView(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
+	if isLightGateway {
+		return light.ReadHospitals(view)
+	}
 	snapshot, err := node.ReadSnapshot(view)
 	if err != nil {
 		return nil, err
