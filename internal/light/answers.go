@@ -57,8 +57,8 @@ func (session *Session) answerRoster() *protocol.Response {
 	}
 	fetched := light.reader.readRoster(view.Opening)
 	timer := light.roles.timer
-	// A guessed deadline could end the workstation's training too early.
-	if fetched == nil || view.Phase == protocol.PhaseSubmit && (timer == nil || !timer.isStarted()) {
+	// A guessed deadline could end the workstation's training too early or too late.
+	if fetched == nil || view.Phase == protocol.PhaseSubmit && (timer == nil || !timer.isConfirmed) {
 		return nil
 	}
 	response := protocol.Response{Roster: fetched.Roster, Proof: fetched.Proof}

@@ -19,7 +19,11 @@ type timer struct {
 	// start and deadline are zero until f+1 validators have stated a deadline.
 	start, deadline  time.Time
 	updatedAt, dueAt time.Time
-	resumption       deadline.Resumption
+	// foundAt is when they first did. isConfirmed is set once f of them can no longer have selected a later deadline,
+	// or the others have stated none for a heartbeat's interval.
+	foundAt     time.Time
+	isConfirmed bool
+	resumption  deadline.Resumption
 }
 
 func (timer *timer) update() {
@@ -34,6 +38,7 @@ func (timer *timer) update() {
 		timer.deadline = deadline
 		if timer.start.IsZero() {
 			timer.start = deadline.Add(-max(deadline.Sub(now), timer.getTimeout()))
+			timer.foundAt = now
 		}
 		// A stated deadline moves if the quorum is lost before it, so only the validators' word ends the phase.
 		timer.dueAt, _ = timer.peers.FindDueTime(timer.context.Committee, timer.context.Domain.Round, timer.phase)
@@ -42,10 +47,20 @@ func (timer *timer) update() {
 		timer.start = timer.start.Add(elapsed)
 		timer.deadline = timer.deadline.Add(elapsed)
 	}
+	if !timer.isConfirmed && timer.isStarted() {
+		timer.isConfirmed = timer.isBounded() || now.Sub(timer.foundAt) >= timer.peers.ScaleTimeout(peers.BusyInterval)
+	}
 }
 
-// isAdvancedBy reports whether the recorded status makes the next update start the timer or end it.
+func (timer *timer) isBounded() bool {
+	return timer.peers.IsDeadlineBounded(timer.context.Committee, timer.context.Domain.Round, timer.phase)
+}
+
+// isAdvancedBy reports whether the recorded status makes the next update start, confirm or end the timer.
 func (timer *timer) isAdvancedBy(status peers.Status) bool {
+	if !timer.isConfirmed && timer.isBounded() {
+		return true
+	}
 	if !timer.dueAt.IsZero() || timer.isStarted() && !status.IsDue {
 		return false
 	}

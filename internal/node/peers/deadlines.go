@@ -13,9 +13,16 @@ import (
 func (table *Table) FindDeadline(
 	committee *identity.Committee, round uint64, phase protocol.Phase,
 ) (deadline time.Time, isFound bool) {
-	isRunning := func(status Status) bool { return status.IsDue || status.Remaining != 0 }
-	return selectDeadline(committee, table.listDeadlines(committee, round, phase, isRunning))
+	return selectDeadline(committee, table.listDeadlines(committee, round, phase, Status.hasDeadline))
 }
+
+// IsDeadlineBounded reports whether 2f+1 peers state a deadline, so that the result of FindDeadline is also not after
+// the latest honest one.
+func (table *Table) IsDeadlineBounded(committee *identity.Committee, round uint64, phase protocol.Phase) bool {
+	return len(table.listDeadlines(committee, round, phase, Status.hasDeadline)) >= 2*committee.GetThreshold()-1
+}
+
+func (status Status) hasDeadline() bool { return status.IsDue || status.Remaining != 0 }
 
 // FindDueTime is FindDeadline for the peers that state IsDue.
 func (table *Table) FindDueTime(
