@@ -194,6 +194,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [Without a quorum, `doctor` probed the founders](bug-doctor-probes-the-founders.md) | |
+| [`doctor` read the frozen ledger of an upgraded standby](bug-doctor-read-a-frozen-ledger.md) | |
 | [An emptied or copied quorum released both secrets of a workstation](bug-emptied-quorum-keeps-share-keys.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
@@ -242,6 +243,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
 | [A light gateway misses a lost roster](bug-light-gateway-misses-a-lost-roster.md) | |
 | [A light gateway reported 0 verdicts for its convicted hospital](bug-light-gateway-reported-no-verdict.md) | |
+| [One validator made a light gateway state a late upload deadline](bug-light-gateway-stated-a-late-deadline.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [A replaced key that only the log held was accepted under a new name](bug-logged-key-under-a-new-name.md) | |
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
@@ -361,6 +363,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
 | [`/api/receipt` answered 409 after `validator status --wait`](bug-wait-ends-before-checkpoint.md) | |
 | [`status --wait` returned while whole segments were absent](bug-wait-ignores-absent-segments.md) | |
+| [A waiting change shortened the check-in](bug-waiting-change-shortened-check-in.md) | |
 | [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
 | [One witness could raise a false `fork` with the keys of an ended epoch](bug-witness-forges-a-fork.md) | |
 | [A workstation discarded two read errors](bug-workstation-discards-read-errors.md) | |
