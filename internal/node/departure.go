@@ -18,7 +18,9 @@ type rejectionPeriod struct{ firstAt, lastAt time.Time }
 type departureDetector struct {
 	*replica
 	rejections map[identity.PublicKey]rejectionPeriod
-	// isDeparted serves only deleteSecretsAfterDeparture.
+	// wasInCommittee is set once a state of this process has listed the validator.
+	wasInCommittee bool
+	// isDeparted is the last result of hasDeparted.
 	isDeparted bool
 }
 
@@ -37,23 +39,26 @@ func (node *Node) HandlePeerRejection(key identity.PublicKey) {
 	rejections[key] = period
 }
 
-// hasDeparted takes the evidence of a trusted later epoch, of the last round, or of the peers' refusals.
+// hasDeparted takes the evidence of a trusted later epoch, of the state, or of the peers' refusals.
 func (detector *departureDetector) hasDeparted() bool {
 	isSelf := func(validator auditlog.EpochValidator) bool { return validator.Key == detector.self }
 	isInCommittee := detector.state.Committee.FindIndex(detector.self) >= 0
+	detector.wasInCommittee = detector.wasInCommittee || isInCommittee
 	switch {
 	case isInCommittee && detector.isRejectedByQuorum():
 		return true
 	case detector.isEpochEnded():
 		_, validators := detector.certifier.GetVerifier().GetEpochStart()
-		return isInCommittee && !slices.ContainsFunc(validators, isSelf)
+		return detector.wasInCommittee && !slices.ContainsFunc(validators, isSelf)
 	default:
-		return !isInCommittee && slices.ContainsFunc(detector.state.Snapshot.Departed, isSelf)
+		// A snapshot may skip the only round that lists the departure.
+		return !isInCommittee &&
+			(detector.wasInCommittee || slices.ContainsFunc(detector.state.Snapshot.Departed, isSelf))
 	}
 }
 
-// isRejectedByQuorum is all that a validator learns if it was down during its departure. A quorum includes an honest
-// validator that has executed this one's admission, and that therefore refuses it only after its departure.
+// isRejectedByQuorum is all that a validator learns if it was down or cut off during its departure. A quorum
+// includes an honest validator that has executed this one's admission, and so refuses it only after its departure.
 func (detector *departureDetector) isRejectedByQuorum() bool {
 	rejectionCount := 0
 	for key, period := range detector.rejections {

@@ -70,7 +70,7 @@ func (manager *roleManager) startRoles() {
 	manager.roles = nil
 	state := manager.state
 	self, isMember := state.FindGateway(manager.self)
-	if !isMember || state.Committee.IsLightGateway(self) {
+	if !isMember || state.Committee.IsLightGateway(self) || manager.departure.hasDeparted() {
 		return
 	}
 	if state.IsMigrating() {

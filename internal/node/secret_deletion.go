@@ -39,15 +39,16 @@ func (manager *roleManager) deleteSecretsOfLostRounds() {
 	manager.releases.resetRelease(current - 1)
 }
 
-// deleteSecretsAfterDeparture deletes the secrets once, and again if a rotation in progress has added a key.
+// deleteSecretsAfterDeparture ends the roles and deletes the secrets, and again if a rotation has added a key.
 func (manager *roleManager) deleteSecretsAfterDeparture() {
 	departure := &manager.departure
 	wasDeparted := departure.isDeparted
-	departure.isDeparted = manager.roles == nil && departure.hasDeparted()
+	departure.isDeparted = departure.hasDeparted()
 	if !departure.isDeparted || wasDeparted && len(manager.shareKeys.keys) == 0 {
 		return
 	}
 	manager.Logger.Info("deleting the shares and share keys, because the validator is removed or replaced")
+	manager.stopRoles()
 	err := manager.deleteSecrets()
 	if err != nil {
 		manager.Logger.Error("cannot delete the share keys; the next start tries again", "error", err)

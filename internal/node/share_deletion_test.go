@@ -63,10 +63,26 @@ func removeStoppedValidator(t *testing.T) (*nodetest.Cluster, *validatorDirector
 	if len(cluster.Validators[4].Disk.ListBlobs(custody.BlobDirectory)) == 0 {
 		t.Fatal("the stopped validator holds no shares")
 	}
-	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		envelope.IsDropped = envelope.From == 4 || envelope.To == 4
-	}
+	isolateValidator(cluster, cluster.Validators[4])
 	return cluster, directories[4]
+}
+
+func isolateValidator(cluster *nodetest.Cluster, validator *nodetest.Validator) {
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From == validator.Index || envelope.To == validator.Index
+	}
+}
+
+// rejectDials has each of peers refuse the key of dialer once a second.
+func rejectDials(
+	cluster *nodetest.Cluster, dialer *nodetest.Validator, peers []*nodetest.Validator, duration time.Duration,
+) {
+	for range duration / time.Second {
+		for _, peer := range peers {
+			dialer.Node.HandlePeerRejection(peer.Key.GetPublicKey())
+		}
+		cluster.RunFor(time.Second)
+	}
 }
 
 func TestValidatorDeletesItsSecretsWhenATrustedEpochLacksIt(t *testing.T) {
@@ -81,24 +97,30 @@ func TestValidatorDeletesItsSecretsWhenAQuorumKeepsRejectingItsKey(t *testing.T)
 	cluster, directory := removeStoppedValidator(t)
 	removed := cluster.Validators[4]
 	removed.Start()
-	rejectDials := func(peers []*nodetest.Validator, duration time.Duration) {
-		for range duration / time.Second {
-			for _, peer := range peers {
-				removed.Node.HandlePeerRejection(peer.Key.GetPublicKey())
-			}
-			cluster.RunFor(time.Second)
-		}
-	}
-	rejectDials(cluster.Validators[:4], 2*time.Second)
-	rejectDials(cluster.Validators[:3], time.Minute)
+	rejectDials(cluster, removed, cluster.Validators[:4], 2*time.Second)
+	rejectDials(cluster, removed, cluster.Validators[:3], time.Minute)
 	// An answered dial ends a peer's rejection.
 	removed.Node.HandlePeerVersion(cluster.Validators[3].Key.GetPublicKey(), wire.Version)
-	rejectDials(cluster.Validators[:4], 2*time.Second)
+	rejectDials(cluster, removed, cluster.Validators[:4], 2*time.Second)
 	if len(directory.keys) != 1 || len(removed.Disk.ListBlobs(custody.BlobDirectory)) == 0 {
 		t.Fatal("the validator has deleted secrets before a quorum has kept rejecting it")
 	}
-	rejectDials(cluster.Validators[:4], time.Minute)
+	rejectDials(cluster, removed, cluster.Validators[:4], time.Minute)
 	requireNoSecrets(t, removed, directory)
+}
+
+func TestRunningValidatorThatMissesItsRemovalDeletesItsSecrets(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 5, 1)
+	directories := attachDirectories(cluster)
+	removed := cluster.Validators[4]
+	cluster.CheckIn(cluster.Workstations...)
+	isolateValidator(cluster, removed)
+	cluster.ApproveChange(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-4"})
+	rejectDials(cluster, removed, cluster.Validators[:4], time.Minute)
+	requireNoSecrets(t, removed, directories[4])
+	if directories[4].createdCount > 0 {
+		t.Errorf("the departed validator has created %d share keys, expected 0", directories[4].createdCount)
+	}
 }
 
 type countingShareKeyStore struct{ createdCount, deletedCount int }
