@@ -8,7 +8,7 @@ apply_change replace-key west-new/request.json
 fedledger validator status --directory west-new --wait-rounds 2
 [ -n "$(list_secrets west)" ]
 start_validator west
-has_no_secrets() { [ -z "$(list_secrets "$1")" ]; }
+has_no_secrets() { kill -0 "$(cat "$1.pid")" || exit 1; [ -z "$(list_secrets "$1")" ]; }
 wait_until has_no_secrets west
 [ -n "$(list_secrets west-new/keys)" ]
 if grep 'deleting the share' west-new.log; then false; fi
