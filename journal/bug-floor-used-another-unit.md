@@ -8,3 +8,6 @@
 | A regression with 20 raw features and 50 common codes showed all rare codes | The floor followed the lower quartile of the differences, which was a coefficient per raw unit | In a signed vector in unequal units that is no raw statistic, it follows the upper quartile | `TestRawCoefficientsDoNotLowerTheFloorOfRareCodes` |
 | One frequency became −10⁻⁶ with a single workstation | Rounding toward zero depended on the trained value, which noise can cancel | It depends on the noisy value | `TestReportedNoiseIncludesSwaps` |
 | Rare findings in a table of frequencies had 22% errors, where the test requires 25% | The bound summed differences that were rounded down to powers of two | It uses their exact sum, which gives 32% | `TestTablesDoNotShowTheRareFindingsOfAPatient` |
+
+**Open.** Deaths and patients at risk in one *vector* still give a survival of 4% for 54% (`TestDeathsInOneVectorWithPatientsAtRiskKeepTheirSum`, expected to fail). A vector has no lines,
+and a stretch of sparse counts in it is the same input as rare codes, which need the floor. No fix was tried.

@@ -33,3 +33,11 @@ are the same input, so they get the same noise. The first needs a deviation belo
 
 The same holds for [a missing feature of a sparse regression](bug-noise-floor-gaps.md): it and an absent code are both 0 before and after training. Taking the unit from a neighbor with a small difference
 restored 97% for 6 adjacent raw features, but 85% for shuffled or single ones, and any difference that is small by chance would lower its neighbors' floor. It was dropped.
+
+Sixteen or more small coefficients of one sign are the same input too (`TestFloorSparesManySmallPositiveCoefficients`, expected to fail). Two later attempts used the global value, which differs from round 2 on.
+Both bought accuracy with privacy, and were dropped. Errors are those of [the comparison](noise-by-model-kind.md), for rare codes that appear in round 60:
+
+| Attempt | Accuracy | Errors |
+|---|---|---|
+| No background where the difference exceeds 1/16 of the value | A single raw feature loses 0.7 points for 2.7 | 65% for 90%, and 68% for 100% without a raw feature |
+| A floor of at most twice the value | A missing feature loses 2.1 points for 9 | 55% for 98% with weight decay, because the values of absent codes decay |

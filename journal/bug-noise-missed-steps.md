@@ -14,9 +14,10 @@ probabilities, their logarithms, centroids, and counts with priors above 0.5. In
 | If the differences of a row or column form two clusters, each step moves to a near cell with probability 1/4 | One patient shifts each of their findings by about the same amount. A moved step is noised like a real one, and the line keeps its sum |
 | The repeated minimum of a row or column is inactive | Measurements do not tie, whereas empty cells do under any smoothing that is common to the line |
 
-Steps are not moved if the other lines are large in the same cells, which means large units. `areCountsWithPriors` now needs empty cells beside counts in both directions, so class means no longer pass.
+Steps are not moved if the other lines are large in the same cells, which means large units. In a non-negative vector, windows of 64 stand for the lines, and the global values for the units. `areCountsWithPriors` now needs empty cells beside counts in both directions, so class means no longer pass.
 
-**Tests.** `TestTablesDoNotShowTheFirstPatientOfAClass`, `TestTablesDoNotShowTheRareFindingsOfAPatient`, `TestFrequenciesDoNotShowThePatientOfAClass` and
+**Tests.** `TestTablesDoNotShowTheFirstPatientOfAClass`, `TestTablesDoNotShowTheRareFindingsOfAPatient`, `TestFrequenciesDoNotShowThePatientOfAClass`,
+`TestFlattenedTablesDoNotShowTheFirstPatientOfAClass` and
 `TestClassMeansAreNotTakenForCountsWithPriors` failed before. `TestLargeUnitsAreNotSwapped` and `TestReportedNoiseIncludesSwaps` guard the new rule.
 
 **Failed attempts.** Leaving steps of up to two typical differences to the floor left 6% errors with 40 classes. Only a table in which most lines have steps does so now.
@@ -28,4 +29,4 @@ Steps are not moved if the other lines are large in the same cells, which means 
 | Leak | Why | Test |
 |---|---|---|
 | Rare findings in a large class, if each cell has its own prior above 0.5 | The trained values have no ties, no lattice and no two clusters, so they are the same input as class means in unequal units | `TestLargePriorsByCellDoNotShowRareFindings` |
-| A table that is flattened to a vector | Without other lines, steps are the same input as several features with a large unit. A swap would move a platelet count's difference to the pH | `TestFlattenedFrequenciesDoNotShowTheFirstPatientOfAClass` |
+| A signed table that is flattened to a vector, or any flattened one in a first round from zeros | Without other lines or values, steps are the same input as several features with a large unit. A swap would move a platelet count's difference to the pH | `TestFlattenedCentroidsDoNotShowTheFirstPatientOfAClass` |

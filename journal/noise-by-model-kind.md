@@ -24,7 +24,7 @@ Tables have 5 classes and 256 findings, and the patient has 64.
 | The same with 2 | 87.0 | +1.9 | +2.0 | 0 | 20 |
 | The same, transposed | 87.0 | +2.0 | +2.0 | 0 | 48 |
 | The same in three dimensions | 87.0 | +2.4 | +2.4 | 0 | 48 |
-| The same, flattened | 87.0 | +2.0 | +2.0 | 1 | 1 |
+| The same, flattened | 87.0 | +2.0 | +2.0 | 1 | 47 |
 | Rates | 87.0 | +2.3 | +2.2 | 0 | 46 |
 | Laplace smoothing | 91.2 | −0.7 | −0.7 | 18 | 58 |
 | The same with 40 classes of 5 patients | 37.2 | −3.4 | −4.9 | 13 | 75 |

@@ -81,3 +81,21 @@ func TestFloorSparesASingleRawFeatureBesideABackground(t *testing.T) {
 	knownissue.ExpectFailure(t, "a single coefficient in a small unit gets the floor if it has the background's sign",
 		func() error { return checkRawFeaturesBesideBackground(1) })
 }
+
+// Twenty coefficients of 0.002 per raw unit stand beside 40 of ±1. Each feature has data.
+func TestFloorSparesManySmallPositiveCoefficients(t *testing.T) {
+	knownissue.ExpectFailure(t, "16 or more small differences of one sign pass for a background", func() error {
+		const rawCount = 20
+		consortium := newTestConsortium(buildTable(1, make([]float64, rawCount+40)))
+		changes := consortium.trainTable(4, func(_, index int, _ float64) float64 {
+			if index < rawCount {
+				return 0.002 + 1e-5*float64(index)
+			}
+			return float64(2*(index%2) - 1)
+		})
+		if norm := math.Sqrt(sumFloatSquares(changes[:rawCount]) / rawCount); norm > 0.004 {
+			return fmt.Errorf("the raw coefficients have the root mean square %g, expected at most 0.004", norm)
+		}
+		return nil
+	})
+}

@@ -1,10 +1,14 @@
 package model
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 func drawNormalValues(random *rand.Rand, count int) []float64 {
@@ -154,33 +158,47 @@ func TestOneGrowingElementDoesNotDrownTheWeights(t *testing.T) {
 	}
 }
 
-// The first row has each site's 40 deaths in 730 days, and the second its patients at risk.
-func TestDeathsBesidePatientsAtRiskKeepTheirSum(t *testing.T) {
-	const dayCount, deathCount, warmUpRoundCount, roundCount = 730, 40, 10, 10
-	for rowCount, strides := range map[int][2]int{2: {dayCount, 1}, dayCount: {1, 2}} {
-		consortium := newTestConsortium(buildTable(rowCount, make([]float64, 2*dayCount)))
-		sum := 0.0
-		for round := range warmUpRoundCount + roundCount {
-			consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
-				day := index / strides[1] % dayCount
-				if index/strides[0]%2 == 1 {
-					return float64((80 + 10*workstation) * (dayCount + 100 - day) / dayCount)
-				}
-				if day < 16*deathCount && day%16 == 4*workstation {
-					return 1
-				}
-				return 0
-			})
-			for index, value := range readValues(consortium.global, "table") {
-				if round >= warmUpRoundCount && index/strides[0]%2 == 0 {
-					sum += value / roundCount
-				}
+const survivalDayCount = 730
+
+// checkDeathsKeepTheirSum averages each site's 40 deaths and its patients at risk. kindStride is the distance between
+// the two counts of a day, and dayStride that between two days.
+func checkDeathsKeepTheirSum(rowCount, kindStride, dayStride int) error {
+	const deathCount, warmUpRoundCount, roundCount = 40, 10, 10
+	consortium := newTestConsortium(buildTable(rowCount, make([]float64, 2*survivalDayCount)))
+	sum := 0.0
+	for round := range warmUpRoundCount + roundCount {
+		consortium.trainTable(4, func(workstation, index int, _ float64) float64 {
+			day := index / dayStride % survivalDayCount
+			if index/kindStride%2 == 1 {
+				return float64((80 + 10*workstation) * (survivalDayCount + 100 - day) / survivalDayCount)
+			}
+			if day < 16*deathCount && day%16 == 4*workstation {
+				return 1
+			}
+			return 0
+		})
+		for index, value := range readValues(consortium.global, "table") {
+			if round >= warmUpRoundCount && index/kindStride%2 == 0 {
+				sum += value / roundCount
 			}
 		}
-		if math.Abs(sum-deathCount) > 2 {
-			t.Errorf("rowCount=%d: the deaths add up to %.1f, expected %d", rowCount, sum, deathCount)
-		}
 	}
+	if math.Abs(sum-deathCount) > 2 {
+		return fmt.Errorf("rowCount=%d: the deaths add up to %.1f, expected %d", rowCount, sum, deathCount)
+	}
+	return nil
+}
+
+func TestDeathsBesidePatientsAtRiskKeepTheirSum(t *testing.T) {
+	err := errors.Join(checkDeathsKeepTheirSum(2, survivalDayCount, 1), checkDeathsKeepTheirSum(survivalDayCount, 1, 2))
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDeathsInOneVectorWithPatientsAtRiskKeepTheirSum(t *testing.T) {
+	knownissue.ExpectFailure(t, "the floor of a vector follows its largest counts",
+		func() error { return checkDeathsKeepTheirSum(1, survivalDayCount, 1) })
 }
 
 // A regression has 20 coefficients per raw unit, 50 of common codes, and 60 of absent ones. One workstation has 16 of

@@ -27,10 +27,9 @@ const (
 	minExcessRatio       = 16
 	maxUnitShare         = 0.6
 	minCrossingCellCount = 4
-	// The share of a target is at least minTargetShareRatio times the lower quartile of the shares of the steps, or is
-	// below the rounding error maxUnusedShare. Any other cell may have a smaller unit.
+	// The share of a target is 0, or at least minTargetShareRatio times the lower quartile of the shares of the steps.
+	// Any other cell may have a smaller unit.
 	minTargetShareRatio = 1.0 / 16
-	maxUnusedShare      = 1e-12
 	// If most lines have steps, the table is sparse, and swaps would add to the bias of its floor. A line then needs
 	// steps above maxFlooredStepRatio typical differences, or minNewLineRatio times the block's squared relative
 	// change.
@@ -38,6 +37,9 @@ const (
 	minNewLineRatio     = 4
 	// A step moves over at most maxSwapDistance targets, which spares the cumulative sums of a histogram.
 	maxSwapDistance = 8
+	// The windows of a vector have at least minWindowLength elements, and targets of up to maxTargetValueRatio steps.
+	minWindowLength     = 64
+	maxTargetValueRatio = 2
 	// The center of a line is the median of centerSampleCount differences.
 	centerSampleCount       = 15
 	thresholdIterationCount = 4
@@ -58,6 +60,9 @@ func (buffer *blockBuffer) findSteps(tensor *tensorUpdate) []lineSteps {
 	if tensor.typicalDifference == 0 || tensor.minTrained < 0 && len(tensor.Shape) > 3 {
 		return nil
 	}
+	if buffer.rowCount == 1 {
+		return buffer.findWindowSteps(tensor)
+	}
 	for _, layout := range buffer.listLineLayouts() {
 		if lines := buffer.findLayoutSteps(tensor, layout); len(lines) > 0 {
 			return lines
@@ -77,8 +82,7 @@ func (buffer *blockBuffer) findLayoutSteps(tensor *tensorUpdate, layout lineLayo
 	for lineIndex := range layout.lineCount {
 		layout.loadLine(differences, buffer.differences, lineIndex)
 		line := clusterDifferences(differences)
-		// A larger step could exceed the limit of its target.
-		if line.threshold == 0 || tensor.elementLimits.areUnequal() && 2*line.threshold > minElementLimit {
+		if !tensor.canSwap(line) {
 			continue
 		}
 		if shareSums == nil {
@@ -95,7 +99,46 @@ func (buffer *blockBuffer) findLayoutSteps(tensor *tensorUpdate, layout lineLayo
 			sumFloatSquares(differences)/squaredGlobalNorms[lineIndex] > minNewChange
 		lines = append(lines, line)
 	}
-	isSparse := 2*len(lines) > layout.lineCount
+	return selectSwappedLines(lines, layout.lineCount)
+}
+
+// findWindowSteps takes the windows of a non-negative vector for the classes of a flattened table. Their positions do
+// not correspond, so only the global values show units. A step must be comparable to the value of its target.
+func (buffer *blockBuffer) findWindowSteps(tensor *tensorUpdate) (lines []lineSteps) {
+	if tensor.minTrained < 0 || tensor.isStatistic || tensor.inactivity.nonzeroShare == 0 {
+		return nil
+	}
+	windowCount := buffer.columnCount / minWindowLength
+	for window := range windowCount {
+		start := window * buffer.columnCount / windowCount
+		differences := buffer.differences[start : (window+1)*buffer.columnCount/windowCount]
+		line := clusterDifferences(differences)
+		if !tensor.canSwap(line) {
+			continue
+		}
+		globals := slices.Clone(differences)
+		subtractFrom(globals, buffer.trained[start:])
+		shares := make([]float64, len(globals))
+		addShares(shares, globals, 1)
+		// The values are a single crossing line.
+		line.selectCells(lineLayout{lineCount: 2, lineStride: start, stride: 1}, 1, differences, shares)
+		line.targets = slices.DeleteFunc(line.targets, func(index int) bool {
+			return globals[index-start] > maxTargetValueRatio*2*line.threshold
+		})
+		line.isOutlier = 2*line.threshold > maxFlooredStepRatio*tensor.typicalDifference
+		lines = append(lines, line)
+	}
+	return selectSwappedLines(lines, windowCount)
+}
+
+// canSwap reports whether line has steps that cannot exceed the limit of a target.
+func (tensor *tensorUpdate) canSwap(line lineSteps) bool {
+	return line.threshold > 0 && (!tensor.elementLimits.areUnequal() || 2*line.threshold <= minElementLimit)
+}
+
+// selectSwappedLines takes those of lineCount lines that have steps.
+func selectSwappedLines(lines []lineSteps, lineCount int) []lineSteps {
+	isSparse := 2*len(lines) > lineCount
 	return slices.DeleteFunc(lines, func(line lineSteps) bool {
 		return len(line.targets) == 0 || isSparse && !line.isOutlier
 	})
@@ -198,7 +241,7 @@ func (line *lineSteps) selectCells(layout lineLayout, lineIndex int, differences
 		}
 	}
 	stepShare := sumValues(stepShares)
-	hasLargeUnits := stepShare > maxUnusedShare && (stepShare > maxUnitShare*(stepShare+restShare) ||
+	hasLargeUnits := stepShare > 0 && (stepShare > maxUnitShare*(stepShare+restShare) ||
 		squaredSteps*restShare < minExcessRatio*squaredRest*stepShare)
 	if hasLargeUnits || len(stepShares)*(layout.lineCount-1) < minCrossingCellCount {
 		return
@@ -207,7 +250,7 @@ func (line *lineSteps) selectCells(layout lineLayout, lineIndex int, differences
 	minShare := minTargetShareRatio * stepShares[len(stepShares)/4]
 	for position, difference := range differences {
 		share := otherShares[position]
-		if !line.isStep(difference) && (share >= minShare || share < maxUnusedShare) {
+		if !line.isStep(difference) && (share >= minShare || share == 0) {
 			line.targets = append(line.targets, layout.getIndex(lineIndex, position))
 		}
 	}

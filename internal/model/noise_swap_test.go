@@ -149,9 +149,17 @@ func TestLargePriorsByCellDoNotShowRareFindings(t *testing.T) {
 		classTable{estimateWithCellPriors, false, testClassCount}.checkPatientIsHidden)
 }
 
-func TestFlattenedFrequenciesDoNotShowTheFirstPatientOfAClass(t *testing.T) {
-	knownissue.ExpectFailure(t, "a vector has no other lines that tell steps from large units",
-		classTable{classEstimators["frequencies"], true, 1}.checkPatientIsHidden)
+func TestFlattenedTablesDoNotShowTheFirstPatientOfAClass(t *testing.T) {
+	for _, name := range []string{"frequencies", "Laplace", "Bernoulli", "priors by finding"} {
+		if err := (classTable{classEstimators[name], true, 1}).checkPatientIsHidden(); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestFlattenedCentroidsDoNotShowTheFirstPatientOfAClass(t *testing.T) {
+	knownissue.ExpectFailure(t, "nothing tells steps from large units in a signed vector",
+		classTable{classEstimators["centroids"], true, 1}.checkPatientIsHidden)
 }
 
 // In each class, a site is 24 above the mean in eight hourly platelet counts, and 0.02 in the other features.
