@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 
@@ -87,6 +88,9 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 	err = syncer.sealCommittedEntries(ctx, chosen)
 	if err != nil {
 		return nil, err
+	}
+	if err := genesis.witnessed.checkRecentCosignatures(); err != nil {
+		return nil, fmt.Errorf("%w; the copy is updated, but a recent rewrite or rollback is not excluded", err)
 	}
 	result := &SyncResult{
 		Checkpoint:    newCheckpoint(chosen.head),

@@ -132,6 +132,14 @@ func (requirement witnessRequirement) countWitnessedResults(results []roundEnd) 
 	return sort.Search(len(results), func(index int) bool { return !requirement.isWitnessed(results[index].Index + 1) })
 }
 
+func (requirement witnessRequirement) checkRecentCosignatures() error {
+	if requirement.isRequired && requirement.size == 0 {
+		return fmt.Errorf("%w: the cosignatures since %s do not satisfy the witness policy; fetch current ones",
+			ErrIncomplete, formatTime(requirement.notBefore))
+	}
+	return nil
+}
+
 // checkWitnesses follows the replay of a valid log.
 func (replay *replay) checkWitnesses() error {
 	requirement := replay.genesis.witnessed
@@ -156,9 +164,8 @@ func (replay *replay) checkWitnesses() error {
 				ErrIncomplete, witnessed.name, witnessed.head.Size, replay.head.Size)
 		}
 	}
-	if requirement.isRequired && requirement.size == 0 {
-		return fmt.Errorf("%w: the cosignatures since %s do not satisfy the witness policy; fetch current ones",
-			ErrIncomplete, formatTime(requirement.notBefore))
+	if err := requirement.checkRecentCosignatures(); err != nil {
+		return err
 	}
 	// Validators can keep a cosignature recent but useless by serving an old checkpoint to its submitter.
 	results := replay.history.Results

@@ -51,3 +51,22 @@ func TestKeysOfAnEndedEpochProveAForkOnlyWithThePolicysWitnesses(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncUpdatesTheCopyButIsIncompleteWithoutRecentCosignatures(t *testing.T) {
+	fixture := newSyncFixture(t)
+	founding := fixture.genesis
+	log := newTestLog(founding).publishRound(0)
+	fixture.serveLogs(log, log, log, log)
+	for cosignedHour, expected := range map[int]error{1: ErrIncomplete, 2: nil} {
+		var err error
+		fixture.directory = t.TempDir()
+		fixture.genesis, err = log.requireWitnesses(t, 2,
+			log.cosignHead(t, 2, "a"), log.cosignHead(t, cosignedHour, "b"))
+		requireSuccess(t, err)
+		if _, err := fixture.syncLog(t); !errors.Is(err, expected) {
+			t.Errorf("cosignedHour=%d: Sync gives %v, expected %v", cosignedHour, err, expected)
+		}
+		_, err = Verify(t.Context(), founding, fixture.directory)
+		requireSuccess(t, err)
+	}
+}
