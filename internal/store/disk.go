@@ -45,6 +45,8 @@ type Disk struct {
 	files     vfs.FS
 	directory string
 	database  *pebble.DB
+	// isFlushing is that of guardedLogs.
+	isFlushing atomic.Bool
 
 	// batchMutex makes batches commit in the order of their numbers. batchCount is the latest committed number.
 	batchMutex  sync.Mutex
@@ -103,8 +105,9 @@ func openDisk(files vfs.FS, directory string) (*Disk, error) {
 }
 
 func (disk *Disk) newPebbleOptions() *pebble.Options {
+	logger := pebbleLogger{disk.failureLatch}
 	return &pebble.Options{
-		FS:           guardedDirectories{stepwiseFiles{disk.files}, pebbleLogger{disk.failureLatch}},
+		FS:           guardedDirectories{guardedLogs{stepwiseFiles{disk.files}, logger, &disk.isFlushing}, logger},
 		CacheSize:    cacheSizeBytes,
 		MemTableSize: memTableSizeBytes,
 		MaxOpenFiles: descriptors.GetShares().RecordFiles,
@@ -114,7 +117,7 @@ func (disk *Disk) newPebbleOptions() *pebble.Options {
 		// From this version on, Pebble can often tell a corrupt write-ahead log from one with a torn tail. Where it
 		// cannot, the records return to an earlier state, as on a rolled-back disk; see journal/storage.md.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		Logger:             pebbleLogger{disk.failureLatch},
+		Logger:             logger,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { disk.recordFailure("flush or compact records", err) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -162,11 +165,17 @@ func (disk *Disk) open() error {
 	if err := disk.upgradeFormatVersion(); err != nil {
 		return errors.Join(err, disk.database.Close())
 	}
-	err := errors.Join(disk.startNumbering(), disk.database.Flush(), disk.saveBatchCount(), disk.database.Close())
+	err := errors.Join(disk.startNumbering(), disk.flushRecords(), disk.saveBatchCount(), disk.database.Close())
 	if err != nil {
 		return err
 	}
 	return disk.openDatabase(disk.newPebbleOptions())
+}
+
+func (disk *Disk) flushRecords() error {
+	disk.isFlushing.Store(true)
+	defer disk.isFlushing.Store(false)
+	return disk.database.Flush()
 }
 
 func (disk *Disk) openDatabase(options *pebble.Options) (err error) {
