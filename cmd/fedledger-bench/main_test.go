@@ -134,7 +134,9 @@ func TestPartitionWithoutAQuorumStallsWithTheValidatorsStatus(t *testing.T) {
 	t.Parallel()
 	path := writeScenario(t, `"hospitals":[4,4,0,0],"arrival":{"distribution":"uniform","spread_s":2},
 		"validator_faults":[{"kind":"partition","validators":[2,3],"round":1,"phase":"check_in","delay_s":0}]`)
-	requireFailure(t, "ready=true round=1", "run", path, "--output", t.TempDir(), "--stall-timeout", "4s")
+	// The timeout exceeds the 5 s after which the validators notice the partition, so their status is settled.
+	requireFailure(t, "ready=false round=1 phase=check_in",
+		"run", path, "--output", t.TempDir(), "--stall-timeout", "10s")
 }
 
 // runMachines runs each hospital in its own process, and a merge over their endpoints.
