@@ -207,6 +207,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Faulty members stalled the ledger with false inventories](bug-false-inventories.md) | |
 | [A light gateway showed "No check-ins" although workstations had checked in](bug-false-no-check-ins-notice.md) | |
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
+| [A start on a nearly full disk ended with a fatal error of the runtime](bug-fatal-error-on-a-full-disk.md) | |
 | [After more than f wrong clocks, a final statement changed](bug-final-statement-changes.md) | |
 | [Members' finalized and first batches could fill a validator's disk](bug-finalized-batches-fill-the-disk.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
@@ -292,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Accepted quotas exceeded what one gateway can serve](bug-quota-beyond-one-gateway.md) | |
 | [One hospital could block every new validator](bug-quota-blocked-a-validator.md) | |
 | [A data race on a socket's egress counter](bug-race-on-the-egress-counter.md) | |
+| [The runner's test of a stall raced with the contact timeout](bug-racy-test-of-a-stall.md) | |
 | [`audit receipt` called an unaltered record tampered](bug-receipt-folds-tensor-names.md) | |
 | [`audit receipt` accepted a changed outcome](bug-receipt-ignores-outcome.md) | |
 | [A refusal carried a trained file's text to the dashboard](bug-refusal-quotes-trained-file.md) | |
@@ -344,6 +346,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A standby refused the updates of a validator that crashed at the deadline](bug-standby-refuses-a-repeated-upload.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
+| [`audit sync` ignored the age of cosignatures](bug-sync-ignored-witness-age.md) | |
 | [`audit sync` ignored a witnessed head before the end of the archive](bug-sync-skips-archived-witnessed-head.md) | |
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
 | [`audit sync` gave no verdict on a rollback across a change of validators](bug-sync-without-verdict-across-epochs.md) | |
