@@ -18,12 +18,11 @@ const minStallTimeout = failover.MinStallTimeout
 type operation struct {
 	name  string
 	round uint64
-	// The next seven fields are those of failover.Request.
+	// The next six fields are those of failover.Request.
 	stallTimeout                  time.Duration
 	gracePeriod, maxOverloadPause time.Duration
 	checkInTimeout                time.Duration
 	phaseEnd                      time.Time
-	isLinkFast                    bool
 	spread                        int
 	// watchesForRollback is for the waits between rounds. Beside a transfer, the checks would add to an overload.
 	watchesForRollback bool
@@ -61,7 +60,7 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	driver.state = client.pool.machine.StartOperation(failover.Request{
 		Round: options.round, Timeout: options.stallTimeout, GracePeriod: options.gracePeriod,
 		MaxOverloadPause: options.maxOverloadPause, CheckInTimeout: options.checkInTimeout,
-		PhaseEnd: options.phaseEnd, IsLinkFast: options.isLinkFast, Spread: options.spread,
+		PhaseEnd: options.phaseEnd, Spread: options.spread,
 	})
 	return driver
 }

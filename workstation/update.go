@@ -104,7 +104,6 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 		gracePeriod:  opening.Settings.GetUploadGracePeriod(opening.GetUpdateLength()),
 		phaseEnd:     update.round.getUploadEnd(), spread: failover.UploadSpread,
 		maxOverloadPause: opening.Settings.GetMaxOverloadPause(), checkInTimeout: update.round.GetCheckInTimeout(),
-		isLinkFast: submission.IsLinkFast(&opening.Settings, update.round.cutoffLead),
 	})
 	if err != nil {
 		return nil, err

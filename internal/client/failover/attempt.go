@@ -11,7 +11,7 @@ type Attempt struct {
 	Gateway   Gateway
 	operation *Operation
 	deadline  time.Time
-	// stallAt is deadline, or an earlier time if that leaves too little of the phase for an own gateway.
+	// stallAt is deadline, or an earlier time for an attempt at another hospital.
 	stallAt time.Time
 	// promisedAt is the time that the gateway has stated for the receipt, or zero.
 	promisedAt time.Time
@@ -50,9 +50,8 @@ func (attempt *Attempt) startDeadline(now time.Time) {
 	phaseShare := request.PhaseEnd.Sub(now) / 4 * 3
 	attempt.deadline = now.Add(max(timeout, phaseShare))
 	attempt.stallAt = attempt.deadline
-	// A gateway reports the loss of its link after up to 10 s, so timeout must not postpone the request to an own
-	// gateway beyond the phase. But two own gateways share a link, which must then carry the batches of both.
-	if phaseShare > 0 && (request.IsLinkFast || !attempt.IsAtOwnGateway()) {
+	// A request to an own gateway costs no wide-area traffic, so timeout must not postpone it beyond the phase.
+	if phaseShare > 0 && !attempt.IsAtOwnGateway() {
 		attempt.stallAt = now.Add(phaseShare)
 	}
 }

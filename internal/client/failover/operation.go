@@ -21,8 +21,6 @@ type Request struct {
 	PhaseEnd time.Time
 	// GracePeriod, MaxOverloadPause and CheckInTimeout are those of the round, for an upload.
 	GracePeriod, MaxOverloadPause, CheckInTimeout time.Duration
-	// IsLinkFast is the result of submission.IsLinkFast, for an upload.
-	IsLinkFast bool
 	// Spread, if not 0, is the number of other hospitals' validators that the hospital's workstations use at once.
 	Spread int
 }

@@ -30,31 +30,3 @@ func TestOwnGatewayIsProbedBeforeThePhaseEnds(t *testing.T) {
 		t.Errorf("the probes after %v are %v, expected the own gateway after %v", delay, probes, 3*phaseLength/4)
 	}
 }
-
-// A gateway that has lost its link reports that only after up to 10 s, which may be after the end of the phase.
-func TestStandbyGetsTheUploadBeforeThePhaseEnds(t *testing.T) {
-	const gracePeriod = 10 * time.Second
-	for name, test := range map[string]struct {
-		standbys   []Gateway
-		isLinkFast bool
-		expected   string
-	}{
-		"fast link":  {[]Gateway{standby}, true, "0@0s 1@3s"},
-		"slow link":  {[]Gateway{standby}, false, "0@0s"},
-		"no standby": {nil, true, "0@0s"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			driver := newScriptedDriver(4, test.standbys...)
-			request := Request{
-				Round: 1, Timeout: gracePeriod, GracePeriod: gracePeriod, IsLinkFast: test.isLinkFast,
-				PhaseEnd: startTime.Add(4 * time.Second),
-			}
-			upload := &upload{scriptedDriver: driver, operation: driver.machine.StartOperation(request)}
-			upload.runFor(0)
-			upload.attempts[0].RecordUploadStart(upload.now)
-			upload.attempts[0].RecordUploadEnd(upload.now, time.Second)
-			upload.runFor(gracePeriod - time.Second)
-			upload.requireSteps(t, test.expected)
-		})
-	}
-}

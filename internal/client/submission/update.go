@@ -175,12 +175,3 @@ func GetMaxReceiptWithin(settings *membership.Settings, isOwnGateway bool) time.
 	}
 	return max(minimum, uploadPhase/4)
 }
-
-// IsLinkFast reports whether a hospital's link carries the batches of both its gateways within the grace period.
-// cutoffLead is that of the opening, and is about the time of one batch.
-func IsLinkFast(settings *membership.Settings, cutoffLead time.Duration) bool {
-	// Each gateway may have one batch in transit and seal another.
-	const batchCount = 4
-	// A gateway that has not measured its link caps cutoffLead at half of the phase.
-	return cutoffLead < time.Duration(min(settings.GracePeriod/batchCount, settings.SubmitTimeout/2))
-}

@@ -67,7 +67,7 @@ func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 	}
 	isBusy = isBusy || !timer.peers.HasRecentQuorum(state.Committee) || timer.isPhaseOpenElsewhere(gracePeriod) ||
 		timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase) ||
-		timer.awaitsFirstHeartbeat() || timer.awaitsRestartingGateway()
+		timer.awaitsFirstHeartbeat() || timer.awaitsRestartingGateway() || timer.awaitsFailoverToStandby()
 	// An outage that began late in the grace period has not paused it yet, but shows as a missing heartbeat.
 	isOver := usedGrace >= gracePeriod && timer.peers.HasQuorumWithin(state.Committee, 3*peers.BusyInterval/2)
 	return isBusy && !isOver
@@ -116,6 +116,27 @@ func (timer *Timer) awaitsRestartingGateway() bool {
 			}
 			gateway, _ := state.FindGateway(key)
 			return state.CountMissing(gateway.GetHospital()) > 0
+		})
+}
+
+// awaitsFailoverToStandby reports whether a hospital with a missing workstation has a connected standby, and its first
+// gateway was connected when the uploads began, or later, and has not stated that it is done. A workstation learns of a
+// lost link only during its upload, and up to 7.5 s after the loss, so it may reach the standby after the deadline.
+func (timer *Timer) awaitsFailoverToStandby() bool {
+	state := timer.state
+	return timer.phase == protocol.PhaseSubmit &&
+		slices.ContainsFunc(state.ListGatewayKeys(), func(key identity.PublicKey) bool {
+			// The last heartbeat may precede this round. A gateway that is further behind has taken no upload.
+			status := timer.peers.GetStatus(key)
+			if status.Round+1 < state.Domain.Round || !timer.peers.IsConnectedAt(key, timer.createdAt) {
+				return false
+			}
+			isInPhase := status.Round == state.Domain.Round && status.Phase == timer.phase
+			isDone := isInPhase && status.IsDue && !status.IsBusy
+			gateway, _ := state.FindGateway(key)
+			hospital := gateway.GetHospital()
+			return !isDone && !gateway.IsStandby() && state.CountMissing(hospital) > 0 &&
+				timer.peers.IsConnected(state.GetGatewayKey(hospital.GetStandby()))
 		})
 }
 

@@ -78,3 +78,47 @@ func TestStalledRepeatedUploadDoesNotHoldTheRoundPastTheGracePeriod(t *testing.T
 		t.Errorf("the round is %d after the grace period, expected %d", actual, number+1)
 	}
 }
+
+// A workstation may learn of its gateway's failure only from an upload that begins just before the deadline.
+func TestUploadIsRepeatedAtTheStandbyLongAfterItsGatewayFellSilent(t *testing.T) {
+	t.Parallel()
+	cluster := newOutageCluster(t)
+	punctual := cluster.active[2]
+	standby := punctual.Home.AddStandby()
+	cluster.RunFor(time.Second)
+	deadline := cluster.crashGateway(punctual, -9*time.Second)
+	cluster.RunFor(deadline.Sub(cluster.GetTime()) + time.Second)
+	punctual.IsRepeated = true
+	punctual.StartUpload(standby)
+	cluster.WaitForResponses(punctual)
+	if punctual.Response.Proof == nil {
+		t.Errorf("the refusal is %v, expected a receipt", punctual.Response.Refusal)
+	}
+}
+
+func TestSilentGatewayBesideAStandbyDelaysOnlyOneRound(t *testing.T) {
+	t.Parallel()
+	cluster := newOutageCluster(t)
+	absent := cluster.active[2]
+	standby := absent.Home.AddStandby()
+	cluster.RunFor(time.Second)
+	cluster.crashGateway(absent, -9*time.Second)
+	waitForNextRound := func() {
+		number := cluster.Validators[0].Node.GetStatus().Round
+		cluster.WaitUntil("the next round", func() bool { return cluster.Validators[0].Node.GetStatus().Round > number })
+	}
+	waitForNextRound()
+	cluster.RunFor(time.Second)
+	failed := absent.Home
+	for _, workstation := range cluster.Workstations {
+		if workstation.Home == failed {
+			workstation.Home = standby
+		}
+	}
+	_, deadline := cluster.startUploads()
+	cluster.Upload(slices.Delete(slices.Clone(cluster.active), 2, 3)...)
+	waitForNextRound()
+	if delay := cluster.GetTime().Sub(deadline); delay.Abs() > time.Second {
+		t.Errorf("the second round ends %v after its deadline, expected at most 1s", delay)
+	}
+}

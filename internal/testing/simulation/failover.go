@@ -16,7 +16,6 @@ type operation struct {
 	spread      int
 	// gracePeriod is that of an upload, which may exceed the setting.
 	gracePeriod time.Duration
-	isLinkFast  bool
 	// exchange talks to one validator. It returns nil for a dropout, which ends the operation.
 	exchange func(*connection) *protocol.Response
 	// proveRefusal, if not nil, returns the response that the validator proves after a refusal, or else nil.
@@ -67,7 +66,6 @@ func (workstation *workstation) runWithFailover(caller *actor, options operation
 		GracePeriod:      time.Duration(caller.schedule.Settings.GracePeriod),
 		MaxOverloadPause: caller.schedule.Settings.GetMaxOverloadPause(),
 		CheckInTimeout:   time.Duration(caller.schedule.Settings.CheckInTimeout),
-		IsLinkFast:       options.isLinkFast,
 	}
 	if caller.schedule.UsesClientTimeouts && options.phaseLength > 0 {
 		request.Timeout = request.GracePeriod

@@ -74,3 +74,45 @@ func TestStandbyServesAfterALateLinkLossOnASlowLink(t *testing.T) {
 		return nil
 	})
 }
+
+// The opening's estimate of the link is stale in the last round, whose batch is still in transit at the deadline.
+func TestStandbyRepeatsNoBatchOnALinkThatSlowsAfterTheOpening(t *testing.T) {
+	t.Parallel()
+	schedule, _ := newShortPhaseSchedule(1)
+	schedule.Settings.SubmitTimeout = membership.Duration(3 * time.Second)
+	addLinkLoss(schedule, simulation.FaultSlowLink)
+	schedule.Faults[0].Slowdown = 900 * time.Millisecond
+	result := runSchedule(t, schedule)
+	requireCount(t, result, "receipts", shortPhaseRoundCount*workstationsPerRound)
+	requireCount(t, result, "standby batches", 0)
+}
+
+// With seed 2, the last heartbeat before the loss states the previous round.
+func TestStandbyServesAfterALinkLossAtAnyTimeBeforeTheDeadline(t *testing.T) {
+	for _, kind := range []simulation.FaultKind{simulation.FaultIsolation, simulation.FaultSendFailure} {
+		for _, submitTimeout := range []time.Duration{time.Second, 3 * time.Second, 5 * time.Second, 7 * time.Second} {
+			t.Run(fmt.Sprint(kind, " ", submitTimeout), func(t *testing.T) {
+				t.Parallel()
+				schedule, _ := newShortPhaseSchedule(2)
+				schedule.Settings.SubmitTimeout = membership.Duration(submitTimeout)
+				addLinkLoss(schedule, kind)
+				requireCount(t, runSchedule(t, schedule), "receipts", shortPhaseRoundCount*workstationsPerRound)
+			})
+		}
+	}
+}
+
+func TestStandbyServesAfterALateLinkLossWithAShortGracePeriod(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "a late link loss costs the round with a short grace period", func() error {
+		schedule, _ := newShortPhaseSchedule(0)
+		schedule.Settings.SubmitTimeout = membership.Duration(time.Second)
+		schedule.Settings.GracePeriod = membership.Duration(5 * time.Second)
+		addLinkLoss(schedule, simulation.FaultSendFailure)
+		const expected = shortPhaseRoundCount * workstationsPerRound
+		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
+			return fmt.Errorf("%d receipts, expected %d", actual, expected)
+		}
+		return nil
+	})
+}

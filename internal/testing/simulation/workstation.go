@@ -43,7 +43,6 @@ type workstation struct {
 type participation struct {
 	*workstation
 	gracePeriod      time.Duration
-	isLinkFast       bool
 	round            uint64
 	domain           wire.Domain
 	fault            workstationFault
@@ -99,7 +98,6 @@ func (workstation *workstation) runRounds(actor *actor) {
 				workstation: workstation,
 				round:       round,
 				domain:      opening.Domain,
-				isLinkFast:  submission.IsLinkFast(&opening.Settings, response.CutoffLead),
 				fault:       workstation.drawFault(actor.world),
 			}
 			current.takePart(actor, opening, response.Enrollment)
@@ -198,7 +196,7 @@ func (current *participation) submitUpdate(actor *actor) *protocol.Response {
 	response := current.runWithFailover(actor, operation{
 		round: current.round, exchange: current.uploadUpdate, proveRefusal: proveByResult(current.round),
 		spread: failover.UploadSpread, phaseLength: current.uploadEnd - actor.Elapsed,
-		gracePeriod: current.gracePeriod, isLinkFast: current.isLinkFast,
+		gracePeriod: current.gracePeriod,
 	})
 	if response == nil || response.Refusal != nil {
 		if response != nil && current.receipt != "" && response.Refusal.Code == protocol.RefusalInvalid &&
