@@ -105,7 +105,7 @@ func TestSilentGatewayBesideAStandbyDelaysOnlyOneRound(t *testing.T) {
 	cluster.crashGateway(absent, -9*time.Second)
 	waitForNextRound := func() {
 		number := cluster.Validators[0].Node.GetStatus().Round
-		cluster.WaitUntil("the next round", func() bool { return cluster.Validators[0].Node.GetStatus().Round > number })
+		cluster.WaitUntil("a new round", func() bool { return cluster.Validators[0].Node.GetStatus().Round > number })
 	}
 	waitForNextRound()
 	cluster.RunFor(time.Second)
