@@ -343,6 +343,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [Stalled disks at f+1 validators ended the grace period](bug-stalled-disks-in-grace-period.md) | |
 | [A member's standby was not monitored, and a pause raised an alert](bug-standby-alerts.md) | |
+| [A standby's second batch cost a healthy hospital the round when its link slowed down](bug-standby-halves-a-slowed-link.md) | |
 | [A standby refused the updates of a validator that crashed at the deadline](bug-standby-refuses-a-repeated-upload.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
