@@ -220,7 +220,9 @@ func (session *Session) refuseStalledFetch() {
 	}
 	// Silent peers can make a pass outlast the timeout. The first pass may have begun before progressAt.
 	timeout := node.TimeoutFactor.Scale(modelFetchTimeout)
-	if now.Sub(task.progressAt) >= timeout && passCount >= task.passCount+2 {
+	// A round's data can keep a holder's link from carrying any byte of its answer.
+	if now.Sub(task.progressAt) >= timeout && passCount >= task.passCount+2 &&
+		!node.catchup.MayPeerHoldArtifact(task.model.Model) {
 		session.refuse(protocol.RefusalUnavailable, "no reachable validator has sent model %v for %v; only those of "+
 			"the proposer and the approvers hold it, so repeat the command once one of them runs, or have the model "+
 			"proposed again", task.model.Model, timeout)

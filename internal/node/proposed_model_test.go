@@ -87,3 +87,36 @@ func TestModelThatArrivesSlowlyIsApproved(t *testing.T) {
 		t.Errorf("the approval gets %+v, expected an outcome without a refusal", response)
 	}
 }
+
+// A round's data has priority over the model, so the proposer sends no byte of it for a long time.
+func TestModelOfAConnectedProposerWithABusyLinkIsApproved(t *testing.T) {
+	const busyTime = 2 * time.Minute
+	cluster := nodetest.NewCluster(t, 4, 1)
+	approval := proposeModel(cluster)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindArtifact && envelope.From == 0 {
+			envelope.Delay = busyTime
+		}
+	}
+	getResponse := startRequest(openOperatorSession(cluster.Validators[1]),
+		protocol.Request{Operation: protocol.SubmitAction, Action: approval})
+	cluster.RunFor(busyTime + 20*time.Second)
+	if response := getResponse(); response == nil || response.Outcome == nil || response.Outcome.Refusal != "" {
+		t.Errorf("the approval gets %+v, expected an outcome without a refusal", response)
+	}
+}
+
+func TestRequestForAModelThatItsConnectedProposerHasLostIsRefused(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	approval := proposeModel(cluster)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindArtifact {
+			envelope.Message = envelope.Message.WithBody(nil)
+		}
+	}
+	approver := cluster.Validators[1]
+	refusal := approver.Call(approver.Key, protocol.Request{Operation: protocol.SubmitAction, Action: approval}).Refusal
+	if refusal == nil || !strings.Contains(refusal.Reason, "no reachable validator has sent model") {
+		t.Errorf("the refusal is %v, expected one for the missing model", refusal)
+	}
+}

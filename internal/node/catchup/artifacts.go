@@ -21,6 +21,7 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	if len(missing) == 0 {
 		service.artifacts.Update()
 		clear(service.artifactAttemptCounts)
+		clear(service.artifactDenials)
 		return
 	}
 	// An artifact that no peer has can stay missing for good. Each pass over all peers therefore moves it behind the
@@ -53,6 +54,14 @@ func (service *Service) GetArtifactProgress(digest wire.Digest) (passCount int, 
 	return service.countPasses(digest), service.artifacts.IsReceiving(digest) || service.isWriting[digest]
 }
 
+// MayPeerHoldArtifact reports whether a connected validator has yet to deny that it has the artifact with digest.
+func (service *Service) MayPeerHoldArtifact(digest wire.Digest) bool {
+	return slices.ContainsFunc(service.GetState().Committee.Keys, func(key identity.PublicKey) bool {
+		return key != service.Self && service.Peers.IsConnected(key) &&
+			service.isCurrent(service.Peers.GetStatus(key)) && !slices.Contains(service.artifactDenials[digest], key)
+	})
+}
+
 func (service *Service) countPasses(digest wire.Digest) int {
 	return service.artifactAttemptCounts[digest] / len(service.GetState().Committee.Keys)
 }
@@ -75,6 +84,9 @@ func (service *Service) handleArtifact(from identity.PublicKey, digest wire.Dige
 	if digests, _ := service.ListArtifacts(); service.Artifacts.Has(digest) || !slices.Contains(digests, digest) {
 		return
 	}
+	if len(body) == 0 && !slices.Contains(service.artifactDenials[digest], from) {
+		service.artifactDenials[digest] = append(service.artifactDenials[digest], from)
+	}
 	service.checkAnswer(&service.artifacts, from, digest, func() (func(), error) {
 		if len(body) == 0 {
 			return nil, nil
@@ -85,6 +97,7 @@ func (service *Service) handleArtifact(from identity.PublicKey, digest wire.Dige
 		return func() {
 			service.isWriting[digest] = true
 			delete(service.artifactAttemptCounts, digest)
+			delete(service.artifactDenials, digest)
 			service.Artifacts.Write(digest, body, func() {
 				delete(service.isWriting, digest)
 				service.RequestUpdate(0)

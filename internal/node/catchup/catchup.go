@@ -66,9 +66,11 @@ type Service struct {
 	isSealing bool
 	// artifactAttemptCounts counts the requests for each missing artifact.
 	artifactAttemptCounts map[wire.Digest]int
-	artifactRetryAt       time.Time
-	isWriting             map[wire.Digest]bool
-	served                map[servedKey]*servedRequest
+	// artifactDenials holds, for each missing artifact, the peers that have answered that they lack it.
+	artifactDenials map[wire.Digest][]identity.PublicKey
+	artifactRetryAt time.Time
+	isWriting       map[wire.Digest]bool
+	served          map[servedKey]*servedRequest
 
 	// reported holds the epochs that peers have proven, and those of mergedTrust, the certifier's last known verifier.
 	reported, mergedTrust *auditlog.Verifier
@@ -114,6 +116,7 @@ func New(config Config) *Service {
 		artifacts:             newFetcher(config, wire.KindArtifact),
 		heightAt:              config.Host.Now(),
 		artifactAttemptCounts: map[wire.Digest]int{},
+		artifactDenials:       map[wire.Digest][]identity.PublicKey{},
 		isWriting:             map[wire.Digest]bool{},
 		served:                map[servedKey]*servedRequest{},
 		reported:              config.Certifier.GetVerifier(),

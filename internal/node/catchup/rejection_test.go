@@ -51,6 +51,7 @@ func newArtifactFixture() *artifactFixture {
 			RequestUpdate: func(time.Duration) {},
 		},
 		artifactAttemptCounts: map[wire.Digest]int{},
+		artifactDenials:       map[wire.Digest][]identity.PublicKey{},
 		isWriting:             map[wire.Digest]bool{},
 	}
 	fixture.service.artifacts = newFetcher(fixture.service.Config, wire.KindArtifact)
