@@ -12,6 +12,8 @@ import (
 
 // Validator 0 overstates its deadline or states none, and the heartbeats of validators 2 and 3 are the last to arrive.
 func TestOneValidatorDoesNotSelectTheStatedUploadDeadline(t *testing.T) {
+	// A stated deadline is late by the delay of its heartbeat.
+	const honestDelay, tolerance = 1300 * time.Millisecond, 100 * time.Millisecond
 	for name, falseRemaining := range map[string]time.Duration{"late": time.Hour, "absent": 0} {
 		t.Run(name, func(t *testing.T) {
 			fixture := newFixture(t).startMember()
@@ -26,7 +28,7 @@ func TestOneValidatorDoesNotSelectTheStatedUploadDeadline(t *testing.T) {
 					status.Remaining = falseRemaining
 					envelope.Message = wire.NewMessage(wire.KindPeerStatus, status)
 				case envelope.From == 2:
-					envelope.Delay = 300 * time.Millisecond
+					envelope.Delay = honestDelay
 				case envelope.From == 3:
 					envelope.IsDropped = true
 				}
@@ -34,7 +36,7 @@ func TestOneValidatorDoesNotSelectTheStatedUploadDeadline(t *testing.T) {
 			fixture.CheckIn(fixture.Workstations...)
 			stated := fixture.own[0].FetchRoster(fixture.member).Remaining
 			actual := fixture.Validators[1].Node.Inspect().Deadline.Sub(fixture.GetTime())
-			if (stated-actual).Abs() > time.Second || actual < nodetest.PhaseTimeout/2 {
+			if (stated-actual).Abs() > honestDelay+tolerance || actual < nodetest.PhaseTimeout/2 {
 				t.Errorf("the gateway states that %v remain, and %v do", stated, actual)
 			}
 		})

@@ -20,7 +20,7 @@ type timer struct {
 	start, deadline  time.Time
 	updatedAt, dueAt time.Time
 	// foundAt is when they first did. isConfirmed is set once f of them can no longer have selected a later deadline,
-	// or the others have stated none for a heartbeat's interval.
+	// or the others have stated none for the contact timeout or a quarter of the phase.
 	foundAt     time.Time
 	isConfirmed bool
 	resumption  deadline.Resumption
@@ -48,7 +48,8 @@ func (timer *timer) update() {
 		timer.deadline = timer.deadline.Add(elapsed)
 	}
 	if !timer.isConfirmed && timer.isStarted() {
-		timer.isConfirmed = timer.isBounded() || now.Sub(timer.foundAt) >= timer.peers.ScaleTimeout(peers.BusyInterval)
+		timeout := min(timer.peers.GetContactTimeout(), timer.deadline.Sub(timer.foundAt)/4)
+		timer.isConfirmed = timer.isBounded() || now.Sub(timer.foundAt) >= timeout
 	}
 }
 
