@@ -1,6 +1,7 @@
 package deadline_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -118,6 +120,21 @@ func TestSlowLinksDoNotFailARound(t *testing.T) {
 	cluster.RunFor(2 * failureTime)
 	cluster.Intercept = nil
 	cluster.RequirePublished(cluster.Workstations...)
+}
+
+func TestSlowLinksAndOneFailureNoticeDoNotFailARound(t *testing.T) {
+	t.Parallel()
+	cluster := startSlowRecovery(t)
+	cluster.Validators[faultyIndex].BroadcastPayload(1, protocol.PayloadFailureNotice, protocol.Notice{})
+	cluster.RunFor(failureTime)
+	cluster.Intercept = nil
+	result := cluster.WaitForResult(cluster.Workstations[0])
+	knownissue.ExpectFailure(t, "one notice fails a recovery that is slower than its timeout", func() error {
+		if result.Outcome != auditlog.OutcomePublished {
+			return fmt.Errorf("the outcome is %s, expected %s", result.Outcome, auditlog.OutcomePublished)
+		}
+		return nil
+	})
 }
 
 func TestApprovedPauseEndsAnOverdueRecovery(t *testing.T) {
