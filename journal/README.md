@@ -279,6 +279,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Tables per class showed the findings of one patient](bug-noise-missed-steps.md) | |
 | [Padding rows and signed raw means got too much noise](bug-noise-on-padding-and-raw-means.md) | |
 | [A restarted validator cut the grace period short](bug-notice-before-the-first-heartbeat.md) | |
+| [One wiped validator fails a round on very slow links](bug-one-notice-fails-a-slow-recovery.md) | |
 | [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |
 | [Two open faults around investigations](bug-open-limits-of-investigations.md) | |
 | [An outage around a deadline cost punctual workstations their credit](bug-outage-around-a-deadline.md) | |
