@@ -73,8 +73,14 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 	return value, err
 }
 
-func (attempt *attempt) reportSilence(isSilent bool) {
-	attempt.client.pool.reportEvent(func(now time.Time) { attempt.state.RecordSilence(now, isSilent) })
+func (attempt *attempt) reportSilence(isLate, isUnready bool) {
+	attempt.client.pool.reportEvent(func(now time.Time) {
+		if isLate {
+			attempt.state.RecordLateHeartbeat(now)
+		} else {
+			attempt.state.RecordSilence(now, isUnready)
+		}
+	})
 }
 
 // reportEnd passes err, the end of the attempt, to the state machine. It reports whether that settles the operation,

@@ -19,7 +19,7 @@ func TestLateHeartbeatIsReportedBeforeTheCallFails(t *testing.T) {
 		})
 		client := validator.dial(t, Dialer{SilenceTimeout: DefaultSilenceTimeout})
 		var reports []bool
-		ctx := WithLateHeartbeatHandler(t.Context(), func(isLate bool) {
+		ctx := WithLateHeartbeatHandler(t.Context(), func(isLate, _ bool) {
 			reports = append(reports, isLate)
 			if isLate {
 				close(reported)

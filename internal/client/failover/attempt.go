@@ -17,6 +17,10 @@ type Attempt struct {
 	promisedAt time.Time
 	// silentSince is zero while the gateway's heartbeats are punctual and report that a quorum hears it.
 	silentSince time.Time
+	// isOnlyLate is set while a late heartbeat is the only reason for silentSince.
+	isOnlyLate bool
+	// isStartedAsRepeated is the result of IsRepeatedUpload at the start.
+	isStartedAsRepeated bool
 	// isStalled lets another attempt start inside the hospital, and isAbandoned also at another hospital. Advance sets
 	// both. The attempt stays open, because it may still succeed.
 	isStalled, isAbandoned bool
@@ -35,6 +39,7 @@ func (operation *Operation) StartAttempt(now time.Time, gateway Gateway) *Attemp
 			attempt.doublingCount++
 		}
 	}
+	attempt.isStartedAsRepeated = attempt.IsRepeatedUpload()
 	attempt.startDeadline(now)
 	operation.attempts = append(operation.attempts, attempt)
 	operation.hasAttempted = true
@@ -69,7 +74,8 @@ func (attempt *Attempt) applyRules(now time.Time, output *Output) {
 	if isSilent && silenceEnd.Before(abandonAt) {
 		abandonAt = silenceEnd
 	}
-	attempt.isStalled = isSilent || output.hasPassed(now, attempt.stallAt) || output.hasPassed(now, attempt.deadline)
+	attempt.isStalled = isSilent && !attempt.mayBePaused() ||
+		output.hasPassed(now, attempt.stallAt) || output.hasPassed(now, attempt.deadline)
 	attempt.isAbandoned = output.hasPassed(now, abandonAt)
 }
 
@@ -81,8 +87,17 @@ func (attempt *Attempt) IsAtOwnGateway() bool {
 // FollowsStall reports whether a stalled attempt was open at the start of this one.
 func (attempt *Attempt) FollowsStall() bool { return attempt.doublingCount > 0 }
 
-// RecordSilence reports whether the gateway's heartbeat is late or states that no quorum hears the gateway.
+// RecordLateHeartbeat reports that the gateway's handshake or heartbeat is late.
+func (attempt *Attempt) RecordLateHeartbeat(now time.Time) {
+	if attempt.silentSince.IsZero() {
+		attempt.silentSince = now
+		attempt.isOnlyLate = true
+	}
+}
+
+// RecordSilence reports a heartbeat, and whether it states that the gateway is not ready.
 func (attempt *Attempt) RecordSilence(now time.Time, isSilent bool) {
+	attempt.isOnlyLate = false
 	switch {
 	case isSilent && attempt.silentSince.IsZero():
 		attempt.silentSince = now

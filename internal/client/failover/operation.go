@@ -102,6 +102,7 @@ func (operation *Operation) Advance(now time.Time) Output {
 	for _, attempt := range operation.attempts {
 		attempt.applyRules(now, &output)
 	}
+	operation.discardProvisionalRefusals()
 	if operation.agreedRefusal != nil {
 		operation.reportAgreedRefusal(now, &output)
 	} else if operation.countMissingAttempts(true) > 0 {

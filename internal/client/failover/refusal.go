@@ -31,6 +31,9 @@ func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) Pr
 		attempt.promisedAt = time.Time{}
 		return ProofAwaited
 	}
+	if attempt.isRefusalProvisional(refusal) {
+		return ProofSkipped // The wait for a proof would delay the repeated upload.
+	}
 	// One proof of the end of a phase saves asking f others. Only one is requested, so f liars cost one timeout.
 	// A repeated question must reach an honest validator's proof, because only that ends the wait for a lost upload.
 	if refusal.Code == protocol.RefusalInvalid || operation.isProofRequested && !operation.hasDiscardedRefusals {
@@ -44,6 +47,7 @@ func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) Pr
 func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusal) {
 	operation := attempt.operation
 	topology := operation.machine.config.GetTopology()
+	operation.getCandidate(attempt.Gateway).mayAcceptRepetition = attempt.isRefusalProvisional(refusal)
 	attempt.Finish(now, VerdictFailed)
 	if topology.isValidator(attempt.Gateway) && !operation.hasRefused[attempt.Gateway.Key] {
 		operation.refusals = append(operation.refusals, refusal)
@@ -70,7 +74,7 @@ func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 		timeout = min(timeout, checkInTimeout/3)
 	}
 	isOwnGatewayWorking := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
-		return !open.promisedAt.IsZero() && open.IsAtOwnGateway() && open.silentSince.IsZero()
+		return open.isHeldByOwnGateway() && open.silentSince.IsZero()
 	})
 	if isOwnGatewayWorking && operation.agreedRefusal.Code == protocol.RefusalLate {
 		timeout += operation.request.MaxOverloadPause
