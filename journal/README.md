@@ -306,6 +306,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A removed hospital's workstation waited forever if it had a standby](bug-removed-hospital-with-standby.md) | |
 | [A founding workstation never earned under a new name](bug-renamed-founding-workstation.md) | |
 | [A validator repaired a shard that nobody needed](bug-repair-after-the-sum-is-known.md) | |
+| [A gateway's pause of 1.5 s cost a punctual update on a slow link, because its standby ran](bug-repeated-upload-halves-a-slow-link.md) | |
 | [Repeated uploads used up a gateway's batches](bug-repeated-uploads-exhaust-the-slots.md) | |
 | [A replaced segment made `audit statement` panic](bug-replaced-segment-panics-statement.md) | |
 | [A replay displaced the check-in or update that was waiting](bug-replay-displaced-a-request.md) | |
@@ -345,6 +346,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Stalled disks at f+1 validators ended the grace period](bug-stalled-disks-in-grace-period.md) | |
 | [A member's standby was not monitored, and a pause raised an alert](bug-standby-alerts.md) | |
 | [A standby's second batch cost a healthy hospital the round when its link slowed down](bug-standby-halves-a-slowed-link.md) | |
+| [A standby that had refused an upload as late was not asked again after the validator's crash](bug-standby-refusal-blocks-the-repeated-upload.md) | |
 | [A standby refused the updates of a validator that crashed at the deadline](bug-standby-refuses-a-repeated-upload.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
