@@ -10,6 +10,7 @@
 - **Test:** `node.TestOnlyADepartedValidatorDeletesItsShareKey`, `TestValidatorDeletesItsSecretsWhenATrustedEpochLacksIt`,
   `TestValidatorDeletesItsSecretsWhenAQuorumKeepsRejectingItsKey`, `transport.TestOnlyAnAuthenticatedRejectionIsReported`, and
   `TestValidatorThatMissedItsReplacementDeletesItsSecrets` on real processes.
+- **Follow-up:** A founder needs [only f+1 refusals](bug-departed-founder-needs-every-peer.md).
 - **Cost:** If a quorum returns to backups from before a validator's addition, that validator also deletes its secrets.
 - **Failed attempt:** The first fix covered only a validator without roles, and only the round that lists the departure. It missed a running one that
   lagged or was cut off (`node.TestRunningValidatorThatMissesItsRemovalDeletesItsSecrets`).

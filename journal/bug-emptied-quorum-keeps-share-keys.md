@@ -15,4 +15,4 @@
   validator takes a round for lost.
 - **Cost:** One synced replacement of a small file in each round, before the release. No format or message changes.
 - **Limit:** A snapshot of the whole machine returns the record with the keys, so `restore` still deletes them. A validator that had not released
-  its shares when the round was lost keeps its key.
+  its shares when the round was lost keeps its key, so [the round aborts](bug-survivors-release-the-other-secret.md).

@@ -45,7 +45,7 @@ func (detector *departureDetector) hasDeparted() bool {
 	isInCommittee := detector.state.Committee.FindIndex(detector.self) >= 0
 	detector.wasInCommittee = detector.wasInCommittee || isInCommittee
 	switch {
-	case isInCommittee && detector.isRejectedByQuorum():
+	case isInCommittee && detector.isRejectedByHonestPeer():
 		return true
 	case detector.isEpochEnded():
 		_, validators := detector.certifier.GetVerifier().GetEpochStart()
@@ -57,14 +57,27 @@ func (detector *departureDetector) hasDeparted() bool {
 	}
 }
 
-// isRejectedByQuorum is all that a validator learns if it was down or cut off during its departure. A quorum
-// includes an honest validator that has executed this one's admission, and so refuses it only after its departure.
-func (detector *departureDetector) isRejectedByQuorum() bool {
+// isRejectedByHonestPeer is all that a validator learns if it was down or cut off during its departure. An honest peer
+// refuses a founder only after its departure. It may also refuse an added validator before it has executed the
+// admission, but a quorum includes one that has.
+func (detector *departureDetector) isRejectedByHonestPeer() bool {
 	rejectionCount := 0
 	for key, period := range detector.rejections {
 		if period.lastAt.Sub(period.firstAt) >= minRejectionDuration && detector.state.Committee.FindIndex(key) >= 0 {
 			rejectionCount++
 		}
 	}
-	return rejectionCount >= detector.state.Committee.GetQuorum()
+	committee := detector.state.Committee
+	return rejectionCount >= committee.GetQuorum() || rejectionCount >= committee.GetThreshold() && detector.isFounder()
+}
+
+// isFounder reports whether each epoch up to that of the state lists this validator.
+func (detector *departureDetector) isFounder() bool {
+	verifier := detector.certifier.GetVerifier()
+	for epoch := range detector.state.Domain.Epoch {
+		if verifier.Rewind(epoch).GetCommittee().FindIndex(detector.self) < 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -141,35 +141,53 @@ func TestEmptiedQuorumWithoutReleaseRecordsRefusesALostCheckIn(t *testing.T) {
 	checkLostCheckInIsRefused(t, dataLoss{restoredCount: 1, saveError: errors.New("no space left on device")})
 }
 
-func TestCopiedQuorumReleasesNoShareUnderASecondClosure(t *testing.T) {
+func TestCopiedQuorumWithoutReleaseRecordsRefusesALostCheckIn(t *testing.T) {
+	checkLostCheckInIsRefused(t, dataLoss{isCopied: true, saveError: errors.New("no space left on device")})
+}
+
+// repeatUploads publishes round 1 with a dropout, and returns all validators to copies from before its uploads. Only
+// the first recordCount keep their current release record.
+func repeatUploads(t *testing.T, recordCount int) *nodetest.Cluster {
 	t.Parallel()
 	cluster := nodetest.NewCluster(t, 4, 1)
-	attachDirectories(cluster)
+	directories := attachDirectories(cluster)
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations...)
 	copies := cloneDisks(cluster)
+	earlierRecord := directories[0].MemoryReleaseStore
 	cluster.Upload(cluster.Workstations[:3]...)
 	cluster.RequirePublished(cluster.Workstations[:3]...)
 	stopValidators(cluster)
-	recoveryCount := 0
-	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		for _, payload := range envelope.ListPayloads(protocol.PayloadRecovery) {
-			recoveryCount++
-			shares := nodetest.Decode[protocol.Recovery](payload.Body).Shares
-			if slices.Max(shares) != 0 {
-				t.Fatalf("validator %d releases shares under a second closure", payload.Author)
-			}
-		}
-	}
+	cluster.Delivered = nil
 	for index, validator := range cluster.Validators {
 		validator.Disk = copies[index]
+		if index >= recordCount {
+			directories[index].MemoryReleaseStore = earlierRecord
+		}
 		validator.Start()
 	}
 	waitForOpenRound(cluster, 1)
+	return cluster
+}
+
+func TestCopiedQuorumReleasesNoShareUnderASecondClosure(t *testing.T) {
+	cluster := repeatUploads(t, 4)
+	if outcome := cluster.WaitForResult(cluster.Workstations[0]).Outcome; outcome != auditlog.OutcomeAborted {
+		t.Errorf("the lost round has outcome %q, expected an abort", outcome)
+	}
+	for index := range cluster.Validators {
+		if hasReleasedShares(cluster, index) {
+			t.Errorf("validator %d releases shares of the lost round", index)
+		}
+	}
+}
+
+func TestValidatorReleasesNoShareUnderASecondClosure(t *testing.T) {
+	cluster := repeatUploads(t, 1)
 	cluster.Upload(cluster.Workstations...)
-	cluster.RunFor(5 * time.Second)
-	if recoveryCount == 0 {
-		t.Error("no validator has sent a recovery message")
+	cluster.RequirePublished(cluster.Workstations...)
+	if hasReleasedShares(cluster, 0) || !hasReleasedShares(cluster, 1) {
+		t.Error("expected a release of shares only from the validators with an outdated record")
 	}
 }
 

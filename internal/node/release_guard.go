@@ -19,6 +19,13 @@ import (
 // unknownReleaseRound replaces the round of a missing record after a loss of data.
 const unknownReleaseRound = math.MaxUint64
 
+// unknownClosure marks the round in which the validator has deleted its secrets after a loss of data. It may have
+// released shares of that round, and no share key that it holds since was used in it.
+var unknownClosure = wire.HashBytes([]byte("unknown closure"))
+
+// hasReleaseRecordKey is in the data directory once a start has found or written the record outside it.
+var hasReleaseRecordKey = store.NewKey("node/v4/has-release-record")
+
 // ReleaseStore keeps the last release of secret shares. Each change is durable when its method returns.
 type ReleaseStore interface {
 	// LoadRelease returns the last arguments of SaveRelease. The error wraps fs.ErrNotExist without a usable record.
@@ -39,38 +46,50 @@ type releaseGuard struct {
 	savedRound uint64
 }
 
-// loadRelease reads the record. Without one, it assumes a release in each round that precedes currentRound, and in all
-// rounds if isRestored.
+// loadRelease reads the record. Without one, it assumes a release in all rounds if isRestored or if there was a record
+// before, because the data directory may be an unmarked copy. Otherwise it assumes one in those before currentRound.
 func (guard *releaseGuard) loadRelease(currentRound uint64, isRestored bool) (err error) {
 	if guard.ReleaseStore == nil {
 		return nil
 	}
 	guard.lastRound, guard.lastClosure, err = guard.ReleaseStore.LoadRelease()
+	_, hadRecord := guard.Store.Get(hasReleaseRecordKey)
+	hasRecord := err == nil
 	switch {
+	case hasRecord:
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
-	case isRestored:
-		guard.resetRelease(unknownReleaseRound)
+	case isRestored || hadRecord:
+		hasRecord = guard.resetRelease(unknownReleaseRound, wire.Digest{})
 	default:
-		guard.resetRelease(currentRound - 1)
+		hasRecord = guard.resetRelease(currentRound-1, wire.Digest{})
+	}
+	if hasRecord && !hadRecord {
+		guard.Store.Write(new(store.Batch).Set(hasReleaseRecordKey, wire.Encode(true)))
 	}
 	return nil
 }
 
 // resetRelease records that the shares and share keys that the validator holds were not released after lastRound.
-func (guard *releaseGuard) resetRelease(lastRound uint64) {
+func (guard *releaseGuard) resetRelease(lastRound uint64, closure wire.Digest) (isSaved bool) {
 	guard.lastRound = lastRound
-	guard.lastClosure = wire.Digest{}
+	guard.lastClosure = closure
 	guard.mutex.Lock()
 	defer guard.mutex.Unlock()
-	guard.saveReleaseLocked(lastRound, wire.Digest{})
+	return guard.saveReleaseLocked(lastRound, closure)
 }
 
 // isReleasedRoundLost reports whether the ledger precedes the roster of the last release. A validator that has caught
 // up may lack the block of the closure, but not the roster, which a quorum has executed before the first upload.
 func (guard *releaseGuard) isReleasedRoundLost() bool {
 	current := guard.state.Domain.Round
-	return current < guard.lastRound || current == guard.lastRound && guard.state.Phase == protocol.PhaseCheckIn
+	return current < guard.lastRound ||
+		current == guard.lastRound && guard.state.Phase == protocol.PhaseCheckIn && guard.lastClosure != unknownClosure
+}
+
+// isClosureLost reports whether the ledger has yet to close a round of which the validator may have released shares.
+func (guard *releaseGuard) isClosureLost() bool {
+	return guard.isRoundReleased() && guard.state.Phase == protocol.PhaseSubmit
 }
 
 // isRoundReleased reports whether the validator may have released shares of the current round.
@@ -83,6 +102,9 @@ func (guard *releaseGuard) approveRelease(closure *round.Closure) (saveRelease f
 	}
 	number := closure.Roster.Domain.Round
 	digest := wire.HashBytes(wire.Encode([]any{wire.HashBytes(closure.Roster.Bytes), closure.IsCredited}))
+	if number == guard.lastRound && guard.lastClosure == unknownClosure {
+		return nil, false // The validator has deleted its shares, and logged why.
+	}
 	if number < guard.lastRound || number == guard.lastRound && digest != guard.lastClosure {
 		guard.Logger.Warn("releasing no shares, because the ledger has lost an earlier closure of this round",
 			"round", number)
@@ -99,16 +121,21 @@ func (guard *releaseGuard) approveRelease(closure *round.Closure) (saveRelease f
 	}, true
 }
 
-// saveReleaseLocked deletes a record that it cannot replace, as on a full disk, because a missing one is the safe case.
-func (guard *releaseGuard) saveReleaseLocked(number uint64, closure wire.Digest) {
+// saveReleaseLocked deletes a record that it cannot replace, because loadRelease takes a missing one for a release in
+// any round.
+func (guard *releaseGuard) saveReleaseLocked(number uint64, closure wire.Digest) (isSaved bool) {
 	guard.savedRound = number
 	err := guard.ReleaseStore.SaveRelease(number, closure)
 	if err == nil {
-		return
+		return true
 	}
-	guard.Logger.Warn("cannot record the release of shares, so a loss of data will cost the share key", "error", err)
+	guard.Logger.Warn("cannot record the release of shares, so a restart may cost the share key", "error", err)
 	err = guard.ReleaseStore.DeleteRelease()
 	if err != nil {
-		panic(&store.Failure{Operation: "delete the outdated record of released shares", Cause: err})
+		panic(&store.Failure{
+			Operation: "update the record of released shares, for which the validator directory must be writable",
+			Cause:     err,
+		})
 	}
+	return false
 }

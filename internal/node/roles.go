@@ -163,7 +163,12 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 	roles.investigator.Update(manager.isCertified(state.GetOpeningIndex()))
 	if roles.gateway != nil {
 		manager.updateGateway(manager.updateIdleRound())
-		roles.timer.UpdateNotice(getOwnStatus().AnnouncesWork(state.Domain.Round, state.Phase))
+		// The failure notice precedes the dropout notice, so f+1 of them abort the round before a quorum can close it.
+		if manager.releases.isClosureLost() && !state.HasFailureNoticeOf(identity.ValidatorIndex(roles.self)) {
+			roles.timer.SubmitLossNotice()
+		} else {
+			roles.timer.UpdateNotice(getOwnStatus().AnnouncesWork(state.Domain.Round, state.Phase))
+		}
 	} else {
 		roles.timer.UpdateDeadline(true)
 		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss)

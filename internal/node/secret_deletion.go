@@ -36,7 +36,7 @@ func (manager *roleManager) deleteSecretsOfLostRounds() {
 	if err != nil {
 		panic(&store.Failure{Operation: "delete the share keys of lost rounds", Cause: err})
 	}
-	manager.releases.resetRelease(current - 1)
+	manager.releases.resetRelease(current, unknownClosure)
 }
 
 // deleteSecretsAfterDeparture ends the roles and deletes the secrets, and again if a rotation has added a key.

@@ -93,20 +93,38 @@ func TestValidatorDeletesItsSecretsWhenATrustedEpochLacksIt(t *testing.T) {
 	requireNoSecrets(t, removed, directory)
 }
 
-func TestValidatorDeletesItsSecretsWhenAQuorumKeepsRejectingItsKey(t *testing.T) {
-	cluster, directory := removeStoppedValidator(t)
-	removed := cluster.Validators[4]
-	removed.Start()
-	rejectDials(cluster, removed, cluster.Validators[:4], 2*time.Second)
-	rejectDials(cluster, removed, cluster.Validators[:3], time.Minute)
+// checkRejectionThreshold requires that removed deletes its secrets once all peers keep rejecting it, and no earlier.
+func checkRejectionThreshold(
+	t *testing.T, cluster *nodetest.Cluster, removed *nodetest.Validator, directory *validatorDirectory,
+	peers []*nodetest.Validator,
+) {
+	last := len(peers) - 1
+	rejectDials(cluster, removed, peers, 2*time.Second)
+	rejectDials(cluster, removed, peers[:last], time.Minute)
 	// An answered dial ends a peer's rejection.
-	removed.Node.HandlePeerVersion(cluster.Validators[3].Key.GetPublicKey(), wire.Version)
-	rejectDials(cluster, removed, cluster.Validators[:4], 2*time.Second)
+	removed.Node.HandlePeerVersion(peers[last].Key.GetPublicKey(), wire.Version)
+	rejectDials(cluster, removed, peers, 2*time.Second)
 	if len(directory.keys) != 1 || len(removed.Disk.ListBlobs(custody.BlobDirectory)) == 0 {
-		t.Fatal("the validator has deleted secrets before a quorum has kept rejecting it")
+		t.Fatalf("the validator has deleted secrets before %d peers have kept rejecting it", len(peers))
 	}
-	rejectDials(cluster, removed, cluster.Validators[:4], time.Minute)
+	rejectDials(cluster, removed, peers, time.Minute)
 	requireNoSecrets(t, removed, directory)
+}
+
+func TestFounderDeletesItsSecretsWhenAnHonestPeerKeepsRejectingItsKey(t *testing.T) {
+	cluster, directory := removeStoppedValidator(t)
+	cluster.Validators[4].Start()
+	checkRejectionThreshold(t, cluster, cluster.Validators[4], directory, cluster.Validators[:2])
+}
+
+// Fewer peers may be faulty, or may not have executed the admission.
+func TestValidatorDeletesItsSecretsWhenAQuorumKeepsRejectingItsKey(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	added := cluster.AddHospital()
+	directories := attachDirectories(cluster)
+	cluster.CheckIn(cluster.Workstations...)
+	isolateValidator(cluster, added)
+	checkRejectionThreshold(t, cluster, added, directories[4], cluster.Validators[:4])
 }
 
 func TestRunningValidatorThatMissesItsRemovalDeletesItsSecrets(t *testing.T) {

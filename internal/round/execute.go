@@ -15,6 +15,9 @@ import (
 var errRecoveryOverdue = errors.New(
 	"the recovery phase timed out, and a validator reported lost shards or shares or the hospitals approved a pause")
 
+var errClosureLost = errors.New(
+	"more than f validators may have released shares of this round before a loss of data")
+
 // ExecuteBlock applies block and returns the entries that it appends to the log. If the block ends the round,
 // next is the state from which Open starts the following one, and state no longer changes.
 func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]byte, next *Snapshot) {
@@ -63,6 +66,13 @@ func (state *State) executePayload(payload *protocol.Payload) {
 		state.recordNormLevels(payload)
 		if state.countNotice(payload) {
 			state.closeUploads()
+		}
+	case payload.Kind == protocol.PayloadFailureNotice && phase == protocol.PhaseSubmit &&
+		!state.Snapshot.IsProtocol3():
+		// A second closure could call for the other secret of a workstation, from validators that missed the first.
+		state.recordNotice(payload)
+		if len(state.noticeTimes[payload.Kind]) >= state.Committee.GetThreshold() {
+			state.abortRound(errClosureLost)
 		}
 	case payload.Kind == protocol.PayloadRecovery && phase == protocol.PhaseRecovery:
 		state.recordRecovery(payload.Author, decodeValidated[protocol.Recovery](payload))
@@ -130,6 +140,12 @@ func (state *State) agreeOnTime(kind protocol.PayloadKind) bool {
 // HasFailureNotice reports whether any validator has asked to end the round as failed.
 func (state *State) HasFailureNotice() bool {
 	return len(state.noticeTimes[protocol.PayloadFailureNotice]) > 0
+}
+
+// HasFailureNoticeOf reports whether a failure notice of author is ordered in the current phase.
+func (state *State) HasFailureNoticeOf(author identity.ValidatorIndex) bool {
+	_, isOrdered := state.noticeTimes[protocol.PayloadFailureNotice][author]
+	return isOrdered
 }
 
 // recordEquivocation logs at most one proof for each offender and round, which bounds the log.

@@ -45,7 +45,26 @@ func (directory Directory) SaveRelease(round uint64, closure wire.Digest) error 
 	if err != nil {
 		return err
 	}
-	return durable.ReplaceFile(directory.getReleasePath(), append(encoded, '\n'), 0o644)
+	content := append(encoded, '\n')
+	err = durable.ReplaceFile(directory.getReleasePath(), content, 0o644)
+	if err != nil && overwriteFile(directory.getReleasePath(), content) == nil {
+		return nil
+	}
+	return err
+}
+
+// overwriteFile reuses the block of an existing file, so it works on most full file systems. A power loss may leave a
+// damaged file.
+func overwriteFile(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err == nil {
+		err = file.Truncate(int64(len(content)))
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // DeleteRelease implements node.ReleaseStore.

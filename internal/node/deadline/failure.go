@@ -67,3 +67,10 @@ func (timer *Timer) UpdateFailureNotice(hasEvidenceOfLoss func() bool) {
 		timer.submitNotice(protocol.PayloadFailureNotice)
 	}
 }
+
+// SubmitLossNotice states, once, that this validator may have released shares of a round that is in PhaseSubmit again.
+func (timer *Timer) SubmitLossNotice() {
+	if timer.submittedKind == 0 {
+		timer.submitNotice(protocol.PayloadFailureNotice)
+	}
+}

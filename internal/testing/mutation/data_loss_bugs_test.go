@@ -67,16 +67,28 @@ var dataLossBugs = []bug{{
 	detectors: []string{"node.TestEmptiedQuorumRefusesALostCheckIn"},
 }, {
 	name: "data loss: a missing record means no release", file: "node/release_guard.go",
-	original: "case isRestored:", replacement: "case false:",
+	original: "case isRestored || hadRecord:", replacement: "case hadRecord:",
 	detectors: []string{"node.TestEmptiedQuorumWithoutReleaseRecordsRefusesALostCheckIn"},
+}, {
+	name: "data loss: a deleted record means no release", file: "node/release_guard.go",
+	original: "case isRestored || hadRecord:", replacement: "case isRestored:",
+	detectors: []string{"node.TestCopiedQuorumWithoutReleaseRecordsRefusesALostCheckIn"},
+}, {
+	name: "data loss: a lost round is closed again", file: "round/execute.go",
+	original: "state.abortRound(errClosureLost)", replacement: "",
+	detectors: []string{"node.TestSurvivorsReleaseNoShareOfARoundThatAQuorumHasLost"},
+}, {
+	name: "data loss: f failure notices abort the uploads", file: "round/execute.go",
+	original: ">= state.Committee.GetThreshold()", replacement: ">= state.Committee.GetThreshold()-1",
+	detectors: []string{"node.TestFailureNoticesOfFaultyValidatorsDoNotAbortTheUploads"},
 }, {
 	name: "data loss: shares are released under two closures", file: "node/release_guard.go",
 	original: "digest != guard.lastClosure", replacement: "false",
-	detectors: []string{"node.TestCopiedQuorumReleasesNoShareUnderASecondClosure"},
+	detectors: []string{"node.TestValidatorReleasesNoShareUnderASecondClosure"},
 }, {
 	name: "data loss: each wipe costs the share key", file: "node/release_guard.go",
-	original:    "case !errors.Is(err, fs.ErrNotExist):",
-	replacement: "case !errors.Is(err, fs.ErrNotExist) && !isRestored:",
+	original:    "case hasRecord:\n\tcase !errors.Is(err, fs.ErrNotExist):",
+	replacement: "case hasRecord && !isRestored:\n\tcase !hasRecord && !errors.Is(err, fs.ErrNotExist):",
 	detectors:   []string{"node.TestWipesInSuccessiveRoundsCostNoShareKey"},
 }, {
 	name: "data loss: caught up without the log", file: "cli/operator/completeness.go",
