@@ -155,6 +155,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | Entry | Superseded |
 |---|---|
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
+| [An absent record of releases counted as no release](bug-absent-release-record.md) | |
 | [`governance approve` waited in silence for a model that no validator had](bug-approval-waits-for-missing-model.md) | |
 | [A repair resumed 2 s late after a partition of under 5 s](bug-backoff-in-a-short-partition.md) | |
 | [A backup could pair its data with a later trust file](bug-backup-with-later-trust-file.md) | |
@@ -183,6 +184,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
 | [A step of the wall clock postponed a checkpoint signature](bug-deferred-signature-wall-clock.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
+| [A validator that missed its departure kept its secrets if one former peer was gone](bug-departed-founder-needs-every-peer.md) | |
 | [A removed or replaced validator kept its share key, and its shares if it was down](bug-departed-validator-keeps-share-key.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
 | [The round of a deferred departure had the previous round's time](bug-departure-round-has-a-stale-time.md) | |
@@ -350,6 +352,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A standby refused the updates of a validator that crashed at the deadline](bug-standby-refuses-a-repeated-upload.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
+| [Validators that missed a lost close released a workstation's other secret (partly fixed)](bug-survivors-release-the-other-secret.md) | |
 | [`audit sync` ignored the age of cosignatures](bug-sync-ignored-witness-age.md) | |
 | [`audit sync` ignored a witnessed head before the end of the archive](bug-sync-skips-archived-witnessed-head.md) | |
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
