@@ -5,4 +5,6 @@
 - **Cause.** A waiting change started the phase's timer, as a bound on false announcements of work. The first check-in did not restart it.
 - **Fix.** Only a check-in starts the timer. Announcements delay the idle notice by at most `check_in_timeout` plus `grace_period`.
   Restarting the timer instead would have had to ignore the peers' earlier heartbeats and the saved time limit.
+  The first version waited for pending payloads without that bound, which a reviewer's stream of forged ones exploited in virtual time
+  (`TestForgedCheckInsDoNotBlockAWaitingChange`).
 - **Tests.** `deadline.TestWaitingChangeDoesNotShortenTheCheckIn`, which failed before, and `TestFalseAnnouncementDelaysAWaitingChangeByOnePhaseAtMost` for the bound.

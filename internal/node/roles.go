@@ -31,6 +31,8 @@ type roles struct {
 	gateway *gateway.Gateway
 	// idleSince is when the round first had a reason to end without a check-in, or zero.
 	idleSince time.Time
+	// isCheckInPending covers the check-ins that were pending one phase after idleSince. It is nil until then.
+	isCheckInPending func() bool
 }
 
 func (roles *roles) close() {
@@ -215,10 +217,17 @@ func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
 	if roles.idleSince.IsZero() {
 		roles.idleSince = now
 	}
-	// A faulty gateway or workstation can announce work without end.
-	isBusy := now.Sub(roles.idleSince) < time.Duration(settings.CheckInTimeout+settings.GracePeriod) &&
-		(roles.gateway.IsBusy() || manager.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase))
-	isCheckInPending := isBusy || len(manager.ledger.ListPending(protocol.PayloadCheckIns)) > 0
+	var isCheckInPending bool
+	if now.Sub(roles.idleSince) < time.Duration(settings.CheckInTimeout+settings.GracePeriod) {
+		isCheckInPending = roles.gateway.IsBusy() || len(manager.ledger.ListPending(protocol.PayloadCheckIns)) > 0 ||
+			manager.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase)
+	} else {
+		// Faulty hospitals can announce work and send invalid payloads without end.
+		if roles.isCheckInPending == nil {
+			roles.isCheckInPending = manager.ledger.WatchPending(protocol.PayloadCheckIns)
+		}
+		isCheckInPending = roles.isCheckInPending()
+	}
 	if !isCheckInPending && now.Sub(manager.openedAt) >= state.Governance.GetIdleTimeout() {
 		roles.timer.SubmitIdleNotice()
 	}

@@ -152,3 +152,22 @@ func TestFalseAnnouncementDelaysAWaitingChangeByOnePhaseAtMost(t *testing.T) {
 		}
 	}
 }
+
+func TestForgedCheckInsDoNotBlockAWaitingChange(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	faulty := cluster.Validators[faultyIndex]
+	payload := faulty.SignPayload(1, protocol.PayloadCheckIns, []byte{1})
+	payload.Author = 0
+	enrollAtFaultyHospital(cluster)
+	cluster.RunFor(100 * time.Millisecond)
+	faulty.Stop()
+	const sendInterval = 334 * time.Microsecond
+	for step := 0; cluster.Validators[0].Node.GetStatus().Round == 1; step++ {
+		if elapsed := time.Duration(step) * sendInterval; elapsed > 3*nodetest.PhaseTimeout {
+			t.Fatalf("round 1 is open after %v of forged payloads", elapsed)
+		}
+		payload.Body = []byte{byte(step), byte(step >> 8), byte(step >> 16)}
+		faulty.InjectPayloads(cluster.Validators[1:2], payload)
+		cluster.RunFor(sendInterval)
+	}
+}
