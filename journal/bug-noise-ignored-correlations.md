@@ -24,4 +24,6 @@ The first model now loses 1.2 points, and linear and quadratic discriminants and
 **Cost.** A contrast, or a direction with a small eigenvalue, now has noise in proportion to its own difference, and so less than before.
 
 **Open.** Five classes with such offsets still lose 2.9 points, and a discriminant with offsets of 0.4 loses 2.6. A discriminant on raw values needs about 20 rounds to come within 2 points.
+The expected failures are `TestLinearDiscriminantKeepsItsAccuracyWithDifferentSites` and `TestNaiveBayesKeepsItsAccuracyWithSmallClasses`, whose noise follows differences between sites that never shrink,
+and `TestLinearDiscriminantOnRawValuesIsAccurateFromTheSecondRound`. Whitened noise also [leaks](bug-second-moments-leak.md).
 If raw variances span nine decades, one integer unit exceeds the small eigenvalues, also without noise (`TestCovariancesInTinyUnitsStayPositiveDefinite`, expected to fail).

@@ -33,7 +33,8 @@ Tables have 5 classes and 256 findings, and the patient has 64.
 | Log probabilities | 91.1 | −1.2 | −1.3 | 16 | 58 |
 | Centroids of centered indicators | 92.0 | −0.2 | −0.3 | 12 | 54 |
 
-If the other sites keep the global values of a class that they lack, as with these centroids, the row converges to the patient's. Models five rounds apart then give under 10% errors.
+If the other sites keep the global values of a class that they lack, as with these centroids, the row converges to the patient's. Models five rounds apart then give under 10% errors
+(`TestModelsFiveRoundsApartDoNotShowTheOnlyPatientOfAClass`, expected to fail). The patient's steps add up, and the noise of the rounds does not.
 
 ## Eight rare findings or codes of one site
 
@@ -54,6 +55,8 @@ If the other sites keep the global values of a class that they lack, as with the
 | A raw feature that one site lacks | 94.0 | −9.0 | −9.0 | 100 | 100 |
 | Embedding, padding at index 0 | 95.7 | −0.0 | −0.0 | 68 | 68 |
 | The same at index 3 | 95.7 | −0.1 | −1.6 | 80 | 65 |
+
+[Adaptive optimizers](bug-noise-missed-adaptive-decay.md) and [linear models on raw features](bug-noise-ruins-raw-regressions.md) have their own figures.
 
 ## Accuracy only
 

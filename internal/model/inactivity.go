@@ -41,6 +41,9 @@ type inactivityRule struct {
 	// shrinkage is the amount by which an L1 penalty has moved values toward zero, or 0. An elastic net adds
 	// shrinkageSlope times their magnitude.
 	shrinkage, shrinkageSlope float64
+	// oscillationLimit is the result of findOscillationLimit. If it is positive, only a weight that grows by more is
+	// active, because any other may have followed the penalty alone.
+	oscillationLimit float64
 	// mayHaveBackground enables markBackgrounds, and slope is then the result of fitSlope.
 	mayHaveBackground bool
 	slope             float64
@@ -54,10 +57,15 @@ type inactivityRule struct {
 	nonzeroShare float64
 	// weightScale is the result of findWeightScale. If it is positive, squaredWeightNorm is the global one.
 	weightScale, squaredWeightNorm float64
+	// A positive weightScale also enables markStaticLines, which needs these means over the tensor.
+	meanSquaredWeight, meanSquaredDifference float64
 }
 
 func (rule *inactivityRule) isInactive(difference, trained float64) bool {
 	if math.Abs(difference) <= unchangedTolerance*math.Abs(trained) || trained == rule.baseline {
+		return true
+	}
+	if rule.oscillationLimit > 0 && math.Abs(trained) <= math.Abs(trained-difference)+rule.oscillationLimit {
 		return true
 	}
 	return rule.decay+rule.shrinkage != 0 && rule.isRegularized(trained-difference, trained)
@@ -77,6 +85,9 @@ func (buffer *blockBuffer) markInactiveElements(rule *inactivityRule) {
 	}
 	if rule.mayHaveLineBaselines {
 		buffer.markLineBaselines()
+	}
+	if rule.weightScale > 0 {
+		buffer.markStaticLines(rule)
 	}
 	if rule.mayHavePriors {
 		buffer.markPriors()
@@ -156,8 +167,13 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	if rule.weightScale > 0 {
 		norm := tensor.computeNorm(tensor.global)
 		rule.squaredWeightNorm = norm * norm
+		rule.meanSquaredWeight = rule.squaredWeightNorm / float64(count)
+		rule.meanSquaredDifference = tensor.squaredNorm / float64(count)
 	}
 	rule.fitShrinkage(magnitudes, falls)
+	if rule.mayHaveBackground {
+		rule.oscillationLimit = rule.findOscillationLimit(trainedValues, differences)
+	}
 	return rule
 }
 

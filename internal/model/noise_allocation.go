@@ -196,6 +196,7 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 		trained := getRow(buffer.block, buffer.trained, rowIndex)
 		deviations := getRow(buffer.block, buffer.deviations, rowIndex)
 		squaredGlobalNorm := sumFloatSquares(deviations)
+		rowMagnitude := math.Sqrt(squaredGlobalNorm / float64(buffer.columnCount))
 		// Few others can be adding to a row of sums that this update outweighs, so it gets a larger floor.
 		rowFloor := 0.0
 		if row.scale > squaredGlobalNorm && tensor.inactivity.nonzeroShare > 0 {
@@ -238,7 +239,13 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 				maxVariance := tensor.computeMaxFloorVariance(buffer.start + rowIndex*buffer.rowLength + index)
 				// An active column gives the unit of a class's row, but a short signed row may be that of a feature.
 				if column.activeCount == 0 || tensor.minTrained < 0 && buffer.rowLength < minClassRowLength {
-					maxVariance = min(maxVariance, tensor.unknownUnitFloor*tensor.unknownUnitFloor)
+					// The weights of the line bound its unit, however few lines are inactive.
+					lineMagnitude := rowMagnitude
+					if column.activeCount == 0 {
+						lineMagnitude = column.globalMagnitude / float64(buffer.rowCount)
+					}
+					unitFloor := max(tensor.unknownUnitFloor, min(weightScale, lineMagnitude))
+					maxVariance = min(maxVariance, unitFloor*unitFloor)
 				}
 				reflectedFloor := buffer.limitReflectedFloor(tensor.reflectedFloor, &row, column)
 				if difference == 0 {

@@ -77,6 +77,12 @@ func (update *update) measureFloors() {
 func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 	histogram, activeMass := tensor.surveyActiveElements(blocks)
 	quartile, activeCount := histogram.findQuantile(0.25)
+	if activeCount == 0 && tensor.inactivity.oscillationLimit > 0 {
+		// No weight has grown, so the falling ones must give the floor its scale.
+		tensor.inactivity.oscillationLimit = 0
+		tensor.setFloor(blocks, share)
+		return
+	}
 	tensor.isSecondTermOmitted = tensor.hasUnequalUnits(quartile, activeCount)
 	inactiveCount := tensor.CountElements() - activeCount
 	evenFloor := math.Sqrt(tensor.squaredNorm / float64(inactiveCount))
@@ -88,6 +94,10 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 		codeQuantile, _ = histogram.findQuantile(codeCoefficientShare)
 	}
 	tensor.typicalDifference = min(maxQuartileRatio*codeQuantile, rootMeanSquare)
+	if tensor.getRowLength() < tensor.CountElements() {
+		// Rarely active neurons lower the quartile of a layer, whose weights tolerate noise up to their own scale.
+		tensor.typicalDifference = max(tensor.typicalDifference, min(rootMeanSquare, tensor.inactivity.weightScale))
+	}
 	switch {
 	case activeCount == 0 && (tensor.minTrained == 0 || tensor.inactivity.hasZeroedValue):
 		// A trainer has only reset or pruned the tensor, so no active difference gives a scale.

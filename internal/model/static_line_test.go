@@ -1,0 +1,59 @@
+package model
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+// countLayerErrors trains a layer of 32 neurons with unequal activity for one round. All workstations have 200 common
+// codes, and the first one 16 rare ones. Every other weight changes by a normal value with absentDeviation. It returns
+// the errors of the best threshold on the norms of the columns' changes.
+func countLayerErrors(absentCount int, absentDeviation float64) int {
+	const rowCount, commonCount, rareCount = 32, 200, 16
+	codeCount := commonCount + rareCount + absentCount
+	random := rand.New(rand.NewPCG(1, 1))
+	consortium := newTestConsortium(buildTable(rowCount, drawNormalValues(random, rowCount*codeCount)))
+	changes := consortium.trainTable(4, func(workstation, index int, global float64) float64 {
+		if code := index % codeCount; code < commonCount || workstation == 0 && code < commonCount+rareCount {
+			return global + 0.5*random.NormFloat64()*math.Exp2(-float64(index/codeCount%4))
+		}
+		return global + absentDeviation*random.NormFloat64()
+	})
+	norms := make([]float64, codeCount)
+	for index, change := range changes {
+		norms[index%codeCount] += change * change
+	}
+	return countThresholdErrors(norms[commonCount:], func(code int) bool { return code < rareCount })
+}
+
+func TestLayerAfterANormalizationDoesNotShowRareCodes(t *testing.T) {
+	if errorCount := countLayerErrors(200, 0.005); errorCount < 12 {
+		t.Errorf("errorCount=%d, expected at least 12", errorCount)
+	}
+}
+
+func TestLayerWithFewAbsentCodesDoesNotShowRareCodes(t *testing.T) {
+	if errorCount := countLayerErrors(24, 0); errorCount < 6 {
+		t.Errorf("errorCount=%d, expected at least 6", errorCount)
+	}
+}
+
+// Every second column has a unit of 1/1000, in its weights and their differences.
+func TestColumnsInASmallUnitAreNotStatic(t *testing.T) {
+	const rowCount, columnCount = 16, 64
+	getUnit := func(index int) float64 { return math.Pow(1e-3, float64(index%2)) }
+	random := rand.New(rand.NewPCG(1, 1))
+	global := drawNormalValues(random, rowCount*columnCount)
+	for index := range global {
+		global[index] *= getUnit(index)
+	}
+	changes := newTestConsortium(buildTable(rowCount, global)).trainTable(4, func(_, index int, value float64) float64 {
+		return value + 0.1*getUnit(index)*random.NormFloat64()
+	})
+	for index, change := range changes {
+		if math.Abs(change) > getUnit(index) {
+			t.Fatalf("weight %d has changed by %g, expected at most its unit of %g", index, change, getUnit(index))
+		}
+	}
+}
