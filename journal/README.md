@@ -276,10 +276,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Independent noise cost naive Bayes and discriminant analysis their accuracy](bug-noise-ignored-correlations.md) | |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
+| [Weight decay in Adam showed one workstation's rare codes](bug-noise-missed-adaptive-decay.md) | |
 | [A centered linear model that starts at zero showed rare codes](bug-noise-missed-backgrounds.md) | |
 | [Unequal priors showed the findings of a class's only patient](bug-noise-missed-priors.md) | |
 | [Tables per class showed the findings of one patient](bug-noise-missed-steps.md) | |
 | [Padding rows and signed raw means got too much noise](bug-noise-on-padding-and-raw-means.md) | |
+| [The default noise ruins linear models on raw features](bug-noise-ruins-raw-regressions.md) | |
 | [A restarted validator cut the grace period short](bug-notice-before-the-first-heartbeat.md) | |
 | [One wiped validator fails a round on very slow links](bug-one-notice-fails-a-slow-recovery.md) | |
 | [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |
@@ -332,6 +334,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`--run-config` misread a comma or a `#`](bug-run-config-comma-and-comment.md) | |
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
 | [A second `confirm-loss` discarded the first](bug-second-loss-confirmation.md) | |
+| [Second moments show a lone patient and rare centered codes](bug-second-moments-leak.md) | |
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
 | [A second upload let each faulty workstation invalidate two drafts](bug-second-upload-doubled-drafts.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
