@@ -53,8 +53,8 @@ If the other sites keep the global values of a class that they lack, as with the
 | Those beside 6 | 93.9 | −3.3 | −3.3 | 100 | 100 |
 | 20 positive raw coefficients | 94.6 | −4.9 | −4.5 | 5 | 95 |
 | A raw feature that one site lacks | 94.0 | −9.0 | −9.0 | 100 | 100 |
-| Embedding, padding at index 0 | 95.7 | −0.0 | −0.0 | 68 | 68 |
-| The same at index 3 | 95.7 | −0.1 | −1.6 | 80 | 65 |
+| Embedding, padding at index 0 | 95.7 | −0.0 | −0.0 | 68 | 100 |
+| The same at index 3 | 95.7 | −0.1 | −1.4 | 80 | 100 |
 
 [Adaptive optimizers](bug-noise-missed-adaptive-decay.md) and [linear models on raw features](bug-noise-ruins-raw-regressions.md) have their own figures.
 

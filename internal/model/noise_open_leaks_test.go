@@ -58,25 +58,47 @@ func buildSecondMoments(patients []float64, order int, ridge float64) []float64 
 	return moments
 }
 
-// Only the first site has a patient. Power iteration finds the first eigenvector of the change.
+// checkLonePatientError gives only the first site a patient. Power iteration finds the first eigenvector of the change.
+func checkLonePatientError(minRelativeError float64) error {
+	const order = 48
+	patient := drawNormalValues(rand.New(rand.NewPCG(1, 1)), order)
+	ridge := buildSecondMoments(nil, order, 0.1)
+	sites := [4][]float64{buildSecondMoments(patient, order, 0.1), ridge, ridge, ridge}
+	changes := newTestConsortium(buildTable(order, ridge)).trainTable(4,
+		func(site, index int, _ float64) float64 { return sites[site][index] })
+	estimate := slices.Clone(changes[:order])
+	for range 10 {
+		estimate = squareMatrix{order, changes}.multiplyRows(estimate)
+	}
+	cosine := computeDotProduct(estimate, patient) / math.Sqrt(sumFloatSquares(estimate)*sumFloatSquares(patient))
+	if relativeError := math.Sqrt(max(0, 1-cosine*cosine)); relativeError < minRelativeError {
+		return fmt.Errorf("relativeError=%.3f for the patient, expected at least %g", relativeError, minRelativeError)
+	}
+	return nil
+}
+
+func TestSecondMomentsOfALonePatientGetIndependentNoise(t *testing.T) {
+	if err := checkLonePatientError(0.05); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSecondMomentsDoNotShowTheOnlyPatientOfAClass(t *testing.T) {
-	knownissue.ExpectFailure(t, "noise hardly turns a difference of rank one", func() error {
-		const order = 48
-		patient := drawNormalValues(rand.New(rand.NewPCG(1, 1)), order)
-		ridge := buildSecondMoments(nil, order, 0.1)
-		sites := [4][]float64{buildSecondMoments(patient, order, 0.1), ridge, ridge, ridge}
-		changes := newTestConsortium(buildTable(order, ridge)).trainTable(4,
-			func(site, index int, _ float64) float64 { return sites[site][index] })
-		estimate := slices.Clone(changes[:order])
-		for range 10 {
-			estimate = squareMatrix{order, changes}.multiplyRows(estimate)
+	knownissue.ExpectFailure(t, "noise hardly turns a difference of rank one",
+		func() error { return checkLonePatientError(0.25) })
+}
+
+func TestOnlySecondMomentsOfFewPatientsHaveLowRank(t *testing.T) {
+	for _, order := range []int{4, 9, 48} {
+		for patientCount := 1; patientCount <= 12; patientCount++ {
+			patients := drawNormalValues(rand.New(rand.NewPCG(1, 1)), patientCount*order)
+			moments := readValues(buildTable(order, buildSecondMoments(patients, order, 0.1)), "table")
+			expected := patientCount <= maxLowRank && patientCount < order/2
+			if actual := (squareMatrix{order, moments}).hasLowRankOffDiagonal(); actual != expected {
+				t.Errorf("order=%d, patientCount=%d: hasLowRank=%t, expected %t", order, patientCount, actual, expected)
+			}
 		}
-		cosine := computeDotProduct(estimate, patient) / math.Sqrt(sumFloatSquares(estimate)*sumFloatSquares(patient))
-		if relativeError := math.Sqrt(max(0, 1-cosine*cosine)); relativeError < 0.25 {
-			return fmt.Errorf("relativeError=%.3f for the patient's values, expected at least 0.25", relativeError)
-		}
-		return nil
-	})
+	}
 }
 
 // The last 40 features are centered codes without data. In the last round, the first site has 8 of them once.

@@ -15,6 +15,10 @@ const (
 	maxCovarianceElementCount = 1 << 20
 	// symmetryTolerance is the rounding error of a correlation.
 	symmetryTolerance = 0x1p-16
+	// maxLowRank is the largest number of patients whose second moments are recognized. rankTolerance is the share of
+	// the largest correlation that rounding to F32 leaves after their elimination.
+	maxLowRank    = 8
+	rankTolerance = 0x1p-18
 	// maxWhitenedVariance limits the summed variances of a row of whitened noise, which is relative to the matrix.
 	maxWhitenedVariance = 0.5
 	// The spread of whitened means is at most maxMeanSpreadRatio times their squared standardized differences.
@@ -61,7 +65,8 @@ func (tensor *tensorUpdate) loadAllDifferences() (differences, trained []float64
 }
 
 // whitenCovariances returns nil unless the last two dimensions hold positive definite matrices. A zero or unchanged
-// element off their diagonals may lack data, so such a tensor keeps its floor.
+// element off their diagonals may lack data, so such a tensor keeps its floor. Whitened noise would only scale the
+// moments of a few patients, which have a low rank.
 func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 	rank := len(tensor.Shape)
 	if rank < 2 || tensor.CountElements() > maxCovarianceElementCount {
@@ -82,7 +87,7 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 			}
 		}
 		factor, isPositiveDefinite := covariance.computeCholeskyFactor()
-		if !isPositiveDefinite {
+		if !isPositiveDefinite || covariance.hasLowRankOffDiagonal() {
 			return nil
 		}
 		factor.solveRows(difference.values)
@@ -103,6 +108,39 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 		result.variances = append(result.variances, variances.values...)
 	}
 	return result
+}
+
+// hasLowRankOffDiagonal reports whether the correlations of even with odd features, which no ridge changes, have a
+// deficient rank of at most maxLowRank. It uses Gaussian elimination with complete pivoting.
+func (matrix squareMatrix) hasLowRankOffDiagonal() bool {
+	residuals := newSquareMatrix(matrix.order / 2)
+	for index := range residuals.values {
+		row, column := 2*(index/residuals.order), 2*(index%residuals.order)+1
+		residuals.values[index] = matrix.getRow(row)[column] /
+			math.Sqrt(matrix.getRow(row)[row]*matrix.getRow(column)[column])
+	}
+	tolerance := 0.0
+	for range min(maxLowRank+1, residuals.order) {
+		pivotIndex := 0
+		for index, value := range residuals.values {
+			if math.Abs(value) > math.Abs(residuals.values[pivotIndex]) {
+				pivotIndex = index
+			}
+		}
+		pivot := residuals.values[pivotIndex]
+		if math.Abs(pivot) <= tolerance {
+			return true
+		}
+		tolerance = max(tolerance, rankTolerance*math.Abs(pivot))
+		pivotRow := slices.Clone(residuals.getRow(pivotIndex / residuals.order))
+		for row := range slices.Chunk(residuals.values, residuals.order) {
+			factor := row[pivotIndex%residuals.order] / pivot
+			for column, value := range pivotRow {
+				row[column] -= float64(factor * value)
+			}
+		}
+	}
+	return false
 }
 
 // whitenMeans returns nil unless the tensor has a row of means for each of covariances, or a few for a single one.
