@@ -221,6 +221,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
 | [Partly open: gateways that share a link fill its queue](bug-gateways-share-a-link.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
+| [After a clipped round, the noise ruined matrices in unequal units](bug-growing-lines-taken-for-static.md) | |
 | [A hang after `task.send` stopped a workstation for good](bug-hang-after-send.md) | |
 | [A hang after `task.send` cost all rounds if the agent restarted](bug-hang-outlasted-agent-restart.md) | |
 | [The heap that grew for 500 rounds is no leak](bug-heap-growth.md) | |

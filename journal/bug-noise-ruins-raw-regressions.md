@@ -29,6 +29,7 @@ Local optima always differ, so the noise never shrinks. The encoder does not kno
 **Found by** a model's search for false matches of [the rule for adaptive decay](bug-noise-missed-adaptive-decay.md), which causes it.
 
 **Symptom.** A regression with 100 or more coefficients that each site fits to convergence loses up to 42 points. From zeros it loses at most 0.2, and an MLP on such features 0.3.
+On real processes, the coefficients or signed centroids of 10 classes with 20 or 200 such features lose 47 to 70 points, for at most 0.3 without that rule.
 
 **Cause.** Small coefficients fall from their random start as decayed weights do. They get the floor, and fall from that again in each round.
 

@@ -4,8 +4,10 @@ Partly open. **Found by** a model's trial on real processes.
 
 | Symptom in two successive models | Cause | Expected failure |
 |---|---|---|
-| The first eigenvector of a class's change gives its only patient's 48 values within 6 to 12%, up to a factor, and in 275925f within 7 to 9% | Independent noise averages out over the 48 copies of each value | `TestSecondMomentsDoNotShowTheOnlyPatientOfAClass` |
-| The diagonal of XᵀX gives one site's rare codes if the indicators are centered or standardized, as in 275925f | Centering leaves no zero, so the matrix is whitened and gets no floor | `TestNormalEquationsDoNotShowRareCenteredCodes` |
+| The first eigenvector of a class's change gives its only patient's 48 values within 6 to 13%, up to a factor, and in 275925f within 7 to 9% | Independent noise averages out over the 48 copies of each value | `TestSecondMomentsDoNotShowTheOnlyPatientOfAClass` |
+| The diagonal of XᵀX gives one site's rare codes if sites add a ridge and center the indicators, as in 275925f | Centering leaves no zero, so the matrix is whitened and gets no floor | `TestNormalEquationsDoNotShowRareCenteredCodes` |
+| It gives most of them if sites add a ridge to sums of raw indicators | The ridge makes the diagonal of an absent code active | `TestNormalEquationsWithASiteRidgeDoNotShowRareRawCodes` |
+| It gives them if the indicators are standardized, with or without a ridge | One patient adds the inverse of the code's rate, far more than any floor | `TestNormalEquationsDoNotShowRareStandardizedCodes` |
 
 **Fixed part.** [Whitened noise](bug-noise-ignored-correlations.md) only scales a difference of low rank, and gave the patient's values within 1 to 3%. A matrix whose rank off the diagonal
 is at most 8 is no longer whitened, whatever its ridge. `TestSecondMomentsOfALonePatientGetIndependentNoise` failed before. A factor model with at most 8 factors,
@@ -13,9 +15,19 @@ sent as a full matrix, thus gets independent noise too.
 
 **Failed attempt.** Absent centered codes form a block of rank one. Giving such a matrix the ordinary noise still showed codes with unequal rates without an error.
 
-**Side effect.** With [the floor for decayed weights](bug-noise-missed-adaptive-decay.md), NumPy normal equations with 40 absent codes of 60 changed as follows. Errors are in % of the rare codes.
+## The floor makes XᵀX indefinite
 
-| Indicators | Points lost before | Now | Errors before | Now |
-|---|---|---|---|---|
-| Centered | 0.4 | 8.1 | 5 | 75 |
-| Standardized | 2.4 | 14.8 | 0 | 0 |
+Without a ridge, XᵀX with absent codes is singular and is not whitened. The floor that hides those codes exceeds a small ridge that the solver adds.
+That always held for raw indicators. [The rule for decayed weights](bug-noise-missed-adaptive-decay.md) extends it to centered ones.
+Real processes with 4 workstations averaged 64 matrices of each kind, with 400 patients per site and 40 absent codes among 60 features. The ranges cover sums and means, and normal and binary common features.
+
+| Indicators | Points lost with ridge 1, before that rule | Now | Now with ridge 100 | Matrices that show rare codes, before | Now |
+|---|---|---|---|---|---|
+| Raw | 21 to 24 | 20 to 25 | 1 to 3 | 0 | 0 |
+| Centered | 1 to 9 | 18 to 21 | 2 to 3 | 53 | 2 |
+| Standardized | 2 | [2 to 3](bug-growing-lines-taken-for-static.md) | 1 to 2 | 64 | 64 |
+
+**Failed attempt.** Without that rule and the one for static lines, centered indicators lost 1 to 8 points, but 53 matrices showed the codes again. The rule stays, because a larger ridge restores the accuracy
+of a published model, and nothing takes back a disclosed code.
+
+**Tests.** `TestNormalEquationsWithAbsentCodesKeepTheirAccuracyWithASmallRidge` is expected to fail. `TestSingularNormalEquationsHideRareCodesAndAreAccurateWithALargeRidge` checks the workaround.

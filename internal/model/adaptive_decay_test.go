@@ -111,6 +111,20 @@ func TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderAdam(t *testing.T)
 	})
 }
 
+func TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderRMSpropOrAdagrad(t *testing.T) {
+	for name, training := range map[string]codeLayerTraining{
+		"RMSprop": {computeStep: (*optimizerState).computeRMSpropStep, weightDecay: 1e-4},
+		"Adagrad": {computeStep: (*optimizerState).computeAdagradStep, weightDecay: 1e-4},
+	} {
+		knownissue.ExpectFailure(t, "a few coefficients that "+name+" decays pass for active", func() error {
+			if errorCount := training.countRareCodeErrors(1, 8); errorCount < 2 {
+				return fmt.Errorf("errorCount=%g, expected at least 2", errorCount)
+			}
+			return nil
+		})
+	}
+}
+
 // No active element would remain if all falling weights were inactive.
 func TestUnchangedWeightsGetNoiseIfAllOthersFall(t *testing.T) {
 	const length = 200

@@ -96,8 +96,10 @@ func (table classTable) estimateSite(seed uint64, hasPatient bool) []float64 {
 }
 
 // checkPatientIsHidden requires a quarter as many errors as the patient has findings, on average over four consortia.
-func (table classTable) checkPatientIsHidden() error {
-	const consortiumCount, roundCount, secretCount = 4, 8, testFindingCount / 8
+func (table classTable) checkPatientIsHidden() error { return table.checkPatientIsHiddenAfter(8) }
+
+func (table classTable) checkPatientIsHiddenAfter(roundCount int) error {
+	const consortiumCount, secretCount = 4, testFindingCount / 8
 	errorCount := 0
 	for seed := range consortiumCount {
 		consortium := newTestConsortium(buildTable(table.rowCount, make([]float64, testClassCount*testFindingCount)))
@@ -160,6 +162,11 @@ func TestFlattenedTablesDoNotShowTheFirstPatientOfAClass(t *testing.T) {
 func TestFlattenedCentroidsDoNotShowTheFirstPatientOfAClass(t *testing.T) {
 	knownissue.ExpectFailure(t, "nothing tells steps from large units in a signed vector",
 		classTable{classEstimators["centroids"], true, 1}.checkPatientIsHidden)
+}
+
+func TestFlattenedTableDoesNotShowAPatientInItsFirstRound(t *testing.T) {
+	knownissue.ExpectFailure(t, "a vector of zeros gives no units that tell steps from large values",
+		func() error { return classTable{classEstimators["frequencies"], true, 1}.checkPatientIsHiddenAfter(1) })
 }
 
 // In each class, a site is 24 above the mean in eight hourly platelet counts, and 0.02 in the other features.

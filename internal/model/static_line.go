@@ -33,7 +33,7 @@ func (buffer *blockBuffer) markStaticLines(rule *inactivityRule) {
 func (buffer *blockBuffer) isLineStatic(rule *inactivityRule, layout lineLayout, lineIndex int) bool {
 	const squaredShare = maxStaticShare * maxStaticShare
 	maxSquaredNorm := squaredShare * rule.meanSquaredDifference * float64(layout.length)
-	var squaredNorm, squaredValueNorm, sum, magnitude float64
+	var squaredNorm, squaredValueNorm, squaredGlobalNorm, sum, magnitude float64
 	for position := range layout.length {
 		index := layout.getIndex(lineIndex, position)
 		squaredNorm += float64(buffer.differences[index] * buffer.differences[index])
@@ -41,11 +41,15 @@ func (buffer *blockBuffer) isLineStatic(rule *inactivityRule, layout lineLayout,
 			return false
 		}
 		value := buffer.trained[index]
+		global := value - buffer.differences[index]
 		squaredValueNorm += float64(value * value)
+		squaredGlobalNorm += float64(global * global)
 		sum += value
 		magnitude += math.Abs(value)
 	}
-	// The ratio of the two means of the tensor is its squared relative change.
+	// The ratio of the two means of the tensor is its squared change relative to its global values. A line that grows
+	// with its tensor, as after a clipped first round, has the same ratio only to its own global values.
+	squaredValueNorm = min(squaredValueNorm, squaredGlobalNorm)
 	return squaredNorm*rule.meanSquaredWeight <= squaredShare*rule.meanSquaredDifference*squaredValueNorm &&
 		math.Abs(sum) <= maxWeightImbalance*magnitude
 }

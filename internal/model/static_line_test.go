@@ -57,3 +57,22 @@ func TestColumnsInASmallUnitAreNotStatic(t *testing.T) {
 		}
 	}
 }
+
+// The first round from zeros is clipped, so all columns grow by one large factor in the second.
+func TestColumnsInASmallUnitAreNotStaticAfterAClippedRound(t *testing.T) {
+	const rowCount, columnCount, roundCount = 10, 64, 12
+	getUnit := func(index int) float64 { return 100 * math.Pow(1e-3, float64(index%2)) }
+	random := rand.New(rand.NewPCG(1, 1))
+	expected := drawNormalValues(random, rowCount*columnCount)
+	consortium := newTestConsortium(buildTable(rowCount, make([]float64, len(expected))))
+	for range roundCount {
+		consortium.trainTable(4, func(_, index int, _ float64) float64 {
+			return getUnit(index) * (expected[index] + 0.1*random.NormFloat64())
+		})
+	}
+	for index, value := range readValues(consortium.global, "table") {
+		if actual := value / getUnit(index); math.Abs(actual-expected[index]) > 1 {
+			t.Fatalf("element %d is %g units, expected within 1 of %g", index, actual, expected[index])
+		}
+	}
+}
