@@ -348,6 +348,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A small `max_batch_size` lost punctual updates on a slow link or in a failover](bug-small-batches-outlasted-the-grace-period.md) | |
+| [One small class made all covariance matrices indefinite](bug-small-classes-lost-whitening.md) | |
 | [A killed agent's command replaced the next round's update](bug-stale-command-output.md) | |
 | [Stalled disks at f+1 validators ended the grace period](bug-stalled-disks-in-grace-period.md) | |
 | [A member's standby was not monitored, and a pause raised an alert](bug-standby-alerts.md) | |

@@ -10,8 +10,8 @@ Partly open. **Found by** a model's trial on real processes.
 | It gives them if the indicators are standardized, with or without a ridge | One patient adds the inverse of the code's rate, far more than any floor | `TestNormalEquationsDoNotShowRareStandardizedCodes` |
 
 **Fixed part.** [Whitened noise](bug-noise-ignored-correlations.md) only scales a difference of low rank, and gave the patient's values within 1 to 3%. A matrix whose rank off the diagonal
-is at most 8 is no longer whitened, whatever its ridge. `TestSecondMomentsOfALonePatientGetIndependentNoise` failed before. A factor model with at most 8 factors,
-sent as a full matrix, thus gets independent noise too.
+is one is no longer whitened, whatever its ridge. `TestSecondMomentsOfALonePatientGetIndependentNoise` failed before. That [costs accuracy](bug-small-classes-lost-whitening.md).
+A model with one factor, sent as a full matrix, gets independent noise too.
 
 **Failed attempt.** Absent centered codes form a block of rank one. Giving such a matrix the ordinary noise still showed codes with unequal rates without an error.
 

@@ -17,7 +17,7 @@ const (
 	symmetryTolerance = 0x1p-16
 	// maxLowRank is the largest number of patients whose second moments are recognized. rankTolerance is the share of
 	// the largest correlation that rounding to F32 leaves after their elimination.
-	maxLowRank    = 8
+	maxLowRank    = 1
 	rankTolerance = 0x1p-18
 	// maxWhitenedVariance limits the summed variances of a row of whitened noise, which is relative to the matrix.
 	maxWhitenedVariance = 0.5
@@ -66,7 +66,7 @@ func (tensor *tensorUpdate) loadAllDifferences() (differences, trained []float64
 
 // whitenCovariances returns nil unless the last two dimensions hold positive definite matrices. A zero or unchanged
 // element off their diagonals may lack data, so such a tensor keeps its floor. Whitened noise would only scale the
-// moments of a few patients, which have a low rank.
+// moments of a lone patient, which have rank one (journal/bug-second-moments-leak.md).
 func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 	rank := len(tensor.Shape)
 	if rank < 2 || tensor.CountElements() > maxCovarianceElementCount {

@@ -1,0 +1,41 @@
+package model
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"tavora.example/fedledger/internal/testing/knownissue"
+)
+
+// checkMomentsStayPositiveDefinite gives each of four sites patientCount patients.
+func checkMomentsStayPositiveDefinite(patientCount int) error {
+	const order, roundCount = 20, 8
+	random := rand.New(rand.NewPCG(1, 1))
+	var sites [4][]float64
+	for site := range sites {
+		sites[site] = buildSecondMoments(drawNormalValues(random, patientCount*order), order, 0.1)
+	}
+	consortium := newTestConsortium(buildTable(order, buildSecondMoments(nil, order, 0.1)))
+	for round := 1; round <= roundCount; round++ {
+		consortium.trainTable(4, func(site, index int, _ float64) float64 { return sites[site][index] })
+		moments := squareMatrix{order, readValues(consortium.global, "table")}
+		if _, isPositiveDefinite := moments.computeCholeskyFactor(); !isPositiveDefinite {
+			return fmt.Errorf("patientCount=%d: the matrix of round %d is not positive definite", patientCount, round)
+		}
+	}
+	return nil
+}
+
+func TestSecondMomentsOfSeveralPatientsStayPositiveDefinite(t *testing.T) {
+	for patientCount := 2; patientCount <= 9; patientCount++ {
+		if err := checkMomentsStayPositiveDefinite(patientCount); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestSecondMomentsOfALonePatientStayPositiveDefinite(t *testing.T) {
+	knownissue.ExpectFailure(t, "a matrix of rank one gets independent noise",
+		func() error { return checkMomentsStayPositiveDefinite(1) })
+}
