@@ -382,4 +382,5 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
 | [One witness could raise a false `fork` with the keys of an ended epoch](bug-witness-forges-a-fork.md) | |
 | [A workstation discarded two read errors](bug-workstation-discards-read-errors.md) | |
+| [A zero-padded number in a flag was octal](bug-zero-padded-flags.md) | |
 | [An approved 0 selected a setting's default](bug-zero-selects-default.md) | |

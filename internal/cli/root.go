@@ -39,6 +39,7 @@ func NewRootCommand() *cobra.Command {
 		newWorkstationCommand(),
 	)
 	addUsageToArgumentErrors(root)
+	requireDecimalFlags(root)
 	return root
 }
 
