@@ -182,6 +182,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`task.deadline` had passed when the task arrived](bug-deadline-before-the-task.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
+| [`socket.setdefaulttimeout` ended a trainer](bug-default-socket-timeout.md) | |
 | [A step of the wall clock postponed a checkpoint signature](bug-deferred-signature-wall-clock.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
 | [A validator that missed its departure kept its secrets if one former peer was gone](bug-departed-founder-needs-every-peer.md) | |

@@ -137,6 +137,7 @@ def _send_update(socket_path: Path, round_number: int, parts: list[memoryview]) 
 def _connect(socket_path: Path) -> http.client.HTTPConnection:
     connection = http.client.HTTPConnection("agent")
     connection.sock = socket.socket(socket.AF_UNIX)
+    connection.sock.settimeout(None)  # Requests are long polls, so socket.setdefaulttimeout must not apply.
     try:
         if len(bytes(socket_path)) <= _MAX_SOCKET_PATH_BYTES:
             connection.sock.connect(str(socket_path))
