@@ -173,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The countersignature timeout ignored pauses of the grace period](bug-countersignature-timeout-ignored-pauses.md) | |
 | [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
+| [A renamed workstation called a credited round `late`](bug-credit-of-former-name.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [A member's cumulative lists blocked its revocation](bug-cumulative-lists-block-revocation.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
